@@ -1,0 +1,34 @@
+//! The one binary encoding, for frames and saved state: [postcard](https://postcard.jamesmunns.com).
+
+use serde::{Deserialize, Serialize};
+
+pub use postcard::Error;
+
+const INFALLIBLE: &str = "our types encode without error";
+
+pub fn encode<T: Serialize + ?Sized>(value: &T) -> Vec<u8> {
+    postcard::to_stdvec(value).expect(INFALLIBLE)
+}
+
+/// Appends the encoding of `value` to `buffer`.
+pub fn encode_into<T: Serialize + ?Sized>(value: &T, buffer: &mut Vec<u8>) {
+    postcard::to_io(value, buffer).expect(INFALLIBLE);
+}
+
+pub fn encoded_len<T: Serialize + ?Sized>(value: &T) -> usize {
+    postcard::serialize_with_flavor(value, postcard::ser_flavors::Size::default())
+        .expect(INFALLIBLE)
+}
+
+/// Decodes one value that fills `bytes` exactly.
+pub fn decode<'a, T: Deserialize<'a>>(bytes: &'a [u8]) -> Result<T, Error> {
+    match decode_prefix(bytes)? {
+        (value, []) => Ok(value),
+        _ => Err(Error::DeserializeBadEncoding),
+    }
+}
+
+/// Decodes one value from the start of `bytes`, and returns the rest.
+pub fn decode_prefix<'a, T: Deserialize<'a>>(bytes: &'a [u8]) -> Result<(T, &'a [u8]), Error> {
+    postcard::take_from_bytes(bytes)
+}

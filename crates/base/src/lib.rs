@@ -1,0 +1,27 @@
+//! What every other crate shares: ids, time, keys, sealed records and the byte encoding.
+
+pub mod codec;
+mod ids;
+mod keys;
+mod record;
+mod refusal;
+mod ring;
+mod time;
+
+pub use ids::{MessageId, NetworkId, NodeId, OperatorId, Signature, TopicId};
+pub use keys::Identity;
+pub use record::{Draft, Key, Message, Record, RecordError, Topic};
+pub use record::{MAX_PAYLOAD, MAX_RECORD, MAX_SENDER, MAX_TOPIC};
+pub use refusal::Refusal;
+pub use ring::Span;
+pub use time::{Instant, Now, Stamp};
+
+/// Copies that a publish needs before it is acknowledged.
+pub const COPIES: usize = 3;
+/// Keepers of one topic, where the network has that many stores.
+pub const GROUP: usize = 5;
+
+/// A map whose order of iteration depends only on the calls made to it, so that a seed replays.
+pub type Map<K, V> = indexmap::IndexMap<K, V, foldhash::fast::RandomState>;
+/// The set that goes with [`Map`].
+pub type Set<K> = indexmap::IndexSet<K, foldhash::fast::RandomState>;

@@ -1,0 +1,1 @@
+//! HTTP, WebSocket, IRC and the web pages of a node.

@@ -1,0 +1,1 @@
+//! Local clusters, load, adversaries and the promise checker.

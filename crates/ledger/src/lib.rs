@@ -1,0 +1,1 @@
+//! Countersigned accounts between neighbours, and who is served. No IO.

@@ -1,0 +1,3 @@
+//! The command line. Each subcommand lives in a module of its own.
+
+fn main() {}

@@ -1,0 +1,1 @@
+//! The charter, invitations and the store directory.

@@ -1,0 +1,128 @@
+//! What a node's own users ask of the core.
+
+use std::time::Duration;
+
+use arrayvec::ArrayVec;
+use base::{GROUP, Message, NodeId, Record, Refusal, Topic};
+use serde::Serialize;
+
+use crate::Cursor;
+
+/// A publish or a read is answered within this time.
+pub const DEADLINE: Duration = Duration::from_secs(8);
+/// The most messages in one page.
+pub const MAX_PAGE: usize = 500;
+
+/// Ties replies to their command. The caller chooses it; both parts mean nothing to the core.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct Call {
+    pub session: u64,
+    pub number: u64,
+}
+
+#[derive(Debug)]
+pub enum Command {
+    /// A record sealed with this node as its origin. Answered by [`Reply::Published`].
+    Publish(Record),
+    /// Answered by [`Reply::Page`]. With `partial`, one keeper is enough if no more answer.
+    History { topic: Topic, start: Start, limit: usize, partial: bool },
+    /// Answered by [`Reply::Subscribed`], then by a [`Reply::Event`] for each message, with no gap
+    /// whatever fails. Everything after `after` comes first, as fast as it can be read.
+    Subscribe { topic: Topic, after: Option<Cursor> },
+    /// Ends the subscription that was made with the same [`Call`]. Not answered.
+    Unsubscribe,
+    /// Answered by [`Reply::Status`].
+    Status,
+    /// Answered by [`Reply::Peers`].
+    Peers,
+    /// Takes this store out of the directory. [`Status::store`] shows the handoff. Not answered.
+    Leave,
+}
+
+#[derive(Clone, Debug)]
+pub enum Start {
+    Latest,
+    Before(Cursor),
+    After(Cursor),
+}
+
+#[derive(Debug)]
+pub enum Reply {
+    Published(Result<Published, Refusal>),
+    Page(Result<Page, Refusal>),
+    /// The subscription is live from this cursor, or was refused and is over.
+    Subscribed(Result<Cursor, Refusal>),
+    Event(Box<Event>),
+    Status(Box<Status>),
+    Peers(Vec<ledger::PeerReport>),
+}
+
+#[derive(Clone, Debug)]
+pub struct Published {
+    pub copies: ArrayVec<NodeId, GROUP>,
+}
+
+#[derive(Clone, Debug)]
+pub struct Event {
+    pub message: Message,
+    /// Resumes just after this message.
+    pub cursor: Cursor,
+}
+
+#[derive(Clone, Debug)]
+pub struct Page {
+    /// Oldest first.
+    pub messages: Vec<Message>,
+    /// For a page read forwards, the cursor that resumes after each message. Otherwise empty.
+    pub cursors: Vec<Cursor>,
+    /// `None` if nothing is older.
+    pub older: Option<Cursor>,
+    pub newer: Cursor,
+    /// Reading on in the same direction would find more now.
+    pub more: bool,
+    /// False only if `partial` was asked for and too few keepers answered.
+    pub complete: bool,
+}
+
+#[derive(Clone, Debug, Serialize)]
+pub struct Status {
+    pub id: NodeId,
+    /// Why the node is not ready, if it is not.
+    pub not_ready: Option<String>,
+    pub member: bool,
+    pub cell: u32,
+    pub cells: u32,
+    pub links: usize,
+    /// Stores in the directory.
+    pub stores: usize,
+    pub subscriptions: usize,
+    pub store: Option<StoreStatus>,
+    pub counters: Counters,
+}
+
+#[derive(Clone, Debug, Serialize)]
+pub struct StoreStatus {
+    pub log: store::Condition,
+    pub replica: replica::Report,
+}
+
+/// Totals since the node started.
+#[derive(Clone, Copy, Debug, Default, Serialize)]
+pub struct Counters {
+    pub publishes_acknowledged: u64,
+    pub publishes_refused: u64,
+    /// Links between this node and the keeper, summed over the last copy of each publish.
+    pub publish_hops: u64,
+    pub pages_answered: u64,
+    pub pages_refused: u64,
+    /// Attempts made because an earlier one was slow.
+    pub hedges: u64,
+    pub requests_relayed: u64,
+    pub copies_stored: u64,
+    pub deliveries_sent: u64,
+    /// Requests of neighbours that this node turned down.
+    pub refusals_sent: u64,
+    pub probes: u64,
+    pub audits: u64,
+    pub audits_failed: u64,
+}

@@ -1,0 +1,101 @@
+//! The boundary between the core and a shell: events and the time go in, effects come out.
+
+use std::net::SocketAddr;
+use std::sync::Arc;
+
+use base::{Identity, Instant, NodeId, Now};
+use membership::{Charter, Credential, Directory};
+use store::{Answer, Append, Condition, Query, StoreError};
+
+use crate::{Call, Command, Frame, Reply};
+
+/// What a shell drives: the [`Core`](crate::Core), or something that wraps it.
+pub trait Machine: Send {
+    fn handle(&mut self, now: Now, input: Input, out: &mut Vec<Output>);
+
+    /// When to send [`Input::Wake`] next. Ask again after each batch of inputs.
+    fn next_wake(&self) -> Instant;
+}
+
+/// Names one connection. The shell chooses it, above zero, and never reuses it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct LinkId(pub u64);
+
+#[derive(Debug)]
+pub enum Input {
+    Wake,
+    /// A connection is up, and `peer` has proved that it holds its key.
+    LinkUp { link: LinkId, peer: NodeId, address: SocketAddr, dialed: bool },
+    /// The peer closed the link, sent bytes that are no frame, or fell silent.
+    LinkDown { link: LinkId },
+    /// An [`Output::Dial`] brought no link.
+    DialFailed { address: SocketAddr },
+    /// While a link lasts, each frame arrives exactly once, in any order.
+    Frame { link: LinkId, frame: Frame },
+    Command { call: Call, command: Command },
+    /// The oldest `count` unfinished appends are synced to disk, or have all failed.
+    Appended { count: usize, result: Result<(), StoreError> },
+    Answered { ticket: u64, result: Result<Answer, StoreError> },
+    /// The oldest `count` unfinished saves are synced to disk. A shell retries a failed save.
+    Saved { count: usize },
+    /// Sent after upkeep of the log whenever the condition has changed.
+    Condition(Condition),
+    /// Sent a few times a second while the node is busy, and once when it no longer is.
+    Load(Load),
+}
+
+/// How long work waits for each resource.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Load {
+    pub cpu: std::time::Duration,
+    pub uplink: std::time::Duration,
+    pub disk: std::time::Duration,
+}
+
+#[derive(Debug)]
+pub enum Output {
+    /// Answered by one [`Input::LinkUp`] or [`Input::DialFailed`] within three seconds.
+    Dial { address: SocketAddr, peer: Option<NodeId> },
+    /// Frames already sent get a moment to arrive. No [`Input::LinkDown`] follows.
+    Close { link: LinkId },
+    Send { link: LinkId, frame: Frame },
+    /// How the shell should rank this link's traffic when it is short: 0 first, 3 last.
+    Rank { link: LinkId, rank: u8 },
+    Reply { call: Call, reply: Reply },
+    /// Appends finish in order, and later queries see them.
+    Append(Append),
+    Query { ticket: u64, query: Query },
+    /// Writes a small value, or removes it. Saves finish in order.
+    Save { key: Vec<u8>, value: Option<Vec<u8>> },
+}
+
+/// Everything that a core starts from.
+#[derive(Clone)]
+pub struct Setup {
+    pub identity: Arc<Identity>,
+    pub charter: Arc<Charter>,
+    /// `None` for a stranger.
+    pub credential: Option<Credential>,
+    /// Where others reach this node. `None` behind NAT: outgoing links only.
+    pub address: Option<SocketAddr>,
+    /// Addresses to join through.
+    pub bootstrap: Vec<SocketAddr>,
+    /// Stores known in advance, often none.
+    pub directory: Directory,
+    /// Forces the number of cells in the grid: a power of two.
+    pub cells: Option<u32>,
+    pub ledger: ledger::Config,
+    /// `None` for a node that only relays.
+    pub store: Option<StoreSetup>,
+    /// Every value of earlier [`Output::Save`]s.
+    pub saved: Vec<(Vec<u8>, Vec<u8>)>,
+    /// Must differ at every start.
+    pub seed: u64,
+}
+
+#[derive(Clone, Debug)]
+pub struct StoreSetup {
+    pub condition: Condition,
+    pub retention: std::time::Duration,
+    pub replica: replica::Config,
+}

@@ -1,0 +1,1 @@
+//! The shell of a node: QUIC, disk and clock.

@@ -1,0 +1,1 @@
+//! Catch-up, handoff and repair between keepers.

@@ -1,0 +1,121 @@
+//! What the core asks of the log, and what it gets back.
+//!
+//! A message has one or more *arrivals*: readings of this store's arrival clock, which the core
+//! supplies. Every answer leaves out expired messages and names each message once.
+
+use std::ops::Range;
+use std::time::Duration;
+
+use base::{Key, Record, Span, Stamp, TopicId};
+use serde::{Deserialize, Serialize};
+
+/// A published message that is already held gains a new arrival if its last is older than this.
+pub const REARRIVAL: Duration = Duration::from_secs(5);
+
+#[derive(Clone, Debug)]
+pub struct Append {
+    pub record: Record,
+    /// Rises strictly from one publish to the next. A copy's may lie in the past, or repeat.
+    pub arrived: Stamp,
+    /// When the message was first stored anywhere. Expiry counts from here.
+    pub stored_at: Stamp,
+    /// From another keeper, not from a publisher. A copy of a held message changes nothing.
+    pub copy: bool,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Stored {
+    pub record: Record,
+    /// The latest arrival.
+    pub arrived: Stamp,
+    pub stored_at: Stamp,
+}
+
+/// A message without its bytes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Entry {
+    pub topic: TopicId,
+    pub key: Key,
+}
+
+/// The messages whose `sent_at >> shift` is `index`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Bucket {
+    pub index: u64,
+    pub count: u64,
+    /// The wrapping sum of their ids, each read as a little-endian number.
+    pub sum: u128,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Direction {
+    Older,
+    Newer,
+}
+
+/// Up to `limit` messages of a topic, nearest first, strictly beyond `from`.
+#[derive(Clone, Debug)]
+pub struct Scan {
+    pub topic: TopicId,
+    pub from: Key,
+    pub direction: Direction,
+    /// Messages with no arrival at or before this are left out.
+    pub until: Stamp,
+    pub limit: usize,
+    /// The records' lengths add up to no more than this, even if that leaves none.
+    pub max_bytes: usize,
+}
+
+#[derive(Clone, Debug)]
+pub enum Query {
+    /// Answered by [`Answer::Records`].
+    Page(Scan),
+    /// The keys of what [`Query::Page`] would return. Answered by [`Answer::Keys`].
+    Keys(Scan),
+    /// Messages with keys up to `through` and an arrival in `(since, until]`, in the order of that
+    /// arrival. A cut at `limit` never splits equal arrivals. Answered by [`Answer::Arrivals`].
+    Late { topic: TopicId, through: Key, since: Stamp, until: Stamp, limit: usize },
+    /// The latest arrival of each of `keys` that is held. Answered by [`Answer::Arrivals`].
+    Locate { topic: TopicId, keys: Vec<Key> },
+    /// Those of `entries` that are held, in the order given, stopping before `max_bytes` is
+    /// passed. Answered by [`Answer::Records`].
+    Fetch { entries: Vec<Entry>, max_bytes: usize },
+    /// The buckets that are not empty, in order. Answered by [`Answer::Buckets`].
+    Summary { span: Span, sent: Range<Stamp>, shift: u32 },
+    /// Up to `limit` entries after `after`, in order. Answered by [`Answer::Entries`].
+    List { span: Span, sent: Range<Stamp>, after: Option<Entry>, limit: usize },
+}
+
+/// `more` says that a limit cut the answer short.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Answer {
+    Records { records: Vec<Stored>, more: bool },
+    Keys { keys: Vec<Key>, more: bool },
+    Arrivals { arrivals: Vec<(Key, Stamp)>, more: bool },
+    Buckets(Vec<Bucket>),
+    Entries { entries: Vec<Entry>, more: bool },
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum StoreError {
+    /// The size cap or the disk is full. Nothing of the batch was stored.
+    #[error("the store is full")]
+    Full,
+    /// A record failed its checksum. The log now counts it as absent, so it can be copied again.
+    #[error("a stored record is damaged")]
+    Damaged,
+    #[error("the disk failed: {0}")]
+    Io(String),
+}
+
+/// The state of the log, at opening and after each round of upkeep.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize)]
+pub struct Condition {
+    /// The highest arrival ever stored, expired ones included. Zero for an empty disk.
+    pub last_arrival: Stamp,
+    /// Rises whenever synced data is found missing or damaged. Zero for a whole log.
+    pub damage: u64,
+    pub messages: u64,
+    pub bytes: u64,
+    pub max_bytes: u64,
+}
