@@ -1,3 +1,34 @@
 //! The command line. Each subcommand lives in a module of its own.
 
-fn main() {}
+mod run_node;
+
+use std::process::ExitCode;
+
+use clap::{Parser, Subcommand};
+
+/// Fair-share peer-to-peer messaging.
+#[derive(Parser)]
+#[command(name = "ledgerpost", version)]
+struct Cli {
+    #[command(subcommand)]
+    command: Command,
+}
+
+#[derive(Subcommand)]
+enum Command {
+    /// Runs one node in the foreground.
+    Node(run_node::Args),
+}
+
+fn main() -> ExitCode {
+    let result = match Cli::parse().command {
+        Command::Node(args) => run_node::run(args),
+    };
+    match result {
+        Ok(()) => ExitCode::SUCCESS,
+        Err(error) => {
+            eprintln!("error: {error:#}");
+            ExitCode::FAILURE
+        }
+    }
+}
