@@ -1,0 +1,121 @@
+//! What goes into a [`Ledger`](crate::Ledger) and what comes out.
+
+use base::{NodeId, OperatorId, Signature};
+use serde::{Deserialize, Serialize};
+
+use crate::Tally;
+
+/// A connected peer's account. Valid from `open` to `close`; the number is then used again.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct AccountId(pub(crate) u32);
+
+impl AccountId {
+    /// A small number, for indexing a table of the caller's.
+    pub fn index(self) -> usize {
+        self.0 as usize
+    }
+}
+
+/// The terms on which a peer is connected.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Admission {
+    /// A member in one of our bounded overlay slots.
+    Slot { operator: OperatorId },
+    /// Anyone else.
+    Stranger,
+}
+
+/// A message between two ledgers. Each arrives at most once, in any order.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Note {
+    /// Lower id to higher: send your tally.
+    Ask,
+    /// Higher id to lower: propose a checkpoint with these as my totals.
+    Tally(Tally),
+    /// Lower id to higher, once saved.
+    Propose { totals: [Tally; 2], signature: Signature },
+    /// Higher id to lower, once saved: the countersignature of the open proposal.
+    Accept { signature: Signature },
+}
+
+/// What became of work that we asked of a peer.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Evidence {
+    Served,
+    /// Refused, though the peer could have finished it alone and it succeeded another way.
+    Refused,
+    /// Never answered, though the peer could have finished it alone and it succeeded another way.
+    Dropped,
+    /// Answered with a false proof or delivery.
+    Forged,
+    /// Produced a message that it had acknowledged.
+    AuditPassed,
+    AuditFailed,
+}
+
+/// How a peer is treated: the first of these that applies.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Standing {
+    CutOff,
+    Throttled,
+    InCredit,
+    Contributor,
+    Newcomer,
+    Indebted,
+}
+
+impl Standing {
+    /// The class under overload: 0 is served first, and 3 is shed first.
+    pub fn rank(self) -> u8 {
+        match self {
+            Self::InCredit => 0,
+            Self::Contributor => 1,
+            Self::Newcomer | Self::Indebted => 2,
+            Self::Throttled | Self::CutOff => 3,
+        }
+    }
+}
+
+/// What the ledger needs done.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Action {
+    Send {
+        account: AccountId,
+        note: Note,
+    },
+    /// Write the peer's record (`None`: delete it), in order, and call `saved` once it is synced.
+    Save {
+        peer: NodeId,
+        value: Option<Vec<u8>>,
+    },
+    /// Ask the peer for work that it can finish alone, and `observe` the outcome.
+    Probe {
+        account: AccountId,
+    },
+    /// The peer's rank, or whether it is trusted, has changed.
+    Changed {
+        account: AccountId,
+    },
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum OpenError {
+    #[error("a node keeps no account with itself")]
+    Ourselves,
+    #[error("the peer's account is already open")]
+    AlreadyOpen,
+    #[error("the peer's checkpoint lacks two valid signatures")]
+    BadCheckpoint,
+}
+
+/// A note that no honest peer sends. The caller should drop the link.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Violation {
+    #[error("the peer sent a ledger note out of turn")]
+    OutOfTurn,
+    #[error("the peer's signature on a checkpoint is not valid")]
+    BadSignature,
+    #[error("the peer's totals are out of range, or not those that we declared")]
+    BadTotals,
+}
