@@ -1,0 +1,119 @@
+//! The plain HTTP calls: health, status and peers.
+
+use std::collections::BTreeMap;
+
+use bytes::Bytes;
+use http_body_util::{BodyExt, Full};
+use hyper::header::{AUTHORIZATION, HOST};
+use hyper::{Method, Request};
+use hyper_util::rt::TokioIo;
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+use serde_json::{Map, Value};
+
+use crate::endpoint::in_time;
+use crate::{Endpoint, Error, NodeId};
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Status {
+    pub id: NodeId,
+    /// Why the node is not ready, if it is not.
+    pub not_ready: Option<String>,
+    pub member: bool,
+    pub cell: u32,
+    pub cells: u32,
+    pub links: usize,
+    /// Stores in the directory.
+    pub stores: usize,
+    pub subscriptions: usize,
+    /// The state of the log and of repair, for a store.
+    pub store: Option<Value>,
+    /// Totals since the node started, such as `publishes_acknowledged` and `wire_bytes_sent`.
+    pub counters: BTreeMap<String, u64>,
+    /// Whatever else the node reports.
+    #[serde(flatten)]
+    pub other: Map<String, Value>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Peer {
+    pub id: NodeId,
+    pub connected: bool,
+    pub standing: String,
+    /// What the peer owes this node by the last checkpoint. Negative if this node owes.
+    pub balance: i64,
+    pub unsigned: u64,
+    pub soft_limit: u64,
+    pub hard_limit: u64,
+    pub throttled_total: u64,
+    pub refused_total: u64,
+    pub checkpoint: Option<Checkpoint>,
+    /// Whatever else the node reports.
+    #[serde(flatten)]
+    pub other: Map<String, Value>,
+}
+
+/// Both sides' totals, signed by both.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Checkpoint {
+    pub owed: BTreeMap<NodeId, u64>,
+    pub forgiven: BTreeMap<NodeId, u64>,
+    pub owed_by_kind: BTreeMap<NodeId, BTreeMap<String, u64>>,
+    /// In hex, as are the signatures.
+    pub signed_bytes: String,
+    pub signatures: BTreeMap<NodeId, String>,
+}
+
+impl Endpoint {
+    /// `Ok` if the node is ready. Otherwise the error gives the reason.
+    pub async fn health(&self) -> Result<(), Error> {
+        self.call(Method::GET, "/v1/health", Vec::new()).await.map(drop)
+    }
+
+    pub async fn status(&self) -> Result<Status, Error> {
+        self.get("/v1/status").await
+    }
+
+    pub async fn peers(&self) -> Result<Vec<Peer>, Error> {
+        #[derive(Deserialize)]
+        struct List {
+            peers: Vec<Peer>,
+        }
+        Ok(self.get::<List>("/v1/peers").await?.peers)
+    }
+
+    pub async fn peer(&self, id: NodeId) -> Result<Peer, Error> {
+        self.get(&format!("/v1/peers/{id}")).await
+    }
+
+    /// Makes a store leave the directory. [`Status::store`] shows the handoff.
+    pub async fn leave(&self) -> Result<(), Error> {
+        self.call(Method::POST, "/v1/leave", Vec::new()).await.map(drop)
+    }
+
+    async fn get<T: DeserializeOwned>(&self, path: &str) -> Result<T, Error> {
+        let body = self.call(Method::GET, path, Vec::new()).await?;
+        serde_json::from_slice(&body).map_err(Error::protocol)
+    }
+
+    async fn call(&self, method: Method, path: &str, body: Vec<u8>) -> Result<Bytes, Error> {
+        let request = Request::builder()
+            .method(method)
+            .uri(path)
+            .header(HOST, &self.authority)
+            .header(AUTHORIZATION, &self.authorization)
+            .body(Full::new(Bytes::from(body)))
+            .map_err(|error| Error::Endpoint(error.to_string()))?;
+        in_time(async {
+            let stream = TokioIo::new(self.dial().await?);
+            let (mut sender, connection) =
+                hyper::client::conn::http1::handshake(stream).await.map_err(Error::connection)?;
+            tokio::spawn(connection);
+            let response = sender.send_request(request).await.map_err(Error::connection)?;
+            let succeeded = response.status().is_success();
+            let body = response.into_body().collect().await.map_err(Error::connection)?.to_bytes();
+            if succeeded { Ok(body) } else { Err(Error::from_body(&body)) }
+        })
+        .await
+    }
+}

@@ -1,0 +1,122 @@
+//! One pipelined connection, with no retries.
+//!
+//! Drive the two halves at the same time: a node stops reading from a client that does not read.
+//!
+//! ```no_run
+//! use ledgerpost_client::wire::{Answer, Request};
+//!
+//! # async fn run(endpoint: ledgerpost_client::Endpoint) -> Result<(), ledgerpost_client::Error> {
+//! let (mut sender, mut receiver, _hello) = ledgerpost_client::connection::open(&endpoint).await?;
+//! for tag in 1..=100 {
+//!     sender.push(tag, &Request::Publish { topic: "general", stamp: None, payload: b"hello" });
+//! }
+//! sender.flush().await?;
+//! for item in receiver.next().await?.answers() {
+//!     if let (tag, Answer::Published(receipt)) = item? {
+//!         println!("{tag} is {}", receipt.id);
+//!     }
+//! }
+//! # Ok(()) }
+//! ```
+
+use std::collections::VecDeque;
+use std::future::poll_fn;
+use std::mem;
+
+use bytes::Bytes;
+use futures_util::stream::{SplitSink, SplitStream};
+use futures_util::{SinkExt, StreamExt};
+use hyper::header::{AUTHORIZATION, HeaderValue, SEC_WEBSOCKET_PROTOCOL};
+use tokio_tungstenite::WebSocketStream;
+use tokio_tungstenite::tungstenite::client::IntoClientRequest;
+use tokio_tungstenite::tungstenite::protocol::WebSocketConfig;
+use tokio_tungstenite::tungstenite::{self, Message};
+
+use crate::endpoint::{Stream, in_time};
+use crate::wire::{self, Answer, Hello, Request, Tag};
+use crate::{Endpoint, Error};
+
+/// The library clears this much memory before every read, so more would slow sparse traffic.
+const READ_BUFFER: usize = 16 << 10;
+
+/// Connects, and waits for the node's greeting.
+pub async fn open(endpoint: &Endpoint) -> Result<(Sender, Receiver, Hello), Error> {
+    let url = format!("ws://{}/v1/ws", endpoint.authority);
+    let mut request = url.into_client_request().map_err(failure)?;
+    let headers = request.headers_mut();
+    headers.insert(AUTHORIZATION, endpoint.authorization.clone());
+    headers.insert(SEC_WEBSOCKET_PROTOCOL, HeaderValue::from_static(wire::PROTOCOL));
+    let config = WebSocketConfig::default().read_buffer_size(READ_BUFFER).max_frame_size(None);
+    in_time(async {
+        let stream = endpoint.dial().await?;
+        let handshake = tokio_tungstenite::client_async_with_config(request, stream, Some(config));
+        let (sink, stream) = handshake.await.map_err(failure)?.0.split();
+        let mut receiver = Receiver { stream };
+        let hello = match receiver.next().await?.answers().next().transpose()? {
+            Some((_, Answer::Hello(hello))) => hello,
+            _ => return Err(Error::protocol("no greeting")),
+        };
+        Ok((Sender { sink, full: VecDeque::new(), frame: Vec::new() }, receiver, hello))
+    })
+    .await
+}
+
+pub struct Sender {
+    sink: SplitSink<WebSocketStream<Stream>, Message>,
+    full: VecDeque<Vec<u8>>,
+    frame: Vec<u8>,
+}
+
+impl Sender {
+    /// Queues a request. Nothing is sent before [`Sender::flush`].
+    pub fn push(&mut self, tag: Tag, request: &Request<'_>) {
+        wire::put(&mut self.frame, &(tag, request));
+        if self.frame.len() >= wire::FULL_FRAME {
+            self.full.push_back(mem::take(&mut self.frame));
+        }
+    }
+
+    /// Sends what is queued. If cancelled, it loses nothing, and the next call goes on.
+    pub async fn flush(&mut self) -> Result<(), Error> {
+        while !(self.full.is_empty() && self.frame.is_empty()) {
+            poll_fn(|context| self.sink.poll_ready_unpin(context)).await.map_err(failure)?;
+            let frame = self.full.pop_front().unwrap_or_else(|| mem::take(&mut self.frame));
+            self.sink.start_send_unpin(Message::binary(frame)).map_err(failure)?;
+        }
+        self.sink.flush().await.map_err(failure)
+    }
+}
+
+pub struct Receiver {
+    stream: SplitStream<WebSocketStream<Stream>>,
+}
+
+impl Receiver {
+    /// Waits for more answers. If cancelled, it loses nothing.
+    pub async fn next(&mut self) -> Result<Batch, Error> {
+        while let Some(message) = self.stream.next().await {
+            if let Message::Binary(frame) = message.map_err(failure)? {
+                return Ok(Batch(frame));
+            }
+        }
+        Err(Error::connection("the node closed the connection"))
+    }
+}
+
+/// Answers that arrived together.
+pub struct Batch(Bytes);
+
+impl Batch {
+    pub fn answers(&self) -> impl Iterator<Item = Result<(Tag, Answer<'_>), Error>> {
+        wire::items(&self.0).map(|item| item.map_err(Error::protocol))
+    }
+}
+
+fn failure(error: tungstenite::Error) -> Error {
+    match error {
+        tungstenite::Error::Http(response) => {
+            Error::from_body(response.body().as_deref().unwrap_or_default())
+        }
+        other => Error::connection(other),
+    }
+}

@@ -1,0 +1,90 @@
+//! Where a node is, and how to reach it.
+
+use std::sync::{Arc, LazyLock};
+use std::time::Duration;
+
+use hyper::Uri;
+use hyper::header::HeaderValue;
+use tokio::net::TcpStream;
+use tokio_rustls::rustls::pki_types::ServerName;
+use tokio_rustls::rustls::{ClientConfig, RootCertStore, crypto};
+use tokio_rustls::{TlsConnector, client::TlsStream};
+use tokio_util::either::Either;
+
+use crate::Error;
+
+/// A node answers every request within 10 s.
+pub(crate) const PATIENCE: Duration = Duration::from_secs(12);
+
+static SYSTEM_TRUST: LazyLock<Arc<ClientConfig>> = LazyLock::new(|| {
+    let mut roots = RootCertStore::empty();
+    roots.add_parsable_certificates(rustls_native_certs::load_native_certs().certs);
+    trusting(roots)
+});
+
+pub(crate) type Stream = Either<TcpStream, Box<TlsStream<TcpStream>>>;
+
+/// A node's API address with a token for it.
+#[derive(Clone, Debug)]
+pub struct Endpoint {
+    host: String,
+    port: u16,
+    tls: Option<Arc<ClientConfig>>,
+    pub(crate) authority: String,
+    pub(crate) authorization: HeaderValue,
+}
+
+impl Endpoint {
+    /// `url` is like `http://127.0.0.1:7700`. For `https`, the system's authorities are trusted,
+    /// or those in the file that `SSL_CERT_FILE` names.
+    pub fn new(url: &str, token: &str) -> Result<Self, Error> {
+        let bad = || Error::Endpoint(format!("{url:?} is not like http://HOST:PORT"));
+        let uri: Uri = url.parse().map_err(|_| bad())?;
+        let authority = uri.authority().filter(|_| uri.path() == "/").ok_or_else(bad)?;
+        let (tls, usual_port) = match uri.scheme_str() {
+            Some("http") => (None, 80),
+            Some("https") => (Some(SYSTEM_TRUST.clone()), 443),
+            _ => return Err(bad()),
+        };
+        let mut authorization = HeaderValue::try_from(format!("Bearer {token}"))
+            .map_err(|_| Error::Endpoint("the token holds a control character".into()))?;
+        authorization.set_sensitive(true);
+        Ok(Self {
+            host: authority.host().trim_matches(['[', ']']).to_owned(),
+            port: authority.port_u16().unwrap_or(usual_port),
+            tls,
+            authority: authority.to_string(),
+            authorization,
+        })
+    }
+
+    /// Uses TLS, and trusts only `roots`.
+    pub fn with_roots(self, roots: RootCertStore) -> Self {
+        Self { tls: Some(trusting(roots)), ..self }
+    }
+
+    pub(crate) async fn dial(&self) -> Result<Stream, Error> {
+        let failed = |error| Error::Connection(format!("{}: {error}", self.authority));
+        let tcp = TcpStream::connect((&*self.host, self.port)).await.map_err(failed)?;
+        tcp.set_nodelay(true).map_err(failed)?;
+        let Some(tls) = &self.tls else { return Ok(Either::Left(tcp)) };
+        let name = ServerName::try_from(self.host.clone())
+            .map_err(|error| Error::Endpoint(error.to_string()))?;
+        let stream = TlsConnector::from(tls.clone()).connect(name, tcp).await.map_err(failed)?;
+        Ok(Either::Right(Box::new(stream)))
+    }
+}
+
+/// Fails `work` if it takes longer than a node may.
+pub(crate) async fn in_time<T>(work: impl Future<Output = Result<T, Error>>) -> Result<T, Error> {
+    tokio::time::timeout(PATIENCE, work)
+        .await
+        .map_err(|_| Error::connection("no answer in time"))?
+}
+
+fn trusting(roots: RootCertStore) -> Arc<ClientConfig> {
+    let builder = ClientConfig::builder_with_provider(crypto::aws_lc_rs::default_provider().into())
+        .with_safe_default_protocol_versions()
+        .expect("the default provider supports the default versions");
+    Arc::new(builder.with_root_certificates(roots).with_no_client_auth())
+}

@@ -1,0 +1,86 @@
+//! What can go wrong.
+
+use std::borrow::Cow;
+use std::fmt;
+
+use serde::{Deserialize, Serialize};
+
+/// The kinds of refusal. The binary form numbers them in this order.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Code {
+    Invalid,
+    Unauthorized,
+    Forbidden,
+    NotFound,
+    TooLarge,
+    Throttled,
+    OverQuota,
+    Overloaded,
+    Unavailable,
+}
+
+impl Code {
+    /// Whether the same request may succeed later.
+    pub fn is_temporary(self) -> bool {
+        matches!(self, Self::Throttled | Self::OverQuota | Self::Overloaded | Self::Unavailable)
+    }
+}
+
+impl fmt::Display for Code {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.serialize(f)
+    }
+}
+
+/// A node's reason for not doing what it was asked.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+#[error("{code}: {message}")]
+pub struct Refusal {
+    #[serde(rename = "error")]
+    pub code: Code,
+    /// The cause and the remedy.
+    pub message: Cow<'static, str>,
+}
+
+impl Refusal {
+    pub fn new(code: Code, message: impl Into<Cow<'static, str>>) -> Self {
+        Self { code, message: message.into() }
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Error {
+    #[error(transparent)]
+    Refused(#[from] Refusal),
+    #[error("cannot reach the node: {0}")]
+    Connection(String),
+    #[error("the node's answer makes no sense: {0}")]
+    Protocol(String),
+    #[error("bad address or token: {0}")]
+    Endpoint(String),
+}
+
+impl Error {
+    /// Whether the same request may succeed later.
+    pub fn is_temporary(&self) -> bool {
+        match self {
+            Self::Refused(refusal) => refusal.code.is_temporary(),
+            Self::Connection(_) => true,
+            Self::Protocol(_) | Self::Endpoint(_) => false,
+        }
+    }
+
+    pub(crate) fn connection(cause: impl fmt::Display) -> Self {
+        Self::Connection(cause.to_string())
+    }
+
+    pub(crate) fn protocol(cause: impl fmt::Display) -> Self {
+        Self::Protocol(cause.to_string())
+    }
+
+    /// Reads the body of an HTTP error.
+    pub(crate) fn from_body(body: &[u8]) -> Self {
+        serde_json::from_slice(body).map_or_else(Self::protocol, Self::Refused)
+    }
+}

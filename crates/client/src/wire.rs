@@ -1,0 +1,139 @@
+//! The binary form of the WebSocket API, shared by the client and the node.
+//!
+//! A WebSocket message holds any number of items, back to back. An item is a [`Tag`] and then a
+//! [`Request`] or an [`Answer`], in [postcard](https://postcard.jamesmunns.com/wire-format).
+
+use std::time::Duration;
+
+use arrayvec::ArrayVec;
+use serde::{Deserialize, Serialize};
+
+use crate::{MessageId, NodeId, Refusal};
+
+/// The subprotocol that selects this form, and its version.
+pub const PROTOCOL: &str = "ledgerpost.v1.binary";
+/// The longest WebSocket message that a node accepts.
+pub const MAX_FRAME: usize = 1 << 20;
+/// Either side starts a new WebSocket message once the last is this long.
+pub const FULL_FRAME: usize = 64 << 10;
+pub const MAX_TOPIC: usize = 255;
+pub const MAX_PAYLOAD: usize = 64 << 10;
+/// A node repeats its [`Hello`] this often.
+pub const HEARTBEAT: Duration = Duration::from_secs(15);
+
+/// Chosen by the client, and repeated in each answer. Answers come in any order.
+pub type Tag = u64;
+/// The tag of answers that concern the whole connection.
+pub const CONNECTION: Tag = 0;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Request<'a> {
+    /// Answered by [`Answer::Published`]. With no stamp the node chooses one, and a retry is a
+    /// second message.
+    Publish {
+        topic: &'a str,
+        stamp: Option<Stamp>,
+        #[serde(with = "serde_bytes")]
+        payload: &'a [u8],
+    },
+    /// Answered by [`Answer::Page`].
+    History { topic: &'a str, start: Start<'a>, limit: u32, partial: bool },
+    /// Answered by [`Answer::Subscribed`], then by an [`Answer::Event`] for each message.
+    Subscribe { topic: &'a str, after: Option<&'a str> },
+    /// Ends the subscription with the same tag. Not answered.
+    Unsubscribe,
+}
+
+/// Equal stamps make equal publishes of one user through one node the same message.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Stamp {
+    /// Microseconds since the Unix epoch, on the node's clock.
+    pub sent_at: u64,
+    pub salt: u32,
+}
+
+/// Where a page of history starts.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Start<'a> {
+    Latest,
+    Before(&'a str),
+    After(&'a str),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Answer<'a> {
+    /// Tagged [`CONNECTION`]. Sent first, and again at every [`HEARTBEAT`].
+    Hello(Hello),
+    Published(Receipt),
+    Page(#[serde(borrow)] Page<'a>),
+    /// No message after `cursor` will be missed.
+    Subscribed {
+        cursor: &'a str,
+    },
+    /// `cursor` resumes just after `message`.
+    Event {
+        message: Message<'a>,
+        cursor: &'a str,
+    },
+    /// Ends the operation or subscription, or with [`CONNECTION`] the connection.
+    Refused(Refusal),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Hello {
+    pub node: NodeId,
+    /// The sender of what this connection publishes.
+    pub user: String,
+    /// The node's clock, in microseconds since the Unix epoch.
+    pub now: u64,
+}
+
+/// Says that a message is on the disks of `copies`.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Receipt {
+    pub id: MessageId,
+    /// Microseconds since the Unix epoch.
+    pub sent_at: u64,
+    pub copies: ArrayVec<NodeId, 5>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Page<'a> {
+    /// Oldest first.
+    pub messages: Vec<Message<'a>>,
+    pub older: Option<&'a str>,
+    pub newer: &'a str,
+    /// Reading on in the same direction would find more now.
+    pub more: bool,
+    /// False only if `partial` was asked for and too few keepers answered.
+    pub complete: bool,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Message<'a> {
+    pub id: MessageId,
+    /// Microseconds since the Unix epoch.
+    pub sent_at: u64,
+    pub origin: NodeId,
+    pub sender: &'a str,
+    #[serde(with = "serde_bytes")]
+    pub payload: &'a [u8],
+}
+
+/// Appends a tag, a request or an answer to `frame`.
+pub fn put(frame: &mut Vec<u8>, value: &impl Serialize) {
+    postcard::to_io(value, frame).expect("wire types encode without error");
+}
+
+/// The items of one WebSocket message. Ends after the first error.
+pub fn items<'a, T: Deserialize<'a>>(
+    mut frame: &'a [u8],
+) -> impl Iterator<Item = Result<(Tag, T), postcard::Error>> {
+    std::iter::from_fn(move || {
+        let bytes = Some(std::mem::take(&mut frame)).filter(|bytes| !bytes.is_empty())?;
+        Some(postcard::take_from_bytes(bytes).map(|(item, rest)| {
+            frame = rest;
+            item
+        }))
+    })
+}

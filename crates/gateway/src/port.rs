@@ -1,0 +1,70 @@
+//! The boundary between the gateway's threads and the shell's event loop.
+//!
+//! The shell calls [`start`](crate::start)`(&config, host)`, which returns the [`Port`]. Whenever
+//! [`Host::wake`] is called it drains [`Port::take_commands`] into the core, and after each batch
+//! of the core's outputs it calls [`Port::deliver`]. Neither call blocks.
+
+use std::net::SocketAddr;
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
+
+use base::NodeId;
+use mesh::{Call, Command, Reply};
+use serde::Serialize;
+
+use crate::service::Switch;
+use crate::workers::Workers;
+
+/// What the gateway needs from the node around it.
+pub struct Host {
+    pub id: NodeId,
+    /// The folder of the config file. Tokens and users are kept here.
+    pub home: PathBuf,
+    /// The node's data folder. Idempotency keys are kept in a folder below it.
+    pub data: PathBuf,
+    /// Called from any thread when the queue of commands stops being empty. A call that comes
+    /// while the event loop is busy must still wake it afterwards.
+    pub wake: Box<dyn Fn() + Send + Sync>,
+    pub traffic: Arc<Traffic>,
+}
+
+/// The shell's totals since it started, shown among the core's in `/v1/status` and `/metrics`.
+#[derive(Debug, Default, Serialize)]
+pub struct Traffic {
+    /// UDP payload, with QUIC's overhead and retransmissions.
+    pub wire_bytes_sent: AtomicU64,
+    pub wire_bytes_received: AtomicU64,
+    /// The encoded length of the ledger's frames.
+    pub checkpoint_bytes_sent: AtomicU64,
+}
+
+/// The shell's end of a running gateway. Dropping it closes the API.
+pub struct Port {
+    pub(crate) switch: Arc<Switch>,
+    pub(crate) workers: Arc<Workers>,
+    pub(crate) address: SocketAddr,
+}
+
+impl Port {
+    /// Where the API listens.
+    pub fn address(&self) -> SocketAddr {
+        self.address
+    }
+
+    /// Moves every waiting command to the end of `batch`, oldest first.
+    pub fn take_commands(&self, batch: &mut Vec<(Call, Command)>) {
+        self.switch.take_commands(batch);
+    }
+
+    /// Hands over the core's replies, in order, and leaves `batch` empty.
+    pub fn deliver(&self, batch: &mut Vec<(Call, Reply)>) {
+        self.switch.deliver(batch);
+    }
+}
+
+impl Drop for Port {
+    fn drop(&mut self) {
+        self.workers.stop();
+    }
+}
