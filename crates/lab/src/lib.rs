@@ -1,1 +1,7 @@
 //! Local clusters, load, adversaries and the promise checker.
+
+pub mod checker;
+mod payload;
+pub mod plan;
+pub mod report;
+pub mod workload;

@@ -1,0 +1,71 @@
+//! Broken promises: all are counted, and the first few of each kind are described.
+
+use std::collections::BTreeMap;
+
+const EXAMPLES: usize = 3;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, thiserror::Error)]
+pub enum Violation {
+    #[error("an acknowledgement does not name three distinct stores")]
+    TooFewCopies,
+    #[error("a message is not what was published")]
+    Forged,
+    #[error("one publish became two messages")]
+    TwoIds,
+    #[error("a message was delivered twice")]
+    DeliveredTwice,
+    #[error("an acknowledged message never reached a subscriber")]
+    NotDelivered,
+    #[error("a page is out of order or too long")]
+    BadPage,
+    #[error("a page lacks an acknowledged message")]
+    Hole,
+    #[error("a request was never answered")]
+    Silence,
+    #[error("acknowledged messages cannot be read back")]
+    Unreadable,
+    #[error("an acknowledged message is on fewer than three disks")]
+    NotOnDisk,
+    #[error("a checkpoint does not verify")]
+    BadCheckpoint,
+    #[error("a checkpoint rolled back")]
+    RolledBack,
+    #[error("two sides of a link disagree on its checkpoint")]
+    Disagreement,
+    #[error("a node failed by itself")]
+    NodeFailed,
+}
+
+#[derive(Clone, Debug, Default)]
+pub struct Violations(BTreeMap<Violation, (u64, Vec<String>)>);
+
+impl Violations {
+    pub fn add(&mut self, kind: Violation, describe: impl FnOnce() -> String) {
+        let (count, examples) = self.0.entry(kind).or_default();
+        *count += 1;
+        if examples.len() < EXAMPLES {
+            examples.push(describe());
+        }
+    }
+
+    pub fn merge(&mut self, other: Self) {
+        for (kind, (more, described)) in other.0 {
+            let (count, examples) = self.0.entry(kind).or_default();
+            *count += more;
+            examples.extend(described);
+            examples.truncate(EXAMPLES);
+        }
+    }
+
+    pub fn kinds(&self) -> Vec<Violation> {
+        self.0.keys().copied().collect()
+    }
+
+    /// One line for each kind.
+    pub fn lines(&self) -> Vec<String> {
+        let line = |(kind, (count, examples)): (_, &(u64, Vec<String>))| {
+            format!("{kind} ({count} in all): {}", examples.join("; "))
+        };
+        self.0.iter().map(line).collect()
+    }
+}

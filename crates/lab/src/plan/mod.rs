@@ -1,0 +1,185 @@
+//! Everything that a workload's seed decides: who subscribes to what, who fails, who asks when.
+//!
+//! Nodes are numbered: stores first, then the other honest nodes, then each group of adversaries.
+//! Topics are numbered from the busiest. Times count from the start of the traffic.
+
+mod random;
+mod schedule;
+
+use std::ops::Range;
+use std::time::Duration;
+
+use anyhow::{Result, ensure};
+use fastrand::Rng;
+
+use crate::workload::{Adversary, AdversaryKind, FaultKind, FaultRole, Workload};
+use random::Weighted;
+pub use schedule::{Lane, Op, OpKind, Schedule};
+
+/// How long one sybil identity asks for work before it is thrown away.
+pub const SYBIL_LIFE: Duration = Duration::from_secs(2);
+
+pub struct Plan {
+    pub workload: Workload,
+    /// In the order of their starts.
+    pub outages: Vec<Outage>,
+    pub gangs: Vec<Gang>,
+    /// Honest nodes, busiest first.
+    by_activity: Vec<u32>,
+    activity: Weighted,
+    subscribers: Vec<u32>,
+    /// Where each topic's subscribers start, and where the last one's end.
+    subscriber_starts: Vec<usize>,
+}
+
+/// A fault, with its victims chosen.
+#[derive(Clone, Debug)]
+pub struct Outage {
+    pub kind: FaultKind,
+    pub nodes: Vec<u32>,
+    /// Ends with the traffic at the latest, or at [`Duration::MAX`] for nodes that never return.
+    pub during: Range<Duration>,
+}
+
+/// The adversaries of one `[[adversary]]` table.
+#[derive(Clone, Debug)]
+pub struct Gang {
+    pub kind: AdversaryKind,
+    pub nodes: Range<u32>,
+    pub requests_per_s: f64,
+    pub during: Range<Duration>,
+}
+
+impl Gang {
+    /// When `node` makes requests. Sybils take turns; the others are active all along.
+    pub fn turn(&self, node: u32) -> Range<Duration> {
+        if self.kind != AdversaryKind::Sybil {
+            return self.during.clone();
+        }
+        let start = self.during.start + self.stagger() * (node - self.nodes.start);
+        start..(start + SYBIL_LIFE.max(self.stagger())).min(self.during.end)
+    }
+
+    fn stagger(&self) -> Duration {
+        ((self.during.end - self.during.start) / self.nodes.len() as u32)
+            .max(Duration::from_nanos(1))
+    }
+
+    /// The nodes whose turn it is.
+    fn active(&self, at: Duration) -> Range<u32> {
+        if self.kind != AdversaryKind::Sybil {
+            return self.nodes.clone();
+        }
+        let turns = |span: Duration| span.div_duration_f64(self.stagger()) as u32;
+        let last = turns(at.saturating_sub(self.during.start)).min(self.nodes.len() as u32 - 1);
+        let first = (last + 1).saturating_sub(turns(SYBIL_LIFE).max(1));
+        self.nodes.start + first..self.nodes.start + last + 1
+    }
+}
+
+impl Plan {
+    pub fn new(workload: Workload) -> Result<Self> {
+        workload.validate()?;
+        let mut rng = Rng::with_seed(workload.seed);
+        let (nodes, traffic) = (workload.network.nodes, &workload.traffic);
+        let mut by_activity: Vec<u32> = (0..nodes).collect();
+        rng.shuffle(&mut by_activity);
+        let outages = choose_victims(&workload, &mut rng.fork())?;
+
+        let (mut subscribers, mut subscriber_starts) = (Vec::new(), vec![0]);
+        let mut pool: Vec<u32> = (0..nodes).collect();
+        for topic in 0..traffic.topics {
+            let count = random::subscriber_count(traffic.subscriber_nodes, topic, traffic.topics);
+            let chosen = draw(&mut pool, count.min(nodes) as usize, &mut rng);
+            chosen.sort_unstable();
+            subscribers.extend_from_slice(chosen);
+            subscriber_starts.push(subscribers.len());
+        }
+
+        let gang = |next: &mut u32, adversary: &Adversary| {
+            let nodes = *next..*next + adversary.count;
+            *next = nodes.end;
+            let during = Duration::from_secs_f64(adversary.at_s)..workload.duration();
+            let Adversary { kind, requests_per_s, .. } = *adversary;
+            Some(Gang { kind, nodes, requests_per_s, during })
+        };
+        let gangs = workload.adversaries.iter().scan(nodes, gang).collect();
+        let activity = Weighted::zipf(0..nodes, traffic.node_skew);
+        Ok(Self { workload, outages, gangs, by_activity, activity, subscribers, subscriber_starts })
+    }
+
+    pub fn is_honest(&self, node: u32) -> bool {
+        node < self.workload.network.nodes
+    }
+
+    /// `None` for an honest node.
+    pub fn gang(&self, node: u32) -> Option<&Gang> {
+        self.gangs.iter().find(|gang| gang.nodes.contains(&node))
+    }
+
+    /// The name of a node in reports and in `cluster.json`.
+    pub fn node_name(node: u32) -> String {
+        format!("n{node}")
+    }
+
+    pub fn topic_name(topic: u32) -> String {
+        format!("t{topic}")
+    }
+
+    /// The honest nodes that subscribe to `topic`, in ascending order.
+    pub fn subscribers(&self, topic: u32) -> &[u32] {
+        &self.subscribers[self.subscriptions(topic)]
+    }
+
+    /// The numbers of the topic's subscriptions, in the order of [`Plan::subscribers`].
+    pub fn subscriptions(&self, topic: u32) -> Range<usize> {
+        self.subscriber_starts[topic as usize]..self.subscriber_starts[topic as usize + 1]
+    }
+
+    pub fn subscription_count(&self) -> usize {
+        self.subscribers.len()
+    }
+}
+
+/// Moves `count` random members of `pool` to its front, and returns them.
+fn draw<'a>(pool: &'a mut [u32], count: usize, rng: &mut Rng) -> &'a mut [u32] {
+    for place in 0..count {
+        pool.swap(place, rng.usize(place..pool.len()));
+    }
+    &mut pool[..count]
+}
+
+/// No node is the victim of two faults at once.
+fn choose_victims(workload: &Workload, rng: &mut Rng) -> Result<Vec<Outage>> {
+    let mut faults = workload.faults.clone();
+    faults.sort_by(|a, b| a.at_s.total_cmp(&b.at_s));
+    let mut outages: Vec<Outage> = Vec::new();
+    for fault in faults {
+        let start = Duration::from_secs_f64(fault.at_s);
+        let end = match fault.kind {
+            FaultKind::Destroy => Duration::MAX,
+            _ => (start + Duration::from_secs_f64(fault.for_s)).min(workload.duration()),
+        };
+        let candidates = match fault.role {
+            FaultRole::Store => 0..workload.network.stores,
+            FaultRole::Relay => workload.network.stores..workload.network.nodes,
+            FaultRole::Any => 0..workload.network.nodes,
+        };
+        let busy = outages.iter().filter(|outage| outage.during.end >= start);
+        let busy: base::Set<u32> = busy.flat_map(|outage| &outage.nodes).copied().collect();
+        let mut pool: Vec<u32> = candidates.filter(|node| !busy.contains(node)).collect();
+        ensure!(
+            pool.len() >= fault.count as usize,
+            "the fault at {} s has count = {}, but only {} nodes of its role are running then",
+            fault.at_s,
+            fault.count,
+            pool.len()
+        );
+        let nodes = draw(&mut pool, fault.count as usize, rng).to_vec();
+        outages.push(Outage { kind: fault.kind, nodes, during: start..end });
+    }
+    Ok(outages)
+}
+
+#[cfg(test)]
+mod tests;

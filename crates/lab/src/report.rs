@@ -1,0 +1,228 @@
+//! The result of a run, as JSON or as a table with each gate beside its figure.
+
+use std::collections::BTreeMap;
+use std::fmt;
+
+use serde::Serialize;
+
+use crate::checker::{Outcome, Outcomes, Tally};
+use crate::workload::{AdversaryKind, Workload};
+
+/// What the honest nodes spent while the traffic ran.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Costs {
+    /// Requests that one honest node throttled or refused for another's debt.
+    pub honest_throttles: u64,
+    /// Links between honest nodes, each counted once.
+    pub honest_links: f64,
+    pub wire_bytes: u64,
+    pub checkpoint_bytes: u64,
+    /// Links crossed, summed over `hop_publishes` publishes.
+    pub hops: u64,
+    pub hop_publishes: u64,
+    pub cpu_s: f64,
+    pub max_rss_mb: f64,
+}
+
+#[derive(Clone, Debug, Serialize)]
+pub struct Report {
+    pub workload: String,
+    pub seed: u64,
+    pub publishes: Publishes,
+    pub deliveries: Deliveries,
+    pub history: History,
+    /// Honest requests left out because their own node was down, cut off or recovering.
+    pub excused: u64,
+    pub honest_throttles: u64,
+    pub link_hours: f64,
+    pub adversary_share: f64,
+    pub adversaries: BTreeMap<AdversaryKind, Adversaries>,
+    pub receipt_byte_share: f64,
+    pub mean_hops: f64,
+    pub node_cpu_s: f64,
+    pub publishes_per_cpu_s: u64,
+    pub wire_bytes_per_publish: u64,
+    pub max_rss_mb: u64,
+    /// Figures that only one kind of run has.
+    #[serde(flatten)]
+    pub extras: BTreeMap<String, f64>,
+    pub violations: Vec<String>,
+}
+
+#[derive(Clone, Debug, Serialize)]
+pub struct Publishes {
+    pub offered: u64,
+    pub acknowledged: u64,
+    pub refused: u64,
+    pub unanswered: u64,
+    pub p50_ms: Option<f64>,
+    pub p99_ms: Option<f64>,
+    pub p999_ms: Option<f64>,
+    pub outcomes: Outcomes,
+}
+
+#[derive(Clone, Debug, Serialize)]
+pub struct Deliveries {
+    pub expected: u64,
+    pub arrived: u64,
+    pub p50_ms: Option<f64>,
+    pub p99_ms: Option<f64>,
+}
+
+#[derive(Clone, Debug, Serialize)]
+pub struct History {
+    pub offered: u64,
+    pub answered: u64,
+    pub p50_ms: Option<f64>,
+    pub p99_ms: Option<f64>,
+    pub outcomes: Outcomes,
+}
+
+#[derive(Clone, Debug, Serialize)]
+pub struct Adversaries {
+    pub share: f64,
+    pub outcomes: Outcomes,
+}
+
+impl Report {
+    pub fn new(workload: &Workload, mut tally: Tally, costs: Costs) -> Self {
+        let served: u64 = tally.served_late.values().sum();
+        let share = |kind| ratio(*tally.served_late.get(&kind).unwrap_or(&0) as f64, served as f64);
+        let adversaries: BTreeMap<_, _> = (tally.adversaries.into_iter())
+            .map(|(kind, outcomes)| (kind, Adversaries { share: share(Some(kind)), outcomes }))
+            .collect();
+        let (offered, acknowledged) = (tally.publishes.count(), tally.publishes.successes());
+        let unanswered = tally.publish_outcomes.of(Outcome::Unanswered);
+        Self {
+            workload: workload.name.clone(),
+            seed: workload.seed,
+            publishes: Publishes {
+                offered,
+                acknowledged,
+                refused: offered - acknowledged - unanswered,
+                unanswered,
+                p50_ms: tally.publishes.percentile_ms(50.0),
+                p99_ms: tally.publishes.percentile_ms(99.0),
+                p999_ms: tally.publishes.percentile_ms(99.9),
+                outcomes: tally.publish_outcomes,
+            },
+            deliveries: Deliveries {
+                expected: tally.deliveries.count(),
+                arrived: tally.deliveries.successes(),
+                p50_ms: tally.deliveries.percentile_ms(50.0),
+                p99_ms: tally.deliveries.percentile_ms(99.0),
+            },
+            history: History {
+                offered: tally.reads.count(),
+                answered: tally.reads.successes(),
+                p50_ms: tally.reads.percentile_ms(50.0),
+                p99_ms: tally.reads.percentile_ms(99.0),
+                outcomes: tally.read_outcomes,
+            },
+            excused: tally.excused,
+            honest_throttles: costs.honest_throttles,
+            link_hours: costs.honest_links * workload.duration_s / 3600.0,
+            adversary_share: adversaries.values().fold(0.0, |sum, kind| sum + kind.share),
+            adversaries,
+            receipt_byte_share: ratio(costs.checkpoint_bytes as f64, costs.wire_bytes as f64),
+            mean_hops: ratio(costs.hops as f64, costs.hop_publishes as f64),
+            node_cpu_s: costs.cpu_s,
+            publishes_per_cpu_s: ratio(tally.acknowledged as f64, costs.cpu_s) as u64,
+            wire_bytes_per_publish: costs.wire_bytes.checked_div(tally.acknowledged).unwrap_or(0),
+            max_rss_mb: costs.max_rss_mb.ceil() as u64,
+            extras: BTreeMap::new(),
+            violations: tally.violations.lines(),
+        }
+    }
+
+    /// The JSON on one line, or the table.
+    pub fn render(&self, json: bool) -> String {
+        if json { serde_json::to_string(self).expect("a report is JSON") } else { self.to_string() }
+    }
+
+    fn rows(&self) -> Vec<Row> {
+        let Self { publishes, deliveries, history, .. } = self;
+        let acknowledged = publishes.acknowledged * 1000 >= publishes.offered * 999;
+        let throttles = format!("{} in {:.1} link-hours", self.honest_throttles, self.link_hours);
+        let mut rows = vec![
+            Row::new("violations", self.violations.len()).gate("0", self.violations.is_empty()),
+            Row::part("publishes acknowledged", publishes.acknowledged, publishes.offered)
+                .gate("at least 99.9%", acknowledged),
+            Row::time("publish p50", publishes.p50_ms, None),
+            Row::time("publish p99", publishes.p99_ms, None),
+            Row::time("publish p99.9", publishes.p999_ms, None),
+            Row::part("deliveries arrived", deliveries.arrived, deliveries.expected),
+            Row::time("delivery p99", deliveries.p99_ms, Some(600.0)),
+            Row::part("history pages answered", history.answered, history.offered),
+            Row::time("history p99", history.p99_ms, Some(1000.0)),
+            Row::new("honest throttles", throttles).gate("0", self.honest_throttles == 0),
+            Row::share("adversaries' share of work", self.adversary_share),
+            Row::share("checkpoints' share of bytes", self.receipt_byte_share),
+            Row::new("mean hops", format!("{:.2}", self.mean_hops)),
+            Row::new("node CPU", format!("{:.1} s", self.node_cpu_s)),
+            Row::new("publishes per CPU-second", self.publishes_per_cpu_s),
+            Row::new("wire bytes per publish", self.wire_bytes_per_publish),
+            Row::new("largest node", format!("{} MB", self.max_rss_mb)),
+            Row::new("requests excused", self.excused),
+        ];
+        let extra = |(name, value): (&String, &f64)| {
+            Row::new(&name.replace('_', " "), (value * 100.0).round() / 100.0)
+        };
+        rows.extend(self.extras.iter().map(extra));
+        rows
+    }
+}
+
+struct Row {
+    name: String,
+    figure: String,
+    gate: String,
+}
+
+impl Row {
+    fn new(name: &str, figure: impl ToString) -> Self {
+        Self { name: name.to_owned(), figure: figure.to_string(), gate: String::new() }
+    }
+
+    fn gate(self, limit: &str, met: bool) -> Self {
+        Self { gate: format!("{} ({limit})", if met { "ok" } else { "MISSED" }), ..self }
+    }
+
+    fn part(name: &str, part: u64, whole: u64) -> Self {
+        let percent = 100.0 - 100.0 * ratio((whole - part) as f64, whole as f64);
+        Self::new(name, format!("{part} of {whole} ({percent:.2}%)"))
+    }
+
+    fn time(name: &str, ms: Option<f64>, limit: Option<f64>) -> Self {
+        let row = Self::new(name, ms.map_or("not served".into(), |ms| format!("{ms:.1} ms")));
+        let Some(limit) = limit else { return row };
+        row.gate(&format!("at most {limit} ms"), ms.is_some_and(|ms| ms <= limit))
+    }
+
+    fn share(name: &str, share: f64) -> Self {
+        Self::new(name, format!("{:.2}%", 100.0 * share)).gate("at most 5%", share <= 0.05)
+    }
+}
+
+impl fmt::Display for Report {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{}, seed {}", self.workload, self.seed)?;
+        for Row { name, figure, gate } in self.rows() {
+            write!(f, "\n  {}", format!("{name:<29} {figure:<32} {gate}").trim_end())?;
+        }
+        let honest = [("publishes", &self.publishes.outcomes), ("reads", &self.history.outcomes)];
+        let hostile = self.adversaries.iter().map(|(kind, of)| (kind.name(), &of.outcomes));
+        for (name, outcomes) in honest.into_iter().chain(hostile) {
+            if outcomes.0.keys().any(|&outcome| outcome != Outcome::Ok) {
+                let counts =
+                    outcomes.0.iter().map(|(outcome, count)| format!("{count} {outcome:?}"));
+                write!(f, "\n  {name}: {}", counts.collect::<Vec<_>>().join(", "))?;
+            }
+        }
+        self.violations.iter().try_for_each(|violation| write!(f, "\nVIOLATION: {violation}"))
+    }
+}
+
+fn ratio(part: f64, whole: f64) -> f64 {
+    if whole > 0.0 { part / whole } else { 0.0 }
+}

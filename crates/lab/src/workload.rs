@@ -1,0 +1,274 @@
+//! Workload files: the network to build, the traffic to offer and what to do to both.
+
+use std::path::Path;
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use base::{COPIES, MAX_PAYLOAD};
+use serde::{Deserialize, Serialize};
+
+const MAX_NODES: u32 = 1_000_000;
+const MAX_TOPICS: u32 = 10_000_000;
+const MAX_SECONDS: f64 = 7.0 * 86_400.0;
+const MAX_RATE: f64 = 10_000_000.0;
+/// The checker numbers operations with 32 bits.
+const MAX_OPERATIONS: f64 = 2e9;
+const MAX_PAGE: u32 = 500;
+
+#[derive(Clone, Debug, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Workload {
+    pub name: String,
+    pub seed: u64,
+    pub duration_s: f64,
+    pub network: Network,
+    pub traffic: Traffic,
+    #[serde(default, rename = "adversary")]
+    pub adversaries: Vec<Adversary>,
+    #[serde(default, rename = "fault")]
+    pub faults: Vec<Fault>,
+}
+
+#[derive(Clone, Debug, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Network {
+    /// Honest nodes, stores included.
+    pub nodes: u32,
+    pub stores: u32,
+    pub cells: Option<u32>,
+    #[serde(default)]
+    pub rtt_ms: f64,
+    #[serde(default)]
+    pub jitter_ms: f64,
+    #[serde(default)]
+    pub loss_percent: f64,
+}
+
+#[derive(Clone, Debug, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Traffic {
+    pub publishes_per_s: f64,
+    pub topics: u32,
+    pub topic_skew: f64,
+    pub node_skew: f64,
+    pub payload_bytes: PayloadBytes,
+    pub subscriber_nodes: SubscriberNodes,
+    pub history_reads_per_s: f64,
+    pub history_page: u32,
+    #[serde(default, rename = "burst")]
+    pub bursts: Vec<Burst>,
+}
+
+#[derive(Clone, Copy, Debug, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct PayloadBytes {
+    pub median: u32,
+    pub p99: u32,
+    pub max: u32,
+}
+
+#[derive(Clone, Copy, Debug, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct SubscriberNodes {
+    pub median: u32,
+    pub max: u32,
+}
+
+#[derive(Clone, Copy, Debug, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Burst {
+    pub at_s: f64,
+    pub for_s: f64,
+    pub factor: f64,
+    /// Sends the extra publishes to the busiest topic.
+    #[serde(default)]
+    pub one_topic: bool,
+}
+
+#[derive(Clone, Copy, Debug, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Adversary {
+    pub kind: AdversaryKind,
+    pub count: u32,
+    /// Of all `count` together.
+    pub requests_per_s: f64,
+    #[serde(default)]
+    pub at_s: f64,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum AdversaryKind {
+    Freeloader,
+    Liar,
+    NonSigner,
+    MinimalServer,
+    Sybil,
+}
+
+impl AdversaryKind {
+    pub fn name(self) -> &'static str {
+        match self {
+            Self::Freeloader => "freeloader",
+            Self::Liar => "liar",
+            Self::NonSigner => "non_signer",
+            Self::MinimalServer => "minimal_server",
+            Self::Sybil => "sybil",
+        }
+    }
+}
+
+#[derive(Clone, Copy, Debug, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Fault {
+    pub kind: FaultKind,
+    pub role: FaultRole,
+    pub count: u32,
+    pub at_s: f64,
+    #[serde(default)]
+    pub for_s: f64,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum FaultKind {
+    Kill,
+    Pause,
+    Partition,
+    /// A kill, and a restart on an empty disk.
+    Wipe,
+    /// A kill for good.
+    Destroy,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum FaultRole {
+    Store,
+    /// A node that does not store.
+    Relay,
+    Any,
+}
+
+impl Workload {
+    pub fn load(path: &Path) -> Result<Self> {
+        let parsed =
+            std::fs::read_to_string(path).map_err(Into::into).and_then(|t| Self::parse(&t));
+        parsed.with_context(|| format!("cannot use the workload {}", path.display()))
+    }
+
+    pub fn parse(text: &str) -> Result<Self> {
+        let workload: Self = toml::from_str(text)?;
+        workload.validate()?;
+        Ok(workload)
+    }
+
+    pub fn duration(&self) -> Duration {
+        Duration::from_secs_f64(self.duration_s)
+    }
+
+    pub fn validate(&self) -> Result<()> {
+        within("duration_s", self.duration_s, 0.1, MAX_SECONDS)?;
+        self.network.validate()?;
+        self.traffic.validate(self.duration_s)?;
+        for adversary in &self.adversaries {
+            within("adversary.count", adversary.count, 1, MAX_NODES)?;
+            within("adversary.requests_per_s", adversary.requests_per_s, 0.0, MAX_RATE)?;
+            within("adversary.at_s", adversary.at_s, 0.0, self.duration_s)?;
+        }
+        let adversaries: u64 = self.adversaries.iter().map(|a| u64::from(a.count)).sum();
+        within("the number of adversaries", adversaries, 0, MAX_NODES.into())?;
+        for fault in &self.faults {
+            within("fault.count", fault.count, 1, self.network.nodes)?;
+            within("fault.at_s", fault.at_s, 0.0, self.duration_s)?;
+            within("fault.for_s", fault.for_s, 0.0, MAX_SECONDS)?;
+        }
+        ensure!(
+            self.peak_rate() * self.duration_s <= MAX_OPERATIONS,
+            "the run has over {MAX_OPERATIONS} operations; lower the rates or duration_s"
+        );
+        Ok(())
+    }
+
+    /// Requests a second if every burst and adversary were active at once.
+    pub fn peak_rate(&self) -> f64 {
+        let extra: f64 = self.traffic.bursts.iter().map(|burst| burst.factor - 1.0).sum();
+        let hostile: f64 = self.adversaries.iter().map(|a| a.requests_per_s).sum();
+        self.traffic.publishes_per_s * (1.0 + extra) + self.traffic.history_reads_per_s + hostile
+    }
+}
+
+impl Network {
+    pub fn validate(&self) -> Result<()> {
+        within("nodes", self.nodes, COPIES as u32, MAX_NODES)?;
+        within("stores", self.stores, COPIES as u32, self.nodes)?;
+        if let Some(cells) = self.cells {
+            within("cells", cells, 1, self.stores)?;
+            ensure!(cells.is_power_of_two(), "cells must be a power of two, not {cells}");
+        }
+        within("rtt_ms", self.rtt_ms, 0.0, 10_000.0)?;
+        within("jitter_ms", self.jitter_ms, 0.0, 10_000.0)?;
+        within("loss_percent", self.loss_percent, 0.0, 100.0)
+    }
+}
+
+impl Traffic {
+    fn validate(&self, duration_s: f64) -> Result<()> {
+        within("publishes_per_s", self.publishes_per_s, 0.0, MAX_RATE)?;
+        within("topics", self.topics, 1, MAX_TOPICS)?;
+        within("topic_skew", self.topic_skew, 0.0, 10.0)?;
+        within("node_skew", self.node_skew, 0.0, 10.0)?;
+        let PayloadBytes { median, p99, max } = self.payload_bytes;
+        within("payload_bytes.max", max, crate::payload::MIN_LEN, MAX_PAYLOAD as u32)?;
+        within("payload_bytes.p99", p99, 1, max)?;
+        within("payload_bytes.median", median, 1, p99)?;
+        let SubscriberNodes { median, max } = self.subscriber_nodes;
+        within("subscriber_nodes.max", max, 0, MAX_NODES)?;
+        within("subscriber_nodes.median", median, 0, max)?;
+        within("history_reads_per_s", self.history_reads_per_s, 0.0, MAX_RATE)?;
+        within("history_page", self.history_page, 1, MAX_PAGE)?;
+        self.bursts.iter().try_for_each(|burst| {
+            within("burst.at_s", burst.at_s, 0.0, duration_s)?;
+            within("burst.for_s", burst.for_s, 0.0, MAX_SECONDS)?;
+            within("burst.factor", burst.factor, 1.0, 1000.0)
+        })
+    }
+}
+
+fn within<T: PartialOrd + std::fmt::Display>(key: &str, value: T, low: T, high: T) -> Result<()> {
+    ensure!(low <= value && value <= high, "{key} must be from {low} to {high}, not {value}");
+    Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const QUICK: &str = include_str!("../../../workloads/quick.toml");
+
+    #[test]
+    fn every_shipped_workload_is_valid() {
+        let folder = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../workloads");
+        for entry in folder.read_dir().unwrap() {
+            let workload = Workload::load(&entry.unwrap().path()).unwrap();
+            crate::plan::Plan::new(workload).unwrap();
+        }
+    }
+
+    #[test]
+    fn an_error_names_its_key() {
+        for (from, to, key) in [
+            ("stores = 8", "stores = 17", "stores"),
+            ("cells = 4", "cells = 3", "cells"),
+            ("loss_percent = 2.0", "loss_percent = nan", "loss_percent"),
+            ("duration_s = 30", "duration_s = -1", "duration_s"),
+            ("topics = 500", "topicz = 500", "topicz"),
+            ("p99 = 3000", "p99 = 30", "payload_bytes.median"),
+            ("\"freeloader\"", "\"thief\"", "thief"),
+            ("at_s = 10", "at_s = 99", "fault.at_s"),
+        ] {
+            let error = Workload::parse(&QUICK.replace(from, to)).unwrap_err();
+            assert!(format!("{error:#}").contains(key), "{to}: {error:#}");
+        }
+    }
+}
