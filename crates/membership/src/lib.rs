@@ -1,1 +1,28 @@
-//! The charter, invitations and the store directory.
+//! The charter, invitations and the store directory. No IO.
+//!
+//! A [`Charter`] names a network's founders. An operator holds an [`Invitation`], with which it
+//! invites other operators and gives each of its nodes a [`Credential`]. Stores list themselves
+//! in signed [`Record`]s, which [`Gossip`] spreads. A [`Directory`] is a pure function of a set
+//! of records, and says which [`Group`] of stores keeps each position of the ring.
+
+mod charter;
+mod credential;
+mod directory;
+mod error;
+mod eviction;
+mod gossip;
+mod invitation;
+pub mod mint;
+mod record;
+mod ring;
+mod signing;
+mod table;
+
+pub use charter::Charter;
+pub use credential::{Allowance, Chain, Credential, MAX_DEPTH, Member};
+pub use directory::{Directory, Store};
+pub use error::Error;
+pub use gossip::{Action, Gossip, Note};
+pub use invitation::Invitation;
+pub use record::{Record, Revocation};
+pub use ring::{Group, SLOTS, View, position};

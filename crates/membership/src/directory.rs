@@ -1,0 +1,269 @@
+//! A snapshot of the stores and their groups.
+
+use std::cmp::Reverse;
+use std::collections::BTreeMap;
+use std::net::SocketAddr;
+use std::sync::{Arc, Mutex, Weak};
+
+use arrayvec::ArrayVec;
+use base::{Map, NodeId, OperatorId, Span};
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
+
+use crate::credential::Seat;
+use crate::record::{Key, Listing};
+use crate::signing::{Remembered, Verifier};
+use crate::table::Table;
+use crate::{Charter, Credential, Error, Group, Member, Record, View, eviction, ring};
+
+static NO_GROUP: Group = Group { span: Span::ALL, keepers: ArrayVec::new_const(), view: View(0) };
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Store {
+    pub id: NodeId,
+    pub operator: OperatorId,
+    pub founder: OperatorId,
+    pub address: SocketAddr,
+    pub position: u64,
+    pub incarnation: u32,
+    /// False once it has left or been voted out.
+    pub live: bool,
+    slot: u8,
+    serial: u32,
+    operator_serial: u32,
+}
+
+impl Store {
+    fn new(listing: &Listing) -> Self {
+        let &Listing { id, ref credential, address, slot, incarnation, live } = listing;
+        let Member { operator, founder } = credential.member();
+        let operator_serial = credential.chain().grant().operators.start;
+        let position = ring::position(&id, slot);
+        let serial = credential.seat().serial;
+        Self {
+            id,
+            operator,
+            founder,
+            address,
+            position,
+            incarnation,
+            live,
+            slot,
+            serial,
+            operator_serial,
+        }
+    }
+
+    pub(crate) fn seat(&self) -> Seat {
+        Seat { founder: self.founder, serial: self.serial }
+    }
+
+    /// Two keys on one serial are one operator, so that overdrawing an allowance gains nothing.
+    pub(crate) fn shares_operator(&self, other: &Self) -> bool {
+        self.operator == other.operator
+            || (self.operator_serial, self.founder) == (other.operator_serial, other.founder)
+    }
+}
+
+/// What a set of records amounts to. Immutable, and cheap to clone.
+///
+/// Its serde form is the list of its records. Reading one checks no signature: pass the records
+/// of a file that you do not trust to [`Directory::verified`].
+#[derive(Clone, Default)]
+pub struct Directory(Arc<Snapshot>);
+
+#[derive(Default)]
+struct Snapshot {
+    table: Table,
+    version: u64,
+    /// In ring order, with the departed.
+    stores: Vec<Store>,
+    /// For each of `stores`, in the same order, the indexes of the groups that it is in.
+    kept: Map<NodeId, Vec<u32>>,
+    live: usize,
+    groups: Vec<Group>,
+    /// Where each group's span ends. Kept apart so that a search touches few cache lines.
+    ends: Vec<u64>,
+    lineage: Arc<Lineage>,
+}
+
+/// Work shared by all the snapshots that descend from one. Many nodes in one process, seeded with
+/// the same directory, check each signature once and hold each version once.
+#[derive(Default)]
+struct Lineage {
+    snapshots: Mutex<BTreeMap<u64, Weak<Snapshot>>>,
+    signatures: Remembered,
+}
+
+impl Directory {
+    /// Builds a directory from records that the caller signed or has checked.
+    pub fn with(records: impl IntoIterator<Item = Record>) -> Self {
+        let mut table = Table::default();
+        for record in records {
+            table.insert(record);
+        }
+        Self::default().successor(table)
+    }
+
+    /// Like [`Directory::with`], but checks every record first.
+    pub fn verified(
+        charter: &Charter,
+        records: impl IntoIterator<Item = Record>,
+    ) -> Result<Self, Error> {
+        let remembered = Remembered::default();
+        let verifier = Verifier::new(charter, &remembered);
+        let checked = records.into_iter().map(|record| record.check(&verifier).map(|()| record));
+        checked.collect::<Result<Vec<_>, _>>().map(Self::with)
+    }
+
+    pub fn records(&self) -> impl Iterator<Item = Record> {
+        self.0.table.records().cloned()
+    }
+
+    /// The number of live stores.
+    pub fn len(&self) -> usize {
+        self.0.live
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.len() == 0
+    }
+
+    /// A digest of every record. It has no order; zero is the empty directory's.
+    pub fn version(&self) -> u64 {
+        self.0.version
+    }
+
+    /// Finds departed stores too.
+    pub fn store(&self, id: &NodeId) -> Option<&Store> {
+        self.0.kept.get_index_of(id).map(|at| &self.0.stores[at])
+    }
+
+    /// The live stores, in ring order.
+    pub fn stores(&self) -> impl Iterator<Item = &Store> + Clone {
+        self.0.stores.iter().filter(|store| store.live)
+    }
+
+    /// The group that keeps `position`. It has no keepers if there are no stores.
+    pub fn group(&self, position: u64) -> &Group {
+        self.0.groups.get(self.group_index(position)).unwrap_or(&NO_GROUP)
+    }
+
+    /// Every group, in ring order.
+    pub fn groups(&self) -> &[Group] {
+        &self.0.groups
+    }
+
+    /// The groups that overlap `span`, in order from its start.
+    pub fn groups_in(&self, span: Span) -> impl Iterator<Item = &Group> + Clone {
+        let (before, after) = self.0.groups.split_at(self.group_index(span.first));
+        after.iter().chain(before).take_while(move |group| group.span.overlaps(&span))
+    }
+
+    /// The groups that `id` is a keeper in.
+    pub fn groups_of<'a>(
+        &'a self,
+        id: &NodeId,
+    ) -> impl Iterator<Item = &'a Group> + Clone + use<'a> {
+        self.0.kept.get(id).into_iter().flatten().map(|&at| &self.0.groups[at as usize])
+    }
+
+    /// The slot that `id` already has, or else the one that best evens out the ring.
+    pub fn choose_slot(&self, id: &NodeId) -> u8 {
+        self.store(id).map_or_else(|| ring::best_slot(id, &self.0.ends), |store| store.slot)
+    }
+
+    /// Whether an invitation in the credential's chain has been revoked.
+    pub fn is_revoked(&self, credential: &Credential) -> bool {
+        let founder = credential.chain().founder();
+        credential.chain().grants().any(|grant| {
+            let seat = Seat { founder, serial: grant.operators.start };
+            self.0.table.get(&Key::Revocation(seat)).is_some()
+        })
+    }
+
+    /// The live store that is listed under this credential's serial. While that is another
+    /// node, the credential's owner cannot join.
+    pub fn holder(&self, credential: &Credential) -> Option<&Store> {
+        let listing = self.0.table.get(&Key::Listing(credential.seat()))?.as_listing()?;
+        self.store(&listing.id).filter(|store| store.live)
+    }
+
+    /// Like [`Credential::verify`], but skips the signatures that it has checked before.
+    pub fn verify(
+        &self,
+        charter: &Charter,
+        credential: &Credential,
+        node: &NodeId,
+    ) -> Result<Member, Error> {
+        credential.check(&self.verifier(charter), node)
+    }
+
+    pub(crate) fn verifier<'a>(&'a self, charter: &'a Charter) -> Verifier<'a> {
+        Verifier::new(charter, &self.0.lineage.signatures)
+    }
+
+    pub(crate) fn table(&self) -> &Table {
+        &self.0.table
+    }
+
+    /// The directory of `table`, in the same lineage as this one.
+    pub(crate) fn successor(&self, table: Table) -> Self {
+        let version = table.version();
+        if version == self.version() {
+            return self.clone();
+        }
+        let mut snapshots = self.0.lineage.snapshots.lock().expect("no holder panics");
+        if let Some(snapshot) = snapshots.get(&version).and_then(Weak::upgrade) {
+            return Self(snapshot);
+        }
+        let snapshot = Arc::new(Snapshot::build(table, version, self.0.lineage.clone()));
+        snapshots.retain(|_, snapshot| snapshot.strong_count() > 0);
+        snapshots.insert(version, Arc::downgrade(&snapshot));
+        Self(snapshot)
+    }
+
+    fn group_index(&self, position: u64) -> usize {
+        let at = self.0.ends.partition_point(|&end| end < position);
+        if at == self.0.ends.len() { 0 } else { at }
+    }
+}
+
+impl Snapshot {
+    fn build(table: Table, version: u64, lineage: Arc<Lineage>) -> Self {
+        let listings = table.records().filter_map(Record::as_listing);
+        let mut stores: Vec<_> = listings.map(Store::new).collect();
+        // A node with several credentials is listed under each. Its latest word counts.
+        stores.sort_by_cached_key(|store| (store.id, Reverse(store.incarnation), store.live));
+        stores.dedup_by_key(|store| store.id);
+        stores.sort_by_cached_key(|store| store.position);
+        stores.shrink_to_fit();
+        eviction::apply(&mut stores, table.records().filter_map(Record::as_ballot));
+
+        let live: Vec<_> = stores.iter().filter(|store| store.live).collect();
+        let groups = ring::groups(&live);
+        let mut kept: Map<_, _> = stores.iter().map(|store| (store.id, Vec::new())).collect();
+        for (at, group) in (0..).zip(&groups) {
+            group.keepers.iter().for_each(|keeper| kept[keeper].push(at));
+        }
+        let ends = groups.iter().map(|group| group.span.last).collect();
+        Self { table, version, live: live.len(), stores, kept, groups, ends, lineage }
+    }
+}
+
+impl std::fmt::Debug for Directory {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        write!(f, "Directory({:016x}, {} stores)", self.version(), self.len())
+    }
+}
+
+impl Serialize for Directory {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        self.records().collect::<Vec<_>>().serialize(serializer)
+    }
+}
+
+impl<'de> Deserialize<'de> for Directory {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        Vec::deserialize(deserializer).map(Self::with)
+    }
+}

@@ -1,0 +1,265 @@
+//! Spreads the directory's records: announce a version, and let the neighbours pull.
+//!
+//! A node that has changed tells each neighbour its new version. A node that hears of a version it
+//! never held pulls from one such neighbour at a time (see `pull`), so a record reaches each node
+//! once, however many links it has. `own` holds what a node signs itself.
+
+mod note;
+mod own;
+mod pace;
+mod pull;
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::time::Duration;
+
+use base::{Identity, Instant, Map, NodeId, codec};
+
+pub use note::Note;
+use pace::Pace;
+use pull::Pull;
+
+use crate::credential::Seat;
+use crate::table::Table;
+use crate::{Charter, Directory, Record};
+
+/// The format of saved records.
+const FORMAT: u8 = 1;
+/// Snapshots are built, and pulls begun, this often at most, after a burst of three.
+const ROUND: Duration = Duration::from_millis(400);
+const ROUND_BURST: Duration = Duration::from_millis(1200);
+const RECONCILE_EVERY: Duration = Duration::from_secs(2);
+/// Own versions remembered. A neighbour that announces one of them has nothing new.
+const PAST_VERSIONS: usize = 16;
+
+#[derive(Debug)]
+pub enum Action {
+    Send {
+        peer: NodeId,
+        note: Note,
+    },
+    /// Store `value` under `key`, or delete the key. [`Gossip::new`] takes the pairs back.
+    Save {
+        key: Vec<u8>,
+        value: Option<Vec<u8>>,
+    },
+    /// [`Gossip::directory`] is a new one.
+    Changed,
+}
+
+#[derive(Default)]
+struct Peer {
+    /// Of the latest announcement heard.
+    sequence: u64,
+    version: u64,
+    /// Whether it may hold records that we lack.
+    ahead: bool,
+    /// Pulls from it that failed in a row.
+    strikes: u8,
+    rests_until: Instant,
+    reconciled: Pace,
+    served: Pace,
+}
+
+/// One node's part in keeping the directory. After any call, drain [`Gossip::poll`].
+pub struct Gossip {
+    charter: Arc<Charter>,
+    identity: Arc<Identity>,
+    directory: Directory,
+    /// The directory's records and, if `unpublished`, some that came since.
+    table: Table,
+    unpublished: bool,
+    past_versions: VecDeque<u64>,
+    /// Rises with each change, and across restarts need not, since links start afresh.
+    sequence: u64,
+    peers: Map<NodeId, Peer>,
+    /// False only if no peer is ahead, which keeps idle ticks from scanning them.
+    behind: bool,
+    pull: Option<Box<Pull>>,
+    pulls: u32,
+    pulling: Pace,
+    publishing: Pace,
+    synced: bool,
+    /// Of the credential given to `join`.
+    seat: Option<Seat>,
+    /// Set by `leave`, after which `join` does nothing.
+    left: bool,
+    actions: VecDeque<Action>,
+}
+
+impl Gossip {
+    /// Starts from the records of `seed_directory` and those `saved`, and trusts both.
+    pub fn new(
+        charter: Arc<Charter>,
+        identity: Arc<Identity>,
+        seed_directory: Directory,
+        saved: Vec<(Vec<u8>, Vec<u8>)>,
+        now: Instant,
+    ) -> Self {
+        let mut table = seed_directory.table().clone();
+        let mut actions = VecDeque::new();
+        for (key, value) in saved {
+            match codec::decode(&value) {
+                Ok((FORMAT, record)) => _ = table.insert(record),
+                // The neighbours have another copy.
+                _ => actions.push_back(Action::Save { key, value: None }),
+            }
+        }
+        let directory = seed_directory.successor(table);
+        Self {
+            charter,
+            identity,
+            table: directory.table().clone(),
+            directory,
+            unpublished: false,
+            past_versions: VecDeque::new(),
+            sequence: 1,
+            peers: Map::default(),
+            behind: false,
+            pull: None,
+            pulls: 0,
+            pulling: Pace::starting(now),
+            publishing: Pace::starting(now),
+            synced: false,
+            seat: None,
+            left: false,
+            actions,
+        }
+    }
+
+    pub fn directory(&self) -> &Directory {
+        &self.directory
+    }
+
+    /// Whether the directory has matched or absorbed a neighbour's since the start.
+    pub fn is_synced(&self) -> bool {
+        self.synced
+    }
+
+    pub fn link_up(&mut self, now: Instant, peer: NodeId, their_version: u64) {
+        self.link_down(peer);
+        self.peers.insert(peer, Peer::default());
+        if their_version != self.directory.version() {
+            // Ours may have changed since the greeting that carried it was sent.
+            self.announce(peer);
+        }
+        self.on_version(peer, 0, their_version);
+        self.tick(now);
+    }
+
+    pub fn link_down(&mut self, peer: NodeId) {
+        self.peers.swap_remove(&peer);
+        self.pull.take_if(|pull| pull.peer == peer);
+    }
+
+    pub fn on_note(&mut self, now: Instant, peer: NodeId, note: Note) {
+        if !self.peers.contains_key(&peer) {
+            return;
+        }
+        match note {
+            Note::Version { sequence, version } => self.on_version(peer, sequence, version),
+            Note::Compare { pull, first, digests } => {
+                self.on_compare(now, peer, pull, first, &digests);
+            }
+            Note::Want { pull, ids } => self.on_want(now, peer, pull, &ids),
+            Note::Offer { pull, ids, rest } if self.is_pulling(peer, pull) => {
+                self.on_offer(now, ids, rest);
+            }
+            Note::Records { pull, records } if self.is_pulling(peer, pull) => {
+                self.on_records(now, records);
+            }
+            Note::Busy { pull } if self.is_pulling(peer, pull) => self.fail_pull(now),
+            // An answer to a pull that is over.
+            Note::Offer { .. } | Note::Records { .. } | Note::Busy { .. } => {}
+        }
+        self.tick(now);
+    }
+
+    /// Compares directories with `peer`, because something suggests that they differ.
+    pub fn reconcile(&mut self, now: Instant, peer: NodeId) {
+        let Some(state) = self.peers.get_mut(&peer) else { return };
+        if state.reconciled.allow(now, RECONCILE_EVERY, RECONCILE_EVERY) {
+            let (sequence, version) = (state.sequence, state.version);
+            self.announce(peer);
+            self.on_version(peer, sequence, version);
+            self.tick(now);
+        }
+    }
+
+    /// Call about twice a second.
+    pub fn tick(&mut self, now: Instant) {
+        if self.pull.as_ref().is_some_and(|pull| pull.deadline <= now) {
+            self.fail_pull(now);
+        }
+        // Half a pull would make a ring that no other node has.
+        if self.pull.is_some() {
+            return;
+        }
+        if self.unpublished && self.publishing.allow(now, ROUND, ROUND_BURST) {
+            self.publish();
+        }
+        if self.behind && !self.unpublished {
+            self.start_pull(now);
+        }
+    }
+
+    pub fn poll(&mut self) -> Option<Action> {
+        let action = self.actions.pop_front();
+        if action.is_none() {
+            self.actions.shrink_to_fit();
+        }
+        action
+    }
+
+    fn on_version(&mut self, peer: NodeId, sequence: u64, version: u64) {
+        let ahead = !self.has_held(version);
+        self.synced |= version == self.directory.version();
+        let state = &mut self.peers[&peer];
+        if sequence >= state.sequence {
+            // Until one neighbour has been matched or pulled, even an older one is worth a pull.
+            (state.sequence, state.version, state.ahead) =
+                (sequence, version, ahead || !self.synced);
+            self.behind |= state.ahead;
+        }
+    }
+
+    fn has_held(&self, version: u64) -> bool {
+        version == self.directory.version() || self.past_versions.contains(&version)
+    }
+
+    /// Adds a record that has been checked, or that this node signed.
+    fn accept(&mut self, record: Record) {
+        if self.table.insert(record.clone()) {
+            let (key, value) = (codec::encode(&record.key()), codec::encode(&(FORMAT, record)));
+            self.actions.push_back(Action::Save { key, value: Some(value) });
+            self.unpublished = true;
+        }
+    }
+
+    fn publish(&mut self) {
+        self.past_versions.truncate(PAST_VERSIONS - 1);
+        self.past_versions.push_front(self.directory.version());
+        self.directory = self.directory.successor(self.table.clone());
+        self.table = self.directory.table().clone();
+        self.unpublished = false;
+        self.sequence += 1;
+        self.actions.push_back(Action::Changed);
+        let (sequence, version) = (self.sequence, self.directory.version());
+        for (&peer, state) in &mut self.peers {
+            state.ahead &= state.version != version;
+            self.actions
+                .push_back(Action::Send { peer, note: Note::Version { sequence, version } });
+        }
+    }
+
+    fn announce(&mut self, peer: NodeId) {
+        self.send(
+            peer,
+            Note::Version { sequence: self.sequence, version: self.directory.version() },
+        );
+    }
+
+    fn send(&mut self, peer: NodeId, note: Note) {
+        self.actions.push_back(Action::Send { peer, note });
+    }
+}

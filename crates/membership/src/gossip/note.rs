@@ -1,0 +1,46 @@
+//! What neighbours say to each other about the directory.
+
+use serde::{Deserialize, Serialize};
+
+use crate::Record;
+use crate::record::RecordId;
+
+/// The most ids in an offer: 144 KiB.
+pub const MAX_OFFER: usize = 12_288;
+/// The most records in one note: about 21 KB, and under 160 KB if each is as large as can be.
+pub const BATCH: usize = 64;
+
+/// `pull` is the asker's number for an exchange, which the answers repeat.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Note {
+    /// The sender's directory changed. `sequence` tells the latest of these.
+    Version {
+        sequence: u64,
+        version: u64,
+    },
+    /// The digests of the sender's buckets, from bucket `first` to the last.
+    Compare {
+        pull: u32,
+        first: u8,
+        digests: Vec<u64>,
+    },
+    /// The ids in the buckets that differ, up to bucket `rest` if they did not all fit.
+    Offer {
+        pull: u32,
+        ids: Vec<RecordId>,
+        rest: Option<u8>,
+    },
+    Want {
+        pull: u32,
+        ids: Vec<RecordId>,
+    },
+    /// Answers one `Want`, without the records that have been superseded since.
+    Records {
+        pull: u32,
+        records: Vec<Record>,
+    },
+    /// The asker is past its rate.
+    Busy {
+        pull: u32,
+    },
+}

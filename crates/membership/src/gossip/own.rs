@@ -1,0 +1,113 @@
+//! The records that start at this node: its listing, its ballot and its operator's revocations.
+
+use std::net::SocketAddr;
+
+use base::{Instant, NodeId};
+
+use super::Gossip;
+use crate::record::{Ballot, Key, Listing, MAX_VOTES};
+use crate::{Credential, Error, Record, Revocation, Store};
+
+impl Gossip {
+    /// Lists this node as a store, unless its listing is live and current.
+    ///
+    /// Does nothing after [`leave`](Self::leave), while another store is the serial's
+    /// [holder](crate::Directory::holder), or if the credential was revoked before its first use.
+    pub fn join(&mut self, now: Instant, credential: Credential, address: SocketAddr) {
+        let id = self.identity.id();
+        if self.left
+            || self.directory.holder(&credential).is_some_and(|holder| holder.id != id)
+            || self.is_unadmitted(&id, &credential)
+        {
+            return;
+        }
+        self.seat = Some(credential.seat());
+        let seated = self.table.get(&Key::Listing(credential.seat())).and_then(Record::as_listing);
+        let listed = self.directory.store(&id);
+        let is_current = |seated: &Listing| {
+            (seated.id, seated.address, seated.live) == (id, address, true)
+                && listed.is_none_or(|store| {
+                    store.incarnation < seated.incarnation
+                        || store.incarnation == seated.incarnation && store.live
+                })
+        };
+        if seated.is_some_and(is_current) {
+            return;
+        }
+        let latest = seated.map(|own| own.incarnation).max(listed.map(|own| own.incarnation));
+        let Some(incarnation) = latest.unwrap_or(0).checked_add(1) else { return };
+        let slot = self.directory.choose_slot(&id);
+        self.list(now, Listing { id, credential, address, slot, incarnation, live: true });
+    }
+
+    /// Takes this store out of the directory until its process starts again.
+    pub fn leave(&mut self, now: Instant) {
+        self.left = true;
+        if let Some(listing) = self.own_listing().filter(|listing| listing.live) {
+            self.list(now, Listing { live: false, ..listing.clone() });
+        }
+    }
+
+    /// Votes that `store`, a fellow keeper, has gone for good. Three such votes remove it.
+    pub fn vote_out(&mut self, now: Instant, store: NodeId) {
+        let id = self.identity.id();
+        if store != id && self.directory.groups_of(&id).any(|group| group.keepers.contains(&store))
+        {
+            self.vote(now, store, true);
+        }
+    }
+
+    /// Withdraws the vote against `store`, if there is one, because it has been heard from.
+    /// Otherwise three silences that were months apart could add up.
+    pub fn pardon(&mut self, now: Instant, store: NodeId) {
+        self.vote(now, store, false);
+    }
+
+    /// Spreads a revocation made with [`crate::Invitation::revoke`].
+    pub fn revoke(&mut self, now: Instant, revocation: Revocation) -> Result<(), Error> {
+        let record = Record::from(revocation);
+        record.check(&self.directory.verifier(&self.charter))?;
+        self.originate(now, record);
+        Ok(())
+    }
+
+    pub(super) fn is_unadmitted(&self, id: &NodeId, credential: &Credential) -> bool {
+        self.directory.store(id).is_none() && self.directory.is_revoked(credential)
+    }
+
+    fn vote(&mut self, now: Instant, store: NodeId, out: bool) {
+        let Some(store) = self.directory.store(&store).filter(|store| store.live) else { return };
+        let Some(Listing { id: voter, credential, .. }) = self.own_listing() else { return };
+        let last = self.table.get(&Key::Ballot(credential.seat())).and_then(Record::as_ballot);
+        let own = last.filter(|ballot| ballot.voter == *voter);
+        let mut against = own.map_or_else(Vec::new, |ballot| ballot.against.clone());
+        let vote = (store.id, store.incarnation);
+        if against.contains(&vote) == out {
+            return;
+        }
+        against.retain(|(id, incarnation)| {
+            *id != store.id
+                && self.directory.store(id).is_some_and(|other| other.incarnation == *incarnation)
+        });
+        against.extend(out.then_some(vote));
+        against.drain(..against.len().saturating_sub(MAX_VOTES));
+        let sequence = last.map_or(0, |ballot| ballot.sequence.saturating_add(1));
+        let ballot = Ballot { voter: *voter, credential: credential.clone(), sequence, against };
+        self.originate(now, Record::ballot(&self.charter.network(), &self.identity, ballot));
+    }
+
+    fn own_listing(&self) -> Option<&Listing> {
+        let id = self.identity.id();
+        let seat = self.seat.or_else(|| self.directory.store(&id).map(Store::seat))?;
+        self.table.get(&Key::Listing(seat))?.as_listing().filter(|listing| listing.id == id)
+    }
+
+    fn list(&mut self, now: Instant, listing: Listing) {
+        self.originate(now, Record::listing(&self.charter.network(), &self.identity, listing));
+    }
+
+    fn originate(&mut self, now: Instant, record: Record) {
+        self.accept(record);
+        self.tick(now);
+    }
+}

@@ -1,0 +1,186 @@
+//! Both sides of a pull: `Compare`, `Offer`, then `Want` and `Records` until nothing is missing.
+//!
+//! Only records that were asked for and are news get their signatures checked, and the first bad
+//! one ends the pull. So a peer can cause one wasted check of a record, and must then wait.
+
+use std::time::Duration;
+
+use base::{Instant, NodeId};
+
+use super::note::{BATCH, MAX_OFFER};
+use super::{Gossip, Note, ROUND, ROUND_BURST};
+use crate::Record;
+use crate::record::RecordId;
+
+/// `Want` notes in flight.
+const WINDOW: usize = 16;
+/// The time for a pull that brings no news. It grows with the peer's strikes, for slow links.
+const PATIENCE: Duration = Duration::from_millis(1500);
+/// Each new record buys this much more, up to [`MAX_PATIENCE`] from now.
+const TIME_PER_RECORD: Duration = Duration::from_millis(50);
+const MAX_PATIENCE: Duration = Duration::from_secs(6);
+/// A peer rests for [`ROUND`] after a pull, doubled for each strike up to this many.
+const MAX_STRIKES: u8 = 6;
+/// What answering costs a peer's pace: about 1 MB/s, after a burst of 20,000 records.
+const COMPARE_COST: Duration = Duration::from_millis(200);
+const WANT_COST: Duration = Duration::from_millis(25);
+const SERVE_BURST: Duration = Duration::from_secs(8);
+
+pub struct Pull {
+    pub peer: NodeId,
+    pub deadline: Instant,
+    /// The first bucket of the `Compare` that awaits its offer.
+    comparing: Option<u8>,
+    /// The first bucket that is yet to be compared.
+    rest: Option<u8>,
+    /// Offered, and not yet asked for.
+    missing: Vec<RecordId>,
+    in_flight: usize,
+}
+
+impl Gossip {
+    pub(super) fn is_pulling(&self, peer: NodeId, pull: u32) -> bool {
+        pull == self.pulls && self.pull.as_ref().is_some_and(|pull| pull.peer == peer)
+    }
+
+    /// Picks the neighbour that has failed least, and among those the one that has rested longest.
+    pub(super) fn start_pull(&mut self, now: Instant) {
+        self.behind = self.peers.values().any(|state| state.ahead);
+        let ready =
+            self.peers.iter_mut().filter(|(_, state)| state.ahead && state.rests_until <= now);
+        let Some((&peer, state)) =
+            ready.min_by_key(|(_, state)| (state.strikes, state.rests_until))
+        else {
+            return;
+        };
+        if !self.pulling.allow(now, ROUND, ROUND_BURST) {
+            return;
+        }
+        state.ahead = false;
+        let deadline = now + MAX_PATIENCE.min(PATIENCE * (1 + u32::from(state.strikes)));
+        let missing = Vec::new();
+        let pull = Pull { peer, deadline, comparing: None, rest: Some(0), missing, in_flight: 0 };
+        self.pull = Some(Box::new(pull));
+        self.pulls = self.pulls.wrapping_add(1);
+        self.continue_pull(now);
+    }
+
+    pub(super) fn on_offer(&mut self, now: Instant, mut ids: Vec<RecordId>, rest: Option<u8>) {
+        let Some(pull) = &mut self.pull else { return };
+        let Some(first) = pull.comparing.take() else { return self.fail_pull(now) };
+        if ids.len() > MAX_OFFER || rest.is_some_and(|rest| rest <= first) {
+            return self.fail_pull(now);
+        }
+        ids.retain(|id| self.table.find(id).is_none());
+        (pull.missing, pull.rest) = (ids, rest);
+        self.continue_pull(now);
+    }
+
+    pub(super) fn on_records(&mut self, now: Instant, records: Vec<Record>) {
+        let Some(pull) = &self.pull else { return };
+        if pull.in_flight == 0 || records.len() > BATCH {
+            return self.fail_pull(now);
+        }
+        let (peer, charter, directory) = (pull.peer, self.charter.clone(), self.directory.clone());
+        let verifier = directory.verifier(&charter);
+        let mut news = 0;
+        for record in records {
+            if !self.table.is_news(&record) || self.is_barred(peer, &record) {
+                continue;
+            }
+            if record.check(&verifier).is_err() {
+                self.peers[&peer].strikes = MAX_STRIKES;
+                return self.fail_pull(now);
+            }
+            self.accept(record);
+            news += 1;
+        }
+        let Some(pull) = &mut self.pull else { return };
+        pull.in_flight -= 1;
+        pull.deadline = (pull.deadline + TIME_PER_RECORD * news).min(now + MAX_PATIENCE);
+        self.continue_pull(now);
+    }
+
+    /// A revocation bars a store's first listing where it enters the network. Further on it must
+    /// pass, since it may be older than the revocation and all nodes must end with the same set.
+    fn is_barred(&self, peer: NodeId, record: &Record) -> bool {
+        record.as_listing().is_some_and(|listing| {
+            listing.id == peer && self.is_unadmitted(&listing.id, &listing.credential)
+        })
+    }
+
+    fn continue_pull(&mut self, now: Instant) {
+        let Some(mut pull) = self.pull.take() else { return };
+        while pull.in_flight < WINDOW && !pull.missing.is_empty() {
+            let ids = pull.missing.split_off(pull.missing.len().saturating_sub(BATCH));
+            pull.in_flight += 1;
+            self.send(pull.peer, Note::Want { pull: self.pulls, ids });
+        }
+        if pull.in_flight == 0 {
+            let Some(first) = pull.rest.take() else { return self.finish_pull(now, pull.peer) };
+            pull.comparing = Some(first);
+            let digests = self.table.digests().skip(first.into()).collect();
+            self.send(pull.peer, Note::Compare { pull: self.pulls, first, digests });
+        }
+        self.pull = Some(pull);
+    }
+
+    fn finish_pull(&mut self, now: Instant, peer: NodeId) {
+        let state = &mut self.peers[&peer];
+        (state.strikes, state.rests_until) = (0, now + ROUND);
+        // Whoever sees `is_synced` must see the records too, so this snapshot does not wait.
+        if !self.synced && self.unpublished {
+            self.publish();
+        }
+        self.synced = true;
+    }
+
+    pub(super) fn fail_pull(&mut self, now: Instant) {
+        let Some(pull) = self.pull.take() else { return };
+        let state = &mut self.peers[&pull.peer];
+        state.strikes = MAX_STRIKES.min(state.strikes + 1);
+        state.rests_until = now + ROUND * (1 << state.strikes);
+        (state.ahead, self.behind) = (true, true);
+    }
+
+    pub(super) fn on_compare(
+        &mut self,
+        now: Instant,
+        peer: NodeId,
+        pull: u32,
+        first: u8,
+        digests: &[u64],
+    ) {
+        if !self.may_serve(now, peer, pull, COMPARE_COST) {
+            return;
+        }
+        let (mut ids, mut rest) = (Vec::new(), None);
+        for (index, &theirs) in (first..=u8::MAX).zip(digests) {
+            let bucket = self.table.bucket(index);
+            if bucket.digest == theirs {
+                continue;
+            }
+            if !ids.is_empty() && ids.len() + bucket.records.len() > MAX_OFFER {
+                rest = Some(index);
+                break;
+            }
+            ids.extend(bucket.records.iter().take(MAX_OFFER).map(Record::id));
+        }
+        self.send(peer, Note::Offer { pull, ids, rest });
+    }
+
+    pub(super) fn on_want(&mut self, now: Instant, peer: NodeId, pull: u32, ids: &[RecordId]) {
+        if self.may_serve(now, peer, pull, WANT_COST) {
+            let records = ids.iter().take(BATCH).filter_map(|id| self.table.find(id));
+            self.send(peer, Note::Records { pull, records: records.cloned().collect() });
+        }
+    }
+
+    fn may_serve(&mut self, now: Instant, peer: NodeId, pull: u32, cost: Duration) -> bool {
+        let allowed = self.peers[&peer].served.allow(now, cost, SERVE_BURST);
+        if !allowed {
+            self.send(peer, Note::Busy { pull });
+        }
+        allowed
+    }
+}

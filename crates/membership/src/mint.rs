@@ -1,0 +1,82 @@
+//! Whole networks from a seed, for launchers, simulators and tests.
+//!
+//! Whoever knows the seed knows every key, so none of this suits a network that is in real use.
+
+use std::net::SocketAddr;
+
+use base::{Identity, NodeId, codec};
+
+use crate::record::Listing;
+use crate::{Allowance, Charter, Credential, Directory, Invitation, Record, ring};
+
+/// What each operator of a [`Mint`] may run.
+const ALLOWANCE: Allowance = Allowance { operators: 1, nodes: 64 };
+
+/// Key number `index` among those that `seed` gives for `role`.
+pub fn identity(seed: u64, role: &str, index: usize) -> Identity {
+    let material = codec::encode(&(seed, role, index));
+    Identity::from_seed(blake3::derive_key("ledgerpost 1 minted key", &material))
+}
+
+/// A network's founders, who invite operators on demand. The same calls give the same results.
+pub struct Mint {
+    seed: u64,
+    founders: Vec<Invitation>,
+    operators: usize,
+}
+
+impl Mint {
+    /// Makes at least one founder.
+    pub fn new(name: &str, seed: u64, founders: usize) -> Self {
+        let keys: Vec<_> = (0..founders.max(1)).map(|n| identity(seed, "founder", n)).collect();
+        let founders = keys.iter().map(Identity::operator_id).collect();
+        let charter = Charter { name: name.to_owned(), founders };
+        let found = |key| Invitation::founder(charter.clone(), key).expect("the charter names it");
+        Self { seed, founders: keys.into_iter().map(found).collect(), operators: 0 }
+    }
+
+    pub fn charter(&self) -> &Charter {
+        &self.founders[0].charter
+    }
+
+    pub fn founder(&self, index: usize) -> &Invitation {
+        &self.founders[index]
+    }
+
+    /// A new operator who may admit 64 nodes. The founders take turns to invite.
+    pub fn operator(&mut self) -> Invitation {
+        self.operator_with(ALLOWANCE)
+    }
+
+    /// # Panics
+    /// If the founder has less than `allowance` left of [`Allowance::FOUNDER`].
+    pub fn operator_with(&mut self, allowance: Allowance) -> Invitation {
+        let key = identity(self.seed, "operator", self.operators);
+        let turn = self.operators % self.founders.len();
+        self.operators += 1;
+        self.founders[turn].invite(key, allowance, Vec::new()).expect("the founder has serials")
+    }
+
+    /// A credential for `node`, as the only node of a new operator.
+    pub fn credential(&mut self, node: &NodeId) -> Credential {
+        let mut operator = self.operator_with(Allowance { operators: 1, nodes: 1 });
+        operator.admit(node).expect("it has room for one node")
+    }
+}
+
+/// The directory that results if `stores` join one after another, each knowing all before it.
+pub fn provision<'a>(
+    charter: &Charter,
+    stores: impl IntoIterator<Item = (&'a Identity, Credential, SocketAddr)>,
+) -> Directory {
+    let network = charter.network();
+    let mut taken = Vec::new();
+    Directory::with(stores.into_iter().map(|(key, credential, address)| {
+        let id = key.id();
+        let slot = ring::best_slot(&id, &taken);
+        let position = ring::position(&id, slot);
+        taken.insert(taken.partition_point(|&other| other < position), position);
+        let listing = Listing { id, credential, address, slot, incarnation: 1, live: true };
+        Record::listing(&network, key, listing)
+    }))
+}

@@ -1,0 +1,188 @@
+//! The signed records that a directory is made from.
+//!
+//! Each record can be checked alone, and competes for one [`Key`]. Keys are made of serials, so
+//! the invitations bound the size of the set.
+
+use std::net::SocketAddr;
+use std::sync::Arc;
+
+use base::{Identity, NetworkId, NodeId, Signature, codec};
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
+
+use crate::credential::Seat;
+use crate::signing::{Purpose, Verifier, digest, sign};
+use crate::{Chain, Credential, Error, SLOTS};
+
+/// The most stores that one ballot votes against.
+pub(crate) const MAX_VOTES: usize = 32;
+
+/// A store's word on itself: a join, or with `live` false a leave.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Listing {
+    pub id: NodeId,
+    pub credential: Credential,
+    pub address: SocketAddr,
+    pub slot: u8,
+    pub incarnation: u32,
+    pub live: bool,
+}
+
+/// All the votes of one store against silent fellows.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Ballot {
+    pub voter: NodeId,
+    pub credential: Credential,
+    pub sequence: u32,
+    /// Stores with the incarnation that went silent, oldest vote first.
+    pub against: Vec<(NodeId, u32)>,
+}
+
+/// An operator's word that an invitation below it admits nobody new.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Revocation {
+    /// The signer's depth in `chain`.
+    by: usize,
+    signature: Signature,
+    chain: Chain,
+}
+
+impl Revocation {
+    pub(crate) fn sign(network: &NetworkId, key: &Identity, chain: Chain) -> Result<Self, Error> {
+        let signer = key.operator_id();
+        let by = chain.grants().take(chain.depth()).position(|grant| grant.operator == signer);
+        let signature = sign(key, network, Purpose::Revoke, &chain);
+        Ok(Self { by: by.ok_or(Error::NotInviter)?, signature, chain })
+    }
+
+    fn check(&self, verifier: &Verifier) -> Result<(), Error> {
+        let Self { by, signature, chain } = self;
+        chain.check(verifier)?;
+        let signer = chain.grants().take(chain.depth()).nth(*by).ok_or(Error::NotInviter)?;
+        verifier.check(signer.operator.0, Purpose::Revoke, chain, signature)
+    }
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum Body {
+    Listing(Listing, Signature),
+    Ballot(Ballot, Signature),
+    Revocation(Revocation),
+}
+
+/// A place in the set, which holds one record.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
+pub(crate) enum Key {
+    Listing(Seat),
+    Ballot(Seat),
+    /// Of an operator's seat, where the others are of a node's.
+    Revocation(Seat),
+}
+
+impl Key {
+    pub fn bucket(&self) -> u8 {
+        digest::<1>(&codec::encode(self))[0]
+    }
+}
+
+/// A record's bucket, then its hash.
+pub(crate) type RecordId = [u8; 12];
+
+/// One signed entry of the directory. Cheap to clone.
+#[derive(Clone, Debug)]
+pub struct Record(Arc<Parts>);
+
+#[derive(Debug)]
+struct Parts {
+    id: RecordId,
+    key: Key,
+    body: Body,
+}
+
+impl Record {
+    pub(crate) fn new(body: Body) -> Self {
+        let key = match &body {
+            Body::Listing(listing, _) => Key::Listing(listing.credential.seat()),
+            Body::Ballot(ballot, _) => Key::Ballot(ballot.credential.seat()),
+            Body::Revocation(Revocation { chain, .. }) => Key::Revocation(Seat {
+                founder: chain.founder(),
+                serial: chain.grant().operators.start,
+            }),
+        };
+        let mut id: RecordId = digest(&codec::encode(&body));
+        id[0] = key.bucket();
+        Self(Arc::new(Parts { id, key, body }))
+    }
+
+    pub(crate) fn listing(network: &NetworkId, key: &Identity, listing: Listing) -> Self {
+        let signature = sign(key, network, Purpose::List, &listing);
+        Self::new(Body::Listing(listing, signature))
+    }
+
+    pub(crate) fn ballot(network: &NetworkId, key: &Identity, ballot: Ballot) -> Self {
+        let signature = sign(key, network, Purpose::Vote, &ballot);
+        Self::new(Body::Ballot(ballot, signature))
+    }
+
+    pub(crate) fn id(&self) -> RecordId {
+        self.0.id
+    }
+
+    pub(crate) fn key(&self) -> Key {
+        self.0.key
+    }
+
+    pub(crate) fn body(&self) -> &Body {
+        &self.0.body
+    }
+
+    pub(crate) fn as_listing(&self) -> Option<&Listing> {
+        if let Body::Listing(listing, _) = self.body() { Some(listing) } else { None }
+    }
+
+    pub(crate) fn as_ballot(&self) -> Option<&Ballot> {
+        if let Body::Ballot(ballot, _) = self.body() { Some(ballot) } else { None }
+    }
+
+    /// Of two records with one key the greater stays, whichever came first.
+    pub(crate) fn rank(&self) -> (u32, bool, RecordId) {
+        match self.body() {
+            Body::Listing(listing, _) => (listing.incarnation, !listing.live, self.id()),
+            Body::Ballot(ballot, _) => (ballot.sequence, false, self.id()),
+            Body::Revocation(_) => (0, false, self.id()),
+        }
+    }
+
+    pub(crate) fn check(&self, verifier: &Verifier) -> Result<(), Error> {
+        match self.body() {
+            Body::Listing(listing, _) if listing.slot >= SLOTS => Err(Error::Malformed),
+            Body::Listing(listing, signature) => {
+                listing.credential.check(verifier, &listing.id)?;
+                verifier.check(listing.id.0, Purpose::List, listing, signature)
+            }
+            Body::Ballot(ballot, _) if ballot.against.len() > MAX_VOTES => Err(Error::Malformed),
+            Body::Ballot(ballot, signature) => {
+                ballot.credential.check(verifier, &ballot.voter)?;
+                verifier.check(ballot.voter.0, Purpose::Vote, ballot, signature)
+            }
+            Body::Revocation(revocation) => revocation.check(verifier),
+        }
+    }
+}
+
+impl From<Revocation> for Record {
+    fn from(revocation: Revocation) -> Self {
+        Self::new(Body::Revocation(revocation))
+    }
+}
+
+impl Serialize for Record {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        self.body().serialize(serializer)
+    }
+}
+
+impl<'de> Deserialize<'de> for Record {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        Body::deserialize(deserializer).map(Self::new)
+    }
+}

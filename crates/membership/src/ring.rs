@@ -1,0 +1,99 @@
+//! Where stores sit on the ring, and which of them keep each part of it.
+
+use arrayvec::ArrayVec;
+use base::{GROUP, NodeId, Span, codec};
+use serde::{Deserialize, Serialize};
+
+use crate::Store;
+use crate::signing::digest;
+
+/// The positions that a store may choose from.
+pub const SLOTS: u8 = 64;
+
+/// The operators among which a group looks for distinct founders. Without a bound, the only store
+/// under some founder would keep the whole ring.
+pub(crate) const LOOK_AHEAD: usize = 8;
+
+/// A hash of a group's keepers with their incarnations.
+#[derive(
+    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
+)]
+pub struct View(#[serde(with = "postcard::fixint::le")] pub u32);
+
+/// The stores that keep one span of the ring.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Group {
+    pub span: Span,
+    /// In ring order. The first three are the homes, and the rest are spares.
+    pub keepers: ArrayVec<NodeId, GROUP>,
+    pub view: View,
+}
+
+pub fn position(id: &NodeId, slot: u8) -> u64 {
+    let mut bytes = [slot; 33];
+    bytes[..32].copy_from_slice(&id.0);
+    u64::from_le_bytes(digest(&bytes))
+}
+
+/// The slot that most lowers the sum of the squared gaps between the sorted positions in `taken`.
+pub(crate) fn best_slot(id: &NodeId, taken: &[u64]) -> u8 {
+    if taken.is_empty() {
+        return 0;
+    }
+    let gain = |slot: &u8| {
+        let position = position(id, *slot);
+        let next = taken.partition_point(|&other| other < position);
+        let before = position.wrapping_sub(taken[(next + taken.len() - 1) % taken.len()]);
+        let after = taken[next % taken.len()].wrapping_sub(position);
+        u128::from(before) * u128::from(after)
+    };
+    (0..SLOTS).max_by_key(gain).expect("there are slots")
+}
+
+/// The groups of `ring`, the live stores in order. Each span ends at the position of a store.
+pub(crate) fn groups(ring: &[&Store]) -> Vec<Group> {
+    let mut groups = Vec::with_capacity(ring.len());
+    // Walking backwards, this holds the nearest store of each of the next operators, so a long
+    // run of one operator's stores costs nothing extra. The first lap only fills it.
+    let mut ahead = Vec::<usize>::new();
+    for step in (0..2 * ring.len()).rev() {
+        let at = step % ring.len();
+        ahead.retain(|&other| !ring[other].shares_operator(ring[at]));
+        ahead.truncate(LOOK_AHEAD - 1);
+        ahead.insert(0, at);
+        let (previous, last) =
+            (ring[(at + ring.len() - 1) % ring.len()].position, ring[at].position);
+        if step < ring.len() && (at == 0 || previous != last) {
+            let keepers = keepers(ring, &ahead).into_iter().map(|keeper| ring[keeper]);
+            let named: ArrayVec<_, GROUP> = keepers.map(|k| (k.id, k.incarnation)).collect();
+            groups.push(Group {
+                span: Span { first: previous.wrapping_add(1), last },
+                keepers: named.iter().map(|(id, _)| *id).collect(),
+                view: View(u32::from_le_bytes(digest(&codec::encode(&named)))),
+            });
+        }
+    }
+    groups.reverse();
+    groups
+}
+
+/// Takes new founders first, then new operators, then any store.
+fn keepers(ring: &[&Store], ahead: &[usize]) -> ArrayVec<usize, GROUP> {
+    let start = ahead[0];
+    let new_founders = ahead.iter().enumerate().filter_map(|(rank, &at)| {
+        ahead[..rank].iter().all(|&nearer| ring[nearer].founder != ring[at].founder).then_some(at)
+    });
+    let any = (start..ring.len()).chain(0..start);
+    let mut chosen = ArrayVec::new();
+    for at in new_founders.chain(ahead.iter().copied()).chain(any) {
+        if chosen.is_full() {
+            break;
+        }
+        if !chosen.contains(&at) {
+            chosen.push(at);
+        }
+    }
+    // Operators stay distinct among the homes for as long as there are enough of them.
+    chosen.sort_by_key(|at| (!ahead.contains(at), (at + ring.len() - start) % ring.len()));
+    chosen
+}

@@ -1,0 +1,83 @@
+//! The set of records, in buckets with digests. Clones share every bucket that they agree on.
+
+use std::sync::Arc;
+
+use crate::record::{Key, Record, RecordId};
+use crate::signing::digest;
+
+pub const BUCKETS: usize = 256;
+
+#[derive(Clone, Default)]
+pub struct Bucket {
+    /// Zero while the bucket is empty.
+    pub digest: u64,
+    /// In the order of their keys.
+    pub records: Vec<Record>,
+}
+
+impl Bucket {
+    fn search(&self, key: &Key) -> Result<usize, usize> {
+        self.records.binary_search_by_key(key, Record::key)
+    }
+}
+
+#[derive(Clone)]
+pub struct Table(Arc<[Arc<Bucket>; BUCKETS]>);
+
+impl Default for Table {
+    fn default() -> Self {
+        let empty = Arc::default();
+        Self(Arc::new(std::array::from_fn(|_| Arc::clone(&empty))))
+    }
+}
+
+impl Table {
+    pub fn bucket(&self, index: u8) -> &Bucket {
+        &self.0[usize::from(index)]
+    }
+
+    pub fn digests(&self) -> impl Iterator<Item = u64> {
+        self.0.iter().map(|bucket| bucket.digest)
+    }
+
+    /// A digest of every record; zero for none.
+    pub fn version(&self) -> u64 {
+        if self.records().next().is_none() {
+            return 0;
+        }
+        u64::from_le_bytes(digest(&self.digests().flat_map(u64::to_le_bytes).collect::<Vec<_>>()))
+    }
+
+    pub fn records(&self) -> impl Iterator<Item = &Record> {
+        self.0.iter().flat_map(|bucket| &bucket.records)
+    }
+
+    pub fn get(&self, key: &Key) -> Option<&Record> {
+        let bucket = self.bucket(key.bucket());
+        bucket.search(key).ok().map(|at| &bucket.records[at])
+    }
+
+    pub fn find(&self, id: &RecordId) -> Option<&Record> {
+        self.bucket(id[0]).records.iter().find(|record| record.id() == *id)
+    }
+
+    /// Whether `record` beats the one that holds its key, if any does.
+    pub fn is_news(&self, record: &Record) -> bool {
+        self.get(&record.key()).is_none_or(|held| held.rank() < record.rank())
+    }
+
+    /// Adds `record` if it is news, and says whether it was.
+    pub fn insert(&mut self, record: Record) -> bool {
+        if !self.is_news(&record) {
+            return false;
+        }
+        let bucket = Arc::make_mut(&mut Arc::make_mut(&mut self.0)[usize::from(record.id()[0])]);
+        match bucket.search(&record.key()) {
+            Ok(at) => bucket.records[at] = record,
+            Err(at) => bucket.records.insert(at, record),
+        }
+        let ids: Vec<_> = bucket.records.iter().map(Record::id).collect();
+        bucket.digest = u64::from_le_bytes(digest(ids.as_flattened()));
+        true
+    }
+}
