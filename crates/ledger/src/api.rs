@@ -99,6 +99,29 @@ pub enum Action {
     },
 }
 
+impl Action {
+    /// The open account that this is for.
+    pub(crate) fn account(&self) -> Option<AccountId> {
+        match *self {
+            Self::Send { account, .. } | Self::Probe { account } | Self::Changed { account } => {
+                Some(account)
+            }
+            Self::Save { .. } => None,
+        }
+    }
+}
+
+/// Counts over all peers since the ledger was made.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Counters {
+    pub checkpoints: u64,
+    pub probes: u64,
+    /// Requests refused at a soft limit, at a hard limit, and for overload or lack of room.
+    pub throttled: u64,
+    pub refused: u64,
+    pub shed: u64,
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum OpenError {
     #[error("a node keeps no account with itself")]

@@ -62,3 +62,8 @@ pub fn signed_bytes(network: NetworkId, a: NodeId, b: NodeId, totals: &[Tally; 2
     bytes.extend(totals.iter().flat_map(|tally| tally.numbers()).flat_map(u64::to_be_bytes));
     bytes
 }
+
+/// The network named in the output of [`signed_bytes`].
+pub(crate) fn network_of(signed: &[u8]) -> Option<NetworkId> {
+    signed.strip_prefix(TAG)?.first_chunk().copied().map(NetworkId)
+}

@@ -1,0 +1,183 @@
+//! Everything that we know of one peer, and the standing that follows from it.
+
+use base::{Instant, NodeId, codec};
+use serde::{Deserialize, Serialize};
+
+use crate::book::Book;
+use crate::check::Check;
+use crate::dunning::Dunning;
+use crate::exchange::Exchange;
+use crate::gift::Claim;
+use crate::limits::{Limits, Recent};
+use crate::overload::Flow;
+use crate::{AccountId, Admission, Checkpoint, Config, Standing};
+
+const FORMAT: u8 = 1;
+/// A limit grows by at most this many times what the peer has ever signed for, so one that never
+/// signs has only its opening limit, however much it serves.
+const GROWTH_PER_SIGNED: u64 = 16;
+const MAX_GROWTH: u64 = 1 << 40;
+/// One part in this many of the soft limit is never forgiven. A peer that gives more than it takes
+/// thus stays in credit, and a quiet link needs no gift.
+const KEPT_DEBT: u64 = 16;
+
+/// The part of an account that survives a restart.
+#[derive(Default, Serialize, Deserialize)]
+pub(crate) struct State {
+    pub book: Book,
+    pub check: Check,
+    pub dunning: Dunning,
+    pub limits: Limits,
+    /// Debt lately settled: the peer's with us, and ours with the peer.
+    pub settled: Recent,
+    pub settled_by_us: Recent,
+    /// Gifts in all, whether they forgave debt or cleared losses.
+    pub given: u64,
+    /// Credit lent from the newcomer pool.
+    pub starter: u64,
+    pub throttled_total: u64,
+    pub refused_total: u64,
+}
+
+pub(crate) struct Account {
+    pub peer: NodeId,
+    pub admission: Admission,
+    pub connected: bool,
+    pub state: State,
+    pub exchange: Exchange,
+    pub flow: Flow,
+    /// When the link last opened or closed.
+    pub since: Instant,
+    /// When `tick` next has to look at it.
+    pub wake: Instant,
+    pub checkpoint_due: Instant,
+    /// When we last signed, and the units of work in either direction since.
+    pub signed_at: Option<Instant>,
+    pub traffic: u64,
+    /// The number of its save that is on its way to disk.
+    pub saving: Option<u64>,
+    pub on_disk: bool,
+    /// The rank and trust last announced.
+    pub announced: (u8, bool),
+}
+
+impl Account {
+    pub fn new(own: NodeId, peer: NodeId) -> Self {
+        Self {
+            peer,
+            admission: Admission::Stranger,
+            connected: false,
+            state: State::default(),
+            exchange: Exchange::new(own, peer, None),
+            flow: Flow::default(),
+            since: Instant::default(),
+            wake: Instant::MAX,
+            checkpoint_due: Instant::MAX,
+            signed_at: None,
+            traffic: 0,
+            saving: None,
+            on_disk: false,
+            announced: (Standing::Newcomer.rank(), true),
+        }
+    }
+
+    pub fn encode(&self) -> Vec<u8> {
+        codec::encode(&(FORMAT, self.admission, self.exchange.newest(), &self.state))
+    }
+
+    /// `None` if `bytes` are not a record of this format.
+    pub fn decode(own: NodeId, peer: NodeId, bytes: &[u8]) -> Option<Self> {
+        let (admission, checkpoint, mut state): (_, Option<Checkpoint>, State) =
+            codec::decode(bytes.strip_prefix(&[FORMAT])?).ok()?;
+        state.book.on_close();
+        let exchange = Exchange::new(own, peer, checkpoint);
+        Some(Self { admission, state, exchange, on_disk: true, ..Self::new(own, peer) })
+    }
+
+    pub fn is_stranger(&self) -> bool {
+        self.admission == Admission::Stranger
+    }
+
+    pub fn trusted(&self) -> bool {
+        let State { check, dunning, .. } = &self.state;
+        !(check.convicted() || check.failed_audit() || dunning.defaulted())
+    }
+
+    pub fn standing(&self) -> Standing {
+        let State { book, check, limits, .. } = &self.state;
+        let tested = if self.is_stranger() { check.proven() } else { check.served };
+        match () {
+            () if limits.cut_off => Standing::CutOff,
+            () if book.pressure() > limits.soft => Standing::Throttled,
+            () if book.net() < 0 => Standing::InCredit,
+            () if !self.trusted() => Standing::Indebted,
+            () if tested => Standing::Contributor,
+            () => Standing::Newcomer,
+        }
+    }
+
+    /// What recent traffic adds to the soft limit.
+    fn growth(&self) -> u64 {
+        let most = self.state.book.theirs.owed.total().saturating_mul(GROWTH_PER_SIGNED);
+        if self.trusted() { self.state.settled.growth().min(most).min(MAX_GROWTH) } else { 0 }
+    }
+
+    /// Brings the limits up to date, and returns the pressure on them.
+    pub fn update_limits(&mut self, config: &Config) -> u64 {
+        let full = self.trusted() && !self.is_stranger();
+        let start = if full { config.opening_limit } else { config.base_limit };
+        let (soft, pressure) = (start / 2 + self.growth(), self.state.book.pressure());
+        self.state.limits.set(soft, pressure, config.base_limit / 2);
+        pressure
+    }
+
+    /// How far a stranger's exposure would pass its own earnings and its starter credit, after
+    /// `units` more. Negative if it has starter credit to spare.
+    pub fn uncovered(&self, units: u64) -> i64 {
+        let needed = self.state.book.exposure().saturating_add_unsigned(units);
+        needed.saturating_sub_unsigned(self.growth() + self.state.starter)
+    }
+
+    /// Its case for a gift, if it has one.
+    pub fn claim(&self, account: AccountId) -> Option<Claim> {
+        let State { book, check, limits, given, .. } = &self.state;
+        let claim = Claim {
+            account,
+            admission: self.admission,
+            served: check.served,
+            worked: book.ours.owed.total(),
+            given: *given,
+            losses: book.losses(),
+            debt: book.forgivable(limits.soft / KEPT_DEBT),
+        };
+        (self.trusted() && claim.due() > 0).then_some(claim)
+    }
+
+    pub fn give(&mut self, units: u64) {
+        self.state.given = self.state.given.saturating_add(units);
+        let forgiven = self.state.book.give(units);
+        self.state.settled.add(forgiven);
+    }
+
+    /// Limits do not fade below what is unsigned. A peer that crashed on a busy link has to be able
+    /// to take work again, since only its signature for that gets the old work written off.
+    fn fade_floor(&self) -> u64 {
+        self.state.book.unsigned + self.state.book.stale
+    }
+
+    pub fn needs_fading(&self) -> bool {
+        self.state.settled.needs_fading(self.fade_floor())
+            || self.state.settled_by_us.needs_fading(0)
+    }
+
+    pub fn fade(&mut self, now: Instant) {
+        self.state.settled.fade(now, self.fade_floor());
+        self.state.settled_by_us.fade(now, 0);
+    }
+
+    /// Our guess at how much of our soft limit with the peer is left, if it has our settings.
+    pub fn headroom(&self, config: &Config) -> f32 {
+        let limit = (config.opening_limit / 2).saturating_add(self.state.settled_by_us.growth());
+        (1.0 + self.state.book.net() as f32 / limit as f32).clamp(0.0, 1.0)
+    }
+}

@@ -1,0 +1,155 @@
+//! One link's figures: what is signed, and what is at stake beyond that.
+
+use std::time::Duration;
+
+use base::Instant;
+use serde::{Deserialize, Serialize};
+
+use crate::checkpoint::MAX_TOTAL;
+use crate::{Price, Tally};
+
+/// Work that checkpoints still leave out after this long was lost on its way to the peer.
+const GRACE: Duration = Duration::from_secs(4);
+/// A peer signs for this many units to have one unit of stale work written off.
+const SIGNED_PER_WRITE_OFF: u64 = 4;
+/// A peer works this many units for us to clear one unit of losses, without any gift.
+const WORK_PER_WRITE_OFF: u64 = 16;
+
+#[derive(Default, Serialize, Deserialize)]
+pub(crate) struct Book {
+    /// What we owe and have forgiven, signed or not.
+    pub ours: Tally,
+    /// The part of that which is in a checkpoint.
+    ours_signed: Tally,
+    /// What the peer has signed for.
+    pub theirs: Tally,
+    /// Work admitted and not yet finished.
+    #[serde(skip)]
+    pub reserved: u64,
+    /// Work proven to the peer, which it is expected to sign for.
+    pub unsigned: u64,
+    /// Proven work that the peer may never sign for, after a crash or a broken link.
+    pub stale: u64,
+    /// The cost of attempts that failed.
+    pub wasted: u64,
+    /// How much of `stale` the peer's later signatures allow us to write off.
+    excused: u64,
+    /// The part of `unsigned` that a checkpoint has passed over, and when.
+    #[serde(skip)]
+    passed_over: (u64, Instant),
+}
+
+impl Book {
+    /// What the peer owes by its signed totals and our live ones.
+    fn debt(&self) -> i64 {
+        balance(self.ours, self.theirs)
+    }
+
+    /// What the peer would owe if it signed for everything. Negative if it is in credit.
+    pub fn net(&self) -> i64 {
+        self.debt().saturating_add_unsigned(self.unsigned + self.stale + self.wasted)
+    }
+
+    /// What we would lose if the peer left once its open requests were served.
+    pub fn exposure(&self) -> i64 {
+        self.net().saturating_add_unsigned(self.reserved)
+    }
+
+    /// The figure that limits apply to. Credit does not widen the unsigned window.
+    pub fn pressure(&self) -> u64 {
+        (self.exposure().max(0) as u64).max(self.unsigned + self.stale + self.reserved)
+    }
+
+    /// Whether a checkpoint now would say nothing new.
+    pub fn settled(&self) -> bool {
+        self.unsigned == 0 && self.ours == self.ours_signed
+    }
+
+    /// Storage that the peer has taken and not returned in work of any kind.
+    pub fn unpaid_storage(&self) -> u64 {
+        (self.theirs.owed.store + self.unsigned).saturating_sub(self.ours.owed.total())
+    }
+
+    pub fn earn(&mut self, units: u64) {
+        self.reserved = self.reserved.saturating_sub(units);
+        self.unsigned = capped_sum(self.unsigned, units);
+    }
+
+    pub fn release(&mut self, units: u64, wasted: u64) {
+        self.reserved = self.reserved.saturating_sub(units);
+        self.wasted = capped_sum(self.wasted, wasted);
+    }
+
+    pub fn owe(&mut self, price: Price) {
+        self.ours.owed = self.ours.owed.zip(price, capped_sum);
+    }
+
+    /// The link is gone, and with it any proof that was still on its way.
+    pub fn on_close(&mut self) {
+        self.stale = capped_sum(self.stale, self.unsigned);
+        (self.unsigned, self.reserved, self.passed_over.0) = (0, 0, 0);
+    }
+
+    /// Takes in a valid checkpoint's totals. Returns how much more the peer has signed for.
+    pub fn on_checkpoint(&mut self, now: Instant, ours: Tally, theirs: Tally) -> u64 {
+        let before = (self.ours_signed.owed.total(), self.theirs.owed.total());
+        self.ours = self.ours.join(ours);
+        self.ours_signed = self.ours_signed.join(ours);
+        self.theirs = self.theirs.join(theirs);
+        let worked = self.ours_signed.owed.total() - before.0;
+        let signed = self.theirs.owed.total() - before.1;
+
+        let recent = take(&mut self.unsigned, signed);
+        take(&mut self.stale, signed - recent);
+        take(&mut self.passed_over.0, recent);
+        if now - self.passed_over.1 >= GRACE {
+            self.stale += take(&mut self.unsigned, self.passed_over.0);
+            self.passed_over.0 = 0;
+        }
+        if self.passed_over.0 == 0 {
+            self.passed_over = (self.unsigned, now);
+        }
+
+        let earned = worked / WORK_PER_WRITE_OFF;
+        let cleared = take(&mut self.wasted, earned);
+        take(&mut self.stale, earned - cleared);
+        self.excused = (self.excused + recent / SIGNED_PER_WRITE_OFF).min(self.stale);
+        signed
+    }
+
+    /// Losses that a gift may clear.
+    pub fn losses(&self) -> u64 {
+        self.wasted + self.excused
+    }
+
+    /// Signed debt above `kept`. Forgiving it cannot put the peer in credit.
+    pub fn forgivable(&self, kept: u64) -> u64 {
+        (self.debt().max(0) as u64).saturating_sub(kept).min(MAX_TOTAL - self.ours.forgiven)
+    }
+
+    /// Spends a gift on losses, then on debt. Returns the part that forgave debt.
+    pub fn give(&mut self, mut units: u64) -> u64 {
+        units -= take(&mut self.wasted, units);
+        units -= take(&mut self.stale, take(&mut self.excused, units));
+        let forgiven = units.min(self.forgivable(0));
+        self.ours.forgiven += forgiven;
+        forgiven
+    }
+}
+
+/// What the side with tally `theirs` owes the side with `ours`.
+pub(crate) fn balance(ours: Tally, theirs: Tally) -> i64 {
+    let against = |tally: Tally| (tally.owed.total() + tally.forgiven) as i64;
+    against(theirs) - against(ours)
+}
+
+fn capped_sum(a: u64, b: u64) -> u64 {
+    a.saturating_add(b).min(MAX_TOTAL)
+}
+
+/// Takes up to `most` from `pile`, and returns what it took.
+fn take(pile: &mut u64, most: u64) -> u64 {
+    let taken = most.min(*pile);
+    *pile -= taken;
+    taken
+}

@@ -1,0 +1,92 @@
+//! The `[ledger]` table of a node's configuration.
+
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+
+/// The largest rate or limit, in units. It keeps the arithmetic far from overflow.
+const MAX_UNITS: u64 = 1 << 40;
+/// The smallest limit: twice the price of a small relayed publish.
+const MIN_LIMIT: u64 = 32;
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Config {
+    /// Units of debt forgiven a second, among all peers. Zero is strict tit-for-tat.
+    pub gift: u64,
+    /// How long any work may stay unsigned.
+    #[serde(with = "humantime_serde")]
+    pub checkpoint_interval: Duration,
+    /// The hard limit of a trusted member, before traffic grows it. A soft limit is half the hard.
+    pub opening_limit: u64,
+    /// The hard limit of a stranger, or of a member that has lost our trust.
+    pub base_limit: u64,
+    /// The most starter credit that is kept ready for all strangers together.
+    pub newcomer_pool: u64,
+    /// The share of our proven work for members that refills that pool.
+    pub newcomer_share: f64,
+    /// Units a second that refill it even on an idle node.
+    pub newcomer_floor: u64,
+    /// The queueing delay above which the node starts to shed work.
+    #[serde(with = "humantime_serde")]
+    pub overload_wait: Duration,
+}
+
+impl Default for Config {
+    fn default() -> Self {
+        Self {
+            gift: 200_000,
+            checkpoint_interval: Duration::from_secs(60),
+            opening_limit: 64_000,
+            base_limit: 2_000,
+            newcomer_pool: 1_000,
+            newcomer_share: 0.005,
+            newcomer_floor: 1,
+            overload_wait: Duration::from_millis(50),
+        }
+    }
+}
+
+impl Config {
+    /// Names the first key whose value cannot work.
+    pub fn validate(&self) -> Result<(), String> {
+        let ranges = [
+            ("gift", self.gift, 0),
+            ("base_limit", self.base_limit, MIN_LIMIT),
+            ("opening_limit", self.opening_limit, self.base_limit),
+            ("newcomer_pool", self.newcomer_pool, 0),
+            ("newcomer_floor", self.newcomer_floor, 0),
+        ];
+        for (key, value, least) in ranges {
+            if !(least..=MAX_UNITS).contains(&value) {
+                return Err(format!("ledger.{key} is {value}; it must be {least} to {MAX_UNITS}"));
+            }
+        }
+        if !(0.0..=1.0).contains(&self.newcomer_share) {
+            return Err("ledger.newcomer_share must be 0 to 1".into());
+        }
+        if self.checkpoint_interval.is_zero() {
+            return Err("ledger.checkpoint_interval must be above zero".into());
+        }
+        if self.overload_wait.is_zero() {
+            return Err("ledger.overload_wait must be above zero".into());
+        }
+        Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_bad_key_is_named() {
+        let parse = |text| toml::from_str::<Config>(text).map_err(|error| error.to_string());
+        let check = |text| parse(text).and_then(|config| config.validate());
+        assert_eq!(check("gift = 0\ncheckpoint_interval = '1s'"), Ok(()));
+        assert!(check("gif = 0").unwrap_err().contains("gif"));
+        assert!(check("opening_limit = 100").unwrap_err().contains("opening_limit"));
+        assert!(check("newcomer_share = nan").unwrap_err().contains("newcomer_share"));
+        assert!(check("checkpoint_interval = '0s'").unwrap_err().contains("checkpoint_interval"));
+    }
+}

@@ -1,0 +1,66 @@
+//! When to ask a peer for its signature, and noticing that it never gives one.
+
+use std::mem;
+use std::time::Duration;
+
+use base::Instant;
+use serde::{Deserialize, Serialize};
+
+/// The first checkpoint comes early, so that a peer that will not sign is found out early.
+const FIRST_DEMAND: u64 = 256;
+const REMINDER_GAP: Duration = Duration::from_secs(1);
+const MAX_REMINDERS: u8 = 12;
+
+/// It outlives the link, so hanging up answers no demand.
+#[derive(Default, Serialize, Deserialize)]
+pub(crate) struct Dunning {
+    /// Units earned since the last demand.
+    fresh: u64,
+    /// What the open demand is for; zero if there is none.
+    demanded: u64,
+    reminders: u8,
+    #[serde(skip)]
+    next_reminder: Instant,
+}
+
+impl Dunning {
+    pub fn defaulted(&self) -> bool {
+        self.reminders >= MAX_REMINDERS
+    }
+
+    /// Counts work for a peer that has signed for `signed` in all. True if a demand is due.
+    pub fn on_earned(&mut self, units: u64, signed: u64, soft_limit: u64) -> bool {
+        self.fresh = self.fresh.saturating_add(units);
+        self.fresh >= (4 * signed).max(FIRST_DEMAND).min(soft_limit / 4)
+    }
+
+    pub fn demand(&mut self, now: Instant) {
+        if self.demanded == 0 {
+            self.next_reminder = now + REMINDER_GAP;
+        }
+        if self.fresh > 0 {
+            self.demanded = mem::take(&mut self.fresh);
+        }
+    }
+
+    /// The peer takes more work. True if a demand is overdue, and has been made again.
+    pub fn remind(&mut self, now: Instant) -> bool {
+        let overdue = self.demanded > 0 && now >= self.next_reminder;
+        if overdue {
+            // Only for recent work: a peer that crashed cannot sign for what it has forgotten.
+            self.demanded = mem::take(&mut self.fresh).max(1);
+            self.reminders = self.reminders.saturating_add(1);
+            self.next_reminder = now + REMINDER_GAP;
+        }
+        overdue
+    }
+
+    /// The peer has signed for `signed` more, which leaves `unsigned`.
+    pub fn on_signed(&mut self, signed: u64, unsigned: u64) {
+        self.fresh = self.fresh.min(unsigned);
+        // Half is enough, since a demand may overtake the proofs that it is for.
+        if signed >= self.demanded.div_ceil(2) {
+            (self.demanded, self.reminders) = (0, 0);
+        }
+    }
+}

@@ -1,0 +1,226 @@
+//! How two ledgers agree on a checkpoint.
+//!
+//! ```text
+//! lower id                     higher id
+//!          ---- Ask ------->              (or the higher id starts unasked)
+//!          <--- Tally ------
+//! save     ---- Propose --->
+//!          <--- Accept -----   save
+//! save
+//! ```
+//!
+//! Each side states only the totals that count against itself, and saves them before it signs.
+//! One exchange runs at a time, and a link that drops abandons it.
+
+use std::mem;
+use std::sync::Arc;
+
+use base::{Identity, NetworkId, NodeId, Signature};
+
+use crate::{Checkpoint, Note, Tally, Violation, signed_bytes};
+
+/// This node, as a party to checkpoints.
+pub(crate) struct Signer {
+    pub identity: Arc<Identity>,
+    pub id: NodeId,
+    pub network: NetworkId,
+}
+
+impl Signer {
+    fn sign(&self, peer: NodeId, totals: &[Tally; 2]) -> Signature {
+        self.identity.sign(&signed_bytes(self.network, self.id, peer, totals))
+    }
+
+    fn check(&self, peer: NodeId, totals: &[Tally; 2], theirs: Signature) -> Result<(), Violation> {
+        let valid = peer.verify(&signed_bytes(self.network, self.id, peer, totals), &theirs);
+        valid.then_some(()).ok_or(Violation::BadSignature)
+    }
+}
+
+/// Totals with the lower id's signature.
+struct Proposal {
+    totals: [Tally; 2],
+    signature: Signature,
+}
+
+impl Proposal {
+    fn complete(&self, countersignature: Signature) -> Checkpoint {
+        Checkpoint { totals: self.totals, signatures: [self.signature, countersignature] }
+    }
+}
+
+#[derive(Default)]
+enum Phase {
+    #[default]
+    Idle,
+    // The lower id's phases.
+    Asked,
+    SavingProposal(Box<Proposal>),
+    Proposed(Box<Proposal>),
+    // The higher id's.
+    Offered(Tally),
+    Received(Box<Proposal>),
+    SavingCheckpoint,
+}
+
+/// What the account must do next for the exchange.
+pub(crate) enum Step {
+    Wait,
+    /// A signature is due, but may not be made yet.
+    Later,
+    Send(Note),
+    /// We have signed a proposal. Save, then call [`Exchange::on_synced`].
+    Proposed,
+    /// We have completed a checkpoint. Apply it, save, then call [`Exchange::on_synced`].
+    Countersigned(Checkpoint),
+}
+
+pub(crate) struct Exchange {
+    peer: NodeId,
+    lower: bool,
+    /// The newest checkpoint on disk. No other is ever shown, so no crash takes one back.
+    durable: Option<Checkpoint>,
+    unsynced: Option<Box<Checkpoint>>,
+    phase: Phase,
+    /// The higher id's tally, which may overtake the `Accept` before it.
+    offer: Option<Box<Tally>>,
+    wanted: bool,
+}
+
+impl Exchange {
+    pub fn new(own: NodeId, peer: NodeId, durable: Option<Checkpoint>) -> Self {
+        let (lower, phase) = (own < peer, Phase::Idle);
+        Self { peer, lower, durable, unsynced: None, phase, offer: None, wanted: false }
+    }
+
+    pub fn durable(&self) -> Option<Checkpoint> {
+        self.durable
+    }
+
+    pub fn newest(&self) -> Option<Checkpoint> {
+        self.unsynced.as_deref().copied().or(self.durable)
+    }
+
+    /// Our tally and the peer's, in that order.
+    pub fn sides(&self, checkpoint: &Checkpoint) -> (Tally, Tally) {
+        let [lower, higher] = checkpoint.totals;
+        if self.lower { (lower, higher) } else { (higher, lower) }
+    }
+
+    /// Asks for a checkpoint that starts after this call.
+    pub fn want(&mut self) {
+        self.wanted = true;
+    }
+
+    /// Compares the valid checkpoint that the peer showed with ours. True if we adopt it.
+    pub fn on_open(&mut self, shown: Option<Checkpoint>) -> bool {
+        let totals = |checkpoint: Option<Checkpoint>| checkpoint.map(|it| it.totals);
+        if totals(shown) == totals(self.newest()) {
+            return false;
+        }
+        let held = totals(self.newest()).unwrap_or_default();
+        let newer = shown.filter(|it| it.totals[0].covers(held[0]) && it.totals[1].covers(held[1]));
+        match newer {
+            Some(checkpoint) => self.unsynced = Some(Box::new(checkpoint)),
+            // Ours may have reached the disk only after our greeting left, or neither covers the
+            // other. A fresh checkpoint settles both cases.
+            None => self.wanted = true,
+        }
+        newer.is_some()
+    }
+
+    pub fn on_close(&mut self) {
+        self.wanted |= !matches!(mem::take(&mut self.phase), Phase::Idle);
+        self.offer = None;
+    }
+
+    /// Takes in a note from a peer that has already signed for `theirs`. Returns the checkpoint
+    /// that it completes, if any.
+    pub fn on_note(
+        &mut self,
+        signer: &Signer,
+        theirs: Tally,
+        note: Note,
+    ) -> Result<Option<Checkpoint>, Violation> {
+        let check = |tally: Tally| {
+            (tally.in_range() && tally.covers(theirs)).then_some(()).ok_or(Violation::BadTotals)
+        };
+        match (note, &self.phase) {
+            (Note::Ask, Phase::Idle) if !self.lower => self.wanted = true,
+            // It crossed the tally that we volunteered.
+            (Note::Ask, _) if !self.lower => {}
+            (Note::Tally(tally), Phase::Idle | Phase::Asked | Phase::Proposed(_))
+                if self.lower && self.offer.is_none() =>
+            {
+                check(tally)?;
+                self.offer = Some(Box::new(tally));
+            }
+            (Note::Propose { totals, signature }, &Phase::Offered(offered)) => {
+                check(totals[0])?;
+                if totals[1] != offered {
+                    return Err(Violation::BadTotals);
+                }
+                signer.check(self.peer, &totals, signature)?;
+                self.phase = Phase::Received(Box::new(Proposal { totals, signature }));
+            }
+            (Note::Accept { signature }, Phase::Proposed(proposal)) => {
+                if self.offer.as_ref().is_some_and(|next| !next.covers(proposal.totals[1])) {
+                    return Err(Violation::BadTotals);
+                }
+                signer.check(self.peer, &proposal.totals, signature)?;
+                let checkpoint = proposal.complete(signature);
+                self.unsynced = Some(Box::new(checkpoint));
+                self.phase = Phase::Idle;
+                return Ok(Some(checkpoint));
+            }
+            _ => return Err(Violation::OutOfTurn),
+        }
+        Ok(None)
+    }
+
+    /// Moves on as far as it can without the peer or the disk. `ours` is our live tally.
+    pub fn step(&mut self, signer: &Signer, ours: Tally, may_sign: bool) -> Step {
+        match (&self.phase, self.offer.as_deref()) {
+            (Phase::Idle | Phase::Asked, Some(_)) | (Phase::Received(_), _) if !may_sign => {
+                Step::Later
+            }
+            (Phase::Idle | Phase::Asked, Some(&theirs)) => {
+                let totals = [ours, theirs];
+                let signature = signer.sign(self.peer, &totals);
+                self.phase = Phase::SavingProposal(Box::new(Proposal { totals, signature }));
+                self.offer = None;
+                Step::Proposed
+            }
+            (Phase::Received(proposal), _) => {
+                let checkpoint = proposal.complete(signer.sign(self.peer, &proposal.totals));
+                self.unsynced = Some(Box::new(checkpoint));
+                self.phase = Phase::SavingCheckpoint;
+                Step::Countersigned(checkpoint)
+            }
+            (Phase::Idle, None) if self.wanted => {
+                self.wanted = false;
+                self.phase = if self.lower { Phase::Asked } else { Phase::Offered(ours) };
+                Step::Send(if self.lower { Note::Ask } else { Note::Tally(ours) })
+            }
+            _ => Step::Wait,
+        }
+    }
+
+    /// The account's last save is on disk. Returns the signature that waited for it.
+    pub fn on_synced(&mut self) -> Option<Note> {
+        self.durable = self.newest();
+        self.unsynced = None;
+        let (phase, note) = match mem::take(&mut self.phase) {
+            Phase::SavingProposal(proposal) => {
+                let Proposal { totals, signature } = *proposal;
+                (Phase::Proposed(proposal), Some(Note::Propose { totals, signature }))
+            }
+            Phase::SavingCheckpoint => {
+                (Phase::Idle, self.durable.map(|it| Note::Accept { signature: it.signatures[1] }))
+            }
+            phase => (phase, None),
+        };
+        self.phase = phase;
+        note
+    }
+}

@@ -1,0 +1,263 @@
+//! A node's ledger: opening and closing accounts, timers, and the way out to link and disk.
+
+mod admission;
+mod signing;
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+use base::{Identity, Instant, NetworkId, NodeId};
+
+use crate::account::Account;
+use crate::exchange::Signer;
+use crate::gift::Gift;
+use crate::newcomers::Newcomers;
+use crate::overload::{Flow, Overload};
+use crate::roster::Roster;
+use crate::{AccountId, Action, Admission, Checkpoint, Config, Counters, Evidence, OpenError};
+use crate::{PeerReport, Standing};
+
+/// One node's accounts with all its neighbours. After any call, [`poll`](Self::poll) it until it
+/// has nothing more to do.
+pub struct Ledger {
+    config: Config,
+    signer: Signer,
+    accounts: Roster,
+    gift: Gift,
+    newcomers: Newcomers,
+    overload: Overload,
+    local: Flow,
+    /// A peer that has more unpaid storage than this is refused more.
+    storage_cap: u64,
+    actions: VecDeque<Action>,
+    /// The peers whose saves are on their way to disk, and how many saves came before them.
+    saving: VecDeque<NodeId>,
+    saves_done: u64,
+    /// The time of the last tick.
+    ticked: Instant,
+    counters: Counters,
+}
+
+impl Ledger {
+    /// `saved` is the last value saved for each peer. One that cannot be read counts as lost, and
+    /// that peer's checkpoint is adopted when it connects.
+    pub fn new(
+        config: Config,
+        identity: Arc<Identity>,
+        network: NetworkId,
+        saved: Vec<(NodeId, Vec<u8>)>,
+        now: Instant,
+    ) -> Self {
+        let id = identity.id();
+        let mut accounts = Roster::default();
+        for account in saved.iter().filter_map(|(peer, bytes)| Account::decode(id, *peer, bytes)) {
+            accounts.insert(account);
+        }
+        Self {
+            signer: Signer { identity, id, network },
+            accounts,
+            gift: Gift::new(now, config.gift),
+            newcomers: Newcomers::new(now, &config),
+            overload: Overload::new(config.overload_wait),
+            local: Flow::default(),
+            storage_cap: u64::MAX,
+            actions: VecDeque::new(),
+            saving: VecDeque::new(),
+            saves_done: 0,
+            ticked: now,
+            counters: Counters::default(),
+            config,
+        }
+    }
+
+    /// The checkpoint to show `peer` when it connects.
+    pub fn last_checkpoint(&self, peer: &NodeId) -> Option<Checkpoint> {
+        self.accounts[self.accounts.find(peer)?].exchange.durable()
+    }
+
+    /// Opens the account of a peer that has connected and shown `theirs`.
+    pub fn open(
+        &mut self,
+        now: Instant,
+        peer: NodeId,
+        admission: Admission,
+        theirs: Option<Checkpoint>,
+    ) -> Result<AccountId, OpenError> {
+        let Signer { id: own, network, .. } = self.signer;
+        let known = self.accounts.find(&peer);
+        if peer == own {
+            return Err(OpenError::Ourselves);
+        }
+        if known.is_some_and(|id| self.accounts[id].connected) {
+            return Err(OpenError::AlreadyOpen);
+        }
+        let held = self.last_checkpoint(&peer);
+        if theirs.is_some_and(|shown| Some(shown) != held && !shown.verify(network, own, peer)) {
+            return Err(OpenError::BadCheckpoint);
+        }
+        let id = known.unwrap_or_else(|| self.accounts.insert(Account::new(own, peer)));
+        let account = &mut self.accounts[id];
+        (account.admission, account.connected, account.since) = (admission, true, now);
+        if account.is_stranger() {
+            // A throwaway identity is gone before it is worth a probe.
+            account.state.check.delay_probe(now);
+        }
+        self.resume_signing(now, id, theirs);
+        self.review(now, id);
+        Ok(id)
+    }
+
+    /// Moves a connected peer into one of our slots, or out of it.
+    pub fn readmit(&mut self, now: Instant, account: AccountId, admission: Admission) {
+        self.accounts[account].admission = admission;
+        self.review(now, account);
+    }
+
+    /// The link is down. What is reserved is released, and what is unsigned goes stale.
+    pub fn close(&mut self, now: Instant, id: AccountId) {
+        self.release(now, id, self.accounts[id].state.book.reserved, 0);
+        self.actions.retain(|action| action.account() != Some(id));
+        let account = &mut self.accounts[id];
+        (account.connected, account.since) = (false, now);
+        account.exchange.on_close();
+        let (book, stranger) = (&account.state.book, account.is_stranger());
+        let unsaved = !book.settled() || book.wasted > 0;
+        account.state.book.on_close();
+        if unsaved {
+            self.save_standing(id);
+        }
+        if let Some(surplus) = self.accounts.surplus(stranger) {
+            let forgotten = self.accounts.remove(surplus);
+            if forgotten.on_disk {
+                self.write(forgotten.peer, None);
+            }
+        }
+    }
+
+    pub fn observe(&mut self, now: Instant, account: AccountId, evidence: Evidence) {
+        let check = &mut self.accounts[account].state.check;
+        let before = (check.served, check.round_ends());
+        check.observe(now, evidence);
+        if evidence != Evidence::Served || before != (check.served, check.round_ends()) {
+            self.review(now, account);
+        }
+    }
+
+    pub fn standing(&self, account: AccountId) -> Standing {
+        self.accounts[account].standing()
+    }
+
+    /// False while the peer fails the ratio check or an audit, has forged, or will not sign.
+    pub fn trusted(&self, account: AccountId) -> bool {
+        self.accounts[account].trusted()
+    }
+
+    /// Whether the peer has passed the ratio check, and is still trusted.
+    pub fn proven(&self, account: AccountId) -> bool {
+        self.trusted(account) && self.accounts[account].state.check.proven()
+    }
+
+    /// Our estimate, from 0 to 1, of how much of our credit with the peer is left.
+    pub fn headroom(&self, account: AccountId) -> f32 {
+        self.accounts[account].headroom(&self.config)
+    }
+
+    /// Call about twice a second. It touches only the accounts that have something due.
+    pub fn tick(&mut self, now: Instant) {
+        self.ticked = now;
+        let due = self.accounts.due(now);
+        for &id in &due {
+            let account = &mut self.accounts[id];
+            account.state.check.judge(now);
+            account.fade(now);
+            account.update_limits(&self.config);
+        }
+        let claims: Vec<_> = due.iter().filter_map(|&id| self.accounts[id].claim(id)).collect();
+        for (id, units) in self.gift.share(now, &claims) {
+            self.accounts[id].give(units);
+        }
+        for id in due {
+            if self.accounts[id].checkpoint_due <= now {
+                self.demand_checkpoint(now, id);
+            }
+            self.advance_exchange(now, id);
+            self.review(now, id);
+        }
+    }
+
+    /// The oldest `count` of the [`Action::Save`]s not yet confirmed are on disk.
+    pub fn saved(&mut self, count: usize) {
+        for _ in 0..count {
+            let Some(peer) = self.saving.pop_front() else { return };
+            self.saves_done += 1;
+            let Some(id) = self.accounts.find(&peer) else { continue };
+            if self.accounts[id].saving.take_if(|number| *number == self.saves_done).is_some() {
+                self.on_synced(id);
+            }
+        }
+    }
+
+    pub fn poll(&mut self) -> Option<Action> {
+        self.actions.pop_front()
+    }
+
+    /// Every peer that is connected or remembered, by id.
+    pub fn reports(&self) -> Vec<PeerReport> {
+        let report = |account| PeerReport::new(&self.signer, account);
+        let mut reports: Vec<_> = self.accounts.iter().map(report).collect();
+        reports.sort_by_key(|report| report.id);
+        reports
+    }
+
+    pub fn counters(&self) -> Counters {
+        self.counters
+    }
+
+    /// Follows up any change to a connected account: gives what it can be given at once, updates
+    /// its limits, announces its standing and sets its timer.
+    fn review(&mut self, now: Instant, id: AccountId) {
+        let account = &mut self.accounts[id];
+        account.update_limits(&self.config);
+        if let Some(claim) = account.claim(id) {
+            account.give(self.gift.advance(now, &claim));
+            account.update_limits(&self.config);
+        }
+        if !account.state.book.settled() {
+            account.checkpoint_due =
+                account.checkpoint_due.min(now + self.config.checkpoint_interval);
+        }
+        let busy = account.needs_fading() || self.config.gift > 0 && account.claim(id).is_some();
+        let timer = account.checkpoint_due.min(account.state.check.round_ends());
+        let current = (account.standing().rank(), account.trusted());
+        let announced = std::mem::replace(&mut account.announced, current);
+        self.accounts.wake_by(id, if busy { now } else { timer });
+        if announced != current {
+            self.actions.push_back(Action::Changed { account: id });
+        }
+        if announced.1 != current.1 {
+            self.save_standing(id);
+        }
+    }
+
+    /// Saves the account so that a restart clears nothing. A stranger that has no checkpoint is not
+    /// worth the write, since a new identity would clear as much.
+    fn save_standing(&mut self, id: AccountId) {
+        if self.accounts[id].on_disk || !self.accounts[id].is_stranger() {
+            self.save(id);
+        }
+    }
+
+    fn save(&mut self, id: AccountId) {
+        let account = &self.accounts[id];
+        let number = self.write(account.peer, Some(account.encode()));
+        let account = &mut self.accounts[id];
+        (account.saving, account.on_disk) = (Some(number), true);
+    }
+
+    /// Returns the save's number.
+    fn write(&mut self, peer: NodeId, value: Option<Vec<u8>>) -> u64 {
+        self.actions.push_back(Action::Save { peer, value });
+        self.saving.push_back(peer);
+        self.saves_done + self.saving.len() as u64
+    }
+}

@@ -1,0 +1,182 @@
+//! The path of each request: whether it is served, and what it costs.
+
+use std::iter;
+use std::time::Duration;
+
+use base::{Instant, Refusal};
+
+use super::Ledger;
+use crate::account::Account;
+use crate::{AccountId, Action, Price, Standing};
+
+/// What a request from one of our own users weighs under overload: a small relayed publish.
+const LOCAL_UNITS: u64 = 14;
+/// The share of the disk from which storage is rationed.
+const RATION_FROM: f32 = 0.85;
+
+impl Ledger {
+    /// Reserves `price` for a peer's request. Each reserved unit is later earned or released.
+    pub fn admit(&mut self, now: Instant, id: AccountId, price: Price) -> Result<(), Refusal> {
+        let was_cut_off = self.accounts[id].state.limits.cut_off;
+        let outcome = self.reserve(now, id, price);
+        match outcome {
+            Ok(()) => self.remind(now, id),
+            Err(refusal) => self.count_refusal(id, refusal),
+        }
+        if self.accounts[id].state.limits.cut_off && !was_cut_off {
+            self.save_standing(id);
+            self.review(now, id);
+        }
+        self.consider_probe(
+            now,
+            id,
+            matches!(outcome, Err(Refusal::Throttled | Refusal::OverQuota)),
+        );
+        outcome
+    }
+
+    /// We have proven reserved work to the peer.
+    pub fn earn(&mut self, now: Instant, id: AccountId, price: Price) {
+        let (account, units) = (&mut self.accounts[id], price.total());
+        if !account.is_stranger() {
+            self.newcomers.on_work(units);
+        }
+        let state = &mut account.state;
+        state.book.earn(units);
+        state.check.on_taken(units);
+        state.settled_by_us.add(units);
+        if state.dunning.on_earned(units, state.book.theirs.owed.total(), state.limits.soft) {
+            self.demand_checkpoint(now, id);
+        }
+        self.on_work(now, id, units);
+    }
+
+    /// Gives back `units` of a reservation. `wasted` is what a failed attempt cost us.
+    pub fn release(&mut self, now: Instant, id: AccountId, units: u64, wasted: u64) {
+        let account = &mut self.accounts[id];
+        account.state.book.release(units, wasted);
+        account.state.limits.refund(units);
+        if account.state.starter > 0 {
+            let spare = account.uncovered(0).min(0).unsigned_abs().min(account.state.starter);
+            account.state.starter -= spare;
+            self.newcomers.repay(spare);
+        }
+        if wasted > 0 {
+            account.state.check.on_taken(wasted);
+            self.accounts.wake_by(id, now);
+        }
+    }
+
+    /// We have checked the peer's proof of work that we asked for.
+    pub fn owe(&mut self, now: Instant, id: AccountId, price: Price) {
+        let state = &mut self.accounts[id].state;
+        state.book.owe(price);
+        state.settled.add(price.total());
+        state.check.served = true;
+        self.on_work(now, id, price.total());
+    }
+
+    /// Whether to take a request from one of our own users. They rank as one contributor, so they
+    /// cannot crowd out the work that keeps this node's own standing.
+    pub fn admit_local(&mut self, now: Instant) -> Result<(), Refusal> {
+        if self.overload.admit(now, &mut self.local, Standing::Contributor.rank(), LOCAL_UNITS) {
+            return Ok(());
+        }
+        self.counters.shed += 1;
+        Err(Refusal::Overloaded)
+    }
+
+    /// Reports the longest queueing delay among CPU, uplink and disk. Call it every few tens of
+    /// milliseconds, or more often, while there is work.
+    pub fn set_load(&mut self, now: Instant, wait: Duration) {
+        let connected = self.accounts.iter_mut().filter(|account| account.connected);
+        let peers = connected.map(|account| (account.standing().rank(), &mut account.flow));
+        let local = iter::once((Standing::Contributor.rank(), &mut self.local));
+        self.overload.set_load(now, wait, peers.chain(local));
+    }
+
+    /// Reports how full the store is. As it fills, the share of all unpaid storage that one peer
+    /// may hold falls from the whole to nothing.
+    pub fn set_disk_use(&mut self, fraction: f32) {
+        self.storage_cap = u64::MAX;
+        if fraction > RATION_FROM {
+            let unpaid = |account: &Account| account.state.book.unpaid_storage() as f64;
+            let share = (1.0 - fraction) / (1.0 - RATION_FROM);
+            let total: f64 = self.accounts.iter().map(unpaid).sum();
+            self.storage_cap = (total * f64::from(share)) as u64;
+        }
+    }
+
+    fn reserve(&mut self, now: Instant, id: AccountId, price: Price) -> Result<(), Refusal> {
+        let (account, units) = (&mut self.accounts[id], price.total());
+        let pressure = account.update_limits(&self.config);
+        account.state.limits.admit(now, pressure, units)?;
+        if price.store > 0 && account.state.book.unpaid_storage() > self.storage_cap {
+            return Err(Refusal::Full);
+        }
+        if !self.overload.is_calm() {
+            let class = account.standing().rank();
+            if !self.overload.admit(now, &mut account.flow, class, units) {
+                return Err(Refusal::Overloaded);
+            }
+        }
+        if account.is_stranger()
+            && let Ok(loan @ 1..) = u64::try_from(account.uncovered(units))
+        {
+            if !self.newcomers.lend(now, &self.config, loan, account.state.check.served) {
+                return Err(Refusal::OverQuota);
+            }
+            account.state.starter += loan;
+        }
+        account.state.book.reserved += units;
+        Ok(())
+    }
+
+    fn count_refusal(&mut self, id: AccountId, refusal: Refusal) {
+        let state = &mut self.accounts[id].state;
+        match refusal {
+            Refusal::Throttled => {
+                state.throttled_total += 1;
+                self.counters.throttled += 1;
+            }
+            Refusal::OverQuota => {
+                state.refused_total += 1;
+                self.counters.refused += 1;
+            }
+            _ => self.counters.shed += 1,
+        }
+    }
+
+    /// Asks again for an overdue signature, unless our own disk is what holds it up.
+    fn remind(&mut self, now: Instant, id: AccountId) {
+        let account = &mut self.accounts[id];
+        if account.saving.is_none() && account.state.dunning.remind(now) {
+            account.exchange.want();
+            self.advance_exchange(now, id);
+            self.save_standing(id);
+            self.review(now, id);
+        }
+    }
+
+    fn consider_probe(&mut self, now: Instant, id: AccountId, needs_work: bool) {
+        let account = &mut self.accounts[id];
+        let unknown = account.is_stranger() && !account.state.check.served;
+        let check = &mut account.state.check;
+        if check.wants_probe(now, needs_work) && (!unknown || self.newcomers.may_probe(now)) {
+            check.delay_probe(now);
+            self.counters.probes += 1;
+            self.actions.push_back(Action::Probe { account: id });
+        }
+    }
+
+    /// Starts the timers that work in either direction calls for.
+    fn on_work(&mut self, now: Instant, id: AccountId, units: u64) {
+        let account = &mut self.accounts[id];
+        account.traffic = account.traffic.saturating_add(units);
+        if account.checkpoint_due == Instant::MAX {
+            self.review(now, id);
+        } else if account.wake > now && account.needs_fading() {
+            self.accounts.wake_by(id, now);
+        }
+    }
+}

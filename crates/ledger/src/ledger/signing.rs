@@ -1,0 +1,98 @@
+//! Driving each link's checkpoint exchange.
+
+use std::time::Duration;
+
+use base::Instant;
+
+use super::Ledger;
+use crate::exchange::Step;
+use crate::{AccountId, Action, Checkpoint, Note, Violation};
+
+/// A signature costs CPU and a sync, so a peer gets one only after this long or this much work.
+const SIGNING_GAP: Duration = Duration::from_millis(200);
+const SIGNING_UNITS: u64 = 128;
+
+impl Ledger {
+    pub fn on_note(&mut self, now: Instant, id: AccountId, note: Note) -> Result<(), Violation> {
+        let account = &mut self.accounts[id];
+        let theirs = account.state.book.theirs;
+        if let Some(checkpoint) = account.exchange.on_note(&self.signer, theirs, note)? {
+            self.complete(now, id, &checkpoint);
+        }
+        self.advance_exchange(now, id);
+        Ok(())
+    }
+
+    /// Picks up from the valid checkpoint that a peer showed on connecting.
+    pub(super) fn resume_signing(
+        &mut self,
+        now: Instant,
+        id: AccountId,
+        shown: Option<Checkpoint>,
+    ) {
+        let adopted = self.accounts[id].exchange.on_open(shown);
+        if let Some(checkpoint) = shown {
+            self.apply(now, id, &checkpoint);
+        }
+        if adopted {
+            self.save(id);
+        }
+        let account = &mut self.accounts[id];
+        if !account.state.book.settled() || account.state.book.stale > 0 {
+            account.exchange.want();
+        }
+        self.advance_exchange(now, id);
+    }
+
+    pub(super) fn demand_checkpoint(&mut self, now: Instant, id: AccountId) {
+        let account = &mut self.accounts[id];
+        account.checkpoint_due = Instant::MAX;
+        account.state.dunning.demand(now);
+        account.exchange.want();
+        self.advance_exchange(now, id);
+    }
+
+    pub(super) fn advance_exchange(&mut self, now: Instant, id: AccountId) {
+        let account = &mut self.accounts[id];
+        let rested = account.signed_at.map_or(now, |at| at + SIGNING_GAP);
+        let may_sign = now >= rested || account.traffic >= SIGNING_UNITS;
+        match account.exchange.step(&self.signer, account.state.book.ours, may_sign) {
+            Step::Wait => {}
+            Step::Later => self.accounts.wake_by(id, rested),
+            Step::Send(note) => self.actions.push_back(Action::Send { account: id, note }),
+            Step::Proposed => {
+                (account.signed_at, account.traffic) = (Some(now), 0);
+                self.save(id);
+            }
+            Step::Countersigned(checkpoint) => {
+                (account.signed_at, account.traffic) = (Some(now), 0);
+                self.complete(now, id, &checkpoint);
+            }
+        }
+    }
+
+    pub(super) fn on_synced(&mut self, id: AccountId) {
+        if let Some(note) = self.accounts[id].exchange.on_synced() {
+            self.actions.push_back(Action::Send { account: id, note });
+            // The step that may follow only sends a tally, so the exact time does not matter.
+            self.advance_exchange(self.ticked, id);
+        }
+    }
+
+    fn complete(&mut self, now: Instant, id: AccountId, checkpoint: &Checkpoint) {
+        self.counters.checkpoints += 1;
+        self.apply(now, id, checkpoint);
+        self.review(now, id);
+        self.save(id);
+    }
+
+    fn apply(&mut self, now: Instant, id: AccountId, checkpoint: &Checkpoint) {
+        let account = &mut self.accounts[id];
+        let (ours, theirs) = account.exchange.sides(checkpoint);
+        let state = &mut account.state;
+        state.settled_by_us.add(theirs.forgiven.saturating_sub(state.book.theirs.forgiven));
+        let signed = state.book.on_checkpoint(now, ours, theirs);
+        state.dunning.on_signed(signed, state.book.unsigned);
+        account.checkpoint_due = Instant::MAX;
+    }
+}

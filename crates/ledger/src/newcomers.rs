@@ -1,0 +1,49 @@
+//! What all strangers together may cost: starter credit, and probes.
+
+use base::Instant;
+
+use crate::Config;
+use crate::bucket::Bucket;
+
+/// Probes a second of strangers that have never served.
+const PROBE_RATE: f64 = 8.0;
+
+pub(crate) struct Newcomers {
+    pool: Bucket,
+    probes: Bucket,
+    /// Work proven for members since the pool was last refilled.
+    worked: u64,
+}
+
+impl Newcomers {
+    pub fn new(now: Instant, config: &Config) -> Self {
+        let pool = Bucket::new(now, config.newcomer_pool as f64);
+        Self { pool, probes: Bucket::new(now, PROBE_RATE), worked: 0 }
+    }
+
+    pub fn on_work(&mut self, units: u64) {
+        self.worked = self.worked.saturating_add(units);
+    }
+
+    /// Lends `units` if the pool has them. Half of it is kept for strangers that have `served`,
+    /// which a flood of throwaway identities therefore cannot starve.
+    pub fn lend(&mut self, now: Instant, config: &Config, units: u64, served: bool) -> bool {
+        let depth = config.newcomer_pool as f64;
+        self.pool.tokens += std::mem::take(&mut self.worked) as f64 * config.newcomer_share;
+        self.pool.refill(now, config.newcomer_floor as f64, depth);
+        let lent = self.pool.tokens - units as f64 >= if served { 0.0 } else { depth / 2.0 };
+        if lent {
+            self.pool.tokens -= units as f64;
+        }
+        lent
+    }
+
+    pub fn repay(&mut self, units: u64) {
+        self.pool.tokens += units as f64;
+    }
+
+    pub fn may_probe(&mut self, now: Instant) -> bool {
+        self.probes.refill(now, PROBE_RATE, PROBE_RATE);
+        self.probes.spend(1)
+    }
+}

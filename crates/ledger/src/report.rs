@@ -1,0 +1,174 @@
+//! An account as its operator sees it: the figures, why they stand so, and what would change them.
+
+use std::collections::BTreeMap;
+
+use base::{NetworkId, NodeId, Signature};
+use serde::{Deserialize, Serialize};
+
+use crate::account::{Account, State};
+use crate::book::balance;
+use crate::exchange::Signer;
+use crate::{Checkpoint, Price, Standing, Tally, signed_bytes};
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PeerReport {
+    pub id: NodeId,
+    pub connected: bool,
+    pub standing: Standing,
+    /// What the peer owes by the checkpoint. Negative if this node owes.
+    pub balance: i64,
+    /// Proven work that the peer has not signed for.
+    pub unsigned: u64,
+    pub soft_limit: u64,
+    pub hard_limit: u64,
+    pub throttled_total: u64,
+    pub refused_total: u64,
+    pub checkpoint: Option<CheckpointReport>,
+    pub reason: String,
+    pub remedy: String,
+    /// Whether it holds one of our overlay slots.
+    pub member: bool,
+    pub trusted: bool,
+    pub live: LiveTotals,
+}
+
+/// The figures as they stand now, signed or not.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LiveTotals {
+    /// What this node has owed the peer, and forgiven it, in all.
+    pub owed: Price,
+    pub forgiven: u64,
+    /// Work admitted and not finished.
+    pub reserved: u64,
+    /// The part of `unsigned` that a crash or a broken link left behind.
+    pub stale: u64,
+    /// The cost of failed attempts.
+    pub wasted: u64,
+    /// What this node would lose if the peer left. Negative if the peer is in credit.
+    pub exposure: i64,
+}
+
+/// A checkpoint with its totals by node, and the bytes that both nodes signed.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct CheckpointReport {
+    pub owed: BTreeMap<NodeId, u64>,
+    pub forgiven: BTreeMap<NodeId, u64>,
+    pub owed_by_kind: BTreeMap<NodeId, Price>,
+    /// In hex.
+    pub signed_bytes: String,
+    pub signatures: BTreeMap<NodeId, Signature>,
+}
+
+impl CheckpointReport {
+    fn new(network: NetworkId, a: NodeId, b: NodeId, checkpoint: &Checkpoint) -> Self {
+        let ids = [a.min(b), a.max(b)];
+        let sides = || ids.into_iter().zip(checkpoint.totals);
+        Self {
+            owed: sides().map(|(id, tally)| (id, tally.owed.total())).collect(),
+            forgiven: sides().map(|(id, tally)| (id, tally.forgiven)).collect(),
+            owed_by_kind: sides().map(|(id, tally)| (id, tally.owed)).collect(),
+            signed_bytes: hex::encode(signed_bytes(network, a, b, &checkpoint.totals)),
+            signatures: ids.into_iter().zip(checkpoint.signatures).collect(),
+        }
+    }
+
+    /// Checks, offline, that both nodes signed exactly these figures. Returns the network that they
+    /// signed them for.
+    pub fn verify(&self) -> Option<NetworkId> {
+        let network = crate::checkpoint::network_of(&hex::decode(&self.signed_bytes).ok()?)?;
+        let (&a, &first) = self.signatures.first_key_value()?;
+        let (&b, &second) = self.signatures.last_key_value()?;
+        let tally = |id| {
+            Some(Tally { owed: *self.owed_by_kind.get(id)?, forgiven: *self.forgiven.get(id)? })
+        };
+        let checkpoint =
+            Checkpoint { totals: [tally(&a)?, tally(&b)?], signatures: [first, second] };
+        let valid = a != b && checkpoint.verify(network, a, b);
+        (valid && *self == Self::new(network, a, b, &checkpoint)).then_some(network)
+    }
+}
+
+impl PeerReport {
+    pub(crate) fn new(signer: &Signer, account: &Account) -> Self {
+        let State { book, limits, throttled_total, refused_total, .. } = &account.state;
+        let checkpoint = account.exchange.durable();
+        let (ours, theirs) = checkpoint.map(|it| account.exchange.sides(&it)).unwrap_or_default();
+        let balance = balance(ours, theirs);
+        let (reason, remedy) = explain(account);
+        Self {
+            id: account.peer,
+            connected: account.connected,
+            standing: account.standing(),
+            balance,
+            unsigned: book.unsigned + book.stale,
+            soft_limit: limits.soft,
+            // The limit follows the live figures down, which the checkpoint has yet to show.
+            hard_limit: limits.hard.max(balance.max(0) as u64),
+            throttled_total: *throttled_total,
+            refused_total: *refused_total,
+            checkpoint: checkpoint
+                .map(|it| CheckpointReport::new(signer.network, signer.id, account.peer, &it)),
+            reason,
+            remedy,
+            member: !account.is_stranger(),
+            trusted: account.trusted(),
+            live: LiveTotals {
+                owed: book.ours.owed,
+                forgiven: book.ours.forgiven,
+                reserved: book.reserved,
+                stale: book.stale,
+                wasted: book.wasted,
+                exposure: book.exposure(),
+            },
+        }
+    }
+}
+
+/// The reason for the account's standing, and its remedy.
+fn explain(account: &Account) -> (String, String) {
+    let State { book, limits, .. } = &account.state;
+    let (pressure, soft) = (book.pressure(), limits.soft);
+    let (conduct, amends) = conduct(account);
+    let settle =
+        || format!("It must work off or sign for {} units.", pressure.saturating_sub(soft));
+    let (position, settle) = match account.standing() {
+        Standing::CutOff => (
+            format!("It reached its hard limit of {}, and stands at {pressure}.", limits.hard),
+            settle(),
+        ),
+        Standing::Throttled => {
+            (format!("It stands at {pressure}, past its soft limit of {soft}."), settle())
+        }
+        Standing::InCredit => (format!("This node owes it {} units.", -book.net()), String::new()),
+        _ => (format!("It owes {} units, within its limits.", book.net()), String::new()),
+    };
+    let remedy = match format!("{settle} {amends}").trim() {
+        "" => "None is needed.".to_owned(),
+        remedy => remedy.to_owned(),
+    };
+    (format!("{position} {conduct}"), remedy)
+}
+
+/// What the peer's conduct has earned it, and how it can do better.
+fn conduct(account: &Account) -> (&'static str, String) {
+    let State { check, dunning, .. } = &account.state;
+    if dunning.defaulted() {
+        let reason = "It keeps taking work without signing for it, so it has the base limits.";
+        (reason, "It must countersign a checkpoint for that work.".into())
+    } else if check.convicted() {
+        let reason =
+            "It refused, dropped or forged the work asked of it, so it is forgiven nothing.";
+        (reason, format!("It must serve our requests for {} s.", check.rounds_to_acquittal()))
+    } else if check.failed_audit() {
+        let reason = "It could not produce a message that it had acknowledged.";
+        (reason, format!("It must pass {} audits.", check.audits_to_pass()))
+    } else if account.is_stranger() {
+        let reason = "As a stranger it has only the shared newcomer pool and what it earns.";
+        (reason, "Serving our requests earns it credit; an invitation earns it more.".into())
+    } else if check.served {
+        ("It does the work asked of it, so it shares in the gift.", String::new())
+    } else {
+        let reason = "It has done no work for this node yet, so it has only its opening limits.";
+        (reason, "Serving one request makes it a contributor.".into())
+    }
+}

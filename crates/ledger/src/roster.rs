@@ -1,0 +1,105 @@
+//! The table of accounts, connected or remembered, and their timers.
+
+use std::collections::BTreeSet;
+use std::ops::{Index, IndexMut};
+
+use base::{Instant, Map, NodeId};
+
+use crate::AccountId;
+use crate::account::Account;
+
+/// Disconnected peers that are remembered. Forgetting one loses only its debt and its record:
+/// it brings its own checkpoint back to claim any credit.
+const MAX_REMEMBERED_STRANGERS: usize = 256;
+const MAX_REMEMBERED_MEMBERS: usize = 4096;
+
+const IN_USE: &str = "an account is not used after it is closed";
+
+#[derive(Default)]
+pub(crate) struct Roster {
+    slots: Vec<Option<Box<Account>>>,
+    free: Vec<AccountId>,
+    by_peer: Map<NodeId, AccountId>,
+    timers: BTreeSet<(Instant, AccountId)>,
+}
+
+impl Roster {
+    pub fn find(&self, peer: &NodeId) -> Option<AccountId> {
+        self.by_peer.get(peer).copied()
+    }
+
+    pub fn insert(&mut self, account: Account) -> AccountId {
+        let id = self.free.pop().unwrap_or_else(|| {
+            self.slots.push(None);
+            AccountId(self.slots.len() as u32 - 1)
+        });
+        self.by_peer.insert(account.peer, id);
+        self.slots[id.index()] = Some(Box::new(account));
+        id
+    }
+
+    pub fn remove(&mut self, id: AccountId) -> Box<Account> {
+        let account = self.slots[id.index()].take().expect(IN_USE);
+        self.timers.remove(&(account.wake, id));
+        self.by_peer.swap_remove(&account.peer);
+        self.free.push(id);
+        account
+    }
+
+    pub fn iter(&self) -> impl Iterator<Item = &Account> {
+        self.slots.iter().flatten().map(|account| &**account)
+    }
+
+    pub fn iter_mut(&mut self) -> impl Iterator<Item = &mut Account> {
+        self.slots.iter_mut().flatten().map(|account| &mut **account)
+    }
+
+    /// The account to forget, if too many strangers (or else members) are remembered: the longest
+    /// gone of those that never served, or failing that of all.
+    pub fn surplus(&self, strangers: bool) -> Option<AccountId> {
+        let most = if strangers { MAX_REMEMBERED_STRANGERS } else { MAX_REMEMBERED_MEMBERS };
+        let remembered = || self.iter().filter(|it| !it.connected && it.is_stranger() == strangers);
+        if self.by_peer.len() <= most || remembered().count() <= most {
+            return None;
+        }
+        self.find(&remembered().min_by_key(|it| (it.state.check.served, it.since))?.peer)
+    }
+
+    /// Has the account returned by [`Roster::due`] no later than `at`.
+    #[inline]
+    pub fn wake_by(&mut self, id: AccountId, at: Instant) {
+        let old = self[id].wake;
+        if at < old {
+            self.timers.remove(&(old, id));
+            self.timers.insert((at, id));
+            self[id].wake = at;
+        }
+    }
+
+    /// Takes the connected accounts whose time has come.
+    pub fn due(&mut self, now: Instant) -> Vec<AccountId> {
+        let mut due = Vec::new();
+        while let Some(&(_, id)) = self.timers.first().filter(|&&(at, _)| at <= now) {
+            self.timers.pop_first();
+            self[id].wake = Instant::MAX;
+            due.extend(self[id].connected.then_some(id));
+        }
+        due
+    }
+}
+
+impl Index<AccountId> for Roster {
+    type Output = Account;
+
+    #[inline]
+    fn index(&self, id: AccountId) -> &Account {
+        self.slots[id.index()].as_ref().expect(IN_USE)
+    }
+}
+
+impl IndexMut<AccountId> for Roster {
+    #[inline]
+    fn index_mut(&mut self, id: AccountId) -> &mut Account {
+        self.slots[id.index()].as_mut().expect(IN_USE)
+    }
+}
