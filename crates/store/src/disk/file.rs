@@ -1,0 +1,118 @@
+//! A real folder.
+
+use std::collections::BTreeMap;
+use std::fs::{self, File, TryLockError};
+use std::io;
+use std::os::unix::fs::FileExt;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use parking_lot::RwLock;
+
+use super::{Disk, FileName};
+
+/// Leaves most of the usual limit of 1,024 descriptors to sockets.
+const MAX_OPEN_FILES: usize = 256;
+
+#[derive(Debug)]
+pub struct FileDisk {
+    path: PathBuf,
+    folder: File,
+    writable: bool,
+    open: RwLock<BTreeMap<FileName, Arc<File>>>,
+}
+
+impl FileDisk {
+    /// Creates the folder if need be, and locks it against other writers.
+    pub fn open(dir: impl AsRef<Path>) -> io::Result<Self> {
+        let path = std::path::absolute(dir)?;
+        create_folder(&path)?;
+        let disk = Self { writable: true, ..Self::read_only(&path)? };
+        match disk.folder.try_lock() {
+            Ok(()) => Ok(disk),
+            Err(TryLockError::Error(error)) => Err(error),
+            Err(TryLockError::WouldBlock) => Err(io::Error::new(
+                io::ErrorKind::ResourceBusy,
+                format!("another process is using {}", path.display()),
+            )),
+        }
+    }
+
+    /// For [`list_ids`](crate::list_ids): needs no right to write, and takes no lock.
+    pub fn read_only(dir: impl AsRef<Path>) -> io::Result<Self> {
+        let path = dir.as_ref().to_owned();
+        Ok(Self { folder: File::open(&path)?, path, writable: false, open: RwLock::default() })
+    }
+
+    fn path_of(&self, name: FileName) -> PathBuf {
+        self.path.join(name.to_string())
+    }
+
+    fn file(&self, name: FileName) -> io::Result<Arc<File>> {
+        if let Some(file) = self.open.read().get(&name) {
+            return Ok(file.clone());
+        }
+        let file = File::options().read(true).write(self.writable).open(self.path_of(name))?;
+        let mut open = self.open.write();
+        if open.len() >= MAX_OPEN_FILES {
+            // The oldest segment, which is the least likely to be read again.
+            open.pop_first();
+        }
+        Ok(open.entry(name).or_insert(Arc::new(file)).clone())
+    }
+}
+
+impl Disk for FileDisk {
+    fn list(&self) -> io::Result<Vec<(FileName, u64)>> {
+        let mut files = Vec::new();
+        for entry in fs::read_dir(&self.path)? {
+            let entry = entry?;
+            if let Some(name) = entry.file_name().to_str().and_then(FileName::parse) {
+                files.push((name, entry.metadata()?.len()));
+            }
+        }
+        files.sort_unstable();
+        Ok(files)
+    }
+
+    fn create(&self, name: FileName) -> io::Result<()> {
+        self.open.write().remove(&name);
+        File::create(self.path_of(name)).map(drop)
+    }
+
+    fn read(&self, name: FileName, at: u64, buffer: &mut [u8]) -> io::Result<()> {
+        self.file(name)?.read_exact_at(buffer, at)
+    }
+
+    fn write(&self, name: FileName, at: u64, bytes: &[u8]) -> io::Result<()> {
+        self.file(name)?.write_all_at(bytes, at)
+    }
+
+    fn truncate(&self, name: FileName, len: u64) -> io::Result<()> {
+        self.file(name)?.set_len(len)
+    }
+
+    fn sync(&self, name: FileName) -> io::Result<()> {
+        self.file(name)?.sync_data()
+    }
+
+    fn remove(&self, name: FileName) -> io::Result<()> {
+        let removed = fs::remove_file(self.path_of(name));
+        // Closing the last descriptor frees the blocks, which is too slow to do under the lock.
+        let file = self.open.write().remove(&name);
+        drop(file);
+        removed
+    }
+
+    fn sync_folder(&self) -> io::Result<()> {
+        self.folder.sync_all()
+    }
+}
+
+/// Like [`fs::create_dir_all`], but each new folder survives a power cut.
+fn create_folder(path: &Path) -> io::Result<()> {
+    let Some(parent) = path.parent().filter(|_| !path.is_dir()) else { return Ok(()) };
+    create_folder(parent)?;
+    fs::create_dir_all(path)?;
+    File::open(parent)?.sync_all()
+}
