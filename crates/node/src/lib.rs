@@ -1,1 +1,6 @@
-//! The shell of a node: QUIC, disk and clock.
+//! The shell of a node: QUIC, disk and clock around the core.
+
+mod config;
+pub mod files;
+
+pub use config::{Config, Impairment, Rate, Size, StoreConfig};

@@ -1,0 +1,255 @@
+//! A node's TOML file. `docs/configuration.md` describes every key.
+
+mod units;
+
+use std::net::{Ipv4Addr, SocketAddr};
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use anyhow::{Context, Result, bail};
+use serde::{Deserialize, Serialize};
+use toml::de::DeTable;
+
+pub use self::units::{Rate, Size};
+use crate::files;
+
+/// The longest delay that an impairment may add.
+const MAX_DELAY: Duration = Duration::from_secs(10);
+/// The least that keeps a node's links alive.
+const MIN_UPLINK: Rate = Rate(10_000);
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Config {
+    /// The folder of the file, where relative paths start.
+    #[serde(skip)]
+    pub home: PathBuf,
+    /// The node's private key. Created if it is missing and there is no credential.
+    pub key: PathBuf,
+    pub charter: PathBuf,
+    /// `None` for a stranger.
+    pub credential: Option<PathBuf>,
+    /// Stores known in advance.
+    pub directory: Option<PathBuf>,
+    pub data: PathBuf,
+    /// The UDP address to bind.
+    pub listen: SocketAddr,
+    /// Where others reach this node. `None` behind NAT: outgoing links only.
+    pub address: Option<SocketAddr>,
+    /// Addresses to join through.
+    pub bootstrap: Vec<SocketAddr>,
+    /// Forces the number of cells in the grid.
+    pub cells: Option<u32>,
+    /// The most that the node sends to its peers.
+    pub uplink: Option<Rate>,
+    pub ledger: ledger::Config,
+    /// `None` for a node that only relays.
+    pub store: Option<StoreConfig>,
+    pub api: gateway::Config,
+    pub impairment: Option<Impairment>,
+}
+
+impl Default for Config {
+    fn default() -> Self {
+        Self {
+            home: PathBuf::new(),
+            key: "node.key".into(),
+            charter: "charter.json".into(),
+            credential: None,
+            directory: None,
+            data: "data".into(),
+            listen: (Ipv4Addr::UNSPECIFIED, 7701).into(),
+            address: None,
+            bootstrap: Vec::new(),
+            cells: None,
+            uplink: None,
+            ledger: ledger::Config::default(),
+            store: None,
+            api: gateway::Config::default(),
+            impairment: None,
+        }
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct StoreConfig {
+    #[serde(with = "humantime_serde")]
+    pub retention: Duration,
+    pub max_bytes: Size,
+    /// Of catch-up and repair, each way.
+    pub repair_rate: Rate,
+    /// How long a keeper is silent before its messages are copied to a spare.
+    #[serde(with = "humantime_serde")]
+    pub repair_after: Duration,
+    /// How long a keeper is silent before this store votes it out of the directory.
+    #[serde(with = "humantime_serde")]
+    pub vote_out_after: Duration,
+}
+
+impl Default for StoreConfig {
+    fn default() -> Self {
+        let log = store::Config::default();
+        Self {
+            retention: log.retention,
+            max_bytes: Size(log.max_bytes),
+            repair_rate: Rate(16 << 20),
+            repair_after: Duration::from_secs(10),
+            vote_out_after: Duration::from_secs(3600),
+        }
+    }
+}
+
+impl StoreConfig {
+    pub fn log(&self) -> store::Config {
+        store::Config { retention: self.retention, max_bytes: self.max_bytes.0, ..<_>::default() }
+    }
+}
+
+/// A bad network for tests. It acts on the UDP packets that this node sends, so both ends of a link
+/// need the same table.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Impairment {
+    /// The round trip of each link. Each end adds half.
+    #[serde(with = "humantime_serde")]
+    pub rtt: Duration,
+    /// A random extra of up to this much on the round trip. It reorders packets.
+    #[serde(with = "humantime_serde")]
+    pub jitter: Duration,
+    /// Of packets, each way.
+    pub loss_percent: f64,
+    /// If not zero, that loss comes as outages of this length.
+    #[serde(with = "humantime_serde")]
+    pub burst: Duration,
+    /// A slow line that all the node's packets share, unknown to the node.
+    pub bottleneck: Option<Rate>,
+    /// The longest that a packet waits for that line before it is dropped.
+    #[serde(with = "humantime_serde")]
+    pub queue: Duration,
+    /// A file of peers that are cut off, which may change at any time or be absent. Each line is
+    /// `ADDRESS` for both ways, `to ADDRESS` or `from ADDRESS`.
+    pub blocked: Option<PathBuf>,
+    pub seed: Option<u64>,
+}
+
+impl Impairment {
+    /// Whether it does more than block peers.
+    pub(crate) fn shapes_packets(&self) -> bool {
+        !(self.rtt + self.jitter).is_zero() || self.loss_percent > 0.0 || self.bottleneck.is_some()
+    }
+}
+
+impl Config {
+    /// Reads and checks a file. An error names the line and the remedy.
+    pub fn load(path: &Path) -> Result<Self> {
+        let config = Self::parse(&files::read_text(path)?);
+        let config = config.with_context(|| format!("in {}", path.display()))?;
+        let home = std::path::absolute(path)?.parent().expect("a file has a folder").to_owned();
+        Ok(Self { home, ..config })
+    }
+
+    pub fn parse(text: &str) -> Result<Self> {
+        let config: Self = toml::from_str(text).map_err(|error| {
+            // The error's own display quotes the line, which may hold a token.
+            let line = error.span().map_or(1, |span| line_at(text, span.start));
+            anyhow::anyhow!("line {line}: {}", error.message())
+        })?;
+        let Err(problem) = config.validate() else { return Ok(config) };
+        match problem.split(' ').next().and_then(|key| offset_of(text, key)) {
+            Some(offset) => bail!("line {}: {problem}", line_at(text, offset)),
+            None => bail!(problem),
+        }
+    }
+
+    /// Writes a file that only its owner can read, since it may hold a token.
+    pub fn save(&self, path: &Path) -> Result<()> {
+        files::write_private(path, toml::to_string(self)?.as_bytes())
+    }
+
+    /// Where a path of this config leads.
+    pub fn resolve(&self, path: &Path) -> PathBuf {
+        self.home.join(path)
+    }
+
+    /// An error starts with the key whose value cannot work.
+    pub fn validate(&self) -> Result<(), String> {
+        let require = |holds: bool, problem: &str| holds.then_some(()).ok_or(problem.to_owned());
+        let dialable = |at: &SocketAddr| at.port() != 0 && !at.ip().is_unspecified();
+        require(self.address.iter().all(dialable), "address must be one that others can dial")?;
+        require(self.bootstrap.iter().all(dialable), "bootstrap must list addresses with ports")?;
+        require(self.cells.is_none_or(u32::is_power_of_two), "cells must be a power of two")?;
+        let enough = self.uplink.is_none_or(|rate| rate.0 >= MIN_UPLINK.0);
+        require(enough, "uplink must be at least 10kB/s")?;
+        if let Some(store) = &self.store {
+            require(self.address.is_some(), "store needs `address`, where others can reach it")?;
+            require(!store.retention.is_zero(), "store.retention must be above zero")?;
+            require(!store.repair_after.is_zero(), "store.repair_after must be above zero")?;
+            let later = store.vote_out_after >= store.repair_after;
+            require(later, "store.vote_out_after must be at least store.repair_after")?;
+        }
+        if let Some(Impairment { rtt, jitter, loss_percent, .. }) = self.impairment {
+            require(rtt <= MAX_DELAY, "impairment.rtt must be at most 10s")?;
+            require(jitter <= MAX_DELAY, "impairment.jitter must be at most 10s")?;
+            let share = (0.0..=100.0).contains(&loss_percent);
+            require(share, "impairment.loss_percent must be 0 to 100")?;
+        }
+        self.ledger.validate()
+    }
+}
+
+fn line_at(text: &str, offset: usize) -> usize {
+    1 + text.bytes().take(offset).filter(|&byte| byte == b'\n').count()
+}
+
+/// Where the value of a dotted key starts.
+fn offset_of(text: &str, key: &str) -> Option<usize> {
+    let root = DeTable::parse(text).ok()?;
+    let mut parts = key.split('.');
+    let top = root.get_ref().get(parts.next()?)?;
+    Some(parts.try_fold(top, |table, part| table.get_ref().get(part))?.span().start)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn an_error_names_its_line_and_the_remedy() {
+        for (text, line, remedy) in [
+            ("\nlisen = '0.0.0.0:1'", 2, "`listen`"),
+            ("\n\nuplink = '5'", 3, "20Mbit/s"),
+            ("\ncells = 3", 2, "power of two"),
+            ("\n[store]", 2, "`address`"),
+            ("[store]\nretention = 30", 2, "duration"),
+            ("[store]\n\nmax_bytes = 'lots'", 3, "50MB"),
+            ("[ledger]\n\n\ncheckpoint_interval = '0s'", 4, "above zero"),
+            ("[impairment]\nloss_percent = nan", 2, "0 to 100"),
+        ] {
+            let error = Config::parse(text).unwrap_err().to_string();
+            assert!(error.starts_with(&format!("line {line}: ")), "{error}");
+            assert!(error.contains(remedy), "{error}");
+        }
+    }
+
+    #[test]
+    fn an_error_does_not_quote_a_token() {
+        let error = Config::parse("[api]\ntoken = 'hunter2").unwrap_err();
+        assert!(!format!("{error:#}").contains("hunter2"));
+    }
+
+    #[test]
+    fn a_saved_file_loads_with_paths_from_its_folder() {
+        let home = tempfile::tempdir().unwrap();
+        let config = Config {
+            address: Some(([127, 0, 0, 1], 9).into()),
+            store: Some(StoreConfig { max_bytes: Size(50_000_001), ..<_>::default() }),
+            impairment: Some(Impairment { rtt: Duration::from_millis(40), ..<_>::default() }),
+            ..Config::default()
+        };
+        config.save(&home.path().join("node.toml")).unwrap();
+        let loaded = Config::load(&home.path().join("node.toml")).unwrap();
+        assert_eq!((&loaded.store, &loaded.impairment), (&config.store, &config.impairment));
+        assert_eq!(loaded.resolve(&loaded.data), home.path().join("data"));
+    }
+}
