@@ -17,6 +17,8 @@ mod record;
 mod ring;
 mod signing;
 mod table;
+#[cfg(test)]
+mod tests;
 
 pub use charter::Charter;
 pub use credential::{Allowance, Chain, Credential, MAX_DEPTH, Member};

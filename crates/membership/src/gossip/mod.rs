@@ -70,7 +70,7 @@ pub struct Gossip {
     table: Table,
     unpublished: bool,
     past_versions: VecDeque<u64>,
-    /// Rises with each change, and across restarts need not, since links start afresh.
+    /// Numbers this run's announcements.
     sequence: u64,
     peers: Map<NodeId, Peer>,
     /// False only if no peer is ahead, which keeps idle ticks from scanning them.
@@ -138,7 +138,8 @@ impl Gossip {
 
     pub fn link_up(&mut self, now: Instant, peer: NodeId, their_version: u64) {
         self.link_down(peer);
-        self.peers.insert(peer, Peer::default());
+        // It queues behind the others, or peers that keep reconnecting would take every pull.
+        self.peers.insert(peer, Peer { rests_until: now, ..Peer::default() });
         if their_version != self.directory.version() {
             // Ours may have changed since the greeting that carried it was sent.
             self.announce(peer);

@@ -1,7 +1,7 @@
 //! Both sides of a pull: `Compare`, `Offer`, then `Want` and `Records` until nothing is missing.
 //!
-//! Only records that were asked for and are news get their signatures checked, and the first bad
-//! one ends the pull. So a peer can cause one wasted check of a record, and must then wait.
+//! Signatures are checked only on records that answer a `Want` and are news, and the first bad
+//! one ends the pull. So a peer can waste the check of one record, and must then wait.
 
 use std::time::Duration;
 
