@@ -13,9 +13,6 @@ use crate::overload::Flow;
 use crate::{AccountId, Admission, Checkpoint, Config, Standing};
 
 const FORMAT: u8 = 1;
-/// A limit grows by at most this many times what the peer has ever signed for, so one that never
-/// signs has only its opening limit, however much it serves.
-const GROWTH_PER_SIGNED: u64 = 16;
 const MAX_GROWTH: u64 = 1 << 40;
 /// One part in this many of the soft limit is never forgiven. A peer that gives more than it takes
 /// thus stays in credit, and a quiet link needs no gift.
@@ -116,10 +113,11 @@ impl Account {
         }
     }
 
-    /// What recent traffic adds to the soft limit.
+    /// What recent traffic adds to the soft limit. A peer that has never signed gets nothing,
+    /// however much it serves.
     fn growth(&self) -> u64 {
-        let most = self.state.book.theirs.owed.total().saturating_mul(GROWTH_PER_SIGNED);
-        if self.trusted() { self.state.settled.growth().min(most).min(MAX_GROWTH) } else { 0 }
+        let signs = self.exchange.has_checkpoint();
+        if signs && self.trusted() { self.state.settled.growth().min(MAX_GROWTH) } else { 0 }
     }
 
     /// Brings the limits up to date, and returns the pressure on them.

@@ -155,8 +155,8 @@ impl Check {
         self.proven = score == PROVEN || (self.proven && !self.convicted);
     }
 
-    /// Whether a peer that is asking for work should be probed. One that `needs_work` has been
-    /// refused, and can earn only if we ask something of it.
+    /// Whether a peer that is asking for work should be probed. One that `needs_work` can better
+    /// its standing only if we ask something of it.
     pub fn wants_probe(&self, now: Instant, needs_work: bool) -> bool {
         let patience = if self.proven { PROVEN_PROBE_UNITS } else { UNTESTED_PROBE_UNITS };
         let doubted = self.failed_last || self.convicted || self.failed_audit();

@@ -81,6 +81,8 @@ pub(crate) struct Exchange {
     /// The newest checkpoint on disk. No other is ever shown, so no crash takes one back.
     durable: Option<Checkpoint>,
     unsynced: Option<Box<Checkpoint>>,
+    /// The peer's totals in the checkpoint that it showed, which ours may not cover.
+    shown: Tally,
     phase: Phase,
     /// The higher id's tally, which may overtake the `Accept` before it.
     offer: Option<Box<Tally>>,
@@ -89,12 +91,16 @@ pub(crate) struct Exchange {
 
 impl Exchange {
     pub fn new(own: NodeId, peer: NodeId, durable: Option<Checkpoint>) -> Self {
-        let (lower, phase) = (own < peer, Phase::Idle);
-        Self { peer, lower, durable, unsynced: None, phase, offer: None, wanted: false }
+        let (lower, shown, phase) = (own < peer, Tally::default(), Phase::Idle);
+        Self { peer, lower, durable, unsynced: None, shown, phase, offer: None, wanted: false }
     }
 
     pub fn durable(&self) -> Option<Checkpoint> {
         self.durable
+    }
+
+    pub fn has_checkpoint(&self) -> bool {
+        self.durable.is_some() || self.unsynced.is_some()
     }
 
     pub fn newest(&self) -> Option<Checkpoint> {
@@ -107,6 +113,10 @@ impl Exchange {
         if self.lower { (lower, higher) } else { (higher, lower) }
     }
 
+    fn theirs(&self, checkpoint: Option<Checkpoint>) -> Tally {
+        checkpoint.map(|it| self.sides(&it).1).unwrap_or_default()
+    }
+
     /// Asks for a checkpoint that starts after this call.
     pub fn want(&mut self) {
         self.wanted = true;
@@ -114,6 +124,7 @@ impl Exchange {
 
     /// Compares the valid checkpoint that the peer showed with ours. True if we adopt it.
     pub fn on_open(&mut self, shown: Option<Checkpoint>) -> bool {
+        self.shown = self.theirs(shown);
         let totals = |checkpoint: Option<Checkpoint>| checkpoint.map(|it| it.totals);
         if totals(shown) == totals(self.newest()) {
             return false;
@@ -122,26 +133,27 @@ impl Exchange {
         let newer = shown.filter(|it| it.totals[0].covers(held[0]) && it.totals[1].covers(held[1]));
         match newer {
             Some(checkpoint) => self.unsynced = Some(Box::new(checkpoint)),
-            // Ours may have reached the disk only after our greeting left, or neither covers the
-            // other. A fresh checkpoint settles both cases.
+            // Ours is newer, or neither covers the other. A fresh checkpoint settles both cases.
             None => self.wanted = true,
         }
         newer.is_some()
     }
 
+    /// Drops a checkpoint that is not yet on disk, too. Our next greeting may leave before it is,
+    /// and the peer can be held only to what it was shown.
     pub fn on_close(&mut self) {
+        self.wanted |= self.unsynced.take().is_some();
         self.wanted |= !matches!(mem::take(&mut self.phase), Phase::Idle);
         self.offer = None;
     }
 
-    /// Takes in a note from a peer that has already signed for `theirs`. Returns the checkpoint
-    /// that it completes, if any.
+    /// Takes in a note. Returns the checkpoint that it completes, if any.
     pub fn on_note(
         &mut self,
         signer: &Signer,
-        theirs: Tally,
         note: Note,
     ) -> Result<Option<Checkpoint>, Violation> {
+        let theirs = self.shown.join(self.theirs(self.newest()));
         let check = |tally: Tally| {
             (tally.in_range() && tally.covers(theirs)).then_some(()).ok_or(Violation::BadTotals)
         };

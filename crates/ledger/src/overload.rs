@@ -24,6 +24,8 @@ const PROBING: f64 = 1.1;
 /// Creditors and contributors are spared until the delay reaches this many times its target, so a
 /// slow sync or a busy moment refuses no honest peer.
 const SEVERE: f64 = 4.0;
+/// Creditors are shed only if they alone ask for this share of capacity.
+const SATURATED: f64 = 0.9;
 /// Units a second below which our peers are not what overloads us.
 const MIN_CAPACITY: f64 = 200.0;
 /// Seconds of its share that a peer may use at once.
@@ -54,7 +56,7 @@ struct Episode {
     /// The least delay seen in this period and in the last, in seconds.
     wait: f64,
     last_wait: f64,
-    admitted: u64,
+    finished: u64,
     capacity: Option<f64>,
     severe: bool,
     last_short: Instant,
@@ -76,18 +78,20 @@ impl Overload {
     }
 
     pub fn admit(&mut self, now: Instant, flow: &mut Flow, class: u8, units: u64) -> bool {
-        let Some(episode) = &mut self.episode else { return true };
-        let cut = episode.cut;
+        let Some(Episode { cut, .. }) = self.episode else { return true };
         flow.offered = flow.offered.saturating_add(units);
-        let admitted = class < cut.class
-            || class == cut.class && {
-                flow.share.refill(now, cut.rate, cut.rate * BURST);
-                flow.share.spend(units)
-            };
-        if admitted {
-            episode.admitted = episode.admitted.saturating_add(units);
+        if class == cut.class {
+            flow.share.refill(now, cut.rate, cut.rate * BURST);
+            return flow.share.spend(units);
         }
-        admitted
+        class < cut.class
+    }
+
+    /// Counts admitted work that has ended, well or badly.
+    pub fn on_finished(&mut self, units: u64) {
+        if let Some(episode) = &mut self.episode {
+            episode.finished = episode.finished.saturating_add(units);
+        }
     }
 
     /// Takes a sample of the delay. `flows` yields each flow's class, and is seldom consumed.
@@ -128,7 +132,7 @@ impl Episode {
             period_start: now,
             wait: f64::INFINITY,
             last_wait: wait,
-            admitted: 0,
+            finished: 0,
             capacity: None,
             severe: false,
             last_short: now,
@@ -140,26 +144,31 @@ impl Episode {
     fn steer(&mut self, now: Instant, target: f64, demands: &[(u8, f64)]) {
         let elapsed = (now - mem::replace(&mut self.period_start, now)).as_secs_f64();
         let wait = mem::replace(&mut self.wait, f64::INFINITY);
-        let admitted = mem::take(&mut self.admitted) as f64 / elapsed;
+        let finished = mem::take(&mut self.finished) as f64 / elapsed;
+        let falling = wait < mem::replace(&mut self.last_wait, wait);
+        let demand = |below| demands.iter().filter(|it| it.0 < below).map(|it| it.1).sum::<f64>();
 
-        // A standing queue's delay grows at admitted / capacity - 1 seconds a second.
-        let slope = (wait - mem::replace(&mut self.last_wait, wait)) / elapsed;
-        let sample = admitted / (1.0 + slope).max(0.5);
-        let demand: f64 = demands.iter().map(|&(_, demand)| demand).sum();
+        // Behind a standing queue the node finishes all that it can. While the queue drains it may
+        // finish less only because we admit less, which says nothing of its capacity.
         let capacity = match self.capacity {
-            None => sample,
-            Some(old) if wait < target / 4.0 => (old * PROBING).min(old.max(2.0 * demand)),
-            Some(old) => old + SMOOTHING * (sample - old),
+            None => finished,
+            Some(old) if wait < target / 4.0 => (old * PROBING).min(old.max(2.0 * demand(CLASSES))),
+            Some(old) if falling && finished < old => old,
+            Some(old) => old + SMOOTHING * (finished - old),
         };
         let capacity = capacity.max(MIN_CAPACITY);
         self.capacity = Some(capacity);
         self.severe |= wait > SEVERE * target;
 
         let budget = capacity * (1.0 + (target - wait) / SETTLING).clamp(0.25, 1.25);
+        let contributors = Standing::Contributor.rank();
+        // A queue ahead of admission makes every demand look larger while it drains.
+        let trust_demand = !falling || self.cut.class < contributors;
+        let creditors_alone = trust_demand && demand(contributors) > SATURATED * capacity;
         let spared = match self.severe {
-            false => Standing::Contributor.rank() + 1,
-            true if wait <= SEVERE * target => Standing::InCredit.rank() + 1,
-            true => 0,
+            false => contributors + 1,
+            true if wait > SEVERE * target && creditors_alone => 0,
+            true => contributors,
         };
         self.cut = cut(budget, demands, spared);
         if self.cut.class < CLASSES || wait > target {

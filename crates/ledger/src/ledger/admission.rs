@@ -41,6 +41,7 @@ impl Ledger {
         if !account.is_stranger() {
             self.newcomers.on_work(units);
         }
+        self.overload.on_finished(units);
         let state = &mut account.state;
         state.book.earn(units);
         state.check.on_taken(units);
@@ -56,6 +57,7 @@ impl Ledger {
         let account = &mut self.accounts[id];
         account.state.book.release(units, wasted);
         account.state.limits.refund(units);
+        self.overload.on_finished(units);
         if account.state.starter > 0 {
             let spare = account.uncovered(0).min(0).unsigned_abs().min(account.state.starter);
             account.state.starter -= spare;
@@ -84,6 +86,11 @@ impl Ledger {
         }
         self.counters.shed += 1;
         Err(Refusal::Overloaded)
+    }
+
+    /// A request that [`admit_local`](Self::admit_local) took has been answered, well or badly.
+    pub fn finish_local(&mut self) {
+        self.overload.on_finished(LOCAL_UNITS);
     }
 
     /// Reports the longest queueing delay among CPU, uplink and disk. Call it every few tens of
@@ -158,11 +165,12 @@ impl Ledger {
         }
     }
 
-    fn consider_probe(&mut self, now: Instant, id: AccountId, needs_work: bool) {
+    fn consider_probe(&mut self, now: Instant, id: AccountId, at_limit: bool) {
         let account = &mut self.accounts[id];
-        let unknown = account.is_stranger() && !account.state.check.served;
-        let check = &mut account.state.check;
-        if check.wants_probe(now, needs_work) && (!unknown || self.newcomers.may_probe(now)) {
+        let (stranger, check) = (account.is_stranger(), &mut account.state.check);
+        let needs_work = at_limit || stranger && check.served && !check.proven();
+        let rationed = stranger && !check.served;
+        if check.wants_probe(now, needs_work) && (!rationed || self.newcomers.may_probe(now)) {
             check.delay_probe(now);
             self.counters.probes += 1;
             self.actions.push_back(Action::Probe { account: id });

@@ -14,9 +14,7 @@ const SIGNING_UNITS: u64 = 128;
 
 impl Ledger {
     pub fn on_note(&mut self, now: Instant, id: AccountId, note: Note) -> Result<(), Violation> {
-        let account = &mut self.accounts[id];
-        let theirs = account.state.book.theirs;
-        if let Some(checkpoint) = account.exchange.on_note(&self.signer, theirs, note)? {
+        if let Some(checkpoint) = self.accounts[id].exchange.on_note(&self.signer, note)? {
             self.complete(now, id, &checkpoint);
         }
         self.advance_exchange(now, id);

@@ -1,0 +1,151 @@
+//! Promises 2 and 3: checkpoints survive crashes, and both ends come to agree.
+
+use base::{Identity, Instant};
+use ledger::{Checkpoint, Config, Price, Tally, signed_bytes};
+
+use crate::net::{Disk, NETWORK, Net, PUBLISH, ms};
+
+const BOTH_WAYS: &[(usize, usize)] = &[(0, 1), (1, 0)];
+
+#[test]
+fn the_documented_test_vector_holds() {
+    let [a, b] = [1, 2].map(|byte| Identity::from_seed([byte; 32]));
+    let totals = [
+        Tally { owed: Price { relay: 100, send: 0, store: 800 }, forgiven: 0 },
+        Tally { owed: Price { relay: 16, send: 64, store: 0 }, forgiven: 700 },
+    ];
+    let bytes = signed_bytes(NETWORK, a.id(), b.id(), &totals);
+    let checkpoint = Checkpoint { totals, signatures: [b.sign(&bytes), a.sign(&bytes)] };
+    assert!(checkpoint.verify(NETWORK, a.id(), b.id()));
+    let manual: String = include_str!("../../../../docs/ledger.md").split_whitespace().collect();
+    let [lower, higher] = checkpoint.signatures;
+    for text in [hex::encode(bytes), lower.to_string(), higher.to_string()] {
+        assert!(manual.contains(&text), "{text}");
+    }
+}
+
+#[test]
+fn a_report_has_the_public_shape_and_verifies_offline() {
+    let mut net = Net::pair(1);
+    net.request(1, 0, PUBLISH).unwrap();
+    assert!(serde_json::to_value(net.report(0, 1)).unwrap()["checkpoint"].is_null());
+    net.run(ms(62_000));
+    let (report, peer) = (net.report(0, 1), net.nodes[1].id);
+    let json = serde_json::to_value(&report).unwrap();
+    assert_eq!((&json["standing"], &json["balance"]), (&"newcomer".into(), &14.into()));
+    assert_eq!(json["checkpoint"]["owed_by_kind"][peer.to_string()]["store"], 12);
+    assert_eq!(serde_json::from_value::<ledger::PeerReport>(json).unwrap(), report);
+    assert_eq!(serde_json::to_value(net.report(1, 0)).unwrap()["standing"], "in_credit");
+
+    let mut checkpoint = report.checkpoint.unwrap();
+    assert_eq!(checkpoint.verify(), Some(NETWORK));
+    checkpoint.owed.insert(peer, 15);
+    assert_eq!(checkpoint.verify(), None);
+    checkpoint.owed_by_kind.get_mut(&peer).unwrap().relay += 1;
+    assert_eq!(checkpoint.verify(), None);
+}
+
+#[test]
+fn totals_count_exactly_the_proven_work() {
+    let mut net = Net::pair(2);
+    assert_eq!(net.load(BOTH_WAYS, 300, ms(5_000)), []);
+    net.run(ms(125_000));
+    net.assert_agreed(0, 1);
+    let checkpoint = net.report(0, 1).checkpoint.unwrap();
+    assert_eq!([0, 1].map(|node| checkpoint.owed[&net.nodes[node].id]), net.served[..]);
+    assert_eq!((net.report(0, 1).unsigned, net.report(1, 0).unsigned), (0, 0));
+}
+
+#[test]
+fn either_side_may_crash_at_any_step_of_an_exchange() {
+    for (debtor, victim) in [(0, 0), (0, 1), (1, 0), (1, 1)] {
+        for steps in 0..30 {
+            let mut net = Net::pair(steps);
+            net.request(debtor, 1 - debtor, Price::store(100 << 10)).unwrap();
+            (0..steps).for_each(|_| assert!(net.step(Instant::MAX)));
+            net.restart(victim, None);
+            net.run(ms(2_000));
+            net.assert_agreed(0, 1);
+        }
+    }
+}
+
+#[test]
+fn random_faults_under_load_end_in_agreement_with_nobody_punished() {
+    for seed in 0..40 {
+        let mut net = Net::pair(seed);
+        let flows = [BOTH_WAYS, &[(0, 1)], &[(1, 0)]][seed as usize % 3];
+        let mut backups = [Disk::new(), Disk::new()];
+        for _ in 0..30 {
+            let (rate, span) = (net.rng.u64(1..400), ms(net.rng.u64(..3_000)));
+            assert_eq!(net.load(flows, rate, span), [], "seed {seed}");
+            let node = net.rng.usize(..2);
+            match net.rng.u8(..6) {
+                0 => backups[node] = net.nodes[node].disk.clone(),
+                1 => net.restart(node, Some(Disk::new())),
+                2 => net.restart(node, Some(backups[node].clone())),
+                3 | 4 => net.restart(node, None),
+                _ => {
+                    net.disconnect(0, 1);
+                    net.run(ms(span.as_millis() as u64 % 100));
+                    net.connect(0, 1);
+                }
+            }
+        }
+        net.run(ms(3_000));
+        net.assert_agreed(0, 1);
+    }
+}
+
+#[test]
+fn an_empty_or_damaged_disk_adopts_the_neighbours_checkpoint() {
+    for node in [0, 1] {
+        let mut net = Net::pair(3);
+        net.load(&[(1, 0)], 100, ms(3_000));
+        net.run(ms(200_000));
+        let before = net.report(node, 1 - node).checkpoint;
+        for disk in [Disk::new(), [(net.nodes[1 - node].id, vec![1, 2, 3])].into()] {
+            net.restart(node, Some(disk));
+            net.run(ms(1_000));
+            net.assert_agreed(0, 1);
+            assert!(before.is_some() && net.report(node, 1 - node).checkpoint == before);
+        }
+    }
+}
+
+#[test]
+fn checkpoints_that_do_not_cover_each_other_merge() {
+    let config = Config { gift: 0, checkpoint_interval: ms(500), ..Config::default() };
+    let history = |from, to| {
+        let mut net = Net::star(4, 1, config.clone());
+        net.request(from, to, PUBLISH).unwrap();
+        net.run(ms(3_000));
+        net
+    };
+    let mut net = history(0, 1);
+    net.restart(1, Some(history(1, 0).nodes[1].disk.clone()));
+    net.run(ms(1_000));
+    net.assert_agreed(0, 1);
+    assert!(net.report(0, 1).checkpoint.unwrap().owed.values().all(|&owed| owed == 14));
+}
+
+#[test]
+fn a_quiet_link_costs_one_checkpoint_an_interval_and_then_nothing() {
+    let mut net = Net::pair(5);
+    net.load(&[(1, 0)], 1, ms(10_000));
+    net.run(ms(3_600_000));
+    let counters = net.nodes[0].ledger.counters();
+    assert_eq!((counters.checkpoints, counters.probes), (1, 0));
+}
+
+#[test]
+fn checkpoints_are_under_one_percent_of_a_busy_links_bytes() {
+    for rate in [100, 1_000, 5_000] {
+        let mut net = Net::pair(6);
+        net.load(&[(1, 0)], rate, ms(30_000));
+        let (checkpoints, bytes) = (net.nodes[0].ledger.counters().checkpoints, net.note_bytes);
+        println!("{rate}/s for 30 s: {checkpoints} checkpoints, {bytes} B");
+        assert!((5..=45).contains(&checkpoints));
+        assert!(bytes as u64 * 100 < 30 * rate * 250);
+    }
+}

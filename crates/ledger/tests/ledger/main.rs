@@ -1,0 +1,7 @@
+//! Whole ledgers, joined by simulated links and disks.
+
+mod cheats;
+mod checkpoints;
+mod honest;
+mod net;
+mod overload;
