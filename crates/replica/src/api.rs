@@ -1,0 +1,88 @@
+//! What a [`Replica`](crate::Replica) is told, and what it asks for.
+
+use std::time::Duration;
+
+use base::{NodeId, Record, Stamp};
+use serde::{Deserialize, Serialize};
+use store::Query;
+
+use crate::Note;
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Config {
+    /// Bytes a second that this store copies in, and that it hands out, for catch-up and repair.
+    pub repair_rate: u64,
+    /// How long a keeper is silent before its messages are copied to a spare.
+    #[serde(with = "humantime_serde")]
+    pub repair_after: Duration,
+    /// How long a keeper is silent before this store votes it out of the directory.
+    #[serde(with = "humantime_serde")]
+    pub vote_out_after: Duration,
+}
+
+impl Default for Config {
+    fn default() -> Self {
+        Self {
+            repair_rate: 16 << 20,
+            repair_after: Duration::from_secs(10),
+            vote_out_after: Duration::from_secs(3600),
+        }
+    }
+}
+
+/// Two readings of this store's arrival clock.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Arrival {
+    /// The clock now.
+    pub clock: Stamp,
+    /// The highest arrival that is synced to disk.
+    pub durable: Stamp,
+}
+
+#[derive(Debug)]
+pub enum Action {
+    Send {
+        peer: NodeId,
+        note: Note,
+    },
+    /// Answered by [`Replica::answered`](crate::Replica::answered), in any order.
+    Query {
+        ticket: u64,
+        query: Query,
+    },
+    /// Stores a copy that arrived at its source `age` ago. Answered by
+    /// [`Replica::copied`](crate::Replica::copied).
+    Copy {
+        record: Record,
+        age: Duration,
+        stored_at: Stamp,
+    },
+    /// Replaces the value to pass at the next start. Answered by
+    /// [`Replica::saved`](crate::Replica::saved).
+    Save(Vec<u8>),
+    /// This fellow has long been silent, and what it held is on other stores.
+    VoteOut(NodeId),
+    /// This peer's directory differs from ours.
+    Reconcile(NodeId),
+    /// The readiness of some span has changed, or the stores that we want links to.
+    Changed,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize)]
+pub struct Report {
+    /// Why some span is refused. `None` once all are served.
+    pub not_ready: Option<String>,
+    /// Spans of the ring that this store keeps, and how many of them it serves.
+    pub spans: usize,
+    pub ready_spans: usize,
+    /// Messages known to be missing here, and not yet copied.
+    pub backlog: u64,
+    /// Totals since the start.
+    pub copied_messages: u64,
+    pub copied_bytes: u64,
+    /// Fellow keepers that have been silent for long enough to be repaired around.
+    pub silent: Vec<NodeId>,
+    /// This store has left, and every span that it kept is served without it.
+    pub handed_over: bool,
+}
