@@ -9,15 +9,17 @@ use membership::{Directory, Store};
 const STORES: usize = 6000;
 
 fn main() {
-    println!("founders  joining     homes  keepers  (fullest store / mean, worst of 5 seeds)");
-    for founders in [1, 3, 5, 20] {
-        for (joining, blind) in [("in turn", 0), ("half blind", STORES / 2), ("all blind", STORES)]
-        {
-            let directories: Vec<_> = (0..5).map(|seed| build(seed, founders, blind)).collect();
-            let [homes, keepers] = [COPIES, GROUP]
-                .map(|copies| directories.iter().map(|d| fullest(d, copies)).fold(0.0, f64::max));
-            println!("{founders:8}  {joining:10}  {homes:5.2}  {keepers:7.2}");
-        }
+    println!("The fullest store against the mean, and groups whose homes share one founder.");
+    println!("founders  blind  as home  as keeper  one founder  (worst of 3 seeds)");
+    for (founders, blind) in
+        [(1, 0), (2, 0), (3, 0), (4, 0), (5, 0), (6, 0), (8, 0), (20, 0), (3, STORES)]
+    {
+        let directories: Vec<_> = (0..3).map(|seed| build(seed, founders, blind)).collect();
+        let worst =
+            |measure: fn(&Directory) -> f64| directories.iter().map(measure).fold(0.0, f64::max);
+        let (homes, keepers) = (worst(|d| fullest(d, COPIES)), worst(|d| fullest(d, GROUP)));
+        let percent = 100.0 * worst(under_one_founder);
+        println!("{founders:8}  {blind:5}  {homes:7.2}  {keepers:9.2}  {percent:10.1}%");
     }
     let start = Instant::now();
     let directory = build(0, 3, 0);
@@ -48,4 +50,12 @@ fn fullest(directory: &Directory, copies: usize) -> f64 {
     };
     let mean = u64::MAX as f64 * copies as f64 / directory.len() as f64;
     directory.stores().map(share).fold(0.0, f64::max) / mean
+}
+
+fn under_one_founder(directory: &Directory) -> f64 {
+    let founder = |id| directory.store(id).map(|store| store.founder);
+    let alike = directory.groups().iter().filter(|group| {
+        group.keepers[..COPIES].iter().all(|home| founder(home) == founder(&group.keepers[0]))
+    });
+    alike.count() as f64 / directory.groups().len() as f64
 }

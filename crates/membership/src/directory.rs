@@ -27,7 +27,7 @@ pub struct Store {
     pub incarnation: u32,
     /// False once it has left or been voted out.
     pub live: bool,
-    slot: u8,
+    pub(crate) slot: u8,
     serial: u32,
     operator_serial: u32,
 }
@@ -168,8 +168,12 @@ impl Directory {
     }
 
     /// The slot that `id` already has, or else the one that best evens out the ring.
-    pub fn choose_slot(&self, id: &NodeId) -> u8 {
-        self.store(id).map_or_else(|| ring::best_slot(id, &self.0.ends), |store| store.slot)
+    pub fn choose_slot(&self, id: &NodeId, founder: &OperatorId) -> u8 {
+        if let Some(store) = self.store(id) {
+            return store.slot;
+        }
+        let kin = self.stores().filter(|store| store.founder == *founder);
+        ring::best_slot(id, &self.0.ends, &kin.map(|store| store.position).collect::<Vec<_>>())
     }
 
     /// Whether an invitation in the credential's chain has been revoked.

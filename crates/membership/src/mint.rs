@@ -2,6 +2,7 @@
 //!
 //! Whoever knows the seed knows every key, so none of this suits a network that is in real use.
 
+use std::collections::BTreeMap;
 use std::net::SocketAddr;
 
 use base::{Identity, NodeId, codec};
@@ -70,12 +71,15 @@ pub fn provision<'a>(
     stores: impl IntoIterator<Item = (&'a Identity, Credential, SocketAddr)>,
 ) -> Directory {
     let network = charter.network();
-    let mut taken = Vec::new();
+    let (mut all, mut by_founder) = (Vec::new(), BTreeMap::<_, Vec<_>>::new());
     Directory::with(stores.into_iter().map(|(key, credential, address)| {
         let id = key.id();
-        let slot = ring::best_slot(&id, &taken);
+        let kin = by_founder.entry(credential.chain().founder()).or_default();
+        let slot = ring::best_slot(&id, &all, kin);
         let position = ring::position(&id, slot);
-        taken.insert(taken.partition_point(|&other| other < position), position);
+        for taken in [&mut all, kin] {
+            taken.insert(taken.partition_point(|&other| other < position), position);
+        }
         let listing = Listing { id, credential, address, slot, incarnation: 1, live: true };
         Record::listing(&network, key, listing)
     }))

@@ -35,19 +35,26 @@ pub fn position(id: &NodeId, slot: u8) -> u64 {
     u64::from_le_bytes(digest(&bytes))
 }
 
-/// The slot that most lowers the sum of the squared gaps between the sorted positions in `taken`.
-pub(crate) fn best_slot(id: &NodeId, taken: &[u64]) -> u8 {
+/// The slot that best splits a gap among all stores and, at once, one among the stores under the
+/// same founder. Both are sorted positions. Founders that alternate on the ring give groups of
+/// distinct founders without any store being skipped, which would shift its load to others.
+pub(crate) fn best_slot(id: &NodeId, all: &[u64], kin: &[u64]) -> u8 {
+    let scores = (0..SLOTS).map(|slot| {
+        let position = position(id, slot);
+        (slot, split(position, all) * split(position, kin))
+    });
+    scores.max_by(|a, b| a.1.total_cmp(&b.1)).expect("there are slots").0
+}
+
+/// In proportion to how much `position` lowers the sum of the squared gaps in `taken`.
+fn split(position: u64, taken: &[u64]) -> f64 {
     if taken.is_empty() {
-        return 0;
+        return 1.0;
     }
-    let gain = |slot: &u8| {
-        let position = position(id, *slot);
-        let next = taken.partition_point(|&other| other < position);
-        let before = position.wrapping_sub(taken[(next + taken.len() - 1) % taken.len()]);
-        let after = taken[next % taken.len()].wrapping_sub(position);
-        u128::from(before) * u128::from(after)
-    };
-    (0..SLOTS).max_by_key(gain).expect("there are slots")
+    let next = taken.partition_point(|&other| other < position);
+    let before = position.wrapping_sub(taken[(next + taken.len() - 1) % taken.len()]);
+    let after = taken[next % taken.len()].wrapping_sub(position);
+    before as f64 * after as f64
 }
 
 /// The groups of `ring`, the live stores in order. Each span ends at the position of a store.

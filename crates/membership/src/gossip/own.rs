@@ -36,7 +36,7 @@ impl Gossip {
         }
         let latest = seated.map(|own| own.incarnation).max(listed.map(|own| own.incarnation));
         let Some(incarnation) = latest.unwrap_or(0).checked_add(1) else { return };
-        let slot = self.directory.choose_slot(&id);
+        let slot = self.directory.choose_slot(&id, &credential.chain().founder());
         self.list(now, Listing { id, credential, address, slot, incarnation, live: true });
     }
 

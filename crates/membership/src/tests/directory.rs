@@ -132,10 +132,10 @@ fn order_and_repeats_do_not_matter() {
 fn a_return_changes_only_the_views_of_its_own_groups() {
     let world = World::new(30, 1);
     let (before, id) = (world.directory(30), world.id(4));
-    let slot = before.choose_slot(&id);
+    let slot = before.store(&id).unwrap().slot;
     let left = plus(&before, [world.listing(4, slot, 1, false)]);
     assert_eq!((left.len(), left.store(&id).unwrap().live), (29, false));
-    assert_eq!(left.choose_slot(&id), slot);
+    assert_eq!(left.choose_slot(&id, &world.charter().founders[0]), slot);
     let after = plus(&left, [world.listing(4, slot, 2, true)]);
     for (old, new) in before.groups().iter().zip(after.groups()) {
         assert_eq!((old.span, &old.keepers), (new.span, &new.keepers));
@@ -161,7 +161,7 @@ fn three_fellows_evict_and_far_members_cannot() {
     }
 
     let evicted = vote(&[1, 2, 59]);
-    let slot = |at: usize| directory.choose_slot(&world.id(ring[at]));
+    let slot = |at: usize| directory.store(&world.id(ring[at])).unwrap().slot;
     let voter_left = plus(&evicted, [world.listing(ring[1], slot(1), 1, false)]);
     assert_eq!(voter_left.len(), 58, "the eviction outlasts its voters");
     assert_eq!(plus(&evicted, [world.listing(ring[0], slot(0), 2, true)]).len(), 60);
