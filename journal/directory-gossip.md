@@ -1,0 +1,36 @@
+# Announce a version, and pull from one neighbour
+
+**Problem.** A change must reach 40,000 nodes in a couple of seconds, and an idle network must be
+silent. Two cases are harder: a new node has 55 neighbours that each hold the whole 1.9 MB, and in a
+cold start thousands of stores join together.
+
+**Options.** The first three were only reasoned about.
+
+| option | cost |
+|---|---|
+| flood each record | 55 copies a node: about 100 MB each in a cold start of 6,000 |
+| announce each record's id, pull the missing | 55 copies of each id, 4 MB a node, and a second mechanism for new nodes |
+| compare bucket digests, send the buckets that differ | in a storm every bucket differs, so each pull is the whole directory |
+| announce the version; compare digests; offer ids; pull the missing | chosen: two round trips a hop |
+
+One mechanism covers a lone change, a new node and a healed partition, and each record reaches a node
+once. The figures are in [the manual](../docs/membership.md#figures). The price is the storm: pulling
+from one neighbour at a time, at a limited pace, 1,000 simultaneous joins take 25 times as long to
+settle as one does. That pace also bounds the snapshots that a node builds, which matters more, since
+each one moves keepers.
+
+**Two traps, both found by reading.** It is tempting to skip a version that was already pulled from
+somebody. A liar could then announce a real version, give nothing, and make the node ignore its
+honest neighbours; so only versions that the node itself once held are skipped. And the first
+scheduler gave a new link the oldest place in the queue, so silent peers that kept reconnecting would
+have taken every pull. Silent peers can still delay a pull by 1.5 s each.
+
+**Many nodes in one process.** A snapshot of 6,000 stores takes 5.6 MiB with its records (growth in
+resident memory on decoding one). Sharing the first among 40,000 simulated nodes is not enough: after
+one join each would build its own, and check the same three signatures. So snapshots that descend
+from one seed share a table of versions and a set of good signatures. Both are pure caches, so a run
+replays the same. A real node uses the same set to check each shared link of a chain once.
+
+**Still open.** Versions and bucket digests have 64 bits. A member who spends about 2³² signatures can
+make two of its own listings collide, so that nodes hold different ones without noticing, until
+something else in that bucket changes.
