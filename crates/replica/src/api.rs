@@ -83,6 +83,8 @@ pub struct Report {
     pub copied_bytes: u64,
     /// Fellow keepers that have been silent for long enough to be repaired around.
     pub silent: Vec<NodeId>,
+    /// This store is retiring, and three other keepers hold everything of each of its spans.
+    pub drained: bool,
     /// This store has left, and every span that it kept is served without it.
     pub handed_over: bool,
 }

@@ -1,72 +1,35 @@
-//! Catch-up, handoff and repair between keepers.
+//! Catch-up, handoff and repair between keepers. No IO.
+//!
+//! A store is *ready* in a span, or refuses all work there. The [`Replica`] keeps one invariant:
+//! **each ready keeper holds every acknowledged message of its span, or has seen three other
+//! keepers hold it.** A read that asks all but two keepers therefore misses nothing.
+//!
+//! A store becomes ready by merging from enough of the stores that keep or kept the span. It does
+//! so after a start, after damage, and when the span's group changes. Once ready, it runs the same
+//! merge in the background, to keep every message on three live stores. `docs/replication.md` has
+//! the rules and what they assume.
 
 mod api;
+mod catch_up;
+mod context;
+mod fellows;
+mod heart;
+mod memory;
+mod merge;
+mod note;
+mod port;
+mod quorum;
+mod repair;
+mod replica;
+mod serve;
+mod share;
 
-use std::collections::VecDeque;
 use std::time::Duration;
 
-use base::{NodeId, Now, Refusal, Stamp};
-use membership::{Directory, View};
-use serde::{Deserialize, Serialize};
-use store::{Answer, Condition, StoreError};
-
 pub use api::{Action, Arrival, Config, Report};
+pub use note::Note;
+pub use replica::Replica;
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Note {
-    Beat,
-}
-
-impl Note {
-    pub fn is_bulk(&self) -> bool {
-        false
-    }
-}
-
-/// The interface alone: it checks views, and does not yet catch up.
-pub struct Replica {
-    directory: Directory,
-    actions: VecDeque<Action>,
-}
-
-impl Replica {
-    pub fn new(
-        _: Config,
-        _me: NodeId,
-        directory: &Directory,
-        _: Condition,
-        _retention: Duration,
-        _saved: Option<Vec<u8>>,
-        _: Now,
-    ) -> Self {
-        Self { directory: directory.clone(), actions: VecDeque::new() }
-    }
-    pub fn set_directory(&mut self, _: Now, directory: &Directory) {
-        self.directory = directory.clone();
-    }
-    pub fn set_condition(&mut self, _: Now, _: Condition) {}
-    pub fn damaged(&mut self, _: Now) {}
-    pub fn admits(&self, position: u64, view: View) -> Result<(), Refusal> {
-        if self.directory.group(position).view == view { Ok(()) } else { Err(Refusal::StaleView) }
-    }
-    pub fn wanted(&self) -> impl Iterator<Item = NodeId> {
-        std::iter::empty()
-    }
-    pub fn link_up(&mut self, _: Now, _peer: NodeId) {}
-    pub fn link_down(&mut self, _: Now, _peer: NodeId) {}
-    pub fn on_note(&mut self, _: Now, _peer: NodeId, _: Note) {}
-    pub fn distrust(&mut self, _: Now, _peer: NodeId, _distrusted: bool) {}
-    pub fn answered(&mut self, _: Now, _ticket: u64, _: Result<Answer, StoreError>) {}
-    pub fn copied(&mut self, _: Now, _count: usize, _: Result<(), StoreError>) {}
-    pub fn saved(&mut self, _count: usize) {}
-    pub fn tick(&mut self, _: Now, _: Arrival) {}
-    pub fn arrival_floor(&self) -> Stamp {
-        Stamp(0)
-    }
-    pub fn report(&self) -> Report {
-        Report::default()
-    }
-    pub fn poll(&mut self) -> Option<Action> {
-        self.actions.pop_front()
-    }
-}
+/// A publisher must count a keeper's proof only within this long of asking for it. A store that
+/// may have lost its disk waits this long before the merge that makes it ready.
+pub const PROOF_LIFE: Duration = Duration::from_secs(3);

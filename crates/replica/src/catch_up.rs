@@ -1,0 +1,204 @@
+//! Becoming ready in a span: fence enough stores, then merge from them.
+
+use std::time::Duration;
+
+use base::{GROUP, Instant, Map, NodeId, Stamp};
+use store::StoreError;
+
+use crate::Action;
+use crate::context::Context;
+use crate::memory::{MAX_HISTORY, Memory, Stage};
+use crate::merge::{Memo, Merge, Source};
+use crate::note::{Question, Reply, Role, Standing};
+use crate::quorum::Quorum;
+
+/// How long a merge waits for keepers that it could do without. With three fellows that agree, a
+/// spare has nothing to copy; with two, it must copy everything.
+const GRACE: Duration = Duration::from_secs(1);
+const RETRY: Duration = Duration::from_secs(1);
+
+#[derive(Debug)]
+pub(crate) struct CatchUp {
+    since: Instant,
+    probes: Map<NodeId, Probe>,
+    /// With the time at which it started.
+    merge: Option<(Merge, Instant)>,
+    memo: Memo,
+    next_merge: Instant,
+    /// When a merge last went well.
+    progress_at: Instant,
+    /// Why the last merge failed.
+    trouble: Option<StoreError>,
+}
+
+/// Our question about one store's standing.
+#[derive(Debug)]
+struct Probe {
+    pending: Option<u64>,
+    /// The store's latest beat at the time. A later one is a reason to ask again.
+    beat: Option<u64>,
+    /// With the store's count of losses.
+    standing: Option<(Standing, u64)>,
+}
+
+impl CatchUp {
+    pub fn new(now: Instant) -> Self {
+        Self {
+            since: now,
+            probes: Map::default(),
+            merge: None,
+            memo: Memo::default(),
+            next_merge: now,
+            progress_at: now,
+            trouble: None,
+        }
+    }
+
+    pub fn merge(&mut self) -> Option<&mut Merge> {
+        self.merge.as_mut().map(|(merge, _)| merge)
+    }
+
+    pub fn backlog(&self) -> u64 {
+        self.merge.as_ref().map_or(0, |(merge, _)| merge.backlog())
+    }
+
+    pub fn role(&self, cx: &Context) -> Role {
+        let waited = cx.now.instant - self.progress_at;
+        let stuck = self.merge.is_none() && waited >= cx.config.repair_after;
+        if stuck { Role::Stuck } else { Role::CatchingUp }
+    }
+
+    /// The stores that we should ask.
+    pub fn candidates(&self, cx: &Context, memory: &Memory) -> Vec<NodeId> {
+        let earlier = self.quorum(cx, memory).earlier_groups();
+        // A former keeper speaks up, in case every keeper is too new to know of it.
+        let former = cx.fellows.table.keys();
+        let former = former.filter(|id| cx.fellows.role(id, &memory.epoch) == Some(Role::Former));
+        let earlier = earlier.into_iter().flat_map(|(group, _)| group);
+        memory.keepers.iter().chain(earlier).chain(former).copied().collect()
+    }
+
+    pub fn reason(&self, cx: &Context, memory: &Memory) -> String {
+        match (&self.trouble, self.quorum(cx, memory).awaited()) {
+            (Some(error), _) => format!("cannot catch up: {error}"),
+            (None, Some(awaited)) => format!("waiting for the stores {awaited:?}"),
+            (None, None) => "catching up with the other keepers".to_owned(),
+        }
+    }
+
+    pub fn awaits(&self, peer: &NodeId, id: u64) -> bool {
+        self.probes.get(peer).is_some_and(|probe| probe.pending == Some(id))
+    }
+
+    /// Takes the reply that [`CatchUp::awaits`].
+    pub fn on_standing(
+        &mut self,
+        cx: &mut Context,
+        memory: &mut Memory,
+        peer: NodeId,
+        losses: u64,
+        reply: Reply,
+    ) {
+        let probe = &mut self.probes[&peer];
+        if self.merge.is_some() {
+            // It says nothing of the answers that the merge already has. Ask again afterwards.
+            (probe.pending, probe.beat) = (None, Some(0));
+            return;
+        }
+        (probe.pending, probe.standing) = (None, None);
+        if let Reply::Standing(standing) = reply
+            && standing.history.len() <= MAX_HISTORY
+            && standing.history.iter().all(|past| past.keepers.len() <= GROUP)
+        {
+            let mut named = standing.history.iter().flat_map(|past| &past.keepers);
+            if named.all(|id| cx.directory.store(id).is_some()) {
+                cx.pledge(memory);
+                probe.standing = Some((standing, losses));
+            } else {
+                cx.port.actions.push_back(Action::Reconcile(peer));
+            }
+        }
+    }
+
+    pub fn link_down(&mut self, peer: &NodeId) {
+        self.probes.swap_remove(peer);
+    }
+
+    /// Returns whether we are now ready.
+    pub fn advance(&mut self, cx: &mut Context, memory: &Memory) -> bool {
+        if let Some((merge, _)) = &mut self.merge {
+            merge.advance(cx, &self.memo);
+            if !merge.is_over() || !cx.saves.has_finished(cx.saves.pledges) {
+                return false;
+            }
+            if self.conclude(cx, memory) {
+                return true;
+            }
+        }
+        self.probe(cx, memory);
+        if self.may_merge(cx, memory) {
+            let sources = self.probes.iter().filter_map(|(&id, probe)| {
+                let vouches = memory.keepers.contains(&id) && cx.fellows.vouches(&id);
+                Some(Source { id, vouches, losses: Some(probe.standing.as_ref()?.1) })
+            });
+            let mut merge = Merge::new(cx, memory.epoch, Stamp(0)..Stamp::MAX, sources);
+            merge.advance(cx, &self.memo);
+            self.merge = Some((merge, cx.now.instant));
+        }
+        false
+    }
+
+    fn quorum<'a>(&'a self, cx: &'a Context, memory: &'a Memory) -> Quorum<'a> {
+        let probes = self.probes.iter();
+        let sources = probes.filter_map(|(id, probe)| Some((*id, &probe.standing.as_ref()?.0)));
+        Quorum { cx, memory, sources: sources.collect() }
+    }
+
+    fn probe(&mut self, cx: &mut Context, memory: &Memory) {
+        for id in self.candidates(cx, memory) {
+            let beat = cx.fellows.beat(&id).map(|beat| beat.number);
+            let known = self.probes.get(&id);
+            let due = known.is_none_or(|probe| probe.pending.is_none() && probe.beat != beat);
+            if due && id != cx.me && cx.fellows.linked.contains(&id) {
+                let pending = Some(cx.port.ask(id, memory.epoch, Question::Standing));
+                let probe = self.probes.entry(id).or_insert(Probe { pending, beat, standing: None });
+                (probe.pending, probe.beat) = (pending, beat);
+            }
+        }
+    }
+
+    fn may_merge(&self, cx: &Context, memory: &Memory) -> bool {
+        let now = cx.now.instant;
+        let answered = |id: &NodeId| {
+            *id == cx.me || self.probes.get(id).is_some_and(|probe| probe.standing.is_some())
+        };
+        // Just after a start, a keeper with no link may be about to have one.
+        let absent = |id: &NodeId| now >= cx.hold_until && !cx.fellows.linked.contains(id);
+        let gathered = now >= cx.hold_until.max(self.since + GRACE)
+            || memory.keepers.iter().all(|id| answered(id) || absent(id));
+        now >= self.next_merge && gathered && self.quorum(cx, memory).awaited().is_none()
+    }
+
+    /// Ends the merge, and returns whether it has made us ready.
+    fn conclude(&mut self, cx: &Context, memory: &Memory) -> bool {
+        let Some((merge, started)) = self.merge.take() else { return false };
+        let now = cx.now.instant;
+        let in_time = started >= cx.hold_until;
+        self.next_merge = if in_time { now + RETRY } else { cx.hold_until };
+        match merge.finish(&mut self.memo) {
+            Ok(merged) => {
+                (self.progress_at, self.trouble) = (now, None);
+                self.probes.retain(|id, _| merged.contains(id));
+                in_time && self.quorum(cx, memory).awaited().is_none()
+            }
+            Err(error) => {
+                // A full store cannot copy, but needs nothing if it was ready in this epoch and
+                // its fellows confirm that it has lost nothing since.
+                let intact = memory.stage == Stage::Settled && cx.is_whole(memory);
+                let ready = error == StoreError::Full && intact && in_time;
+                self.trouble = Some(error);
+                ready
+            }
+        }
+    }
+}

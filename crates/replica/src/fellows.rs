@@ -1,0 +1,140 @@
+//! The stores that this one works with: who is alive, and what each last said.
+
+use std::time::Duration;
+
+use base::{Instant, Map, NodeId, Set, Stamp};
+use serde::{Deserialize, Serialize};
+
+use crate::memory::Epoch;
+use crate::note::{Beat, Health, Role};
+
+/// How far a fellow's disk is known to have come.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Seen {
+    life: u64,
+    latest: Stamp,
+    /// What `latest` was when the fellow last restarted.
+    pub earlier: Option<Stamp>,
+}
+
+#[derive(Debug)]
+pub(crate) struct Fellow {
+    pub wanted: bool,
+    /// The latest on the current link.
+    pub beat: Option<Beat>,
+    pub heard_at: Instant,
+    /// When its beats last showed new messages.
+    pub changed_at: Instant,
+    /// When we last sent it a beat. `None` if one is due now.
+    pub told_at: Option<Instant>,
+    pub voted_at: Option<Instant>,
+}
+
+#[derive(Debug, Default)]
+pub(crate) struct Fellows {
+    /// Those that we want, and those that want us.
+    pub table: Map<NodeId, Fellow>,
+    /// Every linked peer: any of them may yet turn out to be a store.
+    pub linked: Set<NodeId>,
+    pub distrusted: Set<NodeId>,
+    pub seen: Map<NodeId, Seen>,
+    /// `seen` has changed since it was saved.
+    pub unsaved: bool,
+}
+
+impl Fellows {
+    fn entry(&mut self, now: Instant, id: NodeId) -> &mut Fellow {
+        self.table.entry(id).or_insert(Fellow {
+            wanted: false,
+            beat: None,
+            heard_at: now,
+            changed_at: now,
+            told_at: None,
+            voted_at: None,
+        })
+    }
+
+    pub fn wanted(&self) -> impl Iterator<Item = NodeId> {
+        self.table.iter().filter(|(_, fellow)| fellow.wanted).map(|(id, _)| *id)
+    }
+
+    /// Returns whether that changed anything.
+    pub fn want(&mut self, now: Instant, wanted: &Set<NodeId>) -> bool {
+        let mut changed = false;
+        for id in wanted {
+            self.entry(now, *id);
+        }
+        self.table.retain(|id, fellow| {
+            if fellow.wanted != wanted.contains(id) {
+                changed = true;
+                fellow.wanted = !fellow.wanted;
+                // Its silence counts from the time that we begin to listen.
+                (fellow.heard_at, fellow.told_at) = (now, None);
+            }
+            fellow.wanted || fellow.beat.as_ref().is_some_and(|beat| beat.wants)
+        });
+        changed
+    }
+
+    pub fn link_down(&mut self, peer: &NodeId) {
+        self.linked.swap_remove(peer);
+        if let Some(fellow) = self.table.get_mut(peer) {
+            (fellow.beat, fellow.told_at) = (None, None);
+        }
+    }
+
+    /// Returns whether the beat shows a life that we did not know.
+    pub fn on_beat(&mut self, now: Instant, peer: NodeId, beat: Beat) -> bool {
+        let Beat { number, life, arrival, copies, .. } = beat;
+        let caught_up = beat.news.caught_up();
+        let fellow = self.entry(now, peer);
+        match &fellow.beat {
+            Some(last) if last.number >= number => return false,
+            Some(last) if (last.arrival, last.copies) == (arrival, copies) => {}
+            Some(_) => fellow.changed_at = now,
+            // It may have missed ours, and ours could not yet say what we saw of it.
+            None => (fellow.changed_at, fellow.told_at) = (now, None),
+        }
+        (fellow.heard_at, fellow.beat) = (now, Some(beat));
+
+        let old = self.seen.get(&peer).copied();
+        let latest = old.filter(|_| !caught_up).map_or(arrival, |old| old.latest.max(arrival));
+        let earlier = old.and_then(|old| if old.life == life { old.earlier } else { Some(old.latest) });
+        let seen = Seen { life, latest, earlier };
+        self.unsaved |= self.seen.insert(peer, seen) != Some(seen);
+        old.is_none_or(|old| old.life != life)
+    }
+
+    /// What `peer` should be told of its earlier lives. `None` if we knew none.
+    pub fn earlier(&self, peer: &NodeId) -> Option<Stamp> {
+        // Before its first beat on this link, we cannot tell which life it is in.
+        self.beat(peer).and(self.seen.get(peer)?.earlier)
+    }
+
+    pub fn life(&self, id: &NodeId) -> Option<u64> {
+        self.seen.get(id).map(|seen| seen.life)
+    }
+
+    pub fn beat(&self, id: &NodeId) -> Option<&Beat> {
+        self.table.get(id)?.beat.as_ref()
+    }
+
+    /// `None` unless `id` is linked and in `epoch`.
+    pub fn role(&self, id: &NodeId, epoch: &Epoch) -> Option<Role> {
+        let statuses = &self.beat(id)?.news.statuses;
+        statuses.iter().find(|status| status.epoch == *epoch).map(|status| status.role)
+    }
+
+    pub fn health(&self, id: &NodeId) -> Health {
+        self.beat(id).map_or(Health::Able, |beat| beat.news.health)
+    }
+
+    /// Whether its copies count towards three.
+    pub fn vouches(&self, id: &NodeId) -> bool {
+        !self.distrusted.contains(id) && self.health(id) != Health::Retiring
+    }
+
+    pub fn silence(&self, now: Instant, id: &NodeId) -> Duration {
+        self.table.get(id).map_or(Duration::ZERO, |fellow| now - fellow.heard_at)
+    }
+}

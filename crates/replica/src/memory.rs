@@ -1,0 +1,152 @@
+//! What a store must remember of each span across restarts, and how it follows the directory.
+
+use base::{COPIES, NodeId, Span, Stamp, codec};
+use membership::{Directory, Group, View};
+use serde::{Deserialize, Serialize};
+
+use crate::fellows::Seen;
+
+const FORMAT: u8 = 1;
+
+/// Groups that a span may pass through while a store is never ready in it.
+pub(crate) const MAX_HISTORY: usize = 1024;
+
+/// One group's time in charge of one span. Stores work together only if they agree on it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Epoch {
+    pub span: Span,
+    pub view: View,
+    /// A digest of the departed stores among the keepers' positions. A store that joins and leaves
+    /// brings the old view back, but may have taken writes meanwhile.
+    departures: u64,
+}
+
+impl Epoch {
+    pub fn of(group: &Group, directory: &Directory) -> Self {
+        let Group { span, view, .. } = *group;
+        let distance = |position: u64| position.wrapping_sub(span.first);
+        let keepers = group.keepers.iter().filter_map(|id| directory.store(id));
+        let whole_ring = group.keepers.len() == directory.len();
+        let reach = keepers.map(|keeper| distance(keeper.position)).max().unwrap_or(0);
+        let departures = directory
+            .departed()
+            .filter(|store| whole_ring || distance(store.position) <= reach)
+            .map(|store| store.position.wrapping_add(store.incarnation.into()))
+            .fold(0, u64::wrapping_add);
+        Self { span, view, departures }
+    }
+
+    /// Whether `next` is the same group, in charge of all or part of the same span.
+    pub fn continues_as(&self, next: &Self) -> bool {
+        let distance = |position: u64| position.wrapping_sub(self.span.first);
+        (self.view, self.departures) == (next.view, next.departures)
+            && distance(next.span.first) <= distance(next.span.last)
+            && self.span.contains(next.span.last)
+    }
+}
+
+/// A group that may have acknowledged messages in `span`.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Past {
+    pub span: Span,
+    pub keepers: Vec<NodeId>,
+}
+
+/// How far this store has come in an epoch.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) enum Stage {
+    /// No other store is known to share it, as with the views on the way to a full directory.
+    Unheard,
+    /// Someone may rely on our being in it.
+    Pledged,
+    /// We have been ready in it.
+    Settled,
+}
+
+/// Whether this store may have lost messages of a span. The worst comes first.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) enum Disk {
+    Damaged,
+    /// It started with this highest arrival, zero if empty, and has not caught up since.
+    Unproven(Stamp),
+    Sound,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Memory {
+    pub epoch: Epoch,
+    pub keepers: Vec<NodeId>,
+    /// The groups since we were last ready, that one included.
+    pub history: Vec<Past>,
+    pub stage: Stage,
+    pub disk: Disk,
+}
+
+impl Memory {
+    /// The memory for `group`, from those of the spans that it overlaps. `disk` is for a span that
+    /// is new to us, and `previous` is the directory that they followed.
+    pub fn inherit(
+        group: &Group,
+        epoch: Epoch,
+        old: &[Self],
+        previous: &Directory,
+        me: &NodeId,
+        disk: Disk,
+    ) -> Self {
+        let span = group.span;
+        let old = || old.iter().filter(|old| old.epoch.span.overlaps(&span));
+        let same = old().find(|old| old.epoch.continues_as(&epoch));
+        let mut history: Vec<_> = old().flat_map(|old| old.history.clone()).collect();
+        if same.is_none() {
+            let pledged = old().filter(|old| old.stage >= Stage::Pledged);
+            history.extend(
+                pledged.map(|old| Past { span: old.epoch.span, keepers: old.keepers.clone() }),
+            );
+            let unkept = previous
+                .groups_in(span)
+                .filter(|before| before.keepers.len() >= COPIES && !before.keepers.contains(me));
+            history.extend(
+                unkept.map(|before| Past { span: before.span, keepers: before.keepers.to_vec() }),
+            );
+        }
+        let mut memory = Self {
+            epoch,
+            keepers: group.keepers.to_vec(),
+            history: Vec::new(),
+            stage: same.map_or(Stage::Unheard, |same| same.stage),
+            disk: old().map(|old| old.disk).min().unwrap_or(disk),
+        };
+        for past in history {
+            let fits = memory.history.len() < MAX_HISTORY;
+            if fits && past.span.overlaps(&span) && !memory.history.contains(&past) {
+                memory.history.push(past);
+            }
+        }
+        memory
+    }
+
+    /// The keepers of today and of the history, with repeats.
+    pub fn members(&self) -> impl Iterator<Item = &NodeId> {
+        self.keepers.iter().chain(self.history.iter().flat_map(|past| &past.keepers))
+    }
+}
+
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Saved {
+    pub memories: Vec<Memory>,
+    pub seen: Vec<(NodeId, Seen)>,
+}
+
+impl Saved {
+    pub fn encode(&self) -> Vec<u8> {
+        codec::encode(&(FORMAT, self))
+    }
+
+    /// `None` for bytes of another format. The store then starts as if its disk were empty.
+    pub fn decode(bytes: &[u8]) -> Option<Self> {
+        match bytes {
+            [FORMAT, rest @ ..] => codec::decode(rest).ok(),
+            _ => None,
+        }
+    }
+}

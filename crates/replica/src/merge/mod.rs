@@ -1,0 +1,321 @@
+//! Copying what some sources hold of a span and this store lacks.
+//!
+//! A merge narrows the difference in steps, many at a time: it compares digests of ever finer
+//! buckets of time, lists the buckets that differ, looks the entries up in its own log, fetches
+//! the missing ones and stores them. A source that fails is dropped, and the rest carry on.
+
+mod plan;
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::time::Duration;
+
+use base::{Instant, Map, MessageId, NodeId, Set, Stamp};
+use store::{Answer, Bucket, Entry, Query, StoreError};
+
+use crate::context::Context;
+use crate::memory::Epoch;
+use crate::note::{Aged, MAX_BUCKETS, MAX_ENTRIES, MAX_FETCH, Question, Reply, SHIFTS};
+use crate::port::weigh;
+pub(crate) use plan::Memo;
+use plan::{Planner, Sources, Step};
+
+/// Steps under way at once.
+const WINDOW: usize = 8;
+/// How long a linked source may leave all our questions unanswered.
+const PATIENCE: Duration = Duration::from_secs(20);
+
+#[derive(Debug)]
+pub(crate) struct Source {
+    pub id: NodeId,
+    /// We need no copy of a message that three such sources hold.
+    pub vouches: bool,
+    /// Its count of losses, which must not change during the merge.
+    pub losses: Option<u64>,
+}
+
+#[derive(Debug)]
+pub(crate) struct Merge {
+    epoch: Epoch,
+    sources: Vec<Source>,
+    /// When each source last replied, or was last found idle.
+    active_at: Vec<Instant>,
+    alive: Sources,
+    /// By [`Step::rank`], then by age.
+    queue: BTreeMap<(u8, u32, u64), Step>,
+    queued: u64,
+    running: Vec<Running>,
+    /// Buckets that will have been merged once the whole merge has.
+    learned: Memo,
+    error: Option<StoreError>,
+}
+
+#[derive(Debug)]
+struct Running {
+    step: Step,
+    /// The ids that it waits for, each with the source that was asked, if one was.
+    calls: Map<u64, Option<usize>>,
+    replies: Vec<(usize, Reply)>,
+    answers: Vec<Answer>,
+}
+
+impl Merge {
+    pub fn new(
+        cx: &Context,
+        epoch: Epoch,
+        sent: Range<Stamp>,
+        sources: impl IntoIterator<Item = Source>,
+    ) -> Self {
+        let sources: Vec<_> = sources.into_iter().take(Sources::MAX).collect();
+        let alive = (0..sources.len()).collect();
+        let mut merge = Self {
+            epoch,
+            active_at: vec![cx.now.instant; sources.len()],
+            sources,
+            alive,
+            queue: BTreeMap::new(),
+            queued: 0,
+            running: Vec::new(),
+            learned: Memo::default(),
+            error: None,
+        };
+        merge.push(Step::Compare { sent, shift: SHIFTS[0], from: alive, missing: 0 });
+        merge
+    }
+
+    pub fn is_over(&self) -> bool {
+        self.error.is_some() || (self.queue.is_empty() && self.running.is_empty())
+    }
+
+    /// Returns the sources that were merged in full.
+    pub fn finish(self, memo: &mut Memo) -> Result<Vec<NodeId>, StoreError> {
+        if let Some(error) = self.error {
+            return Err(error);
+        }
+        let merged: Vec<_> = self.alive.iter().map(|at| self.sources[at].id).collect();
+        memo.absorb(self.learned, &merged);
+        Ok(merged)
+    }
+
+    pub fn backlog(&self) -> u64 {
+        let running = self.running.iter().map(|running| &running.step);
+        self.queue.values().chain(running).map(Step::missing).fold(0, u64::saturating_add)
+    }
+
+    pub fn awaits(&self, id: u64) -> bool {
+        self.running.iter().any(|running| running.calls.contains_key(&id))
+    }
+
+    pub fn lose(&mut self, peer: &NodeId) {
+        if let Some(at) = self.sources.iter().position(|source| source.id == *peer) {
+            self.drop_source(at);
+        }
+    }
+
+    fn drop_source(&mut self, at: usize) {
+        self.alive = self.alive.without(at);
+        for running in &mut self.running {
+            running.calls.retain(|_, source| *source != Some(at));
+        }
+    }
+
+    pub fn on_reply(&mut self, cx: &mut Context, peer: &NodeId, id: u64, losses: u64, reply: Reply) {
+        let Some(at) = self.sources.iter().position(|source| source.id == *peer) else { return };
+        let mut steps = self.running.iter_mut();
+        let Some(running) = steps.find(|step| step.calls.get(&id) == Some(&Some(at))) else {
+            return;
+        };
+        let same_disk = *self.sources[at].losses.get_or_insert(losses) == losses;
+        if !same_disk || !is_fitting(&running.step, &self.epoch, &reply) {
+            return self.drop_source(at);
+        }
+        if let Reply::Records { records, .. } = &reply {
+            cx.intake.charge(cx.now.instant, weigh(records));
+        }
+        self.active_at[at] = cx.now.instant;
+        running.calls.swap_remove(&id);
+        running.replies.push((at, reply));
+    }
+
+    /// Takes the log's answer to a query, or `None` for a batch of copies.
+    pub fn on_local(&mut self, id: u64, result: Result<Option<Answer>, StoreError>) {
+        let mut steps = self.running.iter_mut();
+        let Some(running) = steps.find(|step| step.calls.contains_key(&id)) else { return };
+        running.calls.swap_remove(&id);
+        match result {
+            Ok(answer) => running.answers.extend(answer),
+            Err(error) => self.error = Some(error),
+        }
+    }
+
+    pub fn advance(&mut self, cx: &mut Context, memo: &Memo) {
+        let asked = self.running.iter().flat_map(|running| running.calls.values().flatten());
+        let asked: Sources = asked.copied().collect();
+        for at in self.alive.iter() {
+            if !asked.contains(at) {
+                self.active_at[at] = cx.now.instant;
+            } else if cx.now.instant - self.active_at[at] >= PATIENCE {
+                self.drop_source(at);
+            }
+        }
+        while self.error.is_none() {
+            if let Some(at) = self.running.iter().position(|running| running.calls.is_empty()) {
+                let running = self.running.swap_remove(at);
+                self.complete(cx, memo, running);
+            } else if self.running.len() < WINDOW
+                && let Some(next) = self.queue.first_entry()
+                && may_start(cx, next.get())
+            {
+                let step = next.remove();
+                self.start(cx, step);
+            } else {
+                break;
+            }
+        }
+    }
+
+    fn push(&mut self, step: Step) {
+        let (kind, holders) = step.rank();
+        self.queued += 1;
+        self.queue.insert((kind, holders, self.queued), step);
+    }
+
+    fn start(&mut self, cx: &mut Context, mut step: Step) {
+        let mut calls = Map::default();
+        let mut ask = |from: Sources, question: Question| {
+            for at in from.and(self.alive).iter() {
+                calls.insert(cx.port.ask(self.sources[at].id, self.epoch, question.clone()), Some(at));
+            }
+        };
+        match &mut step {
+            Step::Compare { sent, shift, from, .. } => {
+                ask(*from, Question::Summary { sent: sent.clone(), shift: *shift });
+                if !calls.is_empty() {
+                    let (span, sent, shift) = (self.epoch.span, sent.clone(), *shift);
+                    calls.insert(cx.port.query(Query::Summary { span, sent, shift }), None);
+                }
+            }
+            Step::List { sent, after, from, .. } => {
+                ask(*from, Question::List { sent: sent.clone(), after: *after });
+            }
+            Step::Check(held) => {
+                for same in held.chunk_by(|(a, _), (b, _)| a.topic == b.topic) {
+                    let keys = same.iter().map(|(entry, _)| entry.key).collect();
+                    calls.insert(cx.port.query(Query::Locate { topic: same[0].0.topic, keys }), None);
+                }
+            }
+            Step::Fetch { entries, from } => {
+                // The holders take turns.
+                let holders: Vec<_> = from.and(self.alive).iter().collect();
+                let turn = entries[0].key.id.prefix() as usize % holders.len().max(1);
+                ask(holders.get(turn).copied().into_iter().collect(), Question::Fetch(entries.clone()));
+            }
+            Step::Store { records, .. } => {
+                calls.insert(cx.port.copy(cx.now.instant, std::mem::take(records)), None);
+            }
+        }
+        self.running.push(Running { step, calls, replies: Vec::new(), answers: Vec::new() });
+    }
+
+    fn complete(&mut self, cx: &Context, memo: &Memo, running: Running) {
+        let Running { step, replies, mut answers, .. } = running;
+        let planner = Planner { sources: &self.sources, memo, learned: &mut self.learned };
+        let next = match step {
+            Step::Compare { sent, shift, .. } => {
+                let theirs = replies.into_iter().filter_map(|(at, reply)| match reply {
+                    Reply::Buckets(buckets) => Some((at, buckets)),
+                    _ => None,
+                });
+                let ours = match answers.pop() {
+                    Some(Answer::Buckets(buckets)) => buckets,
+                    _ => Vec::new(),
+                };
+                planner.after_compare(sent, shift, &ours, theirs.collect())
+            }
+            Step::List { sent, bare, missing, .. } => {
+                let pages = replies.into_iter().filter_map(|(at, reply)| match reply {
+                    Reply::Entries { entries, more } => Some((at, entries, more)),
+                    _ => None,
+                });
+                planner.after_list(sent, bare, missing, pages.collect())
+            }
+            Step::Check(mut entries) => {
+                let found = answers.into_iter().flat_map(|answer| match answer {
+                    Answer::Arrivals { arrivals, .. } => arrivals,
+                    _ => Vec::new(),
+                });
+                let found: Set<_> = found.map(|(key, _)| key).collect();
+                entries.retain(|(entry, _)| !found.contains(&entry.key));
+                plan::fetches(entries)
+            }
+            Step::Fetch { entries, from } => {
+                after_fetch(cx, entries, from.and(self.alive), replies.into_iter().next())
+            }
+            Step::Store { .. } => Vec::new(),
+        };
+        next.into_iter().for_each(|step| self.push(step));
+    }
+}
+
+fn may_start(cx: &Context, step: &Step) -> bool {
+    match step {
+        Step::Fetch { .. } => cx.intake.is_open(cx.now.instant),
+        Step::Store { .. } => cx.saves.has_finished(cx.saves.doubts),
+        _ => true,
+    }
+}
+
+/// Stores what came, and asks again for what did not: another holder, unless a limit cut it off.
+fn after_fetch(
+    cx: &Context,
+    mut entries: Vec<Entry>,
+    mut from: Sources,
+    reply: Option<(usize, Reply)>,
+) -> Vec<Step> {
+    let mut next = Vec::new();
+    if let Some((at, Reply::Records { mut records, more })) = reply {
+        let expired = |aged: &Aged| aged.stored_at + cx.retention <= cx.now.wall;
+        let sent: Set<MessageId> = records.iter().map(|aged| aged.record.id()).collect();
+        entries.retain(|entry| !sent.contains(&entry.key.id));
+        if !more || records.is_empty() {
+            from = from.without(at);
+        }
+        records.retain(|aged| !expired(aged));
+        // A source must not make us keep a message for longer than we would keep our own.
+        records.iter_mut().for_each(|aged| aged.stored_at = aged.stored_at.min(cx.now.wall));
+        if !records.is_empty() {
+            next.push(Step::Store { count: records.len(), records });
+        }
+    }
+    if !entries.is_empty() && !from.is_empty() {
+        next.push(Step::Fetch { entries, from });
+    }
+    next
+}
+
+/// Whether `reply` is one that an honest source could give to the step's question.
+fn is_fitting(step: &Step, epoch: &Epoch, reply: &Reply) -> bool {
+    match (step, reply) {
+        (Step::Compare { sent, shift, .. }, Reply::Buckets(buckets)) => {
+            let indexes = sent.start.0 >> shift..=sent.end.0.saturating_sub(1) >> shift;
+            buckets.len() <= MAX_BUCKETS
+                && buckets.is_sorted_by(|a, b| a.index < b.index)
+                && buckets.iter().all(|Bucket { index, .. }| indexes.contains(index))
+        }
+        (Step::List { sent, after, .. }, Reply::Entries { entries, more }) => {
+            let inside = |entry: &Entry| {
+                epoch.span.contains(entry.topic.prefix()) && sent.contains(&entry.key.sent_at)
+            };
+            entries.len() <= MAX_ENTRIES
+                && entries.is_sorted_by(|a, b| a < b)
+                && entries.first().map_or(!more, |first| Some(*first) > *after)
+                && entries.iter().all(inside)
+        }
+        (Step::Fetch { entries, .. }, Reply::Records { records, .. }) => {
+            let entry = |Aged { record, .. }: &Aged| Entry { topic: record.topic(), key: record.key() };
+            records.len() <= MAX_FETCH
+                && records.iter().all(|aged| entries.binary_search(&entry(aged)).is_ok())
+        }
+        _ => false,
+    }
+}

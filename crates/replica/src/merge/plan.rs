@@ -1,0 +1,256 @@
+//! The steps of a merge, and which steps follow from each one's answers.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+
+use base::{COPIES, NodeId, Stamp};
+use store::{Bucket, Entry};
+
+use super::Source;
+use crate::note::{Aged, MAX_BUCKETS, MAX_ENTRIES, MAX_FETCH, SHIFTS};
+
+/// A bucket this small is listed: that costs about what a finer summary would.
+const SMALL: u64 = 256;
+const PAGE: u64 = MAX_ENTRIES as u64;
+/// Buckets of each width that a memo holds: all of 30 days, or the last hour, for four sources.
+const MAX_MEMO: usize = 4096;
+
+/// Some of a merge's sources, by index.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) struct Sources(u128);
+
+impl Sources {
+    pub const MAX: usize = u128::BITS as usize;
+
+    pub fn is_empty(self) -> bool {
+        self.0 == 0
+    }
+
+    pub fn len(self) -> u32 {
+        self.0.count_ones()
+    }
+
+    pub fn contains(self, at: usize) -> bool {
+        self.0 & 1 << at != 0
+    }
+
+    pub fn with(self, at: usize) -> Self {
+        Self(self.0 | 1 << at)
+    }
+
+    pub fn without(self, at: usize) -> Self {
+        Self(self.0 & !(1 << at))
+    }
+
+    pub fn and(self, other: Self) -> Self {
+        Self(self.0 & other.0)
+    }
+
+    pub fn iter(self) -> impl Iterator<Item = usize> {
+        let end = Self::MAX - self.0.leading_zeros() as usize;
+        (0..end).filter(move |at| self.contains(*at))
+    }
+}
+
+impl FromIterator<usize> for Sources {
+    fn from_iter<I: IntoIterator<Item = usize>>(indexes: I) -> Self {
+        indexes.into_iter().fold(Self::default(), Self::with)
+    }
+}
+
+/// `missing` is an estimate, for the backlog.
+#[derive(Debug)]
+pub(super) enum Step {
+    Compare { sent: Range<Stamp>, shift: u32, from: Sources, missing: u64 },
+    /// `bare` says that we hold nothing in the range.
+    List { sent: Range<Stamp>, after: Option<Entry>, from: Sources, bare: bool, missing: u64 },
+    /// Looks these up in our own log. They are in order, each with its holders.
+    Check(Vec<(Entry, Sources)>),
+    /// The entries are in order.
+    Fetch { entries: Vec<Entry>, from: Sources },
+    Store { records: Vec<Aged>, count: usize },
+}
+
+impl Step {
+    /// The lowest starts first: later steps, which bounds the queue, then the fewest copies.
+    pub fn rank(&self) -> (u8, u32) {
+        match self {
+            Self::Store { .. } => (0, 0),
+            Self::Fetch { from, .. } => (1, from.len()),
+            Self::Check(_) => (2, 0),
+            Self::List { from, .. } => (3, from.len()),
+            Self::Compare { shift, from, .. } => (*shift as u8, from.len()),
+        }
+    }
+
+    pub fn missing(&self) -> u64 {
+        match self {
+            Self::Compare { missing, .. } | Self::List { missing, .. } => *missing,
+            Self::Check(_) => 0,
+            Self::Fetch { entries, .. } => entries.len() as u64,
+            Self::Store { count, .. } => *count as u64,
+        }
+    }
+}
+
+/// Sources' buckets that differ from ours and yet hold nothing that we need, as a spare's do.
+#[derive(Debug, Default)]
+pub(crate) struct Memo([BTreeMap<(u64, NodeId), u64>; 2]);
+
+impl Memo {
+    fn level(shift: u32) -> Option<usize> {
+        SHIFTS[..2].iter().position(|level| *level == shift)
+    }
+
+    fn holds(&self, shift: u32, source: NodeId, bucket: &Bucket) -> bool {
+        let known = Self::level(shift).and_then(|level| self.0[level].get(&(bucket.index, source)));
+        known == Some(&(bucket.sum as u64))
+    }
+
+    fn insert(&mut self, level: usize, key: (u64, NodeId), sum: u64) {
+        self.0[level].insert(key, sum);
+        if self.0[level].len() > MAX_MEMO {
+            self.0[level].pop_first();
+        }
+    }
+
+    /// Takes over what `other` says of the `merged` sources.
+    pub(super) fn absorb(&mut self, other: Self, merged: &[NodeId]) {
+        for (level, buckets) in other.0.into_iter().enumerate() {
+            for (key, sum) in buckets.into_iter().filter(|((_, id), _)| merged.contains(id)) {
+                self.insert(level, key, sum);
+            }
+        }
+    }
+}
+
+pub(super) struct Planner<'a> {
+    pub sources: &'a [Source],
+    pub memo: &'a Memo,
+    pub learned: &'a mut Memo,
+}
+
+impl Planner<'_> {
+    fn is_safe(&self, holders: Sources) -> bool {
+        holders.iter().filter(|at| self.sources[*at].vouches).count() >= COPIES
+    }
+
+    pub fn after_compare(
+        self,
+        mut sent: Range<Stamp>,
+        shift: u32,
+        ours: &[Bucket],
+        theirs: Vec<(usize, Vec<Bucket>)>,
+    ) -> Vec<Step> {
+        let start_of = |index: u64| Stamp(index.saturating_mul(1 << shift));
+        let mut steps = Vec::new();
+        let cut = theirs.iter().filter_map(|(_, buckets)| buckets.get(MAX_BUCKETS - 1));
+        let last = cut.map(|bucket| bucket.index).min().unwrap_or(u64::MAX);
+        let rest = start_of(last.saturating_add(1))..sent.end;
+        if !rest.is_empty() {
+            sent.end = rest.start;
+            let from = theirs.iter().map(|(at, _)| *at).collect();
+            steps.push(Step::Compare { sent: rest, shift, from, missing: 0 });
+        }
+
+        let mut by_index = BTreeMap::<u64, Vec<(usize, Bucket)>>::new();
+        for (at, buckets) in theirs {
+            for bucket in buckets.into_iter().filter(|bucket| bucket.index <= last) {
+                by_index.entry(bucket.index).or_default().push((at, bucket));
+            }
+        }
+        // The most entries that a source has in the list step being grown. `None` if there is none.
+        let mut open: Option<u64> = None;
+        for (index, buckets) in by_index {
+            let own = ours.binary_search_by_key(&index, |bucket| bucket.index).ok().map(|at| ours[at]);
+            let alike = |bucket: Bucket| {
+                buckets.iter().filter(|(_, other)| *other == bucket).map(|(at, _)| *at).collect()
+            };
+            let differing: Vec<_> = (buckets.iter())
+                .filter(|(_, bucket)| Some(*bucket) != own && !self.is_safe(alike(*bucket)))
+                .filter(|(at, bucket)| !self.memo.holds(shift, self.sources[*at].id, bucket))
+                .collect();
+            let Some(most) = differing.iter().map(|(_, bucket)| bucket.count).max() else {
+                open = None;
+                continue;
+            };
+            if let Some(level) = Memo::level(shift) {
+                for (at, bucket) in &differing {
+                    self.learned.insert(level, (index, self.sources[*at].id), bucket.sum as u64);
+                }
+            }
+
+            let range = start_of(index).max(sent.start)..start_of(index + 1).min(sent.end);
+            let from: Sources = differing.iter().map(|(at, _)| *at).collect();
+            let held = own.map_or(0, |own| own.count);
+            let (bare, missing) = (held == 0, most.saturating_sub(held));
+            if let Some(shift) = finer(shift, held, most) {
+                open = None;
+                steps.push(Step::Compare { sent: range, shift, from, missing });
+            } else if let Some(size) = open.map(|size| size.saturating_add(most))
+                && size <= PAGE
+                && let Some(Step::List { sent, from: same, bare: all_bare, missing: sum, .. }) =
+                    steps.last_mut()
+                && *same == from
+            {
+                open = Some(size);
+                (sent.end, *all_bare, *sum) = (range.end, *all_bare && bare, *sum + missing);
+            } else {
+                open = Some(most);
+                steps.push(Step::List { sent: range, after: None, from, bare, missing });
+            }
+        }
+        steps
+    }
+
+    /// Each page is a source, its entries, and whether it has more.
+    pub fn after_list(
+        self,
+        sent: Range<Stamp>,
+        bare: bool,
+        missing: u64,
+        pages: Vec<(usize, Vec<Entry>, bool)>,
+    ) -> Vec<Step> {
+        // Every source's list is complete up to here.
+        let cut = pages.iter().filter(|(.., more)| *more);
+        let last = cut.filter_map(|(_, entries, _)| entries.last().copied()).min();
+        let from = pages.iter().map(|(at, ..)| *at).collect();
+        let mut holders = BTreeMap::<Entry, Sources>::new();
+        for (at, entries, _) in pages {
+            for entry in entries.into_iter().filter(|entry| last.is_none_or(|last| *entry <= last)) {
+                let holders = holders.entry(entry).or_default();
+                *holders = holders.with(at);
+            }
+        }
+        let missing = missing.saturating_sub(holders.len() as u64);
+        let needed = holders.into_iter().filter(|(_, holders)| !self.is_safe(*holders)).collect();
+        let mut steps = if bare { fetches(needed) } else { vec![Step::Check(needed)] };
+        if last.is_some() {
+            steps.push(Step::List { sent, after: last, from, bare, missing });
+        }
+        steps
+    }
+}
+
+/// The width at which to compare a bucket again, or `None` to list it.
+fn finer(shift: u32, ours: u64, theirs: u64) -> Option<u32> {
+    let [coarse, fine, finest] = SHIFTS;
+    if shift == coarse {
+        (theirs > SMALL).then_some(fine)
+    } else {
+        // This summary reads every entry of ours, which a spare's few are not worth.
+        (shift == fine && theirs > PAGE && ours / 2 <= theirs).then_some(finest)
+    }
+}
+
+/// Batches entries, which are in order, by their holders.
+pub(super) fn fetches(entries: Vec<(Entry, Sources)>) -> Vec<Step> {
+    let mut by_holders = BTreeMap::<Sources, Vec<Entry>>::new();
+    for (entry, holders) in entries {
+        by_holders.entry(holders).or_default().push(entry);
+    }
+    let batches = by_holders.iter().flat_map(|(&from, entries)| {
+        entries.chunks(MAX_FETCH).map(move |batch| Step::Fetch { entries: batch.to_vec(), from })
+    });
+    batches.collect()
+}

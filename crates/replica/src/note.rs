@@ -1,0 +1,157 @@
+//! What keepers say to one another.
+
+use std::ops::Range;
+use std::time::Duration;
+
+use base::{Record, Stamp};
+use serde::{Deserialize, Serialize};
+use store::{Bucket, Entry};
+
+use crate::memory::{Epoch, Past};
+
+/// These limits keep a note under 300 KB.
+pub(crate) const MAX_BUCKETS: usize = 4096;
+pub(crate) const MAX_ENTRIES: usize = 2048;
+pub(crate) const MAX_FETCH: usize = 256;
+pub(crate) const MAX_FETCH_BYTES: usize = 256 << 10;
+pub(crate) const MAX_STATUSES: usize = 4096;
+const _: () = assert!(MAX_FETCH_BYTES >= base::MAX_RECORD);
+
+/// The widths of buckets, in bits of microseconds: 72 minutes, 4 seconds and 4 milliseconds.
+pub(crate) const SHIFTS: [u32; 3] = [32, 22, 12];
+
+/// One message between two stores. While a link lasts each must arrive once, in any order.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Note(pub(crate) Body);
+
+impl Note {
+    /// Whether it may wait behind other traffic.
+    pub fn is_bulk(&self) -> bool {
+        matches!(self.0, Body::Reply { reply: Reply::Entries { .. } | Reply::Records { .. }, .. })
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Body {
+    Beat(Beat),
+    Ask {
+        id: u64,
+        epoch: Epoch,
+        question: Question,
+    },
+    /// `losses` counts the times that the source has found damage. Replies that differ in it do
+    /// not describe the same disk.
+    Reply {
+        id: u64,
+        losses: u64,
+        reply: Reply,
+    },
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Beat {
+    /// Orders the beats on one link.
+    pub number: u64,
+    /// Differs at every start.
+    pub life: u64,
+    /// The highest arrival on the sender's disk.
+    pub arrival: Stamp,
+    /// Copies stored in this life, which need not raise `arrival`.
+    pub copies: u64,
+    /// The highest arrival that the sender saw in the receiver's earlier lives, if it knew any.
+    pub earlier: Option<Stamp>,
+    /// The sender would like beats in return.
+    pub wants: bool,
+    pub news: News,
+}
+
+/// The part of a beat that is sent as soon as it changes.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct News {
+    /// The sender did not just start on an empty disk, so its memory of others is worth having.
+    pub witness: bool,
+    pub health: Health,
+    pub statuses: Vec<Status>,
+}
+
+impl News {
+    /// Whether the sender has made good whatever it may have lost.
+    pub fn caught_up(&self) -> bool {
+        !self.statuses.is_empty() && self.statuses.iter().all(|status| status.role.is_ready())
+    }
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Health {
+    #[default]
+    Able,
+    /// It keeps what it has, and can take no more: its disk is full or failing.
+    Unable,
+    /// Its copies should no longer be counted.
+    Retiring,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Status {
+    pub epoch: Epoch,
+    pub role: Role,
+    pub whole: bool,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Role {
+    /// No longer a keeper, and waiting for the keepers to be ready.
+    Former,
+    /// It has long been unable to catch up.
+    Stuck,
+    CatchingUp,
+    /// Ready, and not one of the acting homes.
+    Spare,
+    /// Ready, and an acting home that has yet to compare everything.
+    Repairing,
+    Home,
+}
+
+impl Role {
+    pub fn is_ready(self) -> bool {
+        matches!(self, Self::Spare | Self::Repairing | Self::Home)
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Question {
+    /// Also the fence: the reply comes once the source has saved that it is in this epoch.
+    Standing,
+    Summary { sent: Range<Stamp>, shift: u32 },
+    List { sent: Range<Stamp>, after: Option<Entry> },
+    Fetch(Vec<Entry>),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Reply {
+    Standing(Standing),
+    /// The first [`MAX_BUCKETS`].
+    Buckets(Vec<Bucket>),
+    Entries { entries: Vec<Entry>, more: bool },
+    Records { records: Vec<Aged>, more: bool },
+    /// The source's directory gives another epoch.
+    Stale,
+    Failed,
+}
+
+/// What a source's answers are worth.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Standing {
+    /// It has lost nothing of the span, or has made the loss good.
+    pub whole: bool,
+    /// It has been ready in this epoch.
+    pub settled: bool,
+    pub history: Vec<Past>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Aged {
+    pub record: Record,
+    pub age: Duration,
+    pub stored_at: Stamp,
+}

@@ -1,0 +1,140 @@
+//! Keeping three live copies: the acting homes of a span pull what they lack from their fellows.
+
+use std::time::Duration;
+
+use base::{COPIES, Instant, NodeId, Stamp};
+
+use crate::context::Context;
+use crate::memory::Memory;
+use crate::merge::{Memo, Merge, Source};
+use crate::note::{Health, Role, SHIFTS};
+
+/// The time between comparisons while fellows are taking writes.
+const PERIOD: Duration = Duration::from_secs(5);
+/// The time between comparisons of everything.
+const FULL_PERIOD: Duration = Duration::from_secs(600);
+/// Messages newer than this may still be on their way to their keepers.
+const IN_FLIGHT: Duration = Duration::from_secs(4);
+/// A message is in a closed bucket by this long after it was written.
+const CLOSED_WITHIN: Duration = Duration::from_secs(10);
+/// How far back a slow clock may put a new message.
+const RECENT: Duration = Duration::from_secs(25 * 3600);
+/// After a pause or a partition the links return one by one, and a spare that acted on the first
+/// would copy everything.
+const STEADY: Duration = Duration::from_secs(1);
+
+#[derive(Debug, Default)]
+pub(crate) struct Repair {
+    /// Empty unless we are an acting home.
+    basis: Vec<Footing>,
+    /// The basis has changed since everything was last compared.
+    behind: bool,
+    pass: Option<Pass>,
+    memo: Memo,
+    next_pass: Instant,
+    next_full: Instant,
+    /// When the last complete pass started.
+    compared_at: Instant,
+}
+
+/// A keeper that is not silent: its id, its life, and whether its copies count.
+type Footing = (NodeId, Option<u64>, bool);
+
+#[derive(Debug)]
+struct Pass {
+    merge: Merge,
+    started: Instant,
+    /// The basis that it started on, if it compares everything.
+    full: Option<Vec<Footing>>,
+}
+
+impl Repair {
+    pub fn merge(&mut self) -> Option<&mut Merge> {
+        self.pass.as_mut().map(|pass| &mut pass.merge)
+    }
+
+    pub fn backlog(&self) -> u64 {
+        self.pass.as_ref().map_or(0, |pass| pass.merge.backlog())
+    }
+
+    pub fn role(&self) -> Role {
+        match (self.basis.is_empty(), self.behind) {
+            (true, _) => Role::Spare,
+            (false, true) => Role::Repairing,
+            (false, false) => Role::Home,
+        }
+    }
+
+    pub fn advance(&mut self, cx: &mut Context, memory: &Memory) {
+        if !acting_homes(cx, memory).any(|id| *id == cx.me) {
+            *self = Self::default();
+            return;
+        }
+        let live = memory.keepers.iter().filter(|id| !cx.is_silent(id));
+        let basis = live.map(|id| (*id, cx.fellows.life(id), cx.fellows.vouches(id)));
+        if !basis.clone().eq(self.basis.iter().copied()) {
+            self.basis = basis.collect();
+            (self.behind, self.next_pass) = (true, cx.now.instant + STEADY);
+        }
+        if self.pass.is_none() && cx.now.instant >= self.next_pass {
+            self.start(cx, memory);
+        }
+        if let Some(pass) = &mut self.pass {
+            pass.merge.advance(cx, &self.memo);
+        }
+        if let Some(pass) = self.pass.take_if(|pass| pass.merge.is_over()) {
+            self.conclude(cx, pass);
+        }
+    }
+
+    fn start(&mut self, cx: &mut Context, memory: &Memory) {
+        let Context { now, fellows, .. } = &*cx;
+        let full = self.behind || now.instant >= self.next_full;
+        let fellow_keepers = memory.keepers.iter().filter_map(|id| fellows.table.get(id));
+        let changed_at = fellow_keepers.map(|fellow| fellow.changed_at).max().unwrap_or_default();
+        if !full && changed_at + CLOSED_WITHIN < self.compared_at {
+            return;
+        }
+        // The homes hold everything, so that they agree and comparing them is cheap. A spare
+        // stands in only for what three others do not hold, which may change at any time.
+        let spare = !memory.keepers[..COPIES].contains(&cx.me);
+        if spare && full {
+            self.memo = Memo::default();
+        }
+        let sources: Vec<_> = (memory.keepers.iter())
+            .filter(|id| fellows.role(id, &memory.epoch).is_some())
+            .map(|&id| Source { id, vouches: spare && fellows.vouches(&id), losses: None })
+            .collect();
+        let floor = |stamp: Stamp, shift: u32| Stamp(stamp.0 >> shift << shift);
+        let start = if full { Stamp(0) } else { floor(now.wall - RECENT, SHIFTS[0]) };
+        let end = if self.behind { Stamp::MAX } else { floor(now.wall - IN_FLIGHT, SHIFTS[1]) };
+        let started = now.instant;
+        self.next_pass = started + PERIOD;
+        let merge = Merge::new(cx, memory.epoch, start..end, sources);
+        self.pass = Some(Pass { merge, started, full: full.then(|| self.basis.clone()) });
+    }
+
+    fn conclude(&mut self, cx: &Context, pass: Pass) {
+        let Ok(merged) = pass.merge.finish(&mut self.memo) else { return };
+        if self.basis.iter().all(|(id, ..)| *id == cx.me || merged.contains(id)) {
+            self.compared_at = pass.started;
+            if pass.full.is_some_and(|basis| basis == self.basis) {
+                (self.behind, self.next_full) = (false, pass.started + FULL_PERIOD);
+            }
+        }
+    }
+}
+
+/// The first three keepers that are fit to hold everything.
+fn acting_homes<'a>(cx: &'a Context, memory: &'a Memory) -> impl Iterator<Item = &'a NodeId> {
+    let fit = |id: &&NodeId| {
+        if **id == cx.me {
+            return cx.health == Health::Able;
+        }
+        !cx.is_silent(id)
+            && cx.fellows.vouches(id)
+            && cx.fellows.health(id) == Health::Able
+            && cx.fellows.role(id, &memory.epoch) != Some(Role::Stuck)
+    };
+    memory.keepers.iter().filter(fit).take(COPIES)
+}

@@ -1,0 +1,412 @@
+//! The state machine: its inputs, and what follows each of them.
+
+use std::time::Duration;
+
+use base::{COPIES, Instant, NodeId, Now, Refusal, Set, Stamp};
+use membership::{Directory, View};
+use store::{Answer, Condition, StoreError};
+
+use crate::context::Context;
+use crate::fellows::Fellows;
+use crate::heart::Heart;
+use crate::memory::{Disk, Epoch, Saved};
+use crate::note::{Beat, Body, Health, Note, Question, Reply, Standing};
+use crate::port::{Port, Saves, Throttle};
+use crate::serve::Server;
+use crate::share::{self, Share, State};
+use crate::{Action, Arrival, Config, PROOF_LIFE, Report};
+
+/// The least time between saves that only record how far fellows have come.
+const SAVE_PERIOD: Duration = Duration::from_secs(5);
+const VOTE_PERIOD: Duration = Duration::from_secs(60);
+/// How long a failed copy makes us say that we can take no more.
+const UNABLE_FOR: Duration = Duration::from_secs(30);
+/// A store counts as full once less than one part in this many of its room is left.
+const LAST_ROOM: u64 = 64;
+/// The furthest that a fellow's word can put our arrival clock ahead of the wall clock.
+const MAX_LEAD: Duration = Duration::from_secs(24 * 3600);
+
+/// One store's part in replication. After any call that takes `&mut self`, drain [`Replica::poll`].
+#[derive(Debug)]
+pub struct Replica {
+    cx: Context,
+    shares: Vec<Share>,
+    server: Server,
+    heart: Heart,
+    condition: Condition,
+    /// What we know of the disk for a span that we have no memory of.
+    disk: Disk,
+    /// A reading of the arrival clock, and when it was taken.
+    clock: (Stamp, Instant),
+    saved_at: Instant,
+    unable_until: Instant,
+    retiring: bool,
+}
+
+impl Replica {
+    /// `saved` is the value of the last [`Action::Save`] that is on disk.
+    pub fn new(
+        config: Config,
+        me: NodeId,
+        directory: &Directory,
+        condition: Condition,
+        retention: Duration,
+        saved: Option<Vec<u8>>,
+        now: Now,
+    ) -> Self {
+        let saved = saved.as_deref().and_then(Saved::decode);
+        let disk = match &saved {
+            _ if condition.damage > 0 => Disk::Damaged,
+            // A spare may never have stored a message, but its disk is not empty.
+            Some(_) => Disk::Unproven(condition.last_arrival.max(Stamp(1))),
+            None => Disk::Unproven(Stamp(0)),
+        };
+        let heart = Heart::new(now, condition.last_arrival, saved.is_some());
+        let Saved { memories, seen } = saved.unwrap_or_default();
+        let shares = memories.into_iter().map(|mut memory| {
+            memory.disk = memory.disk.min(disk);
+            Share { memory, state: State::Dormant }
+        });
+        let mut saves = Saves::default();
+        saves.doubts = saves.request();
+        let mut replica = Self {
+            shares: shares.collect(),
+            server: Server::new(config.repair_rate),
+            heart,
+            condition,
+            disk,
+            clock: (now.wall.max(condition.last_arrival), now.instant),
+            saved_at: now.instant,
+            unable_until: now.instant,
+            retiring: false,
+            cx: Context {
+                intake: Throttle::new(config.repair_rate),
+                config,
+                me,
+                retention,
+                now,
+                directory: Directory::default(),
+                fellows: Fellows { seen: seen.into_iter().collect(), ..Fellows::default() },
+                port: Port::default(),
+                saves,
+                health: Health::Able,
+                hold_until: now.instant + PROOF_LIFE,
+                earlier: None,
+            },
+        };
+        replica.set_directory(now, directory);
+        replica
+    }
+
+    /// Whether to take a write or answer a read at `position`. Ask before the work, and again
+    /// before releasing its result: that second check is what a fence relies on.
+    pub fn admits(&self, position: u64, view: View) -> Result<(), Refusal> {
+        let share = self.shares.iter().find(|share| share.memory.epoch.span.contains(position));
+        match share.filter(|share| share.memory.epoch.view == view).map(|share| &share.state) {
+            Some(State::Ready(_)) => Ok(()),
+            Some(State::CatchingUp(_)) => Err(Refusal::CatchingUp),
+            _ => Err(Refusal::StaleView),
+        }
+    }
+
+    /// The stores that we need links to. Some may have departed.
+    pub fn wanted(&self) -> impl Iterator<Item = NodeId> {
+        self.cx.fellows.wanted()
+    }
+
+    /// The highest arrival that a fellow saw before our start. New arrivals must be later.
+    pub fn arrival_floor(&self) -> Stamp {
+        self.cx.earlier.unwrap_or_default()
+    }
+
+    pub fn poll(&mut self) -> Option<Action> {
+        self.cx.port.actions.pop_front()
+    }
+
+    pub fn set_directory(&mut self, now: Now, directory: &Directory) {
+        self.cx.now = now;
+        let outline = |shares: &[Share]| -> Vec<_> {
+            shares.iter().map(|share| (share.memory.epoch, share.is_kept())).collect()
+        };
+        let before = outline(&self.shares);
+        let previous = std::mem::replace(&mut self.cx.directory, directory.clone());
+        self.shares = share::follow(&self.cx, &previous, std::mem::take(&mut self.shares), self.disk);
+        if outline(&self.shares) != before {
+            self.cx.saves.request();
+            self.cx.port.actions.push_back(Action::Changed);
+        }
+        // A fellow may be waiting for us to learn of its epoch, in a span that is not ours.
+        self.cx.fellows.table.values_mut().for_each(|fellow| fellow.told_at = None);
+        self.advance();
+    }
+
+    /// A rise in damage is taken as [`Replica::damaged`].
+    pub fn set_condition(&mut self, now: Now, condition: Condition) {
+        self.cx.now = now;
+        if std::mem::replace(&mut self.condition, condition).damage < condition.damage {
+            self.doubt();
+        }
+        self.advance();
+    }
+
+    /// The log has lost a record. Everything is refused until we have caught up again.
+    pub fn damaged(&mut self, now: Now) {
+        self.cx.now = now;
+        self.doubt();
+        self.advance();
+    }
+
+    /// Has the spares take our place, so that leaving pauses nobody. See [`Report::drained`].
+    pub fn retire(&mut self, now: Now) {
+        (self.cx.now, self.retiring) = (now, true);
+        self.advance();
+    }
+
+    /// While `distrusted`, the peer's copies are not counted.
+    pub fn distrust(&mut self, now: Now, peer: NodeId, distrusted: bool) {
+        self.cx.now = now;
+        if distrusted && self.cx.directory.store(&peer).is_some() {
+            self.cx.fellows.distrusted.insert(peer);
+        } else {
+            self.cx.fellows.distrusted.swap_remove(&peer);
+        }
+        self.advance();
+    }
+
+    pub fn link_up(&mut self, now: Now, peer: NodeId) {
+        // A link that replaces another has lost that one's notes.
+        self.link_down(now, peer);
+        self.cx.fellows.linked.insert(peer);
+        if self.cx.fellows.table.contains_key(&peer) {
+            self.advance();
+        }
+    }
+
+    pub fn link_down(&mut self, now: Now, peer: NodeId) {
+        self.cx.now = now;
+        self.cx.fellows.link_down(&peer);
+        if self.cx.directory.store(&peer).is_some() {
+            self.server.link_down(&peer);
+            self.shares.iter_mut().for_each(|share| share.link_down(&peer));
+            self.advance();
+        }
+    }
+
+    pub fn on_note(&mut self, now: Now, peer: NodeId, note: Note) {
+        self.cx.now = now;
+        match note.0 {
+            Body::Beat(beat) => self.on_beat(peer, beat),
+            Body::Ask { id, epoch, question } => self.on_ask(peer, id, epoch, question),
+            Body::Reply { id, losses, reply } => self.on_reply(peer, id, losses, reply),
+        }
+        self.advance();
+    }
+
+    pub fn answered(&mut self, now: Now, ticket: u64, result: Result<Answer, StoreError>) {
+        self.cx.now = now;
+        if result == Err(StoreError::Damaged) {
+            self.doubt();
+        }
+        if self.server.awaits(ticket) {
+            let clock = self.clock.0 + (now.instant - self.clock.1);
+            self.server.answered(&mut self.cx, clock, ticket, result);
+        } else {
+            self.on_local(ticket, result.map(Some));
+        }
+        self.advance();
+    }
+
+    /// The oldest `count` unfinished copies are synced to disk, or have all failed.
+    pub fn copied(&mut self, now: Now, count: usize, result: Result<(), StoreError>) {
+        self.cx.now = now;
+        if result.is_err() {
+            self.unable_until = now.instant + UNABLE_FOR;
+        }
+        for (id, result) in self.cx.port.copied(count, &result) {
+            self.on_local(id, result.map(|()| None));
+        }
+        self.advance();
+    }
+
+    /// The oldest `count` unfinished saves are synced to disk.
+    pub fn saved(&mut self, count: usize) {
+        self.cx.saves.finished += count as u64;
+        self.advance();
+    }
+
+    /// Call about twice a second.
+    pub fn tick(&mut self, now: Now, arrival: Arrival) {
+        self.cx.now = now;
+        self.clock = (arrival.clock, now.instant);
+        self.heart.reached(arrival.durable);
+        if self.cx.fellows.unsaved && now.instant - self.saved_at >= SAVE_PERIOD {
+            self.cx.saves.request();
+        }
+        self.vote();
+        self.advance();
+    }
+
+    pub fn report(&self) -> Report {
+        let cx = &self.cx;
+        let kept = || self.shares.iter().filter(|share| share.is_kept());
+        let catching_up = self.shares.iter().find_map(|share| match &share.state {
+            State::CatchingUp(catch_up) => Some(catch_up.reason(cx, &share.memory)),
+            _ => None,
+        });
+        let not_ready = match cx.directory.store(&cx.me) {
+            None => Some("this store is not in the directory yet".to_owned()),
+            Some(store) if store.live && cx.directory.len() < COPIES => {
+                Some(format!("the network has fewer than {COPIES} stores"))
+            }
+            Some(_) => catching_up,
+        };
+        Report {
+            not_ready,
+            spans: kept().count(),
+            ready_spans: kept().filter(|share| share.is_ready()).count(),
+            backlog: kept().map(Share::backlog).fold(0, u64::saturating_add),
+            copied_messages: cx.port.copied_messages,
+            copied_bytes: cx.port.copied_bytes,
+            silent: self.wanted().filter(|id| cx.is_silent(id)).collect(),
+            drained: self.retiring && kept().all(|share| share.is_safe_without(cx, &cx.me)),
+            handed_over: cx.has_departed(&cx.me) && self.shares.is_empty(),
+        }
+    }
+
+    fn doubt(&mut self) {
+        self.server.losses += 1;
+        self.disk = Disk::Damaged;
+        self.cx.hold_until = self.cx.now.instant + PROOF_LIFE;
+        self.cx.saves.doubts = self.cx.saves.request();
+        self.shares.iter_mut().for_each(|share| share.damaged(&self.cx));
+        self.cx.port.actions.push_back(Action::Changed);
+    }
+
+    fn on_beat(&mut self, peer: NodeId, beat: Beat) {
+        let cx = &mut self.cx;
+        if cx.directory.store(&peer).is_none() {
+            return cx.port.actions.push_back(Action::Reconcile(peer));
+        }
+        let earlier = beat.earlier.map(|earlier| earlier.min(cx.now.wall + MAX_LEAD));
+        cx.earlier = cx.earlier.max(earlier);
+        if cx.fellows.on_beat(cx.now.instant, peer, beat) {
+            cx.saves.request();
+        }
+    }
+
+    fn on_ask(&mut self, peer: NodeId, id: u64, epoch: Epoch, question: Question) {
+        let (cx, asker) = (&mut self.cx, (peer, id));
+        let group = cx.directory.group(epoch.span.first);
+        let share = self.shares.iter_mut().find(|share| share.is_in(&epoch));
+        let current = share.is_some() || Epoch::of(group, &cx.directory) == epoch;
+        if !current || !group.keepers.contains(&peer) {
+            cx.port.actions.push_back(Action::Reconcile(peer));
+            self.server.reply(cx, asker, Reply::Stale);
+        } else if self.server.is_busy_with(&peer) {
+            self.server.reply(cx, asker, Reply::Failed);
+        } else if question == Question::Standing {
+            let standing = share.map_or_else(Standing::default, |share| {
+                cx.pledge(&mut share.memory);
+                share.standing(cx)
+            });
+            self.server.hold(cx, asker, standing);
+        } else {
+            self.server.enqueue(cx, asker, epoch.span, question);
+        }
+    }
+
+    fn on_reply(&mut self, peer: NodeId, id: u64, losses: u64, reply: Reply) {
+        let cx = &mut self.cx;
+        if reply == Reply::Stale {
+            cx.port.actions.push_back(Action::Reconcile(peer));
+        }
+        for share in &mut self.shares {
+            if let State::CatchingUp(catch_up) = &mut share.state
+                && catch_up.awaits(&peer, id)
+            {
+                return catch_up.on_standing(cx, &mut share.memory, peer, losses, reply);
+            }
+            if let Some(merge) = share.merge().filter(|merge| merge.awaits(id)) {
+                return merge.on_reply(cx, &peer, id, losses, reply);
+            }
+        }
+    }
+
+    fn on_local(&mut self, id: u64, result: Result<Option<Answer>, StoreError>) {
+        let mut merges = self.shares.iter_mut().filter_map(Share::merge);
+        if let Some(merge) = merges.find(|merge| merge.awaits(id)) {
+            merge.on_local(id, result);
+        }
+    }
+
+    fn health(&self) -> Health {
+        let now = self.cx.now.instant;
+        let Condition { bytes, max_bytes, .. } = self.condition;
+        let full = bytes > max_bytes - max_bytes / LAST_ROOM;
+        let copying_for = self.cx.port.copying_since().map_or(Duration::ZERO, |since| now - since);
+        if self.retiring {
+            Health::Retiring
+        } else if full || now < self.unable_until || copying_for > self.cx.config.repair_after {
+            Health::Unable
+        } else {
+            Health::Able
+        }
+    }
+
+    /// Votes against each long-silent fellow whose spans no longer need it.
+    fn vote(&mut self) {
+        let (cx, now) = (&mut self.cx, self.cx.now.instant);
+        let due = cx.fellows.table.iter().filter(|(id, fellow)| {
+            let shared = || self.shares.iter().filter(|share| share.memory.keepers.contains(id));
+            now - fellow.heard_at >= cx.config.vote_out_after
+                && fellow.voted_at.is_none_or(|at| now - at >= VOTE_PERIOD)
+                && shared().any(Share::is_kept)
+                && shared().all(|share| !share.is_kept() || share.is_safe_without(cx, id))
+        });
+        for id in due.map(|(id, _)| *id).collect::<Vec<_>>() {
+            cx.fellows.table[&id].voted_at = Some(now);
+            cx.port.actions.push_back(Action::VoteOut(id));
+        }
+    }
+
+    /// Does whatever the last input has made possible.
+    fn advance(&mut self) {
+        self.cx.health = self.health();
+        let cx = &mut self.cx;
+        let mut changed = false;
+        self.shares.retain_mut(|share| {
+            let over = share.is_handed_over(cx);
+            changed |= share.advance(cx) || over;
+            !over
+        });
+        if changed {
+            cx.saves.request();
+        }
+        let mut wanted = Set::default();
+        self.shares.iter().for_each(|share| share.want(cx, &mut wanted));
+        wanted.swap_remove(&cx.me);
+        if cx.fellows.want(cx.now.instant, &wanted) || changed {
+            cx.port.actions.push_back(Action::Changed);
+        }
+        self.server.advance(cx);
+        self.heart.advance(cx, &self.shares);
+        if cx.saves.due {
+            self.save();
+        }
+    }
+
+    fn save(&mut self) {
+        let Context { fellows, saves, port, now, .. } = &mut self.cx;
+        // While the directory may be incomplete, so may the list of our fellows.
+        if !self.shares.is_empty() && self.shares.iter().all(Share::is_ready) {
+            fellows.seen.retain(|id, _| fellows.table.contains_key(id));
+        }
+        let saved = Saved {
+            memories: self.shares.iter().map(|share| share.memory.clone()).collect(),
+            seen: fellows.seen.iter().map(|(id, seen)| (*id, *seen)).collect(),
+        };
+        port.actions.push_back(Action::Save(saved.encode()));
+        saves.started += 1;
+        (saves.due, fellows.unsaved, self.saved_at) = (false, false, now.instant);
+    }
+}

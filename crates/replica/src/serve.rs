@@ -1,0 +1,148 @@
+//! Answering other keepers' questions, fairly and at a capped rate.
+
+use std::collections::VecDeque;
+
+use base::{Map, NodeId, Span, Stamp};
+use store::{Answer, Query, StoreError};
+
+use crate::context::Context;
+use crate::note::{Aged, Body, Question, Reply, SHIFTS, Standing};
+use crate::note::{MAX_BUCKETS, MAX_ENTRIES, MAX_FETCH, MAX_FETCH_BYTES};
+use crate::port::{Throttle, weigh};
+
+/// Questions that one peer may have waiting.
+const MAX_WAITING: usize = 512;
+/// Queries that the log has from us at once. Publishes and reads queue behind them.
+const MAX_RUNNING: usize = 8;
+
+/// Who asked, and the id that they gave the question.
+type Asker = (NodeId, u64);
+
+#[derive(Debug)]
+pub(crate) struct Server {
+    /// Times that we have found damage in this life.
+    pub losses: u64,
+    /// Standings, each waiting for a save, with the count of losses at the time.
+    held: VecDeque<(u64, Asker, Standing, u64)>,
+    /// Comparisons go first and are not capped, so that a long copy keeps no one from being ready.
+    comparisons: VecDeque<(Asker, Query)>,
+    fetches: VecDeque<(Asker, Query)>,
+    /// By ticket. `None` once the asker has gone.
+    running: Map<u64, Option<Asker>>,
+    throttle: Throttle,
+}
+
+impl Server {
+    pub fn new(rate: u64) -> Self {
+        Self {
+            losses: 0,
+            held: VecDeque::new(),
+            comparisons: VecDeque::new(),
+            fetches: VecDeque::new(),
+            running: Map::default(),
+            throttle: Throttle::new(rate),
+        }
+    }
+
+    pub fn reply(&self, cx: &mut Context, (peer, id): Asker, reply: Reply) {
+        cx.port.send(peer, Body::Reply { id, losses: self.losses, reply });
+    }
+
+    pub fn is_busy_with(&self, peer: &NodeId) -> bool {
+        let queued = self.comparisons.iter().chain(&self.fetches).map(|(asker, _)| asker);
+        let askers = self.held.iter().map(|(_, asker, ..)| asker).chain(queued);
+        askers.filter(|(asker, _)| asker == peer).count() >= MAX_WAITING
+    }
+
+    /// Sends `standing` once our pledges are on disk.
+    pub fn hold(&mut self, cx: &Context, asker: Asker, standing: Standing) {
+        self.held.push_back((cx.saves.pledges, asker, standing, self.losses));
+    }
+
+    pub fn enqueue(&mut self, cx: &mut Context, asker: Asker, span: Span, question: Question) {
+        match query(span, question) {
+            Some(query @ Query::Fetch { .. }) => self.fetches.push_back((asker, query)),
+            Some(query) => self.comparisons.push_back((asker, query)),
+            None => self.reply(cx, asker, Reply::Failed),
+        }
+    }
+
+    pub fn link_down(&mut self, peer: &NodeId) {
+        self.held.retain(|(_, (asker, _), ..)| asker != peer);
+        self.comparisons.retain(|((asker, _), _)| asker != peer);
+        self.fetches.retain(|((asker, _), _)| asker != peer);
+        for asker in self.running.values_mut() {
+            asker.take_if(|(asker, _)| asker == peer);
+        }
+    }
+
+    pub fn awaits(&self, ticket: u64) -> bool {
+        self.running.contains_key(&ticket)
+    }
+
+    /// `clock` is the arrival clock now.
+    pub fn answered(
+        &mut self,
+        cx: &mut Context,
+        clock: Stamp,
+        ticket: u64,
+        result: Result<Answer, StoreError>,
+    ) {
+        let Some(Some(asker)) = self.running.swap_remove(&ticket) else { return };
+        let reply = match result {
+            Ok(Answer::Buckets(mut buckets)) => {
+                buckets.truncate(MAX_BUCKETS);
+                Reply::Buckets(buckets)
+            }
+            Ok(Answer::Entries { entries, more }) => Reply::Entries { entries, more },
+            Ok(Answer::Records { records, more }) => {
+                let aged = records.into_iter().map(|stored| Aged {
+                    record: stored.record,
+                    age: clock - stored.arrived,
+                    stored_at: stored.stored_at,
+                });
+                let records: Vec<_> = aged.collect();
+                self.throttle.charge(cx.now.instant, weigh(&records));
+                Reply::Records { records, more }
+            }
+            _ => Reply::Failed,
+        };
+        self.reply(cx, asker, reply);
+    }
+
+    pub fn advance(&mut self, cx: &mut Context) {
+        while let Some((_, (peer, id), standing, losses)) =
+            self.held.pop_front_if(|(save, ..)| cx.saves.has_finished(*save))
+        {
+            cx.port.send(peer, Body::Reply { id, losses, reply: Reply::Standing(standing) });
+        }
+        let open = self.throttle.is_open(cx.now.instant);
+        while self.running.len() < MAX_RUNNING
+            && let Some((asker, query)) =
+                self.comparisons.pop_front().or_else(|| self.fetches.pop_front_if(|_| open))
+        {
+            self.running.insert(cx.port.query(query), Some(asker));
+        }
+    }
+}
+
+/// `None` for a question that strays outside `span` or the limits.
+fn query(span: Span, question: Question) -> Option<Query> {
+    match question {
+        Question::Standing => None,
+        Question::Summary { sent, shift } => {
+            let width = sent.end.0.checked_sub(sent.start.0)?;
+            let bounded = SHIFTS.contains(&shift)
+                && (shift == SHIFTS[0] || width >> shift <= MAX_BUCKETS as u64);
+            bounded.then_some(Query::Summary { span, sent, shift })
+        }
+        Question::List { sent, after } => {
+            (sent.start <= sent.end).then_some(Query::List { span, sent, after, limit: MAX_ENTRIES })
+        }
+        Question::Fetch(entries) => {
+            let inside = entries.iter().all(|entry| span.contains(entry.topic.prefix()));
+            (inside && entries.len() <= MAX_FETCH)
+                .then_some(Query::Fetch { entries, max_bytes: MAX_FETCH_BYTES })
+        }
+    }
+}

@@ -1,0 +1,178 @@
+//! One span of the ring that this store keeps, or has yet to hand over.
+
+use base::{COPIES, NodeId, Set};
+
+use crate::catch_up::CatchUp;
+use crate::context::Context;
+use crate::memory::{Disk, Epoch, Memory, Stage};
+use crate::merge::Merge;
+use crate::note::{Role, Standing, Status};
+use crate::repair::Repair;
+
+#[derive(Debug)]
+pub(crate) struct Share {
+    pub memory: Memory,
+    pub state: State,
+}
+
+#[derive(Debug)]
+pub(crate) enum State {
+    /// The directory has too few stores for a group. The memory waits for a better one.
+    Dormant,
+    Former,
+    CatchingUp(CatchUp),
+    Ready(Repair),
+}
+
+/// Turns the shares of the `previous` directory into those of the context's. A span that is new to
+/// us starts with `disk`.
+pub(crate) fn follow(
+    cx: &Context,
+    previous: &membership::Directory,
+    mut old: Vec<Share>,
+    disk: Disk,
+) -> Vec<Share> {
+    let directory = &cx.directory;
+    if directory.len() < COPIES {
+        old.iter_mut().for_each(|share| share.state = State::Dormant);
+        return old;
+    }
+    let memories: Vec<_> = old.iter().map(|share| share.memory.clone()).collect();
+    let overlapped = memories.iter().flat_map(|memory| directory.groups_in(memory.epoch.span));
+    let mut spans = Set::default();
+    let groups = directory.groups_of(&cx.me).chain(overlapped);
+    let mut shares = Vec::new();
+    for group in groups.filter(|group| spans.insert(group.span)) {
+        let epoch = Epoch::of(group, directory);
+        if let Some(at) = old.iter().position(|share| share.is_in(&epoch)) {
+            shares.push(old.swap_remove(at));
+            continue;
+        }
+        let memory = Memory::inherit(group, epoch, &memories, previous, &cx.me, disk);
+        let continues = |old: &Share| old.is_ready() && old.memory.epoch.continues_as(&epoch);
+        let state = if old.iter().any(continues) {
+            State::Ready(Repair::default())
+        } else if group.keepers.contains(&cx.me) {
+            State::CatchingUp(CatchUp::new(cx.now.instant))
+        } else if memory.members().any(|id| *id == cx.me) {
+            State::Former
+        } else {
+            continue;
+        };
+        shares.push(Share { memory, state });
+    }
+    shares
+}
+
+impl Share {
+    pub fn is_in(&self, epoch: &Epoch) -> bool {
+        self.memory.epoch == *epoch && !matches!(self.state, State::Dormant)
+    }
+
+    pub fn is_kept(&self) -> bool {
+        matches!(self.state, State::CatchingUp(_) | State::Ready(_))
+    }
+
+    pub fn is_ready(&self) -> bool {
+        matches!(self.state, State::Ready(_))
+    }
+
+    pub fn merge(&mut self) -> Option<&mut Merge> {
+        match &mut self.state {
+            State::CatchingUp(catch_up) => catch_up.merge(),
+            State::Ready(repair) => repair.merge(),
+            State::Dormant | State::Former => None,
+        }
+    }
+
+    pub fn backlog(&self) -> u64 {
+        match &self.state {
+            State::CatchingUp(catch_up) => catch_up.backlog(),
+            State::Ready(repair) => repair.backlog(),
+            State::Dormant | State::Former => 0,
+        }
+    }
+
+    fn role(&self, cx: &Context) -> Option<Role> {
+        match &self.state {
+            State::Dormant => None,
+            State::Former => Some(Role::Former),
+            State::CatchingUp(catch_up) => Some(catch_up.role(cx)),
+            State::Ready(repair) => Some(repair.role()),
+        }
+    }
+
+    pub fn status(&self, cx: &Context) -> Option<Status> {
+        let role = self.role(cx)?;
+        Some(Status { epoch: self.memory.epoch, role, whole: cx.is_whole(&self.memory) })
+    }
+
+    pub fn standing(&self, cx: &Context) -> Standing {
+        Standing {
+            whole: cx.is_whole(&self.memory),
+            settled: self.memory.stage == Stage::Settled,
+            history: self.memory.history.clone(),
+        }
+    }
+
+    /// Adds the stores that this share needs links to.
+    pub fn want(&self, cx: &Context, wanted: &mut Set<NodeId>) {
+        match &self.state {
+            State::Dormant => {}
+            State::CatchingUp(catch_up) => wanted.extend(catch_up.candidates(cx, &self.memory)),
+            State::Former | State::Ready(_) => wanted.extend(&self.memory.keepers),
+        }
+    }
+
+    pub fn link_down(&mut self, peer: &NodeId) {
+        if let Some(merge) = self.merge() {
+            merge.lose(peer);
+        }
+        if let State::CatchingUp(catch_up) = &mut self.state {
+            catch_up.link_down(peer);
+        }
+    }
+
+    pub fn damaged(&mut self, cx: &Context) {
+        self.memory.disk = Disk::Damaged;
+        if self.is_kept() {
+            self.state = State::CatchingUp(CatchUp::new(cx.now.instant));
+        }
+    }
+
+    /// Returns whether the share has become ready.
+    pub fn advance(&mut self, cx: &mut Context) -> bool {
+        let caught_up = match &mut self.state {
+            State::CatchingUp(catch_up) => catch_up.advance(cx, &self.memory),
+            _ => false,
+        };
+        if caught_up {
+            self.memory.history.clear();
+            (self.memory.stage, self.memory.disk) = (Stage::Settled, Disk::Sound);
+            self.state = State::Ready(Repair::default());
+        }
+        if let State::Ready(repair) = &mut self.state {
+            repair.advance(cx, &self.memory);
+        }
+        caught_up
+    }
+
+    /// Whether three keepers other than `id` are acting homes that lack nothing.
+    pub fn is_safe_without(&self, cx: &Context, id: &NodeId) -> bool {
+        let role = |keeper: &NodeId| match *keeper == cx.me {
+            true => self.role(cx),
+            false => cx.fellows.role(keeper, &self.memory.epoch),
+        };
+        let others = self.memory.keepers.iter().filter(|keeper| *keeper != id);
+        others.filter(|keeper| role(keeper) == Some(Role::Home)).count() >= COPIES
+    }
+
+    /// Whether we were a keeper, and no live keeper of today still needs us.
+    pub fn is_handed_over(&self, cx: &Context) -> bool {
+        let Memory { epoch, keepers, .. } = &self.memory;
+        let ready = |id: &NodeId| cx.fellows.role(id, epoch).is_some_and(Role::is_ready);
+        matches!(self.state, State::Former)
+            && keepers.iter().filter(|id| ready(id)).count() >= COPIES
+            && keepers.iter().all(|id| ready(id) || cx.is_silent(id))
+    }
+}
