@@ -143,6 +143,11 @@ impl Directory {
         self.0.stores.iter().filter(|store| store.live)
     }
 
+    /// The stores that have left or been voted out, in ring order.
+    pub fn departed(&self) -> impl Iterator<Item = &Store> + Clone {
+        self.0.stores.iter().filter(|store| !store.live)
+    }
+
     /// The group that keeps `position`. It has no keepers if there are no stores.
     pub fn group(&self, position: u64) -> &Group {
         self.0.groups.get(self.group_index(position)).unwrap_or(&NO_GROUP)

@@ -161,7 +161,8 @@ impl CatchUp {
             let due = known.is_none_or(|probe| probe.pending.is_none() && probe.beat != beat);
             if due && id != cx.me && cx.fellows.linked.contains(&id) {
                 let pending = Some(cx.port.ask(id, memory.epoch, Question::Standing));
-                let probe = self.probes.entry(id).or_insert(Probe { pending, beat, standing: None });
+                let probe =
+                    self.probes.entry(id).or_insert(Probe { pending, beat, standing: None });
                 (probe.pending, probe.beat) = (pending, beat);
             }
         }

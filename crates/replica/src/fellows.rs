@@ -99,7 +99,8 @@ impl Fellows {
 
         let old = self.seen.get(&peer).copied();
         let latest = old.filter(|_| !caught_up).map_or(arrival, |old| old.latest.max(arrival));
-        let earlier = old.and_then(|old| if old.life == life { old.earlier } else { Some(old.latest) });
+        let earlier =
+            old.and_then(|old| if old.life == life { old.earlier } else { Some(old.latest) });
         let seen = Seen { life, latest, earlier };
         self.unsaved |= self.seen.insert(peer, seen) != Some(seen);
         old.is_none_or(|old| old.life != life)

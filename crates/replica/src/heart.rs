@@ -43,7 +43,11 @@ impl Heart {
         let news = News {
             witness: self.news.witness || shares.iter().any(Share::is_ready),
             health: cx.health,
-            statuses: shares.iter().filter_map(|share| share.status(cx)).take(MAX_STATUSES).collect(),
+            statuses: shares
+                .iter()
+                .filter_map(|share| share.status(cx))
+                .take(MAX_STATUSES)
+                .collect(),
         };
         let (arrival, copies) = (self.arrival, cx.port.copied_messages);
         let stored = (arrival, copies) != self.announced && now - self.announced_at >= BUSY;
@@ -62,8 +66,12 @@ impl Heart {
             fellow.told_at = Some(now);
             let (number, life, wants) = (cx.port.next_id(), self.life, fellow.wanted);
             // We cannot bear witness to a store before we know which life it is in.
-            let news = News { witness: self.news.witness && fellow.beat.is_some(), ..self.news.clone() };
-            cx.port.send(peer, Body::Beat(Beat { number, life, arrival, copies, earlier, wants, news }));
+            let news =
+                News { witness: self.news.witness && fellow.beat.is_some(), ..self.news.clone() };
+            cx.port.send(
+                peer,
+                Body::Beat(Beat { number, life, arrival, copies, earlier, wants, news }),
+            );
         }
     }
 }

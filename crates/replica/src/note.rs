@@ -122,8 +122,14 @@ impl Role {
 pub(crate) enum Question {
     /// Also the fence: the reply comes once the source has saved that it is in this epoch.
     Standing,
-    Summary { sent: Range<Stamp>, shift: u32 },
-    List { sent: Range<Stamp>, after: Option<Entry> },
+    Summary {
+        sent: Range<Stamp>,
+        shift: u32,
+    },
+    List {
+        sent: Range<Stamp>,
+        after: Option<Entry>,
+    },
     Fetch(Vec<Entry>),
 }
 
@@ -132,8 +138,14 @@ pub(crate) enum Reply {
     Standing(Standing),
     /// The first [`MAX_BUCKETS`].
     Buckets(Vec<Bucket>),
-    Entries { entries: Vec<Entry>, more: bool },
-    Records { records: Vec<Aged>, more: bool },
+    Entries {
+        entries: Vec<Entry>,
+        more: bool,
+    },
+    Records {
+        records: Vec<Aged>,
+        more: bool,
+    },
     /// The source's directory gives another epoch.
     Stale,
     Failed,

@@ -130,7 +130,8 @@ impl Replica {
         };
         let before = outline(&self.shares);
         let previous = std::mem::replace(&mut self.cx.directory, directory.clone());
-        self.shares = share::follow(&self.cx, &previous, std::mem::take(&mut self.shares), self.disk);
+        self.shares =
+            share::follow(&self.cx, &previous, std::mem::take(&mut self.shares), self.disk);
         if outline(&self.shares) != before {
             self.cx.saves.request();
             self.cx.port.actions.push_back(Action::Changed);
@@ -355,7 +356,7 @@ impl Replica {
 
     /// Votes against each long-silent fellow whose spans no longer need it.
     fn vote(&mut self) {
-        let (cx, now) = (&mut self.cx, self.cx.now.instant);
+        let (now, cx) = (self.cx.now.instant, &mut self.cx);
         let due = cx.fellows.table.iter().filter(|(id, fellow)| {
             let shared = || self.shares.iter().filter(|share| share.memory.keepers.contains(id));
             now - fellow.heard_at >= cx.config.vote_out_after

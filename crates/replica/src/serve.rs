@@ -136,9 +136,12 @@ fn query(span: Span, question: Question) -> Option<Query> {
                 && (shift == SHIFTS[0] || width >> shift <= MAX_BUCKETS as u64);
             bounded.then_some(Query::Summary { span, sent, shift })
         }
-        Question::List { sent, after } => {
-            (sent.start <= sent.end).then_some(Query::List { span, sent, after, limit: MAX_ENTRIES })
-        }
+        Question::List { sent, after } => (sent.start <= sent.end).then_some(Query::List {
+            span,
+            sent,
+            after,
+            limit: MAX_ENTRIES,
+        }),
         Question::Fetch(entries) => {
             let inside = entries.iter().all(|entry| span.contains(entry.topic.prefix()));
             (inside && entries.len() <= MAX_FETCH)

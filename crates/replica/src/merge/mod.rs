@@ -119,7 +119,14 @@ impl Merge {
         }
     }
 
-    pub fn on_reply(&mut self, cx: &mut Context, peer: &NodeId, id: u64, losses: u64, reply: Reply) {
+    pub fn on_reply(
+        &mut self,
+        cx: &mut Context,
+        peer: &NodeId,
+        id: u64,
+        losses: u64,
+        reply: Reply,
+    ) {
         let Some(at) = self.sources.iter().position(|source| source.id == *peer) else { return };
         let mut steps = self.running.iter_mut();
         let Some(running) = steps.find(|step| step.calls.get(&id) == Some(&Some(at))) else {
@@ -184,7 +191,10 @@ impl Merge {
         let mut calls = Map::default();
         let mut ask = |from: Sources, question: Question| {
             for at in from.and(self.alive).iter() {
-                calls.insert(cx.port.ask(self.sources[at].id, self.epoch, question.clone()), Some(at));
+                calls.insert(
+                    cx.port.ask(self.sources[at].id, self.epoch, question.clone()),
+                    Some(at),
+                );
             }
         };
         match &mut step {
@@ -201,14 +211,20 @@ impl Merge {
             Step::Check(held) => {
                 for same in held.chunk_by(|(a, _), (b, _)| a.topic == b.topic) {
                     let keys = same.iter().map(|(entry, _)| entry.key).collect();
-                    calls.insert(cx.port.query(Query::Locate { topic: same[0].0.topic, keys }), None);
+                    calls.insert(
+                        cx.port.query(Query::Locate { topic: same[0].0.topic, keys }),
+                        None,
+                    );
                 }
             }
             Step::Fetch { entries, from } => {
                 // The holders take turns.
                 let holders: Vec<_> = from.and(self.alive).iter().collect();
                 let turn = entries[0].key.id.prefix() as usize % holders.len().max(1);
-                ask(holders.get(turn).copied().into_iter().collect(), Question::Fetch(entries.clone()));
+                ask(
+                    holders.get(turn).copied().into_iter().collect(),
+                    Question::Fetch(entries.clone()),
+                );
             }
             Step::Store { records, .. } => {
                 calls.insert(cx.port.copy(cx.now.instant, std::mem::take(records)), None);
@@ -312,7 +328,8 @@ fn is_fitting(step: &Step, epoch: &Epoch, reply: &Reply) -> bool {
                 && entries.iter().all(inside)
         }
         (Step::Fetch { entries, .. }, Reply::Records { records, .. }) => {
-            let entry = |Aged { record, .. }: &Aged| Entry { topic: record.topic(), key: record.key() };
+            let entry =
+                |Aged { record, .. }: &Aged| Entry { topic: record.topic(), key: record.key() };
             records.len() <= MAX_FETCH
                 && records.iter().all(|aged| entries.binary_search(&entry(aged)).is_ok())
         }

@@ -61,14 +61,31 @@ impl FromIterator<usize> for Sources {
 /// `missing` is an estimate, for the backlog.
 #[derive(Debug)]
 pub(super) enum Step {
-    Compare { sent: Range<Stamp>, shift: u32, from: Sources, missing: u64 },
+    Compare {
+        sent: Range<Stamp>,
+        shift: u32,
+        from: Sources,
+        missing: u64,
+    },
     /// `bare` says that we hold nothing in the range.
-    List { sent: Range<Stamp>, after: Option<Entry>, from: Sources, bare: bool, missing: u64 },
+    List {
+        sent: Range<Stamp>,
+        after: Option<Entry>,
+        from: Sources,
+        bare: bool,
+        missing: u64,
+    },
     /// Looks these up in our own log. They are in order, each with its holders.
     Check(Vec<(Entry, Sources)>),
     /// The entries are in order.
-    Fetch { entries: Vec<Entry>, from: Sources },
-    Store { records: Vec<Aged>, count: usize },
+    Fetch {
+        entries: Vec<Entry>,
+        from: Sources,
+    },
+    Store {
+        records: Vec<Aged>,
+        count: usize,
+    },
 }
 
 impl Step {
@@ -162,7 +179,8 @@ impl Planner<'_> {
         // The most entries that a source has in the list step being grown. `None` if there is none.
         let mut open: Option<u64> = None;
         for (index, buckets) in by_index {
-            let own = ours.binary_search_by_key(&index, |bucket| bucket.index).ok().map(|at| ours[at]);
+            let own =
+                ours.binary_search_by_key(&index, |bucket| bucket.index).ok().map(|at| ours[at]);
             let alike = |bucket: Bucket| {
                 buckets.iter().filter(|(_, other)| *other == bucket).map(|(at, _)| *at).collect()
             };
@@ -217,7 +235,8 @@ impl Planner<'_> {
         let from = pages.iter().map(|(at, ..)| *at).collect();
         let mut holders = BTreeMap::<Entry, Sources>::new();
         for (at, entries, _) in pages {
-            for entry in entries.into_iter().filter(|entry| last.is_none_or(|last| *entry <= last)) {
+            for entry in entries.into_iter().filter(|entry| last.is_none_or(|last| *entry <= last))
+            {
                 let holders = holders.entry(entry).or_default();
                 *holders = holders.with(at);
             }
