@@ -34,7 +34,7 @@ pub(crate) struct Book {
     pub wasted: u64,
     /// How much of `stale` the peer's later signatures allow us to write off.
     excused: u64,
-    /// The part of `unsigned` that a checkpoint has passed over, and when.
+    /// The least that any checkpoint has left `unsigned`, and since when.
     #[serde(skip)]
     passed_over: (u64, Instant),
 }
@@ -101,7 +101,7 @@ impl Book {
 
         let recent = take(&mut self.unsigned, signed);
         take(&mut self.stale, signed - recent);
-        take(&mut self.passed_over.0, recent);
+        self.passed_over.0 = self.passed_over.0.min(self.unsigned);
         if now - self.passed_over.1 >= GRACE {
             self.stale += take(&mut self.unsigned, self.passed_over.0);
             self.passed_over.0 = 0;

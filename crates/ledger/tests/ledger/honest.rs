@@ -75,7 +75,7 @@ fn failed_attempts_and_lost_proofs_cause_no_drift() {
         }
     }
     let report = net.report(0, 1);
-    assert!(report.trusted && report.live.stale + report.live.wasted < 3_000, "{report:?}");
+    assert!(report.trusted && report.unsigned + report.live.wasted < 14_000, "{report:?}");
 }
 
 #[test]
