@@ -90,6 +90,8 @@ impl Ledger {
         let state = &mut account.state;
         state.settled_by_us.add(theirs.forgiven.saturating_sub(state.book.theirs.forgiven));
         let signed = state.book.on_checkpoint(now, ours, theirs);
+        // On an empty disk, this is how we learn that the peer is a contributor.
+        state.check.served |= ours.owed.total() > 0;
         state.dunning.on_signed(signed, state.book.unsigned);
         account.checkpoint_due = Instant::MAX;
     }

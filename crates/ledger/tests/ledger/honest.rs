@@ -62,6 +62,15 @@ fn a_debtor_that_crashes_five_times_costs_one_window_and_is_then_excused() {
 }
 
 #[test]
+fn a_creditor_that_loses_its_disk_does_not_throttle_a_busy_debtor() {
+    let mut net = Net::pair(12);
+    assert_eq!(net.load(&[(1, 0)], 2_500, ms(20_000)), []);
+    assert!(net.report(0, 1).balance > 64_000);
+    net.restart(0, Some(Default::default()));
+    assert_eq!(net.load(&[(1, 0)], 2_500, ms(5_000)), []);
+}
+
+#[test]
 fn failed_attempts_and_lost_proofs_cause_no_drift() {
     let mut net = Net::pair(4);
     let account = net.account(0, 1);
