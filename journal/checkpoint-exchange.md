@@ -1,0 +1,30 @@
+# Signing a checkpoint
+
+**Problem.** Two nodes must sign the same bytes while work goes on in both directions, notes arrive in
+any order, and either may crash or come back on an old disk.
+
+**Options.** Only the last was built; the others were reasoned about.
+
+| option | why not |
+|---|---|
+| Each side signs its own totals, with no exchange | One message and no turns, but no single object that both have signed, so "agree on the balance" cannot be checked. |
+| The creditor proposes what it thinks it is owed | It counts proofs that the debtor has not seen yet. Honest proposals would be refused, and a liar would look like a slow link. |
+| Either side proposes | Crossed proposals need a tie-break, which comes back to one proposer. |
+| The higher id states its totals, and the lower proposes | Chosen. Nobody ever claims a number against the other, so there is nothing to dispute. Four notes, about 150 B. |
+
+A node shows a checkpoint only once it is on disk, in its greeting and its API alike. Showing it sooner
+would let a crash take back something that an observer had seen.
+
+**What went wrong.** The first version held a peer's new tally to the newest totals that we knew. Random
+faults broke that within 40 seeds: we complete a checkpoint, the link drops before it is synced, our greeting shows the older one, and a
+peer on an empty disk honestly states less than we know of. Now a link that drops discards an unsynced checkpoint, and the peer is held only
+to what either side showed.
+
+The second fault appeared in 3,000 seeds. A creditor on an empty disk adopted a large balance, whose
+forgiveness had not been signed yet, and throttled the debtor until a probe showed it to be a contributor. An adopted checkpoint in which we
+owe anything is now that evidence.
+
+**Evidence.** 3,000 seeds of 30 faults each (a crash, an old or empty disk or a dropped link, on average every 1.5 s) all end in agreement,
+with both sides trusted. Sending a signature before its save fails 28 of 36 tests. Ten of those seeds still refuse
+some honest work. In nine, a debtor crashed so often that its unsigned work passed the soft limit, which is the window doing its job. In
+one, the second disk was lost 20 ms after the first, before the adopted checkpoint was synced. Two lost disks lose the history.

@@ -1,0 +1,23 @@
+# Judging seconds, not requests
+
+**Problem.** A freeloader should be convicted in seconds, and an honest peer never in 300,000 link-hours, which
+is 10^9 seconds. The alternatives here were reasoned about; the chosen test's error rate is computed, and checked against the code by simulation.
+
+| option | why not |
+|---|---|
+| A served-to-asked ratio | A long good history pays for a long spell of freeloading. |
+| A sequential test on each request | One outage fails a thousand requests together, so any rate computed from independence is fiction. |
+| A sequential test on one-second rounds | Chosen. A burst of loss is one sample. |
+
+**How many rounds.** The plan was 8 failures for everyone. The mean time for the score to fall gives, with 12, 0.003 false convictions in 10^9
+rounds if a tenth of honest rounds fail. Each step is worth a factor of nine there, so 8 would give about 18. A peer that has passed therefore holds 12,
+and an untested one, which is what a freeloader is, starts at 8.
+
+**Which failures count.** The plan was to count a failed round only if the peer took work in it, to spare one that is down. But evidence comes
+after a timeout, so a peer that takes in short bursts would never have a round counted. A failure counts if the peer has taken work *since the last round*.
+An outage then costs one round, and each burst costs one too.
+
+**Audits are kept apart.** A store that acknowledges and discards passes every round, and would be acquitted in seconds on the same score.
+
+**Still open.** Passing half the rounds keeps a peer's standing. And an honest peer that refuses everything for 12 s while it takes is convicted: independence
+does not describe that.
