@@ -1,9 +1,26 @@
 //! The message log: append-only segments with a topic index each, behind one disk trait.
+//!
+//! [`Store::append`] commits a batch, [`Store::query`] answers from the indexes, and
+//! [`Store::upkeep`] does everything else. `docs/storage.md` has the formats and the guarantees.
 
+mod append;
 mod config;
 mod disk;
+mod envelope;
+mod frame;
+mod index;
+mod manifest;
 mod ops;
+mod query;
+mod reader;
+mod recover;
+mod row;
+mod scrub;
+mod segment;
 mod store;
+mod summary;
+mod tally;
+mod upkeep;
 
 pub use config::Config;
 pub use disk::{Disk, FileDisk, FileName, MemoryDisk};

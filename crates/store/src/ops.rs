@@ -3,6 +3,7 @@
 //! A message has one or more *arrivals*: readings of this store's arrival clock, which the core
 //! supplies. Every answer leaves out expired messages and names each message once.
 
+use std::io;
 use std::ops::Range;
 use std::time::Duration;
 
@@ -108,6 +109,15 @@ pub enum StoreError {
     Io(String),
 }
 
+impl From<io::Error> for StoreError {
+    fn from(error: io::Error) -> Self {
+        match error.kind() {
+            io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded => Self::Full,
+            _ => Self::Io(error.to_string()),
+        }
+    }
+}
+
 /// The state of the log, at opening and after each round of upkeep.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize)]
 pub struct Condition {
@@ -115,7 +125,10 @@ pub struct Condition {
     pub last_arrival: Stamp,
     /// Rises whenever synced data is found missing or damaged. Zero for a whole log.
     pub damage: u64,
+    /// Like `bytes`, this counts expired messages until their segment is dropped.
     pub messages: u64,
     pub bytes: u64,
     pub max_bytes: u64,
+    /// A topic that has taken so much of the room that its publishes should be refused.
+    pub crowding: Option<TopicId>,
 }

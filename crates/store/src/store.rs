@@ -1,34 +1,181 @@
-//! The log's public face. The segments behind it are not written yet.
+//! The log's public face, and the state that its threads share.
 
-use base::{MessageId, Stamp};
+use std::io;
+use std::sync::Arc;
 
-use crate::{Answer, Append, Condition, Config, Disk, Query, StoreError};
+use base::{Map, MessageId, Stamp, TopicId};
+use parking_lot::{Mutex, RwLock};
 
-pub struct Store;
+use crate::append::Writer;
+use crate::manifest::{Extent, History, Manifest, Saved};
+use crate::reader::Reader;
+use crate::recover::{Survey, recover, segment_lengths};
+use crate::scrub::Scrub;
+use crate::segment::{Fault, Segment};
+use crate::summary::Summaries;
+use crate::{Answer, Condition, Config, Disk, Query, StoreError, query};
+
+/// A topic is crowding the others out once it holds this many times the room that is left...
+const CROWDING_FACTOR: u64 = 4;
+/// ...and more than this share of the cap.
+const CROWDING_SHARE: u64 = 8;
+/// How often a request may find one segment damaged, so that a disk which fails at random ends it.
+const MAX_MENDS: usize = 3;
+
+/// The message log. It starts no thread and reads no clock, and any thread may call it.
+//
+// Locks are taken in the order of the fields. No disk is waited for under `state`.
+pub struct Store {
+    pub(crate) disk: Box<dyn Disk>,
+    pub(crate) config: Config,
+    pub(crate) scrub: Mutex<Scrub>,
+    pub(crate) writer: Mutex<Writer>,
+    /// Held while a closed segment's files are written or removed.
+    pub(crate) files: Mutex<()>,
+    pub(crate) saved: Mutex<Saved>,
+    pub(crate) state: RwLock<State>,
+    summaries: Summaries,
+}
+
+pub(crate) type Segments = Arc<Vec<Arc<Segment>>>;
+
+pub(crate) struct State {
+    /// By number. Copied on write, so a request keeps the list that it started with.
+    pub segments: Segments,
+    /// The number of the segment that takes appends, and when it began to.
+    pub active: Option<(u64, Stamp)>,
+    pub history: History,
+}
 
 impl Store {
-    pub fn open(_disk: impl Disk, _config: Config, _now: Stamp) -> Result<Self, StoreError> {
-        todo!()
+    /// Recovers whatever `disk` holds. Damage does not stop it: see [`Condition::damage`].
+    pub fn open(disk: impl Disk, config: Config, now: Stamp) -> Result<Self, StoreError> {
+        let found = recover(&disk, now, config.horizon(now))?;
+        let last = found.segments.last().filter(|_| found.resumes);
+        let active = last.map(|it| (it.facts.number, now.min(it.facts.arrived.first)));
+        let state = State { segments: Arc::new(found.segments), active, history: found.history };
+        let store = Self {
+            disk: Box::new(disk),
+            config,
+            scrub: Mutex::default(),
+            writer: Mutex::default(),
+            files: Mutex::default(),
+            saved: Mutex::new(found.saved),
+            state: RwLock::new(state),
+            summaries: Summaries::default(),
+        };
+        store.upkeep_manifest();
+        Ok(store)
     }
 
-    pub fn append(&self, _now: Stamp, _batch: &[Append]) -> Result<(), StoreError> {
-        todo!()
-    }
-
-    pub fn query(&self, _now: Stamp, _query: &Query) -> Result<Answer, StoreError> {
-        todo!()
-    }
-
-    pub fn upkeep(&self, _now: Stamp) -> Condition {
-        todo!()
+    pub fn query(&self, now: Stamp, query: &Query) -> Result<Answer, StoreError> {
+        let damage = self.state.read().history.damage;
+        self.mending(|segments| {
+            if self.state.read().history.damage > damage {
+                return Ok(Err(StoreError::Damaged));
+            }
+            let mut reader = Reader::new(&*self.disk, segments, self.config.horizon(now));
+            query::answer(&mut reader, &self.summaries, query).map(Ok)
+        })?
     }
 
     pub fn condition(&self) -> Condition {
-        todo!()
+        let state = self.state.read();
+        let bytes = state.bytes();
+        let room = self.config.publish_limit().saturating_sub(bytes);
+        let too_much =
+            room.saturating_mul(CROWDING_FACTOR).max(self.config.max_bytes / CROWDING_SHARE);
+        Condition {
+            last_arrival: state.history.last_arrival,
+            damage: state.history.damage,
+            messages: state.segments.iter().map(|it| u64::from(it.facts.messages)).sum(),
+            bytes,
+            max_bytes: self.config.max_bytes,
+            crowding: (bytes > too_much).then(|| state.topic_above(too_much)).flatten(),
+        }
+    }
+
+    pub(crate) fn segments(&self) -> Segments {
+        self.state.read().segments.clone()
+    }
+
+    /// Runs `read`, and again each time that it trips over a segment which is then mended.
+    pub(crate) fn mending<T>(
+        &self,
+        mut read: impl FnMut(&[Arc<Segment>]) -> Result<T, Fault>,
+    ) -> Result<T, StoreError> {
+        let mut mended = Vec::new();
+        loop {
+            let segments = self.segments();
+            let number = match read(&segments) {
+                Ok(value) => return Ok(value),
+                Err(Fault::Io(error)) => return Err(error.into()),
+                Err(Fault::Damaged(number)) => number,
+            };
+            mended.push(number);
+            if mended.iter().filter(|it| **it == number).count() > MAX_MENDS {
+                return Err(StoreError::Io(format!(
+                    "segment {number} reads differently each time"
+                )));
+            }
+            let segment = segments.iter().find(|it| it.facts.number == number);
+            self.mend(number, segment.map(|it| it.edition))?;
+        }
+    }
+
+    pub(crate) fn save_manifest(&self) -> io::Result<()> {
+        let mut saved = self.saved.lock();
+        let manifest = self.state.read().manifest();
+        saved.save(&*self.disk, manifest)
     }
 }
 
-/// Calls `each` once for every message on a stopped store's disk, and changes nothing.
-pub fn list_ids(_disk: &impl Disk, _each: impl FnMut(MessageId)) -> Result<(), StoreError> {
-    todo!()
+impl State {
+    pub fn bytes(&self) -> u64 {
+        self.segments.iter().map(|segment| segment.bytes()).sum()
+    }
+
+    pub fn is_active(&self, number: u64) -> bool {
+        self.active.is_some_and(|(active, _)| active == number)
+    }
+
+    pub fn get(&self, number: u64) -> Option<&Arc<Segment>> {
+        self.segments.iter().rfind(|it| it.facts.number == number)
+    }
+
+    /// Puts `segment` in the place of the one with its number, and returns that one, so that the
+    /// caller can free its memory after the lock.
+    pub fn replace(&mut self, segment: Segment) -> Arc<Segment> {
+        let segments = Arc::make_mut(&mut self.segments);
+        let slot = segments.iter_mut().rfind(|it| it.facts.number == segment.facts.number);
+        std::mem::replace(slot.expect("a segment in use is listed"), Arc::new(segment))
+    }
+
+    fn manifest(&self) -> Manifest {
+        let extents =
+            self.segments.iter().map(|it| &it.facts).map(|facts| {
+                (facts.number, Extent { len: facts.len, last_stored: facts.stored.last })
+            });
+        Manifest { history: self.history, segments: extents.collect() }
+    }
+
+    /// The heaviest topic, if it takes more than `bytes` in the segments where it is the heaviest.
+    fn topic_above(&self, bytes: u64) -> Option<TopicId> {
+        let mut totals = Map::<TopicId, u64>::default();
+        for (weight, topic) in self.segments.iter().filter_map(|it| it.facts.heaviest) {
+            *totals.entry(topic).or_default() += weight;
+        }
+        let (topic, total) = totals.into_iter().max_by_key(|(_, total)| *total)?;
+        (total > bytes).then_some(topic)
+    }
+}
+
+/// Calls `each` for every whole record on a stopped store's disk, expired or not. It reads the
+/// records themselves, trusts no index, and changes nothing.
+pub fn list_ids(disk: &impl Disk, mut each: impl FnMut(MessageId)) -> Result<(), StoreError> {
+    for (number, len) in segment_lengths(&disk.list()?.into_iter().collect()) {
+        let rows = Survey::take(disk, number, len)?.rows;
+        rows.iter().filter(|row| row.has_record()).for_each(|row| each(row.id()));
+    }
+    Ok(())
 }

@@ -31,16 +31,17 @@ pub enum FileName {
     Segment(u64),
     /// The index of the segment with this number.
     Index(u64),
-    /// What the log knows of itself beyond its segments.
-    Manifest,
+    /// One of the two copies of what the log knows of itself beyond its segments.
+    Manifest(u64),
 }
 
 impl FileName {
     fn parse(text: &str) -> Option<Self> {
-        let name = match text.split_once('.') {
-            Some((number, "log")) => Self::Segment(number.parse().ok()?),
-            Some((number, "index")) => Self::Index(number.parse().ok()?),
-            _ => Self::Manifest,
+        let name = match text.split_once('.')? {
+            (number, "log") => Self::Segment(number.parse().ok()?),
+            (number, "index") => Self::Index(number.parse().ok()?),
+            (number, "manifest") => Self::Manifest(number.parse().ok()?),
+            _ => return None,
         };
         (name.to_string() == text).then_some(name)
     }
@@ -51,7 +52,42 @@ impl fmt::Display for FileName {
         match self {
             Self::Segment(number) => write!(f, "{number:010}.log"),
             Self::Index(number) => write!(f, "{number:010}.index"),
-            Self::Manifest => f.write_str("manifest"),
+            Self::Manifest(copy) => write!(f, "{copy}.manifest"),
         }
     }
+}
+
+/// Whether a failed read means that the bytes are gone, so that asking again would not help.
+pub(crate) fn is_loss(error: &io::Error) -> bool {
+    const EIO: i32 = 5;
+    matches!(error.kind(), io::ErrorKind::UnexpectedEof | io::ErrorKind::NotFound)
+        || error.raw_os_error() == Some(EIO)
+}
+
+/// Counts a change to a file that no longer exists as done.
+pub(crate) fn unless_gone(result: io::Result<()>) -> io::Result<()> {
+    match result {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
+        other => other,
+    }
+}
+
+/// Reads `len` bytes, with zeros in place of those that are lost, for a checksum to notice.
+pub(crate) fn salvage(disk: &dyn Disk, name: FileName, at: u64, len: usize) -> io::Result<Vec<u8>> {
+    const PAGE: usize = 4096;
+    let mut bytes = vec![0; len];
+    match disk.read(name, at, &mut bytes) {
+        Err(error) if is_loss(&error) => {}
+        other => return other.map(|()| bytes),
+    }
+    let (head, rest) = bytes.split_at_mut(len.min(PAGE - at as usize % PAGE));
+    let mut at = at;
+    for page in std::iter::once(head).chain(rest.chunks_mut(PAGE)) {
+        match disk.read(name, at, page) {
+            Err(error) if is_loss(&error) => page.fill(0),
+            other => other?,
+        }
+        at += page.len() as u64;
+    }
+    Ok(bytes)
 }

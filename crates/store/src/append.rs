@@ -1,0 +1,180 @@
+//! The group commit.
+
+use std::io;
+use std::sync::Arc;
+
+use base::{Key, Map, Record, Stamp, TopicId};
+
+use crate::config::MAX_SEGMENT_BYTES;
+use crate::disk::unless_gone;
+use crate::reader::Reader;
+use crate::row::{Period, Row};
+use crate::segment::{Fault, INDEX_BYTES_PER_ROW, Segment};
+use crate::{Append, Disk, Entry, FileName, REARRIVAL, Store, StoreError, frame};
+
+/// Bounds the memory of a segment of tiny records.
+const MAX_SEGMENT_ROWS: u32 = 1 << 18;
+/// If upkeep falls this many index files behind, appends write them, which bounds memory.
+const MAX_UNSEALED: usize = 8;
+/// The most that the frame buffer keeps between batches.
+const KEPT_BUFFER: usize = 4 << 20;
+
+#[derive(Default)]
+pub struct Writer {
+    frames: Vec<u8>,
+    /// A segment, and its length before a write that failed and is not yet undone.
+    failed: Option<(u64, u32)>,
+}
+
+/// A frame to be written.
+struct Planned<'a> {
+    record: &'a Record,
+    arrived: Stamp,
+    stored_at: Stamp,
+    len: usize,
+    copy: bool,
+}
+
+impl Store {
+    /// Stores `batch` with one write and one sync, and returns once it is durable. After an
+    /// [`StoreError::Io`], part of it may turn up at the next start.
+    pub fn append(&self, now: Stamp, batch: &[Append]) -> Result<(), StoreError> {
+        if self.segments().iter().filter(|it| !it.is_sealed()).count() > MAX_UNSEALED {
+            self.seal()?;
+        }
+        self.mending(|_| {
+            let mut writer = self.writer.lock();
+            let plan = self.plan(now, batch)?;
+            Ok(if plan.is_empty() { Ok(()) } else { self.commit(&mut writer, now, &plan) })
+        })?
+    }
+
+    /// Sorts `batch` into new messages, new arrivals, and what changes nothing.
+    fn plan<'a>(&self, now: Stamp, batch: &'a [Append]) -> Result<Vec<Planned<'a>>, Fault> {
+        let mut sent = Period::default();
+        batch.iter().for_each(|append| sent.add(append.record.sent_at()));
+        let all = self.segments();
+        let segments: Vec<_> =
+            all.iter().filter(|it| it.facts.sent.overlaps(sent)).cloned().collect();
+        let horizon = self.config.horizon(now);
+        let mut reader = Reader::new(&*self.disk, &segments, horizon);
+
+        let mut plan: Vec<Planned> = Vec::with_capacity(batch.len());
+        // Each message's last place in `plan`.
+        let mut planned = Map::<(TopicId, Key), usize>::default();
+        planned.reserve(batch.len());
+        for &Append { ref record, arrived, stored_at, copy } in batch {
+            let (topic, key) = (record.topic(), record.key());
+            let held = match planned.get(&(topic, key)) {
+                Some(&at) => Some((plan[at].arrived, plan[at].stored_at)),
+                None => match reader.find(Entry { topic, key })? {
+                    Some(held) => {
+                        // Success is a promise that the record is here, so make sure of it.
+                        reader.records(&[held])?;
+                        Some((held.arrivals.last, held.row.stored_at()))
+                    }
+                    None => None,
+                },
+            };
+            let (stored_at, len) = match held {
+                None if stored_at >= horizon => (stored_at, frame::HEADER + record.bytes().len()),
+                Some((last, stored_at)) if !copy && arrived - last > REARRIVAL => {
+                    (stored_at, frame::REARRIVAL_FRAME)
+                }
+                _ => continue,
+            };
+            planned.insert((topic, key), plan.len());
+            plan.push(Planned { record, arrived, stored_at, len, copy });
+        }
+        Ok(plan)
+    }
+
+    fn commit(&self, writer: &mut Writer, now: Stamp, plan: &[Planned]) -> Result<(), StoreError> {
+        let len: u64 = plan.iter().map(|it| it.len as u64).sum();
+        let limit = match plan.iter().all(|it| it.copy) {
+            true => self.config.max_bytes,
+            false => self.config.publish_limit(),
+        };
+        let needed = len + plan.len() as u64 * INDEX_BYTES_PER_ROW;
+        if len > MAX_SEGMENT_BYTES || self.state.read().bytes() + needed > limit {
+            return Err(StoreError::Full);
+        }
+        writer.undo_failure(&*self.disk)?;
+        let mut segment = self.segment_for(now, len)?;
+        let (number, start) = (segment.facts.number, segment.facts.len);
+
+        writer.frames.clear();
+        let encode = |it: &Planned| {
+            let entry = Entry { topic: it.record.topic(), key: it.record.key() };
+            let offset = start + writer.frames.len() as u32;
+            let row = Row::new(entry, it.arrived, it.stored_at, offset, it.len);
+            frame::encode(&mut writer.frames, number, &row, it.record);
+            row
+        };
+        let rows: Vec<Row> = plan.iter().map(encode).collect();
+        writer.write(&*self.disk, number, start)?;
+
+        segment.extend(&rows, start + len as u32);
+        let mut state = self.state.write();
+        state.history.last_arrival = state.history.last_arrival.max(segment.facts.arrived.last);
+        state.replace(segment);
+        Ok(())
+    }
+
+    /// The active segment if it has room for `len` more bytes, or else a new one.
+    fn segment_for(&self, now: Stamp, len: u64) -> io::Result<Segment> {
+        let number = {
+            let state = self.state.read();
+            let active = state.active.and_then(|(number, _)| state.get(number));
+            let fits = |it: &&Arc<Segment>| {
+                let has_room = u64::from(it.facts.len) + len <= self.config.segment_limit();
+                it.facts.len == 0 || has_room && it.facts.rows < MAX_SEGMENT_ROWS
+            };
+            if let Some(segment) = active.filter(fits) {
+                return Ok(Segment::clone(segment));
+            }
+            state.history.next_segment
+        };
+        if number == 0 {
+            // From here on, segments without a manifest are a sign of damage.
+            self.save_manifest()?;
+        }
+        // The last segment is the only one that may have a torn tail, so the old one is closed
+        // even if the new one's file turns out to be unusable.
+        self.state.write().active = None;
+        self.disk.create(FileName::Segment(number))?;
+        self.disk.sync_folder()?;
+        let segment = Segment::empty(number);
+        let mut state = self.state.write();
+        Arc::make_mut(&mut state.segments).push(Arc::new(segment.clone()));
+        state.active = Some((number, now));
+        state.history.next_segment = number.saturating_add(1);
+        Ok(segment)
+    }
+}
+
+impl Writer {
+    fn write(&mut self, disk: &dyn Disk, number: u64, at: u32) -> io::Result<()> {
+        let name = FileName::Segment(number);
+        let written = disk.write(name, at.into(), &self.frames).and_then(|()| disk.sync(name));
+        self.frames.clear();
+        self.frames.shrink_to(KEPT_BUFFER);
+        if written.is_err() {
+            self.failed = Some((number, at));
+            // "Full" promises that nothing was stored, which is unknown if this fails.
+            self.undo_failure(disk).map_err(io::Error::other)?;
+        }
+        written
+    }
+
+    /// A sync that failed is never tried again, as the second would succeed without writing
+    /// anything. Its bytes are cut off, and until that works nothing more is written.
+    fn undo_failure(&mut self, disk: &dyn Disk) -> io::Result<()> {
+        if let Some((number, len)) = self.failed {
+            let name = FileName::Segment(number);
+            unless_gone(disk.truncate(name, len.into()).and_then(|()| disk.sync(name)))?;
+            self.failed = None;
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,142 @@
+//! A segment is a run of frames, one for each arrival. `docs/storage.md` has the layout.
+
+use std::io;
+use std::ops::Range;
+
+use base::{Key, MAX_RECORD, MessageId, Record, Stamp, TopicId};
+use bytes::Bytes;
+use zerocopy::little_endian::{U32, U64};
+use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout, Unaligned};
+
+use crate::disk::salvage;
+use crate::row::Row;
+use crate::{Disk, Entry, FileName};
+
+pub const HEADER: usize = size_of::<Header>();
+pub const REARRIVAL_FRAME: usize = HEADER + size_of::<Rearrival>();
+const MAX_FRAME: usize = HEADER + MAX_RECORD;
+const CHECKSUM: usize = size_of::<U32>();
+
+/// The top byte of a header's `shape`: format 1, and whether the frame opens a batch.
+const FOLLOWS: u32 = 0xb2;
+const OPENS: u32 = 0xb3;
+const LEN_BITS: u32 = 24;
+
+/// How much a scan reads at a time.
+const WINDOW: usize = 1 << 20;
+
+#[derive(FromBytes, IntoBytes, Immutable, KnownLayout, Unaligned)]
+#[repr(C)]
+struct Header {
+    checksum: U32,
+    shape: U32,
+    arrived: U64,
+    stored_at: U64,
+    id: [u8; 16],
+}
+
+/// The body of a frame whose record is held already.
+#[derive(FromBytes, IntoBytes, Immutable, KnownLayout, Unaligned)]
+#[repr(C)]
+struct Rearrival {
+    topic: [u8; 16],
+    sent_at: U64,
+}
+
+pub struct Frame {
+    pub row: Row,
+    pub record: Option<Record>,
+    /// The first frame of a batch shows that everything before it had been synced.
+    pub opens_batch: bool,
+}
+
+/// Adds to `batch` the frame that `row` describes. `record` is left out of a later arrival.
+pub fn encode(batch: &mut Vec<u8>, segment: u64, row: &Row, record: &Record) {
+    let start = batch.len();
+    let kind = if start == 0 { OPENS } else { FOLLOWS };
+    let header = Header {
+        checksum: U32::ZERO,
+        shape: (kind << LEN_BITS | row.frame_len() as u32).into(),
+        arrived: row.arrived().0.into(),
+        stored_at: row.stored_at().0.into(),
+        id: row.id().0,
+    };
+    let rearrival = Rearrival { topic: row.topic().0, sent_at: row.sent_at().0.into() };
+    batch.extend_from_slice(header.as_bytes());
+    batch.extend_from_slice(if row.has_record() { record.bytes() } else { rearrival.as_bytes() });
+    let (slot, rest) = batch[start..].split_at_mut(CHECKSUM);
+    slot.copy_from_slice(&checksum(segment, row.offset(), rest).to_le_bytes());
+}
+
+/// The frame at `at` in `bytes`, if it is whole and was written for `offset` in `segment`.
+pub fn decode(bytes: &Bytes, at: usize, segment: u64, offset: u32) -> Option<Frame> {
+    let (header, _) = Header::ref_from_prefix(bytes.get(at..)?).ok()?;
+    let shape = header.shape.get();
+    let (kind, len) = (shape >> LEN_BITS, (shape % (1 << LEN_BITS)) as usize);
+    if !matches!(kind, FOLLOWS | OPENS) || !(REARRIVAL_FRAME..=MAX_FRAME).contains(&len) {
+        return None;
+    }
+    if checksum(segment, offset, bytes.get(at + CHECKSUM..at + len)?) != header.checksum.get() {
+        return None;
+    }
+    let (id, body) = (MessageId(header.id), at + HEADER..at + len);
+    let (topic, sent_at, record) = match Rearrival::ref_from_bytes(&bytes[body.clone()]) {
+        Ok(again) => (TopicId(again.topic), Stamp(again.sent_at.get()), None),
+        Err(_) => {
+            let record = Record::with_id(id, bytes.slice(body)).ok()?;
+            (record.topic(), record.sent_at(), Some(record))
+        }
+    };
+    let entry = Entry { topic, key: Key { sent_at, id } };
+    let (arrived, stored_at) = (Stamp(header.arrived.get()), Stamp(header.stored_at.get()));
+    let row = Row::new(entry, arrived, stored_at, offset, len);
+    Some(Frame { row, record, opens_batch: kind == OPENS })
+}
+
+/// Covers the frame's place too, so a misplaced write or a frame quoted in a payload fails it.
+fn checksum(segment: u64, offset: u32, bytes: &[u8]) -> u32 {
+    let mut hasher = crc32fast::Hasher::new_with_initial((segment as u32).reverse_bits() ^ offset);
+    hasher.update(bytes);
+    hasher.finalize()
+}
+
+/// What a [`scan`] passed over.
+pub struct Scanned {
+    /// The stretches that hold no whole frame.
+    pub holes: Vec<Range<u32>>,
+    /// Where the next frame starts, or the end of the segment.
+    pub end: u32,
+}
+
+/// Visits the whole frames that start in `range` of a segment `len` bytes long. After a bad one
+/// it tries every byte until it finds the next, so damage costs only the frames that it touches.
+pub fn scan(
+    disk: &dyn Disk,
+    segment: u64,
+    range: Range<u32>,
+    len: u32,
+    mut visit: impl FnMut(Frame),
+) -> io::Result<Scanned> {
+    let mut holes: Vec<Range<u32>> = Vec::new();
+    let (mut window, mut window_at) = (Bytes::new(), range.start);
+    let (mut at, mut in_hole) = (range.start, false);
+    while at < len && (at < range.end || in_hole) {
+        let left = (len - at) as usize;
+        if window.len() - ((at - window_at) as usize) < left.min(MAX_FRAME) {
+            let wanted = (range.end.saturating_sub(at) as usize).clamp(MAX_FRAME, WINDOW);
+            let size = left.min(wanted + MAX_FRAME);
+            window = salvage(disk, FileName::Segment(segment), at.into(), size)?.into();
+            window_at = at;
+        }
+        let frame = decode(&window, (at - window_at) as usize, segment, at);
+        match (&frame, holes.last_mut()) {
+            (Some(_), _) => {}
+            (None, Some(hole)) if in_hole => hole.end += 1,
+            (None, _) => holes.push(at..at + 1),
+        }
+        in_hole = frame.is_none();
+        at += frame.as_ref().map_or(1, |frame| frame.row.frame_len() as u32);
+        frame.map(&mut visit);
+    }
+    Ok(Scanned { holes, end: at })
+}

@@ -1,0 +1,222 @@
+//! The index file of a closed segment: sorted rows in blocks, their tallies, then a footer.
+//! Only the footer stays in memory, and it leads straight to the block that a lookup needs.
+
+use std::io;
+use std::ops::{ControlFlow, Range};
+
+use base::{Stamp, TopicId};
+use serde::{Deserialize, Serialize};
+use zerocopy::{FromZeros, IntoBytes};
+
+use super::{Filter, MemoryIndex, visit_toward};
+use crate::disk::salvage;
+use crate::row::{Row, Selection};
+use crate::segment::{Facts, Fault};
+use crate::tally::{Tallies, Tally};
+use crate::{Direction, Disk, FileName, envelope};
+
+const BLOCK_ROWS: usize = 128;
+const BLOCK_BYTES: usize = BLOCK_ROWS * size_of::<Row>();
+/// Blocks that are tallied together, in buckets of `TALLY_SHIFT`, so that a summary of the whole
+/// history reads only the rows at the ends of its span.
+const GROUP_BLOCKS: usize = 8;
+const GROUP_ROWS: usize = GROUP_BLOCKS * BLOCK_ROWS;
+const TALLY_SHIFT: u32 = 32;
+const WRITE_ROWS: usize = 4 * GROUP_ROWS;
+const TRAILER: u64 = size_of::<u32>() as u64;
+
+#[derive(Serialize, Deserialize)]
+pub struct FileIndex {
+    number: u64,
+    rows: u32,
+    blocks: Vec<Block>,
+    topics: Filter,
+    tallies_len: u32,
+    #[serde(skip)]
+    file_len: u64,
+}
+
+#[derive(Serialize, Deserialize)]
+struct Block {
+    /// The topic and `sent_at` of its first row.
+    starts: (TopicId, Stamp),
+    checksum: u32,
+}
+
+/// Reads index blocks for one request, and keeps the last, which a run of lookups often shares.
+pub struct Blocks<'a> {
+    pub disk: &'a dyn Disk,
+    loaded: Option<(u64, usize)>,
+    rows: Vec<Row>,
+}
+
+impl<'a> Blocks<'a> {
+    pub fn new(disk: &'a dyn Disk) -> Self {
+        Self { disk, loaded: None, rows: Vec::new() }
+    }
+
+    fn load(&mut self, index: &FileIndex, block: usize) -> Result<&[Row], Fault> {
+        if self.loaded != Some((index.number, block)) {
+            self.loaded = None;
+            let rows = BLOCK_ROWS.min(index.rows as usize - block * BLOCK_ROWS);
+            self.rows.resize(rows, Row::new_zeroed());
+            let (bytes, at) = (self.rows.as_mut_bytes(), (block * BLOCK_BYTES) as u64);
+            let read = self.disk.read(FileName::Index(index.number), at, bytes);
+            read.map_err(|error| Fault::reading(index.number, error))?;
+            if crc32fast::hash(bytes) != index.blocks[block].checksum {
+                return Err(Fault::Damaged(index.number));
+            }
+            self.loaded = Some((index.number, block));
+        }
+        Ok(&self.rows)
+    }
+}
+
+impl FileIndex {
+    /// The file's name need not reach the disk: an index that is missing is built again.
+    pub fn write(disk: &dyn Disk, facts: &Facts, memory: &MemoryIndex) -> io::Result<Self> {
+        let name = FileName::Index(facts.number);
+        disk.create(name)?;
+        let (mut blocks, mut groups, mut at) = (Vec::new(), Vec::new(), 0);
+        memory.export(WRITE_ROWS, |rows| {
+            blocks.extend(rows.chunks(BLOCK_ROWS).map(|block| Block {
+                starts: (block[0].topic(), block[0].sent_at()),
+                checksum: crc32fast::hash(block.as_bytes()),
+            }));
+            groups.extend(rows.as_chunks::<GROUP_ROWS>().0.iter().map(|group| {
+                let mut tallies = Tallies::new(TALLY_SHIFT);
+                group.iter().for_each(|row| tallies.count(row));
+                tallies.finish()
+            }));
+            let start = at;
+            at += size_of_val(rows) as u64;
+            disk.write(name, start, rows.as_bytes())
+        })?;
+        blocks.shrink_to_fit();
+        let tallies = envelope::wrap(&groups);
+        let index = Self {
+            number: facts.number,
+            rows: facts.rows,
+            blocks,
+            topics: memory.topic_filter(),
+            tallies_len: tallies.len() as u32,
+            file_len: 0,
+        };
+        let footer = envelope::wrap(&(facts, &index));
+        let rest = [&tallies[..], &footer, &(footer.len() as u32).to_le_bytes()].concat();
+        disk.write(name, at, &rest)?;
+        disk.sync(name)?;
+        Ok(Self { file_len: at + rest.len() as u64, ..index })
+    }
+
+    /// Reads the footer. `None` if the file is damaged, unfinished or of another format.
+    pub fn open(disk: &dyn Disk, number: u64, file_len: u64) -> io::Result<Option<(Facts, Self)>> {
+        let name = FileName::Index(number);
+        let Some(end) = file_len.checked_sub(TRAILER) else { return Ok(None) };
+        let trailer = salvage(disk, name, end, TRAILER as usize)?;
+        let len = u32::from_le_bytes(trailer.try_into().expect("four bytes were read"));
+        let Some(start) = end.checked_sub(len.into()) else { return Ok(None) };
+        let footer = envelope::unwrap::<(Facts, Self)>(&salvage(disk, name, start, len as usize)?);
+        let Ok((facts, mut index)) = footer else { return Ok(None) };
+        index.file_len = file_len;
+        index.blocks.shrink_to_fit();
+        let fits = (facts.number, index.number) == (number, number)
+            && index.blocks.len() == (index.rows as usize).div_ceil(BLOCK_ROWS)
+            && index.tallies_at() + u64::from(index.tallies_len) == start;
+        Ok(fits.then_some((facts, index)))
+    }
+
+    pub fn file_len(&self) -> u64 {
+        self.file_len
+    }
+
+    pub fn may_hold(&self, topic: TopicId) -> bool {
+        self.topics.may_hold(topic.0)
+    }
+
+    /// Visits the selected rows in order, until `visit` breaks off.
+    pub fn walk(
+        &self,
+        blocks: &mut Blocks<'_>,
+        selection: &Selection,
+        direction: Direction,
+        visit: impl FnMut(&Row) -> ControlFlow<()>,
+    ) -> Result<(), Fault> {
+        self.walk_blocks(blocks, self.blocks_of(selection), selection, direction, visit)
+    }
+
+    /// Counts the rows of `selection`, which must set no limit on times.
+    pub fn tally(
+        &self,
+        blocks: &mut Blocks<'_>,
+        selection: &Selection,
+        tallies: &mut Tallies,
+    ) -> Result<(), Fault> {
+        let all = self.blocks_of(selection);
+        // Only the first and the last block can hold rows from outside the selection.
+        let inner =
+            (all.start + 1).div_ceil(GROUP_BLOCKS)..all.end.saturating_sub(1) / GROUP_BLOCKS;
+        let mut unread = [all.clone(), 0..0];
+        if tallies.shift() == TALLY_SHIFT && !inner.is_empty() {
+            unread = [all.start..inner.start * GROUP_BLOCKS, inner.end * GROUP_BLOCKS..all.end];
+            self.groups(blocks.disk)?[inner].iter().flatten().for_each(|tally| tallies.add(tally));
+        }
+        unread.into_iter().try_for_each(|range| {
+            self.walk_blocks(blocks, range, selection, Direction::Newer, |row| {
+                tallies.count(row);
+                ControlFlow::Continue(())
+            })
+        })
+    }
+
+    /// Checks the share of the blocks that `part` is of `whole`.
+    pub fn verify(
+        &self,
+        blocks: &mut Blocks<'_>,
+        part: Range<u32>,
+        whole: u32,
+    ) -> Result<(), Fault> {
+        let scale = |at: u32| at as usize * self.blocks.len() / whole.max(1) as usize;
+        (scale(part.start)..scale(part.end))
+            .try_for_each(|block| blocks.load(self, block).map(drop))
+    }
+
+    fn tallies_at(&self) -> u64 {
+        u64::from(self.rows) * size_of::<Row>() as u64
+    }
+
+    fn groups(&self, disk: &dyn Disk) -> Result<Vec<Vec<Tally>>, Fault> {
+        let name = FileName::Index(self.number);
+        let bytes = salvage(disk, name, self.tallies_at(), self.tallies_len as usize)?;
+        let groups = envelope::unwrap::<Vec<_>>(&bytes).ok();
+        let whole = groups.filter(|groups| groups.len() == self.rows as usize / GROUP_ROWS);
+        whole.ok_or(Fault::Damaged(self.number))
+    }
+
+    fn blocks_of(&self, Selection { first, last, .. }: &Selection) -> Range<usize> {
+        let before = self.blocks.partition_point(|b| b.starts < (first.topic, first.key.sent_at));
+        let end = self.blocks.partition_point(|b| b.starts <= (last.topic, last.key.sent_at));
+        before.saturating_sub(1)..end
+    }
+
+    fn walk_blocks(
+        &self,
+        blocks: &mut Blocks<'_>,
+        range: Range<usize>,
+        selection: &Selection,
+        direction: Direction,
+        mut visit: impl FnMut(&Row) -> ControlFlow<()>,
+    ) -> Result<(), Fault> {
+        let flow = visit_toward(direction, range, |block| {
+            let rows = match blocks.load(self, block) {
+                Ok(rows) => rows,
+                Err(fault) => return ControlFlow::Break(Err(fault)),
+            };
+            let rows = &rows[..rows.partition_point(|row| row.entry() <= selection.last)];
+            let rows = &rows[rows.partition_point(|row| row.entry() < selection.first)..];
+            let timely = rows.iter().filter(|row| selection.is_timely(row));
+            visit_toward(direction, timely, &mut visit).map_break(Ok)
+        });
+        flow.break_value().unwrap_or(Ok(()))
+    }
+}

@@ -1,0 +1,109 @@
+//! What the segments cannot say of themselves: which should exist, and how long each was.
+//!
+//! It trails the appends by a round of upkeep, so it is a lower bound that costs them nothing.
+//! Two copies are written in turn, so that a power cut leaves one whole.
+
+use std::collections::BTreeMap;
+use std::io;
+
+use base::Stamp;
+use serde::{Deserialize, Serialize};
+
+use crate::disk::salvage;
+use crate::envelope::{self, Unreadable};
+use crate::{Disk, FileName};
+
+const COPIES: u64 = 2;
+/// Copies grow in steps of this, so that a full disk can still take a new one in place.
+const STEP: usize = 512;
+const MAX_BYTES: u64 = 64 << 20;
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Manifest {
+    pub history: History,
+    pub segments: BTreeMap<u64, Extent>,
+}
+
+/// What outlives the segments.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct History {
+    pub next_segment: u64,
+    pub last_arrival: Stamp,
+    pub damage: u64,
+    /// No lost message was stored after this.
+    pub last_lost: Stamp,
+}
+
+impl History {
+    pub fn count_damage(&mut self, count: u64, last_stored: Stamp) {
+        if count > 0 {
+            self.damage = self.damage.saturating_add(count);
+            self.last_lost = self.last_lost.max(last_stored);
+        }
+    }
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Extent {
+    pub len: u32,
+    pub last_stored: Stamp,
+}
+
+/// The manifest as it stands on the disk.
+#[derive(Debug, Default)]
+pub struct Saved {
+    pub manifest: Manifest,
+    /// Zero if there is none.
+    generation: u64,
+    /// Which copies have a name that is sure to be on the disk, once the folder is synced.
+    exists: [bool; COPIES as usize],
+}
+
+impl Saved {
+    pub fn load(disk: &dyn Disk, files: &BTreeMap<FileName, u64>) -> io::Result<Self> {
+        let mut saved = Self::default();
+        for copy in 0..COPIES {
+            let name = FileName::Manifest(copy);
+            let Some(&len) = files.get(&name) else { continue };
+            saved.exists[copy as usize] = true;
+            match envelope::unwrap(&salvage(disk, name, 0, len.min(MAX_BYTES) as usize)?) {
+                Ok((generation, manifest)) if generation > saved.generation => {
+                    (saved.generation, saved.manifest) = (generation, manifest);
+                }
+                Ok(_) | Err(Unreadable::Damaged) => {}
+                Err(Unreadable::Format(format)) => {
+                    return Err(io::Error::other(format!(
+                        "the log is in format {format}, and this version reads only format {}",
+                        envelope::FORMAT
+                    )));
+                }
+            }
+        }
+        Ok(saved)
+    }
+
+    pub fn is_absent(&self) -> bool {
+        self.generation == 0
+    }
+
+    /// Does nothing if `manifest` is saved already.
+    pub fn save(&mut self, disk: &dyn Disk, manifest: Manifest) -> io::Result<()> {
+        // The first save writes both copies, while there is room for them.
+        while self.manifest != manifest || self.generation < COPIES {
+            let generation = self.generation.saturating_add(1);
+            let copy = generation % COPIES;
+            let name = FileName::Manifest(copy);
+            if !self.exists[copy as usize] {
+                disk.create(name)?;
+                disk.sync_folder()?;
+                self.exists[copy as usize] = true;
+            }
+            let mut bytes = envelope::wrap(&(generation, &manifest));
+            bytes.resize(bytes.len().next_multiple_of(STEP), 0);
+            disk.write(name, 0, &bytes)?;
+            disk.sync(name)?;
+            (self.generation, self.manifest) = (generation, manifest.clone());
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,181 @@
+//! Finds messages across segments, and reads their records.
+
+use std::collections::BTreeMap;
+use std::ops::ControlFlow;
+use std::sync::Arc;
+
+use base::Stamp;
+use bytes::Bytes;
+
+use crate::index::Blocks;
+use crate::row::{Period, Row, Selection};
+use crate::segment::{Fault, Segment};
+use crate::{Direction, Disk, Entry, FileName, Stored, frame};
+
+/// Frames this close together are read in one call: copying the gap costs less than a second one.
+const MAX_GAP: usize = 1024;
+/// The least that a search looks at in one round, once a round has turned up too little.
+const RETRY_ROUND: usize = 256;
+
+/// A message whose record the log holds.
+#[derive(Clone, Copy, Debug)]
+pub struct Held {
+    pub segment: u64,
+    /// The row of the frame with the record.
+    pub row: Row,
+    pub arrivals: Period,
+}
+
+impl Held {
+    pub fn record_len(&self) -> usize {
+        self.row.frame_len() - frame::HEADER
+    }
+}
+
+/// The rows of one message that have been met so far.
+#[derive(Default)]
+struct Sightings {
+    record: Option<(u64, Row)>,
+    arrivals: Period,
+}
+
+impl Sightings {
+    fn add(&mut self, segment: &Segment, row: &Row) {
+        self.arrivals.add(row.arrived());
+        if row.has_record() {
+            self.record = Some((segment.facts.number, *row));
+        }
+    }
+
+    /// Later arrivals count for nothing while the record itself is lost.
+    fn held(self) -> Option<Held> {
+        self.record.map(|(segment, row)| Held { segment, row, arrivals: self.arrivals })
+    }
+}
+
+/// One request's view of the log.
+pub struct Reader<'a> {
+    pub segments: &'a [Arc<Segment>],
+    pub blocks: Blocks<'a>,
+    /// The values of `stored_at` that have not expired.
+    pub live: Period,
+}
+
+impl<'a> Reader<'a> {
+    pub fn new(disk: &'a dyn Disk, segments: &'a [Arc<Segment>], horizon: Stamp) -> Self {
+        Self { segments, blocks: Blocks::new(disk), live: Period::since(horizon) }
+    }
+
+    pub fn find(&mut self, Entry { topic, key }: Entry) -> Result<Option<Held>, Fault> {
+        let selection = Selection::keys(topic, key, key, self.live);
+        let mut seen = Sightings::default();
+        for segment in self.segments.iter().filter(|it| it.facts.sent.contains(key.sent_at)) {
+            segment.sweep(&mut self.blocks, &selection, |row| seen.add(segment, row))?;
+        }
+        Ok(seen.held())
+    }
+
+    /// Adds to `found`, until it has `count`, the selected messages that `wanted` accepts, in
+    /// `direction`.
+    pub fn gather(
+        &mut self,
+        mut selection: Selection,
+        direction: Direction,
+        count: usize,
+        wanted: impl Fn(&Held) -> bool,
+        found: &mut Vec<Held>,
+    ) -> Result<(), Fault> {
+        let mut round = count;
+        while found.len() < count {
+            let nearest = self.nearest(&selection, direction, round)?;
+            let Some(&(farthest, _)) = nearest.last() else { break };
+            let exhausted = nearest.len() < round;
+            let held = nearest.into_iter().filter_map(|(_, seen)| seen.held());
+            found.extend(held.filter(&wanted).take(count - found.len()));
+            match selection.beyond(farthest, direction) {
+                Some(rest) if !exhausted => selection = rest,
+                _ => break,
+            }
+            round = round.max(RETRY_ROUND);
+        }
+        Ok(())
+    }
+
+    /// All that is known of the first `count` selected entries in `direction`.
+    fn nearest(
+        &mut self,
+        selection: &Selection,
+        direction: Direction,
+        count: usize,
+    ) -> Result<Vec<(Entry, Sightings)>, Fault> {
+        // The segments most likely to hold the answer go first. Once it is full, the selection
+        // narrows to it, and the rest are passed over unread.
+        let mut segments: Vec<_> = self.segments.iter().collect();
+        match direction {
+            Direction::Newer => segments.sort_by_key(|it| it.facts.sent.first),
+            Direction::Older => segments.sort_by_key(|it| !it.facts.sent.last.0),
+        }
+        let mut best: BTreeMap<Entry, Sightings> = BTreeMap::new();
+        let mut narrowed = *selection;
+        for segment in segments {
+            let within = narrowed;
+            segment.walk(&mut self.blocks, &within, direction, |row| {
+                if best.len() == count && !narrowed.contains(row) {
+                    return ControlFlow::Break(());
+                }
+                best.entry(row.entry()).or_default().add(segment, row);
+                if best.len() > count {
+                    farthest(&mut best, direction).remove();
+                }
+                if best.len() == count {
+                    narrowed.stop_at(*farthest(&mut best, direction).key(), direction);
+                }
+                ControlFlow::Continue(())
+            })?;
+        }
+        Ok(match direction {
+            Direction::Newer => best.into_iter().collect(),
+            Direction::Older => best.into_iter().rev().collect(),
+        })
+    }
+
+    /// Reads and checks the records of `messages`.
+    pub fn records(&self, messages: &[Held]) -> Result<Vec<Stored>, Fault> {
+        let start = |held: &Held| held.row.offset() as usize;
+        let end = |held: &Held| start(held) + held.row.frame_len();
+        let mut order: Vec<_> = messages.iter().enumerate().collect();
+        order.sort_unstable_by_key(|(_, held)| (held.segment, start(held)));
+
+        let mut buffer = Vec::with_capacity(messages.iter().map(|it| it.row.frame_len()).sum());
+        let mut places = vec![0; messages.len()];
+        let near = |a: &Held, b: &Held| a.segment == b.segment && start(b) <= end(a) + MAX_GAP;
+        for run in order.chunk_by(|(_, a), (_, b)| near(a, b)) {
+            let (first, last, base) = (run[0].1, run[run.len() - 1].1, buffer.len());
+            buffer.resize(base + end(last) - start(first), 0);
+            let name = FileName::Segment(first.segment);
+            let read = self.blocks.disk.read(name, start(first) as u64, &mut buffer[base..]);
+            read.map_err(|error| Fault::reading(first.segment, error))?;
+            run.iter().for_each(|&(at, held)| places[at] = base + start(held) - start(first));
+        }
+
+        let buffer = Bytes::from(buffer);
+        let check = |(held, place): (&Held, usize)| {
+            let frame = frame::decode(&buffer, place, held.segment, held.row.offset());
+            let record = frame.filter(|frame| frame.row == held.row).and_then(|it| it.record);
+            let record = record.ok_or(Fault::Damaged(held.segment))?;
+            Ok(Stored { record, arrived: held.arrivals.last, stored_at: held.row.stored_at() })
+        };
+        messages.iter().zip(places).map(check).collect()
+    }
+}
+
+fn farthest<V>(
+    entries: &mut BTreeMap<Entry, V>,
+    direction: Direction,
+) -> std::collections::btree_map::OccupiedEntry<'_, Entry, V> {
+    match direction {
+        Direction::Newer => entries.last_entry(),
+        Direction::Older => entries.first_entry(),
+    }
+    .expect("an entry was just added")
+}

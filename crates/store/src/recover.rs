@@ -1,0 +1,148 @@
+//! Opening a log: tells a torn tail, which is cut, from damage, which is counted and stepped over.
+
+use std::collections::BTreeMap;
+use std::io;
+use std::ops::Range;
+use std::sync::Arc;
+
+use base::Stamp;
+
+use crate::disk::{salvage, unless_gone};
+use crate::index::FileIndex;
+use crate::manifest::{History, Saved};
+use crate::row::Row;
+use crate::segment::{Index, Segment};
+use crate::{Disk, FileName, frame};
+
+pub struct Recovered {
+    pub segments: Vec<Arc<Segment>>,
+    pub history: History,
+    pub saved: Saved,
+    /// Whether appends may go on in the last segment.
+    pub resumes: bool,
+}
+
+/// A segment's frames, read from its file.
+pub struct Survey {
+    number: u64,
+    len: u32,
+    pub rows: Vec<Row>,
+    holes: Vec<Range<u32>>,
+    /// Where the last batch starts.
+    last_batch: u32,
+}
+
+impl Survey {
+    pub fn take(disk: &dyn Disk, number: u64, file_len: u64) -> io::Result<Self> {
+        let len = file_len.try_into().unwrap_or(u32::MAX);
+        let (mut rows, mut last_batch) = (Vec::new(), 0);
+        let scanned = frame::scan(disk, number, 0..len, len, |frame| {
+            if frame.opens_batch {
+                last_batch = frame.row.offset();
+            }
+            rows.push(frame.row);
+        })?;
+        Ok(Self { number, len, rows, holes: scanned.holes, last_batch })
+    }
+
+    pub fn into_segment(self) -> Segment {
+        let mut segment = Segment::empty(self.number);
+        segment.extend(&self.rows, self.len);
+        segment.facts.holes = self.holes;
+        segment
+    }
+
+    /// Cuts the file at the first hole past what is known to have been synced, and syncs the rest.
+    fn settle_tail(&mut self, disk: &dyn Disk, promised: u32) -> io::Result<()> {
+        let name = FileName::Segment(self.number);
+        let synced = promised.max(self.last_batch).min(self.len);
+        if let Some(torn) = self.holes.iter().position(|hole| hole.start >= synced) {
+            self.len = self.holes[torn].start;
+            self.holes.truncate(torn);
+            self.rows.retain(|row| row.offset() < self.len);
+            disk.truncate(name, self.len.into())?;
+        }
+        // After a failed sync the kernel still serves the bytes, but will never write them.
+        // Only writing them again makes the next sync mean something.
+        let doubtful = salvage(disk, name, synced.into(), (self.len - synced) as usize)?;
+        disk.write(name, synced.into(), &doubtful)?;
+        disk.sync(name)
+    }
+}
+
+pub fn recover(disk: &dyn Disk, now: Stamp, horizon: Stamp) -> io::Result<Recovered> {
+    let files: BTreeMap<_, _> = disk.list()?.into_iter().collect();
+    let saved = Saved::load(disk, &files)?;
+    let mut history = saved.manifest.history;
+    if history.last_lost < horizon {
+        history.damage = 0;
+    }
+    let lengths = segment_lengths(&files);
+    if saved.is_absent() && !lengths.is_empty() {
+        history.count_damage(1, now);
+    }
+    for (number, extent) in &saved.manifest.segments {
+        let is_short = lengths.get(number).is_none_or(|&len| len < extent.len.into());
+        history
+            .count_damage((is_short && extent.last_stored >= horizon).into(), extent.last_stored);
+    }
+
+    let (mut segments, mut resumes) = (Vec::new(), false);
+    for (&number, &len) in &lengths {
+        let is_last = lengths.range(number..).nth(1).is_none();
+        let (segment, lost) = match open_sealed(disk, &files, number, len)? {
+            Some(segment) => (segment, 0),
+            None => {
+                unless_gone(disk.remove(FileName::Index(number)))?;
+                let mut survey = Survey::take(disk, number, len)?;
+                if is_last {
+                    let promised = saved.manifest.segments.get(&number).map_or(0, |it| it.len);
+                    survey.settle_tail(disk, promised)?;
+                    resumes = survey.holes.is_empty() && survey.len >= promised;
+                }
+                let lost = survey.holes.len() as u64;
+                let segment = survey.into_segment();
+                // Sealed at once, so that memory holds one segment's rows at a time. On a full
+                // disk they stay in memory, and upkeep tries again.
+                (if resumes { segment } else { segment.sealed(disk).unwrap_or(segment) }, lost)
+            }
+        };
+        // Segments newer than the manifest are numbered without gaps.
+        let skipped = number > history.next_segment && !saved.is_absent();
+        history.count_damage(lost + u64::from(skipped), now.max(segment.facts.stored.last));
+        history.next_segment = history.next_segment.max(number.saturating_add(1));
+        history.last_arrival = history.last_arrival.max(segment.facts.arrived.last);
+        segments.push(Arc::new(segment));
+    }
+
+    for &name in files.keys() {
+        if matches!(name, FileName::Index(number) if !lengths.contains_key(&number)) {
+            disk.remove(name)?;
+        }
+    }
+    if !files.is_empty() {
+        disk.sync_folder()?;
+    }
+    Ok(Recovered { segments, history, saved, resumes })
+}
+
+pub fn segment_lengths(files: &BTreeMap<FileName, u64>) -> BTreeMap<u64, u64> {
+    let segments = files.iter().filter_map(|(name, len)| match name {
+        FileName::Segment(number) => Some((*number, *len)),
+        _ => None,
+    });
+    segments.collect()
+}
+
+/// `None` unless the segment has an index that fits it.
+fn open_sealed(
+    disk: &dyn Disk,
+    files: &BTreeMap<FileName, u64>,
+    number: u64,
+    len: u64,
+) -> io::Result<Option<Segment>> {
+    let Some(&index_len) = files.get(&FileName::Index(number)) else { return Ok(None) };
+    let opened = FileIndex::open(disk, number, index_len)?;
+    let fitting = opened.filter(|(facts, _)| u64::from(facts.len) <= len);
+    Ok(fitting.map(|(facts, index)| Segment::new(facts, Index::File(Arc::new(index)))))
+}

@@ -1,0 +1,103 @@
+//! Summaries. Keepers ask for the same few again and again, so each sealed segment's is kept.
+
+use std::sync::Arc;
+
+use base::{Map, Span};
+use parking_lot::Mutex;
+
+use crate::Bucket;
+use crate::index::FileIndex;
+use crate::reader::Reader;
+use crate::row::{Period, Selection};
+use crate::segment::{Fault, Index, Segment};
+use crate::tally::{Tallies, Tally};
+
+/// About 4 MiB.
+const MAX_CACHED_TALLIES: usize = 1 << 16;
+/// What a cache entry costs beside its tallies, in tallies.
+const ENTRY_COST: usize = 2;
+
+#[derive(Default)]
+pub struct Summaries(Mutex<Cache>);
+
+#[derive(Default)]
+struct Cache {
+    /// Oldest first.
+    entries: Map<Question, Arc<[Tally]>>,
+    cost: usize,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+struct Question {
+    segment: u64,
+    edition: u32,
+    span: Span,
+    shift: u32,
+}
+
+impl Summaries {
+    pub fn buckets(
+        &self,
+        reader: &mut Reader<'_>,
+        span: Span,
+        sent: Period,
+        shift: u32,
+    ) -> Result<Vec<Bucket>, Fault> {
+        let live = reader.live;
+        let mut total = Tallies::new(shift);
+        for segment in reader.segments {
+            if !segment.facts.sent.overlaps(sent) || !segment.facts.stored.overlaps(live) {
+                continue;
+            }
+            if let Index::File(index) = &segment.index {
+                let all = self.of_sealed(reader, segment, index, span, shift)?;
+                let met =
+                    all.iter().filter(|it| sent.overlaps(it.sent) && live.overlaps(it.stored));
+                // A tally that the question or expiry cuts through has to be counted again.
+                if met.clone().all(|it| sent.covers(it.sent) && live.covers(it.stored)) {
+                    met.for_each(|tally| total.add(tally));
+                    continue;
+                }
+            }
+            for part in Selection::span(span, sent, live) {
+                segment.sweep(&mut reader.blocks, &part, |row| total.count(row))?;
+            }
+        }
+        Ok(total.finish().iter().map(|tally| tally.bucket).collect())
+    }
+
+    /// The tallies of all that `segment` holds of `span`, expired or not.
+    fn of_sealed(
+        &self,
+        reader: &mut Reader<'_>,
+        segment: &Segment,
+        index: &FileIndex,
+        span: Span,
+        shift: u32,
+    ) -> Result<Arc<[Tally]>, Fault> {
+        let question =
+            Question { segment: segment.facts.number, edition: segment.edition, span, shift };
+        if let Some(cached) = self.0.lock().entries.get(&question) {
+            return Ok(cached.clone());
+        }
+        let mut tallies = Tallies::new(shift);
+        for part in Selection::span(span, Period::ALL, Period::ALL) {
+            index.tally(&mut reader.blocks, &part, &mut tallies)?;
+        }
+        let tallies: Arc<[Tally]> = tallies.finish().into();
+        self.0.lock().insert(question, tallies.clone());
+        Ok(tallies)
+    }
+}
+
+impl Cache {
+    fn insert(&mut self, question: Question, tallies: Arc<[Tally]>) {
+        let cost = |tallies: &Arc<[Tally]>| tallies.len() + ENTRY_COST;
+        self.cost += cost(&tallies);
+        self.cost -= self.entries.insert(question, tallies).as_ref().map_or(0, cost);
+        while self.cost > MAX_CACHED_TALLIES {
+            let older = self.entries.drain(..self.entries.len().div_ceil(2));
+            self.cost -= older.map(|(_, tallies)| cost(&tallies)).sum::<usize>();
+        }
+    }
+}

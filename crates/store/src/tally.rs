@@ -1,0 +1,66 @@
+//! Counting messages into buckets of time.
+
+use base::Map;
+use serde::{Deserialize, Serialize};
+
+use crate::Bucket;
+use crate::row::{Period, Row};
+
+/// A bucket with the times of what it counts, which tell whether it fits a later question whole.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Tally {
+    pub bucket: Bucket,
+    pub sent: Period,
+    pub stored: Period,
+}
+
+pub struct Tallies {
+    shift: u32,
+    buckets: Map<u64, Tally>,
+    /// The place of the bucket that was last added to, as the next row is likely in it too.
+    recent: usize,
+}
+
+impl Tallies {
+    pub fn new(shift: u32) -> Self {
+        Self { shift, buckets: Map::default(), recent: 0 }
+    }
+
+    pub fn shift(&self) -> u32 {
+        self.shift
+    }
+
+    pub fn count(&mut self, row: &Row) {
+        if row.has_record() {
+            let (sent_at, stored_at) = (row.sent_at(), row.stored_at());
+            let index = sent_at.0.checked_shr(self.shift).unwrap_or(0);
+            self.add(&Tally {
+                bucket: Bucket { index, count: 1, sum: u128::from_le_bytes(row.id().0) },
+                sent: Period { first: sent_at, last: sent_at },
+                stored: Period { first: stored_at, last: stored_at },
+            });
+        }
+    }
+
+    pub fn add(&mut self, new: &Tally) {
+        let index = new.bucket.index;
+        if self.buckets.get_index(self.recent).is_none_or(|(recent, _)| *recent != index) {
+            let Some(place) = self.buckets.get_index_of(&index) else {
+                self.recent = self.buckets.insert_full(index, *new).0;
+                return;
+            };
+            self.recent = place;
+        }
+        let tally = &mut self.buckets[self.recent];
+        tally.bucket.count += new.bucket.count;
+        tally.bucket.sum = tally.bucket.sum.wrapping_add(new.bucket.sum);
+        tally.sent.join(new.sent);
+        tally.stored.join(new.stored);
+    }
+
+    /// In order.
+    pub fn finish(mut self) -> Vec<Tally> {
+        self.buckets.sort_unstable_keys();
+        self.buckets.into_values().collect()
+    }
+}

@@ -1,0 +1,129 @@
+//! The work that no request waits for: expiry, index files and the manifest; and mending.
+
+use std::io;
+use std::sync::Arc;
+
+use base::Stamp;
+
+use crate::disk::unless_gone;
+use crate::recover::Survey;
+use crate::segment::{Index, Segment};
+use crate::{Condition, FileName, Store};
+
+/// How many of the newest sealed segments keep a filter of their messages in memory.
+const FILTERED_SEGMENTS: usize = 16;
+
+impl Store {
+    /// Call about once a second. A step that fails is logged, and tried again in the next round.
+    pub fn upkeep(&self, now: Stamp) -> Condition {
+        let age = self.config.segment_age();
+        self.close_active(|_, began| now - began >= age);
+        report("drop expired segments", self.expire(now));
+        report("check its files", self.scrub(now));
+        report("write an index", self.seal());
+        self.upkeep_manifest();
+        self.condition()
+    }
+
+    pub(crate) fn upkeep_manifest(&self) {
+        // A disk that was never appended to stays empty.
+        if self.state.read().history.next_segment > 0 {
+            report("write its manifest", self.save_manifest());
+        }
+    }
+
+    /// Ends appends to the active segment, if `is_due` says so of its number and beginning.
+    fn close_active(&self, is_due: impl Fn(u64, Stamp) -> bool) {
+        let due = || self.state.read().active.is_some_and(|(number, began)| is_due(number, began));
+        if due() {
+            let _between_appends = self.writer.lock();
+            if due() {
+                self.state.write().active = None;
+            }
+        }
+    }
+
+    fn expire(&self, now: Stamp) -> io::Result<()> {
+        let horizon = self.config.horizon(now);
+        let _files = self.files.lock();
+        let expired: Vec<u64> = {
+            let state = self.state.read();
+            let facts = state.segments.iter().map(|it| &it.facts);
+            let old = facts.filter(|facts| facts.stored.last < horizon).map(|facts| facts.number);
+            old.filter(|&number| !state.is_active(number)).collect()
+        };
+        if expired.is_empty() {
+            return Ok(());
+        }
+        // The manifest takes over the last arrival, and shows that these segments had expired.
+        // If even that has no room, freeing some comes first.
+        match self.save_manifest() {
+            Err(error) if error.kind() != io::ErrorKind::StorageFull => return Err(error),
+            _ => {}
+        }
+        for number in expired {
+            unless_gone(self.disk.remove(FileName::Segment(number)))?;
+            unless_gone(self.disk.remove(FileName::Index(number)))?;
+            let mut state = self.state.write();
+            Arc::make_mut(&mut state.segments).retain(|it| it.facts.number != number);
+        }
+        self.disk.sync_folder()
+    }
+
+    /// Moves the index of each closed segment from memory to a file.
+    pub(crate) fn seal(&self) -> io::Result<()> {
+        let _files = self.files.lock();
+        let closed: Vec<_> = {
+            let state = self.state.read();
+            let unsealed = state.segments.iter().filter(|it| !it.is_sealed());
+            unsealed.filter(|it| !state.is_active(it.facts.number)).cloned().collect()
+        };
+        for segment in closed {
+            let Index::Memory(memory) = &segment.index else { continue };
+            let mut sealed = segment.sealed(&*self.disk)?;
+            sealed.messages = Some(Arc::new(memory.message_filter()));
+            let mut state = self.state.write();
+            state.replace(sealed);
+            let mut filtered = state.segments.iter().rev().filter(|it| it.messages.is_some());
+            if let Some(oldest) = filtered.nth(FILTERED_SEGMENTS) {
+                let plain = Segment { messages: None, ..Segment::clone(oldest) };
+                state.replace(plain);
+            }
+        }
+        Ok(())
+    }
+
+    /// Builds the index of a segment again from the frames that are whole. This is the one cure
+    /// for a bad record, a bad index and a file that has shrunk or gone. `edition` is the one
+    /// that the caller read.
+    pub(crate) fn mend(&self, number: u64, edition: Option<u32>) -> io::Result<()> {
+        self.close_active(|active, _| active == number);
+        let _files = self.files.lock();
+        let current = self.state.read().get(number).cloned();
+        // It may have expired, or been mended by another thread, since it was read.
+        let Some(old) = current.filter(|it| Some(it.edition) == edition) else { return Ok(()) };
+
+        let files = self.disk.list()?;
+        let file = files.iter().find(|(name, _)| *name == FileName::Segment(number));
+        let len = file.map_or(0, |(_, len)| *len).min(old.facts.len.into());
+        let mut new = Survey::take(&*self.disk, number, len)?.into_segment();
+        new.edition = old.edition + 1;
+        let lost = old.facts.rows.saturating_sub(new.facts.rows);
+        tracing::warn!(segment = number, lost, "the log rebuilt the index of a damaged segment");
+        {
+            let mut state = self.state.write();
+            state.history.count_damage(lost.into(), old.facts.stored.last);
+            state.replace(new);
+        }
+        self.upkeep_manifest();
+        // Left in place, the old index would bring the lost records back at the next start.
+        unless_gone(self.disk.remove(FileName::Index(number)))?;
+        self.disk.sync_folder()
+    }
+}
+
+fn report(task: &str, result: Result<(), impl std::fmt::Display>) {
+    if let Err(error) = result {
+        tracing::warn!(%error, "the log could not {task}");
+    }
+}
