@@ -1,5 +1,6 @@
 //! The command line. Each subcommand lives in a module of its own.
 
+mod inspect;
 mod run_node;
 
 use std::process::ExitCode;
@@ -18,11 +19,14 @@ struct Cli {
 enum Command {
     /// Runs one node in the foreground.
     Node(run_node::Args),
+    /// Looks at a stopped node's data.
+    Inspect(inspect::Args),
 }
 
 fn main() -> ExitCode {
     let result = match Cli::parse().command {
         Command::Node(args) => run_node::run(args),
+        Command::Inspect(args) => inspect::run(args),
     };
     match result {
         Ok(()) => ExitCode::SUCCESS,
