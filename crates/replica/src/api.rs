@@ -63,6 +63,8 @@ pub enum Action {
     Save(Vec<u8>),
     /// This fellow has long been silent, and what it held is on other stores.
     VoteOut(NodeId),
+    /// This fellow has been heard from, so any vote of ours against it should be withdrawn.
+    Pardon(NodeId),
     /// This peer's directory differs from ours.
     Reconcile(NodeId),
     /// The readiness of some span has changed, or the stores that we want links to.

@@ -290,6 +290,9 @@ impl Replica {
         }
         let earlier = beat.earlier.map(|earlier| earlier.min(cx.now.wall + MAX_LEAD));
         cx.earlier = cx.earlier.max(earlier);
+        if cx.fellows.beat(&peer).is_none() {
+            cx.port.actions.push_back(Action::Pardon(peer));
+        }
         if cx.fellows.on_beat(cx.now.instant, peer, beat) {
             cx.saves.request();
         }
