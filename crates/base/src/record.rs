@@ -116,12 +116,8 @@ impl Topic {
         if draft.payload.len() > MAX_PAYLOAD {
             return Err(RecordError::Payload);
         }
-        let mut bytes = Vec::with_capacity(MIN_RECORD + draft.sender.len() + draft.payload.len());
-        bytes.push(FORMAT);
-        bytes.extend_from_slice(&self.0.id.0);
-        bytes.extend_from_slice(&draft.sent_at.0.to_be_bytes());
-        bytes.extend_from_slice(&draft.salt.to_be_bytes());
-        bytes.extend_from_slice(&draft.origin.0);
+        let body = draft.sender.len() + draft.payload.len();
+        let mut bytes = header(self.0.id, draft.origin, draft.sent_at, draft.salt, body);
         bytes.push(draft.sender.len() as u8);
         bytes.extend_from_slice(draft.sender.as_bytes());
         bytes.extend_from_slice(draft.payload);
@@ -162,6 +158,13 @@ impl Record {
             return Err(RecordError::Malformed);
         }
         Ok(Self { id, bytes })
+    }
+
+    /// A record that nobody can open, or tell from a real one. `noise` is 17 to 65,536 random bytes.
+    pub fn decoy(topic: TopicId, origin: NodeId, sent_at: Stamp, salt: u32, noise: &[u8]) -> Self {
+        let mut bytes = header(topic, origin, sent_at, salt, noise.len());
+        bytes.extend_from_slice(noise);
+        Self::parse(bytes.into()).expect("the noise is as long as a sealed body")
     }
 
     pub fn id(&self) -> MessageId {
@@ -205,6 +208,17 @@ impl<'de> Deserialize<'de> for Record {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
         Self::parse(Bytes::deserialize(deserializer)?).map_err(serde::de::Error::custom)
     }
+}
+
+/// The fields before the sealed part, with room for a body of `body` bytes.
+fn header(topic: TopicId, origin: NodeId, sent_at: Stamp, salt: u32, body: usize) -> Vec<u8> {
+    let mut bytes = Vec::with_capacity(MIN_RECORD + body);
+    bytes.push(FORMAT);
+    bytes.extend_from_slice(&topic.0);
+    bytes.extend_from_slice(&sent_at.0.to_be_bytes());
+    bytes.extend_from_slice(&salt.to_be_bytes());
+    bytes.extend_from_slice(&origin.0);
+    bytes
 }
 
 fn field<const N: usize>(bytes: &[u8], at: usize) -> [u8; N] {

@@ -1,1 +1,54 @@
-//! The core of a node, without IO.
+//! The core of a node, without IO. A shell drives it through [`Machine`].
+//!
+//! One publish passes through these modules, and its proofs come back the same way:
+//!
+//! | node | modules |
+//! |---|---|
+//! | origin | `publish`, `quorum` (whom to ask, and hedging), `forward` |
+//! | each relay | `relay` (admission), `forward`, `route` |
+//! | each keeper | `relay`, `keeper` (lock, disk, proof), `feed` |
+//!
+//! A read starts in `history` and ends in `lookup`. A live message goes from `feed` through each
+//! node's `channel` to `follow`. `overlay`, `dial` and `handshake` keep the links.
+
+mod api;
+mod audit;
+mod channel;
+mod core;
+mod cursor;
+mod delivery;
+mod dial;
+mod feed;
+mod follow;
+mod forward;
+pub mod frame;
+mod grid;
+mod handshake;
+mod history;
+mod keeper;
+mod late;
+mod link;
+mod lookup;
+mod machine;
+mod merge;
+mod overlay;
+mod pace;
+mod parts;
+pub mod proof;
+mod publish;
+mod quorum;
+mod recent;
+mod relay;
+mod route;
+mod saved;
+mod status;
+mod tariff;
+mod window;
+
+pub use api::*;
+pub use cursor::{Cursor, CursorError, Marks};
+pub use frame::{Frame, MAX_FRAME, Urgency};
+pub use grid::Cell;
+pub use machine::*;
+
+pub use crate::core::Core;

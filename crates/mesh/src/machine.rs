@@ -25,19 +25,42 @@ pub struct LinkId(pub u64);
 pub enum Input {
     Wake,
     /// A connection is up, and `peer` has proved that it holds its key.
-    LinkUp { link: LinkId, peer: NodeId, address: SocketAddr, dialed: bool },
+    LinkUp {
+        link: LinkId,
+        peer: NodeId,
+        address: SocketAddr,
+        dialed: bool,
+    },
     /// The peer closed the link, sent bytes that are no frame, or fell silent.
-    LinkDown { link: LinkId },
+    LinkDown {
+        link: LinkId,
+    },
     /// An [`Output::Dial`] brought no link.
-    DialFailed { address: SocketAddr },
+    DialFailed {
+        address: SocketAddr,
+    },
     /// While a link lasts, each frame arrives exactly once, in any order.
-    Frame { link: LinkId, frame: Frame },
-    Command { call: Call, command: Command },
+    Frame {
+        link: LinkId,
+        frame: Frame,
+    },
+    Command {
+        call: Call,
+        command: Command,
+    },
     /// The oldest `count` unfinished appends are synced to disk, or have all failed.
-    Appended { count: usize, result: Result<(), StoreError> },
-    Answered { ticket: u64, result: Result<Answer, StoreError> },
+    Appended {
+        count: usize,
+        result: Result<(), StoreError>,
+    },
+    Answered {
+        ticket: u64,
+        result: Result<Answer, StoreError>,
+    },
     /// The oldest `count` unfinished saves are synced to disk. A shell retries a failed save.
-    Saved { count: usize },
+    Saved {
+        count: usize,
+    },
     /// Sent after upkeep of the log whenever the condition has changed.
     Condition(Condition),
     /// Sent a few times a second while the node is busy, and once when it no longer is.
@@ -55,18 +78,38 @@ pub struct Load {
 #[derive(Debug)]
 pub enum Output {
     /// Answered by one [`Input::LinkUp`] or [`Input::DialFailed`] within three seconds.
-    Dial { address: SocketAddr, peer: Option<NodeId> },
+    Dial {
+        address: SocketAddr,
+        peer: Option<NodeId>,
+    },
     /// Frames already sent get a moment to arrive. No [`Input::LinkDown`] follows.
-    Close { link: LinkId },
-    Send { link: LinkId, frame: Frame },
+    Close {
+        link: LinkId,
+    },
+    Send {
+        link: LinkId,
+        frame: Frame,
+    },
     /// How the shell should rank this link's traffic when it is short: 0 first, 3 last.
-    Rank { link: LinkId, rank: u8 },
-    Reply { call: Call, reply: Reply },
+    Rank {
+        link: LinkId,
+        rank: u8,
+    },
+    Reply {
+        call: Call,
+        reply: Reply,
+    },
     /// Appends finish in order, and later queries see them.
     Append(Append),
-    Query { ticket: u64, query: Query },
+    Query {
+        ticket: u64,
+        query: Query,
+    },
     /// Writes a small value, or removes it. Saves finish in order.
-    Save { key: Vec<u8>, value: Option<Vec<u8>> },
+    Save {
+        key: Vec<u8>,
+        value: Option<Vec<u8>>,
+    },
 }
 
 /// Everything that a core starts from.

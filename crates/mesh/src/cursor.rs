@@ -1,0 +1,145 @@
+//! Cursors: a boundary in history's order, and how far each keeper's arrivals had been read.
+//!
+//! A message lies behind a cursor if its key is at most `through` and it arrived at some keeper by
+//! that keeper's mark. One with such a key that arrives afterwards is *late*, and still to be read.
+
+use std::time::Duration;
+
+use arrayvec::ArrayVec;
+use base::{GROUP, Key, MessageId, NodeId, Stamp, TopicId, codec};
+use base64::Engine;
+use base64::engine::general_purpose::URL_SAFE_NO_PAD;
+use serde::{Deserialize, Serialize};
+
+use crate::quorum::PROOF_LIFE;
+
+const FORMAT: u8 = 1;
+const CHECK_LEN: usize = 6;
+
+/// The three arrivals that acknowledge a message lie at most this far apart.
+pub(crate) const ARRIVAL_SPREAD: Duration = PROOF_LIFE.saturating_add(store::REARRIVAL);
+/// Keepers' clocks are first assumed to agree this well.
+pub(crate) const USUAL_SKEW: Duration = Duration::from_secs(5);
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Cursor {
+    pub(crate) topic: TopicId,
+    pub(crate) through: Key,
+    pub(crate) marks: Marks,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("the cursor is malformed or from another topic; pass one back exactly as it was given")]
+pub struct CursorError;
+
+impl Cursor {
+    /// The cursor as URL-safe text. Any node of the network accepts it.
+    pub fn encode(&self) -> String {
+        let mut bytes = codec::encode(&(FORMAT, self.through, &self.marks));
+        bytes.extend(check(self.topic, &bytes));
+        URL_SAFE_NO_PAD.encode(bytes)
+    }
+
+    pub fn decode(text: &str, topic: TopicId) -> Result<Self, CursorError> {
+        let bytes = URL_SAFE_NO_PAD.decode(text).map_err(|_| CursorError)?;
+        let (body, sum) = bytes.split_last_chunk().ok_or(CursorError)?;
+        match codec::decode(body) {
+            Ok((FORMAT, through, marks)) if *sum == check(topic, body) => {
+                Ok(Self { topic, through, marks })
+            }
+            _ => Err(CursorError),
+        }
+    }
+}
+
+fn check(topic: TopicId, body: &[u8]) -> [u8; CHECK_LEN] {
+    let hash = blake3::Hasher::new().update(&topic.0).update(body).finalize();
+    *hash.as_bytes().first_chunk().expect("a hash has 32 bytes")
+}
+
+/// For some keepers, each named by the start of its id, the arrival up to which it has been read.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Marks(ArrayVec<([u8; 4], Stamp), GROUP>);
+
+impl Marks {
+    pub(crate) fn get(&self, keeper: &NodeId) -> Option<Stamp> {
+        self.0.iter().find(|(name, _)| *name == name_of(keeper)).map(|&(_, mark)| mark)
+    }
+
+    /// Where to start reading `keeper`. Without a mark, that is safely before the oldest other one.
+    pub(crate) fn since(&self, keeper: &NodeId) -> Stamp {
+        let oldest = || self.0.iter().map(|&(_, mark)| mark).min().unwrap_or_default();
+        self.get(keeper).unwrap_or_else(|| oldest() - ARRIVAL_SPREAD - USUAL_SKEW)
+    }
+
+    pub(crate) fn set(&mut self, keeper: &NodeId, mark: Stamp) {
+        self.put(name_of(keeper), mark);
+    }
+
+    pub(crate) fn update(&mut self, newer: &Self) {
+        newer.0.iter().for_each(|&(name, mark)| self.put(name, mark));
+    }
+
+    fn put(&mut self, name: [u8; 4], mark: Stamp) {
+        if let Some(entry) = self.0.iter_mut().find(|entry| entry.0 == name) {
+            entry.1 = mark;
+            return;
+        }
+        if self.0.is_full() {
+            self.0.remove(0);
+        }
+        self.0.push((name, mark));
+    }
+}
+
+impl FromIterator<(NodeId, Stamp)> for Marks {
+    fn from_iter<I: IntoIterator<Item = (NodeId, Stamp)>>(marks: I) -> Self {
+        let mut all = Self::default();
+        marks.into_iter().for_each(|(keeper, mark)| all.set(&keeper, mark));
+        all
+    }
+}
+
+fn name_of(keeper: &NodeId) -> [u8; 4] {
+    *keeper.0.first_chunk().expect("an id has 32 bytes")
+}
+
+/// The key just before `key`.
+pub(crate) fn previous(key: Key) -> Key {
+    let (id, borrow) = u128::from_be_bytes(key.id.0).overflowing_sub(1);
+    let sent_at = key.sent_at.0.checked_sub(borrow.into());
+    sent_at.map_or(key, |at| Key { sent_at: Stamp(at), id: MessageId(id.to_be_bytes()) })
+}
+
+/// The key just after `key`.
+pub(crate) fn next(key: Key) -> Key {
+    let (id, carry) = u128::from_be_bytes(key.id.0).overflowing_add(1);
+    let sent_at = key.sent_at.0.checked_add(carry.into());
+    sent_at.map_or(key, |at| Key { sent_at: Stamp(at), id: MessageId(id.to_be_bytes()) })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn text_round_trips_for_its_own_topic_only_and_unchanged() {
+        let topic = TopicId([1; 16]);
+        let marks = [(NodeId([2; 32]), Stamp(7))].into_iter().collect();
+        let cursor = Cursor { topic, through: Key::first_at(Stamp(5)), marks };
+        let text = cursor.encode();
+        assert_eq!(Cursor::decode(&text, topic), Ok(cursor));
+        assert_eq!(Cursor::decode(&text, TopicId([3; 16])), Err(CursorError));
+        for at in 0..text.len() {
+            assert_eq!(Cursor::decode(&text[..at], topic), Err(CursorError));
+            assert_eq!(Cursor::decode(&text[at + 1..], topic), Err(CursorError));
+        }
+    }
+
+    #[test]
+    fn neighbouring_keys_carry_and_stop_at_the_ends() {
+        let key = Key::first_at(Stamp(5));
+        assert!(previous(key) < key && next(previous(key)) == key);
+        assert_eq!((previous(Key::MIN), next(Key::MAX)), (Key::MIN, Key::MAX));
+    }
+}

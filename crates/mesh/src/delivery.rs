@@ -1,0 +1,184 @@
+//! Sending a stream's items to a neighbour, and paying for live messages.
+//!
+//! A relay cannot tell a real sealed message from a forged one. So a delivery is owed for only
+//! once a subscriber has opened it, and receipts pass that news back up the tree.
+
+use std::time::Duration;
+
+use base::{Instant, Key, Record, Refusal, TopicId};
+use ledger::Price;
+
+use crate::core::Core;
+use crate::cursor::Marks;
+use crate::frame::{Frame, Item};
+use crate::link::LOCAL;
+use crate::machine::LinkId;
+
+/// A delivery without a receipt by then counts as a failed attempt.
+const RECEIPT_PATIENCE: Duration = Duration::from_secs(10);
+/// Receipts go out with the next tick, or once this many wait.
+const RECEIPT_BATCH: usize = 128;
+/// The most streams that one member may take from us, and one stranger.
+const MAX_SINKS: usize = 1 << 16;
+const MAX_STRANGER_SINKS: usize = 1 << 10;
+
+/// The receiving end of a stream, as its sender sees it.
+pub struct Sink {
+    pub link: LinkId,
+    pub stream: u64,
+    next_seq: u64,
+}
+
+/// A delivery that we made, with its price reserved.
+pub struct Unconfirmed {
+    topic: TopicId,
+    key: Key,
+    bytes: u32,
+    since: Instant,
+}
+
+impl Unconfirmed {
+    pub fn price(&self) -> Price {
+        Price::send(self.bytes as usize)
+    }
+}
+
+/// A delivery that we received.
+#[derive(Clone, Copy)]
+pub struct Bill {
+    pub link: LinkId,
+    pub number: u64,
+    pub bytes: u32,
+}
+
+impl Core {
+    /// A new sink, if the neighbour may have one.
+    pub(crate) fn open_sink(&mut self, id: LinkId, stream: u64) -> Result<Sink, Refusal> {
+        if let Some(link) = self.links.open.get_mut(&id) {
+            if link.sinks >= if link.member.is_some() { MAX_SINKS } else { MAX_STRANGER_SINKS } {
+                return Err(Refusal::Overloaded);
+            }
+            // Subscribing is free, but not for a peer that could not pay for one message.
+            self.ledger.admit(self.now.instant, link.account, Price::send(0))?;
+            self.ledger.release(self.now.instant, link.account, Price::send(0).total(), 0);
+            link.sinks += 1;
+        }
+        Ok(Sink { link: id, stream, next_seq: 0 })
+    }
+
+    /// Ends a stream, and tells its receiver if there is a `reason` to.
+    pub(crate) fn close_sink(&mut self, topic: TopicId, sink: &Sink, reason: Option<Refusal>) {
+        if let Some(link) = self.links.open.get_mut(&sink.link) {
+            link.sinks -= 1;
+        }
+        if let Some(reason) = reason {
+            self.send(sink.link, Frame::Ended { topic, stream: sink.stream, reason });
+        }
+    }
+
+    /// Removes the sink of `link` from `sinks` if it is no newer than `stream`. Returns false if
+    /// a newer one stays.
+    pub(crate) fn retire_sink(
+        &mut self,
+        topic: TopicId,
+        sinks: &mut Vec<Sink>,
+        link: LinkId,
+        stream: u64,
+    ) -> bool {
+        let Some(at) = sinks.iter().position(|sink| sink.link == link) else { return true };
+        let retired = sinks[at].stream <= stream;
+        if retired {
+            self.close_sink(topic, &sinks.swap_remove(at), None);
+        }
+        retired
+    }
+
+    pub(crate) fn send_item(&mut self, sink: &mut Sink, item: Item) {
+        self.send(sink.link, Frame::Item { stream: sink.stream, seq: sink.next_seq, item });
+        sink.next_seq += 1;
+    }
+
+    /// Sends `record` to every sink, and ends the streams of those that cannot pay for it.
+    pub(crate) fn deliver(&mut self, sinks: &mut Vec<Sink>, record: &Record, marks: &Marks) {
+        sinks.retain_mut(|sink| match self.reserve_delivery(sink.link, record) {
+            Ok(number) => {
+                self.send_item(
+                    sink,
+                    Item::Message { record: record.clone(), marks: marks.clone(), number },
+                );
+                true
+            }
+            Err(reason) => {
+                self.counters.refusals_sent += 1;
+                self.close_sink(record.topic(), sink, Some(reason));
+                false
+            }
+        });
+    }
+
+    fn reserve_delivery(&mut self, id: LinkId, record: &Record) -> Result<u64, Refusal> {
+        if id == LOCAL {
+            return Ok(0);
+        }
+        let link = self
+            .links
+            .open
+            .get_mut(&id)
+            .filter(|link| !link.unconfirmed.is_full())
+            .ok_or(Refusal::Overloaded)?;
+        let (topic, key, bytes) = (record.topic(), record.key(), record.bytes().len() as u32);
+        let delivery = Unconfirmed { topic, key, bytes, since: self.now.instant };
+        self.ledger.admit(self.now.instant, link.account, delivery.price())?;
+        self.counters.deliveries_sent += 1;
+        Ok(link.unconfirmed.push(delivery))
+    }
+
+    pub(crate) fn on_receipts(&mut self, id: LinkId, numbers: Vec<u64>) {
+        for number in numbers {
+            if let Some(link) = self.links.open.get_mut(&id)
+                && let Some(delivery) = link.unconfirmed.remove(number)
+            {
+                self.ledger.earn(self.now.instant, link.account, delivery.price());
+                self.confirm(delivery.topic, delivery.key);
+            }
+        }
+    }
+
+    pub(crate) fn pay(&mut self, bill: Bill) {
+        let Some(link) = self.links.open.get_mut(&bill.link) else { return };
+        self.ledger.owe(self.now.instant, link.account, Price::send(bill.bytes as usize));
+        link.receipts.push(bill.number);
+        if link.receipts.len() >= RECEIPT_BATCH {
+            self.send_receipts(bill.link);
+        }
+    }
+
+    pub(crate) fn send_receipts(&mut self, id: LinkId) {
+        if let Some(link) = self.links.open.get_mut(&id).filter(|link| !link.receipts.is_empty()) {
+            let frame = Frame::Receipts(std::mem::take(&mut link.receipts));
+            self.send(id, frame);
+        }
+    }
+
+    pub(crate) fn expire_deliveries(&mut self, id: LinkId) {
+        let now = self.now.instant;
+        let Some(link) = self.links.open.get_mut(&id) else { return };
+        while let Some(delivery) = link.unconfirmed.pop_if(|it| now - it.since > RECEIPT_PATIENCE) {
+            let units = delivery.price().total();
+            self.ledger.release(now, link.account, units, units);
+        }
+    }
+
+    pub(crate) fn drop_sinks_of(&mut self, id: LinkId) {
+        if let Some(keeper) = &mut self.keeper {
+            keeper.feeds.retain(|_, feed| {
+                feed.sinks.retain(|sink| sink.link != id);
+                !feed.sinks.is_empty()
+            });
+        }
+        for topic in self.channels_where(|channel| channel.sinks.iter().any(|sink| sink.link == id))
+        {
+            self.with_channel(topic, |_, channel| channel.sinks.retain(|sink| sink.link != id));
+        }
+    }
+}

@@ -1,0 +1,135 @@
+//! Dialing the links that the overlay lacks, and dialing again when they fail.
+
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use base::{COPIES, Instant, Map, NodeId};
+
+use crate::core::{Core, Timer};
+use crate::frame::{Contact, ShortId};
+use crate::grid::Cell;
+use crate::link::Link;
+use crate::machine::Output;
+
+/// With the three seconds that a dial may take, this keeps a healed link down for under five.
+const REDIAL: Duration = Duration::from_secs(1);
+const SLOW_REDIAL: Duration = Duration::from_secs(30);
+/// How long a lost neighbour is dialed often, and how long at all.
+const HOPEFUL: Duration = Duration::from_secs(30 * 60);
+const REMEMBERED: Duration = Duration::from_secs(24 * 3600);
+/// Covers a dial and its hello, so that neither is made twice.
+const DIALING: Duration = Duration::from_secs(4);
+const SEEK_PAUSE: Duration = Duration::from_millis(600);
+const MAX_SEEK_PAUSE: Duration = Duration::from_secs(60);
+/// Gathers the changes of one burst into one round of dialing.
+const SOON: Duration = Duration::from_millis(20);
+
+#[derive(Default)]
+pub struct Dials {
+    pub bootstrap: Vec<SocketAddr>,
+    /// When each address that was dialed lately may be dialed again.
+    next: Map<SocketAddr, Instant>,
+    /// For each cell where we lack a neighbour: the tries so far, and when to make another.
+    seeking: Map<Cell, (u32, Instant)>,
+    /// When the next round is due, if before the next tick.
+    pub round: Option<Instant>,
+}
+
+impl Dials {
+    pub fn on_result(&mut self, now: Instant, address: SocketAddr) {
+        if let Some(next) = self.next.get_mut(&address).filter(|next| **next <= now + DIALING) {
+            *next = now + REDIAL;
+        }
+    }
+}
+
+impl Core {
+    pub(crate) fn dial_soon(&mut self) {
+        if self.dials.round.is_none() {
+            let at = self.now.instant + SOON;
+            self.dials.round = Some(at);
+            self.timers.set(at, Timer::Dial);
+        }
+    }
+
+    pub(crate) fn dial_missing(&mut self) {
+        let now = self.now.instant;
+        self.dials.round = None;
+        self.dials.next.retain(|_, next| *next > now);
+        self.overlay.former.retain(|_, (_, lost)| now - *lost < REMEMBERED);
+
+        let directory = self.gossip.directory().clone();
+        let asked_lately = |id: &NodeId| {
+            self.overlay.declined.get(&ShortId::from(id)).is_some_and(|&at| now - at < SLOW_REDIAL)
+        };
+        let keepers = self.overlay.keepers.iter().copied().filter(|id| !asked_lately(id));
+        let stores = keepers.chain(self.keeper.iter().flat_map(|keeper| keeper.replica.wanted()));
+        let stores = stores.filter(|id| self.links.to(id).is_none());
+        let mut wanted: Vec<_> =
+            stores.filter_map(|id| Some((id, directory.store(&id)?.address, DIALING))).collect();
+        for (&id, &(address, lost)) in &self.overlay.former {
+            wanted.push((id, address, if now - lost < HOPEFUL { DIALING } else { SLOW_REDIAL }));
+        }
+        for (id, address, pause) in wanted {
+            self.dial(Some(id), address, pause);
+        }
+
+        // A node that was given a directory tries that first, and so spares the address that all share.
+        let alone = !self.links.open.values().any(Link::is_ready);
+        if directory.len() < COPIES || (alone && now - self.started > DIALING) {
+            for address in self.dials.bootstrap.clone() {
+                if !self.links.open.values().any(|link| link.reached_at == address) {
+                    self.dial(None, address, DIALING);
+                }
+            }
+        }
+        self.seek_cells();
+    }
+
+    fn seek_cells(&mut self) {
+        let (now, lacking) = (self.now.instant, self.lacking_cells());
+        self.dials.seeking.retain(|cell, _| lacking.contains(cell));
+        for cell in lacking {
+            let (tries, next) = self.dials.seeking.entry(cell).or_default();
+            if *next <= now {
+                *next = now + (SEEK_PAUSE * (1 + *tries * *tries / 16)).min(MAX_SEEK_PAUSE);
+                *tries = (*tries + 1).min(64);
+                if let Some(Contact { id, address }) = self.candidate_in(cell) {
+                    self.dial(Some(id), address, DIALING);
+                }
+            }
+        }
+    }
+
+    /// A node in `cell` that we have no link to: one that we were introduced to, or else a store.
+    fn candidate_in(&mut self, cell: Cell) -> Option<Contact> {
+        while let Some(contact) = self.overlay.lines.get_mut(&cell).and_then(Vec::pop) {
+            if self.links.to(&contact.id).is_none() && self.cell_of(&contact.id) == cell {
+                return Some(contact);
+            }
+        }
+        let directory = self.gossip.directory();
+        let stores = directory
+            .groups_in(cell.span())
+            .filter_map(|group| directory.store(group.keepers.first()?));
+        let free: Vec<_> = stores
+            .filter(|it| cell.span().contains(it.position) && self.links.to(&it.id).is_none())
+            .collect();
+        self.rng.choice(free).map(|store| Contact { id: store.id, address: store.address })
+    }
+
+    fn dial(&mut self, peer: Option<NodeId>, address: SocketAddr, pause: Duration) {
+        let linked = |id| {
+            id == self.id
+                || self.links.to(&id).is_some()
+                || self.links.greeting.values().any(|it| it.peer == id)
+        };
+        if !peer.is_some_and(linked)
+            && Some(address) != self.address
+            && !self.dials.next.contains_key(&address)
+        {
+            self.dials.next.insert(address, self.now.instant + pause);
+            self.out.push(Output::Dial { address, peer });
+        }
+    }
+}

@@ -1,0 +1,265 @@
+//! Sending work towards its keepers, and paying for the proofs that come back.
+//! An origin and a relay do this in the same way.
+
+use std::time::Duration;
+
+use arrayvec::ArrayVec;
+use base::{GROUP, Instant, Refusal};
+use ledger::Evidence;
+use membership::View;
+
+use crate::core::Core;
+use crate::frame::{Attempt, Frame, Path, Reading, Request, ShortId, Target, Work};
+use crate::link::LOCAL;
+use crate::machine::LinkId;
+use crate::proof::{Lock, Proof};
+use crate::tariff::Tariff;
+
+/// How long a proof can still earn. An honest neighbour has answered or refused long before.
+const ASK_LIFE: Duration = Duration::from_secs(15);
+
+/// Whom an outcome is for.
+#[derive(Clone, Copy, Debug)]
+pub enum Owner {
+    /// A neighbour's request.
+    Job { link: LinkId, number: u64 },
+    /// This node's own work.
+    Errand { number: u64, view: View },
+}
+
+/// One keeper's part of a piece of work.
+#[derive(Clone, Copy, Debug)]
+pub struct Leg {
+    /// The owner's name for it, below [`GROUP`].
+    pub slot: u8,
+    pub keeper: ShortId,
+    pub lock: Lock,
+}
+
+pub type Legs = ArrayVec<Leg, GROUP>;
+
+pub fn slots_of(legs: &[Leg]) -> u8 {
+    legs.iter().fold(0, |slots, leg| slots | 1 << leg.slot)
+}
+
+/// A piece of work on its way.
+#[derive(Clone, Copy)]
+pub struct Order<'a> {
+    pub owner: Owner,
+    pub attempt: Attempt,
+    pub work: &'a Work,
+}
+
+/// Which ways an order may take.
+#[derive(Clone, Copy)]
+pub struct Ways<'a> {
+    pub relays: u8,
+    pub avoid: &'a [LinkId],
+    /// Try a relay even for a keeper that we ought to be linked to ourselves.
+    pub detour: bool,
+}
+
+pub struct Outcome {
+    pub owner: Owner,
+    /// The link that it came over.
+    pub via: LinkId,
+    pub result: Result<Proven, Failed>,
+}
+
+pub struct Proven {
+    pub leg: Leg,
+    pub proof: Proof,
+    pub reading: Option<Box<Reading>>,
+    pub asked: Instant,
+    pub relays: u8,
+}
+
+pub struct Failed {
+    pub slots: u8,
+    pub reason: Refusal,
+}
+
+/// A request that a neighbour has yet to answer in full.
+pub struct Ask {
+    owner: Owner,
+    legs: Legs,
+    /// The places in `legs` that are still unanswered.
+    open: u8,
+    proven: bool,
+    tariff: Tariff,
+    sent: Instant,
+}
+
+impl Ask {
+    /// Closes `places`, and returns the owner's slots for those that were open.
+    fn close(&mut self, places: u8) -> u8 {
+        let closing = self.open & places;
+        self.open &= !places;
+        let legs = self.legs.iter().enumerate().filter(|(place, _)| closing >> place & 1 == 1);
+        legs.fold(0, |slots, (_, leg)| slots | 1 << leg.slot)
+    }
+}
+
+impl Core {
+    /// Starts each leg: on our own disk, over a link to its keeper, or with the rest through a
+    /// relay. Returns that relay and its slots. Every leg later gets one [`Outcome`].
+    pub(crate) fn dispatch(
+        &mut self,
+        order: Order,
+        legs: &[Leg],
+        ways: Ways,
+    ) -> Option<(LinkId, u8)> {
+        let mut far = Legs::new();
+        for &leg in legs {
+            if leg.keeper == ShortId::from(&self.id) {
+                self.serve(order, leg);
+                continue;
+            }
+            match self.links.ready_to(leg.keeper).filter(|(id, _)| !ways.avoid.contains(id)) {
+                Some((id, _)) => self.ask(id, order, &[leg], Path::DIRECT),
+                None => far.push(leg),
+            }
+        }
+        if far.is_empty() {
+            return None;
+        }
+        let Some((id, relays)) = self.relay_for(order.work.topic().prefix(), &far, ways) else {
+            self.fail(order.owner, LOCAL, slots_of(&far), Refusal::Unreachable);
+            return None;
+        };
+        self.ask(id, order, &far, Path::new(relays, ways.relays));
+        Some((id, slots_of(&far)))
+    }
+
+    fn relay_for(&mut self, position: u64, legs: &[Leg], ways: Ways) -> Option<(LinkId, u8)> {
+        if self.overlay.cell.distance(position) > 0 {
+            return self.next_hop(position, ways.relays, ways.avoid);
+        }
+        // In the topic's cell, a keeper without a link is down, unless it had no room for us.
+        let full = legs.iter().any(|leg| self.overlay.was_declined_by(leg.keeper));
+        if ways.relays == 0 || !(full || ways.detour) {
+            return None;
+        }
+        let fellow = self.fellow_hop(&self.gossip.directory().group(position).keepers, ways.avoid);
+        fellow.or_else(|| self.next_hop(position, ways.relays, ways.avoid))
+    }
+
+    pub(crate) fn ask(&mut self, id: LinkId, order: Order, legs: &[Leg], path: Path) {
+        let now = self.now.instant;
+        let Some(link) = self.links.open.get_mut(&id).filter(|link| !link.asks.is_full()) else {
+            return self.fail(order.owner, id, slots_of(legs), Refusal::Overloaded);
+        };
+        let peer = ShortId::from(&link.peer);
+        let target = |leg: &Leg| Target {
+            keeper: Some(leg.keeper).filter(|&it| it != peer),
+            lock: leg.lock,
+        };
+        link.score.waiting_since.get_or_insert(now);
+        let number = link.asks.push(Ask {
+            owner: order.owner,
+            legs: legs.iter().copied().collect(),
+            open: (1 << legs.len()) - 1,
+            proven: false,
+            tariff: Tariff::new(order.work, path.paid()),
+            sent: now,
+        });
+        let (targets, work) = (legs.iter().map(target).collect(), order.work.clone());
+        self.send(
+            id,
+            Frame::Request(Request { id: number, attempt: order.attempt, path, targets, work }),
+        );
+    }
+
+    pub(crate) fn on_done(
+        &mut self,
+        id: LinkId,
+        number: u64,
+        place: u8,
+        proof: Proof,
+        reading: Option<Box<Reading>>,
+    ) {
+        let now = self.now.instant;
+        let Some(link) = self.links.open.get_mut(&id) else { return };
+        let Some(ask) = link.asks.get_mut(number) else { return };
+        let Some(&leg) = ask.legs.get(usize::from(place)) else { return };
+        if ask.close(1 << place) == 0 {
+            return; // A proof is paid once.
+        }
+        let (owner, asked, tariff) = (ask.owner, ask.sent, ask.tariff);
+        let first_hand =
+            matches!(owner, Owner::Errand { .. }) && leg.keeper == ShortId::from(&link.peer);
+        let valid = proof.lock() == leg.lock
+            && reading.is_some() == tariff.is_read()
+            && reading.as_ref().is_none_or(|it| it.is_payable(leg.lock, leg.keeper, first_hand));
+        let first = !ask.proven;
+        ask.proven |= valid;
+        if ask.open == 0 {
+            link.asks.remove(number);
+        }
+        if !valid {
+            link.score.failed();
+            self.ledger.observe(now, link.account, Evidence::Forged);
+            return self.fail(owner, id, 1 << leg.slot, Refusal::Invalid);
+        }
+        let body = reading.as_ref().map_or(0, |it| it.body.len());
+        self.ledger.owe(now, link.account, tariff.price(leg.keeper, first, body));
+        if first {
+            link.score.succeeded();
+            self.ledger.observe(now, link.account, Evidence::Served);
+        }
+        let proven = Proven { leg, proof, reading, asked, relays: tariff.relays() };
+        self.outcomes.push_back(Outcome { owner, via: id, result: Ok(proven) });
+    }
+
+    pub(crate) fn on_refused(&mut self, id: LinkId, number: u64, places: u8, reason: Refusal) {
+        let Some(link) = self.links.open.get_mut(&id) else { return };
+        let Some(ask) = link.asks.get_mut(number) else { return };
+        let (owner, slots) = (ask.owner, ask.close(places));
+        if ask.open == 0 {
+            // One keeper's own trouble says nothing about the way to it.
+            if !ask.proven && (ask.legs.len() > 1 || !blames_keeper(reason)) {
+                link.score.failed();
+            }
+            link.asks.remove(number);
+        }
+        self.fail(owner, id, slots, reason);
+    }
+
+    /// Gives up on an ask whose link is gone or has taken too long.
+    pub(crate) fn abandon(&mut self, id: LinkId, mut ask: Ask) {
+        let slots = ask.close(u8::MAX);
+        self.fail(ask.owner, id, slots, Refusal::Unreachable);
+    }
+
+    pub(crate) fn expire_asks(&mut self, id: LinkId) {
+        let now = self.now.instant;
+        while let Some(link) = self.links.open.get_mut(&id)
+            && let Some(ask) = link.asks.pop_if(|ask| now - ask.sent > ASK_LIFE)
+        {
+            link.score.failed();
+            self.abandon(id, ask);
+        }
+    }
+
+    pub(crate) fn fail(&mut self, owner: Owner, via: LinkId, slots: u8, reason: Refusal) {
+        if slots != 0 {
+            self.outcomes.push_back(Outcome { owner, via, result: Err(Failed { slots, reason }) });
+        }
+    }
+}
+
+/// Whether another keeper is a better remedy than another path.
+pub fn blames_keeper(reason: Refusal) -> bool {
+    !matches!(
+        reason,
+        Refusal::Throttled | Refusal::OverQuota | Refusal::Overloaded | Refusal::Invalid
+    )
+}
+
+/// A downstream refusal as we pass it on: our own debts are not the asker's.
+pub fn passed_on(reason: Refusal) -> Refusal {
+    match reason {
+        Refusal::Throttled | Refusal::OverQuota => Refusal::Overloaded,
+        other => other,
+    }
+}

@@ -1,0 +1,283 @@
+//! What neighbours say to each other. `docs/protocol.md` describes each exchange.
+
+use std::net::SocketAddr;
+
+use arrayvec::ArrayVec;
+use base::{GROUP, Key, NodeId, Record, Refusal, Signature, Stamp, TopicId};
+use bytes::Bytes;
+use membership::{Credential, View};
+use serde::{Deserialize, Serialize};
+use store::Direction;
+
+use crate::cursor::Marks;
+use crate::grid::Cell;
+use crate::proof::{Lock, Proof};
+
+/// No encoded frame is longer.
+pub const MAX_FRAME: usize = 400 << 10;
+/// The most record bytes in one keeper's answer to a read.
+pub const MAX_ANSWER: usize = 256 << 10;
+/// The most relays between an origin and a keeper: two on a straight path, and two for detours.
+pub const MAX_RELAYS: u8 = 4;
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Frame {
+    Request(Request),
+    /// The keeper in place `slot` of the request has done the work.
+    Done {
+        id: u64,
+        slot: u8,
+        proof: Proof,
+        reading: Option<Box<Reading>>,
+    },
+    /// The keepers whose places are set in `slots` will not do it.
+    Refused {
+        id: u64,
+        slots: u8,
+        reason: Refusal,
+    },
+    /// Asks for a topic's new messages. A higher `stream` replaces a lower one.
+    Subscribe {
+        topic: TopicId,
+        stream: u64,
+        from: Upstream,
+    },
+    /// Item number `seq` of a stream, counted from zero.
+    Item {
+        stream: u64,
+        seq: u64,
+        item: Item,
+    },
+    Ended {
+        topic: TopicId,
+        stream: u64,
+        reason: Refusal,
+    },
+    Unsubscribe {
+        topic: TopicId,
+        stream: u64,
+    },
+    /// These deliveries reached a subscriber that could open them, so the sender owes for them.
+    Receipts(Vec<u64>),
+    Hello(Box<Hello>),
+    Place(Box<Place>),
+    Ledger(Box<ledger::Note>),
+    Gossip(Box<membership::Note>),
+    Replica(Box<replica::Note>),
+}
+
+/// How soon a transport should send a frame.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Urgency {
+    Urgent,
+    Normal,
+    Bulk,
+}
+
+impl Frame {
+    pub fn urgency(&self) -> Urgency {
+        match self {
+            Self::Request(Request { work: Work::Store(_), .. })
+            | Self::Done { reading: None, .. }
+            | Self::Refused { .. }
+            | Self::Ledger(_) => Urgency::Urgent,
+            Self::Replica(note) if note.is_bulk() => Urgency::Bulk,
+            Self::Gossip(_) => Urgency::Bulk,
+            _ => Urgency::Normal,
+        }
+    }
+
+    pub fn is_checkpoint(&self) -> bool {
+        matches!(self, Self::Ledger(_))
+    }
+}
+
+/// The first frame of a link. Frames that overtake it wait for it.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Hello {
+    pub credential: Option<Credential>,
+    pub address: Option<SocketAddr>,
+    pub directory: u64,
+    pub checkpoint: Option<ledger::Checkpoint>,
+}
+
+/// Where the sender sits in its grid, and whether it takes the receiver as a neighbour.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Place {
+    /// The highest one counts.
+    pub revision: u32,
+    pub cell: Cell,
+    pub welcome: bool,
+    /// Other nodes of the sender's cell.
+    pub contacts: ArrayVec<Contact, 6>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Contact {
+    pub id: NodeId,
+    pub address: SocketAddr,
+}
+
+/// One piece of work for up to five keepers. It splits where their paths part.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Request {
+    pub id: u64,
+    pub attempt: Attempt,
+    pub path: Path,
+    pub targets: ArrayVec<Target, GROUP>,
+    pub work: Work,
+}
+
+/// What a proof is bound to, beside the work and the keeper.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Attempt {
+    pub view: View,
+    pub nonce: [u8; 4],
+}
+
+/// Two counts of relays, the receiver included, in one byte.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Path(u8);
+
+impl Path {
+    /// The receiver is the only keeper asked.
+    pub const DIRECT: Self = Self(0);
+
+    pub fn new(paid: u8, allowed: u8) -> Self {
+        Self(paid << 4 | allowed)
+    }
+
+    /// The relays that the sender pays for.
+    pub fn paid(self) -> u8 {
+        (self.0 >> 4).min(MAX_RELAYS)
+    }
+
+    /// The relays that the request may still cross.
+    pub fn allowed(self) -> u8 {
+        (self.0 & 0xf).min(MAX_RELAYS)
+    }
+}
+
+/// The first eight bytes of a keeper's id.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct ShortId(pub [u8; 8]);
+
+impl From<&NodeId> for ShortId {
+    fn from(id: &NodeId) -> Self {
+        Self(id.prefix().to_be_bytes())
+    }
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Target {
+    /// `None` is the receiver.
+    pub keeper: Option<ShortId>,
+    pub lock: Lock,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Work {
+    Store(Record),
+    Read(Box<Read>),
+}
+
+impl Work {
+    pub fn topic(&self) -> TopicId {
+        match self {
+            Self::Store(record) => record.topic(),
+            Self::Read(read) => read.topic,
+        }
+    }
+
+    pub fn origin(&self) -> NodeId {
+        match self {
+            Self::Store(record) => record.origin(),
+            Self::Read(read) => read.origin,
+        }
+    }
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Read {
+    pub origin: NodeId,
+    pub topic: TopicId,
+    pub question: Question,
+    /// The most record bytes wanted from one keeper.
+    pub max_bytes: u32,
+    /// If set, only this keeper sends records, and the others a digest of them.
+    pub only: Option<ShortId>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Question {
+    /// A page beyond `from`. With `late`, also what arrived after those marks with a key up to it.
+    Scan { from: Key, direction: Direction, limit: u16, late: Option<Marks> },
+    /// Those of these messages that the keeper holds.
+    Fetch(Vec<Key>),
+}
+
+/// A keeper's answer to a read, as relays see it.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Reading {
+    /// An encoded [`Finding`].
+    pub body: Bytes,
+    pub seal: Seal,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Seal {
+    /// The origin asked the keeper itself, so the link vouches for the body.
+    Link,
+    /// For a short body, which costs the least price whatever it holds. The origin checks it.
+    Mac([u8; 16]),
+    /// For a long body, which each hop checks before it owes.
+    Signed { keeper: NodeId, signature: Signature },
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Finding {
+    /// The answer covers every arrival up to this one, and no later one.
+    pub position: Stamp,
+    /// The keeper's arrival clock.
+    pub clock: Stamp,
+    /// Late messages with their arrivals, in the order of arrival.
+    pub late: Vec<(Key, Stamp)>,
+    pub more_late: bool,
+    pub found: Found,
+    /// A limit cut `found` short.
+    pub more: bool,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Found {
+    Page(Vec<Record>),
+    Digest([u8; 16]),
+    /// Records with their arrivals.
+    Fetched(Vec<(Record, Stamp)>),
+}
+
+/// Where a subscription's messages are to come from.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub enum Upstream {
+    /// What the receiver stores as a keeper under this view.
+    Keeper(View),
+    /// All of the topic, through at most this many relays, the receiver included.
+    Relay(u8),
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Item {
+    /// Everything that arrives after `marks` will follow. Nothing known is newer than `through`.
+    Started { topic: TopicId, through: Key, marks: Marks },
+    /// `number` names this delivery in a receipt. With it, the stream has reached `marks`.
+    Message { record: Record, marks: Marks, number: u64 },
+}
+
+impl Item {
+    pub fn topic(&self) -> TopicId {
+        match self {
+            Self::Started { topic, .. } => *topic,
+            Self::Message { record, .. } => record.topic(),
+        }
+    }
+}

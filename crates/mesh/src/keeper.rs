@@ -1,0 +1,227 @@
+//! A store's side of a request: check the lock, use the disk, and only then give the proof.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use base::{Instant, Map, Now, Record, Refusal, Stamp, TopicId};
+use membership::View;
+use replica::Replica;
+use store::{Append, Condition, StoreError};
+
+use crate::core::Core;
+use crate::cursor::ARRIVAL_SPREAD;
+use crate::feed::Feed;
+use crate::forward::{Leg, Order, Outcome, Owner, Proven};
+use crate::frame::{Reading, Work};
+use crate::link::LOCAL;
+use crate::lookup::Lookup;
+use crate::machine::Output;
+use crate::proof::{Proof, SharedKey, Subject};
+use crate::window::Window;
+
+/// How far a message's time may be ahead of a keeper's clock, and how far behind.
+const MAX_AHEAD: Duration = Duration::from_secs(15 * 60);
+const MAX_BEHIND: Duration = Duration::from_secs(24 * 3600);
+/// Record bytes that may wait for the disk.
+const MAX_UNSYNCED: usize = 32 << 20;
+
+pub struct Keeper {
+    pub replica: Replica,
+    pub condition: Condition,
+    pub arrivals: ArrivalClock,
+    pub lookups: Window<Lookup>,
+    pub feeds: Map<TopicId, Feed>,
+    /// It has left the directory on purpose, so it does not join again.
+    pub leaving: bool,
+    writes: VecDeque<Write>,
+    unsynced_bytes: usize,
+}
+
+/// Stamps each arrival. It starts from the wall clock, and then never steps back.
+pub struct ArrivalClock {
+    /// A reading, and when it was made.
+    origin: (Stamp, Instant),
+    last: Stamp,
+    /// The highest arrival that is on disk.
+    pub durable: Stamp,
+}
+
+impl ArrivalClock {
+    pub fn read(&self, now: Instant) -> Stamp {
+        (self.origin.0 + (now - self.origin.1)).max(self.last)
+    }
+
+    /// Moves the clock up to `floor`, if it is behind.
+    pub fn raise(&mut self, now: Instant, floor: Stamp) {
+        if self.read(now) < floor {
+            self.origin = (floor, now);
+        }
+    }
+
+    fn next(&mut self, now: Instant) -> Stamp {
+        self.last = self.read(now).max(self.last + Duration::from_micros(1));
+        self.last
+    }
+}
+
+/// A leg whose lock we could open.
+#[derive(Clone, Copy)]
+pub struct Duty {
+    pub owner: Owner,
+    pub leg: Leg,
+    pub proof: Proof,
+    pub view: View,
+    since: Instant,
+}
+
+/// An append that is not yet on disk.
+struct Write {
+    record: Record,
+    arrived: Stamp,
+    cause: Cause,
+}
+
+enum Cause {
+    Publish(Duty),
+    /// `fresh`: it counts as a new arrival, so subscribers hear of it.
+    Copy {
+        fresh: bool,
+    },
+}
+
+impl Keeper {
+    pub fn new(now: Now, replica: Replica, condition: Condition) -> Self {
+        let last = condition.last_arrival;
+        Self {
+            replica,
+            condition,
+            arrivals: ArrivalClock {
+                origin: (now.wall.max(last), now.instant),
+                last,
+                durable: last,
+            },
+            lookups: Window::default(),
+            feeds: Map::default(),
+            leaving: false,
+            writes: VecDeque::new(),
+            unsynced_bytes: 0,
+        }
+    }
+
+    fn write(&mut self, write: Write, stored_at: Stamp) -> Output {
+        let (record, arrived) = (write.record.clone(), write.arrived);
+        let copy = matches!(write.cause, Cause::Copy { .. });
+        self.unsynced_bytes += record.bytes().len();
+        self.writes.push_back(write);
+        Output::Append(Append { record, arrived, stored_at, copy })
+    }
+
+    /// Stores a record from a fellow keeper, where it arrived `age` ago. Dating it back keeps it
+    /// behind the cursors that have passed it.
+    pub fn copy(
+        &mut self,
+        now: Instant,
+        record: Record,
+        age: Duration,
+        stored_at: Stamp,
+    ) -> Output {
+        let back = age.saturating_sub(ARRIVAL_SPREAD);
+        let (arrived, cause) =
+            (self.arrivals.next(now) - back, Cause::Copy { fresh: back.is_zero() });
+        self.write(Write { record, arrived, cause }, stored_at)
+    }
+}
+
+impl Core {
+    /// Does the leg of `order` that names this node.
+    pub(crate) fn serve(&mut self, order: Order, leg: Leg) {
+        let result = self.accept(order, leg).and_then(|(duty, key)| match order.work {
+            Work::Store(record) => self.store(duty, record),
+            Work::Read(read) => self.look_up(duty, key, read),
+        });
+        if let Err(reason) = result {
+            self.fail(order.owner, LOCAL, 1 << leg.slot, reason);
+        }
+    }
+
+    fn accept(&mut self, order: Order, leg: Leg) -> Result<(Duty, SharedKey), Refusal> {
+        let Order { owner, attempt, work } = order;
+        self.keeps(work.topic(), attempt.view)?;
+        let key = self.keys.get(&self.identity, &work.origin()).ok_or(Refusal::Invalid)?;
+        let proof = key.proof(Subject::of(work), leg.keeper, attempt);
+        if proof.lock() != leg.lock {
+            return Err(Refusal::Invalid);
+        }
+        Ok((Duty { owner, leg, proof, view: attempt.view, since: self.now.instant }, key))
+    }
+
+    /// Whether this node is a caught-up keeper of `topic` under `view`.
+    pub(crate) fn keeps(&self, topic: TopicId, view: View) -> Result<(), Refusal> {
+        self.keeper.as_ref().ok_or(Refusal::StaleView)?.replica.admits(topic.prefix(), view)
+    }
+
+    fn store(&mut self, duty: Duty, record: &Record) -> Result<(), Refusal> {
+        let Now { instant, wall } = self.now;
+        let keeper = self.keeper.as_mut().ok_or(Refusal::StaleView)?;
+        if !(wall - MAX_BEHIND..=wall + MAX_AHEAD).contains(&record.sent_at()) {
+            return Err(Refusal::BadClock);
+        }
+        if keeper.unsynced_bytes >= MAX_UNSYNCED {
+            return Err(Refusal::Overloaded);
+        }
+        let arrived = keeper.arrivals.next(instant);
+        let write = Write { record: record.clone(), arrived, cause: Cause::Publish(duty) };
+        self.out.push(keeper.write(write, wall));
+        Ok(())
+    }
+
+    pub(crate) fn on_appended(&mut self, count: usize, result: Result<(), StoreError>) {
+        let mut copies = 0;
+        for _ in 0..count {
+            let Some(keeper) = &mut self.keeper else { return };
+            let Some(Write { record, arrived, cause }) = keeper.writes.pop_front() else { break };
+            keeper.unsynced_bytes -= record.bytes().len();
+            if result.is_ok() {
+                keeper.arrivals.durable = keeper.arrivals.durable.max(arrived);
+                self.counters.copies_stored += 1;
+                if !matches!(cause, Cause::Copy { fresh: false }) {
+                    self.feed(&record, arrived);
+                }
+            }
+            match cause {
+                Cause::Publish(duty) => {
+                    self.finish(duty, record.topic(), result.clone().map(|()| None))
+                }
+                Cause::Copy { .. } => copies += 1,
+            }
+        }
+        if let Some(keeper) = self.keeper.as_mut().filter(|_| copies > 0) {
+            keeper.replica.copied(self.now, copies, result);
+        }
+    }
+
+    /// Gives the proof, unless the view was fenced while the disk worked.
+    pub(crate) fn finish(
+        &mut self,
+        duty: Duty,
+        topic: TopicId,
+        result: Result<Option<Box<Reading>>, StoreError>,
+    ) {
+        let Duty { owner, leg, proof, view, since } = duty;
+        match self.keeps(topic, view).and(result.map_err(refusal_for)) {
+            Ok(reading) => {
+                let proven = Proven { leg, proof, reading, asked: since, relays: 0 };
+                self.outcomes.push_back(Outcome { owner, via: LOCAL, result: Ok(proven) });
+            }
+            Err(reason) => self.fail(owner, LOCAL, 1 << leg.slot, reason),
+        }
+    }
+}
+
+fn refusal_for(error: StoreError) -> Refusal {
+    match error {
+        StoreError::Full => Refusal::Full,
+        StoreError::Damaged => Refusal::CatchingUp,
+        StoreError::Io(_) => Refusal::Unreachable,
+    }
+}

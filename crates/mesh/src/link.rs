@@ -1,0 +1,151 @@
+//! The state of one link, and the table of them all.
+
+use std::net::SocketAddr;
+
+use base::{Instant, Map, NodeId, Now};
+use ledger::AccountId;
+use membership::Member;
+
+use crate::delivery::Unconfirmed;
+use crate::forward::Ask;
+use crate::frame::{Contact, Frame, ShortId};
+use crate::grid::Cell;
+use crate::machine::LinkId;
+use crate::overlay::Role;
+use crate::relay::Job;
+use crate::route::Score;
+use crate::window::Window;
+
+/// Stands for this node itself, where it feeds its own subscriptions. Nothing on it is billed.
+pub const LOCAL: LinkId = LinkId(0);
+
+/// A link whose peer has not said hello yet.
+pub struct Greeting {
+    pub peer: NodeId,
+    pub reached_at: SocketAddr,
+    pub dialed: bool,
+    pub since: Instant,
+    /// Frames that overtook the hello.
+    pub early: Vec<Frame>,
+}
+
+pub struct Link {
+    pub peer: NodeId,
+    pub account: AccountId,
+    pub member: Option<Member>,
+    /// Where the peer says that it can be reached.
+    pub address: Option<SocketAddr>,
+    /// Where its packets come from.
+    pub reached_at: SocketAddr,
+    pub dialed: bool,
+    pub since: Instant,
+    pub last_heard: Instant,
+    /// What the peer is to us.
+    pub role: Role,
+    /// The peer's place in our grid.
+    pub seat: Cell,
+    /// The peer's place in its own grid.
+    pub cell: Cell,
+    /// Whether the peer takes us as a neighbour. `None` until it says.
+    pub welcomed: Option<bool>,
+    pub revision_heard: u32,
+    pub score: Score,
+    /// Our requests to the peer.
+    pub asks: Window<Ask>,
+    /// The peer's requests to us.
+    pub jobs: Window<Job>,
+    /// Our deliveries to the peer that await its receipt.
+    pub unconfirmed: Window<Unconfirmed>,
+    /// The peer's deliveries that we have yet to send a receipt for.
+    pub receipts: Vec<u64>,
+    /// Streams that we send to the peer.
+    pub sinks: usize,
+    /// Whether we ever took a stream from the peer.
+    pub sourced: bool,
+}
+
+impl Link {
+    pub fn new(now: Now, greeting: &Greeting, account: AccountId) -> Self {
+        Self {
+            peer: greeting.peer,
+            account,
+            member: None,
+            address: None,
+            reached_at: greeting.reached_at,
+            dialed: greeting.dialed,
+            since: greeting.since,
+            last_heard: now.instant,
+            role: Role::Visitor,
+            seat: Cell::default(),
+            cell: Cell::default(),
+            welcomed: None,
+            revision_heard: 0,
+            score: Score::default(),
+            asks: Window::default(),
+            jobs: Window::default(),
+            unconfirmed: Window::default(),
+            receipts: Vec::new(),
+            sinks: 0,
+            sourced: false,
+        }
+    }
+
+    pub fn contact(&self) -> Option<Contact> {
+        Some(Contact { id: self.peer, address: self.address? })
+    }
+
+    /// Whether anything on it awaits an answer or a receipt.
+    pub fn is_busy(&self) -> bool {
+        !(self.asks.is_empty()
+            && self.jobs.is_empty()
+            && self.unconfirmed.is_empty()
+            && self.receipts.is_empty())
+    }
+
+    pub fn shrink(&mut self) {
+        self.asks.shrink();
+        self.jobs.shrink();
+        self.unconfirmed.shrink();
+    }
+
+    /// Both ends take each other as neighbours, so work may be asked over it.
+    pub fn is_ready(&self) -> bool {
+        self.role != Role::Visitor && self.welcomed == Some(true)
+    }
+}
+
+#[derive(Default)]
+pub struct Links {
+    pub greeting: Map<LinkId, Greeting>,
+    pub open: Map<LinkId, Link>,
+    by_peer: Map<ShortId, LinkId>,
+    by_account: Map<AccountId, LinkId>,
+}
+
+impl Links {
+    pub fn insert(&mut self, id: LinkId, link: Link) {
+        self.by_peer.insert(ShortId::from(&link.peer), id);
+        self.by_account.insert(link.account, id);
+        self.open.insert(id, link);
+    }
+
+    pub fn remove(&mut self, id: LinkId) -> Option<Link> {
+        let link = self.open.swap_remove(&id)?;
+        self.by_peer.swap_remove(&ShortId::from(&link.peer));
+        self.by_account.swap_remove(&link.account);
+        Some(link)
+    }
+
+    pub fn to(&self, peer: impl Into<ShortId>) -> Option<(LinkId, &Link)> {
+        let id = *self.by_peer.get(&peer.into())?;
+        Some((id, &self.open[&id]))
+    }
+
+    pub fn ready_to(&self, peer: impl Into<ShortId>) -> Option<(LinkId, &Link)> {
+        self.to(peer).filter(|(_, link)| link.is_ready())
+    }
+
+    pub fn of_account(&self, account: AccountId) -> Option<LinkId> {
+        self.by_account.get(&account).copied()
+    }
+}

@@ -1,0 +1,80 @@
+//! What an origin learns from its errands: how long they take, and which keepers to ask last.
+
+use std::time::Duration;
+
+use base::{COPIES, Instant, Map, NodeId};
+
+use crate::core::Core;
+use crate::frame::Work;
+use crate::grid::Cell;
+
+const FIRST_HEDGE: Duration = Duration::from_millis(400);
+const MIN_HEDGE: Duration = Duration::from_millis(50);
+const MAX_HEDGE: Duration = Duration::from_millis(1500);
+/// How long a keeper that failed is asked last.
+const DOUBT: Duration = Duration::from_secs(2);
+const MAX_DOUBTED: usize = 256;
+
+#[derive(Default)]
+pub struct Pace {
+    /// For writes and reads, by the topic's distance in the grid.
+    estimates: [[Option<Estimate>; 3]; 2],
+    doubted: Map<NodeId, Instant>,
+}
+
+/// A running mean and mean deviation, in seconds.
+#[derive(Clone, Copy)]
+struct Estimate {
+    mean: f32,
+    deviation: f32,
+}
+
+impl Pace {
+    pub fn hedge_after(&mut self, work: &Work, here: Cell) -> Duration {
+        self.estimate(work, here).map_or(FIRST_HEDGE, |Estimate { mean, deviation }| {
+            Duration::from_secs_f32(mean + (4.0 * deviation).max(0.6 * mean))
+                .clamp(MIN_HEDGE, MAX_HEDGE)
+        })
+    }
+
+    pub fn record(&mut self, work: &Work, here: Cell, took: Duration) {
+        let took = took.min(MAX_HEDGE).as_secs_f32();
+        let estimate = self
+            .estimate(work, here)
+            .get_or_insert(Estimate { mean: took.min(0.25), deviation: 0.03 });
+        // Errands that waited for a hedge would otherwise push the next hedge later and later.
+        let error = (took - estimate.mean).min(estimate.mean / 2.0 + 0.01);
+        estimate.mean += error / 16.0;
+        estimate.deviation += (error.abs() - estimate.deviation) / 16.0;
+    }
+
+    fn estimate(&mut self, work: &Work, here: Cell) -> &mut Option<Estimate> {
+        let distance = here.distance(work.topic().prefix());
+        &mut self.estimates[usize::from(matches!(work, Work::Read(_)))][usize::from(distance)]
+    }
+
+    pub fn doubt(&mut self, now: Instant, keeper: NodeId) {
+        if self.doubted.len() < MAX_DOUBTED {
+            self.doubted.insert(keeper, now + DOUBT);
+        }
+    }
+
+    pub fn tick(&mut self, now: Instant) {
+        self.doubted.retain(|_, until| *until > now);
+    }
+}
+
+impl Core {
+    /// Whether `keeper` has failed lately, seems frozen, or has lost our trust.
+    pub(crate) fn doubts(&self, keeper: &NodeId) -> bool {
+        self.pace.doubted.contains_key(keeper)
+            || self.links.to(keeper).is_some_and(|(_, link)| {
+                link.score.is_silent(self.now.instant) || !self.ledger.trusted(link.account)
+            })
+    }
+
+    /// Sorts a group: homes before spares, and among them this node first.
+    pub(crate) fn keeper_order(&self, rank: usize, keeper: &NodeId) -> (bool, bool, usize) {
+        (rank >= COPIES, *keeper != self.id, rank)
+    }
+}

@@ -1,0 +1,55 @@
+//! A topic's recent messages, for telling new ones from repeats in bounded memory.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use base::{Key, Now};
+
+const HORIZON: Duration = Duration::from_secs(20);
+const MAX_KEPT: usize = 1 << 16;
+
+pub struct Recent<T> {
+    /// In key order, with the time of adding.
+    entries: VecDeque<(Key, base::Instant, T)>,
+    /// Anything up to here may have been seen and forgotten.
+    pub floor: Key,
+}
+
+impl<T> Recent<T> {
+    pub fn new(floor: Key) -> Self {
+        Self { entries: VecDeque::new(), floor }
+    }
+
+    pub fn get_mut(&mut self, key: Key) -> Option<&mut T> {
+        let at = self.find(key).ok()?;
+        Some(&mut self.entries[at].2)
+    }
+
+    /// Returns whether `key` was absent.
+    pub fn insert(&mut self, now: Now, key: Key, value: T) -> bool {
+        if self.find(key).is_ok() {
+            return false;
+        }
+        // A message from a fast clock stays, or the floor would pass those yet to come.
+        while let Some(&(first, added, _)) = self.entries.front()
+            && (self.entries.len() >= MAX_KEPT
+                || (now.instant - added > HORIZON && first.sent_at < now.wall))
+        {
+            self.floor = self.floor.max(first);
+            self.entries.pop_front();
+        }
+        if self.entries.capacity() == 0 {
+            self.entries.reserve_exact(1); // Most topics are nearly silent.
+        }
+        let (Ok(at) | Err(at)) = self.find(key);
+        self.entries.insert(at, (key, now.instant, value));
+        true
+    }
+
+    fn find(&self, key: Key) -> Result<usize, usize> {
+        match self.entries.back() {
+            Some(last) if last.0 >= key => self.entries.binary_search_by_key(&key, |entry| entry.0),
+            _ => Err(self.entries.len()),
+        }
+    }
+}

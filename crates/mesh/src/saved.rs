@@ -1,0 +1,78 @@
+//! The small values that outlive a restart. The first byte of a key says whose it is.
+
+use std::collections::VecDeque;
+
+use base::{NodeId, codec};
+
+use crate::core::Core;
+use crate::frame::Contact;
+use crate::link::Link;
+use crate::machine::Output;
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+#[repr(u8)]
+pub enum Shelf {
+    /// The rest of the key is the peer's id.
+    Ledger = b'l',
+    Directory = b'd',
+    Replica = b'r',
+    Neighbours = b'n',
+}
+
+/// The saves that are not yet on disk, oldest first.
+pub type Saving = VecDeque<Shelf>;
+
+/// What an earlier run saved.
+pub struct Saved(pub Vec<(Vec<u8>, Vec<u8>)>);
+
+impl Saved {
+    pub fn take(&mut self, shelf: Shelf) -> Vec<(Vec<u8>, Vec<u8>)> {
+        let taken = self.0.extract_if(.., |(key, _)| key.first() == Some(&(shelf as u8)));
+        taken.map(|(key, value)| (key[1..].to_vec(), value)).collect()
+    }
+
+    pub fn take_one(&mut self, shelf: Shelf) -> Option<Vec<u8>> {
+        self.take(shelf).pop().map(|(_, value)| value)
+    }
+
+    pub fn accounts(&mut self) -> Vec<(NodeId, Vec<u8>)> {
+        let accounts = self.take(Shelf::Ledger).into_iter();
+        accounts.filter_map(|(key, value)| Some((NodeId(key.try_into().ok()?), value))).collect()
+    }
+
+    pub fn neighbours(&mut self) -> Vec<Contact> {
+        self.take_one(Shelf::Neighbours)
+            .and_then(|bytes| codec::decode(&bytes).ok())
+            .unwrap_or_default()
+    }
+}
+
+impl Core {
+    pub(crate) fn save(&mut self, shelf: Shelf, key: &[u8], value: Option<Vec<u8>>) {
+        self.saving.push_back(shelf);
+        self.out.push(Output::Save { key: [&[shelf as u8], key].concat(), value });
+    }
+
+    pub(crate) fn on_saved(&mut self, count: usize) {
+        for shelf in self.saving.drain(..count.min(self.saving.len())) {
+            match (shelf, &mut self.keeper) {
+                (Shelf::Ledger, _) => self.ledger.saved(1),
+                (Shelf::Replica, Some(keeper)) => keeper.replica.saved(1),
+                _ => {}
+            }
+        }
+    }
+
+    /// Saves whom to dial after a restart, beside the keepers, so that their ledgers can agree.
+    pub(crate) fn save_neighbours(&mut self) {
+        if std::mem::take(&mut self.overlay.unsaved) {
+            let grid = self.links.open.values().filter(|it| {
+                it.is_ready() && it.member.is_some() && it.role == crate::overlay::Role::Grid
+            });
+            let former =
+                self.overlay.former.iter().map(|(&id, &(address, _))| Contact { id, address });
+            let contacts: Vec<_> = former.chain(grid.filter_map(Link::contact)).collect();
+            self.save(Shelf::Neighbours, &[], Some(codec::encode(&contacts)));
+        }
+    }
+}

@@ -1,0 +1,63 @@
+//! What a node says about its own health.
+
+use std::time::Duration;
+
+use base::COPIES;
+
+use crate::api::{Status, StoreStatus};
+use crate::core::Core;
+use crate::link::Link;
+
+/// After this long, a node serves with the neighbours that it has, since others may be down.
+const LINKING: Duration = Duration::from_secs(4);
+
+impl Core {
+    pub(crate) fn status(&self) -> Status {
+        let store = self
+            .keeper
+            .as_ref()
+            .map(|it| StoreStatus { log: it.condition, replica: it.replica.report() });
+        Status {
+            id: self.id,
+            not_ready: self.not_ready().or_else(|| store.as_ref()?.replica.not_ready.clone()),
+            member: self.credential.is_some(),
+            cell: self.overlay.cell.index(),
+            cells: self.overlay.cell.count(),
+            links: self.links.open.len(),
+            stores: self.gossip.directory().len(),
+            subscriptions: self.followers.len(),
+            store,
+            counters: self.counters,
+        }
+    }
+
+    fn not_ready(&self) -> Option<String> {
+        let directory = self.gossip.directory();
+        let keepers = directory.group(self.id.prefix()).keepers.len();
+        let ready = || self.links.open.values().filter(|link| Link::is_ready(link));
+        let linked = self.overlay.keepers.iter().all(|id| self.links.ready_to(id).is_some())
+            && self.overlay.lines.keys().all(|&cell| ready().any(|link| link.seat == cell));
+        let reason = if self.links.open.is_empty() {
+            "no other node can be reached; check the bootstrap address, and that UDP gets through"
+        } else if keepers < COPIES {
+            return Some(format!(
+                "the network needs stores of {COPIES} operators, and {keepers} are known"
+            ));
+        } else if ready().next().is_none() || !(linked || self.now.instant - self.started > LINKING)
+        {
+            "linking to neighbours"
+        } else if self.keeper.is_some()
+            && !directory.store(&self.id).is_some_and(|store| store.live)
+        {
+            match self.credential.as_ref().and_then(|it| directory.holder(it)) {
+                Some(holder) if holder.id != self.id => {
+                    "another store uses this node's serial; admit nodes from one copy of the invitation"
+                }
+                _ => "this store is not in the directory",
+            }
+        } else {
+            return None;
+        };
+        Some(reason.to_owned())
+    }
+}

@@ -1,0 +1,64 @@
+//! What a request costs on one link. Both ends work it out here, so their totals match.
+
+use ledger::Price;
+
+use crate::frame::{MAX_ANSWER, Question, ShortId, Work};
+
+/// The most that the keys of late messages add to an answer.
+const LATE_BYTES: usize = 4 << 10;
+
+#[derive(Clone, Copy, Debug)]
+pub struct Tariff {
+    relays: u8,
+    kind: Kind,
+}
+
+#[derive(Clone, Copy, Debug)]
+enum Kind {
+    Store { bytes: u32 },
+    Read { max_bytes: u32, only: Option<ShortId> },
+}
+
+impl Tariff {
+    pub fn new(work: &Work, relays: u8) -> Self {
+        let kind = match work {
+            Work::Store(record) => Kind::Store { bytes: record.bytes().len() as u32 },
+            Work::Read(read) => {
+                let late = matches!(read.question, Question::Scan { late: Some(_), .. });
+                let max_bytes =
+                    (read.max_bytes as usize).min(MAX_ANSWER) + LATE_BYTES * usize::from(late);
+                Kind::Read { max_bytes: max_bytes as u32, only: read.only }
+            }
+        };
+        Self { relays, kind }
+    }
+
+    pub fn relays(&self) -> u8 {
+        self.relays
+    }
+
+    pub fn is_read(&self) -> bool {
+        matches!(self.kind, Kind::Read { .. })
+    }
+
+    /// The price of one keeper's proof, with an answer of `body` bytes. A record crosses each
+    /// relay once, so only the `first` proof of a request pays for that.
+    pub fn price(&self, keeper: ShortId, first: bool, body: usize) -> Price {
+        let relay = |bytes| Price::relay(bytes, self.relays.into());
+        match self.kind {
+            Kind::Store { bytes } if first => Price::store(bytes as usize) + relay(bytes as usize),
+            Kind::Store { bytes } => Price::store(bytes as usize),
+            Kind::Read { max_bytes, only } => {
+                let sends_records = only.is_none_or(|only| only == keeper);
+                let bytes = if sends_records { body.min(max_bytes as usize) } else { 0 };
+                Price::send(bytes) + relay(bytes)
+            }
+        }
+    }
+
+    /// The most that asking `keepers` can cost.
+    pub fn ceiling(&self, keepers: impl Iterator<Item = ShortId>) -> Price {
+        let prices = keepers.enumerate().map(|(n, keeper)| self.price(keeper, n == 0, usize::MAX));
+        prices.fold(Price::default(), |sum, price| sum + price)
+    }
+}
