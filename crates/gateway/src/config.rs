@@ -50,7 +50,7 @@ impl Default for Config {
             max_connections: 50_000,
             max_subscriptions: 1_000_000,
             max_in_flight: ByteSize::mib(256),
-            max_backlog: ByteSize::mib(16),
+            max_backlog: ByteSize::mib(32),
             write_timeout: Duration::from_secs(30),
             max_keys: 4_000_000,
             user_rate: USER_RATE,

@@ -1,5 +1,44 @@
-//! HTTP, WebSocket, IRC and the web pages of a node.
+//! The doors through which a node's own users reach its core.
+//!
+//! | module | job |
+//! |---|---|
+//! | `port` | the boundary with the shell's event loop |
+//! | `service` | everything that does not depend on the protocol: users, limits, subscriptions |
+//! | `http` | HTTP, server-sent events and WebSocket over that service |
+//! | `listener`, `workers` | sockets, TLS and threads |
 
 mod config;
+mod http;
+mod json;
+mod listener;
+mod port;
+mod service;
+mod workers;
+
+use std::sync::Arc;
+
+use anyhow::Context;
 
 pub use config::{Config, Tls, Token};
+pub use port::{Host, Port, Traffic};
+
+use listener::Listener;
+use service::Service;
+use workers::Workers;
+
+/// Opens the API on threads of its own. It serves until the [`Port`] is dropped.
+pub fn start(config: &Config, host: Host) -> anyhow::Result<Port> {
+    rlimit::increase_nofile_limit(u64::MAX).context("cannot raise the limit on open files")?;
+    let listener = Listener::bind(config.listen, config, &host.home).context("api.listen")?;
+    let service = Arc::new(Service::open(config, host)?);
+    let workers = Arc::new(Workers::start(config.threads)?);
+    let port = Port {
+        switch: service.switch.clone(),
+        workers: workers.clone(),
+        address: listener.address()?,
+    };
+    workers.spawn(service.clone().run());
+    let router = http::router(service);
+    listener.serve(&workers, move |stream, seat| http::serve(router.clone(), stream, seat))?;
+    Ok(port)
+}

@@ -1,0 +1,68 @@
+//! The operator's calls.
+
+use std::sync::Arc;
+
+use axum::Json;
+use axum::body::Body;
+use axum::extract::State;
+use axum::http::{StatusCode, Uri};
+use base::NodeId;
+use client::{Code, Refusal};
+use serde_json::{Value, json};
+
+use super::error::Result;
+use super::extract::{self, Admin};
+use crate::service::{Profile, Service, Users, invalid};
+
+pub async fn health(State(service): State<Arc<Service>>) -> Result<Json<Value>> {
+    match service.status().await?.not_ready {
+        None => Ok(Json(json!({ "ready": true }))),
+        Some(reason) => Err(Refusal::new(Code::Unavailable, reason).into()),
+    }
+}
+
+pub async fn status(Admin(service): Admin) -> Result<Json<Value>> {
+    Ok(Json(service.report().await?))
+}
+
+pub async fn peers(Admin(service): Admin) -> Result<Json<Value>> {
+    Ok(Json(json!({ "peers": service.peers().await? })))
+}
+
+pub async fn peer(Admin(service): Admin, uri: Uri) -> Result<Json<ledger::PeerReport>> {
+    let id: NodeId = extract::path_name(&uri)?.parse().map_err(invalid)?;
+    let peer = service.peers().await?.into_iter().find(|peer| peer.id == id);
+    Ok(Json(peer.ok_or_else(|| Refusal::new(Code::NotFound, "this node has no such peer"))?))
+}
+
+pub async fn leave(Admin(service): Admin) -> Result<(StatusCode, Json<Value>)> {
+    service.leave().await?;
+    Ok((StatusCode::ACCEPTED, Json(json!({ "leaving": true }))))
+}
+
+pub async fn users(admin: Admin) -> Json<Value> {
+    Json(json!({ "users": on_disk(admin, Users::list).await }))
+}
+
+pub async fn create_user(admin: Admin, body: Body) -> Result<(StatusCode, Json<Value>)> {
+    let profile: Profile = serde_json::from_slice(&extract::body(body).await?).map_err(invalid)?;
+    let (profile, token) = on_disk(admin, |users| users.create(profile)).await?;
+    let mut user = json!(profile);
+    user["token"] = json!(token);
+    Ok((StatusCode::CREATED, Json(user)))
+}
+
+pub async fn revoke_user(admin: Admin, uri: Uri) -> Result<StatusCode> {
+    let name = extract::path_name(&uri)?;
+    on_disk(admin, move |users| users.revoke(&name)).await?;
+    Ok(StatusCode::NO_CONTENT)
+}
+
+/// Runs `work` where waiting for the disk holds up no connection.
+async fn on_disk<T: Send + 'static>(
+    Admin(service): Admin,
+    work: impl FnOnce(&Users) -> T + Send + 'static,
+) -> T {
+    let task = tokio::task::spawn_blocking(move || work(&service.users));
+    task.await.expect("the task is not cancelled while its runtime runs")
+}

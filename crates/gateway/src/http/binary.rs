@@ -1,0 +1,47 @@
+//! The WebSocket's binary form, whose types are in [`client::wire`].
+
+use client::wire::{self, Answer, Tag};
+use client::{Id, Refusal};
+
+use crate::service::{Outcome, Session, invalid};
+
+/// An error ends the connection, since nothing after it can be found.
+pub fn read(frame: &[u8], session: &mut Session) -> Result<(), Refusal> {
+    for item in wire::items(frame) {
+        let (tag, request) = item.map_err(|error| invalid(format!("bad request: {error}")))?;
+        if tag == wire::CONNECTION {
+            return Err(invalid("tags start at 1"));
+        }
+        session.request(tag, request);
+    }
+    Ok(())
+}
+
+pub fn write(frame: &mut Vec<u8>, tag: Tag, outcome: Outcome) {
+    let mut put = |answer: Answer<'_>| wire::put(frame, &(tag, answer));
+    match outcome {
+        Outcome::Published(receipt) => put(Answer::Published(receipt)),
+        Outcome::Page(_, page) => put(Answer::Page(wire::Page {
+            messages: page.messages.iter().map(message).collect(),
+            older: page.older.as_ref().map(mesh::Cursor::encode).as_deref(),
+            newer: &page.newer.encode(),
+            more: page.more,
+            complete: page.complete,
+        })),
+        Outcome::Subscribed(cursor) => put(Answer::Subscribed { cursor: &cursor }),
+        Outcome::Event(event) => {
+            put(Answer::Event { message: message(&event.message), cursor: &event.cursor });
+        }
+        Outcome::Refused(refusal) => put(Answer::Refused(refusal)),
+    }
+}
+
+fn message(message: &base::Message) -> wire::Message<'_> {
+    wire::Message {
+        id: Id(message.key.id.0),
+        sent_at: message.key.sent_at.0,
+        origin: Id(message.origin.0),
+        sender: &message.sender,
+        payload: &message.payload,
+    }
+}

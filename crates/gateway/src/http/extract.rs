@@ -1,0 +1,90 @@
+//! Reads the parts of a request, and says what is wrong with them.
+
+use std::sync::Arc;
+
+use axum::body::Body;
+use axum::extract::FromRequestParts;
+use axum::http::header::{AUTHORIZATION, SEC_WEBSOCKET_PROTOCOL};
+use axum::http::request::Parts;
+use axum::http::{HeaderMap, Uri};
+use base::MAX_PAYLOAD;
+use client::{Code, Refusal};
+use http_body_util::BodyExt;
+use serde::de::DeserializeOwned;
+
+use super::error::{Failure, Result};
+use crate::service::{Service, Session, User, invalid, too_large};
+
+/// A browser cannot set a WebSocket's headers, so it offers its token as a subprotocol.
+const TOKEN_PROTOCOL: &str = "bearer.";
+/// An oversize body is read this far, since many clients read no answer until they have sent all.
+const MAX_DISCARDED: usize = 32 << 20;
+
+impl FromRequestParts<Arc<Service>> for Session {
+    type Rejection = Failure;
+
+    async fn from_request_parts(parts: &mut Parts, service: &Arc<Service>) -> Result<Self> {
+        Ok(Session::open(service.clone(), user(&parts.headers, service)?)?)
+    }
+}
+
+/// The service, for the holder of the admin token.
+pub struct Admin(pub Arc<Service>);
+
+impl FromRequestParts<Arc<Service>> for Admin {
+    type Rejection = Failure;
+
+    async fn from_request_parts(parts: &mut Parts, service: &Arc<Service>) -> Result<Self> {
+        if !user(&parts.headers, service)?.is_admin {
+            return Err(Refusal::new(Code::Forbidden, "this call needs the admin token").into());
+        }
+        Ok(Self(service.clone()))
+    }
+}
+
+fn user(headers: &HeaderMap, service: &Service) -> Result<Arc<User>> {
+    let bearer = || {
+        let (scheme, token) = headers.get(AUTHORIZATION)?.to_str().ok()?.split_once(' ')?;
+        scheme.eq_ignore_ascii_case("bearer").then(|| token.trim())
+    };
+    let subprotocol = || {
+        let lists = headers.get_all(SEC_WEBSOCKET_PROTOCOL).iter().flat_map(|list| list.to_str());
+        lists.flat_map(|list| list.split(',')).find_map(|p| p.trim().strip_prefix(TOKEN_PROTOCOL))
+    };
+    let token = bearer().or_else(subprotocol).ok_or_else(|| {
+        Refusal::new(Code::Unauthorized, "send a token as 'Authorization: Bearer TOKEN'")
+    })?;
+    Ok(service.authenticate(token)?)
+}
+
+/// The `x` of `/v1/collection/x`, decoded. Unlike axum's, it refuses a `%` that escapes nothing.
+pub fn path_name(uri: &Uri) -> Result<String> {
+    let raw = uri.path().split('/').nth(3).unwrap_or_default();
+    let starts_with_escape =
+        |rest: &str| rest.get(..2).is_some_and(|two| two.bytes().all(|b| b.is_ascii_hexdigit()));
+    if !raw.split('%').skip(1).all(starts_with_escape) {
+        return Err(invalid("in a path, '%' needs two hex digits; write '%' itself as %25").into());
+    }
+    let name = percent_encoding::percent_decode_str(raw).decode_utf8();
+    Ok(name.map_err(|_| invalid("a name in a path must be percent-encoded UTF-8"))?.into_owned())
+}
+
+pub fn query<T: DeserializeOwned>(uri: &Uri) -> Result<T> {
+    Ok(axum::extract::Query::try_from_uri(uri).map_err(|error| invalid(error.body_text()))?.0)
+}
+
+/// A body of at most [`MAX_PAYLOAD`] bytes.
+pub async fn body(mut body: Body) -> Result<Vec<u8>> {
+    let (mut bytes, mut length) = (Vec::new(), 0);
+    while length <= MAX_DISCARDED
+        && let Some(frame) = body.frame().await
+    {
+        let frame = frame.map_err(|error| invalid(format!("the body is broken: {error}")))?;
+        let data = frame.into_data().unwrap_or_default();
+        length += data.len();
+        if length <= MAX_PAYLOAD {
+            bytes.extend_from_slice(&data);
+        }
+    }
+    if length > MAX_PAYLOAD { Err(too_large().into()) } else { Ok(bytes) }
+}

@@ -1,0 +1,77 @@
+//! Publishing and history, one request at a time.
+
+use axum::body::Body;
+use axum::http::header::CONTENT_TYPE;
+use axum::http::{HeaderMap, StatusCode, Uri};
+use axum::response::{IntoResponse, Response};
+use client::Refusal;
+use client::wire::{Request, Start, Tag};
+use serde::Deserialize;
+
+use super::error::Result;
+use super::extract;
+use crate::json;
+use crate::service::{Outcome, Session, invalid};
+
+/// An HTTP request has its session to itself.
+pub const ONLY: Tag = 1;
+
+pub async fn publish(
+    mut session: Session,
+    uri: Uri,
+    headers: HeaderMap,
+    body: Body,
+) -> Result<Response> {
+    let payload = &extract::body(body).await?;
+    let topic = &extract::path_name(&uri)?;
+    match headers.get("idempotency-key") {
+        Some(key) => session.publish_once(ONLY, topic, key.as_bytes(), payload),
+        None => session.request(ONLY, Request::Publish { topic, stamp: None, payload }),
+    }
+    answer(session).await
+}
+
+/// The parameters of a page, in a query or in a WebSocket's text frame.
+#[derive(Deserialize)]
+pub struct PageQuery {
+    pub limit: Option<u32>,
+    pub before: Option<String>,
+    pub after: Option<String>,
+    #[serde(default)]
+    pub partial: bool,
+}
+
+impl PageQuery {
+    const USUAL_LIMIT: u32 = 50;
+
+    pub fn request<'a>(&'a self, topic: &'a str) -> std::result::Result<Request<'a>, Refusal> {
+        let start = match (&self.before, &self.after) {
+            (None, None) => Start::Latest,
+            (Some(cursor), None) => Start::Before(cursor),
+            (None, Some(cursor)) => Start::After(cursor),
+            (Some(_), Some(_)) => return Err(invalid("give before or after, not both")),
+        };
+        let limit = self.limit.unwrap_or(Self::USUAL_LIMIT);
+        Ok(Request::History { topic, start, limit, partial: self.partial })
+    }
+}
+
+pub async fn history(mut session: Session, uri: Uri) -> Result<Response> {
+    let topic = extract::path_name(&uri)?;
+    session.request(ONLY, extract::query::<PageQuery>(&uri)?.request(&topic)?);
+    answer(session).await
+}
+
+async fn answer(mut session: Session) -> Result<Response> {
+    let (status, body) = match session.next().await?.1 {
+        Outcome::Published(receipt) => {
+            (StatusCode::CREATED, json::encode(&json::Receipt::new(&receipt)))
+        }
+        Outcome::Page(topic, page) => {
+            (StatusCode::OK, json::encode(&json::Page::new(&topic, &page)))
+        }
+        Outcome::Refused(refusal) => return Err(refusal.into()),
+        Outcome::Subscribed(_) | Outcome::Event(_) => unreachable!("nothing was subscribed to"),
+    };
+    Ok((status, [(CONTENT_TYPE, "application/json")], body).into_response())
+}

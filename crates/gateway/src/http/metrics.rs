@@ -1,0 +1,84 @@
+//! `/metrics`: every number of `/v1/status`, and each peer's account, as Prometheus text.
+
+use axum::http::header::CONTENT_TYPE;
+use axum::response::IntoResponse;
+use ledger::PeerReport;
+use serde_json::{Value, json};
+
+use super::error::Result;
+use super::extract::Admin;
+
+const PREFIX: &str = "ledgerpost";
+/// A field of a peer, and the kind of its metric.
+const PEER_FIELDS: [(&str, &str); 7] = [
+    ("connected", "gauge"),
+    ("balance", "gauge"),
+    ("unsigned", "gauge"),
+    ("soft_limit", "gauge"),
+    ("hard_limit", "gauge"),
+    ("throttled_total", "counter"),
+    ("refused_total", "counter"),
+];
+
+pub async fn metrics(Admin(service): Admin) -> Result<impl IntoResponse> {
+    let (report, peers) = tokio::try_join!(service.report(), service.peers())?;
+    let mut text = Exposition::default();
+    text.status(report);
+    text.peers(&peers);
+    Ok(([(CONTENT_TYPE, "text/plain; version=0.0.4; charset=utf-8")], text.0))
+}
+
+#[derive(Default)]
+struct Exposition(String);
+
+impl Exposition {
+    fn status(&mut self, mut report: Value) {
+        for (name, value) in report["counters"].take().as_object().into_iter().flatten() {
+            self.family(&format!("{PREFIX}_{name}_total"), "counter", [(String::new(), value)]);
+        }
+        report["ready"] = report["not_ready"].is_null().into();
+        self.gauges(PREFIX, &report);
+    }
+
+    /// Names each number by its path. A list counts as its length.
+    fn gauges(&mut self, name: &str, value: &Value) {
+        match value {
+            Value::Object(fields) => {
+                for (field, value) in fields {
+                    self.gauges(&format!("{name}_{field}"), value);
+                }
+            }
+            Value::Array(items) => self.gauges(name, &items.len().into()),
+            Value::Number(_) | Value::Bool(_) => {
+                self.family(name, "gauge", [(String::new(), value)]);
+            }
+            Value::Null | Value::String(_) => {}
+        }
+    }
+
+    fn peers(&mut self, peers: &[PeerReport]) {
+        let peers: Vec<Value> = peers.iter().map(|peer| json!(peer)).collect();
+        // Ids and standings are plain words, which JSON quotes just as a label needs.
+        for (field, kind) in PEER_FIELDS {
+            let samples = peers.iter().map(|p| (format!("{{peer={}}}", p["id"]), &p[field]));
+            self.family(&format!("{PREFIX}_peer_{field}"), kind, samples);
+        }
+        let labels =
+            |peer: &Value| format!("{{peer={},standing={}}}", peer["id"], peer["standing"]);
+        let samples = peers.iter().map(|peer| (labels(peer), &Value::Bool(true)));
+        self.family(&format!("{PREFIX}_peer_standing"), "gauge", samples);
+    }
+
+    fn family<'a>(
+        &mut self,
+        name: &str,
+        kind: &str,
+        samples: impl IntoIterator<Item = (String, &'a Value)>,
+    ) {
+        self.0 += &format!("# TYPE {name} {kind}\n");
+        for (labels, value) in samples {
+            let value = value.as_bool().map_or_else(|| value.clone(), |on| u8::from(on).into());
+            self.0 += &format!("{name}{labels} {value}\n");
+        }
+    }
+}

@@ -1,0 +1,71 @@
+//! The HTTP API, as `docs/api.md` describes it.
+
+mod admin;
+mod binary;
+mod error;
+mod events;
+mod extract;
+mod messages;
+mod metrics;
+mod socket;
+mod text;
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use axum::Router;
+use axum::routing::{delete, get, post};
+use client::{Code, Refusal};
+use hyper::service::{Service as _, service_fn};
+use hyper_util::rt::{TokioIo, TokioTimer};
+use hyper_util::service::TowerToHyperService;
+
+use crate::listener::{Seat, Stream};
+use crate::service::Service;
+use error::Failure;
+
+/// How long a connection may take to send its next request's head.
+const IDLE_TIMEOUT: Duration = Duration::from_secs(120);
+/// Covers a slow body as well as the work.
+const REQUEST_TIMEOUT: Duration = Duration::from_millis(9700);
+/// Bounds a request's head, and what is buffered for a client that does not read.
+const MAX_BUFFER: usize = 128 << 10;
+
+pub fn router(service: Arc<Service>) -> Router {
+    let messages = get(messages::history).post(messages::publish);
+    Router::new()
+        .route("/v1/topics/{topic}/messages", messages)
+        .route("/v1/topics/{topic}/events", get(events::subscribe))
+        .route("/v1/ws", get(socket::upgrade))
+        .route("/v1/health", get(admin::health))
+        .route("/v1/status", get(admin::status))
+        .route("/v1/peers", get(admin::peers))
+        .route("/v1/peers/{id}", get(admin::peer))
+        .route("/v1/leave", post(admin::leave))
+        .route("/v1/users", get(admin::users).post(admin::create_user))
+        .route("/v1/users/{name}", delete(admin::revoke_user))
+        .route("/metrics", get(metrics::metrics))
+        .fallback(async || Failure(Refusal::new(Code::NotFound, "no such path; see docs/api.md")))
+        .method_not_allowed_fallback(async || error::wrong_method())
+        .with_state(service)
+}
+
+/// Serves one connection.
+pub async fn serve(router: Router, stream: Stream, seat: Seat) {
+    let (router, seat) = (TowerToHyperService::new(router), Arc::new(seat));
+    let service = service_fn(move |mut request: hyper::Request<_>| {
+        // A WebSocket outlives this function, and takes the seat along.
+        request.extensions_mut().insert(seat.clone());
+        let response = tokio::time::timeout(REQUEST_TIMEOUT, router.call(request));
+        async { response.await.unwrap_or_else(|_| Ok(error::timed_out())) }
+    });
+    let connection = hyper::server::conn::http1::Builder::new()
+        .timer(TokioTimer::new())
+        .header_read_timeout(IDLE_TIMEOUT)
+        .max_buf_size(MAX_BUFFER)
+        .serve_connection(TokioIo::new(stream), service)
+        .with_upgrades();
+    if let Err(error) = connection.await {
+        tracing::debug!(%error, "a client's connection failed");
+    }
+}

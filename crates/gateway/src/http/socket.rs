@@ -1,0 +1,170 @@
+//! The WebSocket: many requests at once on one connection, as [`text`] or in [`binary`].
+
+use std::convert::Infallible;
+use std::mem;
+use std::sync::Arc;
+
+use axum::Extension;
+use axum::extract::ws::rejection::WebSocketUpgradeRejection;
+use axum::extract::ws::{CloseFrame, Message, WebSocket, WebSocketUpgrade, close_code};
+use axum::response::Response;
+use client::Refusal;
+use client::wire::{self, CONNECTION, FULL_FRAME, HEARTBEAT, MAX_FRAME, Tag};
+use futures_util::{FutureExt, SinkExt};
+use tokio::time::MissedTickBehavior;
+
+use super::error::Failure;
+use super::{binary, text};
+use crate::listener::Seat;
+use crate::service::{Outcome, Session, invalid};
+
+/// Every connection has one, and it is cleared before each read.
+const READ_BUFFER: usize = 8 << 10;
+const FRAME_HEADER: usize = 6;
+
+type Received = Option<Result<Message, axum::Error>>;
+
+pub async fn upgrade(
+    session: Session,
+    Extension(seat): Extension<Arc<Seat>>,
+    upgrade: Result<WebSocketUpgrade, WebSocketUpgradeRejection>,
+) -> Result<Response, Failure> {
+    let upgrade = upgrade
+        .map_err(|error| invalid(format!("this path takes a WebSocket: {}", error.body_text())))?
+        .protocols([wire::PROTOCOL, text::PROTOCOL])
+        .read_buffer_size(READ_BUFFER)
+        .write_buffer_size(FULL_FRAME)
+        .max_frame_size(MAX_FRAME)
+        .max_message_size(MAX_FRAME);
+    Ok(upgrade.on_upgrade(async move |socket| {
+        let is_binary = socket.protocol().is_some_and(|protocol| protocol == wire::PROTOCOL);
+        let connection = Connection { socket, session, is_binary, frame: Vec::new() };
+        if let Err(error) = connection.run().await {
+            tracing::debug!(%error, "a client's WebSocket failed");
+        }
+        drop(seat);
+    }))
+}
+
+struct Connection {
+    socket: WebSocket,
+    session: Session,
+    is_binary: bool,
+    /// Binary answers that are not sent yet.
+    frame: Vec<u8>,
+}
+
+enum End {
+    /// By the client.
+    Closed,
+    Refused(Refusal),
+    Broken(axum::Error),
+}
+
+impl From<Refusal> for End {
+    fn from(refusal: Refusal) -> Self {
+        Self::Refused(refusal)
+    }
+}
+
+impl From<axum::Error> for End {
+    fn from(error: axum::Error) -> Self {
+        Self::Broken(error)
+    }
+}
+
+impl Connection {
+    async fn run(mut self) -> Result<(), axum::Error> {
+        let Err(end) = self.converse().await;
+        let refusal = match end {
+            End::Closed => return Ok(()),
+            End::Broken(error) => return Err(error),
+            End::Refused(refusal) => refusal,
+        };
+        let code = if refusal.code.is_temporary() { close_code::AGAIN } else { close_code::POLICY };
+        let close = CloseFrame { code, reason: refusal.code.to_string().into() };
+        self.write(CONNECTION, Outcome::Refused(refusal)).await?;
+        self.flush().await?;
+        self.socket.send(Message::Close(Some(close))).await
+    }
+
+    /// Nothing is read while a write waits, so a client that does not read cannot pile up work.
+    async fn converse(&mut self) -> Result<Infallible, End> {
+        self.greet().await?;
+        let mut heartbeat = tokio::time::interval(HEARTBEAT);
+        heartbeat.set_missed_tick_behavior(MissedTickBehavior::Delay);
+        heartbeat.reset();
+        loop {
+            tokio::select! {
+                message = self.socket.recv() => self.read_batch(message)?,
+                first = self.session.next() => {
+                    let (tag, outcome) = first?;
+                    self.write(tag, outcome).await?;
+                }
+                _ = heartbeat.tick() => self.greet().await?,
+            }
+            while let Some((tag, outcome)) = self.session.next_ready() {
+                self.write(tag, outcome).await?;
+            }
+            self.flush().await?;
+        }
+    }
+
+    /// Reads `first` and whatever else has arrived, and hands it all to the core at once.
+    fn read_batch(&mut self, first: Received) -> Result<(), End> {
+        let mut length = self.read(first)?;
+        while length < FULL_FRAME
+            && let Some(message) = self.socket.recv().now_or_never()
+        {
+            length += self.read(message)?;
+        }
+        self.session.flush();
+        Ok(())
+    }
+
+    /// Returns roughly how many bytes the message took.
+    fn read(&mut self, message: Received) -> Result<usize, End> {
+        let message = message.ok_or(End::Closed)?.map_err(|error| {
+            invalid(format!("expected a WebSocket message of at most {MAX_FRAME} bytes: {error}"))
+        })?;
+        match &message {
+            Message::Binary(frame) if self.is_binary => binary::read(frame, &mut self.session)?,
+            Message::Text(frame) if !self.is_binary => text::read(frame, &mut self.session),
+            Message::Binary(_) | Message::Text(_) => {
+                let message = format!("{} takes binary messages, all else text", wire::PROTOCOL);
+                return Err(invalid(message).into());
+            }
+            // The library answers these.
+            Message::Ping(_) | Message::Pong(_) | Message::Close(_) => {}
+        }
+        Ok(FRAME_HEADER + message.into_data().len())
+    }
+
+    async fn greet(&mut self) -> Result<(), axum::Error> {
+        let hello = self.session.hello();
+        if self.is_binary {
+            wire::put(&mut self.frame, &(CONNECTION, wire::Answer::Hello(hello)));
+        } else {
+            self.socket.feed(Message::text(text::hello(&hello))).await?;
+        }
+        self.flush().await
+    }
+
+    async fn write(&mut self, tag: Tag, outcome: Outcome) -> Result<(), axum::Error> {
+        if !self.is_binary {
+            return self.socket.feed(Message::text(text::answer(tag, &outcome))).await;
+        }
+        binary::write(&mut self.frame, tag, outcome);
+        if self.frame.len() >= FULL_FRAME {
+            self.flush().await?;
+        }
+        Ok(())
+    }
+
+    async fn flush(&mut self) -> Result<(), axum::Error> {
+        if !self.frame.is_empty() {
+            self.socket.feed(Message::binary(mem::take(&mut self.frame))).await?;
+        }
+        self.socket.flush().await
+    }
+}

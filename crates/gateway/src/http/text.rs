@@ -1,0 +1,122 @@
+//! The WebSocket's text form: one JSON object in each message.
+
+use base64::prelude::{BASE64_STANDARD, Engine};
+use client::Refusal;
+use client::wire::{CONNECTION, Hello, Request, Stamp, Tag};
+use serde::{Deserialize, Serialize};
+
+use super::messages::PageQuery;
+use crate::json;
+use crate::service::{Outcome, Session, invalid};
+
+pub const PROTOCOL: &str = "ledgerpost.v1.json";
+
+#[derive(Deserialize)]
+#[serde(rename_all = "snake_case")]
+enum Kind {
+    Publish,
+    History,
+    Subscribe,
+    Unsubscribe,
+}
+
+/// The fields of all kinds in one struct, which serde reads in one pass.
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct Incoming {
+    #[serde(rename = "type")]
+    kind: Kind,
+    tag: Tag,
+    #[serde(default)]
+    topic: String,
+    text: Option<String>,
+    base64: Option<String>,
+    key: Option<String>,
+    stamp: Option<Stamp>,
+    limit: Option<u32>,
+    before: Option<String>,
+    after: Option<String>,
+    #[serde(default)]
+    partial: bool,
+}
+
+/// A bad request is refused under its tag, if it has one, and the connection goes on.
+pub fn read(frame: &str, session: &mut Session) {
+    #[derive(Deserialize)]
+    struct Tagged {
+        tag: Tag,
+    }
+    let parsed = serde_json::from_str(frame).map_err(invalid);
+    if let Err(refusal) = parsed.and_then(|incoming| start(incoming, session)) {
+        let tag = serde_json::from_str(frame).map_or(CONNECTION, |Tagged { tag }| tag);
+        session.refuse(tag, refusal);
+    }
+}
+
+fn start(incoming: Incoming, session: &mut Session) -> Result<(), Refusal> {
+    let Incoming { kind, tag, ref topic, text, base64, key, stamp, limit, before, after, partial } =
+        incoming;
+    if tag == CONNECTION {
+        return Err(invalid("tags start at 1"));
+    }
+    match kind {
+        Kind::Publish => {
+            let payload = &payload(text, base64)?;
+            match (key, stamp) {
+                (None, stamp) => session.request(tag, Request::Publish { topic, stamp, payload }),
+                (Some(key), None) => session.publish_once(tag, topic, key.as_bytes(), payload),
+                (Some(_), Some(_)) => return Err(invalid("give key or stamp, not both")),
+            }
+        }
+        Kind::History => {
+            session.request(tag, PageQuery { limit, before, after, partial }.request(topic)?);
+        }
+        Kind::Subscribe => {
+            session.request(tag, Request::Subscribe { topic, after: after.as_deref() })
+        }
+        Kind::Unsubscribe => session.request(tag, Request::Unsubscribe),
+    }
+    Ok(())
+}
+
+fn payload(text: Option<String>, base64: Option<String>) -> Result<Vec<u8>, Refusal> {
+    match (text, base64) {
+        (Some(text), None) => Ok(text.into_bytes()),
+        (None, Some(base64)) => {
+            BASE64_STANDARD.decode(base64).map_err(|error| invalid(format!("base64: {error}")))
+        }
+        _ => Err(invalid("a publish has either text or base64")),
+    }
+}
+
+pub fn hello(hello: &Hello) -> String {
+    frame("hello", CONNECTION, hello)
+}
+
+pub fn answer(tag: Tag, outcome: &Outcome) -> String {
+    match outcome {
+        Outcome::Published(receipt) => frame("published", tag, json::Receipt::new(receipt)),
+        Outcome::Page(topic, page) => frame("page", tag, json::Page::new(topic, page)),
+        Outcome::Subscribed(cursor) => {
+            frame("subscribed", tag, serde_json::json!({ "cursor": cursor }))
+        }
+        // Spliced, so that all subscribers share one encoding. A cursor needs no escaping.
+        Outcome::Event(event) => {
+            let (cursor, message) = (&event.cursor, event.json());
+            format!(r#"{{"type":"event","tag":{tag},"cursor":"{cursor}","message":{message}}}"#)
+        }
+        Outcome::Refused(refusal) => frame("error", tag, refusal),
+    }
+}
+
+fn frame(kind: &str, tag: Tag, fields: impl Serialize) -> String {
+    #[derive(Serialize)]
+    struct Outgoing<'a, T> {
+        #[serde(rename = "type")]
+        kind: &'a str,
+        tag: Tag,
+        #[serde(flatten)]
+        fields: T,
+    }
+    json::encode(&Outgoing { kind, tag, fields })
+}

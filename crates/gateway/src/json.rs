@@ -1,0 +1,83 @@
+//! The JSON shapes that HTTP, server-sent events and the WebSocket share.
+
+use std::time::{Duration, UNIX_EPOCH};
+
+use base::{MessageId, NodeId, Topic};
+use base64::prelude::{BASE64_STANDARD, Engine};
+use client::wire;
+use serde::{Serialize, Serializer};
+
+#[derive(Serialize)]
+pub struct Message<'a> {
+    id: MessageId,
+    topic: &'a str,
+    sender: &'a str,
+    origin: NodeId,
+    #[serde(serialize_with = "rfc3339")]
+    sent_at: u64,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    text: Option<&'a str>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    base64: Option<String>,
+}
+
+impl<'a> Message<'a> {
+    pub fn new(topic: &'a Topic, message: &'a base::Message) -> Self {
+        let text = str::from_utf8(&message.payload).ok();
+        Self {
+            id: message.key.id,
+            topic: topic.name(),
+            sender: &message.sender,
+            origin: message.origin,
+            sent_at: message.key.sent_at.0,
+            text,
+            base64: text.is_none().then(|| BASE64_STANDARD.encode(&message.payload)),
+        }
+    }
+}
+
+#[derive(Serialize)]
+pub struct Page<'a> {
+    messages: Vec<Message<'a>>,
+    older: Option<String>,
+    newer: String,
+    more: bool,
+    complete: bool,
+}
+
+impl<'a> Page<'a> {
+    pub fn new(topic: &'a Topic, page: &'a mesh::Page) -> Self {
+        Self {
+            messages: page.messages.iter().map(|message| Message::new(topic, message)).collect(),
+            older: page.older.as_ref().map(mesh::Cursor::encode),
+            newer: page.newer.encode(),
+            more: page.more,
+            complete: page.complete,
+        }
+    }
+}
+
+#[derive(Serialize)]
+pub struct Receipt<'a> {
+    id: client::MessageId,
+    #[serde(serialize_with = "rfc3339")]
+    sent_at: u64,
+    copies: &'a [client::NodeId],
+}
+
+impl<'a> Receipt<'a> {
+    pub fn new(receipt: &'a wire::Receipt) -> Self {
+        Self { id: receipt.id, sent_at: receipt.sent_at, copies: &receipt.copies }
+    }
+}
+
+pub fn encode(value: &impl Serialize) -> String {
+    serde_json::to_string(value).expect("our types encode without error")
+}
+
+fn rfc3339<S: Serializer>(micros: &u64, serializer: S) -> Result<S::Ok, S::Error> {
+    /// The format ends with the year 9999, and another node's clock may not.
+    const LAST: Duration = Duration::from_secs(253_402_300_799);
+    let time = UNIX_EPOCH + Duration::from_micros(*micros).min(LAST);
+    serializer.collect_str(&humantime::format_rfc3339_micros(time))
+}

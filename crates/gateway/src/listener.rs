@@ -1,0 +1,139 @@
+//! Accepts TCP connections for any protocol, with TLS if it is configured.
+
+use std::io;
+use std::net::SocketAddr;
+use std::path::Path;
+use std::pin::Pin;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::Context;
+use tokio::net::{TcpListener, TcpSocket, TcpStream};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use tokio_io_timeout::TimeoutWriter;
+use tokio_rustls::rustls::pki_types::pem::PemObject;
+use tokio_rustls::rustls::pki_types::{CertificateDer, PrivateKeyDer};
+use tokio_rustls::rustls::{ServerConfig, crypto};
+use tokio_rustls::{TlsAcceptor, server::TlsStream};
+use tokio_util::either::Either;
+
+use crate::workers::{Placement, Workers};
+use crate::{Config, Tls};
+
+/// Lets thousands of clients reconnect at once.
+const ACCEPT_QUEUE: u32 = 4096;
+const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
+/// Accepting fails when files run out, and would then fail again at once.
+const PAUSE_AFTER_ERROR: Duration = Duration::from_millis(100);
+
+/// A write fails once the client has read nothing for [`Config::write_timeout`].
+pub type Stream = Pin<Box<TimeoutWriter<Either<TcpStream, Box<TlsStream<TcpStream>>>>>>;
+
+/// Must be held for as long as its connection is open.
+pub struct Seat {
+    _permit: OwnedSemaphorePermit,
+    _placement: Placement,
+}
+
+pub struct Listener {
+    socket: TcpSocket,
+    seats: Arc<Semaphore>,
+    transport: Transport,
+}
+
+#[derive(Clone)]
+struct Transport {
+    tls: Option<TlsAcceptor>,
+    write_timeout: Duration,
+}
+
+impl Listener {
+    pub fn bind(address: SocketAddr, config: &Config, home: &Path) -> anyhow::Result<Self> {
+        let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
+        socket.set_reuseaddr(true)?;
+        socket.bind(address).with_context(|| format!("cannot listen on {address}"))?;
+        let tls = config.tls.as_ref().map(|tls| acceptor(tls, home)).transpose()?;
+        if tls.is_none() && !address.ip().is_loopback() {
+            tracing::warn!(%address, "tokens will cross the network in the clear; set api.tls");
+        }
+        let seats = Arc::new(Semaphore::new(config.max_connections.min(Semaphore::MAX_PERMITS)));
+        Ok(Self {
+            socket,
+            seats,
+            transport: Transport { tls, write_timeout: config.write_timeout },
+        })
+    }
+
+    pub fn address(&self) -> io::Result<SocketAddr> {
+        self.socket.local_addr()
+    }
+
+    /// Starts to run `protocol` on each connection, on one of `workers`.
+    pub fn serve<P, F>(self, workers: &Arc<Workers>, protocol: P) -> io::Result<()>
+    where
+        P: Fn(Stream, Seat) -> F + Clone + Send + Sync + 'static,
+        F: Future<Output = ()> + Send,
+    {
+        let Self { socket, seats, transport } = self;
+        let _runtime = workers.first().enter();
+        let listener = socket.listen(ACCEPT_QUEUE)?;
+        let pool = workers.clone();
+        workers.spawn(async move {
+            while let Ok(permit) = seats.clone().acquire_owned().await {
+                let (tcp, placement) = accept(&listener, &pool).await;
+                let (transport, protocol) = (transport.clone(), protocol.clone());
+                placement.runtime.clone().spawn(async move {
+                    let seat = Seat { _permit: permit, _placement: placement };
+                    match transport.open(tcp).await {
+                        Ok(stream) => protocol(stream, seat).await,
+                        Err(error) => tracing::debug!(%error, "a client's handshake failed"),
+                    }
+                });
+            }
+        });
+        Ok(())
+    }
+}
+
+async fn accept(listener: &TcpListener, workers: &Workers) -> (std::net::TcpStream, Placement) {
+    loop {
+        let accepted = listener.accept().await;
+        match accepted.and_then(|(tcp, _)| Ok((tcp.into_std()?, workers.place()?))) {
+            Ok(placed) => return placed,
+            Err(error) => tracing::warn!(%error, "cannot accept a client"),
+        }
+        tokio::time::sleep(PAUSE_AFTER_ERROR).await;
+    }
+}
+
+impl Transport {
+    async fn open(self, tcp: std::net::TcpStream) -> io::Result<Stream> {
+        let tcp = TcpStream::from_std(tcp)?;
+        tcp.set_nodelay(true)?;
+        let mut stream = TimeoutWriter::new(match self.tls {
+            None => Either::Left(tcp),
+            Some(tls) => {
+                // Boxed, or the handshake's state would enlarge every connection's task.
+                let handshake = Box::pin(tokio::time::timeout(HANDSHAKE_TIMEOUT, tls.accept(tcp)));
+                Either::Right(Box::new(handshake.await??))
+            }
+        });
+        stream.set_timeout(Some(self.write_timeout));
+        Ok(Box::pin(stream))
+    }
+}
+
+fn acceptor(tls: &Tls, home: &Path) -> anyhow::Result<TlsAcceptor> {
+    let (certificate, key) = (home.join(&tls.certificate), home.join(&tls.key));
+    let chain = CertificateDer::pem_file_iter(&certificate)
+        .and_then(Iterator::collect)
+        .with_context(|| format!("cannot read a PEM certificate from {}", certificate.display()))?;
+    let key = PrivateKeyDer::from_pem_file(&key)
+        .with_context(|| format!("cannot read a PEM private key from {}", key.display()))?;
+    let config = ServerConfig::builder_with_provider(crypto::aws_lc_rs::default_provider().into())
+        .with_safe_default_protocol_versions()?
+        .with_no_client_auth()
+        .with_single_cert(chain, key)
+        .context("api.tls needs a certificate and the key that belongs to it")?;
+    Ok(Arc::new(config).into())
+}

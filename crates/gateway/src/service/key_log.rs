@@ -1,0 +1,238 @@
+//! Makes an idempotency key's stamp durable before its message leaves the node.
+//!
+//! One thread appends, syncs once for all that is queued, and then passes the publishes on.
+//! A file is named `<time of creation>.v1`, and is a row of records:
+//!
+//! | bytes | field |
+//! |---|---|
+//! | 8 | the [`KeyId`] |
+//! | 8 | `sent_at`, little-endian |
+//! | 4 | the payload's digest |
+//! | 4 | the digest of the fields above |
+
+use std::fs::{self, File};
+use std::io::{self, Write};
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::sync::mpsc::{self, RecvTimeoutError};
+use std::thread;
+use std::time::Duration;
+
+use anyhow::Context;
+use base::{NodeId, Record, Stamp};
+use client::{Code, Refusal};
+use mesh::{Call, Command};
+use parking_lot::Mutex;
+
+use super::clock::{RETRY_WINDOW, Stamper, wall_clock};
+use super::files::sync_name;
+use super::invalid;
+use super::key_table::{Digest, KeyId, KeyTable, Known, digest};
+use super::switch::Switch;
+
+const EXTENSION: &str = "v1";
+const RECORD: usize = 24;
+/// A file takes records for this long. Old files and keys are removed as often.
+const FILE_SPAN: Duration = Duration::from_secs(30);
+/// The most publishes that wait for the disk.
+const MAX_QUEUED: usize = 8192;
+
+pub struct Keys {
+    table: Arc<Mutex<KeyTable>>,
+    max_keys: usize,
+    queue: mpsc::SyncSender<Box<Queued>>,
+}
+
+struct Queued {
+    entry: [u8; RECORD],
+    call: Call,
+    record: Record,
+}
+
+impl Keys {
+    pub fn open(folder: PathBuf, max_keys: usize, switch: Arc<Switch>) -> anyhow::Result<Self> {
+        let table = load(&folder, wall_clock())
+            .with_context(|| format!("cannot read the idempotency keys in {}", folder.display()))?;
+        let table = Arc::new(Mutex::new(table));
+        let (queue, queued) = mpsc::sync_channel(MAX_QUEUED);
+        let writer = Writer { folder, file: None, table: table.clone(), switch };
+        thread::Builder::new().name("gateway-keys".into()).spawn(move || writer.run(&queued))?;
+        Ok(Self { table, max_keys, queue })
+    }
+
+    pub fn count(&self) -> usize {
+        self.table.lock().count()
+    }
+
+    /// What is known of `key`, which gets a stamp if it is new.
+    pub fn claim(&self, key: KeyId, payload: &[u8], stamper: &Stamper) -> Result<Known, Refusal> {
+        let digest = digest(payload);
+        let mut table = self.table.lock();
+        match table.get(key, wall_clock()) {
+            Some(known) if known.digest == digest => Ok(known),
+            Some(_) => Err(invalid("this key was used with another payload; use a new key")),
+            None if table.count() >= self.max_keys => Err(Refusal::new(
+                Code::Overloaded,
+                "this node remembers too many keys; retry shortly, or use stamps on the WebSocket",
+            )),
+            None => {
+                let sent_at = stamper.next();
+                table.insert(key, sent_at, digest);
+                Ok(Known { sent_at, digest, copies: None })
+            }
+        }
+    }
+
+    /// Publishes `record` once its key is on disk. A retry is logged again, so it needs no
+    /// knowledge of how the first attempt's write is doing.
+    pub fn publish(&self, key: KeyId, known: &Known, call: Call, record: Record) -> bool {
+        let entry = encode(key, known.sent_at, known.digest);
+        self.queue.try_send(Box::new(Queued { entry, call, record })).is_ok()
+    }
+
+    pub fn acknowledge(&self, key: KeyId, copies: &[NodeId]) {
+        self.table.lock().acknowledge(key, copies);
+    }
+}
+
+struct Writer {
+    folder: PathBuf,
+    /// The file being written, and the time in its name.
+    file: Option<(File, Stamp)>,
+    table: Arc<Mutex<KeyTable>>,
+    switch: Arc<Switch>,
+}
+
+impl Writer {
+    fn run(mut self, queue: &mpsc::Receiver<Box<Queued>>) {
+        let mut swept = Stamp(0);
+        loop {
+            match queue.recv_timeout(FILE_SPAN) {
+                Ok(first) => {
+                    let rest = queue.try_iter().take(MAX_QUEUED);
+                    self.commit([first].into_iter().chain(rest).map(|queued| *queued).collect());
+                }
+                Err(RecvTimeoutError::Timeout) => {}
+                Err(RecvTimeoutError::Disconnected) => return,
+            }
+            let now = wall_clock();
+            if now - swept >= FILE_SPAN {
+                swept = now;
+                self.table.lock().expire(now);
+                if let Err(error) = remove_old(&self.folder, now) {
+                    tracing::warn!(%error, "cannot remove old idempotency keys");
+                }
+            }
+        }
+    }
+
+    fn commit(&mut self, batch: Vec<Queued>) {
+        let bytes: Vec<u8> = batch.iter().flat_map(|queued| queued.entry).collect();
+        match self.append(&bytes) {
+            Ok(()) => {
+                let publish = |queued: Queued| (queued.call, Command::Publish(queued.record));
+                self.switch.submit(batch.into_iter().map(publish));
+            }
+            Err(error) => {
+                let message = format!("this node cannot save the idempotency key: {error}");
+                let refusal = Refusal::new(Code::Unavailable, message);
+                batch.iter().for_each(|queued| self.switch.refuse(queued.call, refusal.clone()));
+            }
+        }
+    }
+
+    /// After an error the next call starts a new file, so a torn record ends its own.
+    fn append(&mut self, bytes: &[u8]) -> io::Result<()> {
+        let now = wall_clock();
+        let current = self.file.take().filter(|(_, created)| now - *created < FILE_SPAN);
+        let (mut file, created) = match current {
+            Some(current) => current,
+            None => {
+                let path = self.folder.join(format!("{}.{EXTENSION}", now.0));
+                let file = File::create_new(&path)?;
+                sync_name(&path)?;
+                (file, now)
+            }
+        };
+        file.write_all(bytes)?;
+        file.sync_data()?;
+        self.file = Some((file, created));
+        Ok(())
+    }
+}
+
+fn load(folder: &Path, now: Stamp) -> io::Result<KeyTable> {
+    fs::create_dir_all(folder)?;
+    sync_name(folder)?;
+    remove_old(folder, now)?;
+    let mut table = KeyTable::default();
+    for (_, path) in files(folder)? {
+        for (key, sent_at, digest) in fs::read(path)?.as_chunks().0.iter().filter_map(decode) {
+            if now - sent_at <= RETRY_WINDOW && table.get(key, now).is_none() {
+                table.insert(key, sent_at, digest);
+            }
+        }
+    }
+    Ok(table)
+}
+
+fn remove_old(folder: &Path, now: Stamp) -> io::Result<()> {
+    let files = files(folder)?;
+    let mut old = files.iter().filter(|(created, _)| now - *created > RETRY_WINDOW + FILE_SPAN);
+    old.try_for_each(|(_, path)| fs::remove_file(path))
+}
+
+/// Oldest first.
+fn files(folder: &Path) -> io::Result<Vec<(Stamp, PathBuf)>> {
+    let created = |path: &Path| {
+        path.extension().filter(|extension| *extension == EXTENSION)?;
+        path.file_stem()?.to_str()?.parse().ok().map(Stamp)
+    };
+    let mut files = Vec::new();
+    for entry in fs::read_dir(folder)? {
+        let path = entry?.path();
+        files.extend(created(&path).map(|created| (created, path)));
+    }
+    files.sort();
+    Ok(files)
+}
+
+fn encode(key: KeyId, sent_at: Stamp, payload: Digest) -> [u8; RECORD] {
+    let mut record = [0; RECORD];
+    record[..8].copy_from_slice(&key.0);
+    record[8..16].copy_from_slice(&sent_at.0.to_le_bytes());
+    record[16..20].copy_from_slice(&payload);
+    let check = digest(&record[..20]);
+    record[20..].copy_from_slice(&check);
+    record
+}
+
+/// `None` for a record that a power cut tore. Its message was never sent.
+fn decode(record: &[u8; RECORD]) -> Option<(KeyId, Stamp, Digest)> {
+    let key = KeyId(*record.first_chunk()?);
+    let sent_at = Stamp(u64::from_le_bytes(*record[8..].first_chunk()?));
+    let payload = *record[16..].first_chunk()?;
+    (encode(key, sent_at, payload) == *record).then_some((key, sent_at, payload))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn loading_skips_damage_and_removes_old_files() {
+        let folder = tempfile::tempdir().unwrap();
+        let now = Stamp(1 << 50);
+        let key = |n| KeyId([n; 8]);
+        let mut bytes = [1, 2, 3, 4].map(|n| encode(key(n), now, [n; 4])).concat();
+        bytes[RECORD + 9] ^= 1;
+        bytes.pop();
+        fs::write(folder.path().join(format!("{}.v1", now.0)), bytes).unwrap();
+        fs::write(folder.path().join("5.v1"), encode(key(5), Stamp(5), [5; 4])).unwrap();
+
+        let table = load(folder.path(), now).unwrap();
+        let found = [1, 2, 3, 4, 5].map(|n| table.get(key(n), now).map(|known| known.digest));
+        assert_eq!(found, [Some([1; 4]), None, Some([3; 4]), None, None]);
+        assert_eq!(files(folder.path()).unwrap().len(), 1);
+    }
+}

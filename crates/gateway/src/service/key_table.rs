@@ -1,0 +1,153 @@
+//! Remembers for each idempotency key the stamp that its message was sealed with.
+//!
+//! 5,000 keys a second are three million in the window, so an entry is 22 bytes, and entries are
+//! forgotten a whole generation at a time.
+
+use std::time::Duration;
+
+use arrayvec::ArrayVec;
+use base::{COPIES, NodeId, Set, Stamp, TopicId};
+use foldhash::HashMap;
+
+use super::clock::RETRY_WINDOW;
+
+/// Exactly fills a hash table of 2^18 slots.
+const GENERATION_KEYS: usize = (1 << 18) / 8 * 7;
+/// A generation takes stamps up to this far either side of its first.
+const GENERATION_REACH: Duration = Duration::from_secs(120);
+/// In place of a store's index, until the message is acknowledged.
+const UNKNOWN: u16 = u16::MAX;
+
+/// A hash of user, topic and key.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct KeyId(pub [u8; 8]);
+
+impl KeyId {
+    pub fn new(user: &str, topic: TopicId, key: &[u8]) -> Self {
+        let mut hasher = blake3::Hasher::new();
+        hasher.update(&topic.0).update(&[user.len() as u8]).update(user.as_bytes()).update(key);
+        Self(prefix(hasher.finalize()))
+    }
+
+    pub fn salt(self) -> u32 {
+        u64::from_le_bytes(self.0) as u32
+    }
+}
+
+/// Tells whether a retry carries the same payload.
+pub type Digest = [u8; 4];
+
+pub fn digest(bytes: &[u8]) -> Digest {
+    prefix(blake3::hash(bytes))
+}
+
+fn prefix<const N: usize>(hash: blake3::Hash) -> [u8; N] {
+    *hash.as_bytes().first_chunk().expect("a hash has 32 bytes")
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Known {
+    pub sent_at: Stamp,
+    pub digest: Digest,
+    /// `None` until the message is acknowledged.
+    pub copies: Option<ArrayVec<NodeId, COPIES>>,
+}
+
+#[derive(Default)]
+pub struct KeyTable {
+    /// Oldest first.
+    generations: Vec<Generation>,
+    /// The stores that entries name by index.
+    stores: Set<NodeId>,
+}
+
+struct Generation {
+    base: Stamp,
+    newest: Stamp,
+    entries: HashMap<KeyId, Entry>,
+}
+
+struct Entry {
+    /// Microseconds after the generation's base, as bytes so that the entry needs no padding.
+    offset: [u8; 4],
+    digest: Digest,
+    copies: [u16; COPIES],
+}
+
+const _: () = assert!(size_of::<(KeyId, Entry)>() == 22);
+
+impl KeyTable {
+    pub fn count(&self) -> usize {
+        self.generations.iter().map(|generation| generation.entries.len()).sum()
+    }
+
+    pub fn get(&self, key: KeyId, now: Stamp) -> Option<Known> {
+        let mut newest_first = self.generations.iter().rev();
+        let (base, entry) = newest_first.find_map(|g| Some((g.base, g.entries.get(&key)?)))?;
+        let sent_at = Stamp(base.0 + u64::from(u32::from_ne_bytes(entry.offset)));
+        let store = |&index: &u16| self.stores.get_index(index.into()).copied();
+        let copies = entry.copies.iter().map(store).collect();
+        (now - sent_at <= RETRY_WINDOW).then_some(Known { sent_at, digest: entry.digest, copies })
+    }
+
+    pub fn insert(&mut self, key: KeyId, sent_at: Stamp, digest: Digest) {
+        let has_room = |generation: &Generation| {
+            generation.entries.len() < GENERATION_KEYS
+                && (generation.base..generation.base + 2 * GENERATION_REACH).contains(&sent_at)
+        };
+        if !self.generations.last().is_some_and(has_room) {
+            let base = sent_at - GENERATION_REACH;
+            self.generations.push(Generation { base, newest: base, entries: HashMap::default() });
+        }
+        let generation = self.generations.last_mut().expect("there is one by now");
+        let offset = ((sent_at.0 - generation.base.0) as u32).to_ne_bytes();
+        generation.newest = generation.newest.max(sent_at);
+        generation.entries.insert(key, Entry { offset, digest, copies: [UNKNOWN; COPIES] });
+    }
+
+    /// If the stores cannot be named, a retry is published again, which is only slower.
+    pub fn acknowledge(&mut self, key: KeyId, copies: &[NodeId]) {
+        let mut newest_first = self.generations.iter_mut().rev();
+        let Some(entry) = newest_first.find_map(|g| g.entries.get_mut(&key)) else { return };
+        if self.stores.len() + COPIES <= usize::from(UNKNOWN) {
+            for (index, store) in entry.copies.iter_mut().zip(copies) {
+                *index = self.stores.insert_full(*store).0 as u16;
+            }
+        }
+    }
+
+    pub fn expire(&mut self, now: Stamp) {
+        self.generations.retain(|generation| now - generation.newest <= RETRY_WINDOW);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_table_agrees_with_a_plain_map_and_forgets_in_time() {
+        let mut rng = fastrand::Rng::with_seed(1);
+        let (mut table, mut model) = (KeyTable::default(), HashMap::<KeyId, Known>::default());
+        let mut now = Stamp(1 << 50);
+        for _ in 0..50_000 {
+            now = now + Duration::from_millis(rng.u64(1..2000));
+            let key = KeyId(rng.u64(..1000).to_le_bytes());
+            model.retain(|_, known| now - known.sent_at <= RETRY_WINDOW);
+            assert_eq!(table.get(key, now).as_ref(), model.get(&key));
+            if let Some(known) = model.get_mut(&key) {
+                let copies = [(); COPIES].map(|()| NodeId([rng.u8(..); 32]));
+                table.acknowledge(key, &copies);
+                known.copies = Some(copies.into());
+            } else {
+                let digest = rng.u32(..).to_le_bytes();
+                table.insert(key, now, digest);
+                model.insert(key, Known { sent_at: now, digest, copies: None });
+            }
+            table.expire(now);
+            assert!(table.generations.len() <= 7);
+        }
+        table.expire(now + 2 * RETRY_WINDOW);
+        assert_eq!(table.count(), 0);
+    }
+}

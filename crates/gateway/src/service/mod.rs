@@ -1,0 +1,183 @@
+//! What every protocol needs: who a user is, what they may do, and the way to the core.
+//!
+//! A protocol calls [`Service::authenticate`], opens a [`Session`], and moves requests in and
+//! [`Outcome`]s out.
+
+mod clock;
+mod files;
+mod hub;
+mod key_log;
+mod key_table;
+mod limits;
+mod session;
+mod subscriptions;
+mod switch;
+mod topics;
+mod users;
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::time::Duration;
+
+use base::NodeId;
+use client::{Code, Refusal};
+use mesh::{Call, Command, Reply};
+use serde::Serialize;
+use tokio::sync::Semaphore;
+
+pub use session::{Outcome, Session};
+pub use switch::Switch;
+pub use users::{Profile, User, Users};
+
+use crate::{Config, Host, Traffic};
+use clock::Stamper;
+use hub::Hub;
+use key_log::Keys;
+use limits::Pools;
+
+/// The core answers sooner. This holds when the core or the disk is stuck.
+const DEADLINE: Duration = mesh::DEADLINE.saturating_add(Duration::from_secs(1));
+/// Health checks need no token, so they must not be able to flood the core.
+const MAX_REPORTS: usize = 8;
+
+pub struct Service {
+    pub id: NodeId,
+    pub users: Users,
+    pub switch: Arc<Switch>,
+    hub: Hub,
+    keys: Keys,
+    stamper: Stamper,
+    pools: Pools,
+    reports: Semaphore,
+    max_backlog: usize,
+    traffic: Arc<Traffic>,
+    totals: Totals,
+}
+
+/// Counted since the node started.
+#[derive(Default, Serialize)]
+struct Totals {
+    /// Requests that never reached the core, because of a rate or a limit.
+    api_requests_shed: AtomicU64,
+    /// Clients that fell too far behind.
+    api_clients_dropped: AtomicU64,
+}
+
+/// What users hold now.
+#[derive(Serialize)]
+struct Usage {
+    sessions: usize,
+    subscriptions: usize,
+    in_flight_bytes: usize,
+    idempotency_keys: usize,
+}
+
+impl Service {
+    pub fn open(config: &Config, host: Host) -> anyhow::Result<Self> {
+        let switch = Arc::new(Switch::new(host.wake));
+        let pools = Pools::new(config);
+        Ok(Self {
+            id: host.id,
+            users: Users::open(config, &host.home, pools.clone())?,
+            hub: Hub::new(switch.clone()),
+            keys: Keys::open(host.data.join("idempotency"), config.max_keys, switch.clone())?,
+            switch,
+            stamper: Stamper::default(),
+            pools,
+            reports: Semaphore::new(MAX_REPORTS),
+            max_backlog: limits::bytes(config.max_backlog),
+            traffic: host.traffic,
+            totals: Totals::default(),
+        })
+    }
+
+    /// Must run for subscribers to hear anything.
+    pub async fn run(self: Arc<Self>) {
+        self.hub.run().await;
+    }
+
+    pub fn authenticate(&self, token: &str) -> Result<Arc<User>, Refusal> {
+        self.users.find(token).ok_or_else(|| {
+            Refusal::new(Code::Unauthorized, "the token is unknown or revoked; ask the operator")
+        })
+    }
+
+    pub async fn status(&self) -> Result<Box<mesh::Status>, Refusal> {
+        match self.ask(Command::Status).await? {
+            Reply::Status(status) => Ok(status),
+            other => unreachable!("the core answered Status with {other:?}"),
+        }
+    }
+
+    /// The core's status, with the shell's and the gateway's figures added.
+    pub async fn report(&self) -> Result<serde_json::Value, Refusal> {
+        let mut report = serde_json::json!(self.status().await?);
+        for more in [serde_json::json!(self.traffic), serde_json::json!(self.totals)] {
+            for (name, value) in more.as_object().into_iter().flatten() {
+                report["counters"][name] = value.clone();
+            }
+        }
+        report["api"] = serde_json::json!(Usage {
+            sessions: self.pools.sessions.used(),
+            subscriptions: self.pools.subscriptions.used(),
+            in_flight_bytes: self.pools.in_flight.used(),
+            idempotency_keys: self.keys.count(),
+        });
+        Ok(report)
+    }
+
+    pub async fn peers(&self) -> Result<Vec<ledger::PeerReport>, Refusal> {
+        match self.ask(Command::Peers).await? {
+            Reply::Peers(peers) => Ok(peers),
+            other => unreachable!("the core answered Peers with {other:?}"),
+        }
+    }
+
+    pub async fn leave(&self) -> Result<(), Refusal> {
+        if self.status().await?.store.is_none() {
+            return Err(invalid("this node stores nothing, so it can simply be stopped"));
+        }
+        self.switch.submit([(Call { session: 0, number: 0 }, Command::Leave)]);
+        Ok(())
+    }
+
+    async fn ask(&self, command: Command) -> Result<Reply, Refusal> {
+        let answer = async {
+            let _turn = self.reports.acquire().await;
+            let line = self.switch.connect(usize::MAX);
+            self.switch.submit([(line.call(0), command)]);
+            let (_, reply) = line.mailbox.take().await.ok()?.replies.pop()?;
+            Some(reply)
+        };
+        tokio::time::timeout(DEADLINE, answer).await.ok().flatten().ok_or_else(too_late)
+    }
+
+    /// Counts a request that is turned away at the door.
+    fn shed(&self, code: Code, message: &'static str) -> Refusal {
+        self.totals.api_requests_shed.fetch_add(1, Relaxed);
+        Refusal::new(code, message)
+    }
+}
+
+pub fn invalid(cause: impl ToString) -> Refusal {
+    Refusal::new(Code::Invalid, cause.to_string())
+}
+
+pub fn too_late() -> Refusal {
+    Refusal::new(Code::Unavailable, "no answer came in time; retry, a publish with the same key")
+}
+
+pub fn too_large() -> Refusal {
+    Refusal::new(Code::TooLarge, format!("{}; split it", base::RecordError::Payload))
+}
+
+/// Puts the network's reason in the API's terms.
+fn refused(refusal: base::Refusal) -> Refusal {
+    let code = match refusal {
+        base::Refusal::Throttled => Code::Throttled,
+        base::Refusal::OverQuota => Code::OverQuota,
+        base::Refusal::Overloaded => Code::Overloaded,
+        _ => Code::Unavailable,
+    };
+    Refusal::new(code, refusal.to_string())
+}

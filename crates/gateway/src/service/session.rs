@@ -1,0 +1,386 @@
+//! One client's conversation with the core, whatever the protocol.
+//!
+//! Requests go in with [`Session::request`] and leave together at [`Session::flush`]. Each is
+//! answered through [`Session::next`]. No request has a task, a channel or a timer of its own.
+
+use std::collections::VecDeque;
+use std::pin::Pin;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::{Duration, Instant};
+
+use base::{Draft, Key, MAX_PAYLOAD, NodeId, Record, Stamp, Topic};
+use client::wire::{self, Hello, Receipt, Request, Tag};
+use client::{Code, Id, Refusal};
+use foldhash::HashMap;
+use mesh::{Call, Command, Cursor, MAX_PAGE, Reply, Start};
+use tokio::time::Sleep;
+
+use super::key_table::KeyId;
+use super::limits::Lease;
+use super::subscriptions::Subscriptions;
+use super::switch::{Delivery, Line, Mail, fell_behind};
+use super::topics::topic;
+use super::{DEADLINE, Service, User, clock, invalid, refused, too_large, too_late};
+
+/// The memory that a request takes in the gateway and the core, beside its payload, roughly.
+const REQUEST_COST: usize = 512;
+const MAX_KEY: usize = 255;
+/// Overdue requests are looked for at most this often.
+const SWEEP_INTERVAL: Duration = Duration::from_millis(250);
+/// Room kept for outcomes between bursts.
+const IDLE_CAPACITY: usize = 256;
+
+pub enum Outcome {
+    Published(Receipt),
+    Page(Topic, Box<mesh::Page>),
+    /// No message after this cursor will be missed.
+    Subscribed(String),
+    Event(Arc<Delivery>),
+    /// Ends the request or the subscription.
+    Refused(Refusal),
+}
+
+pub struct Session {
+    pub(super) service: Arc<Service>,
+    user: Arc<User>,
+    pub(super) line: Line,
+    pub(super) subscriptions: Subscriptions,
+    /// By the number of their calls.
+    pending: HashMap<u64, Pending>,
+    next_number: u64,
+    pub(super) outbox: Vec<(Call, Command)>,
+    pub(super) ready: VecDeque<(Tag, Outcome)>,
+    /// Never later than the earliest deadline, but for the sweep interval.
+    sweep: Pin<Box<Sleep>>,
+    in_flight: Lease,
+    _seat: Lease,
+}
+
+struct Pending {
+    deadline: Instant,
+    cost: usize,
+    wait: Wait,
+}
+
+/// What a call is waiting for.
+pub(super) enum Wait {
+    Publish {
+        tag: Tag,
+        message: Key,
+        key: Option<KeyId>,
+    },
+    History {
+        tag: Tag,
+        topic: Topic,
+    },
+    /// The next step of the subscription with the same number.
+    Subscription,
+}
+
+impl Session {
+    pub fn open(service: Arc<Service>, user: Arc<User>) -> Result<Self, Refusal> {
+        let mut seat = user.sessions.lease();
+        if !seat.take(1) {
+            return Err(service.shed(Code::Overloaded, "this user has too many connections"));
+        }
+        let line = service.switch.connect(service.max_backlog);
+        user.enrol(&line.mailbox)?;
+        Ok(Self {
+            subscriptions: Subscriptions::new(user.subscriptions.lease()),
+            pending: HashMap::default(),
+            next_number: 0,
+            outbox: Vec::new(),
+            ready: VecDeque::new(),
+            sweep: Box::pin(tokio::time::sleep(DEADLINE)),
+            in_flight: user.in_flight.lease(),
+            _seat: seat,
+            service,
+            user,
+            line,
+        })
+    }
+
+    pub fn hello(&self) -> Hello {
+        let now = clock::wall_clock().0;
+        Hello { node: Id(self.service.id.0), user: self.user.name.clone(), now }
+    }
+
+    pub fn request(&mut self, tag: Tag, request: Request<'_>) {
+        let started = match request {
+            Request::Publish { topic, stamp, payload } => self.publish(tag, topic, stamp, payload),
+            Request::History { topic, start, limit, partial } => {
+                self.history(tag, topic, start, limit as usize, partial)
+            }
+            Request::Subscribe { topic, after } => self.subscribe(tag, topic, after),
+            Request::Unsubscribe => return self.unsubscribe(tag),
+        };
+        started.unwrap_or_else(|refusal| self.refuse(tag, refusal));
+    }
+
+    /// A publish that is the same message as any other with this user, topic and `key`.
+    pub fn publish_once(&mut self, tag: Tag, topic: &str, key: &[u8], payload: &[u8]) {
+        self.publish_with_key(tag, topic, key, payload)
+            .unwrap_or_else(|refusal| self.refuse(tag, refusal));
+    }
+
+    /// Answers `tag` with `refusal`, in turn with the other outcomes.
+    pub fn refuse(&mut self, tag: Tag, refusal: Refusal) {
+        self.ready.push_back((tag, Outcome::Refused(refusal)));
+    }
+
+    /// Hands the requests made so far to the core.
+    pub fn flush(&mut self) {
+        if !self.outbox.is_empty() {
+            self.service.switch.submit(self.outbox.drain(..));
+        }
+    }
+
+    /// Flushes, and waits for an outcome. An error ends the session. Safe to cancel.
+    ///
+    /// Backlogs are read only while this waits, which is to say at the client's pace.
+    pub async fn next(&mut self) -> Result<(Tag, Outcome), Refusal> {
+        loop {
+            self.flush();
+            if let Some(outcome) = self.ready.pop_front() {
+                return Ok(outcome);
+            }
+            self.ready.shrink_to(IDLE_CAPACITY);
+            if self.read_backlogs() {
+                continue;
+            }
+            tokio::select! {
+                biased;
+                () = &mut self.sweep, if !self.pending.is_empty() => {
+                    // An answer that has only waited for a slow client is not overdue.
+                    self.line.mailbox.try_take().map(|mail| self.read(mail)).transpose()?;
+                    self.expire(Instant::now());
+                }
+                mail = self.line.mailbox.take() => self.read(mail)?,
+            }
+        }
+    }
+
+    /// An outcome that came with the last one from [`Session::next`].
+    pub fn next_ready(&mut self) -> Option<(Tag, Outcome)> {
+        self.ready.pop_front()
+    }
+
+    fn publish(
+        &mut self,
+        tag: Tag,
+        name: &str,
+        stamp: Option<wire::Stamp>,
+        payload: &[u8],
+    ) -> Result<(), Refusal> {
+        let (topic, now) = self.admit_publish(name, payload)?;
+        let (sent_at, salt) = match stamp {
+            Some(stamp) => (clock::check(Stamp(stamp.sent_at))?, stamp.salt),
+            None => (self.service.stamper.next(), 0),
+        };
+        let record = self.seal(&topic, sent_at, salt, payload)?;
+        let wait = Wait::Publish { tag, message: record.key(), key: None };
+        let call = self.begin(now, REQUEST_COST + payload.len(), wait)?;
+        self.outbox.push((call, Command::Publish(record)));
+        Ok(())
+    }
+
+    fn publish_with_key(
+        &mut self,
+        tag: Tag,
+        name: &str,
+        key: &[u8],
+        payload: &[u8],
+    ) -> Result<(), Refusal> {
+        if !(1..=MAX_KEY).contains(&key.len()) {
+            return Err(invalid(format!("an idempotency key is 1 to {MAX_KEY} bytes")));
+        }
+        let (topic, now) = self.admit_publish(name, payload)?;
+        let key = KeyId::new(&self.user.name, topic.id(), key);
+        let known = self.service.keys.claim(key, payload, &self.service.stamper)?;
+        let record = self.seal(&topic, known.sent_at, key.salt(), payload)?;
+        if let Some(copies) = &known.copies {
+            self.ready.push_back((tag, published(record.key(), copies)));
+            return Ok(());
+        }
+        let wait = Wait::Publish { tag, message: record.key(), key: Some(key) };
+        let call = self.begin(now, REQUEST_COST + payload.len(), wait)?;
+        if !self.service.keys.publish(key, &known, call, record) {
+            self.finish(call.number);
+            return Err(self.service.shed(Code::Overloaded, "this node's disk is busy; retry"));
+        }
+        Ok(())
+    }
+
+    fn admit_publish(&self, name: &str, payload: &[u8]) -> Result<(Topic, Instant), Refusal> {
+        if payload.len() > MAX_PAYLOAD {
+            return Err(too_large());
+        }
+        let now = self.admit()?;
+        Ok((topic(name)?, now))
+    }
+
+    fn seal(
+        &self,
+        topic: &Topic,
+        sent_at: Stamp,
+        salt: u32,
+        payload: &[u8],
+    ) -> Result<Record, Refusal> {
+        let (origin, sender) = (self.service.id, &*self.user.name);
+        topic.seal(Draft { origin, sent_at, salt, sender, payload }).map_err(invalid)
+    }
+
+    fn history(
+        &mut self,
+        tag: Tag,
+        name: &str,
+        start: wire::Start<'_>,
+        limit: usize,
+        partial: bool,
+    ) -> Result<(), Refusal> {
+        if !(1..=MAX_PAGE).contains(&limit) {
+            return Err(invalid(format!("limit must be from 1 to {MAX_PAGE}")));
+        }
+        let now = self.admit()?;
+        let topic = topic(name)?;
+        let start = match start {
+            wire::Start::Latest => Start::Latest,
+            wire::Start::Before(text) => Start::Before(cursor(text, &topic)?),
+            wire::Start::After(text) => Start::After(cursor(text, &topic)?),
+        };
+        let call =
+            self.begin(now, page_cost(limit), Wait::History { tag, topic: topic.clone() })?;
+        self.outbox.push((call, Command::History { topic, start, limit, partial }));
+        Ok(())
+    }
+
+    /// Charges one request to the user's rate. Returns the time.
+    pub(super) fn admit(&self) -> Result<Instant, Refusal> {
+        let now = Instant::now();
+        if self.user.rate.as_ref().is_some_and(|rate| !rate.allow(now)) {
+            return Err(self
+                .service
+                .shed(Code::Throttled, "this user is past their rate; slow down"));
+        }
+        if self.service.switch.is_stalled(now) {
+            return Err(self.service.shed(Code::Overloaded, "this node is busy; retry shortly"));
+        }
+        Ok(now)
+    }
+
+    pub(super) fn new_call(&mut self) -> Call {
+        self.next_number += 1;
+        self.line.call(self.next_number)
+    }
+
+    fn begin(&mut self, now: Instant, cost: usize, wait: Wait) -> Result<Call, Refusal> {
+        let call = self.new_call();
+        self.expect(call.number, now, cost, wait).map(|()| call)
+    }
+
+    /// Starts the clock on call `number`, and reserves `cost` bytes until it is answered.
+    pub(super) fn expect(
+        &mut self,
+        number: u64,
+        now: Instant,
+        cost: usize,
+        wait: Wait,
+    ) -> Result<(), Refusal> {
+        if cost > 0 && !self.in_flight.take(cost) {
+            let message = "this user has too many unanswered requests; retry shortly";
+            return Err(self.service.shed(Code::Overloaded, message));
+        }
+        self.pending.insert(number, Pending { deadline: now + DEADLINE, cost, wait });
+        Ok(())
+    }
+
+    pub(super) fn finish(&mut self, number: u64) -> Option<Wait> {
+        let pending = self.pending.remove(&number)?;
+        self.in_flight.give_back(pending.cost);
+        Some(pending.wait)
+    }
+
+    fn read(&mut self, mail: Result<Mail, Refusal>) -> Result<(), Refusal> {
+        let mail = mail.inspect_err(|reason| {
+            let dropped = u64::from(*reason == fell_behind());
+            self.service.totals.api_clients_dropped.fetch_add(dropped, Relaxed);
+        })?;
+        for (number, reply) in mail.replies {
+            match reply {
+                Reply::Published(Err(refusal))
+                | Reply::Page(Err(refusal))
+                | Reply::Subscribed(Err(refusal)) => self.fail(number, refused(refusal)),
+                Reply::Event(event) => self.on_event(number, *event),
+                reply => self.succeed(number, reply),
+            }
+        }
+        for (number, delivery) in mail.deliveries {
+            self.on_delivery(number, delivery);
+        }
+        for (number, refusal) in mail.refusals {
+            self.fail(number, refusal);
+        }
+        Ok(())
+    }
+
+    fn succeed(&mut self, number: u64, reply: Reply) {
+        // A call that was given up on is no longer pending.
+        let Some(wait) = self.finish(number) else { return };
+        match (wait, reply) {
+            (Wait::Publish { tag, message, key }, Reply::Published(Ok(receipt))) => {
+                if let Some(key) = key {
+                    self.service.keys.acknowledge(key, &receipt.copies);
+                }
+                self.ready.push_back((tag, published(message, &receipt.copies)));
+            }
+            (Wait::History { tag, topic }, Reply::Page(Ok(page))) => {
+                self.ready.push_back((tag, Outcome::Page(topic, Box::new(page))));
+            }
+            (Wait::Subscription, Reply::Page(Ok(page))) => self.on_backlog(number, page),
+            (Wait::Subscription, Reply::Subscribed(Ok(cursor))) => self.on_live(number, &cursor),
+            (_, reply) => unreachable!("the core answered another command with {reply:?}"),
+        }
+    }
+
+    pub(super) fn fail(&mut self, number: u64, refusal: Refusal) {
+        let tag = match self.finish(number) {
+            Some(Wait::Publish { tag, .. } | Wait::History { tag, .. }) => Some(tag),
+            Some(Wait::Subscription) | None => self.end_subscription(number),
+        };
+        if let Some(tag) = tag {
+            self.refuse(tag, refusal);
+        }
+    }
+
+    fn expire(&mut self, now: Instant) {
+        let overdue = self.pending.iter().filter(|(_, pending)| pending.deadline <= now);
+        for number in overdue.map(|(number, _)| *number).collect::<Vec<_>>() {
+            self.fail(number, too_late());
+        }
+        let earliest = self.pending.values().map(|pending| pending.deadline).min();
+        let next = earliest.unwrap_or(now + DEADLINE).max(now + SWEEP_INTERVAL);
+        self.sweep.as_mut().reset(next.into());
+        self.pending.shrink_to(2 * self.pending.len());
+    }
+}
+
+impl Drop for Session {
+    fn drop(&mut self) {
+        self.end_subscriptions();
+        self.flush();
+    }
+}
+
+pub(super) fn cursor(text: &str, topic: &Topic) -> Result<Cursor, Refusal> {
+    Cursor::decode(text, topic.id()).map_err(invalid)
+}
+
+pub(super) fn page_cost(limit: usize) -> usize {
+    REQUEST_COST * (1 + limit)
+}
+
+fn published(message: Key, copies: &[NodeId]) -> Outcome {
+    let copies = copies.iter().map(|store| Id(store.0)).collect();
+    Outcome::Published(Receipt { id: Id(message.id.0), sent_at: message.sent_at.0, copies })
+}

@@ -1,0 +1,191 @@
+//! A session's subscriptions.
+//!
+//! A fresh one listens to the [hub](super::hub). One that resumes first reads its backlog, a page
+//! at a time and no faster than the client, and then subscribes in the core from where it got to.
+
+use std::collections::VecDeque;
+use std::mem;
+use std::sync::Arc;
+use std::time::Instant;
+
+use base::Topic;
+use client::wire::Tag;
+use client::{Code, Refusal};
+use foldhash::HashMap;
+use mesh::{Command, Cursor, Event, Page, Start};
+
+use super::invalid;
+use super::limits::Lease;
+use super::session::{Outcome, Session, Wait, cursor, page_cost};
+use super::switch::Delivery;
+use super::topics::topic;
+
+const BACKLOG_PAGE: usize = 200;
+/// Backlogs of one session that are read at once. The others wait their turn.
+const MAX_READING: usize = 64;
+
+pub struct Subscriptions {
+    /// By the number that all of a subscription's calls carry.
+    all: HashMap<u64, Subscription>,
+    numbers: HashMap<Tag, u64>,
+    /// Backlogs to read on, and from where.
+    waiting: VecDeque<(u64, Cursor)>,
+    reading: usize,
+    lease: Lease,
+}
+
+struct Subscription {
+    tag: Tag,
+    topic: Topic,
+    stage: Stage,
+    /// The client has been told [`Outcome::Subscribed`].
+    announced: bool,
+}
+
+enum Stage {
+    Shared,
+    Waiting,
+    Reading(Box<Cursor>),
+    Own,
+}
+
+impl Subscriptions {
+    pub fn new(lease: Lease) -> Self {
+        let (all, numbers, waiting) = Default::default();
+        Self { all, numbers, waiting, reading: 0, lease }
+    }
+}
+
+impl Session {
+    pub(super) fn subscribe(
+        &mut self,
+        tag: Tag,
+        name: &str,
+        after: Option<&str>,
+    ) -> Result<(), Refusal> {
+        if self.subscriptions.numbers.contains_key(&tag) {
+            // A refusal always means that the tag's subscription is over.
+            self.unsubscribe(tag);
+            return Err(invalid("this tag was in use by a subscription, which has now ended"));
+        }
+        let now = self.admit()?;
+        let topic = topic(name)?;
+        let after = after.map(|text| cursor(text, &topic)).transpose()?;
+        if !self.subscriptions.lease.take(1) {
+            let message = "this user has too many subscriptions; end some";
+            return Err(self.service.shed(Code::Overloaded, message));
+        }
+        let call = self.new_call();
+        let stage = match after {
+            Some(cursor) => {
+                self.subscriptions.waiting.push_back((call.number, cursor));
+                Stage::Waiting
+            }
+            None => {
+                self.expect(call.number, now, 0, Wait::Subscription)?;
+                self.service.hub.join(&topic, call, &self.line.mailbox);
+                Stage::Shared
+            }
+        };
+        let subscription = Subscription { tag, topic, stage, announced: false };
+        self.subscriptions.all.insert(call.number, subscription);
+        self.subscriptions.numbers.insert(tag, call.number);
+        Ok(())
+    }
+
+    pub(super) fn unsubscribe(&mut self, tag: Tag) {
+        if let Some(&number) = self.subscriptions.numbers.get(&tag) {
+            self.finish(number);
+            self.end_subscription(number);
+        }
+    }
+
+    /// Returns the subscription's tag, unless it had ended already.
+    pub(super) fn end_subscription(&mut self, number: u64) -> Option<Tag> {
+        let subscriptions = &mut self.subscriptions;
+        let Subscription { tag, topic, stage, .. } = subscriptions.all.remove(&number)?;
+        subscriptions.numbers.remove(&tag);
+        subscriptions.lease.give_back(1);
+        let call = self.line.call(number);
+        match stage {
+            Stage::Shared => self.service.hub.leave(&topic, call),
+            Stage::Reading(_) => subscriptions.reading -= 1,
+            Stage::Own => self.outbox.push((call, Command::Unsubscribe)),
+            // Ended ones are skipped in their turn, and cleared out before they can pile up.
+            Stage::Waiting if subscriptions.waiting.len() > 2 * subscriptions.all.len() => {
+                subscriptions.waiting.retain(|(number, _)| subscriptions.all.contains_key(number));
+            }
+            Stage::Waiting => {}
+        }
+        Some(tag)
+    }
+
+    pub(super) fn end_subscriptions(&mut self) {
+        for number in mem::take(&mut self.subscriptions.numbers).into_values() {
+            self.end_subscription(number);
+        }
+    }
+
+    /// Asks for the next page of the backlogs whose turn it is. Returns whether there were any.
+    pub(super) fn read_backlogs(&mut self) -> bool {
+        let mut any = false;
+        while self.subscriptions.reading < MAX_READING
+            && let Some((number, cursor)) = self.subscriptions.waiting.pop_front()
+        {
+            let Some(subscription) = self.subscriptions.all.get_mut(&number) else { continue };
+            any = true;
+            subscription.stage = Stage::Reading(Box::new(cursor.clone()));
+            self.subscriptions.reading += 1;
+            let (topic, start) = (subscription.topic.clone(), Start::After(cursor));
+            let read = Command::History { topic, start, limit: BACKLOG_PAGE, partial: false };
+            self.step(number, page_cost(BACKLOG_PAGE), read);
+        }
+        any
+    }
+
+    pub(super) fn on_backlog(&mut self, number: u64, page: Page) {
+        let subscription = self.subscriptions.all.get_mut(&number).expect("it was pending");
+        let next = if page.more { Stage::Waiting } else { Stage::Own };
+        let Stage::Reading(from) = mem::replace(&mut subscription.stage, next) else {
+            unreachable!("only a backlog that is being read gets a page")
+        };
+        let (tag, topic) = (subscription.tag, subscription.topic.clone());
+        self.subscriptions.reading -= 1;
+        self.on_live(number, &from);
+        for (message, cursor) in page.messages.into_iter().zip(&page.cursors) {
+            self.ready.push_back((tag, Outcome::Event(Delivery::new(&topic, message, cursor))));
+        }
+        if page.more {
+            self.subscriptions.waiting.push_back((number, page.newer));
+        } else {
+            self.step(number, 0, Command::Subscribe { topic, after: Some(page.newer) });
+        }
+    }
+
+    pub(super) fn on_live(&mut self, number: u64, cursor: &Cursor) {
+        let subscription = self.subscriptions.all.get_mut(&number).expect("it was pending");
+        if !mem::replace(&mut subscription.announced, true) {
+            self.ready.push_back((subscription.tag, Outcome::Subscribed(cursor.encode())));
+        }
+    }
+
+    pub(super) fn on_event(&mut self, number: u64, event: Event) {
+        if let Some(Subscription { tag, topic, .. }) = self.subscriptions.all.get(&number) {
+            let delivery = Delivery::new(topic, event.message, &event.cursor);
+            self.ready.push_back((*tag, Outcome::Event(delivery)));
+        }
+    }
+
+    pub(super) fn on_delivery(&mut self, number: u64, delivery: Arc<Delivery>) {
+        if let Some(subscription) = self.subscriptions.all.get(&number) {
+            self.ready.push_back((subscription.tag, Outcome::Event(delivery)));
+        }
+    }
+
+    fn step(&mut self, number: u64, cost: usize, command: Command) {
+        match self.expect(number, Instant::now(), cost, Wait::Subscription) {
+            Ok(()) => self.outbox.push((self.line.call(number), command)),
+            Err(refusal) => self.fail(number, refusal),
+        }
+    }
+}
