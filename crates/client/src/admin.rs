@@ -1,4 +1,4 @@
-//! The plain HTTP calls: health, status and peers.
+//! The plain HTTP calls: health, status, peers and users.
 
 use std::collections::BTreeMap;
 
@@ -7,6 +7,7 @@ use http_body_util::{BodyExt, Full};
 use hyper::header::{AUTHORIZATION, HOST};
 use hyper::{Method, Request};
 use hyper_util::rt::TokioIo;
+use percent_encoding::{NON_ALPHANUMERIC, utf8_percent_encode};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use serde_json::{Map, Value};
@@ -64,6 +65,15 @@ pub struct Checkpoint {
     pub signatures: BTreeMap<NodeId, String>,
 }
 
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct User {
+    pub name: String,
+    /// Requests a second. `None` asks for the node's default.
+    pub rate: Option<u32>,
+    /// Requests at once, after a pause. `None` asks for one second's worth.
+    pub burst: Option<u32>,
+}
+
 impl Endpoint {
     /// `Ok` if the node is ready. Otherwise the error gives the reason.
     pub async fn health(&self) -> Result<(), Error> {
@@ -89,6 +99,30 @@ impl Endpoint {
     /// Makes a store leave the directory. [`Status::store`] shows the handoff.
     pub async fn leave(&self) -> Result<(), Error> {
         self.call(Method::POST, "/v1/leave", Vec::new()).await.map(drop)
+    }
+
+    pub async fn users(&self) -> Result<Vec<User>, Error> {
+        #[derive(Deserialize)]
+        struct List {
+            users: Vec<User>,
+        }
+        Ok(self.get::<List>("/v1/users").await?.users)
+    }
+
+    /// Returns the user's token, which the node cannot show again.
+    pub async fn create_user(&self, user: &User) -> Result<String, Error> {
+        #[derive(Deserialize)]
+        struct Created {
+            token: String,
+        }
+        let body = serde_json::to_vec(user).expect("a user encodes without error");
+        let body = self.call(Method::POST, "/v1/users", body).await?;
+        Ok(serde_json::from_slice::<Created>(&body).map_err(Error::protocol)?.token)
+    }
+
+    pub async fn revoke_user(&self, name: &str) -> Result<(), Error> {
+        let name = utf8_percent_encode(name, NON_ALPHANUMERIC);
+        self.call(Method::DELETE, &format!("/v1/users/{name}"), Vec::new()).await.map(drop)
     }
 
     async fn get<T: DeserializeOwned>(&self, path: &str) -> Result<T, Error> {

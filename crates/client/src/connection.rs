@@ -71,6 +71,15 @@ impl Sender {
     /// Queues a request. Nothing is sent before [`Sender::flush`].
     pub fn push(&mut self, tag: Tag, request: &Request<'_>) {
         wire::put(&mut self.frame, &(tag, request));
+        self.cut();
+    }
+
+    pub(crate) fn push_encoded(&mut self, item: &[u8]) {
+        self.frame.extend_from_slice(item);
+        self.cut();
+    }
+
+    fn cut(&mut self) {
         if self.frame.len() >= wire::FULL_FRAME {
             self.full.push_back(mem::take(&mut self.frame));
         }

@@ -1,16 +1,29 @@
 //! A client for a Ledgerpost node.
 //!
+//! - [`Client`] publishes, reads history and subscribes. It retries, reconnects and resumes.
 //! - [`connection`] pipelines raw operations, with no retries, for the highest rates.
-//! - [`Endpoint`] says where a node is, and asks for its health, status and peers.
+//! - [`Endpoint`] says where a node is, and makes the operator's calls.
+//!
+//! ```no_run
+#![doc = include_str!("../examples/bot.rs")]
+//! ```
 
 mod admin;
+mod client;
 pub mod connection;
 mod endpoint;
 mod error;
 mod id;
+mod link;
+mod message;
+mod subscription;
 pub mod wire;
 
-pub use admin::{Checkpoint, Peer, Status};
+pub use admin::{Checkpoint, Peer, Status, User};
+pub use client::Client;
 pub use endpoint::Endpoint;
 pub use error::{Code, Error, Refusal};
 pub use id::{Id, MessageId, NodeId};
+pub use message::{Message, Page};
+pub use subscription::Subscription;
+pub use wire::{Receipt, Start};

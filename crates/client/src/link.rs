@@ -1,0 +1,193 @@
+//! Shares one connection among many tasks. When it breaks, everything on it fails.
+
+use std::collections::HashMap;
+use std::sync::{Arc, Mutex, MutexGuard};
+use std::time::Instant;
+
+use tokio::sync::mpsc;
+use tokio::task::AbortHandle;
+
+use crate::connection::{self, Receiver, Sender};
+use crate::endpoint::PATIENCE;
+use crate::wire::{self, Answer, CONNECTION, HEARTBEAT, Receipt, Request, Tag};
+use crate::{Endpoint, Error, Message, Page, Refusal};
+
+/// A subscription with more unread messages is ended, so that it holds up nothing else.
+const MAX_UNREAD: usize = 1024;
+
+pub enum Reply {
+    Published(Receipt),
+    Page(Page),
+    Subscribed(String),
+    Event(Message, String),
+}
+
+pub struct Link {
+    shared: Arc<Shared>,
+    task: AbortHandle,
+}
+
+struct Shared {
+    /// Encoded requests. Each has a task waiting for it, which bounds the queue.
+    outbox: mpsc::UnboundedSender<Vec<u8>>,
+    state: Mutex<State>,
+}
+
+struct State {
+    waiters: HashMap<Tag, mpsc::Sender<Result<Reply, Refusal>>>,
+    last_tag: Tag,
+    /// The node's clock in its last greeting, and when that arrived.
+    clock: (u64, Instant),
+    failure: Option<Error>,
+}
+
+impl Link {
+    pub async fn open(endpoint: &Endpoint) -> Result<Self, Error> {
+        let (sender, receiver, hello) = connection::open(endpoint).await?;
+        let (outbox, requests) = mpsc::unbounded_channel();
+        let clock = (hello.now, Instant::now());
+        let state = State { waiters: HashMap::new(), last_tag: CONNECTION, clock, failure: None };
+        let shared = Arc::new(Shared { outbox, state: Mutex::new(state) });
+        let task = tokio::spawn(shared.clone().run(sender, receiver, requests)).abort_handle();
+        Ok(Self { shared, task })
+    }
+
+    pub fn is_broken(&self) -> bool {
+        self.shared.state().failure.is_some()
+    }
+
+    /// The node's clock, as far as it can be known.
+    pub fn now(&self) -> u64 {
+        let (then, read_at) = self.shared.state().clock;
+        then.saturating_add(read_at.elapsed().as_micros() as u64)
+    }
+
+    /// Sends `request`, and waits for its first reply. The exchange has those that follow.
+    pub async fn call(self: Arc<Self>, request: &Request<'_>) -> Result<(Reply, Exchange), Error> {
+        let (waiter, replies) = mpsc::channel(MAX_UNREAD);
+        let tag = {
+            let mut state = self.shared.state();
+            state.failure.clone().map_or(Ok(()), Err)?;
+            state.last_tag += 1;
+            let tag = state.last_tag;
+            state.waiters.insert(tag, waiter);
+            tag
+        };
+        self.shared.send(tag, request);
+        let is_subscription = matches!(request, Request::Subscribe { .. });
+        let mut exchange = Exchange { link: self, tag, is_subscription, replies };
+        let Ok(first) = tokio::time::timeout(PATIENCE, exchange.next()).await else {
+            let error = Error::connection("no answer in time");
+            exchange.link.task.abort();
+            exchange.link.shared.fail(error.clone());
+            return Err(error);
+        };
+        Ok((first?, exchange))
+    }
+}
+
+impl Drop for Link {
+    fn drop(&mut self) {
+        self.task.abort();
+    }
+}
+
+/// The replies to one request.
+pub struct Exchange {
+    link: Arc<Link>,
+    tag: Tag,
+    is_subscription: bool,
+    replies: mpsc::Receiver<Result<Reply, Refusal>>,
+}
+
+impl Exchange {
+    pub async fn next(&mut self) -> Result<Reply, Error> {
+        match self.replies.recv().await {
+            Some(reply) => Ok(reply?),
+            None => {
+                let failure = self.link.shared.state().failure.clone();
+                Err(failure.unwrap_or_else(|| Error::connection("too much was left unread")))
+            }
+        }
+    }
+}
+
+impl Drop for Exchange {
+    fn drop(&mut self) {
+        let was_open = self.link.shared.state().waiters.remove(&self.tag).is_some();
+        if was_open && self.is_subscription {
+            self.link.shared.send(self.tag, &Request::Unsubscribe);
+        }
+    }
+}
+
+impl Shared {
+    fn state(&self) -> MutexGuard<'_, State> {
+        self.state.lock().expect("nothing panics while it holds the lock")
+    }
+
+    fn send(&self, tag: Tag, request: &Request<'_>) {
+        let mut item = Vec::new();
+        wire::put(&mut item, &(tag, request));
+        // If the link is broken, the waiter hears of it through its own channel.
+        let _ = self.outbox.send(item);
+    }
+
+    fn fail(&self, error: Error) {
+        let mut state = self.state();
+        state.failure.get_or_insert(error);
+        state.waiters.clear();
+    }
+
+    async fn run(
+        self: Arc<Self>,
+        mut sender: Sender,
+        mut receiver: Receiver,
+        mut requests: mpsc::UnboundedReceiver<Vec<u8>>,
+    ) {
+        let write = async {
+            let mut items = Vec::new();
+            while requests.recv_many(&mut items, usize::MAX).await > 0 {
+                items.drain(..).for_each(|item| sender.push_encoded(&item));
+                sender.flush().await?;
+            }
+            Ok(())
+        };
+        if let Err(error) = tokio::try_join!(write, self.read(&mut receiver)) {
+            self.fail(error);
+        }
+    }
+
+    async fn read(&self, receiver: &mut Receiver) -> Result<(), Error> {
+        loop {
+            let batch = tokio::time::timeout(HEARTBEAT + PATIENCE, receiver.next()).await;
+            let batch = batch.map_err(|_| Error::connection("the node has fallen silent"))??;
+            batch.answers().try_for_each(|item| self.dispatch(item?))?;
+            // Lets subscribers on this thread read before more is heaped on them.
+            tokio::task::yield_now().await;
+        }
+    }
+
+    fn dispatch(&self, (tag, answer): (Tag, Answer<'_>)) -> Result<(), Error> {
+        let reply = match answer {
+            Answer::Hello(hello) => {
+                self.state().clock = (hello.now, Instant::now());
+                return Ok(());
+            }
+            Answer::Refused(refusal) if tag == CONNECTION => return Err(refusal.into()),
+            Answer::Refused(refusal) => Err(refusal),
+            Answer::Published(receipt) => Ok(Reply::Published(receipt)),
+            Answer::Page(page) => Ok(Reply::Page(page.into())),
+            Answer::Subscribed { cursor } => Ok(Reply::Subscribed(cursor.to_owned())),
+            Answer::Event { message, cursor } => {
+                Ok(Reply::Event(message.into(), cursor.to_owned()))
+            }
+        };
+        let mut state = self.state();
+        if state.waiters.get(&tag).is_some_and(|waiter| waiter.try_send(reply).is_err()) {
+            state.waiters.remove(&tag);
+            self.send(tag, &Request::Unsubscribe);
+        }
+        Ok(())
+    }
+}
