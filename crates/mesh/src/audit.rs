@@ -6,9 +6,9 @@ use base::{COPIES, Instant, Key, MAX_RECORD, Map, NodeId, Record, TopicId};
 use ledger::Evidence;
 
 use crate::core::Core;
+use crate::errand::{Errand, Purpose, Whom};
 use crate::frame::{Finding, Found, Question, Read, Work};
 use crate::machine::LinkId;
-use crate::quorum::{Errand, Purpose, Whom};
 
 const PATIENCE: Duration = Duration::from_secs(4);
 /// Decoys are as long as the middle of real messages.

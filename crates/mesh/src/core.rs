@@ -16,6 +16,7 @@ use crate::audit::Audits;
 use crate::channel::Channel;
 use crate::cursor::Marks;
 use crate::dial::Dials;
+use crate::errand::Errand;
 use crate::follow::Followers;
 use crate::forward::{Outcome, Owner};
 use crate::frame::Frame;
@@ -26,7 +27,6 @@ use crate::machine::{Input, LinkId, Machine, Output, Setup};
 use crate::overlay::Overlay;
 use crate::pace::Pace;
 use crate::proof::KeyCache;
-use crate::quorum::Errand;
 use crate::saved::{Saved, Saving, Shelf};
 use crate::window::Window;
 

@@ -81,7 +81,6 @@ impl Core {
         self.gossip.link_up(now, peer, hello.directory);
         if let Some(keeper) = &mut self.keeper {
             keeper.replica.link_up(self.now, peer);
-            self.gossip.pardon(now, peer);
         }
         greeting.early.into_iter().for_each(|frame| self.on_frame(id, frame));
     }

@@ -8,10 +8,10 @@ use store::Direction;
 use crate::api::{Call, DEADLINE, MAX_PAGE, Page, Reply, Start};
 use crate::core::Core;
 use crate::cursor::{self, Cursor, Marks};
+use crate::errand::{Errand, Purpose, Whom};
 use crate::frame::{Finding, Found, MAX_ANSWER, Question, Read, ShortId, Work};
 use crate::late::{Late, correct_for_skew};
 use crate::merge::{Merged, merge};
-use crate::quorum::{Errand, Purpose, Whom};
 
 /// A page stops growing at this many record bytes.
 const MAX_PAGE_BYTES: usize = 4 << 20;

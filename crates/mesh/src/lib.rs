@@ -4,7 +4,7 @@
 //!
 //! | node | modules |
 //! |---|---|
-//! | origin | `publish`, `quorum` (whom to ask, and hedging), `forward` |
+//! | origin | `publish`, `quorum` (whom to ask), `hedge`, `forward` |
 //! | each relay | `relay` (admission), `forward`, `route` |
 //! | each keeper | `relay`, `keeper` (lock, disk, proof), `feed` |
 //!
@@ -18,12 +18,14 @@ mod core;
 mod cursor;
 mod delivery;
 mod dial;
+mod errand;
 mod feed;
 mod follow;
 mod forward;
 pub mod frame;
 mod grid;
 mod handshake;
+mod hedge;
 mod history;
 mod keeper;
 mod late;

@@ -74,6 +74,7 @@ impl Core {
             }
             replica::Action::Save(value) => self.save(Shelf::Replica, &[], Some(value)),
             replica::Action::VoteOut(store) => self.gossip.vote_out(now, store),
+            replica::Action::Pardon(store) => self.gossip.pardon(now, store),
             replica::Action::Reconcile(peer) => self.gossip.reconcile(now, peer),
             replica::Action::Changed => {
                 self.review_feeds();

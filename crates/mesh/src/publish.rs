@@ -4,8 +4,8 @@ use base::{Record, Refusal};
 
 use crate::api::{Call, DEADLINE, Published, Reply};
 use crate::core::Core;
+use crate::errand::{Errand, Purpose, Whom};
 use crate::frame::Work;
-use crate::quorum::{Errand, Purpose, Whom};
 
 impl Core {
     pub(crate) fn publish(&mut self, call: Call, record: Record) {

@@ -1,19 +1,17 @@
-//! This node's own work: asking a topic's keepers until enough have answered, with hedging.
+//! This node's own work: asking a topic's keepers until enough have answered.
 
 use std::time::Duration;
 
 use arrayvec::ArrayVec;
-use base::{COPIES, GROUP, Instant, NodeId, Refusal, codec};
+use base::{COPIES, GROUP, NodeId, Refusal, codec};
 use ledger::Evidence;
 use membership::View;
 
-use crate::api::Call;
-use crate::audit::Audit;
 use crate::core::{Core, Timer};
-use crate::cursor::Marks;
-use crate::forward::{Failed, Leg, Legs, Order, Owner, Proven, Ways, blames_keeper, slots_of};
-use crate::frame::{Attempt, Finding, MAX_RELAYS, Path, ShortId, Work};
-use crate::history::Paging;
+use crate::errand::{Asked, Errand, Purpose, Relay, State, Whom};
+use crate::forward::{Failed, Leg, Legs, Order, Owner, Proven, Ways, slots_of};
+use crate::frame::{Attempt, MAX_RELAYS, Path, ShortId, Work};
+use crate::hedge::{MAX_PAUSE, QUICK_ATTEMPTS, RETRY_PAUSE};
 use crate::link::LOCAL;
 use crate::machine::LinkId;
 use crate::proof::Subject;
@@ -21,135 +19,6 @@ use crate::proof::Subject;
 /// Proofs count together only if asked for this recently. A store that restarts waits as long
 /// before it catches up, so a copy that it lost with its disk is never one of three.
 pub const PROOF_LIFE: Duration = Duration::from_secs(3);
-/// Attempts that follow a refusal at once. Later ones wait.
-const QUICK_ATTEMPTS: u8 = 4;
-const RETRY_PAUSE: Duration = Duration::from_millis(100);
-const MAX_PAUSE: Duration = Duration::from_secs(1);
-/// Refusals for debt or overload after which trying again would only add to the trouble.
-const MAX_REBUFFS: u8 = 6;
-
-/// Who waits for an errand.
-pub enum Purpose {
-    Publish(Call),
-    History(Box<Paging>),
-    /// Tests this neighbour by asking through it first.
-    Probe(LinkId),
-    Audit(Box<Audit>),
-}
-
-/// Which keepers to ask.
-#[derive(Default)]
-pub enum Whom {
-    /// Any quorum, homes first.
-    #[default]
-    Any,
-    /// Any quorum, starting with the keepers that have a mark.
-    Prefer(Box<Marks>),
-    /// All of these, and no others.
-    Exactly(Vec<NodeId>),
-}
-
-pub struct Errand {
-    pub purpose: Purpose,
-    pub work: Work,
-    whom: Whom,
-    pub view: View,
-    /// The group, in rank order. A keeper's rank is its slot.
-    pub keepers: ArrayVec<Asked, GROUP>,
-    pub findings: Vec<(NodeId, Finding)>,
-    /// Links crossed by the newest proof.
-    pub hops: u8,
-    need: usize,
-    attempts: u8,
-    rebuffs: u8,
-    reason: Refusal,
-    /// First hops that have let this errand down.
-    avoid: ArrayVec<LinkId, 4>,
-    /// The relay of the latest attempt.
-    relay: Option<Relay>,
-    /// An earlier relay that proved nothing, though it had only the last hop to make.
-    suspect: Option<Relay>,
-    started: Instant,
-    deadline: Instant,
-    wake: Instant,
-}
-
-#[derive(Clone, Copy)]
-struct Relay {
-    link: LinkId,
-    slots: u8,
-    refused: bool,
-}
-
-#[derive(Clone, Copy)]
-pub struct Asked {
-    pub id: NodeId,
-    /// When the attempt that it proved was made.
-    pub proven: Option<Instant>,
-    state: State,
-    /// How often it has failed this errand.
-    strikes: u8,
-}
-
-#[derive(Clone, Copy, PartialEq, Eq)]
-enum State {
-    Idle,
-    Pending,
-    /// Still pending, but no longer counted on.
-    Slow,
-    /// Asking it again would not help.
-    Out,
-}
-
-impl Errand {
-    pub fn new(purpose: Purpose, work: Work, whom: Whom, deadline: Instant) -> Self {
-        Self {
-            purpose,
-            work,
-            whom,
-            view: View(0),
-            keepers: ArrayVec::new(),
-            findings: Vec::new(),
-            hops: 0,
-            need: 0,
-            attempts: 0,
-            rebuffs: 0,
-            reason: Refusal::Unreachable,
-            avoid: ArrayVec::new(),
-            relay: None,
-            suspect: None,
-            started: Instant::default(),
-            deadline,
-            wake: Instant::default(),
-        }
-    }
-
-    fn count(&self, test: impl Fn(&Asked) -> bool) -> usize {
-        self.keepers.iter().filter(|keeper| test(keeper)).count()
-    }
-
-    fn in_slots(&mut self, slots: u8) -> impl Iterator<Item = &mut Asked> {
-        self.keepers
-            .iter_mut()
-            .enumerate()
-            .filter(move |(rank, _)| slots >> rank & 1 == 1)
-            .map(|it| it.1)
-    }
-
-    fn shun(&mut self, link: LinkId) {
-        if link != LOCAL && !self.avoid.contains(&link) {
-            if self.avoid.is_full() {
-                self.avoid.remove(0);
-            }
-            self.avoid.push(link);
-        }
-    }
-
-    fn is_hopeless(&self) -> bool {
-        let possible = self.count(|keeper| keeper.state != State::Out);
-        self.rebuffs >= MAX_REBUFFS || (!self.keepers.is_empty() && possible < self.need)
-    }
-}
 
 /// How many of a group of `keepers` must answer a read, so that it meets every write.
 pub fn read_quorum(keepers: usize) -> usize {
@@ -167,7 +36,7 @@ impl Core {
     }
 
     /// Asks as many more keepers as the errand lacks, and sets its timer.
-    fn attempt(&mut self, number: u64) {
+    pub(crate) fn attempt(&mut self, number: u64) {
         let Some(mut errand) = self.errands.lend(number) else { return };
         self.follow_view(&mut errand);
         let ranks = self.choose_keepers(&errand);
@@ -183,7 +52,7 @@ impl Core {
         self.errands.restore(number, errand);
     }
 
-    fn wake_errand(&mut self, number: u64, errand: &mut Errand, wait: Duration) {
+    pub(crate) fn wake_errand(&mut self, number: u64, errand: &mut Errand, wait: Duration) {
         errand.wake = errand.deadline.min(self.now.instant + wait);
         self.timers.set(errand.wake, Timer::Errand(number));
     }
@@ -326,100 +195,7 @@ impl Core {
         Ok(errand.count(|keeper| keeper.proven.is_some()) >= errand.need)
     }
 
-    fn take_refusal(&mut self, number: u64, via: LinkId, Failed { slots, reason }: Failed) {
-        let Some(mut errand) = self.errands.lend(number) else { return };
-        // A relay that turns down several keepers at once is more likely at fault than they are.
-        let keeper_at_fault = blames_keeper(reason) && (slots.count_ones() == 1 || via == LOCAL);
-        let direct = errand.relay.is_none_or(|relay| relay.link != via);
-        for keeper in errand.in_slots(slots).filter(|keeper| keeper.state != State::Out) {
-            let lasting = matches!(reason, Refusal::Full | Refusal::BadClock);
-            keeper.state = if lasting { State::Out } else { State::Idle };
-            keeper.strikes = keeper.strikes.saturating_add((keeper_at_fault || direct).into());
-            if keeper_at_fault {
-                self.pace.doubt(self.now.instant, keeper.id);
-            }
-        }
-        if !keeper_at_fault {
-            errand.shun(via);
-            if let Some(relay) = errand.relay.take_if(|relay| relay.link == via) {
-                self.suspect(&mut errand, Relay { refused: true, ..relay });
-            }
-        }
-        if reason == Refusal::StaleView
-            && let Some(link) = self.links.open.get(&via)
-        {
-            self.gossip.reconcile(self.now.instant, link.peer);
-        }
-        errand.rebuffs += u8::from(!blames_keeper(reason));
-        // Having run out of ways to try says less than what the ways that we tried said.
-        if reason != Refusal::Unreachable || errand.rebuffs == 0 {
-            errand.reason = reason;
-        }
-        let (hopeless, quick, reason) =
-            (errand.is_hopeless(), errand.attempts < QUICK_ATTEMPTS, errand.reason);
-        if !hopeless && !quick {
-            let pause =
-                (RETRY_PAUSE * u32::from(errand.attempts - QUICK_ATTEMPTS + 1)).min(MAX_PAUSE);
-            if self.now.instant + pause < errand.wake {
-                self.wake_errand(number, &mut errand, pause);
-            }
-        }
-        self.errands.restore(number, errand);
-        if hopeless {
-            self.end(number, Err(reason));
-        } else if quick {
-            self.attempt(number);
-        }
-    }
-
-    /// Remembers a relay that proved nothing, if it could have finished the work alone.
-    fn suspect(&self, errand: &mut Errand, relay: Relay) {
-        let position = errand.work.topic().prefix();
-        let last_hop =
-            self.links.open.get(&relay.link).is_some_and(|link| link.cell.distance(position) == 0);
-        if last_hop && relay.slots.count_ones() > 1 {
-            errand.suspect.get_or_insert(relay);
-        }
-    }
-
-    /// Whether the timer of errand `number` is still the one set for `at`.
-    pub(crate) fn errand_wakes_at(&mut self, number: u64, at: Instant) -> bool {
-        self.errands.get_mut(number).is_some_and(|errand| errand.wake == at)
-    }
-
-    /// Hedges: takes another path if the relay has shown nothing, and else turns to spare keepers.
-    pub(crate) fn on_errand_timer(&mut self, number: u64) {
-        let Some(mut errand) = self.errands.lend(number) else { return };
-        let (expired, reason) = (self.now.instant >= errand.deadline, errand.reason);
-        self.counters.hedges +=
-            u64::from(errand.count(|keeper| keeper.state == State::Pending) > 0);
-        if let Some(relay) = errand.relay.take() {
-            for keeper in
-                errand.in_slots(relay.slots).filter(|keeper| keeper.state == State::Pending)
-            {
-                keeper.state = State::Idle;
-                keeper.strikes =
-                    keeper.strikes.saturating_add((relay.slots.count_ones() == 1).into());
-            }
-            errand.shun(relay.link);
-            self.suspect(&mut errand, relay);
-            if let Some(link) = self.links.open.get_mut(&relay.link) {
-                link.score.failed();
-            }
-        }
-        for keeper in &mut errand.keepers {
-            // Asking again over the same link would only queue behind the first request.
-            let direct = keeper.id == self.id || self.links.ready_to(&keeper.id).is_some();
-            if keeper.state == State::Pending {
-                keeper.state = if direct { State::Slow } else { State::Idle };
-                keeper.strikes = keeper.strikes.saturating_add(1);
-            }
-        }
-        self.errands.restore(number, errand);
-        if expired { self.end(number, Err(reason)) } else { self.attempt(number) }
-    }
-
-    fn end(&mut self, number: u64, result: Result<(), Refusal>) {
+    pub(crate) fn end(&mut self, number: u64, result: Result<(), Refusal>) {
         let Some(mut errand) = self.errands.remove(number) else { return };
         if result.is_ok() {
             let now = self.now.instant;

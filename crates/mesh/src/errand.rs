@@ -1,0 +1,139 @@
+//! The state of one piece of this node's own work, across all its attempts.
+
+use arrayvec::ArrayVec;
+use base::{GROUP, Instant, NodeId, Refusal};
+use membership::View;
+
+use crate::api::Call;
+use crate::audit::Audit;
+use crate::cursor::Marks;
+use crate::frame::{Finding, Work};
+use crate::history::Paging;
+use crate::link::LOCAL;
+use crate::machine::LinkId;
+
+/// Refusals for debt or overload after which trying again would only add to the trouble.
+const MAX_REBUFFS: u8 = 6;
+
+/// Who waits for an errand.
+pub enum Purpose {
+    Publish(Call),
+    History(Box<Paging>),
+    /// Tests this neighbour by asking through it first.
+    Probe(LinkId),
+    Audit(Box<Audit>),
+}
+
+/// Which keepers to ask.
+#[derive(Default)]
+pub enum Whom {
+    /// Any quorum, homes first.
+    #[default]
+    Any,
+    /// Any quorum, starting with the keepers that have a mark.
+    Prefer(Box<Marks>),
+    /// All of these, and no others.
+    Exactly(Vec<NodeId>),
+}
+
+pub struct Errand {
+    pub purpose: Purpose,
+    pub work: Work,
+    pub whom: Whom,
+    pub view: View,
+    /// The group, in rank order. A keeper's rank is its slot.
+    pub keepers: ArrayVec<Asked, GROUP>,
+    pub findings: Vec<(NodeId, Finding)>,
+    /// Links crossed by the newest proof.
+    pub hops: u8,
+    pub need: usize,
+    pub attempts: u8,
+    pub rebuffs: u8,
+    pub reason: Refusal,
+    /// First hops that have let this errand down.
+    pub avoid: ArrayVec<LinkId, 4>,
+    /// The relay of the latest attempt.
+    pub relay: Option<Relay>,
+    /// An earlier relay that proved nothing, though it had only the last hop to make.
+    pub suspect: Option<Relay>,
+    pub started: Instant,
+    pub deadline: Instant,
+    pub wake: Instant,
+}
+
+#[derive(Clone, Copy)]
+pub struct Relay {
+    pub link: LinkId,
+    pub slots: u8,
+    pub refused: bool,
+}
+
+#[derive(Clone, Copy)]
+pub struct Asked {
+    pub id: NodeId,
+    /// When the attempt that it proved was made.
+    pub proven: Option<Instant>,
+    pub state: State,
+    /// How often it has failed this errand.
+    pub strikes: u8,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum State {
+    Idle,
+    Pending,
+    /// Still pending, but no longer counted on.
+    Slow,
+    /// Asking it again would not help.
+    Out,
+}
+
+impl Errand {
+    pub fn new(purpose: Purpose, work: Work, whom: Whom, deadline: Instant) -> Self {
+        Self {
+            purpose,
+            work,
+            whom,
+            view: View(0),
+            keepers: ArrayVec::new(),
+            findings: Vec::new(),
+            hops: 0,
+            need: 0,
+            attempts: 0,
+            rebuffs: 0,
+            reason: Refusal::Unreachable,
+            avoid: ArrayVec::new(),
+            relay: None,
+            suspect: None,
+            started: Instant::default(),
+            deadline,
+            wake: Instant::default(),
+        }
+    }
+
+    pub fn count(&self, test: impl Fn(&Asked) -> bool) -> usize {
+        self.keepers.iter().filter(|keeper| test(keeper)).count()
+    }
+
+    pub fn in_slots(&mut self, slots: u8) -> impl Iterator<Item = &mut Asked> {
+        self.keepers
+            .iter_mut()
+            .enumerate()
+            .filter(move |(rank, _)| slots >> rank & 1 == 1)
+            .map(|it| it.1)
+    }
+
+    pub fn shun(&mut self, link: LinkId) {
+        if link != LOCAL && !self.avoid.contains(&link) {
+            if self.avoid.is_full() {
+                self.avoid.remove(0);
+            }
+            self.avoid.push(link);
+        }
+    }
+
+    pub fn is_hopeless(&self) -> bool {
+        let possible = self.count(|keeper| keeper.state != State::Out);
+        self.rebuffs >= MAX_REBUFFS || (!self.keepers.is_empty() && possible < self.need)
+    }
+}

@@ -1,0 +1,116 @@
+//! What an errand does when a keeper or a path refuses, or is slow.
+
+use std::time::Duration;
+
+use base::{Instant, Refusal};
+
+use crate::core::Core;
+use crate::errand::{Errand, Relay, State};
+use crate::forward::{Failed, blames_keeper};
+use crate::link::LOCAL;
+use crate::machine::LinkId;
+
+/// Attempts that follow a refusal at once. Later ones wait.
+pub const QUICK_ATTEMPTS: u8 = 4;
+pub const RETRY_PAUSE: Duration = Duration::from_millis(100);
+pub const MAX_PAUSE: Duration = Duration::from_secs(1);
+
+impl Core {
+    pub(crate) fn take_refusal(
+        &mut self,
+        number: u64,
+        via: LinkId,
+        Failed { slots, reason }: Failed,
+    ) {
+        let Some(mut errand) = self.errands.lend(number) else { return };
+        // A relay that turns down several keepers at once is more likely at fault than they are.
+        let keeper_at_fault = blames_keeper(reason) && (slots.count_ones() == 1 || via == LOCAL);
+        let direct = errand.relay.is_none_or(|relay| relay.link != via);
+        for keeper in errand.in_slots(slots).filter(|keeper| keeper.state != State::Out) {
+            let lasting = matches!(reason, Refusal::Full | Refusal::BadClock);
+            keeper.state = if lasting { State::Out } else { State::Idle };
+            keeper.strikes = keeper.strikes.saturating_add((keeper_at_fault || direct).into());
+            if keeper_at_fault {
+                self.pace.doubt(self.now.instant, keeper.id);
+            }
+        }
+        if !keeper_at_fault {
+            errand.shun(via);
+            if let Some(relay) = errand.relay.take_if(|relay| relay.link == via) {
+                self.suspect(&mut errand, Relay { refused: true, ..relay });
+            }
+        }
+        if reason == Refusal::StaleView
+            && let Some(link) = self.links.open.get(&via)
+        {
+            self.gossip.reconcile(self.now.instant, link.peer);
+        }
+        errand.rebuffs += u8::from(!blames_keeper(reason));
+        // Having run out of ways to try says less than what the ways that we tried said.
+        if reason != Refusal::Unreachable || errand.rebuffs == 0 {
+            errand.reason = reason;
+        }
+        let (hopeless, quick, reason) =
+            (errand.is_hopeless(), errand.attempts < QUICK_ATTEMPTS, errand.reason);
+        if !hopeless && !quick {
+            let pause =
+                (RETRY_PAUSE * u32::from(errand.attempts - QUICK_ATTEMPTS + 1)).min(MAX_PAUSE);
+            if self.now.instant + pause < errand.wake {
+                self.wake_errand(number, &mut errand, pause);
+            }
+        }
+        self.errands.restore(number, errand);
+        if hopeless {
+            self.end(number, Err(reason));
+        } else if quick {
+            self.attempt(number);
+        }
+    }
+
+    /// Remembers a relay that proved nothing, if it could have finished the work alone.
+    fn suspect(&self, errand: &mut Errand, relay: Relay) {
+        let position = errand.work.topic().prefix();
+        let last_hop =
+            self.links.open.get(&relay.link).is_some_and(|link| link.cell.distance(position) == 0);
+        if last_hop && relay.slots.count_ones() > 1 {
+            errand.suspect.get_or_insert(relay);
+        }
+    }
+
+    /// Whether the timer of errand `number` is still the one set for `at`.
+    pub(crate) fn errand_wakes_at(&mut self, number: u64, at: Instant) -> bool {
+        self.errands.get_mut(number).is_some_and(|errand| errand.wake == at)
+    }
+
+    /// Hedges: takes another path if the relay has shown nothing, and else turns to spare keepers.
+    pub(crate) fn on_errand_timer(&mut self, number: u64) {
+        let Some(mut errand) = self.errands.lend(number) else { return };
+        let (expired, reason) = (self.now.instant >= errand.deadline, errand.reason);
+        self.counters.hedges +=
+            u64::from(errand.count(|keeper| keeper.state == State::Pending) > 0);
+        if let Some(relay) = errand.relay.take() {
+            for keeper in
+                errand.in_slots(relay.slots).filter(|keeper| keeper.state == State::Pending)
+            {
+                keeper.state = State::Idle;
+                keeper.strikes =
+                    keeper.strikes.saturating_add((relay.slots.count_ones() == 1).into());
+            }
+            errand.shun(relay.link);
+            self.suspect(&mut errand, relay);
+            if let Some(link) = self.links.open.get_mut(&relay.link) {
+                link.score.failed();
+            }
+        }
+        for keeper in &mut errand.keepers {
+            // Asking again over the same link would only queue behind the first request.
+            let direct = keeper.id == self.id || self.links.ready_to(&keeper.id).is_some();
+            if keeper.state == State::Pending {
+                keeper.state = if direct { State::Slow } else { State::Idle };
+                keeper.strikes = keeper.strikes.saturating_add(1);
+            }
+        }
+        self.errands.restore(number, errand);
+        if expired { self.end(number, Err(reason)) } else { self.attempt(number) }
+    }
+}

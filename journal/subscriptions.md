@@ -1,0 +1,36 @@
+# Live delivery without a leader, and paying for it
+
+**Problem.** A write reaches any three of five keepers, so no single keeper sees every message. A relay cannot
+open a record, so it cannot tell a real delivery from a forged one, and yet a liar must gain nothing. The
+headline workload has about 250,000 subscriptions, so anything periodic for each one is too dear. These options
+were weighed on paper.
+
+**Seeing everything.**
+
+| option | cost |
+|---|---|
+| follow one keeper, and check with a quorum read every few seconds | about 10,000 more reads a second in the headline workload, five times its own reads |
+| follow three keepers from the subscriber | each message crosses every hop three times |
+| **merge three feeds at the node next to the keepers** | three copies on the last hop only |
+
+Each delivery carries the marks that its stream has reached, so a subscriber always holds a valid cursor without
+ever reading. When a source fails, the whole branch ends and each subscriber reads from its cursor. Mending the
+branch in place would save those reads, but would need a second gap-filling mechanism in relays, which cannot
+open what they would fetch.
+
+**Paying.**
+
+| option | trouble |
+|---|---|
+| owe on arrival | a liar invents records and is paid by an honest relay, which its subscriber then does not pay |
+| a MAC under a key that relays learn | the liar is a relay too |
+| the keeper signs each delivery | 15 µs to sign and 32 µs a hop to check, for each message |
+| **owe on a receipt from below** | about three bytes a delivery, sent twice a second |
+
+A subscriber that withholds receipts gains nothing: unconfirmed deliveries count against its limit as failed attempts.
+
+**Replays.** A node remembers 20 s of each topic. Anything older is a replay or comes from a slow clock. It is
+not paid for and not shown; the subscriber reads from its cursor, and the keepers settle which it was.
+
+**What is left.** A relay that serves requests well and silently drops deliveries is not caught, since quiet and
+withheld look alike. History stays whole.
