@@ -236,7 +236,7 @@ impl Core {
     /// Either a pause is over, or a source has been too slow to start.
     pub(crate) fn on_channel_timer(&mut self, topic: TopicId) {
         self.with_channel(topic, |core, channel| {
-            match channel.sources.iter().find(|it| it.next_seq == 0) {
+            match channel.sources.iter().min_by_key(|it| it.next_seq) {
                 Some(slow) => core.lose_source(channel, slow.link, Refusal::Unreachable),
                 None => core.connect(channel),
             }
