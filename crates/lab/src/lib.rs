@@ -1,5 +1,6 @@
 //! Local clusters, load, adversaries and the promise checker.
 
+pub mod adversary;
 pub mod checker;
 mod payload;
 pub mod plan;

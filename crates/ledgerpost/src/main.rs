@@ -2,6 +2,7 @@
 
 mod inspect;
 mod run_node;
+mod simulate;
 
 use std::process::ExitCode;
 
@@ -19,6 +20,8 @@ struct Cli {
 enum Command {
     /// Runs one node in the foreground.
     Node(run_node::Args),
+    /// Runs a workload, or random faults, on the real core in simulated time.
+    Sim(simulate::Args),
     /// Looks at a stopped node's data.
     Inspect(inspect::Args),
 }
@@ -26,6 +29,7 @@ enum Command {
 fn main() -> ExitCode {
     let result = match Cli::parse().command {
         Command::Node(args) => run_node::run(args),
+        Command::Sim(args) => simulate::run(args),
         Command::Inspect(args) => inspect::run(args),
     };
     match result {

@@ -1,0 +1,17 @@
+//! A store that gives its proof without writing anything.
+
+use base::Now;
+use mesh::{Input, Output};
+
+use super::{Filter, Pass};
+
+pub(super) struct Discarder;
+
+impl Filter for Discarder {
+    fn on_output(&mut self, _: Now, output: Output, pass: &mut Pass) {
+        match output {
+            Output::Append(_) => pass.inward(Input::Appended { count: 1, result: Ok(()) }),
+            other => pass.outward(other),
+        }
+    }
+}

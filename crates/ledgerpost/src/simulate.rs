@@ -1,0 +1,124 @@
+//! `ledgerpost sim`: a workload, or a range of fault seeds, in simulated time.
+
+use std::cell::Cell;
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::path::{Path, PathBuf};
+use std::time::Instant;
+
+use anyhow::{Context, Result, ensure};
+use lab::workload::Workload;
+use rayon::prelude::*;
+use sim::trial::{self, Case, Fault, Findings, Options, Sabotage};
+
+/// Failing seeds that are described. The rest are only counted.
+const SHOWN: usize = 20;
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// The workload file to run.
+    #[arg(required_unless_present = "seeds", conflicts_with_all = ["seeds", "faults", "sabotage"])]
+    workload: Option<PathBuf>,
+    /// Prints the report as one JSON object.
+    #[arg(long, conflicts_with = "seeds")]
+    json: bool,
+    /// Replaces the workload's seed.
+    #[arg(long, conflicts_with = "seeds")]
+    seed: Option<u64>,
+    /// Runs a small random network under random faults for each seed: N, or A..B without B.
+    /// A single seed also prints its story.
+    #[arg(long, value_parser = parse_seeds)]
+    seeds: Option<Range<u64>>,
+    /// Draws only these faults.
+    #[arg(long, value_delimiter = ',')]
+    faults: Vec<Fault>,
+    /// Removes one safeguard, to show that the checkers notice.
+    #[arg(long)]
+    sabotage: Option<Sabotage>,
+}
+
+pub fn run(args: Args) -> Result<()> {
+    match (args.workload, args.seeds) {
+        (Some(path), _) => run_workload(&path, args.seed, args.json),
+        (None, seeds) => {
+            let options = Options { sabotage: args.sabotage, faults: args.faults };
+            run_trials(seeds.context("name a workload file, or pass --seeds")?, &options)
+        }
+    }
+}
+
+fn run_workload(path: &Path, seed: Option<u64>, json: bool) -> Result<()> {
+    let mut workload = Workload::load(path)?;
+    workload.seed = seed.unwrap_or(workload.seed);
+    let (began, nodes) = (Instant::now(), workload.network.nodes);
+    let shown = Cell::new(began);
+    let progress = |stage: &str| {
+        if shown.get().elapsed().as_secs() >= 5 {
+            shown.set(Instant::now());
+            eprintln!("{:>5} s  {stage}", began.elapsed().as_secs());
+        }
+    };
+    let settings = sim::workload::settings(&workload);
+    let mut report = sim::workload::run(workload, settings, &progress)?;
+    report.extras.insert("simulator_seconds".into(), began.elapsed().as_secs_f64());
+    if let Some(megabytes) = peak_megabytes() {
+        report.extras.insert("simulator_peak_mb".into(), megabytes as f64);
+        report.max_rss_mb = megabytes.div_ceil(nodes.into());
+    }
+    println!("{}", report.render(json));
+    ensure!(report.violations.is_empty(), "a promise was broken");
+    Ok(())
+}
+
+fn run_trials(seeds: Range<u64>, options: &Options) -> Result<()> {
+    thread_local!(static SEED: Cell<u64> = const { Cell::new(0) });
+    // A release build aborts at a panic, so the seed must be named before that.
+    std::panic::set_hook(Box::new(|panic| eprintln!("seed {}: {panic}", SEED.get())));
+    let (began, alone) = (Instant::now(), seeds.end - seeds.start == 1);
+    let run = |seed| {
+        SEED.set(seed);
+        let findings = trial::run(seed, options);
+        (seed, if alone { findings } else { Findings { story: Vec::new(), ..findings } })
+    };
+    let all: Vec<(u64, Findings)> = seeds.into_par_iter().map(run).collect();
+
+    all.iter().flat_map(|(_, findings)| &findings.story).for_each(|line| println!("{line}"));
+    let failed: Vec<_> = all.iter().filter(|(_, findings)| !findings.breaches.is_empty()).collect();
+    let mut counts: BTreeMap<_, usize> = BTreeMap::new();
+    for (place, (seed, findings)) in failed.iter().enumerate() {
+        for (breach, detail) in &findings.breaches {
+            let count = counts.entry(breach).or_default();
+            *count += 1;
+            if place < SHOWN || *count == 1 {
+                println!("seed {seed}: {breach}: {detail}");
+            }
+        }
+    }
+    println!("\n  seeds  reached");
+    for case in Case::ALL {
+        let reached = all.iter().filter(|(_, findings)| findings.cases.contains(&case));
+        println!("{:>7}  {case}", reached.count());
+    }
+    counts.iter().for_each(|(breach, count)| println!("{count:>7}  BROKEN: {breach}"));
+    let acknowledged: usize = all.iter().map(|(_, findings)| findings.acknowledged).sum();
+    let seconds = began.elapsed().as_secs_f64();
+    println!("\n{} seeds, {acknowledged} acknowledged messages, {seconds:.1} s", all.len());
+    ensure!(failed.is_empty(), "{} seeds broke a promise; replay one with --seeds N", failed.len());
+    Ok(())
+}
+
+fn parse_seeds(text: &str) -> Result<Range<u64>> {
+    let seeds = match text.split_once("..") {
+        Some((first, end)) => first.parse()?..end.parse()?,
+        None => text.parse()?..text.parse::<u64>()?.saturating_add(1),
+    };
+    ensure!(!seeds.is_empty(), "the range holds no seed");
+    Ok(seeds)
+}
+
+/// This process's peak resident memory, where the system tells it.
+fn peak_megabytes() -> Option<u64> {
+    let status = std::fs::read_to_string("/proc/self/status").ok()?;
+    let line = status.lines().find_map(|line| line.strip_prefix("VmHWM:"))?;
+    Some(line.trim().strip_suffix(" kB")?.parse::<u64>().ok()? / 1024)
+}

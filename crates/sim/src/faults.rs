@@ -1,0 +1,87 @@
+//! What a script can do to machines, disks, clocks and wires.
+
+use crate::network::State;
+use crate::storage::Crash;
+use crate::{Blocks, Cut, Disk, Node, World};
+
+impl World {
+    /// Starts the node's process on whatever its disk holds.
+    ///
+    /// # Panics
+    /// If it is not down, or its log does not open.
+    pub fn start(&mut self, node: Node) {
+        let setup = &self.hosts[node.index()].setup;
+        let station = &mut self.network.stations[node.index()];
+        assert_eq!(station.state, State::Down, "{node} starts twice");
+        station.state = State::Running;
+        station.boot += 1;
+        station.id = setup.identity.id();
+        station.listens = setup.address.is_some();
+        let (host, around) = self.host(node);
+        host.discard_events(around);
+        host.start(around).unwrap_or_else(|error| panic!("{node} cannot open its log: {error}"));
+    }
+
+    /// Ends the process at once. What it had written still reaches the disk.
+    pub fn kill(&mut self, node: Node) {
+        self.crash(node, Crash::Kill);
+    }
+
+    /// Ends the process, and loses or tears whatever was not synced.
+    pub fn power_cut(&mut self, node: Node) {
+        self.crash(node, Crash::PowerCut);
+    }
+
+    /// Freezes the process. Packets queue up for it, and go unacknowledged.
+    pub fn pause(&mut self, node: Node) {
+        assert!(self.is_running(node), "{node} is not running");
+        self.network.stations[node.index()].state = State::Paused;
+        let (host, around) = self.host(node);
+        host.transport.fall_silent(&mut host.timeline.turn(around));
+    }
+
+    pub fn resume(&mut self, node: Node) {
+        let station = &mut self.network.stations[node.index()];
+        assert_eq!(station.state, State::Paused, "{node} is not paused");
+        station.state = State::Running;
+        self.host(node);
+    }
+
+    /// Gives a stopped node another disk, such as an empty one or a [`Disk::snapshot`], and
+    /// returns the one it had.
+    pub fn swap_disk(&mut self, node: Node, disk: Disk) -> Disk {
+        assert_eq!(self.network.station(node).state, State::Down, "{node} must stop first");
+        std::mem::replace(&mut self.hosts[node.index()].storage.disk, disk)
+    }
+
+    /// Sets the node's wall clock this many milliseconds ahead of the right time, or behind it.
+    pub fn set_clock(&mut self, node: Node, ahead_ms: i64) {
+        self.hosts[node.index()].skew = ahead_ms * 1000;
+    }
+
+    /// Loses at least this share of the packets to and from the node, until it is set to zero.
+    pub fn set_loss(&mut self, node: Node, loss: f64) {
+        self.network.stations[node.index()].loss = loss;
+    }
+
+    /// Cuts `nodes` off from the rest. They still reach each other.
+    pub fn partition(&mut self, nodes: &[Node], blocks: Blocks) -> Cut {
+        let cut = self.network.cut(nodes, blocks);
+        for node in self.nodes() {
+            let (host, around) = self.host(node);
+            host.transport.feel_partition(&mut host.timeline.turn(around));
+            host.set_reminder(around);
+        }
+        cut
+    }
+
+    pub fn heal(&mut self, cut: Cut) {
+        self.network.heal(cut);
+    }
+
+    fn crash(&mut self, node: Node, how: Crash) {
+        self.network.stations[node.index()].state = State::Down;
+        let (host, around) = self.host(node);
+        host.crash(around, how);
+    }
+}

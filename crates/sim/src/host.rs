@@ -1,0 +1,228 @@
+//! One simulated machine: the shell around one [`Machine`].
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use base::{Instant, Now, Stamp};
+use lab::workload::AdversaryKind;
+use mesh::{Call, Core, Input, Machine, Output, Reply, Setup};
+use store::StoreError;
+
+use crate::Node;
+use crate::agenda::{Agenda, Event, Mailbox, Turn};
+use crate::network::Network;
+use crate::storage::{Crash, Storage};
+use crate::transport::Transport;
+
+/// What a right wall clock reads when the world begins.
+pub const EPOCH: Stamp = Stamp(1_800_000_000_000_000);
+/// A machine that asks to wake at once, just after waking, waits this long, as on a real timer.
+const TIMER_GRAIN: Duration = Duration::from_millis(1);
+
+/// Makes a node's machine at each of its starts. It may change the setup and wrap the core.
+pub type Build = Arc<dyn Fn(Setup, Now) -> Box<dyn Machine> + Send + Sync>;
+
+/// Builds the honest core and nothing else.
+pub fn honest() -> Build {
+    Arc::new(|setup, now| Box::new(Core::new(setup, now)))
+}
+
+/// Builds the core as an adversary of this kind.
+pub fn adversary(kind: AdversaryKind) -> Build {
+    Arc::new(move |setup, now| lab::adversary::wrap(kind, Core::new(setup, now)))
+}
+
+/// A reply, as a node's user got it.
+#[derive(Debug)]
+pub struct Heard {
+    pub at: Instant,
+    pub node: Node,
+    pub call: Call,
+    pub reply: Reply,
+}
+
+/// What hosts share during a window.
+#[derive(Clone, Copy)]
+pub(crate) struct Surroundings<'a> {
+    pub network: &'a Network,
+    pub mailboxes: &'a [Mailbox],
+}
+
+/// The part of a host that a [`Turn`] borrows.
+pub(crate) struct Timeline {
+    pub node: Node,
+    /// The world's time, as far as this host has run.
+    pub now: Instant,
+    pub rng: fastrand::Rng,
+    serial: u64,
+    agenda: Agenda,
+}
+
+impl Timeline {
+    pub fn turn<'a>(&'a mut self, around: Surroundings<'a>) -> Turn<'a> {
+        let Self { node, now, rng, serial, agenda } = self;
+        let Surroundings { network, mailboxes } = around;
+        Turn { node: *node, now: *now, rng, serial, agenda, network, mailboxes }
+    }
+}
+
+struct Process {
+    machine: Box<dyn Machine>,
+    started: Instant,
+    /// In the world's time.
+    wake: Instant,
+}
+
+pub(crate) struct Host {
+    pub setup: Setup,
+    pub log: store::Config,
+    pub build: Build,
+    /// How far the wall clock is ahead, in microseconds.
+    pub skew: i64,
+    pub timeline: Timeline,
+    pub transport: Transport,
+    pub storage: Storage,
+    pub heard: Vec<Heard>,
+    /// Real time spent in the machine and its log.
+    pub busy: Duration,
+    process: Option<Process>,
+}
+
+impl Host {
+    pub fn new(node: Node, setup: Setup, log: store::Config, seed: u64) -> Self {
+        let rng = fastrand::Rng::with_seed(seed);
+        Self {
+            setup,
+            log,
+            build: honest(),
+            skew: 0,
+            timeline: Timeline { node, now: Instant(0), rng, serial: 0, agenda: Agenda::default() },
+            transport: Transport::default(),
+            storage: Storage::default(),
+            heard: Vec::new(),
+            busy: Duration::ZERO,
+            process: None,
+        }
+    }
+
+    pub fn wall(&self, at: Instant) -> Stamp {
+        Stamp((EPOCH.0 + at.0).saturating_add_signed(self.skew))
+    }
+
+    pub fn start(&mut self, around: Surroundings) -> Result<(), StoreError> {
+        let (started, wall) = (self.timeline.now, self.wall(self.timeline.now));
+        let mut setup = self.setup.clone();
+        setup.seed = self.timeline.rng.u64(..);
+        setup.saved = self.storage.disk.saved.clone().into_iter().collect();
+        if let Some(store) = &mut setup.store {
+            let turn = &mut self.timeline.turn(around);
+            store.condition = self.storage.open_log(turn, self.log, wall)?;
+        }
+        let machine = (self.build)(setup, Now { instant: Instant(0), wall });
+        let mut process = Process { machine, started, wake: started };
+        process.set_timer(started);
+        self.process = Some(process);
+        self.set_reminder(around);
+        Ok(())
+    }
+
+    pub fn crash(&mut self, around: Surroundings, how: Crash) {
+        let wall = self.wall(self.timeline.now);
+        self.transport.fall_silent(&mut self.timeline.turn(around));
+        self.transport.forget();
+        self.storage.crash(how, wall, &mut self.timeline.rng);
+        if how == Crash::PowerCut {
+            self.storage.disk.log.power_cut(self.timeline.rng.u64(..));
+        }
+        self.process = None;
+        self.discard_events(around);
+    }
+
+    /// Drops whatever has come for a process that is not there.
+    pub fn discard_events(&mut self, around: Surroundings) {
+        around.mailboxes[self.timeline.node.index()].empty_into(&mut self.timeline.agenda);
+        self.timeline.agenda = Agenda::default();
+    }
+
+    pub fn set_reminder(&self, around: Surroundings) {
+        let wake = self.process.as_ref().map_or(Instant::MAX, |process| process.wake);
+        around.mailboxes[self.timeline.node.index()].remind(wake.min(self.timeline.agenda.next()));
+    }
+
+    /// Handles everything that is due before `end`.
+    pub fn run(&mut self, around: Surroundings, end: Instant) {
+        let began = std::time::Instant::now();
+        around.mailboxes[self.timeline.node.index()].empty_into(&mut self.timeline.agenda);
+        let (mut inputs, mut outputs) = (Vec::new(), Vec::new());
+        while let Some(process) = &self.process {
+            let (wake, event) = (process.wake, self.timeline.agenda.next());
+            if wake.min(event) >= end {
+                break;
+            }
+            // After a pause, everything that is overdue happens at once.
+            self.timeline.now = self.timeline.now.max(wake.min(event));
+            if event <= wake {
+                self.take_event(around, &mut inputs);
+            } else {
+                inputs.push(Input::Wake);
+            }
+            for input in inputs.drain(..) {
+                self.feed(input, &mut outputs);
+                outputs.drain(..).for_each(|output| self.perform(around, output));
+            }
+        }
+        self.set_reminder(around);
+        self.busy += began.elapsed();
+    }
+
+    fn take_event(&mut self, around: Surroundings, inputs: &mut Vec<Input>) {
+        let entry = self.timeline.agenda.pop().expect("an event is due");
+        let wall = self.wall(self.timeline.now);
+        let turn = &mut self.timeline.turn(around);
+        match entry.event {
+            Event::Packet { link, packet } => {
+                self.transport.on_packet(turn, entry.from, link, packet, inputs);
+            }
+            Event::Timer { link, timer } => {
+                inputs.extend(self.transport.on_timer(turn, link, timer))
+            }
+            Event::Input(input) => inputs.push(*input),
+            Event::Log => inputs.push(self.storage.finish_job(turn, wall)),
+            Event::Saves => inputs.push(self.storage.finish_saves(turn)),
+            Event::Upkeep => inputs.extend(self.storage.upkeep(turn, wall)),
+        }
+    }
+
+    fn feed(&mut self, input: Input, outputs: &mut Vec<Output>) {
+        let (now, wall) = (self.timeline.now, self.wall(self.timeline.now));
+        let process = self.process.as_mut().expect("only a running host takes events");
+        let earliest = if matches!(input, Input::Wake) { now + TIMER_GRAIN } else { now };
+        let instant = Instant(now.0 - process.started.0);
+        process.machine.handle(Now { instant, wall }, input, outputs);
+        process.set_timer(earliest);
+    }
+
+    fn perform(&mut self, around: Surroundings, output: Output) {
+        let turn = &mut self.timeline.turn(around);
+        match output {
+            Output::Dial { address, peer } => self.transport.dial(turn, address, peer),
+            Output::Close { link } => self.transport.close(turn, link),
+            Output::Send { link, frame } => self.transport.send(turn, link, frame),
+            // The wires are never short of room.
+            Output::Rank { .. } => {}
+            Output::Reply { call, reply } => {
+                self.heard.push(Heard { at: turn.now, node: turn.node, call, reply });
+            }
+            Output::Append(append) => self.storage.append(turn, append),
+            Output::Query { ticket, query } => self.storage.query(turn, ticket, query),
+            Output::Save { key, value } => self.storage.save(turn, key, value),
+        }
+    }
+}
+
+impl Process {
+    fn set_timer(&mut self, earliest: Instant) {
+        self.wake =
+            Instant(self.started.0.saturating_add(self.machine.next_wake().0)).max(earliest);
+    }
+}

@@ -1,0 +1,193 @@
+//! One host's disk: the real message log on a disk in memory, and the small saved values.
+//!
+//! Both take time to sync, and group what waits meanwhile, as the real node does.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::ops::Range;
+use std::time::Duration;
+
+use base::{MessageId, Stamp};
+use mesh::Input;
+use store::{Append, Condition, MemoryDisk, Query, Store, StoreError};
+
+use crate::agenda::{Event, Turn};
+
+const SYNC_MICROS: Range<u64> = 500..4_000;
+const READ_MICROS: Range<u64> = 50..300;
+const UPKEEP: Duration = Duration::from_secs(1);
+/// A power cut stops an append after fewer than this many writes and syncs.
+const STEPS_IN_APPEND: u64 = 4;
+
+/// What outlasts a process.
+#[derive(Debug, Default)]
+pub struct Disk {
+    pub log: MemoryDisk,
+    pub saved: BTreeMap<Vec<u8>, Vec<u8>>,
+}
+
+impl Disk {
+    /// A separate copy.
+    pub fn snapshot(&self) -> Self {
+        Self { log: self.log.snapshot(), saved: self.saved.clone() }
+    }
+
+    /// Every sound message in the log.
+    pub fn messages(&self) -> Vec<MessageId> {
+        let mut ids = Vec::new();
+        store::list_ids(&self.log, |id| ids.push(id)).expect("a disk in memory can be read");
+        ids
+    }
+}
+
+/// How a process ends.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Crash {
+    Kill,
+    PowerCut,
+}
+
+enum Job {
+    Appends(Vec<Append>),
+    Query { ticket: u64, query: Query },
+}
+
+/// The open log of a running store. The job at the front is under way.
+struct Log {
+    store: Store,
+    jobs: VecDeque<Job>,
+    reported: Condition,
+}
+
+#[derive(Default)]
+pub(crate) struct Storage {
+    pub disk: Disk,
+    log: Option<Box<Log>>,
+    saves: Vec<(Vec<u8>, Option<Vec<u8>>)>,
+    /// How many of `saves` are being synced.
+    syncing: usize,
+}
+
+impl Storage {
+    pub fn open_log(
+        &mut self,
+        turn: &mut Turn,
+        config: store::Config,
+        wall: Stamp,
+    ) -> Result<Condition, StoreError> {
+        let store = Store::open(self.disk.log.clone(), config, wall)?;
+        let reported = store.condition();
+        self.log = Some(Box::new(Log { store, jobs: VecDeque::new(), reported }));
+        turn.schedule(turn.now + UPKEEP, Event::Upkeep);
+        Ok(reported)
+    }
+
+    /// Ends the process. What was being written may have reached the disk, or part of it.
+    pub fn crash(&mut self, how: Crash, wall: Stamp, rng: &mut fastrand::Rng) {
+        if rng.bool() {
+            self.commit_saves();
+        }
+        (self.saves, self.syncing) = (Vec::new(), 0);
+        let Some(log) = self.log.take() else { return };
+        if let Some(Job::Appends(batch)) = log.jobs.front()
+            && rng.bool()
+        {
+            let steps = (how == Crash::PowerCut).then(|| rng.u64(..STEPS_IN_APPEND));
+            self.disk.log.fail_after(steps);
+            // Nobody is left to hear the result.
+            let _ = log.store.append(wall, batch);
+        }
+        drop(log);
+        self.disk.log.fail_after(None);
+    }
+
+    pub fn append(&mut self, turn: &mut Turn, append: Append) {
+        let log = self.log();
+        let waiting = log.jobs.len() > 1;
+        match log.jobs.back_mut() {
+            Some(Job::Appends(batch)) if waiting => batch.push(append),
+            _ => log.enqueue(turn, Job::Appends(vec![append])),
+        }
+    }
+
+    pub fn query(&mut self, turn: &mut Turn, ticket: u64, query: Query) {
+        self.log().enqueue(turn, Job::Query { ticket, query });
+    }
+
+    pub fn finish_job(&mut self, turn: &mut Turn, wall: Stamp) -> Input {
+        let log = self.log();
+        let job = log.jobs.pop_front().expect("a job was under way");
+        log.begin(turn);
+        match job {
+            Job::Appends(batch) => {
+                Input::Appended { count: batch.len(), result: log.store.append(wall, &batch) }
+            }
+            Job::Query { ticket, query } => {
+                Input::Answered { ticket, result: log.store.query(wall, &query) }
+            }
+        }
+    }
+
+    pub fn upkeep(&mut self, turn: &mut Turn, wall: Stamp) -> Option<Input> {
+        turn.schedule(turn.now + UPKEEP, Event::Upkeep);
+        let log = self.log();
+        let condition = log.store.upkeep(wall);
+        (std::mem::replace(&mut log.reported, condition) != condition)
+            .then_some(Input::Condition(condition))
+    }
+
+    pub fn save(&mut self, turn: &mut Turn, key: Vec<u8>, value: Option<Vec<u8>>) {
+        self.saves.push((key, value));
+        if self.syncing == 0 {
+            self.begin_saves(turn);
+        }
+    }
+
+    pub fn finish_saves(&mut self, turn: &mut Turn) -> Input {
+        let count = self.commit_saves();
+        self.begin_saves(turn);
+        Input::Saved { count }
+    }
+
+    fn begin_saves(&mut self, turn: &mut Turn) {
+        self.syncing = self.saves.len();
+        if self.syncing > 0 {
+            after(turn, SYNC_MICROS, Event::Saves);
+        }
+    }
+
+    fn commit_saves(&mut self) -> usize {
+        for (key, value) in self.saves.drain(..self.syncing) {
+            match value {
+                Some(value) => self.disk.saved.insert(key, value),
+                None => self.disk.saved.remove(&key),
+            };
+        }
+        self.syncing
+    }
+
+    fn log(&mut self) -> &mut Log {
+        self.log.as_mut().expect("only a store uses the log")
+    }
+}
+
+impl Log {
+    fn enqueue(&mut self, turn: &mut Turn, job: Job) {
+        self.jobs.push_back(job);
+        if self.jobs.len() == 1 {
+            self.begin(turn);
+        }
+    }
+
+    fn begin(&self, turn: &mut Turn) {
+        match self.jobs.front() {
+            Some(Job::Appends(_)) => after(turn, SYNC_MICROS, Event::Log),
+            Some(Job::Query { .. }) => after(turn, READ_MICROS, Event::Log),
+            None => {}
+        }
+    }
+}
+
+fn after(turn: &mut Turn, micros: Range<u64>, event: Event) {
+    let at = turn.now + Duration::from_micros(turn.rng.u64(micros));
+    turn.schedule(at, event);
+}

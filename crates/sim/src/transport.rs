@@ -1,0 +1,323 @@
+//! One host's links, behaving as QUIC does as far as the core can tell.
+//!
+//! Frames arrive exactly once and in any order, later if a packet is lost. What cannot be
+//! acknowledged waits, and after [`SILENCE`] the link goes down at that end alone.
+//!
+//! Keep-alives on healthy links would be most of a large run's events and change nothing, so they
+//! are not sent. Whatever breaks a link instead tells its ends when their next one is due.
+
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use base::{Instant, Map, NodeId, codec};
+use mesh::{Frame, Input, LinkId, Urgency};
+
+use crate::Node;
+use crate::agenda::{Event, Turn};
+use crate::network::{PACKET, State};
+
+/// A link whose data goes unacknowledged for this long is down.
+const SILENCE: Duration = Duration::from_secs(2);
+const KEEP_ALIVE: Duration = Duration::from_secs(5);
+const DIAL_TIMEOUT: Duration = Duration::from_secs(3);
+/// How often a blocked packet is tried again.
+const RETRY: Duration = Duration::from_millis(250);
+
+#[derive(Debug)]
+pub(crate) enum Packet {
+    Hello {
+        boot: u32,
+    },
+    Welcome {
+        boot: u32,
+    },
+    /// Ends the handshake, or keeps the link alive.
+    Ping,
+    Frame(Box<Frame>),
+    Closed,
+    /// Not a real packet: the receiver's next keep-alive is due now.
+    KeepAliveDue,
+}
+
+#[derive(Debug)]
+pub(crate) enum Timer {
+    Redial,
+    DialTimeout,
+    Retry,
+    KeepAlive,
+    /// A packet was lost again and again for all of [`SILENCE`].
+    Silence,
+}
+
+/// What a host has sent.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Traffic {
+    pub frames: u64,
+    /// Encoded frames, without packet headers, resends or duplicates.
+    pub bytes: u64,
+    pub checkpoint_bytes: u64,
+    pub dials: u64,
+}
+
+struct Dial {
+    address: SocketAddr,
+    expected: Option<NodeId>,
+}
+
+/// This host's end of a link.
+struct End {
+    peer: Node,
+    peer_boot: u32,
+    /// False until the core has been told of the link.
+    up: bool,
+    /// When the last of what was sent arrives.
+    drained: Instant,
+    stall: Option<Box<Stall>>,
+}
+
+struct Stall {
+    since: Instant,
+    unsent: Vec<Packet>,
+}
+
+#[derive(Default)]
+pub(crate) struct Transport {
+    dials: Map<LinkId, Dial>,
+    ends: Map<LinkId, End>,
+    /// Whether frames are really encoded and decoded, or only measured.
+    pub encodes: bool,
+    pub traffic: Traffic,
+}
+
+impl Transport {
+    pub fn links(&self) -> impl Iterator<Item = (LinkId, Node)> {
+        self.ends.iter().filter(|(_, end)| end.up).map(|(&link, end)| (link, end.peer))
+    }
+
+    pub fn dial(&mut self, turn: &mut Turn, address: SocketAddr, expected: Option<NodeId>) {
+        self.traffic.dials += 1;
+        let link = LinkId(u64::from(turn.node.0) << 32 | self.traffic.dials);
+        self.dials.insert(link, Dial { address, expected });
+        turn.schedule(turn.now + DIAL_TIMEOUT, Event::Timer { link, timer: Timer::DialTimeout });
+        self.knock(turn, link);
+    }
+
+    pub fn send(&mut self, turn: &mut Turn, link: LinkId, mut frame: Frame) {
+        if self.encodes {
+            frame = codec::decode(&codec::encode(&frame)).expect("a frame decodes as encoded");
+        }
+        self.transmit(turn, link, Packet::Frame(Box::new(frame)));
+    }
+
+    pub fn close(&mut self, turn: &mut Turn, link: LinkId) {
+        let Some(end) = self.ends.swap_remove(&link) else { return };
+        if turn.network.open(turn.node, end.peer) {
+            let at = end.drained.max(turn.now) + turn.network.trip(turn.rng);
+            turn.post(end.peer, at, link, Packet::Closed);
+        } else {
+            prompt(turn, link, end.peer);
+        }
+    }
+
+    /// The process has stopped answering. Each peer finds out by its next keep-alive at the latest.
+    pub fn fall_silent(&self, turn: &mut Turn) {
+        self.ends.iter().for_each(|(&link, end)| prompt(turn, link, end.peer));
+    }
+
+    /// The process is gone, and its links with it.
+    pub fn forget(&mut self) {
+        (self.dials, self.ends) = Default::default();
+    }
+
+    /// Schedules the next keep-alive of each link that a partition crosses.
+    pub fn feel_partition(&self, turn: &mut Turn) {
+        for (&link, end) in &self.ends {
+            if !(turn.network.open(turn.node, end.peer) && turn.network.open(end.peer, turn.node)) {
+                let at = turn.now + KEEP_ALIVE.mul_f32(turn.rng.f32());
+                turn.schedule(at, Event::Timer { link, timer: Timer::KeepAlive });
+            }
+        }
+    }
+
+    pub fn on_packet(
+        &mut self,
+        turn: &mut Turn,
+        from: Node,
+        link: LinkId,
+        packet: Packet,
+        inputs: &mut Vec<Input>,
+    ) {
+        let up = |dialed| {
+            let peer = turn.network.station(from).id;
+            Input::LinkUp { link, peer, address: from.address(), dialed }
+        };
+        match packet {
+            Packet::Hello { boot } => {
+                if turn.network.station(from).boot == boot {
+                    self.ends.insert(link, End::new(from, boot, false));
+                    let boot = turn.network.station(turn.node).boot;
+                    self.transmit(turn, link, Packet::Welcome { boot });
+                }
+            }
+            Packet::Welcome { boot } => match self.dials.swap_remove(&link) {
+                Some(dial) if dial.accepts(turn, from, boot) => {
+                    inputs.push(up(true));
+                    self.ends.insert(link, End::new(from, boot, true));
+                    self.transmit(turn, link, Packet::Ping);
+                }
+                dial => {
+                    inputs.extend(dial.map(|Dial { address, .. }| Input::DialFailed { address }));
+                    reset(turn, link, from);
+                }
+            },
+            Packet::Ping | Packet::Frame(_) => {
+                let Some(end) = self.ends.get_mut(&link) else { return reset(turn, link, from) };
+                if !end.up {
+                    // The station's id may be a later process's.
+                    if turn.network.station(from).boot != end.peer_boot {
+                        return self.close(turn, link);
+                    }
+                    end.up = true;
+                    inputs.push(up(false));
+                }
+                if let Packet::Frame(frame) = packet {
+                    inputs.push(Input::Frame { link, frame: *frame });
+                }
+            }
+            Packet::Closed => {
+                let was_up = self.ends.swap_remove(&link).is_some_and(|end| end.up);
+                inputs.extend(was_up.then_some(Input::LinkDown { link }));
+            }
+            Packet::KeepAliveDue => self.transmit(turn, link, Packet::Ping),
+        }
+    }
+
+    pub fn on_timer(&mut self, turn: &mut Turn, link: LinkId, timer: Timer) -> Option<Input> {
+        match timer {
+            Timer::Redial => self.knock(turn, link),
+            Timer::DialTimeout => {
+                let Dial { address, .. } = self.dials.swap_remove(&link)?;
+                return Some(Input::DialFailed { address });
+            }
+            Timer::KeepAlive => self.transmit(turn, link, Packet::Ping),
+            Timer::Silence => return self.give_up(turn, link),
+            Timer::Retry => {
+                let end = self.ends.get_mut(&link)?;
+                let since = end.stall.as_ref()?.since;
+                if end.acknowledges(turn) {
+                    for packet in end.stall.take()?.unsent {
+                        self.transmit(turn, link, packet);
+                    }
+                } else if turn.now - since >= SILENCE {
+                    return self.give_up(turn, link);
+                } else {
+                    turn.schedule(turn.now + RETRY, Event::Timer { link, timer: Timer::Retry });
+                }
+            }
+        }
+        None
+    }
+
+    fn give_up(&mut self, turn: &mut Turn, link: LinkId) -> Option<Input> {
+        let was_up = self.ends.get(&link)?.up;
+        self.close(turn, link);
+        was_up.then_some(Input::LinkDown { link })
+    }
+
+    fn knock(&mut self, turn: &mut Turn, link: LinkId) {
+        let Some(dial) = self.dials.get(&link) else { return };
+        let (network, me) = (turn.network, turn.node);
+        let peer = network.listener(dial.address).filter(|&peer| {
+            peer != me && network.open(me, peer) && network.station(peer).state == State::Running
+        });
+        match peer {
+            Some(peer) if turn.rng.f64() >= network.loss(me, peer) => {
+                let at = turn.now + network.trip(turn.rng);
+                turn.post(peer, at, link, Packet::Hello { boot: network.station(me).boot });
+            }
+            _ => turn.schedule(turn.now + RETRY, Event::Timer { link, timer: Timer::Redial }),
+        }
+    }
+
+    fn transmit(&mut self, turn: &mut Turn, link: LinkId, packet: Packet) {
+        let Some(end) = self.ends.get_mut(&link) else { return };
+        let network = turn.network;
+        if !end.acknowledges(turn) {
+            let stall = end.stall.get_or_insert_with(|| {
+                turn.schedule(turn.now + RETRY, Event::Timer { link, timer: Timer::Retry });
+                Box::new(Stall { since: turn.now, unsent: Vec::new() })
+            });
+            // Packets still reach a paused peer's socket, and cross a partition that is one-way.
+            let peer = network.station(end.peer);
+            if !network.open(turn.node, end.peer) || peer.boot != end.peer_boot {
+                return stall.unsent.push(packet);
+            }
+        }
+        let loss = network.loss(turn.node, end.peer);
+        let (mut packets, mut duplicated) = (1, false);
+        if let Packet::Frame(frame) = &packet {
+            let bytes = codec::encoded_len(frame);
+            self.traffic.count(frame, bytes);
+            packets = bytes.div_ceil(PACKET);
+            duplicated = packets == 1 && frame.urgency() == Urgency::Urgent;
+        }
+        let mut waited = network.resends(loss, packets, SILENCE, turn.rng);
+        if duplicated && !waited.is_zero() && turn.rng.f64() >= loss {
+            waited = Duration::ZERO;
+        }
+        if waited == SILENCE {
+            return turn.schedule(turn.now + SILENCE, Event::Timer { link, timer: Timer::Silence });
+        }
+        let at = turn.now + waited + network.trip(turn.rng);
+        end.drained = end.drained.max(at);
+        turn.post(end.peer, at, link, packet);
+    }
+}
+
+impl Dial {
+    fn accepts(&self, turn: &Turn, peer: Node, boot: u32) -> bool {
+        let station = turn.network.station(peer);
+        station.boot == boot && self.expected.is_none_or(|id| id == station.id)
+    }
+}
+
+impl End {
+    fn new(peer: Node, peer_boot: u32, up: bool) -> Self {
+        Self { peer, peer_boot, up, drained: Instant(0), stall: None }
+    }
+
+    /// Whether what is sent now would be acknowledged.
+    fn acknowledges(&self, turn: &Turn) -> bool {
+        let peer = turn.network.station(self.peer);
+        peer.state == State::Running
+            && peer.boot == self.peer_boot
+            && turn.network.open(turn.node, self.peer)
+            && turn.network.open(self.peer, turn.node)
+    }
+}
+
+impl Traffic {
+    fn count(&mut self, frame: &Frame, bytes: usize) {
+        self.frames += 1;
+        self.bytes += bytes as u64;
+        if frame.is_checkpoint() {
+            self.checkpoint_bytes += bytes as u64;
+        }
+    }
+}
+
+/// Tells `peer` that this host does not know `link`.
+fn reset(turn: &mut Turn, link: LinkId, peer: Node) {
+    if turn.network.open(turn.node, peer) {
+        let at = turn.now + turn.network.trip(turn.rng);
+        turn.post(peer, at, link, Packet::Closed);
+    } else {
+        prompt(turn, link, peer);
+    }
+}
+
+/// Has `peer` send its next keep-alive, at a random point of its period.
+fn prompt(turn: &mut Turn, link: LinkId, peer: Node) {
+    let at = turn.now + turn.network.least_delay() + KEEP_ALIVE.mul_f32(turn.rng.f32());
+    turn.post(peer, at, link, Packet::KeepAliveDue);
+}

@@ -1,0 +1,267 @@
+//! Users who publish, page, follow cursors and stream, and who check every answer.
+
+use std::time::Duration;
+
+use base::{Instant, Key, Map, MessageId, Set, Topic};
+use lab::checker::PATIENCE;
+use mesh::{Call, Command, Cursor, Page, Published, Reply, Start};
+
+use super::findings::{Breach, Findings, seconds};
+use crate::{Heard, Node, World};
+
+const FOLLOWER_PACE: Duration = Duration::from_millis(1500);
+
+/// One topic, and everything known of it.
+struct Channel {
+    topic: Topic,
+    sent: Set<MessageId>,
+    acknowledged: Vec<(Key, Instant)>,
+    /// One client that polls with forward cursors, and one that streams.
+    readers: [Reader; 2],
+}
+
+const FOLLOWER: usize = 0;
+const STREAM: usize = 1;
+
+struct Reader {
+    cursor: Cursor,
+    seen: Set<MessageId>,
+    /// When it next asks. Never, while a call is open.
+    due: Instant,
+}
+
+enum Purpose {
+    Publish(Key),
+    Page {
+        before: Key,
+        limit: usize,
+    },
+    Follow,
+    /// With what this one subscription has delivered, once it is live.
+    Stream(Option<Set<MessageId>>),
+}
+
+struct Open {
+    node: Node,
+    channel: usize,
+    sent: Instant,
+    purpose: Purpose,
+}
+
+pub(super) struct Acknowledgement {
+    pub at: Instant,
+    pub id: MessageId,
+    pub published: Published,
+}
+
+pub(super) struct Clients {
+    channels: Vec<Channel>,
+    open: Map<Call, Open>,
+    rng: fastrand::Rng,
+}
+
+impl Clients {
+    /// Takes a first cursor for each topic, which must still be empty.
+    pub fn new(world: &mut World, topics: usize, rng: fastrand::Rng) -> Result<Self, String> {
+        let channel = |index| {
+            let topic = Topic::new(&format!("t{index}")).expect("the name is short");
+            let page = (0..5).find_map(|_| world.page(Node(0), &topic, Start::Latest, 1).ok());
+            let cursor = page.ok_or(format!("t{index} cannot be read before any fault"))?.newer;
+            let reader =
+                || Reader { cursor: cursor.clone(), seen: Set::default(), due: world.now() };
+            let readers = [reader(), reader()];
+            Ok(Channel { topic, sent: Set::default(), acknowledged: Vec::new(), readers })
+        };
+        let channels = (0..topics).map(channel).collect::<Result<_, String>>()?;
+        Ok(Self { channels, open: Map::default(), rng })
+    }
+
+    pub fn publish(&mut self, world: &mut World, node: Node) {
+        let channel = self.rng.usize(..self.channels.len());
+        let longest = if self.rng.u8(..20) == 0 { 5000 } else { 300 };
+        let payload = vec![b'x'; self.rng.usize(..longest)];
+        let record = world.seal(node, world.now(), &self.channels[channel].topic, &payload);
+        self.channels[channel].sent.insert(record.id());
+        self.ask(world, node, channel, Purpose::Publish(record.key()), Command::Publish(record));
+    }
+
+    pub fn read(&mut self, world: &mut World, node: Node) {
+        let channel = self.rng.usize(..self.channels.len());
+        self.page(world, node, channel, Start::Latest, Key::MAX);
+    }
+
+    /// Lets each reader that is due go on from its cursor, through any of `nodes`.
+    pub fn resume_readers(&mut self, world: &mut World, nodes: &[Node]) {
+        for channel in 0..self.channels.len() {
+            for kind in [FOLLOWER, STREAM] {
+                let Channel { topic, readers, .. } = &mut self.channels[channel];
+                if readers[kind].due > world.now() {
+                    continue;
+                }
+                let Some(&node) = self.rng.choice(nodes) else { return };
+                readers[kind].due = Instant::MAX;
+                let (topic, cursor) = (topic.clone(), readers[kind].cursor.clone());
+                let (purpose, command) = if kind == STREAM {
+                    (Purpose::Stream(None), Command::Subscribe { topic, after: Some(cursor) })
+                } else {
+                    let (start, limit) = (Start::After(cursor), self.rng.usize(1..40));
+                    (Purpose::Follow, Command::History { topic, start, limit, partial: false })
+                };
+                self.ask(world, node, channel, purpose, command);
+            }
+        }
+    }
+
+    /// The node's process has ended, and with it every call to it.
+    pub fn hang_up(&mut self, node: Node, now: Instant) {
+        for (_, open) in self.open.extract_if(.., |_, open| open.node == node) {
+            let readers = &mut self.channels[open.channel].readers;
+            match open.purpose {
+                Purpose::Follow => readers[FOLLOWER].due = now,
+                Purpose::Stream(_) => readers[STREAM].due = now,
+                Purpose::Publish(_) | Purpose::Page { .. } => {}
+            }
+        }
+    }
+
+    /// Checks the replies that have come, and returns the acknowledgements among them.
+    pub fn hear(&mut self, world: &mut World, findings: &mut Findings) -> Vec<Acknowledgement> {
+        let mut acknowledgements = Vec::new();
+        for Heard { at, node, call, reply } in world.replies() {
+            let Some(mut open) = self.open.swap_remove(&call) else {
+                findings.breach(Breach::WrongAnswer, at, format!("{node} answered twice"));
+                continue;
+            };
+            let channel = &mut self.channels[open.channel];
+            match (&mut open.purpose, reply) {
+                (Purpose::Publish(key), Reply::Published(Ok(published))) => {
+                    channel.acknowledged.push((*key, at));
+                    acknowledgements.push(Acknowledgement { at, id: key.id, published });
+                }
+                (&mut Purpose::Page { before, limit }, Reply::Page(Ok(page))) => {
+                    if let Err((breach, detail)) = channel.check(&page, open.sent, before, limit) {
+                        findings.breach(breach, at, format!("{detail}, read through {node}"));
+                    }
+                    if let (Some(older), Some(first)) = (page.older, page.messages.first())
+                        && world.is_running(node)
+                        && self.rng.bool()
+                    {
+                        self.page(world, node, open.channel, Start::Before(older), first.key);
+                    }
+                }
+                (Purpose::Follow, Reply::Page(result)) => {
+                    let reader = &mut channel.readers[FOLLOWER];
+                    reader.due = at + FOLLOWER_PACE;
+                    if let Ok(page) = result {
+                        reader.seen.extend(page.messages.iter().map(|message| message.key.id));
+                        reader.cursor = page.newer;
+                        reader.due = if page.more { at } else { reader.due };
+                    }
+                }
+                (Purpose::Stream(_), Reply::Subscribed(Err(_))) => {
+                    channel.readers[STREAM].due = at + FOLLOWER_PACE;
+                }
+                (Purpose::Stream(live @ None), Reply::Subscribed(Ok(_))) => {
+                    *live = Some(Set::default());
+                    self.open.insert(call, open);
+                }
+                (Purpose::Stream(Some(delivered)), Reply::Event(event)) => {
+                    let id = event.message.key.id;
+                    if !delivered.insert(id) || !channel.sent.contains(&id) {
+                        let detail = format!("{node} streamed {id:?} twice, or made it up");
+                        findings.breach(Breach::WrongAnswer, at, detail);
+                    }
+                    channel.readers[STREAM].seen.insert(id);
+                    channel.readers[STREAM].cursor = event.cursor;
+                    self.open.insert(call, open);
+                }
+                (Purpose::Publish(_), Reply::Published(Err(_)))
+                | (Purpose::Page { .. }, Reply::Page(Err(_))) => {}
+                (_, reply) => {
+                    findings.breach(Breach::WrongAnswer, at, format!("{node}: {reply:?}"))
+                }
+            }
+        }
+        acknowledgements
+    }
+
+    pub fn acknowledged(&self) -> impl Iterator<Item = MessageId> {
+        self.channels.iter().flat_map(|channel| &channel.acknowledged).map(|(key, _)| key.id)
+    }
+
+    /// What readers have yet to see, and calls that are overdue. Empty once all is well.
+    pub fn outstanding(&self, now: Instant) -> Vec<(Breach, String)> {
+        let mut outstanding = Vec::new();
+        for channel in &self.channels {
+            for (kind, breach) in [(FOLLOWER, Breach::HoleInCursor), (STREAM, Breach::HoleInStream)]
+            {
+                let seen = &channel.readers[kind].seen;
+                let missed = channel.acknowledged.iter().find(|(key, _)| !seen.contains(&key.id));
+                outstanding.extend(missed.map(|missed| (breach, channel.describe(missed))));
+            }
+        }
+        let overdue = self.open.values().find(|open| {
+            now - open.sent > PATIENCE && !matches!(open.purpose, Purpose::Stream(Some(_)))
+        });
+        let describe = |open: &Open| format!("{} at {} s", open.node, seconds(open.sent));
+        outstanding.extend(overdue.map(|open| (Breach::Silence, describe(open))));
+        outstanding
+    }
+
+    /// Reads every topic whole through one of `nodes`, and publishes to it.
+    pub fn check_service(&mut self, world: &mut World, nodes: &[Node], findings: &mut Findings) {
+        for (channel, &node) in self.channels.iter().zip(nodes.iter().cycle()) {
+            let served = world.history(node, &channel.topic).and_then(|history| {
+                let found: Set<Key> = history.iter().map(|message| message.key).collect();
+                if let Some(lost) = channel.acknowledged.iter().find(|it| !found.contains(&it.0)) {
+                    findings.breach(Breach::HoleInPage, world.now(), channel.describe(lost));
+                }
+                world.publish(node, &channel.topic, b"last")
+            });
+            if let Err(refusal) = served {
+                let detail = format!("{node} refuses {}: {refusal:?}", channel.topic.name());
+                findings.breach(Breach::Stuck, world.now(), detail);
+            }
+        }
+    }
+
+    fn page(&mut self, world: &mut World, node: Node, channel: usize, start: Start, before: Key) {
+        let (topic, limit) = (self.channels[channel].topic.clone(), self.rng.usize(1..60));
+        let command = Command::History { topic, start, limit, partial: false };
+        self.ask(world, node, channel, Purpose::Page { before, limit }, command);
+    }
+
+    fn ask(&mut self, world: &mut World, node: Node, channel: usize, why: Purpose, ask: Command) {
+        let open = Open { node, channel, sent: world.now(), purpose: why };
+        self.open.insert(world.command(node, ask), open);
+    }
+}
+
+impl Channel {
+    /// A page must hold everything in its range that was acknowledged before it was asked for.
+    fn check(
+        &self,
+        page: &Page,
+        asked: Instant,
+        before: Key,
+        limit: usize,
+    ) -> Result<(), (Breach, String)> {
+        let keys: Vec<Key> = page.messages.iter().map(|message| message.key).collect();
+        let sound = page.complete
+            && keys.len() <= limit
+            && keys.iter().chain([&before]).is_sorted_by(|a, b| a < b)
+            && keys.iter().all(|key| self.sent.contains(&key.id));
+        if !sound {
+            return Err((Breach::WrongAnswer, format!("a page of {}", self.topic.name())));
+        }
+        let from = keys.first().filter(|_| page.older.is_some()).unwrap_or(&Key::MIN);
+        let missed = self.acknowledged.iter().find(|(key, at)| {
+            *at < asked && (from..&before).contains(&key) && keys.binary_search(key).is_err()
+        });
+        missed.map_or(Ok(()), |missed| Err((Breach::HoleInPage, self.describe(missed))))
+    }
+
+    fn describe(&self, (key, at): &(Key, Instant)) -> String {
+        format!("{:?} in {}, acknowledged at {} s", key.id, self.topic.name(), seconds(*at))
+    }
+}

@@ -1,0 +1,115 @@
+//! What a trial reports: the promises that broke, and the hard cases that it reached.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::fmt::Display;
+
+use base::Instant;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, thiserror::Error)]
+pub enum Breach {
+    #[error("an acknowledgement came before three stores had synced the message")]
+    EarlyAcknowledgement,
+    #[error("an acknowledged message is on fewer than three live disks")]
+    TooFewCopies,
+    #[error("a page lacks an acknowledged message")]
+    HoleInPage,
+    #[error("following forward cursors missed an acknowledged message")]
+    HoleInCursor,
+    #[error("a stream missed an acknowledged message")]
+    HoleInStream,
+    #[error("a page or a stream is out of order, or repeats or invents a message")]
+    WrongAnswer,
+    #[error("a request was not answered in time")]
+    Silence,
+    #[error("a signature left before its totals were on disk")]
+    UnsavedSignature,
+    #[error("a checkpoint rolled back")]
+    Rollback,
+    #[error("a checkpoint does not verify")]
+    BadCheckpoint,
+    #[error("two sides of a link disagree 10 s after the heal")]
+    Disagreement,
+    #[error("an honest node was throttled or distrusted")]
+    Punished,
+    #[error("a reservation was left behind")]
+    Reservation,
+    #[error("the healed network does not serve")]
+    Stuck,
+    #[error("a node panicked")]
+    Panic,
+}
+
+/// A situation that is easy to get wrong and hard to reach.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, thiserror::Error)]
+pub enum Case {
+    #[error("two keepers join one group at once")]
+    TwoJoin,
+    #[error("a disk is lost between a keeper's proof and the acknowledgement")]
+    DiskLostBeforeAcknowledgement,
+    #[error("two disks are lost together")]
+    TwoDisksLost,
+    #[error("one side of a partition has an old directory")]
+    OldDirectory,
+    #[error("a partition is one-way")]
+    OneWayPartition,
+    #[error("a node crashes between signing and sending")]
+    CrashBeforeSending,
+    #[error("a message is acknowledged by keepers whose clocks are minutes apart")]
+    ClocksApart,
+    #[error("a node returns on an old disk")]
+    OldDisk,
+    #[error("a disk is damaged")]
+    DamagedDisk,
+    #[error("a disk is full")]
+    FullDisk,
+    #[error("every machine loses power at once")]
+    Blackout,
+    #[error("a store leaves and hands over")]
+    Handover,
+    #[error("a store is destroyed for good")]
+    Destroyed,
+}
+
+impl Case {
+    pub const ALL: [Self; 13] = [
+        Self::TwoJoin,
+        Self::DiskLostBeforeAcknowledgement,
+        Self::TwoDisksLost,
+        Self::OldDirectory,
+        Self::OneWayPartition,
+        Self::CrashBeforeSending,
+        Self::ClocksApart,
+        Self::OldDisk,
+        Self::DamagedDisk,
+        Self::FullDisk,
+        Self::Blackout,
+        Self::Handover,
+        Self::Destroyed,
+    ];
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Findings {
+    /// The first example of each.
+    pub breaches: BTreeMap<Breach, String>,
+    pub cases: BTreeSet<Case>,
+    /// Every fault, with its time.
+    pub story: Vec<String>,
+    pub acknowledged: usize,
+    /// Frames sent by all nodes. Two runs that differ at all are sure to differ here.
+    pub frames: u64,
+}
+
+impl Findings {
+    pub(super) fn breach(&mut self, breach: Breach, at: Instant, detail: impl Display) {
+        self.breaches.entry(breach).or_insert_with(|| format!("{} s: {detail}", seconds(at)));
+    }
+
+    pub(super) fn tell(&mut self, at: Instant, event: impl Display) {
+        self.story.push(format!("{:>8} s  {event}", seconds(at)));
+    }
+}
+
+pub(super) fn seconds(at: Instant) -> String {
+    format!("{:.3}", at.0 as f64 / 1e6)
+}

@@ -1,0 +1,345 @@
+//! One seed's trial: a small random network under random faults, with every promise watched.
+//!
+//! The faults then end, and the network must converge: ledgers agree within ten seconds, and
+//! before long every acknowledged message has three live copies and has reached every reader.
+
+mod accounts;
+mod clients;
+mod findings;
+mod mischief;
+mod sabotage;
+mod witness;
+
+use std::fmt::Display;
+use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::time::Duration;
+
+use base::{COPIES, Instant, Map, MessageId};
+use clap::ValueEnum;
+
+use crate::ledgers::AGREEMENT;
+use crate::{Node, Settings, Wires, World};
+use accounts::Accounts;
+use clients::{Acknowledgement, Clients};
+pub use findings::{Breach, Case, Findings};
+pub use mischief::Fault;
+use mischief::Mischief;
+pub use sabotage::Sabotage;
+use witness::Witnesses;
+
+const STEP: Duration = Duration::from_millis(20);
+const STORM: Duration = Duration::from_secs(30);
+const CONVERGENCE: Duration = Duration::from_secs(90);
+/// How often ledgers and directories are looked at.
+const WATCH: Duration = Duration::from_secs(2);
+/// Soon enough that a silent store is voted out within a trial.
+const VOTE_OUT_SOON: Duration = Duration::from_secs(20);
+const MINUTES: Duration = Duration::from_secs(120);
+
+#[derive(Clone, Debug, Default)]
+pub struct Options {
+    pub sabotage: Option<Sabotage>,
+    /// The faults to draw from. If empty, the seed picks a few kinds.
+    pub faults: Vec<Fault>,
+}
+
+/// Runs the trial of `seed`. It gives the same findings every time.
+pub fn run(seed: u64, options: &Options) -> Findings {
+    let mut rng = fastrand::Rng::with_seed(seed);
+    let mut world = World::new(draw_settings(&mut rng));
+    let witnesses = Witnesses::new(options.sabotage);
+    let mut findings = Findings::default();
+    findings.tell(world.now(), describe(&world.settings));
+    world.nodes().for_each(|node| witnesses.start(&mut world, node));
+    let topics = rng.usize(2..=6);
+    let clients =
+        world.settle(CONVERGENCE).and_then(|()| Clients::new(&mut world, topics, rng.fork()));
+    let clients = match clients {
+        Ok(clients) => clients,
+        Err(why) => {
+            findings.breach(Breach::Stuck, world.now(), why);
+            return findings;
+        }
+    };
+    let (accounts, mischief) = Default::default();
+    let mut trial = Trial { world, witnesses, clients, accounts, mischief, findings, rng };
+    if let Err(panic) = catch_unwind(AssertUnwindSafe(|| trial.run(&options.faults))) {
+        let text = panic.downcast_ref::<String>().map(String::as_str);
+        let text = text.or(panic.downcast_ref::<&str>().copied()).unwrap_or_default();
+        trial.findings.breach(Breach::Panic, trial.world.now(), text);
+    }
+    trial.findings.acknowledged = trial.clients.acknowledged().count();
+    trial.findings.frames = trial.world.nodes().map(|node| trial.world.traffic(node).frames).sum();
+    trial.findings
+}
+
+fn draw_settings(rng: &mut fastrand::Rng) -> Settings {
+    let mut pick = |choices: &[u64]| choices[rng.usize(..choices.len())];
+    let stores = pick(&[3, 4, 5, 5, 6, 6, 7, 8]) as usize;
+    let mut settings = Settings {
+        stores,
+        relays: pick(&[1, 2, 3, 5]) as usize,
+        cells: Some(pick(if stores < 6 { &[1, 1, 2] } else { &[1, 2, 4] }) as u32),
+        wires: Wires {
+            rtt: Duration::from_millis(pick(&[10, 40, 40, 120])),
+            jitter: Duration::from_millis(pick(&[0, 5, 30])),
+            loss: pick(&[0, 2, 2, 5]) as f64 / 100.0,
+        },
+        ..Settings::default()
+    };
+    settings.ledger.checkpoint_interval = Duration::from_secs(pick(&[2, 5, 60]));
+    if rng.u8(..3) == 0 {
+        settings.replica.vote_out_after = VOTE_OUT_SOON;
+    }
+    Settings { seed: rng.u64(..), ..settings }
+}
+
+fn describe(settings: &Settings) -> String {
+    let Settings { stores, relays, cells, wires, ledger, replica, .. } = settings;
+    format!(
+        "{stores} stores, {relays} relays, {} cells, {wires:?}, checkpoints every {:?}, \
+         votes after {:?}",
+        cells.unwrap_or(1),
+        ledger.checkpoint_interval,
+        replica.vote_out_after,
+    )
+}
+
+struct Trial {
+    world: World,
+    witnesses: Witnesses,
+    clients: Clients,
+    accounts: Accounts,
+    mischief: Mischief,
+    findings: Findings,
+    rng: fastrand::Rng,
+}
+
+impl Trial {
+    fn run(&mut self, faults: &[Fault]) {
+        let mut faults = faults.to_vec();
+        if faults.is_empty() {
+            // Few kinds at a time reach deeper than all kinds at once, which mostly mask each other.
+            let kinds = self.rng.usize(2..=7);
+            faults = self.rng.choose_multiple(Fault::value_variants().iter().copied(), kinds);
+        }
+        self.storm(&faults);
+        self.heal();
+        self.converge();
+    }
+
+    fn storm(&mut self, faults: &[Fault]) {
+        let mean_gap = Duration::from_millis(self.rng.u64(1000..5000));
+        let end = self.world.now() + STORM;
+        let mut next_watch = self.world.now();
+        while self.world.now() < end {
+            if self.rng.f64() < STEP.div_duration_f64(mean_gap) {
+                let fault = faults[self.rng.usize(..faults.len())];
+                self.strike(fault);
+            }
+            self.offer_load();
+            self.step();
+            self.tend_faults(self.world.now());
+            if self.world.now() >= next_watch {
+                next_watch = next_watch + WATCH;
+                self.watch();
+            }
+        }
+    }
+
+    /// Ends every fault at once. Under load, each link's two sides must then come to agree.
+    fn heal(&mut self) {
+        self.tell("all faults end");
+        self.witnesses.disarm();
+        self.tend_faults(Instant::MAX);
+        // A node that was paused in its trap can crash only now.
+        self.tend_faults(Instant::MAX);
+        self.world.nodes().for_each(|node| self.world.set_clock(node, 0));
+
+        // A busy link's sides differ whenever a signature is on its way, so a pair is at fault
+        // only if it differs at each of the last looks.
+        const LOOKS: u32 = 8;
+        const GAP: Duration = Duration::from_millis(220);
+        let deadline = self.world.now() + AGREEMENT;
+        let mut differing: Map<(Node, Node), u32> = Map::default();
+        for look in (0..LOOKS).rev() {
+            while self.world.now() + STEP <= deadline - GAP * look {
+                self.offer_load();
+                self.step();
+            }
+            for pair in self.world.differing(&self.running()) {
+                *differing.entry(pair).or_default() += 1;
+            }
+        }
+        for ((a, b), _) in differing.into_iter().filter(|&(_, looks)| looks == LOOKS) {
+            if self.world.neighbours(a).contains(&b) || self.must_link(a, b) {
+                self.findings.breach(Breach::Disagreement, self.world.now(), format!("{a}, {b}"));
+            }
+        }
+    }
+
+    /// Other links are the overlay's to choose, and it need not choose the same ones again.
+    fn must_link(&self, a: Node, b: Node) -> bool {
+        let staying = self.staying();
+        self.world.settings.cells == Some(1) && [a, b].iter().all(|node| staying.contains(node))
+    }
+
+    fn converge(&mut self) {
+        let deadline = self.world.now() + CONVERGENCE;
+        loop {
+            let next = self.world.now() + WATCH;
+            while self.world.now() < next {
+                self.step();
+            }
+            self.retire_leavers();
+            let outstanding = self.outstanding();
+            if outstanding.is_empty() || self.world.now() >= deadline {
+                self.report(outstanding);
+                break;
+            }
+        }
+        self.watch();
+        let running = self.running();
+        let forged = Accounts::unsettled(&mut self.world, &running, true);
+        self.report(forged.into_iter().filter(|&(breach, _)| breach == Breach::BadCheckpoint));
+        self.clients.check_service(&mut self.world, &running, &mut self.findings);
+
+        // Only what survives this was really on disk.
+        running.into_iter().for_each(|node| self.world.power_cut(node));
+        self.report(self.under_replicated());
+    }
+
+    /// What the healed network has yet to do.
+    fn outstanding(&mut self) -> Vec<(Breach, String)> {
+        let mut outstanding = self.clients.outstanding(self.world.now());
+        outstanding.extend(self.under_replicated());
+        let running = self.running();
+        for (node, status) in running.iter().zip(self.world.statuses(&running)) {
+            let handing_over = self.mischief.departed.contains(node).then(|| "handing over".into());
+            let reason = status.not_ready.or(handing_over);
+            outstanding.extend(reason.map(|reason| (Breach::Stuck, format!("{node}: {reason}"))));
+        }
+        outstanding.extend(Accounts::unsettled(&mut self.world, &running, false));
+        outstanding
+    }
+
+    fn under_replicated(&self) -> Option<(Breach, String)> {
+        let mut holders: Map<MessageId, Vec<u32>> = Map::default();
+        for store in self.staying() {
+            for id in self.world.disk(store).messages() {
+                holders.entry(id).or_default().push(store.0);
+            }
+        }
+        self.clients.acknowledged().find_map(|id| {
+            let holders = holders.get(&id).map_or(&[][..], Vec::as_slice);
+            (holders.len() < COPIES).then(|| (Breach::TooFewCopies, format!("{id:?}: {holders:?}")))
+        })
+    }
+
+    /// Switches off each store that has left, as soon as it says that it may be.
+    fn retire_leavers(&mut self) {
+        for node in self.mischief.departed.clone() {
+            if !self.world.is_running(node) {
+                continue;
+            }
+            if self.world.status(node).store.is_some_and(|store| store.replica.handed_over) {
+                self.tell(format!("{node} has handed over"));
+                self.findings.cases.insert(Case::Handover);
+                self.stop(node, false);
+            }
+        }
+    }
+
+    fn offer_load(&mut self) {
+        let Some(node) = self.rng.choice(self.running()) else { return };
+        match self.rng.u8(..10) {
+            0..3 => self.clients.publish(&mut self.world, node),
+            3 => self.clients.read(&mut self.world, node),
+            _ => {}
+        }
+    }
+
+    fn step(&mut self) {
+        let running = self.running();
+        self.clients.resume_readers(&mut self.world, &running);
+        self.world.run_for(STEP);
+        self.hear();
+    }
+
+    fn hear(&mut self) {
+        for acknowledgement in self.clients.hear(&mut self.world, &mut self.findings) {
+            self.check(acknowledgement);
+        }
+        self.witnesses.testify(&mut self.findings);
+    }
+
+    fn check(&mut self, Acknowledgement { at, id, published }: Acknowledgement) {
+        let mut keepers: Vec<Node> =
+            published.copies.iter().filter_map(|&id| self.world.node(id)).collect();
+        keepers.sort();
+        keepers.dedup();
+        let synced = |&keeper: &Node| Some((keeper, self.witnesses.synced(keeper, id)?));
+        let synced: Vec<_> = keepers.iter().filter_map(synced).filter(|it| it.1 <= at).collect();
+        if synced.len() < COPIES.max(published.copies.len()) {
+            let detail = format!("{id:?} names {keepers:?}, and is synced on {synced:?}");
+            self.findings.breach(Breach::EarlyAcknowledgement, at, detail);
+        }
+        let lost = |&(keeper, since): &(Node, Instant)| {
+            let mut swaps = self.mischief.disk_swaps.iter();
+            swaps.any(|&(node, swapped)| node == keeper && (since..at).contains(&swapped))
+        };
+        if synced.iter().any(lost) {
+            self.findings.cases.insert(Case::DiskLostBeforeAcknowledgement);
+        }
+        let clocks = || keepers.iter().map(|&keeper| self.world.wall(keeper, at));
+        if clocks().max().zip(clocks().min()).is_some_and(|(fast, slow)| fast - slow >= MINUTES) {
+            self.findings.cases.insert(Case::ClocksApart);
+        }
+    }
+
+    fn watch(&mut self) {
+        let running = self.running();
+        self.accounts.watch(&mut self.world, &running, &mut self.findings);
+        if self.mischief.partitioned() {
+            let statuses = self.world.statuses(&running);
+            if statuses.iter().any(|status| status.stores != statuses[0].stores) {
+                self.findings.cases.insert(Case::OldDirectory);
+            }
+        }
+    }
+
+    fn start(&mut self, node: Node) {
+        self.tell(format!("start {node}"));
+        self.witnesses.start(&mut self.world, node);
+        self.accounts.watch(&mut self.world, &[node], &mut self.findings);
+        if self.mischief.departed.contains(&node) {
+            self.world.command(node, mesh::Command::Leave);
+        }
+    }
+
+    fn stop(&mut self, node: Node, power_cut: bool) {
+        self.accounts.watch(&mut self.world, &[node], &mut self.findings);
+        self.hear();
+        if power_cut {
+            self.world.power_cut(node);
+        } else {
+            self.world.kill(node);
+        }
+        self.witnesses.on_stop(node);
+        self.clients.hang_up(node, self.world.now());
+    }
+
+    fn running(&self) -> Vec<Node> {
+        self.world.nodes().filter(|&node| self.world.is_running(node)).collect()
+    }
+
+    fn report(&mut self, breaches: impl IntoIterator<Item = (Breach, String)>) {
+        for (breach, detail) in breaches {
+            self.findings.breach(breach, self.world.now(), detail);
+        }
+    }
+
+    fn tell(&mut self, event: impl Display) {
+        self.findings.tell(self.world.now(), event);
+    }
+}

@@ -1,0 +1,171 @@
+//! Runs a workload file in simulated time, with the plan, checker and report of a real run.
+
+mod script;
+mod users;
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Result, anyhow};
+use base::{Map, MessageId};
+use lab::checker::{PATIENCE, Violation};
+use lab::plan::{Lane, Plan, Schedule};
+use lab::report::{Costs, Report};
+use lab::workload::{AdversaryKind, Workload};
+use rayon::prelude::*;
+
+use crate::{Node, Role, Settings, Traffic, Wires, World, adversary};
+use script::Script;
+use users::Users;
+
+/// Requests are handed out, and replies checked, this often.
+const STEP: Duration = Duration::from_millis(100);
+const START_LIMIT: Duration = Duration::from_secs(180);
+/// The longest that deliveries and repairs get after the traffic ends.
+const DRAIN_LIMIT: Duration = Duration::from_secs(60);
+/// Networks up to this size encode and decode every frame.
+const ENCODE_UP_TO: u32 = 32;
+
+/// The world that a workload's `[network]` table describes.
+pub fn settings(workload: &Workload) -> Settings {
+    let network = &workload.network;
+    let millis = |ms: f64| Duration::from_secs_f64(ms / 1e3);
+    Settings {
+        seed: workload.seed,
+        stores: network.stores as usize,
+        relays: (network.nodes - network.stores) as usize,
+        cells: network.cells,
+        wires: Wires {
+            rtt: millis(network.rtt_ms),
+            jitter: millis(network.jitter_ms),
+            loss: network.loss_percent / 100.0,
+        },
+        encode: network.nodes <= ENCODE_UP_TO,
+        ..Settings::default()
+    }
+}
+
+/// Runs `workload` in a world with these [`settings`], and tells `progress` how far it is.
+pub fn run(workload: Workload, settings: Settings, progress: &dyn Fn(&str)) -> Result<Report> {
+    let plan = Arc::new(Plan::new(workload)?);
+    let mut world = World::new(settings);
+    let honest: Vec<Node> = world.nodes().collect();
+    honest.iter().for_each(|&node| world.start(node));
+    add_adversaries(&mut world, &plan);
+    progress("starting");
+    world.settle(START_LIMIT).map_err(|late| anyhow!("the network did not start: {late}"))?;
+    let ready_after = world.now();
+
+    progress("subscribing");
+    let mut users = Users::new(&world, plan.clone());
+    users.subscribe_all(&mut world, START_LIMIT)?;
+    let before = Usage::of(&world, &honest);
+    drive(&mut world, &mut users, &plan, progress);
+    let after = Usage::of(&world, &honest);
+    let links = |nodes: Vec<Node>| {
+        let honest = nodes.into_iter().filter(|node| plan.is_honest(node.0));
+        honest.map(|node| world.neighbours(node).len()).max().unwrap_or(0) as f64
+    };
+    let mut extras = vec![
+        ("ready_after_s", ready_after.0 as f64 / 1e6),
+        ("most_links_on_a_relay", links(world.relays())),
+        ("most_links_on_a_store", links(world.stores())),
+    ];
+
+    progress("checking");
+    let alive: Vec<Node> = honest.into_iter().filter(|&node| world.is_running(node)).collect();
+    let mut costs = Costs {
+        wire_bytes: after.traffic.bytes - before.traffic.bytes,
+        checkpoint_bytes: after.traffic.checkpoint_bytes - before.traffic.checkpoint_bytes,
+        cpu_s: (after.busy - before.busy).as_secs_f64(),
+        ..Costs::default()
+    };
+    for (a, b) in world.disagreements(&alive) {
+        users.checker.violations.add(Violation::Disagreement, || format!("{a} and {b}"));
+    }
+    users.drain(&mut world, PATIENCE, DRAIN_LIMIT);
+    users.read_back(&mut world, &alive);
+    extras.push(("fullest_store_over_mean", check_disks(&world, &mut users, &alive)));
+    count_work(&mut world, &alive, &mut costs);
+
+    let mut report = Report::new(&plan.workload, users.checker.tally(), costs);
+    report.extras.extend(extras.into_iter().map(|(name, figure)| (name.to_owned(), figure)));
+    Ok(report)
+}
+
+/// Members start with the network. The script starts each sybil when its turn comes.
+fn add_adversaries(world: &mut World, plan: &Plan) {
+    for gang in &plan.gangs {
+        let kind = gang.kind;
+        for _ in gang.nodes.clone() {
+            let sybil = kind == AdversaryKind::Sybil;
+            let node = world.add(if sybil { Role::Stranger } else { Role::Relay });
+            world.set_build(node, adversary(kind));
+            if !sybil {
+                world.start(node);
+            }
+        }
+    }
+}
+
+fn drive(world: &mut World, users: &mut Users, plan: &Arc<Plan>, progress: &dyn Fn(&str)) {
+    let (start, duration) = (users.begin(world), plan.workload.duration());
+    let mut script = Script::new(plan);
+    let mut ops = Schedule::new(plan.clone(), Lane::ALL).peekable();
+    let mut at = Duration::ZERO;
+    while at < duration {
+        script.play(world, users, at);
+        let until = (at + STEP).min(duration).min(script.next());
+        while let Some(op) = ops.next_if(|op| op.due < until) {
+            users.ask(world, &op);
+        }
+        users.run_until(world, start + until);
+        if until.as_secs() > at.as_secs() {
+            progress(&format!("{} of {} s", until.as_secs(), duration.as_secs()));
+        }
+        at = until;
+    }
+    script.play(world, users, duration);
+}
+
+/// Requires three copies of every acknowledged message. Returns the fullest store over the mean.
+fn check_disks(world: &World, users: &mut Users, alive: &[Node]) -> f64 {
+    let disks: Vec<_> = (alive.iter().filter(|&&node| world.setup(node).store.is_some()))
+        .map(|&node| world.disk(node))
+        .collect();
+    let held: Vec<Vec<MessageId>> = disks.par_iter().map(|disk| disk.messages()).collect();
+    let mut copies: Map<MessageId, usize> = Map::default();
+    held.iter().flatten().for_each(|&id| *copies.entry(id).or_default() += 1);
+    users.checker.check_disks(|id| copies.get(id).copied().unwrap_or(0));
+    let counts = || held.iter().map(Vec::len);
+    (counts().max().unwrap_or(0) * held.len()) as f64 / counts().sum::<usize>().max(1) as f64
+}
+
+fn count_work(world: &mut World, alive: &[Node], costs: &mut Costs) {
+    for status in world.statuses(alive) {
+        costs.hops += status.counters.publish_hops;
+        costs.hop_publishes += status.counters.publishes_acknowledged;
+    }
+    world.visit_ledgers(alive, &world.by_id(alive), |_, _, report| {
+        costs.honest_throttles += report.throttled_total + report.refused_total;
+        costs.honest_links += if report.connected { 0.5 } else { 0.0 };
+    });
+}
+
+/// What some nodes have spent so far.
+#[derive(Default)]
+struct Usage {
+    traffic: Traffic,
+    busy: Duration,
+}
+
+impl Usage {
+    fn of(world: &World, nodes: &[Node]) -> Self {
+        nodes.iter().fold(Self::default(), |mut sum, &node| {
+            sum.traffic.bytes += world.traffic(node).bytes;
+            sum.traffic.checkpoint_bytes += world.traffic(node).checkpoint_bytes;
+            sum.busy += world.busy(node);
+            sum
+        })
+    }
+}

@@ -1,0 +1,108 @@
+//! A plan's faults and sybils, as things to do to the world at set times.
+
+use std::time::Duration;
+
+use base::Map;
+use lab::plan::{Outage, Plan};
+use lab::workload::{AdversaryKind, FaultKind};
+
+use super::STEP;
+use super::users::Users;
+use crate::{Blocks, Cut, Disk, Node, World};
+
+/// A sybil starts this long before its turn, to find neighbours, and stays as long for answers.
+const SYBIL_MARGIN: Duration = Duration::from_secs(1);
+
+enum Cue {
+    Begin(usize),
+    End(usize),
+    SybilComes(Node),
+    SybilGoes(Node),
+}
+
+pub(super) struct Script {
+    outages: Vec<Outage>,
+    /// The latest first.
+    cues: Vec<(Duration, Cue)>,
+    cuts: Map<usize, Cut>,
+}
+
+impl Script {
+    pub fn new(plan: &Plan) -> Self {
+        let mut cues = Vec::new();
+        for (index, outage) in plan.outages.iter().enumerate() {
+            cues.push((outage.during.start, Cue::Begin(index)));
+            cues.push((outage.during.end, Cue::End(index)));
+        }
+        // On whole steps, or thousands of sybils would cut the world's windows into slivers.
+        let on_step = |at: Duration| STEP * at.div_duration_f64(STEP) as u32;
+        for gang in plan.gangs.iter().filter(|gang| gang.kind == AdversaryKind::Sybil) {
+            for node in gang.nodes.clone() {
+                let turn = gang.turn(node);
+                let comes = on_step(turn.start.saturating_sub(SYBIL_MARGIN));
+                let goes = on_step(turn.end + SYBIL_MARGIN).min(plan.workload.duration());
+                cues.push((comes, Cue::SybilComes(Node(node))));
+                cues.push((goes, Cue::SybilGoes(Node(node))));
+            }
+        }
+        cues.sort_by_key(|&(at, _)| at);
+        cues.reverse();
+        Self { outages: plan.outages.clone(), cues, cuts: Map::default() }
+    }
+
+    pub fn next(&self) -> Duration {
+        self.cues.last().map_or(Duration::MAX, |&(at, _)| at)
+    }
+
+    /// Does everything that is due by `now`.
+    pub fn play(&mut self, world: &mut World, users: &mut Users, now: Duration) {
+        while let Some((_, cue)) = self.cues.pop_if(|(at, _)| *at <= now) {
+            match cue {
+                Cue::Begin(index) => self.begin(world, index),
+                Cue::End(index) => self.end(world, users, index),
+                Cue::SybilComes(node) => world.start(node),
+                Cue::SybilGoes(node) => {
+                    world.kill(node);
+                    world.swap_disk(node, Disk::default());
+                    users.checker.excuse(node.0, now..Duration::MAX);
+                }
+            }
+        }
+    }
+
+    fn begin(&mut self, world: &mut World, index: usize) {
+        let (kind, nodes) = self.outage(index);
+        match kind {
+            FaultKind::Partition => {
+                self.cuts.insert(index, world.partition(&nodes, Blocks::Both));
+            }
+            FaultKind::Pause => nodes.into_iter().for_each(|node| world.pause(node)),
+            FaultKind::Kill => nodes.into_iter().for_each(|node| world.kill(node)),
+            FaultKind::Wipe | FaultKind::Destroy => nodes.into_iter().for_each(|node| {
+                world.kill(node);
+                world.swap_disk(node, Disk::default());
+            }),
+        }
+    }
+
+    fn end(&mut self, world: &mut World, users: &mut Users, index: usize) {
+        let (kind, nodes) = self.outage(index);
+        match kind {
+            FaultKind::Partition => {
+                world.heal(self.cuts.swap_remove(&index).expect("it began before it ended"));
+            }
+            FaultKind::Pause => nodes.into_iter().for_each(|node| world.resume(node)),
+            FaultKind::Kill | FaultKind::Wipe | FaultKind::Destroy => {
+                for node in nodes {
+                    world.start(node);
+                    users.resubscribe(world, node);
+                }
+            }
+        }
+    }
+
+    fn outage(&self, index: usize) -> (FaultKind, Vec<Node>) {
+        let Outage { kind, nodes, .. } = &self.outages[index];
+        (*kind, nodes.iter().copied().map(Node).collect())
+    }
+}
