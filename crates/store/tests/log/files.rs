@@ -1,0 +1,66 @@
+//! Real files and real threads.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+
+use store::FileDisk;
+
+use crate::*;
+
+#[test]
+fn a_folder_has_one_writer_and_can_be_listed_without_change() {
+    let dir = tempfile::tempdir().unwrap();
+    let path = dir.path().join("data/log");
+    let sent = publishes(START, 200);
+    let store = Store::open(FileDisk::open(&path).unwrap(), small_segments(), START).unwrap();
+    sent.chunks(20).for_each(|batch| store.append(START, batch).unwrap());
+    store.append(START, &[Append { arrived: START + seconds(9), ..sent[0].clone() }]).unwrap();
+    store.upkeep(START);
+    assert!(FileDisk::open(&path).unwrap_err().to_string().contains("another process"));
+    drop(store);
+
+    std::fs::write(path.join("notes.txt"), "not the log's").unwrap();
+    let mut ids = Vec::new();
+    store::list_ids(&FileDisk::read_only(&path).unwrap(), |id| ids.push(id)).unwrap();
+    assert!(ids.into_iter().eq(sent.iter().map(|it| it.record.id())));
+
+    let store = Store::open(FileDisk::open(&path).unwrap(), small_segments(), START).unwrap();
+    assert_eq!((store.upkeep(START).damage, listed(&store, START).len()), (0, 200));
+}
+
+#[test]
+fn pages_are_whole_while_other_threads_append_seal_and_expire() {
+    const BATCHES: u64 = 300;
+    let dir = tempfile::tempdir().unwrap();
+    let config = Config { retention: seconds(40), segment_bytes: 4 << 10, ..Config::default() };
+    let store = Store::open(FileDisk::open(dir.path()).unwrap(), config, START).unwrap();
+    let (topic, done) = (topic(0), AtomicU64::new(0));
+    let time = |batch| START + seconds(batch);
+    std::thread::scope(|threads| {
+        let writer = threads.spawn(|| {
+            for batch in 1..=BATCHES {
+                store.append(time(batch), &publishes(time(batch), 5)).unwrap();
+                done.store(batch, Ordering::SeqCst);
+            }
+        });
+        let writer = Arc::new(writer);
+        let (watched, store, done) = (writer.clone(), &store, &done);
+        threads.spawn(move || {
+            while !watched.is_finished() {
+                assert_eq!(store.upkeep(time(done.load(Ordering::SeqCst))).damage, 0);
+            }
+        });
+        while !writer.is_finished() {
+            let before = done.load(Ordering::SeqCst);
+            let Ok(Answer::Records { records, .. }) =
+                store.query(time(before), &latest(&topic, 500))
+            else {
+                panic!("a page failed");
+            };
+            let after = done.load(Ordering::SeqCst);
+            for batch in after.saturating_sub(39).max(1)..=before {
+                assert!(records.iter().any(|it| it.record.sent_at() == time(batch)));
+            }
+        }
+    });
+}
