@@ -29,7 +29,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
 
 fn messages(data_dir: &Path) -> anyhow::Result<()> {
     ensure!(data_dir.is_dir(), "{} is not a folder; give a node's data folder", data_dir.display());
-    let log = data_dir.join("log");
+    let log = data_dir.join(node::LOG_FOLDER);
     let unreadable = || format!("cannot read {}", log.display());
     if !log.try_exists().with_context(unreadable)? {
         eprintln!("{} has no log folder, so it holds no messages", data_dir.display());

@@ -1,6 +1,16 @@
 //! The shell of a node: QUIC, disk and clock around the core.
+//!
+//! [`run`] is the whole of `ledgerpost node`. [`Launch`] starts a node inside another program.
 
+mod clock;
 mod config;
+mod disk;
 pub mod files;
+mod launch;
+mod load;
+mod shell;
+pub mod transport;
 
 pub use config::{Config, Impairment, Rate, Size, StoreConfig};
+pub use disk::LOG_FOLDER;
+pub use launch::{Launch, Node, run};

@@ -89,13 +89,13 @@ pub struct StoreConfig {
 
 impl Default for StoreConfig {
     fn default() -> Self {
-        let log = store::Config::default();
+        let (log, replica) = (store::Config::default(), replica::Config::default());
         Self {
             retention: log.retention,
             max_bytes: Size(log.max_bytes),
-            repair_rate: Rate(16 << 20),
-            repair_after: Duration::from_secs(10),
-            vote_out_after: Duration::from_secs(3600),
+            repair_rate: Rate(replica.repair_rate),
+            repair_after: replica.repair_after,
+            vote_out_after: replica.vote_out_after,
         }
     }
 }
@@ -103,6 +103,14 @@ impl Default for StoreConfig {
 impl StoreConfig {
     pub fn log(&self) -> store::Config {
         store::Config { retention: self.retention, max_bytes: self.max_bytes.0, ..<_>::default() }
+    }
+
+    pub fn replica(&self) -> replica::Config {
+        replica::Config {
+            repair_rate: self.repair_rate.0,
+            repair_after: self.repair_after,
+            vote_out_after: self.vote_out_after,
+        }
     }
 }
 

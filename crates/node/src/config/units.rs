@@ -72,7 +72,8 @@ mod tests {
     fn any_size_reads_back_exactly() {
         let mut rng = fastrand::Rng::with_seed(1);
         for _ in 0..1000 {
-            let size = Size(rng.u64(1..100_000) * [1, 1000, 1 << 20, 1_000_000_000][rng.usize(..4)]);
+            let size =
+                Size(rng.u64(1..100_000) * [1, 1000, 1 << 20, 1_000_000_000][rng.usize(..4)]);
             assert_eq!(Size::try_from(String::from(size)), Ok(size));
         }
     }

@@ -1,0 +1,197 @@
+//! The data folder, and the threads that keep its IO off the event loop.
+
+mod state;
+mod workers;
+
+use std::collections::VecDeque;
+use std::fs::{DirBuilder, File, TryLockError};
+use std::io;
+use std::os::unix::fs::DirBuilderExt;
+use std::path::Path;
+use std::sync::mpsc::{self, Receiver, Sender};
+use std::sync::{Arc, Mutex};
+use std::thread::JoinHandle;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, bail};
+use mesh::Input;
+use store::{Append, Condition, FileDisk, Query, Store};
+
+pub use self::state::Saved;
+use self::state::{Change, State};
+use self::workers::Reporter;
+use crate::clock;
+
+/// The folder of the message log, within a node's data folder.
+pub const LOG_FOLDER: &str = "log";
+/// Threads for queries that a user may be waiting for.
+const READERS: usize = 2;
+const ALIVE: &str = "a disk thread runs until its queue is closed";
+
+/// Fields drop in order: the queues close, the threads finish, and only then is the lock released.
+pub struct Disk {
+    log: Option<Log>,
+    /// `None` if nothing is kept.
+    saver: Option<Sender<Vec<Change>>>,
+    changes: Vec<Change>,
+    reporter: Reporter,
+    results: Receiver<Input>,
+    threads: Threads,
+    lock: Option<File>,
+}
+
+struct Log {
+    appender: Sender<Vec<Append>>,
+    readers: Sender<(u64, Query)>,
+    /// Queries over whole spans can be slow, so they have a thread of their own.
+    surveyor: Sender<(u64, Query)>,
+    _upkeep: Sender<()>,
+    appends: Vec<Append>,
+    /// When each unfinished group of appends was submitted, and its size.
+    unfinished: VecDeque<(Instant, usize)>,
+}
+
+#[derive(Default)]
+struct Threads(Vec<JoinHandle<()>>);
+
+impl Threads {
+    fn spawn(&mut self, name: &str, work: impl FnOnce() + Send + 'static) -> io::Result<()> {
+        self.0.push(std::thread::Builder::new().name(name.into()).spawn(work)?);
+        Ok(())
+    }
+}
+
+impl Drop for Threads {
+    fn drop(&mut self) {
+        // A thread that panicked has said so itself.
+        self.0.drain(..).for_each(|thread| _ = thread.join());
+    }
+}
+
+impl Disk {
+    /// A disk that forgets what it is told to save.
+    pub fn new(waker: Arc<mio::Waker>) -> Self {
+        let (sender, results) = mpsc::channel();
+        Self {
+            log: None,
+            saver: None,
+            changes: Vec::new(),
+            reporter: Reporter { results: sender, waker },
+            results,
+            threads: Threads::default(),
+            lock: None,
+        }
+    }
+
+    /// Locks the data folder, reads what was saved there, and keeps later saves.
+    pub fn open_state(&mut self, data: &Path) -> Result<Saved> {
+        self.lock = Some(lock(data)?);
+        let (state, saved) = State::open(data.join("state.redb"))?;
+        let ((saver, queue), reporter) = (mpsc::channel(), self.reporter.clone());
+        self.threads.spawn("save", || workers::save(state, queue, reporter))?;
+        self.saver = Some(saver);
+        Ok(saved)
+    }
+
+    pub fn open_log(&mut self, data: &Path, config: store::Config) -> Result<Condition> {
+        let folder = data.join(LOG_FOLDER);
+        let open = || anyhow::Ok(Store::open(FileDisk::open(&folder)?, config, clock::wall())?);
+        let store = Arc::new(open().with_context(|| format!("cannot open {}", folder.display()))?);
+        let condition = store.condition();
+        let share = || (Arc::clone(&store), self.reporter.clone());
+
+        let ((appender, queue), (store, reporter)) = (mpsc::channel(), share());
+        self.threads.spawn("append", move || workers::append(&store, queue, reporter))?;
+        let ((upkeep, stop), (store, reporter)) = (mpsc::channel(), share());
+        self.threads.spawn("upkeep", move || workers::upkeep(&store, stop, reporter))?;
+        let mut pool = |name, threads| {
+            let (sender, queue) = mpsc::channel();
+            let queue = Arc::new(Mutex::new(queue));
+            for (queue, (store, reporter)) in std::iter::repeat_n((queue, share()), threads) {
+                self.threads.spawn(name, move || workers::query(&store, &queue, reporter))?;
+            }
+            io::Result::Ok(sender)
+        };
+        self.log = Some(Log {
+            appender,
+            readers: pool("read", READERS)?,
+            surveyor: pool("survey", 1)?,
+            _upkeep: upkeep,
+            appends: Vec::new(),
+            unfinished: VecDeque::new(),
+        });
+        Ok(condition)
+    }
+
+    pub fn append(&mut self, append: Append) {
+        self.log().appends.push(append);
+    }
+
+    pub fn query(&mut self, ticket: u64, query: Query) {
+        let log = self.log();
+        let is_survey = matches!(query, Query::Summary { .. } | Query::List { .. });
+        let pool = if is_survey { &log.surveyor } else { &log.readers };
+        pool.send((ticket, query)).expect(ALIVE);
+    }
+
+    pub fn save(&mut self, key: Vec<u8>, value: Option<Vec<u8>>) {
+        self.changes.push((key, value));
+    }
+
+    /// Starts the appends and saves of this turn.
+    pub fn submit(&mut self, now: Instant) {
+        if let Some(log) = self.log.as_mut().filter(|log| !log.appends.is_empty()) {
+            log.unfinished.push_back((now, log.appends.len()));
+            log.appender.send(std::mem::take(&mut log.appends)).expect(ALIVE);
+        }
+        if !self.changes.is_empty() {
+            let changes = std::mem::take(&mut self.changes);
+            match &self.saver {
+                Some(saver) => saver.send(changes).expect(ALIVE),
+                None => self.reporter.report(Input::Saved { count: changes.len() }),
+            }
+        }
+    }
+
+    /// The next piece of finished work.
+    pub fn poll(&mut self) -> Option<Input> {
+        let input = self.results.try_recv().ok()?;
+        if let Input::Appended { mut count, .. } = input {
+            while count > 0 {
+                count -= self.log().unfinished.pop_front().expect("groups finish whole").1;
+            }
+        }
+        Some(input)
+    }
+
+    /// How long the oldest unfinished append has waited.
+    pub fn wait(&self, now: Instant) -> Duration {
+        let oldest = self.log.as_ref().and_then(|log| log.unfinished.front());
+        oldest.map_or(Duration::ZERO, |&(since, _)| now - since)
+    }
+
+    fn log(&mut self) -> &mut Log {
+        self.log.as_mut().expect("only a store's core uses the log")
+    }
+}
+
+/// Locks the folder itself, which takes no room on a full disk.
+fn lock(data: &Path) -> Result<File> {
+    let open = || {
+        DirBuilder::new().recursive(true).mode(0o700).create(data)?;
+        sync_folder_of(data)?;
+        File::open(data)
+    };
+    let name = data.display();
+    let folder = open().with_context(|| format!("cannot open the data folder {name}"))?;
+    match folder.try_lock() {
+        Ok(()) => Ok(folder),
+        Err(TryLockError::WouldBlock) => bail!("another node is using {name}; stop it first"),
+        Err(TryLockError::Error(error)) => Err(error).context(format!("cannot lock {name}")),
+    }
+}
+
+/// Makes the name of a new file survive a power cut.
+fn sync_folder_of(path: &Path) -> io::Result<()> {
+    std::path::absolute(path)?.parent().map_or(Ok(()), |folder| File::open(folder)?.sync_all())
+}

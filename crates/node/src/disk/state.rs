@@ -1,0 +1,173 @@
+//! The core's small saved values, in a redb file.
+
+use std::io::ErrorKind;
+use std::path::PathBuf;
+
+use anyhow::{Context, Result, bail};
+use redb::{Database, ReadableDatabase, ReadableTable, TableDefinition, TableError};
+
+const FORMAT: u32 = 1;
+const META: TableDefinition<&str, u32> = TableDefinition::new("meta");
+const VALUES: TableDefinition<&[u8], &[u8]> = TableDefinition::new("values");
+/// The core holds all values in memory, so this serves only the writes.
+const CACHE: usize = 512 << 10;
+
+pub type Saved = Vec<(Vec<u8>, Vec<u8>)>;
+/// A key, and its new value or `None` to remove it.
+pub type Change = (Vec<u8>, Option<Vec<u8>>);
+
+pub struct State {
+    path: PathBuf,
+    /// Opened when needed, so that a node can start on a full disk. redb must also be opened afresh
+    /// after any failure.
+    database: Option<Database>,
+}
+
+impl State {
+    /// Reads every value. A damaged file is moved aside, because a node can recover from an empty
+    /// one: its neighbours hold the same checkpoints.
+    pub fn open(path: PathBuf) -> Result<(Self, Saved)> {
+        let mut state = Self { path, database: None };
+        if !state.path.exists() {
+            return Ok((state, Saved::new()));
+        }
+        let name = state.path.display().to_string();
+        match state.read() {
+            Ok((..=FORMAT, saved)) => Ok((state, saved)),
+            Ok((format, _)) => bail!(
+                "{name} has format {format} and this version reads {FORMAT}; run a newer ledgerpost"
+            ),
+            Err(error) if is_damage(&error) => {
+                let aside = state.path.with_extension("damaged");
+                tracing::error!(
+                    %error, moved_to = %aside.display(),
+                    "the saved state is damaged; starting without it"
+                );
+                std::fs::rename(&state.path, aside)
+                    .with_context(|| format!("cannot move {name}"))?;
+                Ok((state, Saved::new()))
+            }
+            Err(error) => Err(error).with_context(|| format!("cannot read {name}")),
+        }
+    }
+
+    /// Makes all of `changes` durable with one sync, or none of them.
+    pub fn write(&mut self, changes: &[Change]) -> Result<(), redb::Error> {
+        let database = self.take_database()?;
+        let transaction = database.begin_write()?;
+        transaction.open_table(META)?.insert("format", FORMAT)?;
+        let mut values = transaction.open_table(VALUES)?;
+        for (key, value) in changes {
+            match value {
+                Some(value) => values.insert(&key[..], &value[..])?,
+                None => values.remove(&key[..])?,
+            };
+        }
+        drop(values);
+        transaction.commit()?;
+        self.database = Some(database);
+        Ok(())
+    }
+
+    fn read(&mut self) -> Result<(u32, Saved), redb::Error> {
+        let database = self.take_database()?;
+        let transaction = database.begin_read()?;
+        let format = match transaction.open_table(META) {
+            Err(TableError::TableDoesNotExist(_)) => 0,
+            meta => meta?.get("format")?.map_or(0, |format| format.value()),
+        };
+        let mut saved = Saved::new();
+        if format == FORMAT {
+            for entry in transaction.open_table(VALUES)?.iter()? {
+                let (key, value) = entry?;
+                saved.push((key.value().to_vec(), value.value().to_vec()));
+            }
+        }
+        self.database = Some(database);
+        Ok((format, saved))
+    }
+
+    fn take_database(&mut self) -> Result<Database, redb::Error> {
+        if let Some(database) = self.database.take() {
+            return Ok(database);
+        }
+        let mut builder = Database::builder();
+        let database =
+            builder.set_cache_size(CACHE).set_check_integrity_on_open(true).create(&self.path)?;
+        super::sync_folder_of(&self.path)?;
+        Ok(database)
+    }
+}
+
+fn is_damage(error: &redb::Error) -> bool {
+    match error {
+        redb::Error::Io(error) => {
+            matches!(error.kind(), ErrorKind::InvalidData | ErrorKind::UnexpectedEof)
+        }
+        redb::Error::Corrupted(_) | redb::Error::UpgradeRequired(_) => true,
+        _ => false,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn filled(path: &std::path::Path) -> Saved {
+        let saved: Saved = (0..40).map(|n| (vec![n], vec![n; 300])).collect();
+        let (mut state, _) = State::open(path.into()).unwrap();
+        let changes: Vec<_> =
+            saved.iter().cloned().map(|(key, value)| (key, Some(value))).collect();
+        state.write(&changes).unwrap();
+        saved
+    }
+
+    #[test]
+    fn changes_apply_in_order_and_survive() {
+        let folder = tempfile::tempdir().unwrap();
+        let path = folder.path().join("state.redb");
+        let (mut state, _) = State::open(path.clone()).unwrap();
+        let set = |key, value| (vec![key], Some(vec![value]));
+        state.write(&[set(1, 1), set(2, 1), set(1, 2), (vec![2], None)]).unwrap();
+        drop(state);
+        assert_eq!(State::open(path).unwrap().1, [(vec![1], vec![2])]);
+    }
+
+    #[test]
+    fn a_damaged_file_gives_all_its_values_or_none() {
+        let folder = tempfile::tempdir().unwrap();
+        let path = folder.path().join("state.redb");
+        let saved = filled(&path);
+        let whole = std::fs::read(&path).unwrap();
+        let used: Vec<usize> = (0..whole.len()).filter(|&at| whole[at] != 0).collect();
+        let mut rng = fastrand::Rng::with_seed(1);
+        for round in 0..120 {
+            let mut bytes = whole.clone();
+            match round % 3 {
+                0 => bytes.truncate(rng.usize(..whole.len())),
+                1 => bytes[used[rng.usize(..used.len())]] ^= rng.u8(1..),
+                _ => bytes[rng.usize(..320)] ^= rng.u8(1..),
+            }
+            std::fs::write(&path, bytes).unwrap();
+            let (mut state, found) = State::open(path.clone()).unwrap();
+            assert!(found == saved || found.is_empty(), "round {round}");
+            state.write(&[(vec![0], None)]).unwrap();
+        }
+        assert!(path.with_extension("damaged").exists());
+    }
+
+    #[test]
+    fn a_newer_format_is_refused_and_left_alone() {
+        let folder = tempfile::tempdir().unwrap();
+        let path = folder.path().join("state.redb");
+        filled(&path);
+        {
+            let database = Database::open(&path).unwrap();
+            let transaction = database.begin_write().unwrap();
+            transaction.open_table(META).unwrap().insert("format", FORMAT + 1).unwrap();
+            transaction.commit().unwrap();
+        }
+        assert!(State::open(path.clone()).err().unwrap().to_string().contains("newer"));
+        assert!(path.exists());
+    }
+}

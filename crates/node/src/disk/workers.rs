@@ -1,0 +1,132 @@
+//! What each disk thread does. A thread ends when its queue is closed.
+
+use std::sync::Arc;
+use std::sync::Mutex;
+use std::sync::mpsc::{Receiver, RecvTimeoutError, Sender, TryRecvError};
+use std::time::Duration;
+
+use mesh::Input;
+use store::{Append, Query, Store, StoreError};
+
+use super::state::{Change, State};
+use crate::clock;
+
+/// One sync covers at most about this many appends.
+const MAX_GROUP: usize = 16_384;
+const UPKEEP_INTERVAL: Duration = Duration::from_secs(1);
+const SAVE_RETRY: Duration = Duration::from_millis(500);
+
+/// The way back to the event loop.
+#[derive(Clone)]
+pub struct Reporter {
+    pub results: Sender<Input>,
+    pub waker: Arc<mio::Waker>,
+}
+
+impl Reporter {
+    pub fn report(&self, input: Input) {
+        // Nobody listens once the node is stopping.
+        if self.results.send(input).is_ok() {
+            crate::shell::wake(&self.waker);
+        }
+    }
+}
+
+/// Syncs together whatever came in during the last sync, and never waits for more.
+pub fn append(store: &Store, queue: Receiver<Vec<Append>>, reporter: Reporter) {
+    let mut last_result = Ok(());
+    while let Ok(mut group) = queue.recv() {
+        while group.len() < MAX_GROUP
+            && let Ok(more) = queue.try_recv()
+        {
+            group.extend(more);
+        }
+        let result = store.append(clock::wall(), &group);
+        if let (Err(error @ StoreError::Io(_)), Ok(())) = (&result, &last_result) {
+            tracing::error!(%error, "cannot write to the log");
+        }
+        last_result = result.clone();
+        reporter.report(Input::Appended { count: group.len(), result });
+    }
+}
+
+pub fn query(store: &Store, queue: &Mutex<Receiver<(u64, Query)>>, reporter: Reporter) {
+    let next = || queue.lock().ok()?.recv().ok();
+    while let Some((ticket, query)) = next() {
+        reporter.report(Input::Answered { ticket, result: store.query(clock::wall(), &query) });
+    }
+}
+
+pub fn upkeep(store: &Store, stop: Receiver<()>, reporter: Reporter) {
+    let mut reported = store.condition();
+    while stop.recv_timeout(UPKEEP_INTERVAL) == Err(RecvTimeoutError::Timeout) {
+        let condition = store.upkeep(clock::wall());
+        if std::mem::replace(&mut reported, condition) != condition {
+            reporter.report(Input::Condition(condition));
+        }
+    }
+}
+
+/// Retries for as long as the node runs, since the core sends no signature that is not saved.
+pub fn save(mut state: State, queue: Receiver<Vec<Change>>, reporter: Reporter) {
+    while let Ok(mut changes) = queue.recv() {
+        let mut count = changes.len();
+        let mut failing = false;
+        loop {
+            let open = loop {
+                match queue.try_recv() {
+                    Ok(more) => {
+                        count += more.len();
+                        changes.extend(more);
+                    }
+                    Err(end) => break end == TryRecvError::Empty,
+                }
+            };
+            keep_latest(&mut changes);
+            let Err(error) = state.write(&changes) else { break };
+            if !std::mem::replace(&mut failing, true) {
+                tracing::error!(%error, "cannot save the ledger; retrying until the disk has room");
+            }
+            if !open {
+                return;
+            }
+            std::thread::sleep(SAVE_RETRY);
+        }
+        if failing {
+            tracing::info!("the ledger is saved again");
+        }
+        reporter.report(Input::Saved { count });
+    }
+}
+
+/// Drops changes that later ones replace, which bounds what a failing disk makes us hold.
+fn keep_latest(changes: &mut Vec<Change>) {
+    changes.reverse();
+    changes.sort_by(|a, b| a.0.cmp(&b.0));
+    changes.dedup_by(|older, newer| older.0 == newer.0);
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_failed_save_is_retried_and_then_reported() {
+        let folder = tempfile::tempdir().unwrap();
+        let missing = folder.path().join("missing");
+        let (state, _) = State::open(missing.join("state.redb")).unwrap();
+        let poll = mio::Poll::new().unwrap();
+        let waker = Arc::new(mio::Waker::new(poll.registry(), mio::Token(0)).unwrap());
+        let ((results, reports), (saves, queue)) =
+            (std::sync::mpsc::channel(), std::sync::mpsc::channel());
+        let saver = std::thread::spawn(|| save(state, queue, Reporter { results, waker }));
+        saves.send(vec![(vec![1], Some(vec![1]))]).unwrap();
+        assert!(reports.recv_timeout(Duration::from_millis(100)).is_err());
+        saves.send(vec![(vec![1], Some(vec![2]))]).unwrap();
+        std::fs::create_dir(&missing).unwrap();
+        drop(saves);
+        saver.join().unwrap();
+        assert!(matches!(reports.recv(), Ok(Input::Saved { count: 2 })));
+        assert_eq!(State::open(missing.join("state.redb")).unwrap().1, [(vec![1], vec![2])]);
+    }
+}

@@ -1,0 +1,200 @@
+//! Starting and stopping a node.
+
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::thread::JoinHandle;
+
+use anyhow::{Context, Result, anyhow, ensure};
+use base::Identity;
+use membership::{Charter, Credential, Directory};
+use mesh::{Core, Machine, Setup, StoreSetup};
+use signal_hook::consts::{SIGINT, SIGTERM};
+use signal_hook::iterator::Signals;
+
+use crate::clock::Clock;
+use crate::disk::Disk;
+use crate::shell::{self, Api, Shell};
+use crate::transport::{Options, Transport};
+use crate::{Config, files};
+
+/// Runs a node until SIGINT or SIGTERM. For an ordinary node `wrap` only boxes the core.
+pub fn run(config: Config, wrap: impl FnOnce(Core) -> Box<dyn Machine>) -> Result<()> {
+    let mut signals = Signals::new([SIGINT, SIGTERM])?;
+    let mut node = Launch::load(config)?.start(wrap)?;
+    let stopper = node.stopper.clone();
+    std::thread::Builder::new().name("signals".into()).spawn(move || {
+        signals.forever().next();
+        tracing::info!("stopping");
+        stopper.stop();
+    })?;
+    node.join()
+}
+
+/// Everything that a node starts from. The paths to these in `config` are not read again.
+#[derive(Clone)]
+pub struct Launch {
+    pub config: Config,
+    pub identity: Arc<Identity>,
+    pub charter: Arc<Charter>,
+    pub credential: Option<Credential>,
+    pub directory: Directory,
+    /// If false, the node starts with no saved state and keeps none.
+    pub keep_state: bool,
+    /// If false, the node has no API, and replies to commands are dropped.
+    pub serve_api: bool,
+}
+
+impl Launch {
+    /// Reads the files that `config` names.
+    pub fn load(config: Config) -> Result<Self> {
+        let charter: Charter = files::read_json(&config.resolve(&config.charter))
+            .context("`charter` must name the charter of the network to join")?;
+        let key = config.resolve(&config.key);
+        let (identity, credential) = match &config.credential {
+            None => (files::read_or_create_key(&key)?, None),
+            Some(path) => {
+                let (identity, path) = (files::read_key(&key)?, config.resolve(path));
+                let credential: Credential = files::read_json(&path)?;
+                credential.verify(&charter, &identity.id()).with_context(|| {
+                    format!("{} is not for this key and this charter", path.display())
+                })?;
+                (identity, Some(credential))
+            }
+        };
+        // The operator's own file is trusted, like the charter, and its signatures are not checked.
+        let directory =
+            config.directory.as_ref().map(|path| files::read_json(&config.resolve(path)));
+        Ok(Self {
+            identity: Arc::new(identity),
+            charter: Arc::new(charter),
+            credential,
+            directory: directory.transpose()?.unwrap_or_default(),
+            keep_state: true,
+            serve_api: true,
+            config,
+        })
+    }
+
+    /// Starts the node on threads of its own. With neither state, API nor store, that is one thread.
+    pub fn start(self, wrap: impl FnOnce(Core) -> Box<dyn Machine>) -> Result<Node> {
+        let Self { config, identity, charter, credential, directory, keep_state, serve_api } = self;
+        config.validate().map_err(|problem| anyhow!(problem))?;
+        let may_store = config.store.is_none() || credential.is_some();
+        ensure!(may_store, "only a member can store; set `credential`, or remove [store]");
+        let (id, data) = (identity.id(), config.resolve(&config.data));
+        let poll = mio::Poll::new()?;
+        let waker = Arc::new(mio::Waker::new(poll.registry(), shell::WAKER)?);
+
+        let mut disk = Disk::new(Arc::clone(&waker));
+        let saved = if keep_state { disk.open_state(&data)? } else { Vec::new() };
+        let store = config.store.as_ref().map(|store| {
+            let condition = disk.open_log(&data, store.log())?;
+            anyhow::Ok(StoreSetup {
+                condition,
+                retention: store.retention,
+                replica: store.replica(),
+            })
+        });
+        let store = store.transpose()?;
+
+        let mut impairment = config.impairment.clone();
+        if let Some(path) = impairment.as_mut().and_then(|it| it.blocked.as_mut()) {
+            *path = config.resolve(path);
+        }
+        let options = Options {
+            identity: Arc::clone(&identity),
+            network: charter.network(),
+            listen: config.listen,
+            uplink: config.uplink,
+            impairment,
+        };
+        let transport = Transport::bind(options, poll.registry(), shell::SOCKET)
+            .with_context(|| format!("cannot listen on UDP {}; change `listen`", config.listen))?;
+        let api = serve_api.then(|| start_api(&config, &identity, &waker)).transpose()?;
+        let (address, api_address) =
+            (transport.address(), api.as_ref().map(|api| api.port.address()));
+
+        let setup = Setup {
+            identity,
+            charter,
+            credential,
+            address: config.address,
+            bootstrap: config.bootstrap,
+            directory,
+            cells: config.cells,
+            ledger: config.ledger,
+            store,
+            saved,
+            seed: u64::from_le_bytes(files::random()),
+        };
+        let (member, stores) = (setup.credential.is_some(), setup.store.is_some());
+        let clock = Clock::start();
+        let machine = wrap(Core::new(setup, clock.read(std::time::Instant::now())));
+        let shell = Shell::new(machine, api, transport, disk, clock);
+        let stopper = Stopper { flag: Arc::default(), waker };
+        let flag = Arc::clone(&stopper.flag);
+        let thread = std::thread::Builder::new().name("core".into());
+        let thread = Some(thread.spawn(move || shell.run(poll, &flag))?);
+        let api = api_address.map(tracing::field::display);
+        tracing::info!(%id, listen = %address, api, member, stores, "started");
+        Ok(Node { address, api_address, stopper, thread })
+    }
+}
+
+fn start_api(config: &Config, identity: &Identity, waker: &Arc<mio::Waker>) -> Result<Api> {
+    let (traffic, waker) = (Arc::default(), Arc::clone(waker));
+    let host = gateway::Host {
+        id: identity.id(),
+        home: config.home.clone(),
+        data: config.resolve(&config.data),
+        wake: Box::new(move || shell::wake(&waker)),
+        traffic: Arc::clone(&traffic),
+    };
+    let port = gateway::start(&config.api, host).context("cannot start the API")?;
+    Ok(Api { port, traffic })
+}
+
+/// A running node. Dropping it stops the node, and waits until its port and folder are free.
+pub struct Node {
+    /// The UDP address that was bound.
+    pub address: SocketAddr,
+    pub api_address: Option<SocketAddr>,
+    stopper: Stopper,
+    thread: Option<JoinHandle<std::io::Result<()>>>,
+}
+
+impl Node {
+    /// Like dropping the node, but reports whether it had failed.
+    pub fn stop(mut self) -> Result<()> {
+        self.stopper.stop();
+        self.join()
+    }
+
+    fn join(&mut self) -> Result<()> {
+        let Some(thread) = self.thread.take() else { return Ok(()) };
+        thread.join().map_err(|_| anyhow!("the node panicked"))?.context("the event loop failed")
+    }
+}
+
+impl Drop for Node {
+    fn drop(&mut self) {
+        self.stopper.stop();
+        if let Err(error) = self.join() {
+            tracing::error!("{error:#}");
+        }
+    }
+}
+
+#[derive(Clone)]
+struct Stopper {
+    flag: Arc<AtomicBool>,
+    waker: Arc<mio::Waker>,
+}
+
+impl Stopper {
+    fn stop(&self) {
+        self.flag.store(true, Relaxed);
+        shell::wake(&self.waker);
+    }
+}

@@ -1,0 +1,225 @@
+//! The event loop. The core and QUIC share its thread, so a packet reaches the core, and the core's
+//! answer the socket, without a hop between threads.
+
+use std::collections::VecDeque;
+use std::io;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::time::{Duration, Instant};
+
+use base::{Now, codec};
+use mesh::{Call, Command, Frame, Input, LinkId, Load, Machine, Output, Reply};
+
+use crate::clock::Clock;
+use crate::disk::Disk;
+use crate::load::LoadMeter;
+use crate::transport::{Event, Traffic, Transport};
+
+pub const SOCKET: mio::Token = mio::Token(0);
+pub const WAKER: mio::Token = mio::Token(1);
+
+/// What one turn takes from peers and from local users. The rest waits for the next, so that neither
+/// holds up the other, and answers leave while there is still input.
+const BYTES_PER_TURN: usize = 256 << 10;
+const COMMANDS_PER_TURN: usize = 512;
+/// What an event counts for, besides its bytes.
+const EVENT_COST: usize = 256;
+
+const _: () = assert!(mesh::MAX_FRAME <= crate::transport::MAX_BATCH);
+
+pub fn wake(waker: &mio::Waker) {
+    waker.wake().expect("an open waker can be woken");
+}
+
+/// The gateway, from the event loop's side.
+pub struct Api {
+    pub port: gateway::Port,
+    pub traffic: Arc<gateway::Traffic>,
+}
+
+impl Api {
+    fn show(&self, traffic: &Traffic) {
+        let shown = &self.traffic;
+        shown.wire_bytes_sent.store(traffic.all.wire_bytes, Relaxed);
+        shown.wire_bytes_received.store(traffic.wire_bytes_received, Relaxed);
+        shown.checkpoint_bytes_sent.store(traffic.all.checkpoint_bytes, Relaxed);
+    }
+}
+
+pub struct Shell {
+    machine: Box<dyn Machine>,
+    api: Option<Api>,
+    transport: Transport,
+    disk: Disk,
+    clock: Clock,
+    meter: LoadMeter,
+    /// The time of this turn, on the system's clock and as the core is told it.
+    now: (Instant, Now),
+    /// Commands that have been taken from the gateway, and when.
+    commands: (VecDeque<(Call, Command)>, Instant),
+    outputs: Vec<Output>,
+    replies: Vec<(Call, Reply)>,
+}
+
+impl Shell {
+    pub fn new(
+        machine: Box<dyn Machine>,
+        api: Option<Api>,
+        transport: Transport,
+        disk: Disk,
+        clock: Clock,
+    ) -> Self {
+        let now = Instant::now();
+        Self {
+            machine,
+            api,
+            transport,
+            disk,
+            meter: LoadMeter::default(),
+            now: (now, clock.read(now)),
+            clock,
+            commands: (VecDeque::new(), now),
+            outputs: Vec::new(),
+            replies: Vec::new(),
+        }
+    }
+
+    /// Runs until `stop` is set and the loop is woken.
+    pub fn run(mut self, mut poll: mio::Poll, stop: &AtomicBool) -> io::Result<()> {
+        let mut events = mio::Events::with_capacity(2);
+        while !stop.load(Relaxed) {
+            self.turn();
+            match poll.poll(&mut events, Some(self.time_to_sleep())) {
+                Err(error) if error.kind() == io::ErrorKind::Interrupted => {}
+                result => result?,
+            }
+            if events.iter().any(|event| event.token() == SOCKET) {
+                self.transport.set_readable();
+            }
+        }
+        self.transport.shut_down(Instant::now());
+        Ok(())
+    }
+
+    fn turn(&mut self) {
+        let now = Instant::now();
+        self.now = (now, self.clock.read(now));
+        self.transport.receive(now);
+        let read_wait = self.transport.read_wait(now);
+        while let Some(input) = self.disk.poll() {
+            self.handle(input);
+        }
+        self.serve_peers();
+        let command_wait = self.serve_users();
+        let waits = Load {
+            cpu: read_wait.max(command_wait),
+            uplink: self.transport.uplink_wait(now),
+            disk: self.disk.wait(now),
+        };
+        if let Some(load) = self.meter.observe(now, waits) {
+            self.handle(Input::Load(load));
+        }
+        // Last, so that nothing times out while its answer is at hand.
+        if self.machine.next_wake() <= self.now.1.instant {
+            self.handle(Input::Wake);
+        }
+
+        self.disk.submit(now);
+        self.transport.flush(Instant::now());
+        if let Some(api) = &self.api {
+            if !self.replies.is_empty() {
+                api.port.deliver(&mut self.replies);
+            }
+            api.show(self.transport.traffic());
+        }
+    }
+
+    fn time_to_sleep(&mut self) -> Duration {
+        if !self.commands.0.is_empty() {
+            return Duration::ZERO;
+        }
+        let now = Instant::now();
+        let next =
+            self.transport.next_turn(now).min(self.clock.when(now, self.machine.next_wake()));
+        self.meter.next_turn(now).map_or(next, |report| report.min(next)) - now
+    }
+
+    fn serve_peers(&mut self) {
+        let mut spent = 0;
+        while spent < BYTES_PER_TURN
+            && let Some(event) = self.transport.poll(self.now.0)
+        {
+            spent += EVENT_COST;
+            match event {
+                Event::Up { link, peer, address, dialed } => {
+                    self.handle(Input::LinkUp { link, peer, address, dialed });
+                }
+                Event::Down { link } => self.handle(Input::LinkDown { link }),
+                Event::DialFailed { address } => self.handle(Input::DialFailed { address }),
+                Event::Batch { link, bytes } => {
+                    spent += bytes.len();
+                    self.handle_batch(link, &bytes);
+                }
+            }
+        }
+    }
+
+    fn handle_batch(&mut self, link: LinkId, mut bytes: &[u8]) {
+        while !bytes.is_empty() && self.transport.is_open(link) {
+            match codec::decode_prefix::<Frame>(bytes) {
+                Ok((frame, rest)) if bytes.len() - rest.len() <= mesh::MAX_FRAME => {
+                    bytes = rest;
+                    self.handle(Input::Frame { link, frame });
+                }
+                _ => self.transport.abort(self.now.0, link, "those bytes are not a frame"),
+            }
+        }
+    }
+
+    /// Returns how long the commands have waited.
+    fn serve_users(&mut self) -> Duration {
+        self.refill_commands();
+        let wait = self.now.0 - self.commands.1;
+        for _ in 0..COMMANDS_PER_TURN {
+            let Some((call, command)) = self.commands.0.pop_front() else { break };
+            self.handle(Input::Command { call, command });
+        }
+        // The gateway may have woken us for commands that came while these were waiting.
+        if !wait.is_zero() {
+            self.refill_commands();
+        }
+        wait
+    }
+
+    fn refill_commands(&mut self) {
+        if self.commands.0.is_empty() {
+            let mut taken = Vec::from(std::mem::take(&mut self.commands.0));
+            self.api.iter().for_each(|api| api.port.take_commands(&mut taken));
+            self.commands = (taken.into(), self.now.0);
+        }
+    }
+
+    /// Gives the core one input, and carries out what it asks.
+    fn handle(&mut self, input: Input) {
+        let (now, core_now) = self.now;
+        self.machine.handle(core_now, input, &mut self.outputs);
+        for output in self.outputs.drain(..) {
+            match output {
+                Output::Dial { address, peer } => self.transport.dial(now, address, peer),
+                Output::Close { link } => self.transport.close(now, link),
+                Output::Send { link, frame } => {
+                    let encode = |batch: &mut _| codec::encode_into(&frame, batch);
+                    self.transport.send(now, link, frame.urgency(), frame.is_checkpoint(), encode);
+                }
+                Output::Rank { link, rank } => self.transport.rank(link, rank),
+                Output::Reply { call, reply } if self.api.is_some() => {
+                    self.replies.push((call, reply));
+                }
+                Output::Reply { .. } => {}
+                Output::Append(append) => self.disk.append(append),
+                Output::Query { ticket, query } => self.disk.query(ticket, query),
+                Output::Save { key, value } => self.disk.save(key, value),
+            }
+        }
+    }
+}

@@ -1,0 +1,139 @@
+//! A bad network, for the lab: it delays, loses and blocks UDP packets below QUIC.
+
+use std::cmp::Reverse;
+use std::collections::BinaryHeap;
+use std::hash::BuildHasher;
+use std::net::SocketAddr;
+use std::time::{Duration, Instant};
+
+use super::budget::Budget;
+use crate::config::Impairment;
+
+/// How stale the list of blocked peers may be.
+const REREAD: Duration = Duration::from_millis(50);
+/// Sends past this many on their way are lost.
+const MAX_DELAYED: usize = 1 << 16;
+
+#[derive(PartialEq, Eq, PartialOrd, Ord)]
+pub struct Delayed {
+    due: Instant,
+    /// Keeps the order of packets that are due together.
+    serial: u64,
+    pub to: SocketAddr,
+    pub bytes: Vec<u8>,
+    pub segment: usize,
+}
+
+pub struct Impairer {
+    config: Impairment,
+    rng: fastrand::Rng,
+    outages: foldhash::quality::FixedState,
+    started: Instant,
+    bottleneck: Option<Budget>,
+    delayed: BinaryHeap<Reverse<Delayed>>,
+    serial: u64,
+    blocked_to: Vec<SocketAddr>,
+    blocked_from: Vec<SocketAddr>,
+    reread_at: Instant,
+}
+
+impl Impairer {
+    pub fn new(config: Impairment, now: Instant) -> Self {
+        let mut rng = config.seed.map_or_else(fastrand::Rng::new, fastrand::Rng::with_seed);
+        Self {
+            outages: foldhash::quality::FixedState::with_seed(rng.u64(..)),
+            rng,
+            started: now,
+            bottleneck: config.bottleneck.map(|rate| Budget::new(rate.0, config.queue, now)),
+            delayed: BinaryHeap::new(),
+            serial: 0,
+            blocked_to: Vec::new(),
+            blocked_from: Vec::new(),
+            reread_at: now,
+            config,
+        }
+    }
+
+    /// Takes packets of `segment` bytes each, end to end, on their way out. They travel together,
+    /// and [`Impairer::pop_due`] returns those that survive.
+    pub fn send(&mut self, now: Instant, to: SocketAddr, packets: &[u8], segment: usize) {
+        self.reread(now);
+        if self.blocked_to.contains(&to) || self.delayed.len() == MAX_DELAYED {
+            return;
+        }
+        let mut bytes = Vec::with_capacity(packets.len());
+        for packet in packets.chunks(segment) {
+            let fits =
+                self.bottleneck.as_mut().is_none_or(|line| line.try_spend(now, packet.len()));
+            if fits && !self.loses(now, to) {
+                bytes.extend_from_slice(packet);
+            }
+        }
+        let queued = self.bottleneck.as_ref().map_or(Duration::ZERO, |line| line.used(now));
+        let due = now + queued + (self.config.rtt + self.config.jitter.mul_f64(self.rng.f64())) / 2;
+        if !bytes.is_empty() {
+            self.serial += 1;
+            self.delayed.push(Reverse(Delayed { due, serial: self.serial, to, bytes, segment }));
+        }
+    }
+
+    pub fn admits(&mut self, now: Instant, from: SocketAddr) -> bool {
+        self.reread(now);
+        !self.blocked_from.contains(&from)
+    }
+
+    pub fn next_due(&self) -> Option<Instant> {
+        self.delayed.peek().map(|packet| packet.0.due)
+    }
+
+    pub fn pop_due(&mut self, now: Instant) -> Option<Delayed> {
+        self.next_due().filter(|&due| due <= now)?;
+        self.delayed.pop().map(|packet| packet.0)
+    }
+
+    /// With bursts, time is cut into slots, and each path loses all or nothing of a slot.
+    fn loses(&mut self, at: Instant, to: SocketAddr) -> bool {
+        let draw = match (at - self.started).as_micros().checked_div(self.config.burst.as_micros())
+        {
+            Some(slot) => self.outages.hash_one((to, slot)) as f64 / u64::MAX as f64,
+            None => self.rng.f64(),
+        };
+        draw * 100.0 < self.config.loss_percent
+    }
+
+    /// Reads the file only when packets move, so that an idle node is not woken for it.
+    fn reread(&mut self, now: Instant) {
+        let Some(path) = self.config.blocked.as_ref().filter(|_| now >= self.reread_at) else {
+            return;
+        };
+        self.reread_at = now + REREAD;
+        self.blocked_to.clear();
+        self.blocked_from.clear();
+        for line in std::fs::read_to_string(path).unwrap_or_default().lines() {
+            let (way, address) = line.split_once(' ').unwrap_or(("both", line));
+            let Ok(address) = address.parse::<SocketAddr>() else { continue };
+            self.blocked_to.extend((way != "from").then_some(address));
+            self.blocked_from.extend((way != "to").then_some(address));
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn loses_the_stated_share_singly_or_in_bursts() {
+        let (start, to) = (Instant::now(), SocketAddr::from(([127, 0, 0, 1], 1)));
+        for (burst, runs) in [(0, 3600..4400), (10, 300..500)] {
+            let burst = Duration::from_millis(burst);
+            let config = Impairment { loss_percent: 2.0, burst, seed: Some(1), ..<_>::default() };
+            let mut impairer = Impairer::new(config, start);
+            let lost: Vec<bool> = (0..200_000)
+                .map(|ms| impairer.loses(start + Duration::from_millis(ms), to))
+                .collect();
+            assert!((3400..4600).contains(&lost.iter().filter(|&&lost| lost).count()));
+            assert!(runs.contains(&lost.windows(2).filter(|pair| pair == &[false, true]).count()));
+        }
+    }
+}

@@ -1,0 +1,73 @@
+//! The receiving half of a link. What is not read yet stays with QUIC, whose flow control then
+//! slows the peer.
+
+use std::collections::VecDeque;
+
+use base::Map;
+use bytes::Bytes;
+use quinn_proto::{Connection, Dir, ReadError, StreamId};
+
+use super::{LINK_WINDOW, MAX_BATCH};
+
+#[derive(Default)]
+pub struct Inbox {
+    /// Streams that were begun and have more to read.
+    readable: VecDeque<StreamId>,
+    /// The start of each batch that is not whole yet.
+    partial: Map<StreamId, Vec<u8>>,
+    partial_bytes: usize,
+}
+
+impl Inbox {
+    pub fn mark_readable(&mut self, stream: StreamId) {
+        // QUIC reports every packet of a stream, and we may not read for a long time.
+        if !self.readable.contains(&stream) {
+            self.readable.push_back(stream);
+        }
+    }
+
+    /// The next whole batch. An error names the rule that the peer broke.
+    pub fn pop(&mut self, quic: &mut Connection) -> Result<Option<Bytes>, &'static str> {
+        while let Some(stream) =
+            self.readable.pop_front().or_else(|| quic.streams().accept(Dir::Uni))
+        {
+            if let Some(batch) = self.read(quic, stream)? {
+                return Ok(Some(batch));
+            }
+        }
+        Ok(None)
+    }
+
+    fn read(&mut self, quic: &mut Connection, id: StreamId) -> Result<Option<Bytes>, &'static str> {
+        let mut stream = quic.recv_stream(id);
+        // A stream can be reported again after it was read to its end.
+        let Ok(mut chunks) = stream.read(true) else { return Ok(None) };
+        let mut batch = self.partial.swap_remove(&id).unwrap_or_default();
+        self.partial_bytes -= batch.len();
+        let whole = loop {
+            match chunks.next(usize::MAX) {
+                Ok(Some(chunk)) if batch.len() + chunk.bytes.len() > MAX_BATCH => {
+                    return Err("a batch is too long");
+                }
+                Ok(Some(chunk)) => batch.extend_from_slice(&chunk.bytes),
+                Ok(None) => break true,
+                Err(ReadError::Blocked) => break false,
+                Err(ReadError::Reset(_)) => return Err("a batch was withdrawn"),
+            }
+        };
+        if whole {
+            return Ok(Some(batch.into()));
+        }
+        self.partial_bytes += batch.len();
+        self.partial.insert(id, batch);
+        // An honest peer keeps no more than this unacknowledged.
+        if self.partial_bytes > LINK_WINDOW {
+            return Err("too many batches are unfinished");
+        }
+        Ok(None)
+    }
+
+    pub fn bytes(&self) -> usize {
+        self.partial_bytes
+    }
+}

@@ -1,0 +1,200 @@
+//! One connection: its life, its queues, and whether its peer still answers.
+
+use std::time::{Duration, Instant};
+
+use base::NodeId;
+use mesh::LinkId;
+use quinn_proto::{Connection, VarInt};
+
+use super::inbox::Inbox;
+use super::outbox::Outbox;
+use super::socket::Socket;
+use super::traffic::Sent;
+use super::window::Window;
+
+/// With the tick's own delay, a dial still ends within three seconds.
+const HANDSHAKE_TIME: Duration = Duration::from_millis(2400);
+/// How long the frames of a closed link get to arrive.
+const LINGER: Duration = Duration::from_secs(1);
+/// Ticks in a row without an acknowledgement that end a link. Ticks are counted, not time, so a
+/// node that was itself paused blames nobody.
+const SILENT_TICKS: u8 = 4;
+/// The side that dialed pings after this much quiet.
+const KEEP_ALIVE: Duration = Duration::from_secs(5);
+/// The other side pings only if that ping does not come.
+const KEEP_ALIVE_MISSED: Duration = Duration::from_millis(6500);
+/// On a shorter round trip a retransmission is quick enough.
+const REPEAT_ABOVE_RTT: Duration = Duration::from_millis(5);
+/// Packets in a row that must arrive unaided before a link counts as free of loss.
+const CLEAN_PACKETS: u64 = 400;
+/// The least that QUIC adds to the data in a packet.
+const PACKET_OVERHEAD: usize = 28;
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Phase {
+    Handshake {
+        since: Instant,
+        expected: Option<NodeId>,
+    },
+    Up,
+    /// The core has closed the link, and its last frames are leaving.
+    Lingering {
+        since: Instant,
+    },
+    /// The peer has closed the link, and its last frames are being read.
+    Ending,
+    /// The core has forgotten the link. QUIC may still answer for it.
+    Closed,
+}
+
+pub struct Link {
+    pub id: LinkId,
+    pub quic: Connection,
+    pub phase: Phase,
+    pub rank: u8,
+    pub inbox: Inbox,
+    pub outbox: Outbox,
+    /// Since the last tick.
+    pub sent: Sent,
+    pub heard: Instant,
+    /// The link's entry among the timers.
+    pub armed: Option<Instant>,
+    /// Which of the transport's queues hold this link.
+    pub in_dirty: bool,
+    pub in_readers: bool,
+    pub in_writers: bool,
+    /// The tick that began to wait for an acknowledgement, and how many have passed.
+    waiting: Option<(Instant, u8)>,
+    lost_packets: u64,
+    /// Packets sent only once since the last loss.
+    clean_packets: u64,
+    /// Urgent bytes at the head of QUIC's queue, whose packets are to be sent twice.
+    to_repeat: usize,
+}
+
+impl Link {
+    pub fn new(id: LinkId, quic: Connection, expected: Option<NodeId>, now: Instant) -> Self {
+        Self {
+            id,
+            quic,
+            phase: Phase::Handshake { since: now, expected },
+            rank: super::FIRST_RANK,
+            inbox: Inbox::default(),
+            outbox: Outbox::default(),
+            sent: Sent::default(),
+            heard: now,
+            armed: None,
+            in_dirty: false,
+            in_readers: false,
+            in_writers: false,
+            waiting: None,
+            lost_packets: 0,
+            clean_packets: 0,
+            to_repeat: 0,
+        }
+    }
+
+    pub fn dialed(&self) -> bool {
+        self.quic.side().is_client()
+    }
+
+    pub fn can_write(&self) -> bool {
+        matches!(self.phase, Phase::Up | Phase::Lingering { .. }) && self.outbox.has_unsent()
+    }
+
+    /// Whether a loss is both likely and slow to repair.
+    pub fn lossy(&self) -> bool {
+        self.clean_packets < CLEAN_PACKETS && self.quic.min_rtt() > REPEAT_ABOVE_RTT
+    }
+
+    /// Hands QUIC one batch and returns its length, unless the link has none or no room.
+    pub fn write(&mut self, may_repeat: bool) -> Result<Option<usize>, &'static str> {
+        let handed = self.outbox.hand_over(&mut self.quic).map_err(|_| "a batch was refused")?;
+        let Some(handed) = handed else { return Ok(None) };
+        if may_repeat
+            && handed.small_and_urgent
+            && self.lossy()
+            && Window::of(&self.quic).has_room_to_repeat((self.to_repeat + handed.bytes) as u64)
+        {
+            self.to_repeat += handed.bytes;
+        }
+        Ok(Some(handed.bytes))
+    }
+
+    /// Sends every packet that QUIC has ready, and returns the bytes.
+    pub fn transmit(&mut self, now: Instant, socket: &mut Socket, buffer: &mut Vec<u8>) -> usize {
+        let mtu = usize::from(self.quic.current_mtu());
+        let mut total = 0;
+        loop {
+            let repeat = self.to_repeat > 0;
+            let most = if repeat { 1 } else { socket.max_segments(mtu) };
+            buffer.clear();
+            let Some(transmit) = self.quic.poll_transmit(now, most, buffer) else { break };
+            let size = transmit.size;
+            total += size;
+            if repeat {
+                // The peer's QUIC drops whichever copy comes second.
+                socket.send_twice(now, transmit, buffer);
+                total += size;
+                self.sent.repeated_bytes += size as u64;
+                let carried = size.saturating_sub(PACKET_OVERHEAD);
+                self.to_repeat = self.to_repeat.saturating_sub(carried);
+            } else {
+                socket.send(now, &transmit, buffer);
+                self.clean_packets += size.div_ceil(mtu) as u64;
+            }
+        }
+        self.sent.wire_bytes += total as u64;
+        total
+    }
+
+    /// Looks after the link, and says whether it now has something to send. An error is the reason
+    /// to close it.
+    pub fn tick(&mut self, now: Instant) -> Result<bool, &'static str> {
+        match self.phase {
+            Phase::Handshake { since, .. } if now - since > HANDSHAKE_TIME => Err("no answer"),
+            Phase::Lingering { since } if now - since > LINGER => Err("closed"),
+            Phase::Up => {
+                self.note_loss();
+                self.check_peer(now)
+            }
+            _ => Ok(false),
+        }
+    }
+
+    fn note_loss(&mut self) {
+        let lost = self.quic.stats().path.lost_packets;
+        if std::mem::replace(&mut self.lost_packets, lost) != lost {
+            self.clean_packets = 0;
+        }
+    }
+
+    /// Hearing from the peer is not enough: only an acknowledgement shows that it hears us.
+    fn check_peer(&mut self, now: Instant) -> Result<bool, &'static str> {
+        self.waiting.take_if(|(since, _)| Window::of(&self.quic).last_ack > *since);
+        let quiet = now - self.heard > if self.dialed() { KEEP_ALIVE } else { KEEP_ALIVE_MISSED };
+        let ping = match &mut self.waiting {
+            Some((_, ticks)) if *ticks + 1 == SILENT_TICKS => return Err("the peer fell silent"),
+            // QUIC's own probes back off, and stop while the peer's flow control holds us up.
+            Some((_, ticks)) => {
+                *ticks += 1;
+                true
+            }
+            None if quiet || self.outbox.has_unacked() => {
+                self.waiting = Some((now, 0));
+                quiet
+            }
+            None => false,
+        };
+        if ping {
+            self.quic.ping();
+        }
+        Ok(ping)
+    }
+
+    pub fn close(&mut self, now: Instant, reason: &'static str) {
+        self.quic.close(now, VarInt::from_u32(0), reason.into());
+        self.phase = Phase::Closed;
+        (self.inbox, self.outbox, self.to_repeat) = Default::default();
+    }
+}

@@ -1,0 +1,266 @@
+//! Links between nodes: QUIC on one UDP socket, driven by the caller's event loop.
+//!
+//! One turn of that loop is [`Transport::receive`], then [`Transport::poll`] as often as there is
+//! time for, with any sends, then [`Transport::flush`]. No step of a turn visits every link.
+
+mod admission;
+mod budget;
+mod impairment;
+mod inbox;
+mod link;
+mod links;
+mod outbox;
+mod quic;
+mod ranked;
+mod receive;
+mod send;
+mod socket;
+mod tls;
+mod traffic;
+mod window;
+
+use std::collections::VecDeque;
+use std::io;
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use base::{Identity, NetworkId, NodeId};
+use bytes::Bytes;
+use mesh::LinkId;
+use quinn_proto::Endpoint;
+
+use self::admission::Admission;
+use self::budget::Budget;
+use self::link::Phase;
+use self::links::Links;
+use self::quic::Profiles;
+use self::ranked::Ranked;
+use self::socket::{Datagram, Socket};
+pub use self::traffic::{Sent, Traffic};
+use crate::config::{Impairment, Rate};
+
+/// Frames are packed into batches of up to this size. A longer frame goes alone.
+const BATCH: usize = 64 << 10;
+/// The longest batch, and so the longest frame.
+pub const MAX_BATCH: usize = 1 << 20;
+/// The bytes, and the batches, that one side of a link may have unacknowledged or unread.
+const LINK_WINDOW: usize = 2 << 20;
+const MAX_STREAMS: usize = 256;
+/// A link that has more than this waiting for its peer is closed.
+const MAX_LINK_BACKLOG: usize = 32 << 20;
+/// While all links together hold more than this, those that hold the most are closed.
+const MAX_BACKLOG: usize = 256 << 20;
+/// The longest that a packet waits to be acknowledged.
+const ACK_DELAY: Duration = Duration::from_millis(10);
+/// All links are looked after together, so that an idle node wakes seldom.
+const TICK: Duration = Duration::from_millis(500);
+/// The rank of a link until the core gives it one.
+const FIRST_RANK: u8 = 2;
+/// How much unused uplink is saved up.
+const UPLINK_BURST: Duration = Duration::from_millis(50);
+
+pub struct Options {
+    pub identity: Arc<Identity>,
+    pub network: NetworkId,
+    pub listen: SocketAddr,
+    pub uplink: Option<Rate>,
+    pub impairment: Option<Impairment>,
+}
+
+#[derive(Debug)]
+pub enum Event {
+    Up {
+        link: LinkId,
+        peer: NodeId,
+        address: SocketAddr,
+        dialed: bool,
+    },
+    Down {
+        link: LinkId,
+    },
+    DialFailed {
+        address: SocketAddr,
+    },
+    /// One or more whole frames, end to end.
+    Batch {
+        link: LinkId,
+        bytes: Bytes,
+    },
+}
+
+pub struct Transport {
+    id: NodeId,
+    socket: Socket,
+    endpoint: Endpoint,
+    profiles: Profiles,
+    admission: Admission,
+    links: Links,
+    /// Inbound handshakes under way.
+    handshakes: usize,
+    /// Links that have batches to read, and links that have batches to write.
+    readers: Ranked,
+    writers: Ranked,
+    uplink: Option<Budget>,
+    /// Bytes that the uplink was charged for as batches, and that have not left as packets yet.
+    prepaid: usize,
+    events: VecDeque<Event>,
+    next_tick: Instant,
+    /// How long the last packets that were read had waited in the socket.
+    socket_wait: Duration,
+    traffic: Traffic,
+    datagrams: Vec<Datagram>,
+    buffer: Vec<u8>,
+}
+
+impl Transport {
+    /// Opens the socket. When `registry` reports `token`, call [`Transport::set_readable`].
+    pub fn bind(options: Options, registry: &mio::Registry, token: mio::Token) -> io::Result<Self> {
+        let Options { identity, network, listen, uplink, impairment } = options;
+        let impaired = impairment.as_ref().is_some_and(Impairment::shapes_packets);
+        let mut socket = Socket::bind(listen, impairment)?;
+        socket.register(registry, token)?;
+        let (endpoint, profiles) =
+            quic::endpoint(&identity, network, impaired, socket.may_fragment());
+        let now = Instant::now();
+        Ok(Self {
+            id: identity.id(),
+            socket,
+            endpoint,
+            profiles,
+            admission: Admission::new(now),
+            links: Links::default(),
+            handshakes: 0,
+            readers: Ranked::default(),
+            writers: Ranked::default(),
+            uplink: uplink.map(|rate| Budget::new(rate.0, UPLINK_BURST, now)),
+            prepaid: 0,
+            events: VecDeque::new(),
+            next_tick: now + TICK,
+            socket_wait: Duration::ZERO,
+            traffic: Traffic::default(),
+            datagrams: Vec::new(),
+            buffer: Vec::new(),
+        })
+    }
+
+    pub fn address(&self) -> SocketAddr {
+        self.socket.address()
+    }
+
+    pub fn traffic(&self) -> &Traffic {
+        &self.traffic
+    }
+
+    pub fn set_readable(&mut self) {
+        self.socket.readable = true;
+    }
+
+    /// When the next turn is due, if no packet comes first.
+    pub fn next_turn(&mut self, now: Instant) -> Instant {
+        let pending = !self.events.is_empty() || !self.readers.is_empty() || self.links.has_dirty();
+        if pending || self.socket.readable {
+            return now;
+        }
+        let uplink = self.uplink.as_ref().filter(|_| !self.writers.is_empty());
+        let uplink = uplink.map(|uplink| now + uplink.wait(now));
+        let timer = self.links.first_timer().map(|(at, _)| at);
+        [uplink, timer, self.socket.next_due()].into_iter().flatten().fold(self.next_tick, Ord::min)
+    }
+
+    /// How long what has arrived waits to be read.
+    pub fn read_wait(&self, now: Instant) -> Duration {
+        self.socket_wait.max(self.readers.longest_wait(now))
+    }
+
+    /// How long what is to be sent waits for the uplink.
+    pub fn uplink_wait(&self, now: Instant) -> Duration {
+        self.writers.longest_wait(now)
+    }
+
+    /// Answered by one [`Event::Up`] or [`Event::DialFailed`] within three seconds.
+    pub fn dial(&mut self, now: Instant, address: SocketAddr, peer: Option<NodeId>) {
+        let config = self.profiles.towards(address).client.clone();
+        let room = self.endpoint.open_connections() < Links::MAX / 2;
+        match room.then(|| self.endpoint.connect(now, config, address, "ledgerpost")) {
+            Some(Ok(connection)) => self.links.insert(now, connection, peer),
+            _ => self.events.push_back(Event::DialFailed { address }),
+        }
+    }
+
+    /// Whether the link's frames are still wanted.
+    pub fn is_open(&mut self, id: LinkId) -> bool {
+        self.links.get(id).is_some_and(|link| matches!(link.phase, Phase::Up | Phase::Ending))
+    }
+
+    pub fn rank(&mut self, id: LinkId, rank: u8) {
+        let Some(link) = self.links.get(id) else { return };
+        link.rank = rank;
+        if rank < FIRST_RANK {
+            self.admission.remember(link.quic.remote_address());
+        }
+    }
+
+    /// Closes a link once its frames have arrived, or have had a moment to. No event follows.
+    pub fn close(&mut self, now: Instant, id: LinkId) {
+        self.events.retain(|event| !matches!(event, Event::Down { link } if *link == id));
+        let Some(link) = self.links.touch(id) else { return };
+        match link.phase {
+            Phase::Up => link.phase = Phase::Lingering { since: now },
+            Phase::Ending => link.close(now, "closed"),
+            _ => {}
+        }
+    }
+
+    /// Closes a link at once, tells its peer why, and reports it as down.
+    pub fn abort(&mut self, now: Instant, id: LinkId, reason: &'static str) {
+        let Some(link) = self.links.touch(id) else { return };
+        let address = link.quic.remote_address();
+        tracing::debug!(%address, reason, "closing a link");
+        match link.phase {
+            Phase::Handshake { .. } if link.dialed() => {
+                self.events.push_back(Event::DialFailed { address });
+            }
+            Phase::Handshake { .. } => self.handshakes -= 1,
+            Phase::Up | Phase::Ending => self.events.push_back(Event::Down { link: id }),
+            Phase::Lingering { .. } | Phase::Closed => {}
+        }
+        link.close(now, reason);
+    }
+
+    /// Tells every peer that this node is going.
+    pub fn shut_down(&mut self, now: Instant) {
+        for id in self.link_ids() {
+            self.abort(now, id, "shutting down");
+        }
+        self.flush(now);
+        self.socket.send_due(now + Duration::from_secs(60));
+    }
+
+    fn link_ids(&self) -> Vec<LinkId> {
+        self.links.iter().map(|link| link.id).collect()
+    }
+
+    fn tick(&mut self, now: Instant) {
+        self.next_tick = now + TICK;
+        let mut held = Vec::new();
+        for id in self.link_ids() {
+            let Some(link) = self.links.get(id) else { continue };
+            self.traffic.add(std::mem::take(&mut link.sent));
+            held.push((link.inbox.bytes() + link.outbox.bytes(), id));
+            match link.tick(now) {
+                Ok(false) => {}
+                Ok(true) => _ = self.links.touch(id),
+                Err(reason) => self.abort(now, id, reason),
+            }
+        }
+        held.sort_unstable();
+        let mut total = 0;
+        for (bytes, id) in held {
+            total += bytes;
+            if total > MAX_BACKLOG {
+                self.abort(now, id, "the node is out of buffer space");
+            }
+        }
+    }
+}

@@ -1,0 +1,122 @@
+//! The sending half of a link: frames gather into batches, and each batch takes a stream.
+
+use std::collections::VecDeque;
+
+use base::Map;
+use bytes::Bytes;
+use mesh::Urgency;
+use quinn_proto::{Connection, Dir, StreamId, WriteError};
+
+use super::{BATCH, LINK_WINDOW, MAX_STREAMS};
+
+/// A batch is read only once it is whole, so a lossy link keeps them to about one packet.
+const LOSSY_BATCH: usize = 1100;
+/// Urgent batches up to this size go before all others, and may be sent twice.
+const SMALL_BATCH: usize = 16 << 10;
+const URGENCIES: [Urgency; 3] = [Urgency::Urgent, Urgency::Normal, Urgency::Bulk];
+
+#[derive(Default)]
+pub struct Outbox {
+    /// Batches that QUIC has not taken yet, in the order of [`URGENCIES`].
+    queues: [VecDeque<Vec<u8>>; 3],
+    queued: usize,
+    /// A batch that the peer's flow control stopped part of the way.
+    writing: Option<(StreamId, Bytes)>,
+    /// The length of each batch that QUIC has taken and the peer has not acknowledged.
+    unacked: Map<StreamId, usize>,
+    unacked_bytes: usize,
+}
+
+/// A batch that was handed to QUIC.
+pub struct Handed {
+    pub bytes: usize,
+    pub small_and_urgent: bool,
+}
+
+impl Outbox {
+    /// Queues the frame that `encode` appends, and returns its length.
+    pub fn push(
+        &mut self,
+        urgency: Urgency,
+        lossy: bool,
+        encode: impl FnOnce(&mut Vec<u8>),
+    ) -> usize {
+        let limit = if lossy && self.queued < BATCH { LOSSY_BATCH } else { BATCH };
+        let class = URGENCIES.iter().position(|&each| each == urgency).expect("all are listed");
+        let queue = &mut self.queues[class];
+        if queue.back().is_none_or(|batch| batch.len() >= limit) {
+            queue.push_back(Vec::with_capacity(512));
+        }
+        let batch = queue.back_mut().expect("one was just added");
+        let start = batch.len();
+        encode(batch);
+        let length = batch.len() - start;
+        if start > 0 && batch.len() > limit {
+            let frame = batch.split_off(start);
+            queue.push_back(frame);
+        }
+        self.queued += length;
+        length
+    }
+
+    /// Hands QUIC the most urgent batch, if the link has room for it.
+    pub fn hand_over(&mut self, quic: &mut Connection) -> Result<Option<Handed>, WriteError> {
+        if !self.resume(quic)? {
+            return Ok(None);
+        }
+        let Some(class) = self.queues.iter().position(|queue| !queue.is_empty()) else {
+            return Ok(None);
+        };
+        // Each class leaves half of what it could take to the more urgent ones.
+        let bytes = self.queues[class][0].len();
+        let fits = self.unacked_bytes + bytes <= LINK_WINDOW >> class
+            && self.unacked.len() < MAX_STREAMS >> class;
+        if !fits && !self.unacked.is_empty() {
+            return Ok(None);
+        }
+        let Some(stream) = quic.streams().open(Dir::Uni) else { return Ok(None) };
+        let batch = self.queues[class].pop_front().expect("the queue is not empty");
+        let small_and_urgent = class == 0 && bytes <= SMALL_BATCH;
+        // Ranks by class, and within the urgent class by size. Equals go in order.
+        let priority = i32::from(small_and_urgent) - class as i32;
+        quic.send_stream(stream).set_priority(priority).map_err(|_| WriteError::ClosedStream)?;
+        self.queued -= bytes;
+        self.unacked.insert(stream, bytes);
+        self.unacked_bytes += bytes;
+        self.writing = Some((stream, batch.into()));
+        self.resume(quic)?;
+        Ok(Some(Handed { bytes, small_and_urgent }))
+    }
+
+    /// Writes on, and says whether the batch is all written.
+    fn resume(&mut self, quic: &mut Connection) -> Result<bool, WriteError> {
+        let Some((stream, rest)) = &mut self.writing else { return Ok(true) };
+        let mut stream = quic.send_stream(*stream);
+        while !rest.is_empty() {
+            match stream.write_chunks(std::slice::from_mut(rest)) {
+                Err(WriteError::Blocked) => return Ok(false),
+                written => written?,
+            };
+        }
+        stream.finish().map_err(|_| WriteError::ClosedStream)?;
+        self.writing = None;
+        Ok(true)
+    }
+
+    pub fn acknowledged(&mut self, stream: StreamId) {
+        self.unacked_bytes -= self.unacked.swap_remove(&stream).unwrap_or(0);
+    }
+
+    pub fn has_unsent(&self) -> bool {
+        self.queued > 0 || self.writing.is_some()
+    }
+
+    pub fn has_unacked(&self) -> bool {
+        !self.unacked.is_empty()
+    }
+
+    /// All that the link holds for its peer.
+    pub fn bytes(&self) -> usize {
+        self.queued + self.unacked_bytes
+    }
+}

@@ -1,0 +1,57 @@
+//! Links that wait for a turn, by rank.
+
+use std::collections::VecDeque;
+use std::time::{Duration, Instant};
+
+use mesh::LinkId;
+
+pub const RANKS: usize = 4;
+
+/// Each rank gets eight turns for each of the next. The last is never starved outright, because its
+/// peers must still be told that they are refused.
+#[derive(Default)]
+pub struct Ranked {
+    queues: [VecDeque<(LinkId, Instant)>; RANKS],
+    turns: u32,
+}
+
+impl Ranked {
+    pub fn push(&mut self, link: LinkId, rank: u8, now: Instant) {
+        self.queues[usize::from(rank).min(RANKS - 1)].push_back((link, now));
+    }
+
+    pub fn pop(&mut self) -> Option<LinkId> {
+        let mut waiting = self.queues.iter_mut().filter(|queue| !queue.is_empty());
+        let best = waiting.next()?;
+        self.turns = self.turns.wrapping_add(1);
+        let skipped = self.turns.trailing_zeros() as usize / 3;
+        waiting.take(skipped).last().unwrap_or(best).pop_front().map(|(link, _)| link)
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.queues.iter().all(VecDeque::is_empty)
+    }
+
+    pub fn longest_wait(&self, now: Instant) -> Duration {
+        let since = self.queues.iter().filter_map(|queue| Some(queue.front()?.1)).min();
+        now - since.unwrap_or(now)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn better_ranks_get_most_turns_and_none_starves() {
+        let (mut ranked, now) = (Ranked::default(), Instant::now());
+        (0..4).for_each(|rank| ranked.push(LinkId(rank), rank as u8, now));
+        let mut turns = [0; RANKS];
+        for _ in 0..512 {
+            let link = ranked.pop().unwrap();
+            turns[link.0 as usize] += 1;
+            ranked.push(link, link.0 as u8, now);
+        }
+        assert_eq!(turns, [448, 56, 7, 1]);
+    }
+}

@@ -1,0 +1,181 @@
+//! The way in: packets to QUIC, and QUIC's events and batches to the caller.
+
+use std::time::{Duration, Instant};
+
+use mesh::LinkId;
+use quinn_proto::{ConnectionError, DatagramEvent, Incoming, StreamEvent, TransportErrorCode};
+
+use super::admission::Verdict;
+use super::link::Phase;
+use super::socket::Datagram;
+use super::{Event, Transport, tls};
+
+/// System calls that one turn spends on reading, so that a flood cannot hold up the rest.
+const READS_PER_TURN: usize = 32;
+/// TLS's alert for a peer that shares no protocol name with us.
+const NO_APPLICATION_PROTOCOL: u8 = 120;
+
+impl Transport {
+    /// Takes in packets, then runs the timers that those packets have not made needless.
+    pub fn receive(&mut self, now: Instant) {
+        self.socket_wait = Duration::ZERO;
+        let mut datagrams = std::mem::take(&mut self.datagrams);
+        for _ in 0..READS_PER_TURN {
+            if !self.socket.readable {
+                break;
+            }
+            self.socket_wait = self.socket_wait.max(self.socket.receive(now, &mut datagrams));
+            datagrams.drain(..).for_each(|datagram| self.on_datagram(now, datagram));
+        }
+        self.datagrams = datagrams;
+        while let Some(link) = self.links.pop_expired(now) {
+            link.quic.handle_timeout(now);
+            let id = link.id;
+            self.take_events(now, id);
+        }
+        if now >= self.next_tick {
+            self.tick(now);
+        }
+    }
+
+    /// The next event. Batches come by the rank of their link.
+    pub fn poll(&mut self, now: Instant) -> Option<Event> {
+        while self.events.is_empty() {
+            let id = self.readers.pop()?;
+            // Reading frees flow control, which the peer must hear of.
+            let Some(link) = self.links.touch(id) else { continue };
+            link.in_readers = false;
+            if !matches!(link.phase, Phase::Up | Phase::Ending) {
+                continue;
+            }
+            match link.inbox.pop(&mut link.quic) {
+                Ok(Some(bytes)) => {
+                    self.await_reading(now, id);
+                    return Some(Event::Batch { link: id, bytes });
+                }
+                Ok(None) if link.phase == Phase::Ending => self.abort(now, id, "closed"),
+                Ok(None) => {}
+                Err(reason) => self.abort(now, id, reason),
+            }
+        }
+        self.events.pop_front()
+    }
+
+    fn on_datagram(&mut self, now: Instant, Datagram { from, local_ip, ecn, bytes }: Datagram) {
+        self.traffic.wire_bytes_received += bytes.len() as u64;
+        self.buffer.clear();
+        let response = match self.endpoint.handle(now, from, local_ip, ecn, bytes, &mut self.buffer)
+        {
+            Some(DatagramEvent::ConnectionEvent(handle, event)) => {
+                if let Some(link) = self.links.id_of(handle).and_then(|id| self.links.touch(id)) {
+                    link.heard = now;
+                    link.quic.handle_event(event);
+                    let id = link.id;
+                    self.take_events(now, id);
+                }
+                None
+            }
+            Some(DatagramEvent::NewConnection(incoming)) => self.on_caller(now, incoming),
+            Some(DatagramEvent::Response(response)) => Some(response),
+            None => None,
+        };
+        if let Some(response) = response {
+            self.traffic.all.wire_bytes += response.size as u64;
+            self.socket.send(now, &response, &self.buffer);
+        }
+    }
+
+    fn on_caller(&mut self, now: Instant, incoming: Incoming) -> Option<quinn_proto::Transmit> {
+        let (caller, validated) = (incoming.remote_address(), incoming.remote_address_validated());
+        let connections = self.endpoint.open_connections();
+        match self.admission.judge(now, caller, validated, self.handshakes, connections) {
+            Verdict::Refuse => Some(self.endpoint.refuse(incoming, &mut self.buffer)),
+            Verdict::Validate => {
+                let retry = self.endpoint.retry(incoming, &mut self.buffer);
+                Some(retry.expect("an address that is not validated has not been retried"))
+            }
+            Verdict::Accept => {
+                let config = Some(self.profiles.towards(caller).server.clone());
+                match self.endpoint.accept(incoming, now, &mut self.buffer, config) {
+                    Ok(connection) => {
+                        self.handshakes += 1;
+                        self.links.insert(now, connection, None);
+                        None
+                    }
+                    Err(error) => error.response,
+                }
+            }
+        }
+    }
+
+    pub(super) fn take_events(&mut self, now: Instant, id: LinkId) {
+        use quinn_proto::Event::{Connected, ConnectionLost, Stream};
+        while let Some(link) = self.links.get(id)
+            && let Some(event) = link.quic.poll()
+        {
+            match event {
+                Connected => self.on_connected(now, id),
+                ConnectionLost { reason } => self.on_lost(now, id, &reason),
+                Stream(StreamEvent::Opened { .. }) => self.await_reading(now, id),
+                Stream(StreamEvent::Readable { id: stream }) => {
+                    link.inbox.mark_readable(stream);
+                    self.await_reading(now, id);
+                }
+                Stream(StreamEvent::Finished { id: stream }) => {
+                    link.outbox.acknowledged(stream);
+                    self.await_writing(now, id);
+                }
+                Stream(StreamEvent::Writable { .. } | StreamEvent::Available { .. }) => {
+                    self.await_writing(now, id);
+                }
+                Stream(StreamEvent::Stopped { .. }) => self.abort(now, id, "a batch was refused"),
+                _ => {}
+            }
+        }
+    }
+
+    fn on_connected(&mut self, now: Instant, id: LinkId) {
+        let Some(link) = self.links.get(id) else { return };
+        let Phase::Handshake { expected, .. } = link.phase else { return };
+        let wanted = |peer: &_| *peer != self.id && expected.is_none_or(|key| key == *peer);
+        let Some(peer) = tls::peer(&link.quic).filter(wanted) else {
+            return self.abort(now, id, "not the node that was wanted");
+        };
+        link.phase = Phase::Up;
+        let (address, dialed) = (link.quic.remote_address(), link.dialed());
+        if dialed {
+            self.admission.remember(address);
+        } else {
+            self.handshakes -= 1;
+        }
+        tracing::debug!(%address, %peer, dialed, "a link is up");
+        self.events.push_back(Event::Up { link: id, peer, address, dialed });
+    }
+
+    fn on_lost(&mut self, now: Instant, id: LinkId, reason: &ConnectionError) {
+        let Some(link) = self.links.get(id) else { return };
+        let address = link.quic.remote_address();
+        match reason {
+            ConnectionError::ConnectionClosed(close)
+                if close.error_code == TransportErrorCode::crypto(NO_APPLICATION_PROTOCOL) =>
+            {
+                tracing::warn!(%address, "that node has another charter or protocol version");
+            }
+            _ => tracing::debug!(%address, reason = ?reason.to_string(), "a link was lost"),
+        }
+        if link.phase == Phase::Up {
+            link.phase = Phase::Ending;
+            self.await_reading(now, id);
+        } else {
+            self.abort(now, id, "lost");
+        }
+    }
+
+    fn await_reading(&mut self, now: Instant, id: LinkId) {
+        if let Some(link) = self.links.get(id)
+            && !std::mem::replace(&mut link.in_readers, true)
+        {
+            self.readers.push(id, link.rank, now);
+        }
+    }
+}

@@ -1,0 +1,97 @@
+//! The way out: frames to batches, batches to QUIC by rank, and packets to the socket.
+
+use std::time::Instant;
+
+use mesh::{LinkId, Urgency};
+
+use super::link::Phase;
+use super::links::handle_of;
+use super::{MAX_LINK_BACKLOG, Transport, UPLINK_BURST};
+
+impl Transport {
+    /// Queues the frame that `encode` appends to its argument. The frame arrives, or the link ends.
+    pub fn send(
+        &mut self,
+        now: Instant,
+        id: LinkId,
+        urgency: Urgency,
+        is_checkpoint: bool,
+        encode: impl FnOnce(&mut Vec<u8>),
+    ) {
+        let Some(link) = self.links.get(id).filter(|link| link.phase == Phase::Up) else { return };
+        let length = link.outbox.push(urgency, link.lossy(), encode);
+        link.sent.frames += 1;
+        if is_checkpoint {
+            link.sent.checkpoint_bytes += length as u64;
+        }
+        if link.outbox.bytes() > MAX_LINK_BACKLOG {
+            tracing::warn!(address = %link.quic.remote_address(), "a peer is too far behind");
+            return self.abort(now, id, "too far behind");
+        }
+        self.await_writing(now, id);
+    }
+
+    /// Sends all that the uplink and each link's window allow. Never waits to fill a batch.
+    pub fn flush(&mut self, now: Instant) {
+        let prepaid = self.write_batches(now);
+        let mut sent = 0;
+        while let Some(link) = self.links.pop_dirty() {
+            if matches!(link.phase, Phase::Lingering { .. }) && link.outbox.bytes() == 0 {
+                link.close(now, "closed");
+            }
+            let id = link.id;
+            // A drained connection gives up its handle, so it keeps it until it has been read.
+            let keep = link.phase != Phase::Closed && link.quic.is_drained();
+            while !keep && let Some(event) = link.quic.poll_endpoint_events() {
+                if let Some(answer) = self.endpoint.handle_event(handle_of(id), event) {
+                    link.quic.handle_event(answer);
+                }
+            }
+            sent += link.transmit(now, &mut self.socket, &mut self.buffer);
+            if !keep && link.quic.is_drained() {
+                self.traffic.add(link.sent);
+                self.links.remove(id);
+            } else {
+                self.links.arm(id);
+            }
+        }
+        if let Some(uplink) = &mut self.uplink {
+            self.prepaid += prepaid;
+            let covered = sent.min(self.prepaid);
+            self.prepaid -= covered;
+            uplink.spend(now, sent - covered);
+        }
+        self.socket.send_due(now);
+    }
+
+    /// The uplink cap holds back batches, not packets, so that acknowledgements always flow and a
+    /// link that is kept waiting stays alive. Returns the bytes handed to QUIC.
+    fn write_batches(&mut self, now: Instant) -> usize {
+        let mut total = 0;
+        while self.uplink.as_ref().is_none_or(|uplink| uplink.wait(now).is_zero())
+            && let Some(id) = self.writers.pop()
+        {
+            let Some(link) = self.links.touch(id) else { continue };
+            link.in_writers = false;
+            let spare = self.uplink.as_ref().is_none_or(|up| up.used(now) < UPLINK_BURST / 2);
+            match link.write(spare) {
+                Ok(Some(bytes)) => {
+                    total += bytes;
+                    self.uplink.iter_mut().for_each(|uplink| uplink.spend(now, bytes));
+                    self.await_writing(now, id);
+                }
+                Ok(None) => {}
+                Err(reason) => self.abort(now, id, reason),
+            }
+        }
+        total
+    }
+
+    pub(super) fn await_writing(&mut self, now: Instant, id: LinkId) {
+        if let Some(link) = self.links.get(id).filter(|link| link.can_write())
+            && !std::mem::replace(&mut link.in_writers, true)
+        {
+            self.writers.push(id, link.rank, now);
+        }
+    }
+}

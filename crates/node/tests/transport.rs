@@ -1,0 +1,257 @@
+//! Real transports on loopback, all turned by the test's own thread.
+
+use std::net::{Ipv4Addr, SocketAddr};
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use base::{Identity, NetworkId, NodeId, codec};
+use mesh::{LinkId, Urgency};
+use node::transport::{Event, Options, Transport};
+use node::{Impairment, Rate};
+
+const PATIENCE: Duration = Duration::from_secs(30);
+
+struct End {
+    net: Transport,
+    up: Vec<(LinkId, NodeId)>,
+    down: Vec<LinkId>,
+    failed_dials: usize,
+    /// The number of each frame received.
+    frames: Vec<u32>,
+    /// Whether it reads what arrives.
+    reading: bool,
+}
+
+fn identity(key: u8) -> Identity {
+    Identity::from_seed([key; 32])
+}
+
+fn filler(number: u32, length: usize) -> Vec<u8> {
+    (0..length).map(|at| (at as u32 ^ number) as u8).collect()
+}
+
+impl End {
+    fn new(key: u8, adjust: impl FnOnce(&mut Options)) -> Self {
+        let mut options = Options {
+            identity: Arc::new(identity(key)),
+            network: NetworkId([0; 32]),
+            listen: (Ipv4Addr::LOCALHOST, 0).into(),
+            uplink: None,
+            impairment: None,
+        };
+        adjust(&mut options);
+        let poll = mio::Poll::new().unwrap();
+        let net = Transport::bind(options, poll.registry(), mio::Token(0)).unwrap();
+        Self { net, up: vec![], down: vec![], failed_dials: 0, frames: vec![], reading: true }
+    }
+
+    fn plain(key: u8) -> Self {
+        Self::new(key, |_| {})
+    }
+
+    fn dial(&mut self, address: SocketAddr, peer: Option<NodeId>) {
+        self.net.dial(Instant::now(), address, peer);
+    }
+
+    fn send(&mut self, link: LinkId, urgency: Urgency, number: u32, length: usize) {
+        let frame = (number, bytes::Bytes::from(filler(number, length)));
+        self.net
+            .send(Instant::now(), link, urgency, false, |batch| codec::encode_into(&frame, batch));
+    }
+
+    fn turn(&mut self) {
+        let now = Instant::now();
+        self.net.set_readable();
+        self.net.receive(now);
+        while self.reading
+            && let Some(event) = self.net.poll(now)
+        {
+            match event {
+                Event::Up { link, peer, .. } => self.up.push((link, peer)),
+                Event::Down { link } => self.down.push(link),
+                Event::DialFailed { .. } => self.failed_dials += 1,
+                Event::Batch { link, bytes } => {
+                    assert!(!self.down.contains(&link));
+                    let mut bytes = &bytes[..];
+                    while !bytes.is_empty() {
+                        let ((number, body), rest): ((u32, &[u8]), _) =
+                            codec::decode_prefix(bytes).unwrap();
+                        assert_eq!(body, filler(number, body.len()));
+                        self.frames.push(number);
+                        bytes = rest;
+                    }
+                }
+            }
+        }
+        self.net.flush(now);
+    }
+}
+
+#[track_caller]
+fn until(a: &mut End, b: &mut End, mut done: impl FnMut(&mut End, &mut End) -> bool) {
+    let start = Instant::now();
+    while !done(a, b) {
+        assert!(start.elapsed() < PATIENCE, "it never happened");
+        a.turn();
+        b.turn();
+        std::thread::sleep(Duration::from_micros(300));
+    }
+}
+
+fn pass(a: &mut End, b: &mut End, seconds: f64) {
+    let start = Instant::now();
+    until(a, b, |_, _| start.elapsed().as_secs_f64() > seconds);
+}
+
+/// Links `a` to `b`, redialing as a core would, and returns the link's id at `a`.
+fn link(a: &mut End, b: &mut End) -> LinkId {
+    let (ours, theirs) = (a.up.len(), b.up.len());
+    while a.up.len() == ours {
+        let failed = a.failed_dials;
+        a.dial(b.net.address(), None);
+        until(a, b, |a, b| a.failed_dials > failed || (a.up.len() > ours && b.up.len() > theirs));
+    }
+    a.up[ours].0
+}
+
+#[test]
+fn every_frame_arrives_once_through_loss_and_reordering() {
+    let bad = |seed| {
+        let table = format!("rtt = '10ms'\njitter = '6ms'\nloss_percent = 5.0\nseed = {seed}");
+        End::new(seed, |options| options.impairment = Some(toml::from_str(&table).unwrap()))
+    };
+    let (mut a, mut b) = (bad(1), bad(2));
+    let link = link(&mut a, &mut b);
+    assert_eq!((a.up[0].1, b.up[0].1), (identity(2).id(), identity(1).id()));
+    let (mut rng, mut sent) = (fastrand::Rng::with_seed(3), 0);
+    until(&mut a, &mut b, |a, b| {
+        for _ in 0..rng.u32(..8).min(3000 - sent) {
+            let urgency = [Urgency::Urgent, Urgency::Normal, Urgency::Bulk][rng.usize(..3)];
+            let length = if sent % 500 == 499 { mesh::MAX_FRAME } else { rng.usize(..2000) };
+            a.send(link, urgency, sent, length);
+            sent += 1;
+        }
+        b.frames.len() >= 3000
+    });
+    pass(&mut a, &mut b, 0.6);
+    b.frames.sort_unstable();
+    assert_eq!(b.frames, Vec::from_iter(0..3000));
+    assert!(a.net.traffic().all.repeated_bytes > 0);
+}
+
+#[test]
+fn a_dial_fails_for_another_key_another_network_oneself_or_nobody() {
+    let (mut a, mut b) = (End::plain(1), End::plain(2));
+    let mut foreign = End::new(3, |options| options.network = NetworkId([1; 32]));
+    let silent = std::net::UdpSocket::bind((Ipv4Addr::LOCALHOST, 0)).unwrap();
+    a.dial(b.net.address(), Some(identity(9).id()));
+    a.dial(foreign.net.address(), None);
+    a.dial(a.net.address(), None);
+    a.dial(silent.local_addr().unwrap(), None);
+    until(&mut a, &mut b, |a, _| {
+        foreign.turn();
+        a.failed_dials == 4
+    });
+    assert!(a.up.is_empty() && foreign.up.is_empty());
+}
+
+#[test]
+fn frames_sent_before_a_close_arrive() {
+    let (mut a, mut b) = (End::plain(1), End::plain(2));
+    let link = link(&mut a, &mut b);
+    b.reading = false;
+    (0..20).for_each(|number| a.send(link, Urgency::Normal, number, 5000));
+    a.net.close(Instant::now(), link);
+    pass(&mut a, &mut b, 1.0);
+    b.reading = true;
+    until(&mut a, &mut b, |_, b| !b.down.is_empty());
+    assert_eq!((b.frames.len(), a.down.len()), (20, 0));
+}
+
+#[test]
+fn a_peer_that_cannot_hear_us_is_dropped_though_we_hear_it() {
+    let folder = tempfile::tempdir().unwrap();
+    let path = folder.path().join("blocked");
+    let impairment = Impairment { blocked: Some(path.clone()), ..Impairment::default() };
+    let (mut a, mut b) = (End::new(1, |it| it.impairment = Some(impairment)), End::plain(2));
+    let link = link(&mut a, &mut b);
+    std::fs::write(path, format!("to {}\n", b.net.address())).unwrap();
+    until(&mut a, &mut b, |a, b| {
+        a.send(link, Urgency::Urgent, 0, 10);
+        b.send(b.up[0].0, Urgency::Urgent, 0, 10);
+        !a.down.is_empty() && !b.down.is_empty()
+    });
+    assert!(!a.frames.is_empty());
+}
+
+#[test]
+fn a_pause_of_our_own_closes_nothing() {
+    let (mut a, mut b) = (End::plain(1), End::plain(2));
+    let link = link(&mut a, &mut b);
+    a.send(link, Urgency::Urgent, 0, 10);
+    for _ in 0..2 {
+        a.turn();
+        std::thread::sleep(Duration::from_millis(2500));
+    }
+    pass(&mut a, &mut b, 1.0);
+    assert_eq!((b.frames.len(), a.down.len(), b.down.len()), (1, 0, 0));
+}
+
+#[test]
+fn a_restarted_peer_resets_its_old_link() {
+    let (mut a, mut b) = (End::plain(1), End::plain(2));
+    let (link, address) = (link(&mut a, &mut b), b.net.address());
+    pass(&mut a, &mut b, 0.1);
+    drop(b);
+    let mut b = End::new(2, |options| options.listen = address);
+    a.send(link, Urgency::Urgent, 0, 10);
+    // Too few turns for the link to time out, however slow they are.
+    for _ in 0..3 {
+        a.turn();
+        b.turn();
+        std::thread::sleep(Duration::from_millis(20));
+    }
+    assert_eq!(a.down, [link]);
+}
+
+#[test]
+fn a_peer_that_does_not_read_keeps_its_link_until_the_backlog_is_full() {
+    let (mut a, mut b) = (End::plain(1), End::plain(2));
+    let link = link(&mut a, &mut b);
+    b.reading = false;
+    (0..50).for_each(|number| a.send(link, Urgency::Urgent, number, 100_000));
+    pass(&mut a, &mut b, 3.5);
+    b.reading = true;
+    until(&mut a, &mut b, |_, b| b.frames.len() == 50);
+    b.reading = false;
+    until(&mut a, &mut b, |a, _| {
+        a.send(link, Urgency::Normal, 0, 300_000);
+        a.down == [link]
+    });
+}
+
+#[test]
+fn a_short_uplink_goes_to_the_best_rank_and_the_most_urgent() {
+    let mut a = End::new(1, |options| options.uplink = Some(Rate(4_000_000)));
+    let mut b = End::plain(2);
+    let (worst, best) = (link(&mut a, &mut b), link(&mut a, &mut b));
+    a.net.rank(worst, 3);
+    a.net.rank(best, 0);
+    let start = Instant::now();
+    (0..16).for_each(|_| a.send(worst, Urgency::Urgent, 2, 60_000));
+    (0..16).for_each(|_| a.send(best, Urgency::Bulk, 1, 60_000));
+    (0..16).for_each(|_| a.send(best, Urgency::Urgent, 0, 60_000));
+    until(&mut a, &mut b, |_, b| b.frames.len() == 48);
+    assert!(start.elapsed() > Duration::from_millis(600), "the cap was passed");
+    let middle = |kind| (0..48).filter(|&at| b.frames[at] == kind).nth(8);
+    assert!(middle(0) < middle(1) && middle(1) < middle(2), "{:?}", b.frames);
+}
+
+#[test]
+fn a_crowd_of_callers_is_validated_and_each_gets_one_answer() {
+    let (mut a, mut b) = (End::plain(1), End::plain(2));
+    (0..600).for_each(|_| a.dial(b.net.address(), None));
+    until(&mut a, &mut b, |a, _| a.up.len() + a.failed_dials == 600);
+    assert!(a.up.len() >= 64 && a.failed_dials > 0, "{} came up", a.up.len());
+    link(&mut End::plain(3), &mut b);
+}
