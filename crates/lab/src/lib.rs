@@ -1,7 +1,9 @@
 //! Local clusters, load, adversaries and the promise checker.
 
 pub mod adversary;
+pub mod bench;
 pub mod checker;
+pub mod cluster;
 mod payload;
 pub mod plan;
 pub mod report;

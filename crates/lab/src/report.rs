@@ -46,6 +46,8 @@ pub struct Report {
     /// Figures that only one kind of run has.
     #[serde(flatten)]
     pub extras: BTreeMap<String, f64>,
+    /// What the honest nodes' own counters gained, summed. Only the JSON shows them.
+    pub counters: BTreeMap<String, f64>,
     pub violations: Vec<String>,
 }
 
@@ -131,6 +133,7 @@ impl Report {
             wire_bytes_per_publish: costs.wire_bytes.checked_div(tally.acknowledged).unwrap_or(0),
             max_rss_mb: costs.max_rss_mb.ceil() as u64,
             extras: BTreeMap::new(),
+            counters: BTreeMap::new(),
             violations: tally.violations.lines(),
         }
     }

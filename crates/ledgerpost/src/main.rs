@@ -1,5 +1,8 @@
 //! The command line. Each subcommand lives in a module of its own.
 
+mod bench;
+mod cluster;
+mod demo;
 mod inspect;
 mod run_node;
 mod simulate;
@@ -24,6 +27,13 @@ enum Command {
     Sim(simulate::Args),
     /// Looks at a stopped node's data.
     Inspect(inspect::Args),
+    /// Starts a small local network, sends a greeting across it, and suggests what to try next.
+    Demo(demo::Args),
+    /// Runs a local network, or cuts and heals it.
+    #[command(subcommand)]
+    Cluster(cluster::Command),
+    /// Starts a network, drives it through the public API, checks every answer, and reports.
+    Bench(bench::Args),
 }
 
 fn main() -> ExitCode {
@@ -31,6 +41,9 @@ fn main() -> ExitCode {
         Command::Node(args) => run_node::run(args),
         Command::Sim(args) => simulate::run(args),
         Command::Inspect(args) => inspect::run(args),
+        Command::Demo(args) => demo::run(args),
+        Command::Cluster(command) => cluster::run(command),
+        Command::Bench(args) => bench::run(args),
     };
     match result {
         Ok(()) => ExitCode::SUCCESS,

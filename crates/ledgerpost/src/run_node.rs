@@ -43,5 +43,5 @@ impl Log {
 
 pub fn run(args: Args) -> anyhow::Result<()> {
     args.log.start();
-    node::run(node::Config::load(&args.config)?, |core| Box::new(core))
+    lab::cluster::serve(node::Config::load(&args.config)?)
 }

@@ -3,6 +3,7 @@
 //! It does no IO and reads no clock, so real and simulated runs share it. Times count from the
 //! start of the traffic. It keeps about 70 bytes a publish and 4 a delivery, and no payloads.
 
+mod ledgers;
 mod tally;
 mod violations;
 
@@ -15,6 +16,7 @@ use serde::Serialize;
 
 use crate::payload;
 use crate::plan::{Lane, Op, Plan};
+pub use ledgers::{Ledgers, Newest};
 pub use tally::{Latencies, Operation, Outcomes, Tally};
 pub use violations::{Violation, Violations};
 
@@ -276,10 +278,10 @@ impl Checker {
         }
     }
 
-    /// The lane's topics that hold an acknowledged message, with how many each holds.
-    pub fn written_topics(&self) -> impl Iterator<Item = (u32, usize)> {
-        let counts = self.topics.iter().map(|topic| topic.publishes.len());
-        self.lane.topics(&self.plan).zip(counts).filter(|&(_, count)| count > 0)
+    /// The lane's topics that hold an acknowledged message, busiest first.
+    pub fn written_topics(&self) -> impl Iterator<Item = u32> {
+        let topics = self.lane.topics(&self.plan).zip(&self.topics);
+        topics.filter(|(_, written)| !written.publishes.is_empty()).map(|(topic, _)| topic)
     }
 
     /// Checks that each acknowledged message is on enough disks, given how many hold it.

@@ -125,7 +125,7 @@ impl Users {
 
     /// Reads the latest page of a sample of the topics, through each of `nodes` in turn.
     pub fn read_back(&mut self, world: &mut World, nodes: &[Node]) {
-        let written: Vec<u32> = self.checker.written_topics().map(|(topic, _)| topic).collect();
+        let written: Vec<u32> = self.checker.written_topics().collect();
         let sample = written.iter().step_by(written.len().div_ceil(READ_BACK_TOPICS).max(1));
         let mut at = world.now();
         for (&topic, &node) in sample.zip(nodes.iter().cycle()) {

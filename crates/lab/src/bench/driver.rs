@@ -1,0 +1,162 @@
+//! Offers one lane's schedule to the nodes, on time whether or not they keep up.
+
+use std::ops::Range;
+use std::sync::{Arc, Mutex, MutexGuard, OnceLock};
+use std::time::{Duration, Instant};
+
+use base::{NodeId, Set};
+use client::Endpoint;
+use tokio::time::{sleep, sleep_until};
+
+use super::link::{self, Link, Ticket};
+use crate::checker::{Checker, Latencies, PATIENCE};
+use crate::plan::{Lane, OpKind, Plan, Schedule};
+use crate::workload::AdversaryKind;
+
+/// A driver that is behind lets its connections run after this many operations.
+const BATCH: usize = 256;
+const POLL: Duration = Duration::from_millis(100);
+/// How long a sybil has to find neighbours before its first request.
+const SYBIL_HEAD_START: Duration = Duration::from_secs(1);
+
+/// What all lanes share.
+pub struct Target {
+    pub plan: Arc<Plan>,
+    /// By node number.
+    pub endpoints: Vec<Endpoint>,
+    pub topic_names: Vec<String>,
+    pub stores: Arc<Set<NodeId>>,
+    /// When the traffic starts.
+    pub start: OnceLock<Instant>,
+}
+
+impl Target {
+    /// Zero until the traffic starts.
+    pub fn now(&self) -> Duration {
+        self.start.get().map_or(Duration::ZERO, Instant::elapsed)
+    }
+
+    pub async fn wait_until(&self, time: Duration) {
+        sleep_until((*self.start.get().expect("the start is fixed") + time).into()).await;
+    }
+}
+
+pub struct Driver {
+    pub target: Arc<Target>,
+    lane: Lane,
+    /// All of a lane's tasks share one thread, so only the progress line ever waits for this.
+    state: Mutex<State>,
+}
+
+pub struct State {
+    pub checker: Checker,
+    /// By node number.
+    pub links: Vec<Link>,
+    pub counts: Counts,
+    /// How late each operation was offered.
+    pub lag: Latencies,
+    /// Every operation that was due earlier has been offered.
+    offered_until: Duration,
+}
+
+/// The honest users' running totals, for the progress line.
+#[derive(Clone, Copy, Default)]
+pub struct Counts {
+    pub acknowledged: usize,
+    pub pages: usize,
+    pub refused: usize,
+    pub delivered: usize,
+}
+
+impl Driver {
+    pub fn new(target: Arc<Target>, lane: Lane) -> Arc<Self> {
+        let plan = &target.plan;
+        let mut links: Vec<Link> = target.endpoints.iter().map(|_| Link::default()).collect();
+        for topic in lane.topics(plan) {
+            plan.subscribers(topic).iter().for_each(|&node| links[node as usize].want(topic));
+        }
+        let checker = Checker::new(plan.clone(), lane, target.stores.clone());
+        let (counts, lag, offered_until) = Default::default();
+        let state = State { checker, links, counts, lag, offered_until };
+        Arc::new(Self { target, lane, state: Mutex::new(state) })
+    }
+
+    pub fn state(&self) -> MutexGuard<'_, State> {
+        self.state.lock().expect("no task panics")
+    }
+
+    /// Connects to every lasting node. Each connection then makes its subscriptions.
+    pub async fn connect(self: Arc<Self>) {
+        for node in 0..self.target.endpoints.len() as u32 {
+            if self.target.plan.gang(node).is_none_or(|gang| gang.kind != AdversaryKind::Sybil) {
+                tokio::spawn(link::maintain(self.clone(), node));
+            }
+        }
+    }
+
+    /// Offers the whole schedule, then waits for answers as long as they keep coming.
+    pub async fn offer(self: Arc<Self>) {
+        let target = &self.target;
+        for gang in target.plan.gangs.iter().filter(|gang| gang.kind == AdversaryKind::Sybil) {
+            for node in gang.nodes.clone() {
+                tokio::spawn(self.clone().sybil(node, gang.turn(node)));
+            }
+        }
+        let mut schedule = Schedule::new(target.plan.clone(), self.lane).peekable();
+        target.wait_until(Duration::ZERO).await;
+        while let Some(next) = schedule.peek() {
+            match next.due > target.now() {
+                true => target.wait_until(next.due).await,
+                false => tokio::task::yield_now().await,
+            }
+            let (now, state) = (target.now(), &mut *self.state());
+            for op in std::iter::from_fn(|| schedule.next_if(|op| op.due <= now)).take(BATCH) {
+                let ticket = match op.kind {
+                    OpKind::Publish { len } => Ticket::Publish(state.checker.publish(&op, len)),
+                    OpKind::Read => Ticket::Read(state.checker.read(&op, now)),
+                };
+                state.links[op.node as usize].send(ticket, op.topic);
+                state.lag.add((now - op.due).as_micros().try_into().ok());
+            }
+            state.offered_until = schedule.peek().map_or(Duration::MAX, |op| op.due);
+        }
+        wait_for_none(PATIENCE, || self.state().links.iter().map(Link::unanswered).sum()).await;
+    }
+
+    /// Waits for the deliveries that are still owed, as long as they keep coming.
+    pub async fn await_deliveries(self: Arc<Self>) {
+        wait_for_none(PATIENCE, || self.state().checker.deliveries_due()).await;
+    }
+
+    /// A sybil's identity lasts as long as the connection to it.
+    async fn sybil(self: Arc<Self>, node: u32, turn: Range<Duration>) {
+        self.target.wait_until(turn.start.saturating_sub(SYBIL_HEAD_START)).await;
+        let spent = async {
+            self.target.wait_until(turn.end).await;
+            // The driver may be running late.
+            while self.state().offered_until < turn.end {
+                sleep(POLL).await;
+            }
+            wait_for_none(PATIENCE, || self.state().links[node as usize].unanswered()).await;
+        };
+        tokio::select! {
+            () = link::maintain(self.clone(), node) => {}
+            () = spent => {}
+        }
+    }
+}
+
+/// Waits until `count` is zero, or has not fallen for `patience`. Returns the last count.
+pub async fn wait_for_none(patience: Duration, mut count: impl FnMut() -> usize) -> usize {
+    let (mut least, mut since) = (usize::MAX, Instant::now());
+    loop {
+        let left = count();
+        if left < least {
+            (least, since) = (left, Instant::now());
+        }
+        if left == 0 || since.elapsed() > patience {
+            return left;
+        }
+        sleep(POLL).await;
+    }
+}

@@ -1,0 +1,267 @@
+//! One lane's WebSocket to one node: requests out, answers to the checker, and reconnection.
+
+use std::collections::VecDeque;
+use std::convert::Infallible;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use arrayvec::ArrayVec;
+use base::{GROUP, Key, Map, MessageId, NodeId, Stamp};
+use client::connection::{self, Receiver, Sender};
+use client::wire::{self, Answer, Request, Start, Tag};
+use client::{Code, Error};
+use tokio::sync::Notify;
+use tokio::time::{sleep, timeout};
+
+use super::driver::{Driver, State};
+use crate::checker::{Outcome, PublishId, ReadId, Seen};
+
+/// Subscriptions that one connection waits for at a time.
+const SUBSCRIBING: usize = 64;
+/// Requests encoded between two writes. The rest wait in the queue, at a few bytes each.
+const BATCH: usize = 1024;
+/// The pause before a failed connection or a refused request is tried again.
+pub const RETRY: Duration = Duration::from_millis(200);
+
+/// What an answer's tag stands for.
+#[derive(Clone, Copy)]
+pub enum Ticket {
+    Publish(PublishId),
+    Read(ReadId),
+    Subscription { topic: u32 },
+}
+
+impl Ticket {
+    fn tag(self) -> Tag {
+        let (number, kind) = match self {
+            Self::Publish(PublishId(number)) => (number, 1),
+            Self::Read(ReadId(number)) => (number, 2),
+            Self::Subscription { topic } => (topic, 3),
+        };
+        Tag::from(number) << 2 | kind
+    }
+
+    fn from_tag(tag: Tag) -> Option<Self> {
+        let number = (tag >> 2).try_into().ok()?;
+        match tag & 3 {
+            1 => Some(Self::Publish(PublishId(number))),
+            2 => Some(Self::Read(ReadId(number))),
+            3 => Some(Self::Subscription { topic: number }),
+            _ => None,
+        }
+    }
+}
+
+#[derive(Default)]
+pub struct Link {
+    /// Requests to send, each with its topic.
+    queue: VecDeque<(Ticket, u32)>,
+    wake: Arc<Notify>,
+    unanswered: usize,
+    subscriptions: Map<u32, Subscription>,
+    /// Topics that are yet to be asked for on this connection.
+    unasked: Vec<u32>,
+    refused: Vec<u32>,
+    subscribing: usize,
+    /// Why the last subscription was refused, or the last connection failed.
+    pub trouble: Option<String>,
+}
+
+#[derive(Default)]
+struct Subscription {
+    /// Where to resume. `None` until it has been live.
+    cursor: Option<String>,
+    live: bool,
+}
+
+impl Link {
+    pub fn want(&mut self, topic: u32) {
+        self.subscriptions.insert(topic, Subscription::default());
+        self.unasked.push(topic);
+    }
+
+    pub fn send(&mut self, ticket: Ticket, topic: u32) {
+        if self.queue.is_empty() {
+            self.wake.notify_one();
+        }
+        self.queue.push_back((ticket, topic));
+        self.unanswered += 1;
+    }
+
+    pub fn unanswered(&self) -> usize {
+        self.unanswered
+    }
+
+    /// Subscriptions that are not live.
+    pub fn unsubscribed(&self) -> usize {
+        self.unasked.len() + self.refused.len() + self.subscribing
+    }
+
+    /// Requests die with their connection and are never repeated. Subscriptions resume.
+    fn reset(&mut self, cause: &Error) {
+        self.subscriptions.values_mut().for_each(|subscription| subscription.live = false);
+        *self = Self {
+            unasked: self.subscriptions.keys().rev().copied().collect(),
+            subscriptions: std::mem::take(&mut self.subscriptions),
+            trouble: Some(cause.to_string()),
+            ..Self::default()
+        };
+    }
+
+    /// Notes whether the node has a subscription live, and hands it back.
+    fn settle(&mut self, topic: u32, live: bool) -> Option<&mut Subscription> {
+        let subscription = self.subscriptions.get_mut(&topic)?;
+        if !std::mem::replace(&mut subscription.live, live) {
+            self.subscribing = self.subscribing.checked_sub(1)?;
+        }
+        self.wake.notify_one();
+        Some(subscription)
+    }
+}
+
+/// Keeps the connection to `node` up, for ever.
+pub async fn maintain(driver: Arc<Driver>, node: u32) {
+    loop {
+        let Err(error) = converse(&driver, node).await;
+        driver.state().links[node as usize].reset(&error);
+        sleep(RETRY).await;
+    }
+}
+
+async fn converse(driver: &Driver, node: u32) -> Result<Infallible, Error> {
+    let (sender, receiver, _) = connection::open(&driver.target.endpoints[node as usize]).await?;
+    tokio::select! {
+        failure = write(driver, node, sender) => failure,
+        failure = read(driver, node, receiver) => failure,
+    }
+}
+
+async fn write(driver: &Driver, node: u32, mut sender: Sender) -> Result<Infallible, Error> {
+    let wake = driver.state().links[node as usize].wake.clone();
+    let (mut payload, mut retry_at) = (String::new(), Instant::now());
+    loop {
+        let (more, refused) = {
+            let State { checker, links, .. } = &mut *driver.state();
+            let (link, target) = (&mut links[node as usize], &driver.target);
+            if !link.refused.is_empty() && retry_at <= Instant::now() {
+                link.unasked.append(&mut link.refused);
+                retry_at = Instant::now() + RETRY;
+            }
+            while link.subscribing < SUBSCRIBING
+                && let Some(topic) = link.unasked.pop()
+            {
+                link.subscribing += 1;
+                link.queue.push_back((Ticket::Subscription { topic }, topic));
+            }
+            for (ticket, number) in link.queue.drain(..link.queue.len().min(BATCH)) {
+                let topic = &target.topic_names[number as usize];
+                let request = match ticket {
+                    Ticket::Publish(id) => {
+                        payload.clear();
+                        checker.write_payload(id, &mut payload);
+                        Request::Publish { topic, stamp: None, payload: payload.as_bytes() }
+                    }
+                    Ticket::Read(_) => {
+                        let limit = target.plan.workload.traffic.history_page;
+                        Request::History { topic, start: Start::Latest, limit, partial: false }
+                    }
+                    Ticket::Subscription { .. } => {
+                        let after = link.subscriptions[&number].cursor.as_deref();
+                        Request::Subscribe { topic, after }
+                    }
+                };
+                sender.push(ticket.tag(), &request);
+            }
+            (!link.queue.is_empty(), !link.refused.is_empty())
+        };
+        sender.flush().await?;
+        match (more, refused) {
+            (true, _) => tokio::task::yield_now().await,
+            (false, true) => _ = timeout(RETRY, wake.notified()).await,
+            (false, false) => wake.notified().await,
+        }
+    }
+}
+
+async fn read(driver: &Driver, node: u32, mut receiver: Receiver) -> Result<Infallible, Error> {
+    let honest = driver.target.plan.is_honest(node);
+    loop {
+        let batch = receiver.next().await?;
+        let (now, state) = (driver.target.now(), &mut *driver.state());
+        for item in batch.answers() {
+            let (tag, answer) = match item? {
+                (wire::CONNECTION, Answer::Hello(_)) => continue,
+                (wire::CONNECTION, Answer::Refused(refusal)) => return Err(refusal.into()),
+                other => other,
+            };
+            match answer {
+                _ if !honest => {}
+                Answer::Published(_) => state.counts.acknowledged += 1,
+                Answer::Page(_) => state.counts.pages += 1,
+                Answer::Event { .. } => state.counts.delivered += 1,
+                Answer::Refused(_) => state.counts.refused += 1,
+                _ => {}
+            }
+            take(state, node, now, tag, answer)
+                .ok_or_else(|| Error::Protocol(format!("it does not fit the request {tag}")))?;
+        }
+    }
+}
+
+/// Hands an answer to the checker. `None` if nothing of the kind was asked.
+fn take(state: &mut State, node: u32, now: Duration, tag: Tag, answer: Answer<'_>) -> Option<()> {
+    let (checker, link) = (&mut state.checker, &mut state.links[node as usize]);
+    let ticket = Ticket::from_tag(tag)?;
+    if !matches!(ticket, Ticket::Subscription { .. }) {
+        link.unanswered = link.unanswered.checked_sub(1)?;
+    }
+    match (ticket, answer) {
+        (Ticket::Publish(id), Answer::Published(receipt)) => {
+            let copies: ArrayVec<_, GROUP> = receipt.copies.iter().map(|id| NodeId(id.0)).collect();
+            checker.acknowledged(id, now, key(receipt.sent_at, receipt.id), &copies);
+        }
+        (Ticket::Read(id), Answer::Page(page)) => {
+            let messages: Vec<_> = page.messages.iter().map(seen).collect();
+            checker.answered(id, now, &messages, page.older.is_some());
+        }
+        (Ticket::Publish(id), Answer::Refused(why)) => {
+            checker.publish_refused(id, now, outcome(why.code))
+        }
+        (Ticket::Read(id), Answer::Refused(why)) => {
+            checker.read_refused(id, now, outcome(why.code))
+        }
+        (Ticket::Subscription { topic }, Answer::Subscribed { cursor }) => {
+            link.settle(topic, true)?.cursor.get_or_insert_with(|| cursor.to_owned());
+            checker.subscribed(node, topic, now);
+        }
+        (Ticket::Subscription { topic }, Answer::Event { message, cursor }) => {
+            cursor.clone_into(link.subscriptions.get_mut(&topic)?.cursor.as_mut()?);
+            checker.delivered(node, topic, now, seen(&message));
+        }
+        (Ticket::Subscription { topic }, Answer::Refused(why)) => {
+            link.settle(topic, false)?;
+            link.refused.push(topic);
+            link.trouble = Some(why.to_string());
+        }
+        _ => return None,
+    }
+    Some(())
+}
+
+pub fn seen<'a>(message: &wire::Message<'a>) -> Seen<'a> {
+    Seen { key: key(message.sent_at, message.id), payload: message.payload }
+}
+
+fn key(sent_at: u64, id: client::MessageId) -> Key {
+    Key { sent_at: Stamp(sent_at), id: MessageId(id.0) }
+}
+
+fn outcome(code: Code) -> Outcome {
+    match code {
+        Code::Throttled => Outcome::Throttled,
+        Code::OverQuota => Outcome::OverQuota,
+        Code::Overloaded => Outcome::Overloaded,
+        Code::Unavailable => Outcome::Unavailable,
+        _ => Outcome::Invalid,
+    }
+}

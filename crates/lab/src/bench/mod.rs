@@ -1,0 +1,85 @@
+//! Runs a workload on real processes, through the public API, and checks every answer.
+
+mod driver;
+mod faults;
+mod link;
+mod observer;
+mod readback;
+mod stages;
+mod usage;
+
+use std::fs::File;
+use std::path::PathBuf;
+use std::sync::Arc;
+
+use anyhow::{Context, Result, bail, ensure};
+use client::Endpoint;
+
+use crate::cluster::{Cluster, Member, Setting, Shape, interruption};
+use crate::plan::{Gang, Plan};
+use crate::report::Report;
+use crate::workload::{AdversaryKind, Network, Workload};
+use stages::Bench;
+
+/// The most processes that one group of sybils shares.
+const SYBIL_HOSTS: usize = 8;
+
+pub struct Options {
+    /// The `ledgerpost` program.
+    pub binary: PathBuf,
+    /// A new folder for the nodes' files.
+    pub dir: PathBuf,
+    pub settings: Vec<Setting>,
+    /// Where to write a JSON line for each operation.
+    pub record: Option<PathBuf>,
+}
+
+/// Blocks until the run is over or interrupted. Progress goes to standard error.
+pub fn run(workload: Workload, options: &Options) -> Result<Report> {
+    let plan = Arc::new(Plan::new(workload)?);
+    let fresh = Shape::in_folder(&options.dir)?.is_none();
+    ensure!(fresh, "{} holds an earlier run; use a new folder", options.dir.display());
+    let create = |path: &PathBuf| {
+        File::create(path).with_context(|| format!("cannot write {}", path.display()))
+    };
+    let record = options.record.as_ref().map(create).transpose()?;
+
+    let Network { nodes, stores, cells, rtt_ms, jitter_ms, loss_percent } = plan.workload.network;
+    let adversaries = plan.gangs.iter().flat_map(|gang| vec![gang.kind; processes(gang)]).collect();
+    let seed = plan.workload.seed;
+    let shape = Shape { nodes: nodes as usize, stores: stores as usize, adversaries, seed };
+    let mut settings = Setting::network(cells, Some(rtt_ms), Some(jitter_ms), Some(loss_percent));
+    settings.extend_from_slice(&options.settings);
+    let cluster = Cluster::open(&options.binary, &options.dir, &shape, &settings)?;
+
+    let endpoints = endpoints(&plan, cluster.nodes());
+    let bench = Bench::new(plan, cluster, endpoints)?;
+    let report =
+        tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(async {
+            let interrupted = interruption()?;
+            tokio::select! {
+                report = bench.run() => report,
+                () = interrupted => bail!("interrupted"),
+            }
+        })?;
+    record.map(|file| bench.record(file)).transpose().context("cannot write the record")?;
+    Ok(report)
+}
+
+fn processes(gang: &Gang) -> usize {
+    match gang.kind {
+        AdversaryKind::Sybil => gang.nodes.len().min(SYBIL_HOSTS),
+        _ => gang.nodes.len(),
+    }
+}
+
+/// The API of each node of the plan.
+fn endpoints(plan: &Plan, members: &[Member]) -> Vec<Endpoint> {
+    let (honest, mut rest) = members.split_at(plan.workload.network.nodes as usize);
+    let mut endpoints: Vec<_> = honest.iter().map(Member::endpoint).collect();
+    for gang in &plan.gangs {
+        let own = rest.split_off(..processes(gang)).expect("the cluster was made for this plan");
+        endpoints.extend(own.iter().map(Member::endpoint).cycle().take(gang.nodes.len()));
+    }
+    endpoints
+}

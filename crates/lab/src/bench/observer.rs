@@ -1,0 +1,182 @@
+//! Watches the honest nodes from outside: what they spend, and what their ledgers say.
+//!
+//! Answering costs a node CPU, so it is asked only at the ends of the run and around faults.
+
+use std::cell::RefCell;
+use std::collections::BTreeMap;
+use std::time::{Duration, Instant};
+
+use base::{Map, NodeId, Set};
+use futures_util::future::join_all;
+use ledger::CheckpointReport;
+
+use super::usage::Usage;
+use crate::checker::{Ledgers, Newest, Violation, Violations};
+use crate::cluster::Member;
+use crate::report::Costs;
+
+/// Promise 3.
+pub const AGREE_WITHIN: Duration = Duration::from_secs(10);
+const POLL: Duration = Duration::from_millis(500);
+
+pub struct Observer {
+    /// The honest nodes, by number.
+    members: Map<NodeId, Member>,
+    books: RefCell<Books>,
+}
+
+struct Books {
+    ledgers: Ledgers,
+    /// The last reading of each counter, by process id and name.
+    readings: BTreeMap<(u32, String), f64>,
+    /// What each counter has gained since [`Observer::zero`], over all processes.
+    gains: BTreeMap<String, f64>,
+    peak_rss_mb: f64,
+    /// By holder, then peer.
+    links: BTreeMap<(usize, usize), Throttles>,
+}
+
+#[derive(Default)]
+struct Throttles {
+    last_reading: u64,
+    sum: u64,
+}
+
+impl Observer {
+    pub fn new(members: &[Member], ledgers: Ledgers) -> Self {
+        let honest = members.iter().filter(|member| member.is_honest());
+        let members = honest.map(|member| (member.id, member.clone())).collect();
+        let (readings, gains, peak_rss_mb, links) = Default::default();
+        Self { members, books: Books { ledgers, readings, gains, peak_rss_mb, links }.into() }
+    }
+
+    /// Reads the counters of nodes, given with their process ids. A restarted process counts from
+    /// zero, so reading each before it is killed loses nothing. One that is down keeps its reading.
+    pub async fn meter(&self, nodes: &[(usize, u32)]) {
+        for &(_, pid) in nodes {
+            let Some(usage) = Usage::of(pid) else { continue };
+            let books = &mut *self.books.borrow_mut();
+            books.read(pid, "cpu_s".into(), usage.cpu_s);
+            books.peak_rss_mb = books.peak_rss_mb.max(usage.peak_rss_mb);
+        }
+        let ask = async |&(node, pid): &(usize, u32)| {
+            let Ok(status) = self.members[node].endpoint().status().await else { return };
+            for (name, value) in status.counters {
+                self.books.borrow_mut().read(pid, name, value as f64);
+            }
+        };
+        join_all(nodes.iter().map(ask)).await;
+    }
+
+    /// Forgets what was spent up to the last [`Observer::meter`].
+    pub fn zero(&self) {
+        self.books.borrow_mut().gains.clear();
+    }
+
+    /// Reads the ledgers of `nodes`, and describes those that did not answer.
+    pub async fn audit(&self, nodes: impl IntoIterator<Item = usize>) -> Vec<String> {
+        let ask = async |node: usize| {
+            let peers = self.members[node].endpoint().peers().await;
+            let noted = peers.map(|peers| peers.into_iter().for_each(|peer| self.note(node, peer)));
+            noted.err().map(|error| format!("n{node} does not list its peers: {error}"))
+        };
+        join_all(nodes.into_iter().map(ask)).await.into_iter().flatten().collect()
+    }
+
+    pub fn wiped(&self, node: usize) {
+        let books = &mut *self.books.borrow_mut();
+        books.ledgers.wiped(self.members[node].id);
+        books.links.range_mut((node, 0)..(node + 1, 0)).for_each(|(_, link)| link.last_reading = 0);
+    }
+
+    /// The newest checkpoints seen on the links that `matters` picks by their ends, and by whether
+    /// they are connected.
+    pub fn newest(&self, matters: impl Fn(usize, usize, bool) -> bool) -> Newest {
+        let ledgers = &self.books.borrow().ledgers;
+        ledgers.newest(|a, b, connected| matters(self.number(a), self.number(b), connected))
+    }
+
+    /// Requires both ends of each link to show `newest` in time, and returns how long they took.
+    pub async fn await_agreement(&self, newest: &Newest, occasion: &str) -> Duration {
+        let start = Instant::now();
+        loop {
+            let (behind, waited) = (self.books.borrow().ledgers.behind(newest), start.elapsed());
+            if behind.is_empty() || waited >= AGREE_WITHIN {
+                for (holder, peer) in behind {
+                    let (holder, peer) = (self.number(holder), self.number(peer));
+                    let describe = || format!("n{holder} is behind n{peer} 10 s after {occasion}");
+                    self.books
+                        .borrow_mut()
+                        .ledgers
+                        .violations
+                        .add(Violation::Disagreement, describe);
+                }
+                return waited;
+            }
+            tokio::time::sleep(POLL.min(AGREE_WITHIN - waited)).await;
+            let holders: Set<_> = behind.iter().map(|&(holder, _)| self.number(holder)).collect();
+            self.audit(holders).await;
+        }
+    }
+
+    /// The gain of every counter in `/v1/status`, summed over the nodes.
+    pub fn counters(&self) -> BTreeMap<String, f64> {
+        self.books.borrow().gains.clone()
+    }
+
+    pub fn costs(&self) -> Costs {
+        let books = self.books.borrow();
+        let gain = |name: &str| books.gains.get(name).copied().unwrap_or(0.0);
+        Costs {
+            honest_throttles: books.links.values().map(|link| link.sum).sum(),
+            honest_links: books.ledgers.connected_links(),
+            wire_bytes: gain("wire_bytes_sent") as u64,
+            checkpoint_bytes: gain("checkpoint_bytes_sent") as u64,
+            hops: gain("publish_hops") as u64,
+            hop_publishes: gain("publishes_acknowledged") as u64,
+            cpu_s: gain("cpu_s"),
+            max_rss_mb: books.peak_rss_mb,
+        }
+    }
+
+    /// The links with the most throttles and refusals first, as holder, peer and count.
+    pub fn throttled_links(&self) -> Vec<(usize, usize, u64)> {
+        let books = self.books.borrow();
+        let links = books.links.iter().map(|(&(holder, peer), link)| (holder, peer, link.sum));
+        let mut links: Vec<_> = links.filter(|&(.., sum)| sum > 0).collect();
+        links.sort_by_key(|&(.., sum)| std::cmp::Reverse(sum));
+        links
+    }
+
+    pub fn violations(&self) -> Violations {
+        self.books.borrow().ledgers.violations.clone()
+    }
+
+    fn number(&self, id: NodeId) -> usize {
+        self.members.get_index_of(&id).expect("only honest nodes are observed")
+    }
+
+    fn note(&self, node: usize, peer: client::Peer) {
+        let id = NodeId(peer.id.0);
+        let Some(other) = self.members.get_index_of(&id) else { return };
+        let Books { ledgers, links, .. } = &mut *self.books.borrow_mut();
+        let link = links.entry((node, other)).or_default();
+        // A reading falls if a crash lost counts that were seen before it.
+        let reading = peer.throttled_total + peer.refused_total;
+        link.sum += reading.saturating_sub(std::mem::replace(&mut link.last_reading, reading));
+        let shown = serde_json::to_value(peer.checkpoint);
+        match shown.and_then(serde_json::from_value::<Option<CheckpointReport>>) {
+            Ok(shown) => ledgers.observe(self.members[node].id, id, peer.connected, shown.as_ref()),
+            Err(error) => {
+                ledgers.violations.add(Violation::BadCheckpoint, || format!("n{node}: {error}"))
+            }
+        }
+    }
+}
+
+impl Books {
+    fn read(&mut self, pid: u32, name: String, value: f64) {
+        let last = self.readings.insert((pid, name.clone()), value).unwrap_or(0.0);
+        *self.gains.entry(name).or_default() += value - last;
+    }
+}

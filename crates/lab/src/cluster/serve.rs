@@ -1,0 +1,61 @@
+//! What runs inside a cluster's processes: an ordinary node, or the adversary that its folder names.
+
+use std::net::{Ipv4Addr, SocketAddr};
+use std::num::NonZero;
+use std::sync::Arc;
+
+use anyhow::{Context, Result};
+use base::Identity;
+use node::{Config, Launch};
+use tokio::net::{TcpListener, TcpStream};
+use tokio::task::spawn_blocking;
+
+use super::manifest::ADVERSARY;
+use crate::adversary::wrap;
+use crate::workload::AdversaryKind;
+
+/// Runs the node of `config` until SIGINT or SIGTERM. It is honest unless a cluster made it
+/// otherwise, so one command restarts any of a cluster's nodes.
+pub fn serve(config: Config) -> Result<()> {
+    let marker = config.home.join(ADVERSARY);
+    match marker.exists().then(|| node::files::read_json(&marker)).transpose()? {
+        None => node::run(config, |core| Box::new(core)),
+        Some(AdversaryKind::Sybil) => host_sybils(config),
+        Some(kind) => node::run(config, |core| wrap(kind, core)),
+    }
+}
+
+/// Answers each connection to the API's port with a new stranger, which has its own key and socket
+/// and lasts as long as the connection.
+fn host_sybils(config: Config) -> Result<()> {
+    let front = config.api.listen;
+    let any_port = SocketAddr::from((Ipv4Addr::LOCALHOST, 0));
+    let mut config = Config { credential: None, listen: any_port, address: None, ..config };
+    (config.api.listen, config.api.threads) = (any_port, NonZero::<usize>::MIN);
+    let template = Launch { keep_state: false, ..Launch::load(config)? };
+
+    tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(async {
+        let listener =
+            TcpListener::bind(front).await.with_context(|| format!("cannot listen on {front}"))?;
+        loop {
+            let (client, _) = listener.accept().await?;
+            let identity = Arc::new(Identity::from_seed(node::files::random()));
+            let launch = Launch { identity, ..template.clone() };
+            tokio::spawn(async {
+                if let Err(error) = impersonate(launch, client).await {
+                    tracing::error!("a sybil failed: {error:#}");
+                }
+            });
+        }
+    })
+}
+
+async fn impersonate(launch: Launch, mut client: TcpStream) -> Result<()> {
+    let node = spawn_blocking(|| launch.start(|core| wrap(AdversaryKind::Sybil, core))).await??;
+    let mut api = TcpStream::connect(node.api_address.context("it has no API")?).await?;
+    client.set_nodelay(true)?;
+    api.set_nodelay(true)?;
+    // However the connection ends, so does the identity.
+    _ = tokio::io::copy_bidirectional(&mut client, &mut api).await;
+    spawn_blocking(|| node.stop()).await?
+}

@@ -1,0 +1,56 @@
+//! `ledgerpost bench`.
+
+use std::path::PathBuf;
+
+use anyhow::{Result, ensure};
+use lab::bench::Options;
+use lab::cluster::Setting;
+use lab::workload::Workload;
+
+#[derive(clap::Args)]
+pub struct Args {
+    #[arg(value_name = "WORKLOAD.toml")]
+    workload: PathBuf,
+    /// Prints one JSON object instead of the table.
+    #[arg(long)]
+    json: bool,
+    /// Writes a JSON line for each operation.
+    #[arg(long, value_name = "FILE")]
+    record: Option<PathBuf>,
+    /// Publishes a second, instead of the file's.
+    #[arg(long, value_name = "N")]
+    rate: Option<f64>,
+    /// Cells in the grid, instead of the file's.
+    #[arg(long, value_name = "C")]
+    cells: Option<u32>,
+    /// Seconds of traffic, instead of the file's.
+    #[arg(long, value_name = "S")]
+    duration_s: Option<f64>,
+    /// Leaves out the file's adversaries. The honest traffic stays the same.
+    #[arg(long)]
+    no_adversaries: bool,
+    /// Overrides a key of every node's config, as in `--set ledger.gift=0`.
+    #[arg(long = "set", value_name = "KEY=VALUE")]
+    settings: Vec<Setting>,
+    /// Keeps the nodes' data and logs in this new folder, instead of a temporary one.
+    #[arg(long, value_name = "D")]
+    dir: Option<PathBuf>,
+}
+
+pub fn run(args: Args) -> Result<()> {
+    let mut workload = Workload::load(&args.workload)?;
+    workload.traffic.publishes_per_s = args.rate.unwrap_or(workload.traffic.publishes_per_s);
+    workload.network.cells = args.cells.or(workload.network.cells);
+    workload.duration_s = args.duration_s.unwrap_or(workload.duration_s);
+    if args.no_adversaries {
+        workload.adversaries.clear();
+    }
+    let scratch = tempfile::Builder::new().prefix("ledgerpost-bench-").tempdir()?;
+    let dir = args.dir.unwrap_or_else(|| scratch.path().to_owned());
+    let binary = std::env::current_exe()?;
+    let options = Options { binary, dir, settings: args.settings, record: args.record };
+    let report = lab::bench::run(workload, &options)?;
+    println!("{}", report.render(args.json));
+    ensure!(report.violations.is_empty(), "the run broke a promise; see its violations");
+    Ok(())
+}
