@@ -1,0 +1,134 @@
+//! Starts on whole, old, empty, damaged and full disks.
+
+use base::Refusal;
+
+use crate::world::{World, secs};
+
+#[test]
+fn a_new_network_of_any_size_becomes_ready() {
+    for stores in [3, 4, 5, 6, 12] {
+        let mut world = World::new(1, stores);
+        world.load(100.0, secs(2.0));
+        assert!(world.acknowledged.len() > 180);
+    }
+}
+
+#[test]
+fn two_stores_admit_nothing() {
+    let mut world = World::stopped(1, 2);
+    (0..2).for_each(|host| world.start(host));
+    world.load(100.0, secs(10.0));
+    let view = world.directory().group(0).view;
+    assert!(world.replica(0).admits(0, view).is_err() && !world.is_ready(0));
+}
+
+#[test]
+fn a_restart_is_refused_until_old_proofs_have_lapsed() {
+    for seed in 0..10 {
+        let mut world = World::new(seed, 8);
+        world.rate = 200.0;
+        world.run(secs(5.0));
+        let (keepers, position) = world.some_group();
+        world.restart(keepers[0]);
+        world.run(secs(2.9));
+        let view = world.directory().group(position).view;
+        assert_eq!(world.replica(keepers[0]).admits(position, view), Err(Refusal::CatchingUp));
+        world.until_ready(secs(1.5));
+    }
+}
+
+#[test]
+fn restarts_do_not_fill_the_spares() {
+    let mut world = World::new(2, 10);
+    world.hedged = 0.0;
+    world.load(500.0, secs(10.0));
+    for host in 0..10 {
+        world.restart(host);
+        world.until_ready(secs(5.0));
+        assert_eq!(world.report(host).copied_messages, 0);
+    }
+}
+
+#[test]
+fn a_whole_network_restarts_with_one_store_missing() {
+    for stores in [3, 4, 5, 9] {
+        let mut world = World::new(3, stores);
+        world.load(100.0, secs(5.0));
+        (0..stores).for_each(|host| world.kill(host));
+        (1..stores).for_each(|host| world.start(host));
+        world.until_ready(secs(5.0));
+    }
+}
+
+/// The third copy is on a store that is down, and the rest must not vouch for one another.
+#[test]
+fn two_lost_disks_wait_for_the_last_copy() {
+    for (stores, old) in [(3, false), (5, false), (5, true)] {
+        let mut world = World::new(4, stores);
+        world.hedged = 0.0;
+        world.load(100.0, secs(2.0));
+        let (keepers, _) = world.some_group();
+        let snapshots = [0, 1].map(|at| world.hosts[keepers[at]].data.snapshot());
+        world.load(100.0, secs(5.0));
+        world.kill(keepers[2]);
+        for (&host, snapshot) in keepers.iter().zip(snapshots) {
+            world.restore(host, if old { snapshot } else { Default::default() });
+            world.hosts[host].data.directory = world.directory();
+        }
+        keepers[..2].iter().for_each(|host| world.start(*host));
+        world.run(secs(15.0));
+        // What they have copied meanwhile must not make their disks look whole.
+        keepers[..2].iter().for_each(|host| world.restart(*host));
+        world.run(secs(15.0));
+        assert!(!world.is_ready(keepers[0]) && !world.is_ready(keepers[1]));
+        world.start(keepers[2]);
+        world.until_ready(secs(6.0));
+        world.until(secs(10.0), World::is_repaired);
+    }
+}
+
+#[test]
+fn a_damaged_record_is_copied_again() {
+    let mut found = 0;
+    for seed in 0..8 {
+        let mut world = World::new(seed, 5);
+        world.load(100.0, secs(5.0));
+        world.run(secs(15.0));
+        let before = world.held(0).clone();
+        world.hosts[0].data.disk.corrupt(seed);
+        world.restart(0);
+        world.run(secs(30.0));
+        found += world.report(0).copied_messages;
+        assert!(world.is_ready(0) && world.is_repaired());
+        assert!(world.held(0).len() + 20 > before.len());
+    }
+    assert!(found > 0);
+}
+
+#[test]
+fn full_stores_restart_and_serve() {
+    let mut world = World::stopped(5, 5);
+    (world.log.max_bytes, world.payload) = (2_000_000, 4000);
+    let mut world = world.started();
+    world.load(200.0, secs(10.0));
+    assert!((100..1500).contains(&world.acknowledged.len()));
+    (0..5).for_each(|host| world.restart(host));
+    world.until_ready(secs(6.0));
+    assert!(world.is_repaired());
+}
+
+#[test]
+fn expired_messages_stay_gone() {
+    let mut world = World::stopped(6, 5);
+    world.log.retention = secs(20.0);
+    let mut world = world.started();
+    world.load(100.0, secs(5.0));
+    world.wipe(0);
+    world.start(0);
+    world.until_ready(secs(8.0));
+    assert!(!world.held(0).is_empty());
+    world.run(secs(25.0));
+    world.restart(0);
+    world.until_ready(secs(5.0));
+    assert!(world.held(0).is_empty());
+}

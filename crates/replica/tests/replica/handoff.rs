@@ -1,0 +1,112 @@
+//! Stores that join and leave.
+
+use base::Refusal;
+
+use crate::world::{World, secs};
+
+#[test]
+fn a_join_pauses_its_fellows_for_a_few_round_trips() {
+    for seed in 0..10 {
+        let mut world = World::new(seed, 8);
+        world.rate = 200.0;
+        world.run(secs(5.0));
+        let new = world.join(0);
+        let version = world.directory().version();
+        let known = |world: &mut World| world.hosts.iter().all(|host| host.data.directory.version() == version);
+        world.until(secs(5.0), known);
+        world.until(secs(1.5), |world| (0..new).all(|host| world.is_ready(host)));
+        world.until_ready(secs(5.0));
+        world.until(secs(10.0), World::is_repaired);
+    }
+}
+
+#[test]
+fn a_network_grows_sixfold_at_once() {
+    for seed in 0..5 {
+        let mut world = World::new(seed, 3);
+        world.rate = 100.0;
+        world.run(secs(5.0));
+        for sponsor in 0..15 {
+            world.join(sponsor / 2);
+        }
+        world.until_ready(secs(15.0));
+        world.until(secs(10.0), World::is_repaired);
+    }
+}
+
+#[test]
+fn stores_join_while_a_keeper_is_dead() {
+    for (seed, stores) in (0..12).zip([3, 4, 5, 7].into_iter().cycle()) {
+        let mut world = World::new(seed, stores);
+        world.load(100.0, secs(5.0));
+        world.kill(0);
+        world.join(1);
+        world.join(2);
+        world.until_ready(secs(15.0));
+        world.until(secs(20.0), World::is_repaired);
+    }
+}
+
+#[test]
+fn a_store_that_left_serves_until_it_is_no_longer_needed() {
+    for seed in 0..5 {
+        let mut world = World::new(seed, 7);
+        world.rate = 200.0;
+        world.run(secs(5.0));
+        let (keepers, _) = world.some_group();
+        for &host in &keepers[..3] {
+            world.depart(host, host);
+            assert!(!world.report(host).handed_over);
+        }
+        world.until(secs(15.0), |world| keepers[..3].iter().all(|host| world.report(*host).handed_over));
+        keepers[..3].iter().for_each(|host| world.wipe(*host));
+        assert!(world.is_repaired());
+    }
+}
+
+#[test]
+fn a_retiring_store_is_drained_before_it_leaves() {
+    let mut world = World::new(1, 7);
+    world.load(500.0, secs(5.0));
+    world.call(0, |replica, now| replica.retire(now));
+    assert!(!world.report(0).drained);
+    world.until(secs(10.0), |world| world.report(0).drained);
+    assert!(world.is_repaired_without(Some(0)));
+}
+
+#[test]
+fn the_old_view_is_fenced_though_two_keepers_never_hear() {
+    let mut world = World::new(1, 5);
+    world.rate = 200.0;
+    world.run(secs(3.0));
+    let old = world.directory();
+    world.partition(&[0, 1]);
+    let new = world.join(2);
+    world.until(secs(8.0), |world| world.report(new).ready_spans > 0);
+    world.run(secs(15.0));
+    let directory = world.directory();
+    for group in directory.groups_of(&world.hosts[new].id) {
+        let (position, view) = (group.span.last, old.group(group.span.last).view);
+        assert_eq!(world.replica(0).admits(position, view), Ok(()));
+        assert!((2..5).all(|host| world.replica(host).admits(position, view) == Err(Refusal::StaleView)));
+    }
+    world.partition(&[]);
+    world.until_ready(secs(8.0));
+}
+
+/// The view is then the same as before, and two keepers have been ready in it all along.
+#[test]
+fn a_store_that_joins_and_leaves_takes_nothing_with_it() {
+    for seed in 0..10 {
+        let mut world = World::new(seed, 5);
+        world.hedged = 1.0;
+        world.partition(&[0, 1]);
+        let new = world.join(2);
+        world.load(100.0, secs(6.0));
+        world.depart(new, new);
+        world.partition(&[]);
+        world.until_ready(secs(10.0));
+        world.until(secs(10.0), |world| world.report(new).handed_over);
+        assert!(world.is_repaired());
+    }
+}

@@ -1,0 +1,8 @@
+//! Several stores, with real logs on fake disks, in simulated time.
+
+mod catch_up;
+mod chaos;
+mod handoff;
+mod repair;
+mod wire;
+mod world;

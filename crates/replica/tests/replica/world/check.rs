@@ -1,0 +1,83 @@
+//! The observer, which reads every log directly.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use base::{COPIES, Span, Stamp};
+use store::{Answer, Entry, Query};
+
+use super::World;
+
+impl World {
+    /// What a running host's log holds.
+    pub fn held(&mut self, host: usize) -> &BTreeSet<Entry> {
+        let wall = self.now().wall;
+        let life = self.life(host);
+        life.held.get_or_insert_with(|| {
+            let sent = Stamp(0)..Stamp::MAX;
+            let query = Query::List { span: Span::ALL, sent, after: None, limit: 1 << 30 };
+            // The first attempt may be the one that finds damage.
+            match life.log.query(wall, &query).or_else(|_| life.log.query(wall, &query)) {
+                Ok(Answer::Entries { entries, more: false }) => entries.into_iter().collect(),
+                other => panic!("{other:?}"),
+            }
+        })
+    }
+
+    fn holds(&self, host: usize, entry: &Entry) -> bool {
+        let held = self.hosts[host].life.as_ref().and_then(|life| life.held.as_ref());
+        held.is_some_and(|held| held.contains(entry))
+    }
+
+    fn read_logs(&mut self) {
+        self.running().into_iter().for_each(|host| _ = self.held(host));
+    }
+
+    fn unexpired(&self) -> impl Iterator<Item = &Entry> {
+        let oldest = self.now().wall - self.log.retention;
+        self.acknowledged.iter().filter(move |entry| entry.key.sent_at > oldest)
+    }
+
+    /// Fails if, under any view, enough keepers to answer a read all lack an acknowledged message.
+    pub(super) fn check(&mut self) {
+        self.read_logs();
+        let mut views = BTreeMap::new();
+        for host in self.running() {
+            let (id, directory) = (&self.hosts[host].id, &self.hosts[host].data.directory);
+            for group in directory.groups_of(id) {
+                if self.replica(host).admits(group.span.last, group.view).is_ok() {
+                    let key = (group.span, group.view, group.keepers.len());
+                    views.entry(key).or_insert_with(Vec::new).push(host);
+                }
+            }
+        }
+        // A large history is sampled, with a different sample each time.
+        let stride = 1 + self.acknowledged.len() / 2000;
+        let first = self.rng.usize(..stride);
+        for entry in self.unexpired().skip(first).step_by(stride) {
+            let position = entry.topic.prefix();
+            for ((_, view, size), ready) in views.iter().filter(|((span, ..), _)| span.contains(position)) {
+                let lacking = ready.iter().filter(|host| !self.holds(**host, entry));
+                assert!(
+                    lacking.count() < size - (COPIES - 1),
+                    "seed {} at {:?}: a read from {ready:?} under {view:?} can miss {entry:?}",
+                    self.seed,
+                    self.instant,
+                );
+            }
+        }
+    }
+
+    /// Whether every acknowledged message is on three of its running keepers.
+    pub fn is_repaired(&mut self) -> bool {
+        self.is_repaired_without(None)
+    }
+
+    pub fn is_repaired_without(&mut self, host: Option<usize>) -> bool {
+        self.read_logs();
+        let directory = self.directory();
+        self.unexpired().all(|entry| {
+            let keepers = directory.group(entry.topic.prefix()).keepers.iter().map(|id| self.index(id));
+            keepers.filter(|keeper| Some(*keeper) != host && self.holds(*keeper, entry)).count() >= COPIES
+        })
+    }
+}

@@ -1,0 +1,64 @@
+//! What can happen to stores.
+
+use super::host::Data;
+use super::{Input, LINK_TIMEOUT, World};
+
+impl World {
+    /// Cuts the power.
+    pub fn kill(&mut self, host: usize) {
+        let Some(life) = self.hosts[host].life.take() else { return };
+        drop(life.log);
+        self.hosts[host].data.disk.power_cut(self.rng.u64(..));
+        for (peer, link) in life.links {
+            self.post(LINK_TIMEOUT, peer, Input::LinkDown { peer: host, link });
+        }
+    }
+
+    pub fn restart(&mut self, host: usize) {
+        self.kill(host);
+        self.start(host);
+    }
+
+    /// Stops the host, and empties its data folder, the directory included.
+    pub fn wipe(&mut self, host: usize) {
+        self.restore(host, Data::default());
+    }
+
+    /// Stops the host, and swaps its data folder.
+    pub fn restore(&mut self, host: usize, data: Data) {
+        self.kill(host);
+        self.hosts[host].data = data;
+    }
+
+    /// Cuts `hosts` off from the rest. With none, it ends the cut.
+    pub fn partition(&mut self, hosts: &[usize]) {
+        for (index, host) in self.hosts.iter_mut().enumerate() {
+            host.side = hosts.contains(&index).into();
+        }
+        for host in self.running() {
+            for (peer, link) in self.life(host).links.clone() {
+                if self.hosts[host].side != self.hosts[peer].side {
+                    self.cut.insert(link);
+                    self.post(LINK_TIMEOUT, host, Input::LinkDown { peer, link });
+                }
+            }
+        }
+    }
+
+    /// Starts a new store, which learns the directory of `sponsor` and then joins it.
+    pub fn join(&mut self, sponsor: usize) -> usize {
+        let host = self.add_host();
+        let directory = self.hosts[sponsor].data.directory.clone();
+        self.hosts[host].side = self.hosts[sponsor].side;
+        self.start(host);
+        self.learn(host, &directory);
+        self.learn(host, &self.relist(host, directory, true));
+        host
+    }
+
+    /// Takes `host` out of the directory. `witness` is the first to know: itself, if it is running.
+    pub fn depart(&mut self, host: usize, witness: usize) {
+        let directory = self.relist(host, self.directory(), false);
+        self.learn(witness, &directory);
+    }
+}

@@ -1,0 +1,157 @@
+//! One machine: its disk, and the shell around its replica.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::sync::Arc;
+use std::time::Duration;
+
+use base::{Identity, NodeId, Stamp};
+use membership::{Credential, Directory, Gossip, mint};
+use replica::{Arrival, Replica};
+use store::{Append, Entry, MemoryDisk, Store};
+
+use super::{Input, TICK, World};
+
+pub struct Host {
+    pub id: NodeId,
+    pub data: Data,
+    /// Hosts reach only those on their own side.
+    pub side: u8,
+    /// The first notes that it received.
+    pub notes: VecDeque<Vec<u8>>,
+    pub(super) life: Option<Life>,
+    identity: Arc<Identity>,
+    credential: Credential,
+}
+
+/// A data folder.
+#[derive(Default)]
+pub struct Data {
+    pub disk: MemoryDisk,
+    pub directory: Directory,
+    pub saved: Option<Vec<u8>>,
+}
+
+impl Data {
+    pub fn snapshot(&self) -> Self {
+        Self { disk: self.disk.snapshot(), directory: self.directory.clone(), saved: self.saved.clone() }
+    }
+}
+
+pub(super) struct Life {
+    pub number: u64,
+    pub replica: Replica,
+    pub log: Store,
+    pub links: BTreeMap<usize, u64>,
+    /// What the log holds. `None` once that may have changed.
+    pub held: Option<BTreeSet<Entry>>,
+    pub clock: Stamp,
+    jobs: Vec<Job>,
+}
+
+pub(super) enum Job {
+    /// With the publish that it is for, unless it is a copy.
+    Append(Append, Option<usize>),
+    Save(Vec<u8>),
+}
+
+impl World {
+    pub(super) fn add_host(&mut self) -> usize {
+        let identity = Arc::new(mint::identity(self.seed, "store", self.hosts.len()));
+        let id = identity.id();
+        let credential = self.mint.credential(&id);
+        let (data, notes) = (Data::default(), VecDeque::new());
+        self.hosts.push(Host { id, data, side: 0, notes, life: None, identity, credential });
+        self.hosts.len() - 1
+    }
+
+    /// `directory`, once `host` has joined it or left it.
+    pub(super) fn relist(&self, host: usize, directory: Directory, live: bool) -> Directory {
+        let Host { identity, credential, .. } = &self.hosts[host];
+        let charter = Arc::new(self.mint.charter().clone());
+        let mut gossip = Gossip::new(charter, identity.clone(), directory, Vec::new(), self.instant);
+        gossip.join(self.instant, credential.clone(), ([127, 0, 0, 1], 1).into());
+        if !live {
+            gossip.leave(self.instant);
+        }
+        gossip.tick(self.instant + Duration::from_secs(60));
+        gossip.directory().clone()
+    }
+
+    pub fn start(&mut self, host: usize) {
+        let now = self.now();
+        let Host { id, data, .. } = &self.hosts[host];
+        let log = Store::open(data.disk.clone(), self.log, now.wall).unwrap();
+        let (config, retention) = (self.config.clone(), self.log.retention);
+        let (condition, saved) = (log.condition(), data.saved.clone());
+        let replica = Replica::new(config, *id, &data.directory, condition, retention, saved, now);
+        self.serial += 1;
+        self.hosts[host].life = Some(Life {
+            number: self.serial,
+            replica,
+            log,
+            links: BTreeMap::new(),
+            held: None,
+            clock: now.wall,
+            jobs: Vec::new(),
+        });
+        self.call(host, |_, _| ());
+        let delay = TICK.mul_f64(self.rng.f64());
+        self.post(delay, host, Input::Tick);
+    }
+
+    pub(super) fn tick(&mut self, host: usize) {
+        let clock = self.now().wall;
+        let life = self.life(host);
+        let before = life.log.condition();
+        let condition = life.log.upkeep(clock);
+        life.held.take_if(|_| condition != before);
+        self.call(host, |replica, now| {
+            replica.set_condition(now, condition);
+            replica.tick(now, Arrival { clock, durable: condition.last_arrival });
+        });
+        self.dial(host);
+        let peer = self.rng.usize(..self.hosts.len());
+        self.reconcile(host, peer);
+        self.post(TICK, host, Input::Tick);
+    }
+
+    pub(super) fn enqueue(&mut self, host: usize, job: Job) {
+        if self.life(host).jobs.is_empty() {
+            let delay = Duration::from_micros(self.rng.u64(1000..20_000));
+            self.post(delay, host, Input::Synced);
+        }
+        self.life(host).jobs.push(job);
+    }
+
+    /// Commits the waiting jobs as one group.
+    pub(super) fn sync(&mut self, host: usize) {
+        let (mut appends, mut publishes, mut saves) = (Vec::new(), Vec::new(), 0);
+        for job in std::mem::take(&mut self.life(host).jobs) {
+            match job {
+                Job::Append(append, publish) => {
+                    appends.push(append);
+                    publishes.extend(publish);
+                }
+                Job::Save(bytes) => (self.hosts[host].data.saved, saves) = (Some(bytes), saves + 1),
+            }
+        }
+        self.call(host, |replica, _| replica.saved(saves));
+        if appends.is_empty() {
+            return;
+        }
+        let wall = self.now().wall;
+        let life = self.life(host);
+        let result = life.log.append(wall, &appends);
+        if result.is_ok() {
+            if let Some(held) = &mut life.held {
+                let records = appends.iter().map(|append| &append.record);
+                held.extend(records.map(|record| Entry { topic: record.topic(), key: record.key() }));
+            }
+            publishes.iter().for_each(|publish| self.on_written(host, *publish));
+        }
+        let copies = appends.len() - publishes.len();
+        if copies > 0 {
+            self.call(host, |replica, now| replica.copied(now, copies, result));
+        }
+    }
+}
