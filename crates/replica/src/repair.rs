@@ -9,14 +9,17 @@ use crate::memory::Memory;
 use crate::merge::{Memo, Merge, Source};
 use crate::note::{Health, Role, SHIFTS};
 
-/// The time between comparisons while fellows are taking writes.
-const PERIOD: Duration = Duration::from_secs(5);
+/// The time between passes while fellows are taking writes.
+const PERIOD: Duration = Duration::from_secs(3);
 /// The time between comparisons of everything.
 const FULL_PERIOD: Duration = Duration::from_secs(600);
 /// Messages newer than this may still be on their way to their keepers.
 const IN_FLIGHT: Duration = Duration::from_secs(4);
-/// A message is in a closed bucket by this long after it was written.
-const CLOSED_WITHIN: Duration = Duration::from_secs(10);
+/// Homes compare only messages older than this with one another. By then each has collected what
+/// went to a spare in its place, so they agree, and only the spares' few were ever listed.
+const COLLECTED: Duration = Duration::from_secs(12);
+/// A message is within reach of every pass by this long after it was written.
+const REACHED: Duration = Duration::from_secs(18);
 /// How far back a slow clock may put a new message.
 const RECENT: Duration = Duration::from_secs(25 * 3600);
 /// After a pause or a partition the links return one by one, and a spare that acted on the first
@@ -33,7 +36,9 @@ pub(crate) struct Repair {
     memo: Memo,
     next_pass: Instant,
     next_full: Instant,
-    /// When the last complete pass started.
+    /// The last pass was among the spares alone.
+    collected: bool,
+    /// When the last complete pass among all fellows started.
     compared_at: Instant,
 }
 
@@ -92,31 +97,39 @@ impl Repair {
         let full = self.behind || now.instant >= self.next_full;
         let fellow_keepers = memory.keepers.iter().filter_map(|id| fellows.table.get(id));
         let changed_at = fellow_keepers.map(|fellow| fellow.changed_at).max().unwrap_or_default();
-        if !full && changed_at + CLOSED_WITHIN < self.compared_at {
+        if !full && changed_at + REACHED < self.compared_at {
             return;
         }
         // The homes hold everything, so that they agree and comparing them is cheap. A spare
         // stands in only for what three others do not hold, which may change at any time.
-        let spare = !memory.keepers[..COPIES].contains(&cx.me);
-        if spare && full {
+        let standing_in = !memory.keepers[..COPIES].contains(&cx.me);
+        if standing_in && full {
             self.memo = Memo::default();
         }
-        let sources: Vec<_> = (memory.keepers.iter())
+        self.collected = !self.collected && !full && !standing_in;
+        let homes: Vec<_> = acting_homes(cx, memory).collect();
+        let sources = (memory.keepers.iter())
             .filter(|id| fellows.role(id, &memory.epoch).is_some())
-            .map(|&id| Source { id, vouches: spare && fellows.vouches(&id), losses: None })
-            .collect();
+            .filter(|id| !self.collected || !homes.contains(id))
+            .map(|&id| Source { id, vouches: standing_in && fellows.vouches(&id), losses: None });
+
         let floor = |stamp: Stamp, shift: u32| Stamp(stamp.0 >> shift << shift);
         let start = if full { Stamp(0) } else { floor(now.wall - RECENT, SHIFTS[0]) };
-        let end = if self.behind { Stamp::MAX } else { floor(now.wall - IN_FLIGHT, SHIFTS[1]) };
-        let started = now.instant;
+        let counted = self.basis.iter().filter(|(.., vouches)| *vouches).count();
+        let end = if self.behind && (standing_in || counted < memory.keepers.len()) {
+            Stamp::MAX
+        } else {
+            floor(now.wall - if self.collected { IN_FLIGHT } else { COLLECTED }, SHIFTS[1])
+        };
+        let (merge, started) = (Merge::new(cx, memory.epoch, start..end, sources), now.instant);
         self.next_pass = started + PERIOD;
-        let merge = Merge::new(cx, memory.epoch, start..end, sources);
         self.pass = Some(Pass { merge, started, full: full.then(|| self.basis.clone()) });
     }
 
     fn conclude(&mut self, cx: &Context, pass: Pass) {
         let Ok(merged) = pass.merge.finish(&mut self.memo) else { return };
-        if self.basis.iter().all(|(id, ..)| *id == cx.me || merged.contains(id)) {
+        let everyone = self.basis.iter().all(|(id, ..)| *id == cx.me || merged.contains(id));
+        if everyone && !self.collected {
             self.compared_at = pass.started;
             if pass.full.is_some_and(|basis| basis == self.basis) {
                 (self.behind, self.next_full) = (false, pass.started + FULL_PERIOD);

@@ -21,8 +21,9 @@ const SAVE_PERIOD: Duration = Duration::from_secs(5);
 const VOTE_PERIOD: Duration = Duration::from_secs(60);
 /// How long a failed copy makes us say that we can take no more.
 const UNABLE_FOR: Duration = Duration::from_secs(30);
-/// A store counts as full once less than one part in this many of its room is left.
-const LAST_ROOM: u64 = 64;
+/// A store counts as full once less than one part in this many of its room is left. Repair
+/// then stops, and what the log reserves for copies is there for catching up.
+const LAST_ROOM: u64 = 16;
 /// The furthest that a fellow's word can put our arrival clock ahead of the wall clock.
 const MAX_LEAD: Duration = Duration::from_secs(24 * 3600);
 

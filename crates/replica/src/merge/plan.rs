@@ -46,6 +46,10 @@ impl Sources {
         Self(self.0 & other.0)
     }
 
+    pub fn or(self, other: Self) -> Self {
+        Self(self.0 | other.0)
+    }
+
     pub fn iter(self) -> impl Iterator<Item = usize> {
         let end = Self::MAX - self.0.leading_zeros() as usize;
         (0..end).filter(move |at| self.contains(*at))
@@ -176,8 +180,9 @@ impl Planner<'_> {
                 by_index.entry(bucket.index).or_default().push((at, bucket));
             }
         }
-        // The most entries that a source has in the list step being grown. `None` if there is none.
-        let mut open: Option<u64> = None;
+        // Of the list step being grown: the most entries that a source has in it, and whether it
+        // leaves no source out. Only then may it take on more sources, which lists nothing extra.
+        let mut open: Option<(u64, bool)> = None;
         for (index, buckets) in by_index {
             let own =
                 ours.binary_search_by_key(&index, |bucket| bucket.index).ok().map(|at| ours[at]);
@@ -202,19 +207,21 @@ impl Planner<'_> {
             let from: Sources = differing.iter().map(|(at, _)| *at).collect();
             let held = own.map_or(0, |own| own.count);
             let (bare, missing) = (held == 0, most.saturating_sub(held));
+            let everyone = differing.len() == buckets.len();
             if let Some(shift) = finer(shift, held, most) {
                 open = None;
                 steps.push(Step::Compare { sent: range, shift, from, missing });
-            } else if let Some(size) = open.map(|size| size.saturating_add(most))
-                && size <= PAGE
-                && let Some(Step::List { sent, from: same, bare: all_bare, missing: sum, .. }) =
+            } else if let Some((size, all)) = open
+                && size.saturating_add(most) <= PAGE
+                && let Some(Step::List { sent, from: listed, bare: all_bare, missing: sum, .. }) =
                     steps.last_mut()
-                && *same == from
+                && (*listed == from || (all && everyone))
             {
-                open = Some(size);
-                (sent.end, *all_bare, *sum) = (range.end, *all_bare && bare, *sum + missing);
+                open = Some((size + most, all && everyone));
+                (sent.end, *listed) = (range.end, listed.or(from));
+                (*all_bare, *sum) = (*all_bare && bare, *sum + missing);
             } else {
-                open = Some(most);
+                open = Some((most, everyone));
                 steps.push(Step::List { sent: range, after: None, from, bare, missing });
             }
         }
@@ -258,7 +265,7 @@ fn finer(shift: u32, ours: u64, theirs: u64) -> Option<u32> {
         (theirs > SMALL).then_some(fine)
     } else {
         // This summary reads every entry of ours, which a spare's few are not worth.
-        (shift == fine && theirs > PAGE && ours / 2 <= theirs).then_some(finest)
+        (shift == fine && theirs > 4 * PAGE && ours / 2 <= theirs).then_some(finest)
     }
 }
 

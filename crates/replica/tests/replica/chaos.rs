@@ -12,12 +12,14 @@ fn run(seed: u64) {
     let mut leaving = Vec::new();
     let mut gone = Vec::new();
     for _ in 0..3 {
-        let mut snapshots: Vec<_> = world.hosts.iter().map(|host| Some(host.data.snapshot())).collect();
+        let mut snapshots: Vec<_> =
+            world.hosts.iter().map(|host| Some(host.data.snapshot())).collect();
         // Fellows must have had time to see that a snapshot is out of date.
         world.run(secs(8.0));
         let mut losses = 0;
         for _ in 0..12 {
-            let present: Vec<_> = (0..world.hosts.len()).filter(|host| !gone.contains(host)).collect();
+            let present: Vec<_> =
+                (0..world.hosts.len()).filter(|host| !gone.contains(host)).collect();
             let host = present[world.rng.usize(..present.len())];
             let running = world.running().contains(&host);
             let live = present.len() - leaving.len();
@@ -40,7 +42,8 @@ fn run(seed: u64) {
                 }
                 // Small groups go on without a silent keeper, which may then serve stale reads.
                 5 if stores >= 5 => {
-                    let side: Vec<_> = present.into_iter().filter(|_| world.rng.u8(..3) == 0).collect();
+                    let side: Vec<_> =
+                        present.into_iter().filter(|_| world.rng.u8(..3) == 0).collect();
                     world.partition(&side);
                 }
                 6 => world.partition(&[]),

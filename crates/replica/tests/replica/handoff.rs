@@ -12,7 +12,9 @@ fn a_join_pauses_its_fellows_for_a_few_round_trips() {
         world.run(secs(5.0));
         let new = world.join(0);
         let version = world.directory().version();
-        let known = |world: &mut World| world.hosts.iter().all(|host| host.data.directory.version() == version);
+        let known = |world: &mut World| {
+            world.hosts.iter().all(|host| host.data.directory.version() == version)
+        };
         world.until(secs(5.0), known);
         world.until(secs(1.5), |world| (0..new).all(|host| world.is_ready(host)));
         world.until_ready(secs(5.0));
@@ -58,7 +60,9 @@ fn a_store_that_left_serves_until_it_is_no_longer_needed() {
             world.depart(host, host);
             assert!(!world.report(host).handed_over);
         }
-        world.until(secs(15.0), |world| keepers[..3].iter().all(|host| world.report(*host).handed_over));
+        world.until(secs(15.0), |world| {
+            keepers[..3].iter().all(|host| world.report(*host).handed_over)
+        });
         keepers[..3].iter().for_each(|host| world.wipe(*host));
         assert!(world.is_repaired());
     }
@@ -88,7 +92,10 @@ fn the_old_view_is_fenced_though_two_keepers_never_hear() {
     for group in directory.groups_of(&world.hosts[new].id) {
         let (position, view) = (group.span.last, old.group(group.span.last).view);
         assert_eq!(world.replica(0).admits(position, view), Ok(()));
-        assert!((2..5).all(|host| world.replica(host).admits(position, view) == Err(Refusal::StaleView)));
+        assert!(
+            (2..5)
+                .all(|host| world.replica(host).admits(position, view) == Err(Refusal::StaleView))
+        );
     }
     world.partition(&[]);
     world.until_ready(secs(8.0));

@@ -45,7 +45,9 @@ fn no_saved_state_makes_a_store_ready() {
         let saved = Some(mangle(&mut world.rng, saved.clone()));
         let (config, condition) = Default::default();
         let mut replica = Replica::new(config, me, &directory, condition, secs(1e6), saved, now);
-        assert!(std::iter::from_fn(|| replica.poll()).any(|action| matches!(action, Action::Save(_))));
+        assert!(
+            std::iter::from_fn(|| replica.poll()).any(|action| matches!(action, Action::Save(_)))
+        );
         assert_eq!(replica.report().ready_spans, 0);
     }
 }

@@ -3,14 +3,19 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use base::{COPIES, Span, Stamp};
+use membership::View;
 use store::{Answer, Entry, Query};
 
 use super::World;
+
+/// The ready keepers of each span, under each view and size of group.
+pub(super) type Views = BTreeMap<(Span, View, usize), Vec<usize>>;
 
 impl World {
     /// What a running host's log holds.
     pub fn held(&mut self, host: usize) -> &BTreeSet<Entry> {
         let wall = self.now().wall;
+        self.reread |= self.life(host).held.is_none();
         let life = self.life(host);
         life.held.get_or_insert_with(|| {
             let sent = Stamp(0)..Stamp::MAX;
@@ -32,30 +37,35 @@ impl World {
         self.running().into_iter().for_each(|host| _ = self.held(host));
     }
 
-    fn unexpired(&self) -> impl Iterator<Item = &Entry> {
+    fn unexpired(&self, first: usize) -> impl Iterator<Item = &Entry> {
         let oldest = self.now().wall - self.log.retention;
-        self.acknowledged.iter().filter(move |entry| entry.key.sent_at > oldest)
+        self.acknowledged[first..].iter().filter(move |entry| entry.key.sent_at > oldest)
     }
 
     /// Fails if, under any view, enough keepers to answer a read all lack an acknowledged message.
     pub(super) fn check(&mut self) {
         self.read_logs();
-        let mut views = BTreeMap::new();
+        let reread = std::mem::take(&mut self.reread);
+        let mut views = Views::new();
         for host in self.running() {
             let (id, directory) = (&self.hosts[host].id, &self.hosts[host].data.directory);
             for group in directory.groups_of(id) {
                 if self.replica(host).admits(group.span.last, group.view).is_ok() {
                     let key = (group.span, group.view, group.keepers.len());
-                    views.entry(key).or_insert_with(Vec::new).push(host);
+                    views.entry(key).or_default().push(host);
                 }
             }
         }
-        // A large history is sampled, with a different sample each time.
-        let stride = 1 + self.acknowledged.len() / 2000;
-        let first = self.rng.usize(..stride);
-        for entry in self.unexpired().skip(first).step_by(stride) {
+        // What has passed stays true until other keepers are ready, or a log loses something.
+        if reread || views != self.checked.0 {
+            self.checked = (views.clone(), 0);
+        }
+        let first = std::mem::replace(&mut self.checked.1, self.acknowledged.len());
+        for entry in self.unexpired(first) {
             let position = entry.topic.prefix();
-            for ((_, view, size), ready) in views.iter().filter(|((span, ..), _)| span.contains(position)) {
+            for ((_, view, size), ready) in
+                views.iter().filter(|((span, ..), _)| span.contains(position))
+            {
                 let lacking = ready.iter().filter(|host| !self.holds(**host, entry));
                 assert!(
                     lacking.count() < size - (COPIES - 1),
@@ -75,9 +85,11 @@ impl World {
     pub fn is_repaired_without(&mut self, host: Option<usize>) -> bool {
         self.read_logs();
         let directory = self.directory();
-        self.unexpired().all(|entry| {
-            let keepers = directory.group(entry.topic.prefix()).keepers.iter().map(|id| self.index(id));
-            keepers.filter(|keeper| Some(*keeper) != host && self.holds(*keeper, entry)).count() >= COPIES
+        self.unexpired(0).all(|entry| {
+            let keepers =
+                directory.group(entry.topic.prefix()).keepers.iter().map(|id| self.index(id));
+            keepers.filter(|keeper| Some(*keeper) != host && self.holds(*keeper, entry)).count()
+                >= COPIES
         })
     }
 }

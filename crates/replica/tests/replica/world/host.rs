@@ -33,7 +33,11 @@ pub struct Data {
 
 impl Data {
     pub fn snapshot(&self) -> Self {
-        Self { disk: self.disk.snapshot(), directory: self.directory.clone(), saved: self.saved.clone() }
+        Self {
+            disk: self.disk.snapshot(),
+            directory: self.directory.clone(),
+            saved: self.saved.clone(),
+        }
     }
 }
 
@@ -68,7 +72,8 @@ impl World {
     pub(super) fn relist(&self, host: usize, directory: Directory, live: bool) -> Directory {
         let Host { identity, credential, .. } = &self.hosts[host];
         let charter = Arc::new(self.mint.charter().clone());
-        let mut gossip = Gossip::new(charter, identity.clone(), directory, Vec::new(), self.instant);
+        let mut gossip =
+            Gossip::new(charter, identity.clone(), directory, Vec::new(), self.instant);
         gossip.join(self.instant, credential.clone(), ([127, 0, 0, 1], 1).into());
         if !live {
             gossip.leave(self.instant);
@@ -104,7 +109,8 @@ impl World {
         let life = self.life(host);
         let before = life.log.condition();
         let condition = life.log.upkeep(clock);
-        life.held.take_if(|_| condition != before);
+        life.held
+            .take_if(|_| condition.damage != before.damage || condition.messages < before.messages);
         self.call(host, |replica, now| {
             replica.set_condition(now, condition);
             replica.tick(now, Arrival { clock, durable: condition.last_arrival });
@@ -145,7 +151,9 @@ impl World {
         if result.is_ok() {
             if let Some(held) = &mut life.held {
                 let records = appends.iter().map(|append| &append.record);
-                held.extend(records.map(|record| Entry { topic: record.topic(), key: record.key() }));
+                held.extend(
+                    records.map(|record| Entry { topic: record.topic(), key: record.key() }),
+                );
             }
             publishes.iter().for_each(|publish| self.on_written(host, *publish));
         }

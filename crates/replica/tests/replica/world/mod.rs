@@ -10,8 +10,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use base::{Instant, NodeId, Now, Stamp, Topic, codec};
-use membership::mint::Mint;
 use membership::Directory;
+use membership::mint::Mint;
 use replica::{Action, Config, Note, Replica, Report};
 use store::{Append, Entry, Query};
 
@@ -31,9 +31,16 @@ pub fn secs(seconds: f64) -> Duration {
 enum Event {
     Check,
     Traffic,
-    Proof { publish: usize, keeper: usize },
+    Proof {
+        publish: usize,
+        keeper: usize,
+    },
     /// Dropped if the host has restarted since.
-    At { host: usize, life: u64, input: Input },
+    At {
+        host: usize,
+        life: u64,
+        input: Input,
+    },
 }
 
 enum Input {
@@ -63,6 +70,9 @@ pub struct World {
     pub votes: BTreeSet<(usize, usize)>,
     pub seed: u64,
     pub instant: Instant,
+    /// The views at the last check, and how many acknowledged messages it covered.
+    checked: (check::Views, usize),
+    reread: bool,
     mint: Mint,
     topics: Vec<Topic>,
     publishes: Vec<Publish>,
@@ -89,6 +99,8 @@ impl World {
             votes: BTreeSet::new(),
             seed,
             instant: Instant(0),
+            checked: Default::default(),
+            reread: false,
             mint: Mint::new("test", seed, 1),
             topics: (0..200).map(|n| Topic::new(&format!("t{n}")).unwrap()).collect(),
             publishes: Vec::new(),
@@ -182,8 +194,13 @@ impl World {
         let start = self.instant;
         while !done(self) {
             if self.instant - start >= limit {
-                let reports = self.running().into_iter().map(|host| (self.hosts[host].id, self.report(host)));
-                panic!("seed {}: not within {limit:?}: {:#?}", self.seed, reports.collect::<Vec<_>>());
+                let reports =
+                    self.running().into_iter().map(|host| (self.hosts[host].id, self.report(host)));
+                panic!(
+                    "seed {}: not within {limit:?}: {:?}",
+                    self.seed,
+                    reports.collect::<Vec<_>>()
+                );
             }
             self.run(secs(0.05));
         }
@@ -237,7 +254,8 @@ impl World {
             Input::Tick => self.tick(host),
             Input::Note { from, link, bytes } => {
                 if self.life(host).links.get(&from) == Some(&link) {
-                    let (peer, note) = (self.hosts[from].id, codec::decode::<Note>(&bytes).unwrap());
+                    let (peer, note) =
+                        (self.hosts[from].id, codec::decode::<Note>(&bytes).unwrap());
                     self.hosts[host].notes.push_back(bytes);
                     self.hosts[host].notes.truncate(200);
                     self.call(host, |replica, now| replica.on_note(now, peer, note));
@@ -277,7 +295,10 @@ impl World {
             }
             Action::Copy { record, age, stored_at } => {
                 let arrived = self.now().wall - age;
-                self.enqueue(host, Job::Append(Append { record, arrived, stored_at, copy: true }, None));
+                self.enqueue(
+                    host,
+                    Job::Append(Append { record, arrived, stored_at, copy: true }, None),
+                );
             }
             Action::Save(bytes) => self.enqueue(host, Job::Save(bytes)),
             Action::VoteOut(peer) => _ = self.votes.insert((host, self.index(&peer))),
@@ -296,7 +317,8 @@ impl World {
     fn dial(&mut self, host: usize) {
         let wanted: Vec<_> = self.replica(host).wanted().map(|id| self.index(&id)).collect();
         for peer in wanted {
-            let reachable = self.hosts[peer].life.is_some() && self.hosts[peer].side == self.hosts[host].side;
+            let reachable =
+                self.hosts[peer].life.is_some() && self.hosts[peer].side == self.hosts[host].side;
             if reachable && !self.life(host).links.contains_key(&peer) {
                 self.serial += 1;
                 let link = self.serial;

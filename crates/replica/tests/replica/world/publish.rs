@@ -41,7 +41,8 @@ impl World {
         let mut keepers: Vec<_> = group.keepers.iter().map(|id| self.index(id)).collect();
         keepers.retain(|keeper| {
             let host = &self.hosts[*keeper];
-            let admits = |life: &super::host::Life| life.replica.admits(topic.id().prefix(), group.view);
+            let admits =
+                |life: &super::host::Life| life.replica.admits(topic.id().prefix(), group.view);
             host.side == origin.side && host.life.as_ref().is_some_and(|life| admits(life).is_ok())
         });
         if self.rng.f64() < self.hedged {
