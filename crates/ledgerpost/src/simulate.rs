@@ -11,8 +11,8 @@ use lab::workload::Workload;
 use rayon::prelude::*;
 use sim::trial::{self, Case, Fault, Findings, Options, Sabotage};
 
-/// Failing seeds that are described. The rest are only counted.
-const SHOWN: usize = 20;
+/// Seeds that are described for each kind of breach. The rest are only counted.
+const SHOWN: usize = 10;
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -35,13 +35,16 @@ pub struct Args {
     /// Removes one safeguard, to show that the checkers notice.
     #[arg(long)]
     sabotage: Option<Sabotage>,
+    /// Writes every input and output of every core to standard error.
+    #[arg(long, conflicts_with = "workload")]
+    trace: bool,
 }
 
 pub fn run(args: Args) -> Result<()> {
     match (args.workload, args.seeds) {
         (Some(path), _) => run_workload(&path, args.seed, args.json),
         (None, seeds) => {
-            let options = Options { sabotage: args.sabotage, faults: args.faults };
+            let options = Options { sabotage: args.sabotage, faults: args.faults, trace: args.trace };
             run_trials(seeds.context("name a workload file, or pass --seeds")?, &options)
         }
     }
@@ -85,11 +88,11 @@ fn run_trials(seeds: Range<u64>, options: &Options) -> Result<()> {
     all.iter().flat_map(|(_, findings)| &findings.story).for_each(|line| println!("{line}"));
     let failed: Vec<_> = all.iter().filter(|(_, findings)| !findings.breaches.is_empty()).collect();
     let mut counts: BTreeMap<_, usize> = BTreeMap::new();
-    for (place, (seed, findings)) in failed.iter().enumerate() {
+    for (seed, findings) in &failed {
         for (breach, detail) in &findings.breaches {
             let count = counts.entry(breach).or_default();
             *count += 1;
-            if place < SHOWN || *count == 1 {
+            if *count <= SHOWN {
                 println!("seed {seed}: {breach}: {detail}");
             }
         }
@@ -101,8 +104,9 @@ fn run_trials(seeds: Range<u64>, options: &Options) -> Result<()> {
     }
     counts.iter().for_each(|(breach, count)| println!("{count:>7}  BROKEN: {breach}"));
     let acknowledged: usize = all.iter().map(|(_, findings)| findings.acknowledged).sum();
+    let repeats: usize = all.iter().map(|(_, findings)| findings.repeats).sum();
     let seconds = began.elapsed().as_secs_f64();
-    println!("\n{} seeds, {acknowledged} acknowledged messages, {seconds:.1} s", all.len());
+    println!("\n{} seeds, {acknowledged} messages, {repeats} repeats, {seconds:.1} s", all.len());
     ensure!(failed.is_empty(), "{} seeds broke a promise; replay one with --seeds N", failed.len());
     Ok(())
 }

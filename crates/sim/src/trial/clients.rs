@@ -32,13 +32,9 @@ struct Reader {
 
 enum Purpose {
     Publish(Key),
-    Page {
-        before: Key,
-        limit: usize,
-    },
+    Page { before: Key, limit: usize },
     Follow,
-    /// With what this one subscription has delivered, once it is live.
-    Stream(Option<Set<MessageId>>),
+    Stream { live: bool },
 }
 
 struct Open {
@@ -102,7 +98,10 @@ impl Clients {
                 readers[kind].due = Instant::MAX;
                 let (topic, cursor) = (topic.clone(), readers[kind].cursor.clone());
                 let (purpose, command) = if kind == STREAM {
-                    (Purpose::Stream(None), Command::Subscribe { topic, after: Some(cursor) })
+                    (
+                        Purpose::Stream { live: false },
+                        Command::Subscribe { topic, after: Some(cursor) },
+                    )
                 } else {
                     let (start, limit) = (Start::After(cursor), self.rng.usize(1..40));
                     (Purpose::Follow, Command::History { topic, start, limit, partial: false })
@@ -118,7 +117,7 @@ impl Clients {
             let readers = &mut self.channels[open.channel].readers;
             match open.purpose {
                 Purpose::Follow => readers[FOLLOWER].due = now,
-                Purpose::Stream(_) => readers[STREAM].due = now,
+                Purpose::Stream { .. } => readers[STREAM].due = now,
                 Purpose::Publish(_) | Purpose::Page { .. } => {}
             }
         }
@@ -150,28 +149,25 @@ impl Clients {
                     }
                 }
                 (Purpose::Follow, Reply::Page(result)) => {
+                    for message in result.iter().flat_map(|page| &page.messages) {
+                        channel.show(FOLLOWER, message.key.id, at, findings);
+                    }
                     let reader = &mut channel.readers[FOLLOWER];
                     reader.due = at + FOLLOWER_PACE;
                     if let Ok(page) = result {
-                        reader.seen.extend(page.messages.iter().map(|message| message.key.id));
                         reader.cursor = page.newer;
                         reader.due = if page.more { at } else { reader.due };
                     }
                 }
-                (Purpose::Stream(_), Reply::Subscribed(Err(_))) => {
+                (Purpose::Stream { live: false }, Reply::Subscribed(Err(_))) => {
                     channel.readers[STREAM].due = at + FOLLOWER_PACE;
                 }
-                (Purpose::Stream(live @ None), Reply::Subscribed(Ok(_))) => {
-                    *live = Some(Set::default());
+                (Purpose::Stream { live: live @ false }, Reply::Subscribed(Ok(_))) => {
+                    *live = true;
                     self.open.insert(call, open);
                 }
-                (Purpose::Stream(Some(delivered)), Reply::Event(event)) => {
-                    let id = event.message.key.id;
-                    if !delivered.insert(id) || !channel.sent.contains(&id) {
-                        let detail = format!("{node} streamed {id:?} twice, or made it up");
-                        findings.breach(Breach::WrongAnswer, at, detail);
-                    }
-                    channel.readers[STREAM].seen.insert(id);
+                (Purpose::Stream { live: true }, Reply::Event(event)) => {
+                    channel.show(STREAM, event.message.key.id, at, findings);
                     channel.readers[STREAM].cursor = event.cursor;
                     self.open.insert(call, open);
                 }
@@ -201,7 +197,7 @@ impl Clients {
             }
         }
         let overdue = self.open.values().find(|open| {
-            now - open.sent > PATIENCE && !matches!(open.purpose, Purpose::Stream(Some(_)))
+            now - open.sent > PATIENCE && !matches!(open.purpose, Purpose::Stream { live: true })
         });
         let describe = |open: &Open| format!("{} at {} s", open.node, seconds(open.sent));
         outstanding.extend(overdue.map(|open| (Breach::Silence, describe(open))));
@@ -238,6 +234,14 @@ impl Clients {
 }
 
 impl Channel {
+    /// A repeat is only counted: when keepers fail, a reader may get one, and drops it by its id.
+    fn show(&mut self, reader: usize, id: MessageId, at: Instant, findings: &mut Findings) {
+        if !self.sent.contains(&id) {
+            findings.breach(Breach::WrongAnswer, at, format!("nobody sent {id:?}"));
+        }
+        findings.repeats += usize::from(!self.readers[reader].seen.insert(id));
+    }
+
     /// A page must hold everything in its range that was acknowledged before it was asked for.
     fn check(
         &self,

@@ -17,7 +17,7 @@ pub enum Breach {
     HoleInCursor,
     #[error("a stream missed an acknowledged message")]
     HoleInStream,
-    #[error("a page or a stream is out of order, or repeats or invents a message")]
+    #[error("a page or a stream is out of order, or invents a message")]
     WrongAnswer,
     #[error("a request was not answered in time")]
     Silence,
@@ -96,7 +96,9 @@ pub struct Findings {
     /// Every fault, with its time.
     pub story: Vec<String>,
     pub acknowledged: usize,
-    /// Frames sent by all nodes. Two runs that differ at all are sure to differ here.
+    /// Messages that a stream or a forward cursor gave a second time.
+    pub repeats: usize,
+    /// Frames sent by all nodes. It tells apart runs that look alike otherwise.
     pub frames: u64,
 }
 

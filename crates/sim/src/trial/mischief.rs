@@ -16,7 +16,7 @@ use crate::{Blocks, Cut, Disk, Node, Role};
 
 /// With more stores than this, two that join need not share a group.
 const MOST_STORES: usize = 2 * base::GROUP - 1;
-const MOST_SKEW_MS: i64 = 200_000;
+const MOST_SKEW_MS: i64 = 300_000;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
 pub enum Fault {
@@ -101,7 +101,7 @@ impl Trial {
                 self.later(Undo::EndLoss(node));
             }
             Fault::Clock => {
-                let most = if self.rng.bool() { MOST_SKEW_MS } else { 3000 };
+                let most = if self.rng.u8(..3) > 0 { MOST_SKEW_MS } else { 3000 };
                 let ahead_ms = self.rng.i64(-most..=most);
                 self.tell(format!("{node}'s clock is {ahead_ms} ms ahead"));
                 self.world.set_clock(node, ahead_ms);

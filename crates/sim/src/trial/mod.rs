@@ -41,13 +41,15 @@ pub struct Options {
     pub sabotage: Option<Sabotage>,
     /// The faults to draw from. If empty, the seed picks a few kinds.
     pub faults: Vec<Fault>,
+    /// Writes every input and output of every core to standard error.
+    pub trace: bool,
 }
 
 /// Runs the trial of `seed`. It gives the same findings every time.
 pub fn run(seed: u64, options: &Options) -> Findings {
     let mut rng = fastrand::Rng::with_seed(seed);
     let mut world = World::new(draw_settings(&mut rng));
-    let witnesses = Witnesses::new(options.sabotage);
+    let witnesses = Witnesses::new(options);
     let mut findings = Findings::default();
     findings.tell(world.now(), describe(&world.settings));
     world.nodes().for_each(|node| witnesses.start(&mut world, node));

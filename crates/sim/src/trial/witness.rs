@@ -2,6 +2,7 @@
 //! disk, and what was on disk when a signature left. It can also stop a node at an exact moment.
 
 use std::collections::VecDeque;
+use std::fmt::Debug;
 use std::sync::{Arc, Mutex, MutexGuard};
 
 use base::{Instant, Map, MessageId, NodeId, Now};
@@ -9,8 +10,8 @@ use lab::adversary::{Filter, Pass, filter};
 use ledger::{Action, Admission, Ledger, Note, Tally};
 use mesh::{Command, Core, Frame, Input, LinkId, Output, Reply, Setup};
 
-use super::Sabotage;
-use super::findings::{Breach, Findings};
+use super::findings::{Breach, Findings, seconds};
+use super::{Options, Sabotage};
 use crate::{Node, World};
 
 /// A moment at which a node stops dead, until the trial crashes it.
@@ -33,11 +34,12 @@ struct Testimony {
 pub(super) struct Witnesses {
     testimony: Arc<Mutex<Testimony>>,
     sabotage: Option<Sabotage>,
+    trace: bool,
 }
 
 impl Witnesses {
-    pub fn new(sabotage: Option<Sabotage>) -> Self {
-        Self { testimony: Arc::default(), sabotage }
+    pub fn new(&Options { sabotage, trace, .. }: &Options) -> Self {
+        Self { testimony: Arc::default(), sabotage, trace }
     }
 
     /// Starts the node with a witness of its own.
@@ -106,6 +108,10 @@ struct Witness {
 
 impl Filter for Witness {
     fn on_input(&mut self, now: Now, input: Input, pass: &mut Pass) {
+        if self.all.trace && !matches!(input, Input::Wake) {
+            let link = if let Input::Frame { link, .. } = input { Some(link) } else { None };
+            self.trace(now, "<-", link, &input);
+        }
         match &input {
             Input::Command { command: Command::Peers | Command::Status, .. } => {}
             _ if self.is_stopped() => return,
@@ -130,6 +136,10 @@ impl Filter for Witness {
     }
 
     fn on_output(&mut self, now: Now, output: Output, pass: &mut Pass) {
+        if self.all.trace {
+            let link = if let Output::Send { link, .. } = output { Some(link) } else { None };
+            self.trace(now, "->", link, &output);
+        }
         match &output {
             Output::Reply { reply: Reply::Peers(_) | Reply::Status(_), .. } => {}
             _ if self.is_stopped() => return,
@@ -159,6 +169,14 @@ impl Filter for Witness {
 impl Witness {
     fn world_time(&self, now: Now) -> Instant {
         Instant(self.started.0 + now.instant.0)
+    }
+
+    fn trace(&self, now: Now, arrow: &str, link: Option<LinkId>, event: &dyn Debug) {
+        let (at, id) = (seconds(self.world_time(now)), self.setup.identity.id());
+        let peer = link.and_then(|link| self.peers.get(&link)).map(|peer| format!("{peer:?} "));
+        let line =
+            format!("{at} {} {id:?} {arrow} {}{event:?}", self.node, peer.unwrap_or_default());
+        eprintln!("{line}");
     }
 
     fn is_stopped(&self) -> bool {

@@ -1,0 +1,133 @@
+//! What each adversary gets from its neighbours, and what honest users notice of it.
+
+use std::sync::Arc;
+
+use base::Refusal;
+use lab::workload::AdversaryKind;
+use ledger::{PeerReport, Standing};
+use mesh::Core;
+use sim::{Node, Role, Settings, World};
+
+use crate::{SECOND, lossy, offer, outcomes, topic};
+
+/// A network with relayed paths, and one adversary that has found its neighbours.
+fn with(kind: AdversaryKind) -> (World, Node) {
+    let mut world = World::running(Settings { cells: Some(4), ..lossy(1, 8, 4) });
+    let cheat = world.add(if kind == AdversaryKind::Sybil { Role::Stranger } else { Role::Relay });
+    world.set_build(cheat, sim::adversary(kind));
+    world.start(cheat);
+    world.run_for(5 * SECOND);
+    (world, cheat)
+}
+
+/// Runs the cheat flat out beside honest users, whose every publish must be acknowledged.
+/// Returns how the cheat's own publishes ended.
+fn exploit(world: &mut World, cheat: Node, seconds: u32) -> Vec<Result<(), Refusal>> {
+    let honest: Vec<Node> = world.nodes().filter(|&node| node != cheat).collect();
+    let senders = [vec![cheat; 20], honest].concat();
+    offer(world, &senders, 10, seconds * SECOND);
+    world.run_for(10 * SECOND);
+    let (own, others): (Vec<_>, Vec<_>) =
+        world.replies().into_iter().partition(|heard| heard.node == cheat);
+    let outcome = |heard: sim::Heard| match heard.reply {
+        mesh::Reply::Published(result) => result.map(drop),
+        other => panic!("{other:?}"),
+    };
+    assert_eq!(others.into_iter().map(outcome).filter(Result::is_err).count(), 0);
+    assert_eq!(own.len(), 200 * seconds as usize, "a request was dropped silently");
+    own.into_iter().map(outcome).collect()
+}
+
+/// What the honest nodes say of `cheat`. None of them may have held anything against another.
+fn opinions(world: &mut World, cheat: Node) -> Vec<PeerReport> {
+    let (id, honest) = (world.id(cheat), world.nodes().filter(|&n| n != cheat).collect::<Vec<_>>());
+    let reports = world.ledgers(&honest).into_iter().flatten();
+    let (opinions, others): (Vec<_>, Vec<_>) = reports.partition(|report| report.id == id);
+    for report in others {
+        assert!(report.trusted && report.throttled_total + report.refused_total == 0, "{report:?}");
+    }
+    opinions
+}
+
+fn served(outcomes: &[Result<(), Refusal>]) -> usize {
+    outcomes.iter().filter(|outcome| outcome.is_ok()).count()
+}
+
+#[test]
+fn a_freeloader_is_cut_off_aloud_and_recovers_by_serving() {
+    let (mut world, cheat) = with(AdversaryKind::Freeloader);
+    let first = exploit(&mut world, cheat, 60);
+    assert!(first.contains(&Err(Refusal::Throttled)) && first.contains(&Err(Refusal::OverQuota)));
+    assert!(opinions(&mut world, cheat).iter().any(|it| it.standing == Standing::CutOff));
+
+    world.kill(cheat);
+    world.start(cheat);
+    let after_restart = served(&exploit(&mut world, cheat, 10));
+    assert!(after_restart < 100, "{after_restart} of 2000");
+
+    world.kill(cheat);
+    world.set_build(cheat, sim::honest());
+    world.start(cheat);
+    offer(&mut world, &[cheat], 10, 60 * SECOND);
+    world.run_for(10 * SECOND);
+    let reformed = outcomes(&mut world, cheat);
+    assert_eq!(served(&reformed[reformed.len() - 100..]), 100);
+}
+
+#[test]
+fn a_liar_gains_no_credit() {
+    let (mut world, cheat) = with(AdversaryKind::Liar);
+    exploit(&mut world, cheat, 30);
+    let opinions = opinions(&mut world, cheat);
+    assert!(opinions.iter().all(|report| report.live.owed.total() == 0), "{opinions:#?}");
+    assert!(opinions.iter().any(|report| !report.trusted));
+}
+
+#[test]
+fn a_non_signer_gets_one_window_however_it_reconnects() {
+    let (mut world, cheat) = with(AdversaryKind::NonSigner);
+    let dials = world.traffic(cheat).dials;
+    let outcomes = exploit(&mut world, cheat, 60);
+    assert!(world.traffic(cheat).dials > dials + 10, "it never hung up");
+    assert!(served(&outcomes[outcomes.len() - 2000..]) < 100);
+    for report in opinions(&mut world, cheat) {
+        assert_eq!(report.checkpoint, None);
+        assert!(report.unsigned <= ledger::Config::default().opening_limit, "{report:?}");
+    }
+}
+
+#[test]
+fn a_minimal_server_costs_honest_users_nothing() {
+    let (mut world, cheat) = with(AdversaryKind::MinimalServer);
+    exploit(&mut world, cheat, 30);
+    assert!(opinions(&mut world, cheat).iter().any(|report| report.live.owed.total() > 0));
+}
+
+#[test]
+fn a_sybil_gets_only_the_newcomer_pools() {
+    let (mut world, cheat) = with(AdversaryKind::Sybil);
+    let outcomes = exploit(&mut world, cheat, 30);
+    assert!(served(&outcomes) > 0, "a stranger gets a start");
+    assert!(served(&outcomes[outcomes.len() - 2000..]) < 20);
+    assert!(opinions(&mut world, cheat).iter().all(|report| !report.member));
+}
+
+#[test]
+fn a_store_that_discards_is_caught_and_its_copies_are_made_again() {
+    let (mut world, cheat) = (World::new(lossy(1, 5, 2)), Node(0));
+    world.set_build(cheat, Arc::new(|setup, now| lab::adversary::discarder(Core::new(setup, now))));
+    world.nodes().for_each(|node| world.start(node));
+    world.settle(60 * SECOND).unwrap();
+    let relay = world.relays()[0];
+    let early: Vec<_> =
+        (0..50).map(|n| world.publish(relay, &topic(n), b"early").unwrap().0).collect();
+    let honest: Vec<Node> = world.nodes().filter(|&node| node != cheat).collect();
+    offer(&mut world, &honest, 5, 180 * SECOND);
+
+    assert!(opinions(&mut world, cheat).iter().any(|report| !report.trusted));
+    assert_eq!(world.disk(cheat).messages(), []);
+    let disks: Vec<_> = world.stores().into_iter().map(|s| world.disk(s).messages()).collect();
+    for id in early {
+        assert!(disks.iter().filter(|held| held.contains(&id)).count() >= 3, "{id:?}");
+    }
+}

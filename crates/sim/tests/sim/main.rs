@@ -1,0 +1,59 @@
+//! Whole networks of real cores, in simulated time.
+
+mod adversaries;
+mod engine;
+mod scenarios;
+mod trials;
+
+use std::time::Duration;
+
+use base::{MessageId, Refusal, Topic};
+use ledger::PeerReport;
+use mesh::Reply;
+use sim::{Node, Settings, Wires, World};
+
+const SECOND: Duration = Duration::from_secs(1);
+
+/// 40 ms round trips and 2% loss.
+fn lossy(seed: u64, stores: usize, relays: usize) -> Settings {
+    let wires = Wires { loss: 0.02, ..Wires::default() };
+    Settings { seed, stores, relays, wires, ..Settings::default() }
+}
+
+fn topic(number: usize) -> Topic {
+    Topic::new(&format!("t{number}")).unwrap()
+}
+
+/// What `node` says of `peer`.
+fn account(world: &mut World, node: Node, peer: Node) -> PeerReport {
+    let id = world.id(peer);
+    world.peers(node).into_iter().find(|report| report.id == id).expect("they have met")
+}
+
+/// Each of `nodes` publishes `per_s` messages a second over 50 topics, without waiting.
+fn offer(world: &mut World, nodes: &[Node], per_s: u32, span: Duration) {
+    let end = world.now() + span;
+    for number in 0.. {
+        if world.now() >= end {
+            break;
+        }
+        for &node in nodes {
+            world.send(node, &topic(number % 50), b"load");
+        }
+        world.run_for((SECOND / per_s).min(end - world.now()));
+    }
+}
+
+/// How the publishes of `node` have ended since replies were last taken. Drops all other replies.
+fn outcomes(world: &mut World, node: Node) -> Vec<Result<(), Refusal>> {
+    let own = world.replies().into_iter().filter(|heard| heard.node == node);
+    own.filter_map(|heard| match heard.reply {
+        Reply::Published(result) => Some(result.map(drop)),
+        _ => None,
+    })
+    .collect()
+}
+
+fn ids(messages: &[base::Message]) -> Vec<MessageId> {
+    messages.iter().map(|message| message.key.id).collect()
+}

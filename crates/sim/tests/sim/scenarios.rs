@@ -1,0 +1,191 @@
+//! Faults that similar systems have shipped. Each test covers its whole kind, over several seeds.
+
+use std::time::Duration;
+
+use base::{MessageId, Refusal};
+use mesh::{Command, Reply};
+use sim::{Disk, Node, Settings, World};
+
+use crate::{SECOND, account, ids, lossy, offer, outcomes, topic};
+
+#[test]
+fn a_restart_in_the_middle_of_signing_marks_nobody_a_cheat() {
+    let mut settings = lossy(1, 5, 0);
+    // The two sides then spend most of their time in an exchange.
+    settings.ledger.checkpoint_interval = Duration::from_millis(50);
+    let mut world = World::running(settings);
+    let (pair, mut rng) = ([Node(0), Node(1)], fastrand::Rng::with_seed(1));
+    let owed = |world: &mut World, [node, peer]: [Node; 2]| -> u64 {
+        account(world, node, peer).checkpoint.map_or(0, |it| it.owed.values().sum())
+    };
+    for round in 0..30 {
+        offer(&mut world, &pair, 50, Duration::from_micros(rng.u64(..1_000_000)));
+        let [victim, other] = if rng.bool() { pair } else { [pair[1], pair[0]] };
+        let signed = owed(&mut world, [victim, other]);
+        if rng.bool() {
+            world.kill(victim);
+        } else {
+            world.power_cut(victim);
+        }
+        offer(&mut world, &[other], 50, Duration::from_millis(rng.u64(..3000)));
+        world.start(victim);
+        assert!(owed(&mut world, [victim, other]) >= signed, "round {round} rolled back");
+
+        world.settle(30 * SECOND).unwrap();
+        offer(&mut world, &pair, 50, 3 * SECOND);
+        for [node, peer] in [[victim, other], [other, victim]] {
+            assert!(owed(&mut world, [node, peer]) > signed, "round {round} did not resume");
+            let report = account(&mut world, node, peer);
+            assert!(report.connected && report.trusted, "round {round}: {}", report.reason);
+            assert_eq!(report.throttled_total + report.refused_total, 0);
+        }
+        world.replies();
+    }
+    assert_eq!(world.disagreements(&pair), []);
+}
+
+#[test]
+fn a_frozen_store_is_not_paid_and_leaves_no_reservation() {
+    for (seed, cells) in [(1, 1), (2, 2), (3, 2)] {
+        // With three stores there is no spare, so every publish must time out.
+        let mut world = World::running(Settings { cells: Some(cells), ..lossy(seed, 3, 4) });
+        let (frozen, relays) = (Node(0), world.relays());
+        let others: Vec<Node> = world.nodes().filter(|&node| node != frozen).collect();
+        offer(&mut world, &relays, 10, SECOND);
+        world.run_for(5 * SECOND);
+        world.replies();
+        let id = world.id(frozen);
+        let paid = |world: &mut World| -> u64 {
+            let reports = world.ledgers(&others).into_iter().flatten();
+            reports.filter(|report| report.id == id).map(|it| it.live.owed.total()).sum()
+        };
+        let before = paid(&mut world);
+        assert!(before > 0);
+
+        world.pause(frozen);
+        offer(&mut world, &relays[..1], 100, 2 * SECOND);
+        world.run_for(10 * SECOND);
+        let outcomes = outcomes(&mut world, relays[0]);
+        assert!(outcomes.len() == 200 && outcomes.iter().all(Result::is_err));
+        world.kill(frozen);
+        world.run_for(20 * SECOND);
+
+        assert_eq!(paid(&mut world), before);
+        for report in world.ledgers(&others).into_iter().flatten() {
+            assert_eq!(report.live.reserved, 0, "seed {seed}: {report:?}");
+        }
+    }
+}
+
+#[test]
+fn a_full_disk_refuses_aloud_serves_reads_and_erases_nothing() {
+    // With five stores the spares take over. With three, nobody can.
+    for (seed, stores) in [(1, 5), (2, 5), (3, 3), (4, 3)] {
+        let mut world = World::running(lossy(seed, stores, 1));
+        let (full, relay) = (Node(seed as u32 % 3), world.relays()[0]);
+        let mut acknowledged = vec![Vec::new(); 10];
+        let mut publish = |world: &mut World| -> Vec<Result<(), Refusal>> {
+            let one = |n: usize| {
+                let (id, _) = world.publish(relay, &topic(n % 10), &[n as u8; 200])?;
+                acknowledged[n % 10].push(id);
+                Ok(())
+            };
+            (0..30).map(one).collect()
+        };
+        assert!(publish(&mut world).iter().all(Result::is_ok));
+        let held = world.disk(full).messages();
+        world.disk(full).log.set_capacity(Some(world.disk(full).log.used() + 100));
+
+        let expected = if stores == 5 { Ok(()) } else { Err(Refusal::Full) };
+        assert_eq!(publish(&mut world), [expected; 30], "seed {seed}");
+        for restarted in [false, true] {
+            if restarted {
+                world.power_cut(full);
+                world.start(full);
+                world.run_for(15 * SECOND);
+            }
+            let now_held = world.disk(full).messages();
+            assert!(held.iter().all(|id| now_held.contains(id)));
+            for (n, acknowledged) in acknowledged.iter().enumerate() {
+                let history = ids(&world.history(relay, &topic(n)).unwrap());
+                assert!(acknowledged.iter().all(|id| history.contains(id)), "seed {seed}");
+            }
+        }
+    }
+}
+
+#[test]
+fn a_store_read_as_it_returns_gives_whole_history_or_a_refusal() {
+    let (mut whole, mut refused) = (0, 0);
+    for seed in 0..12 {
+        let mut world = World::running(lossy(seed, 5, 1));
+        let (relay, topic) = (world.relays()[0], topic(0));
+        let publish = |world: &mut World| world.publish(relay, &topic, b"m").unwrap();
+        let (first, published) = publish(&mut world);
+        let [back, b, c] = [0, 1, 2].map(|n| world.node(published.copies[n]).unwrap());
+        let old = world.disk(back).snapshot();
+        let mut sent: Vec<MessageId> = vec![first, publish(&mut world).0];
+
+        world.kill(back);
+        sent.extend((0..20).map(|_| publish(&mut world).0));
+        match seed % 3 {
+            0 => {}
+            1 => drop(world.swap_disk(back, old)),
+            _ => drop(world.swap_disk(back, Disk::default())),
+        }
+        // In half of the runs its fellow homes go down, so that a read cannot do without it.
+        let away = if seed % 2 == 0 { vec![b, c] } else { Vec::new() };
+        away.iter().for_each(|&node| world.kill(node));
+        world.start(back);
+        for look in 0..20 {
+            if look == 10 {
+                away.iter().for_each(|&node| world.start(node));
+            }
+            match world.history(if look % 2 == 0 { back } else { relay }, &topic) {
+                Ok(history) => {
+                    assert_eq!(ids(&history), sent, "seed {seed}");
+                    whole += 1;
+                }
+                Err(_) => refused += 1,
+            }
+        }
+        world.settle(30 * SECOND).unwrap();
+        assert_eq!(ids(&world.history(back, &topic).unwrap()), sent);
+    }
+    assert!(whole > 0 && refused > 0, "{whole} whole, {refused} refused");
+}
+
+#[test]
+fn every_node_sees_one_order_that_keeps_each_senders_sequence() {
+    const EACH: u8 = 250;
+    let mut world = World::running(Settings { cells: Some(4), ..lossy(1, 8, 4) });
+    let (senders, topic) = (world.relays(), topic(0));
+    for (&sender, ahead_ms) in senders.iter().zip([0, 700, -1500, 90_000]) {
+        world.set_clock(sender, ahead_ms);
+    }
+    let send = |world: &mut World, node: Node, number: u8| {
+        let record = world.seal(node, world.now(), &topic, &[node.0 as u8, number]);
+        world.command(node, Command::Publish(record));
+    };
+    let mut done = vec![0; world.nodes().count()];
+    senders.iter().for_each(|&node| send(&mut world, node, 0));
+    while senders.iter().any(|node| done[node.index()] < EACH) {
+        world.run_for(Duration::from_millis(5));
+        for heard in world.replies() {
+            assert!(matches!(heard.reply, Reply::Published(Ok(_))), "{heard:?}");
+            done[heard.node.index()] += 1;
+            if done[heard.node.index()] < EACH {
+                send(&mut world, heard.node, done[heard.node.index()]);
+            }
+        }
+    }
+
+    let history = world.history(Node(0), &topic).unwrap();
+    for node in world.nodes() {
+        assert!(world.history(node, &topic).unwrap() == history, "{node} differs");
+    }
+    for sender in senders {
+        let own = history.iter().filter(|message| message.payload[0] == sender.0 as u8);
+        assert!(own.map(|message| message.payload[1]).eq(0..EACH), "{sender} is out of order");
+    }
+}

@@ -1,0 +1,54 @@
+//! A fixed set of fault seeds, and proof that their checkers can fail.
+
+use rayon::prelude::*;
+use sim::trial::{Breach, Case, Fault, Findings, Options, Sabotage, run};
+
+#[test]
+fn every_promise_holds_through_every_hard_case() {
+    let all: Vec<Findings> =
+        (0..120).into_par_iter().map(|seed| run(seed, &Options::default())).collect();
+    for (seed, findings) in all.iter().enumerate() {
+        assert!(findings.breaches.is_empty(), "seed {seed}: {:#?}", findings.breaches);
+    }
+    for case in Case::ALL {
+        assert!(all.iter().any(|findings| findings.cases.contains(&case)), "never reached: {case}");
+    }
+}
+
+#[test]
+fn a_seed_replays_exactly() {
+    for seed in 0..4 {
+        assert_eq!(run(seed, &Options::default()), run(seed, &Options::default()));
+    }
+}
+
+/// Some seed must show `breach` with the sabotage, and be clean without it.
+fn assert_caught(sabotage: Sabotage, faults: &[Fault], breach: Breach) {
+    let sound = Options { faults: faults.to_vec(), ..Options::default() };
+    let broken = Options { sabotage: Some(sabotage), ..sound.clone() };
+    let seed = (0..40).find(|&seed| run(seed, &broken).breaches.contains_key(&breach));
+    let seed = seed.unwrap_or_else(|| panic!("{sabotage:?} went unnoticed"));
+    assert_eq!(run(seed, &sound).breaches, [].into());
+}
+
+#[test]
+fn a_missing_sync_is_caught() {
+    assert_caught(Sabotage::NoSync, &[Fault::Blackout], Breach::HoleInPage);
+    assert_caught(Sabotage::NoSync, &[Fault::Kill], Breach::TooFewCopies);
+}
+
+#[test]
+fn signing_before_saving_is_caught() {
+    assert_caught(Sabotage::SignBeforeSave, &[Fault::Kill], Breach::UnsavedSignature);
+    assert_caught(Sabotage::SignBeforeSave, &[Fault::CrashBeforeSending], Breach::Rollback);
+}
+
+#[test]
+fn a_missing_catch_up_is_caught() {
+    assert_caught(Sabotage::NoCatchUp, &[Fault::EmptyDisk], Breach::HoleInPage);
+}
+
+#[test]
+fn a_missing_fence_is_caught() {
+    assert_caught(Sabotage::NoFence, &[Fault::TwoJoin], Breach::HoleInPage);
+}
