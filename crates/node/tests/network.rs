@@ -1,0 +1,78 @@
+//! Whole nodes in this process, started from their files and used through their API.
+
+use std::net::{Ipv4Addr, SocketAddr, UdpSocket};
+use std::path::Path;
+use std::time::Duration;
+
+use client::{Client, Endpoint, Start};
+use membership::mint::{self, Mint};
+use node::{Config, Launch, Node, StoreConfig, files};
+
+const TOKEN: &str = "0123456789abcdef0123456789abcdef";
+
+/// Writes the files of three stores, and returns their configs.
+fn provision(folder: &Path) -> Vec<Config> {
+    let mut mint = Mint::new("test", 1, 1);
+    let sockets = [(); 3].map(|()| UdpSocket::bind((Ipv4Addr::LOCALHOST, 0)).unwrap());
+    let addresses = sockets.map(|socket| socket.local_addr().unwrap());
+    let write = |(index, address): (usize, SocketAddr)| {
+        let home = folder.join(index.to_string());
+        let identity = mint::identity(1, "node", index);
+        std::fs::create_dir(&home).unwrap();
+        files::write_key(&home.join("node.key"), &identity).unwrap();
+        files::write_json(&home.join("charter.json"), mint.charter()).unwrap();
+        files::write_json(&home.join("credential.json"), &mint.credential(&identity.id())).unwrap();
+        let mut config = Config {
+            home,
+            credential: Some("credential.json".into()),
+            listen: address,
+            address: Some(address),
+            bootstrap: addresses[..index.min(1)].to_vec(),
+            store: Some(StoreConfig::default()),
+            ..Config::default()
+        };
+        config.api.listen.set_port(0);
+        config.api.token = Some(gateway::Token(TOKEN.into()));
+        config
+    };
+    addresses.into_iter().enumerate().map(write).collect()
+}
+
+fn start(config: &Config) -> anyhow::Result<Node> {
+    Launch::load(config.clone())?.start(|core| Box::new(core))
+}
+
+async fn client(node: &Node) -> Client {
+    let url = format!("http://{}", node.api_address.unwrap());
+    let client = Client::connect(Endpoint::new(&url, TOKEN).unwrap()).await.unwrap();
+    client.retry_for(Duration::from_secs(60))
+}
+
+#[tokio::test]
+async fn a_message_outlives_a_restart_of_every_node() {
+    let folder = tempfile::tempdir().unwrap();
+    let configs = provision(folder.path());
+    let start_all = || configs.iter().map(|config| start(config).unwrap()).collect::<Vec<_>>();
+    let nodes = start_all();
+    client(&nodes[1]).await.publish("news", "hello").await.unwrap();
+    nodes.into_iter().for_each(|node| node.stop().unwrap());
+
+    let nodes = start_all();
+    let page = client(&nodes[2]).await.history("news", Start::Latest, 10).await.unwrap();
+    assert_eq!(Vec::from_iter(page.messages.iter().map(|it| it.text())), [Some("hello")]);
+}
+
+#[test]
+fn a_start_that_cannot_work_says_why() {
+    let folder = tempfile::tempdir().unwrap();
+    let configs = provision(folder.path());
+    let refusal = |config: Config| format!("{:#}", start(&config).err().unwrap());
+    let _running = start(&configs[0]).unwrap();
+    let other = || configs[1].clone();
+    let data = configs[0].home.join("data");
+    assert!(refusal(Config { data, ..other() }).contains("another node is using"));
+    assert!(refusal(Config { listen: configs[0].listen, ..other() }).contains("change `listen`"));
+    assert!(refusal(Config { credential: None, ..other() }).contains("only a member"));
+    let key = configs[2].home.join("node.key");
+    assert!(refusal(Config { key, ..other() }).contains("not for this key"));
+}
