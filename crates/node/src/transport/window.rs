@@ -87,7 +87,7 @@ impl Window {
 
     /// Whether the path has room to carry what is in flight, and `bytes` more, twice over.
     pub fn has_room_to_repeat(&self, bytes: u64) -> bool {
-        self.size >= INITIAL && 2 * (self.in_flight + bytes) <= INITIAL
+        self.size >= INITIAL && 2 * (self.in_flight + bytes) <= self.size
     }
 
     fn end_round(&mut self, now: Instant) {
@@ -108,7 +108,9 @@ impl Window {
         let lossy = excess_loss * FULL_LOSS > round.acked + round.lost;
         if queued || lossy || round.alarm {
             if judged {
-                self.size = self.size * 7 / 10;
+                // Far enough to empty the queue, or `base_rtt` would creep up to include it.
+                let drained = 0.8 * base_rtt.as_secs_f64() / round.min_rtt.as_secs_f64().max(1e-6);
+                self.size = (self.size as f64 * drained.clamp(0.4, 0.7)) as u64;
                 self.last_cut = Some(now);
             }
         } else if self.size < INITIAL || round.acked > self.size / 2 {
