@@ -113,9 +113,13 @@ impl Window {
                 self.size = (self.size as f64 * drained.clamp(0.4, 0.7)) as u64;
                 self.last_cut = Some(now);
             }
-        } else if self.size < INITIAL || round.acked > self.size / 2 {
+        } else if round.acked > self.size / 2 {
             let step = if self.last_cut.is_none() { self.size } else { self.size / 16 };
             self.size += step.max(self.mtu);
+        } else if !late && self.size < INITIAL {
+            // A link that hardly uses its window did not fill the path. More often than not, one
+            // of its two ends was kept from running.
+            self.size = INITIAL.min(2 * self.size);
         }
         self.size = self.size.clamp(MIN_PACKETS * self.mtu, 2 * LINK_WINDOW as u64);
     }
