@@ -17,6 +17,7 @@ mod send;
 mod socket;
 mod tls;
 mod traffic;
+mod trial;
 mod window;
 
 use std::collections::VecDeque;

@@ -31,6 +31,8 @@ pub struct Outbox {
 pub struct Handed {
     pub bytes: usize,
     pub small_and_urgent: bool,
+    pub stream: StreamId,
+    pub batch: Bytes,
 }
 
 impl Outbox {
@@ -83,9 +85,10 @@ impl Outbox {
         self.queued -= bytes;
         self.unacked.insert(stream, bytes);
         self.unacked_bytes += bytes;
-        self.writing = Some((stream, batch.into()));
+        let batch = Bytes::from(batch);
+        self.writing = Some((stream, batch.clone()));
         self.resume(quic)?;
-        Ok(Some(Handed { bytes, small_and_urgent }))
+        Ok(Some(Handed { bytes, small_and_urgent, stream, batch }))
     }
 
     /// Writes on, and says whether the batch is all written.
