@@ -7,7 +7,6 @@ use base::Map;
 use bytes::Bytes;
 use quinn_proto::{Connection, Dir, ReadError, StreamId};
 
-use super::trial::{Recovery, TRIAL};
 use super::{LINK_WINDOW, MAX_BATCH};
 
 #[derive(Default)]
@@ -17,7 +16,6 @@ pub struct Inbox {
     /// The start of each batch that is not whole yet.
     partial: Map<StreamId, Vec<u8>>,
     partial_bytes: usize,
-    seen: std::collections::HashSet<u32>,
 }
 
 impl Inbox {
@@ -30,20 +28,10 @@ impl Inbox {
 
     /// The next whole batch. An error names the rule that the peer broke.
     pub fn pop(&mut self, quic: &mut Connection) -> Result<Option<Bytes>, &'static str> {
-        while let Some(copy) = quic.datagrams().recv() {
-            if copy
-                .first_chunk()
-                .is_some_and(|number| self.seen.insert(u32::from_le_bytes(*number)))
-            {
-                return Ok(Some(copy.slice(4..)));
-            }
-        }
         while let Some(stream) =
             self.readable.pop_front().or_else(|| quic.streams().accept(Dir::Uni))
         {
-            if let Some(batch) = self.read(quic, stream)?
-                && (TRIAL.recovery != Recovery::Datagram || self.seen.insert(stream.index() as u32))
-            {
+            if let Some(batch) = self.read(quic, stream)? {
                 return Ok(Some(batch));
             }
         }

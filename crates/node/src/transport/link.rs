@@ -10,7 +10,6 @@ use super::inbox::Inbox;
 use super::outbox::Outbox;
 use super::socket::Socket;
 use super::traffic::Sent;
-use super::trial::{Recovery, TRIAL};
 use super::window::Window;
 
 /// With the tick's own delay, a dial still ends within three seconds.
@@ -71,7 +70,6 @@ pub struct Link {
     clean_packets: u64,
     /// Urgent bytes at the head of QUIC's queue, whose packets are to be sent twice.
     to_repeat: usize,
-    copies: Vec<Vec<u8>>,
 }
 
 impl Link {
@@ -93,7 +91,6 @@ impl Link {
             lost_packets: 0,
             clean_packets: 0,
             to_repeat: 0,
-            copies: Vec::new(),
         }
     }
 
@@ -119,14 +116,7 @@ impl Link {
             && self.lossy()
             && Window::of(&self.quic).has_room_to_repeat((self.to_repeat + handed.bytes) as u64)
         {
-            match TRIAL.recovery {
-                Recovery::Streams => {}
-                Recovery::Packets => self.to_repeat += handed.bytes,
-                Recovery::Datagram => {
-                    let number = (handed.stream.index() as u32).to_le_bytes();
-                    self.copies.push([&number[..], &handed.batch].concat());
-                }
-            }
+            self.to_repeat += handed.bytes;
         }
         Ok(Some(handed.bytes))
     }
@@ -134,35 +124,24 @@ impl Link {
     /// Sends every packet that QUIC has ready, and returns the bytes.
     pub fn transmit(&mut self, now: Instant, socket: &mut Socket, buffer: &mut Vec<u8>) -> usize {
         let mtu = usize::from(self.quic.current_mtu());
-        let (mut total, mut copying) = (0, false);
+        let mut total = 0;
         loop {
             let repeat = self.to_repeat > 0;
             let most = if repeat { 1 } else { socket.max_segments(mtu) };
             buffer.clear();
-            let Some(transmit) = self.quic.poll_transmit(now, most, buffer) else {
-                // Only now, or a copy would share the packet of its original.
-                let Some(copy) = self.copies.pop() else { break };
-                copying = true;
-                _ = self.quic.datagrams().send(copy.into(), true);
-                continue;
-            };
+            let Some(transmit) = self.quic.poll_transmit(now, most, buffer) else { break };
             let size = transmit.size;
             total += size;
             if repeat {
                 // The peer's QUIC drops whichever copy comes second.
-                if TRIAL.gap.is_zero() {
-                    socket.send_twice(now, transmit, buffer);
-                } else {
-                    socket.send(now, &transmit, buffer);
-                    socket.send(now + TRIAL.gap, &transmit, buffer);
-                }
+                socket.send_twice(now, transmit, buffer);
                 total += size;
                 self.sent.repeated_bytes += size as u64;
                 let carried = size.saturating_sub(PACKET_OVERHEAD);
                 self.to_repeat = self.to_repeat.saturating_sub(carried);
             } else {
                 socket.send(now, &transmit, buffer);
-                self.clean_packets += if copying { 0 } else { size.div_ceil(mtu) as u64 };
+                self.clean_packets += size.div_ceil(mtu) as u64;
             }
         }
         self.sent.wire_bytes += total as u64;

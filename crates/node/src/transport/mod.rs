@@ -17,7 +17,6 @@ mod send;
 mod socket;
 mod tls;
 mod traffic;
-mod trial;
 mod window;
 
 use std::collections::VecDeque;

@@ -31,8 +31,6 @@ pub struct Outbox {
 pub struct Handed {
     pub bytes: usize,
     pub small_and_urgent: bool,
-    pub stream: StreamId,
-    pub batch: Bytes,
 }
 
 impl Outbox {
@@ -85,10 +83,9 @@ impl Outbox {
         self.queued -= bytes;
         self.unacked.insert(stream, bytes);
         self.unacked_bytes += bytes;
-        let batch = Bytes::from(batch);
-        self.writing = Some((stream, batch.clone()));
+        self.writing = Some((stream, batch.into()));
         self.resume(quic)?;
-        Ok(Some(Handed { bytes, small_and_urgent, stream, batch }))
+        Ok(Some(Handed { bytes, small_and_urgent }))
     }
 
     /// Writes on, and says whether the batch is all written.

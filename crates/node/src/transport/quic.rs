@@ -10,7 +10,7 @@ use quinn_proto::{AckFrequencyConfig, ClientConfig, Endpoint, EndpointConfig, Se
 use quinn_proto::{HashedConnectionIdGenerator, MtuDiscoveryConfig, TransportConfig, VarInt};
 
 use super::window::WindowFactory;
-use super::{ACK_DELAY, BATCH, LINK_WINDOW, MAX_STREAMS, tls};
+use super::{ACK_DELAY, LINK_WINDOW, MAX_STREAMS, tls};
 
 /// The largest UDP payload in a 1,500-byte packet, under IPv4 or IPv6.
 const ETHERNET_PAYLOAD: u16 = 1452;
@@ -83,7 +83,7 @@ fn transport(first_payload: u16, largest_payload: u16) -> TransportConfig {
     config
         .max_concurrent_bidi_streams(VarInt::from_u32(0))
         .max_concurrent_uni_streams(VarInt::from_u32(MAX_STREAMS as u32))
-        .datagram_receive_buffer_size(Some(BATCH))
+        .datagram_receive_buffer_size(None)
         .receive_window(window)
         .stream_receive_window(window)
         .send_fairness(false)

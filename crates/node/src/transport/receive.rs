@@ -116,9 +116,7 @@ impl Transport {
             match event {
                 Connected => self.on_connected(now, id),
                 ConnectionLost { reason } => self.on_lost(now, id, &reason),
-                quinn_proto::Event::DatagramReceived | Stream(StreamEvent::Opened { .. }) => {
-                    self.await_reading(now, id)
-                }
+                Stream(StreamEvent::Opened { .. }) => self.await_reading(now, id),
                 Stream(StreamEvent::Readable { id: stream }) => {
                     link.inbox.mark_readable(stream);
                     self.await_reading(now, id);

@@ -5,7 +5,7 @@ use std::any::Any;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use quinn_proto::congestion::{BbrConfig, Controller, ControllerFactory, CubicConfig};
+use quinn_proto::congestion::{Controller, ControllerFactory};
 use quinn_proto::{Connection, RttEstimator};
 
 use super::{ACK_DELAY, LINK_WINDOW};
@@ -26,55 +26,7 @@ pub struct WindowFactory;
 
 impl ControllerFactory for WindowFactory {
     fn build(self: Arc<Self>, now: Instant, mtu: u16) -> Box<dyn Controller> {
-        let rival = match &*super::trial::TRIAL.controller {
-            "cubic" => Some(Arc::new(CubicConfig::default()).build(now, mtu)),
-            "bbr" => Some(Arc::new(BbrConfig::default()).build(now, mtu)),
-            _ => None,
-        };
-        match rival {
-            Some(rival) => Box::new(Rival { rival, own: Window::new(now, mtu) }),
-            None => Box::new(Window::new(now, mtu)),
-        }
-    }
-}
-
-/// Another controller sets the window, while ours only watches.
-struct Rival {
-    rival: Box<dyn Controller>,
-    own: Window,
-}
-
-impl Controller for Rival {
-    fn on_ack(&mut self, now: Instant, sent: Instant, bytes: u64, idle: bool, rtt: &RttEstimator) {
-        self.own.on_ack(now, sent, bytes, idle, rtt);
-        self.rival.on_ack(now, sent, bytes, idle, rtt);
-    }
-    fn on_end_acks(&mut self, now: Instant, in_flight: u64, idle: bool, largest: Option<u64>) {
-        self.own.on_end_acks(now, in_flight, idle, largest);
-        self.rival.on_end_acks(now, in_flight, idle, largest);
-    }
-    fn on_sent(&mut self, now: Instant, bytes: u64, number: u64) {
-        self.own.on_sent(now, bytes, number);
-        self.rival.on_sent(now, bytes, number);
-    }
-    fn on_congestion_event(&mut self, now: Instant, sent: Instant, persistent: bool, lost: u64) {
-        self.own.on_congestion_event(now, sent, persistent, lost);
-        self.rival.on_congestion_event(now, sent, persistent, lost);
-    }
-    fn on_mtu_update(&mut self, mtu: u16) {
-        self.rival.on_mtu_update(mtu);
-    }
-    fn window(&self) -> u64 {
-        self.rival.window()
-    }
-    fn initial_window(&self) -> u64 {
-        self.rival.initial_window()
-    }
-    fn clone_box(&self) -> Box<dyn Controller> {
-        Box::new(Self { rival: self.rival.clone_box(), own: self.own.clone() })
-    }
-    fn into_any(self: Box<Self>) -> Box<dyn Any> {
-        Box::new(self.own)
+        Box::new(Window::new(now, mtu))
     }
 }
 
