@@ -1,0 +1,235 @@
+//! A gateway in front of a core that keeps its messages in memory and does as a test says.
+
+use std::collections::HashMap;
+use std::sync::{Arc, mpsc};
+use std::thread::{self, JoinHandle};
+
+use base::{Key, NodeId, Record, Refusal, Stamp, Topic, TopicId, codec};
+use base64::prelude::{BASE64_URL_SAFE_NO_PAD, Engine};
+use gateway::{Config, Host, Port, Token};
+use mesh::{Call, Command, Cursor, Event, Page, Published, Reply, Start, Status};
+use parking_lot::{Mutex, MutexGuard};
+use tempfile::TempDir;
+
+pub const TOKEN: &str = "secret";
+pub const ID: NodeId = NodeId([7; 32]);
+
+#[derive(Default)]
+pub struct Core {
+    /// The answer to everything. A publish is stored all the same, as it may be in a network.
+    pub refusal: Option<Refusal>,
+    /// Publishes to this topic are never answered.
+    pub black_hole: Option<TopicId>,
+    /// Publishes are acknowledged and delivered, but not kept.
+    pub forgetful: bool,
+    pub publishes: usize,
+    pub pages: usize,
+    subscribers: HashMap<TopicId, (Topic, Vec<Call>)>,
+    subscribed: HashMap<Call, TopicId>,
+    logs: HashMap<TopicId, Log>,
+    replies: Vec<(Call, Reply)>,
+}
+
+#[derive(Default)]
+struct Log {
+    records: Vec<Record>,
+    /// The cursor before each record, and one after the last.
+    cursors: Vec<Cursor>,
+    ids: base::Set<base::MessageId>,
+}
+
+impl Core {
+    pub fn subscriptions(&self) -> usize {
+        self.subscribed.len()
+    }
+
+    fn log(&mut self, topic: TopicId) -> &mut Log {
+        let empty = || Log { cursors: vec![cursor(topic, 0)], ..Log::default() };
+        self.logs.entry(topic).or_insert_with(empty)
+    }
+
+    fn handle(&mut self, call: Call, command: Command) {
+        let verdict = self.refusal.map_or(Ok(()), Err);
+        let reply = match command {
+            Command::Publish(record) => {
+                self.publishes += 1;
+                if self.black_hole == Some(record.topic()) {
+                    return;
+                }
+                self.store(record);
+                let copies = [1, 2, 3].map(|n| NodeId([n; 32])).into_iter().collect();
+                Reply::Published(verdict.map(|()| Published { copies }))
+            }
+            Command::History { topic, start, limit, .. } => {
+                self.pages += 1;
+                Reply::Page(verdict.map(|()| self.log(topic.id()).page(&topic, start, limit)))
+            }
+            Command::Subscribe { topic, after } => match verdict {
+                Ok(()) => return self.subscribe(call, topic, after),
+                Err(refusal) => Reply::Subscribed(Err(refusal)),
+            },
+            Command::Unsubscribe => {
+                if let Some(topic) = self.subscribed.remove(&call) {
+                    self.subscribers.get_mut(&topic).unwrap().1.retain(|other| *other != call);
+                }
+                return;
+            }
+            Command::Status => Reply::Status(Box::new(Status {
+                id: ID,
+                not_ready: self.refusal.map(|refusal| refusal.to_string()),
+                member: true,
+                cell: 0,
+                cells: 1,
+                links: 3,
+                stores: 3,
+                subscriptions: self.subscriptions(),
+                store: None,
+                counters: mesh::Counters::default(),
+            })),
+            Command::Peers => Reply::Peers(Vec::new()),
+            Command::Leave => unreachable!("this is no store"),
+        };
+        self.replies.push((call, reply));
+    }
+
+    fn store(&mut self, record: Record) {
+        let (id, forgetful) = (record.topic(), self.forgetful);
+        let log = self.log(id);
+        if !forgetful {
+            if !log.ids.insert(record.id()) {
+                return;
+            }
+            log.records.push(record.clone());
+            log.cursors.push(cursor(id, log.records.len()));
+        }
+        let Some((topic, calls)) = self.subscribers.get(&id) else { return };
+        let cursor = self.logs[&id].cursors.last().unwrap().clone();
+        let event = Box::new(Event { message: topic.open(&record).unwrap(), cursor });
+        self.replies.extend(calls.iter().map(|&call| (call, Reply::Event(event.clone()))));
+    }
+
+    fn subscribe(&mut self, call: Call, topic: Topic, after: Option<Cursor>) {
+        let log = self.log(topic.id());
+        let from = after.unwrap_or_else(|| log.cursors.last().unwrap().clone());
+        let missed = log.page(&topic, Start::After(from.clone()), usize::MAX);
+        self.replies.push((call, Reply::Subscribed(Ok(from))));
+        for (message, cursor) in missed.messages.into_iter().zip(missed.cursors) {
+            self.replies.push((call, Reply::Event(Box::new(Event { message, cursor }))));
+        }
+        self.subscribed.insert(call, topic.id());
+        self.subscribers.entry(topic.id()).or_insert((topic, Vec::new())).1.push(call);
+    }
+}
+
+impl Log {
+    fn page(&self, topic: &Topic, start: Start, limit: usize) -> Page {
+        let place = |cursor| self.cursors.iter().rposition(|known| *known == cursor).unwrap();
+        let (count, forward) = (self.records.len(), matches!(start, Start::After(_)));
+        let ending = |end: usize| (end.saturating_sub(limit), end);
+        let starting = |first: usize| (first, count.min(first.saturating_add(limit)));
+        let (first, end) = match start {
+            Start::Latest => ending(count),
+            Start::Before(cursor) => ending(place(cursor)),
+            Start::After(cursor) => starting(place(cursor)),
+        };
+        Page {
+            messages: self.records[first..end].iter().map(|it| topic.open(it).unwrap()).collect(),
+            cursors: if forward { self.cursors[first + 1..=end].to_vec() } else { Vec::new() },
+            older: (first > 0).then(|| self.cursors[first].clone()),
+            newer: self.cursors[end].clone(),
+            more: if forward { end < count } else { first > 0 },
+            complete: true,
+        }
+    }
+}
+
+/// Only the real core can make a cursor, so this writes the text of one.
+fn cursor(topic: TopicId, place: usize) -> Cursor {
+    let marks = [([0_u8; 4], Stamp(1 << 50)); base::COPIES];
+    let mut bytes = codec::encode(&(1_u8, Key::first_at(Stamp(place as u64)), &marks[..]));
+    let check = blake3::Hasher::new().update(&topic.0).update(&bytes).finalize();
+    bytes.extend(&check.as_bytes()[..6]);
+    Cursor::decode(&BASE64_URL_SAFE_NO_PAD.encode(bytes), topic).unwrap()
+}
+
+pub struct Node {
+    pub config: Config,
+    pub home: TempDir,
+    core: Arc<Mutex<Core>>,
+    /// Wakes the core's thread, or with `false` ends it.
+    running: Option<(mpsc::Sender<bool>, JoinHandle<()>)>,
+}
+
+impl Node {
+    pub fn start() -> Self {
+        Self::with(|_, _| {})
+    }
+
+    pub fn with(configure: impl FnOnce(&mut Config, &std::path::Path)) -> Self {
+        let (listen, token) = ("127.0.0.1:0".parse().unwrap(), Some(Token(TOKEN.into())));
+        let mut config = Config { listen, token, ..Config::default() };
+        let home = tempfile::tempdir().unwrap();
+        configure(&mut config, home.path());
+        let mut node = Self { config, home, core: Arc::default(), running: None };
+        node.restart();
+        node
+    }
+
+    /// The core stands still while this is held.
+    pub fn core(&self) -> MutexGuard<'_, Core> {
+        self.core.lock()
+    }
+
+    pub fn url(&self) -> String {
+        format!("http://{}", self.config.listen)
+    }
+
+    pub fn endpoint(&self, token: &str) -> client::Endpoint {
+        client::Endpoint::new(&self.url(), token).unwrap()
+    }
+
+    /// The gateway forgets all that is not on its disk. The network's messages remain.
+    pub fn restart(&mut self) {
+        self.stop();
+        let (signal, signals) = mpsc::channel();
+        let wake = signal.clone();
+        let host = Host {
+            id: ID,
+            home: self.home.path().into(),
+            data: self.home.path().join("data"),
+            wake: Box::new(move || _ = wake.send(true)),
+            traffic: Arc::default(),
+        };
+        let (port, core) = (gateway::start(&self.config, host).unwrap(), self.core.clone());
+        self.config.listen = port.address();
+        let run = move || serve(&port, &core, &signals);
+        self.running =
+            Some((signal, thread::Builder::new().name("core".into()).spawn(run).unwrap()));
+    }
+
+    pub fn stop(&mut self) {
+        if let Some((signal, thread)) = self.running.take() {
+            signal.send(false).unwrap();
+            thread.join().unwrap();
+            let mut core = self.core();
+            core.subscribed.clear();
+            core.subscribers.clear();
+        }
+    }
+}
+
+impl Drop for Node {
+    fn drop(&mut self) {
+        self.stop();
+    }
+}
+
+fn serve(port: &Port, core: &Mutex<Core>, signals: &mpsc::Receiver<bool>) {
+    let mut commands = Vec::new();
+    while signals.recv() == Ok(true) {
+        let mut core = core.lock();
+        port.take_commands(&mut commands);
+        commands.drain(..).for_each(|(call, command)| core.handle(call, command));
+        port.deliver(&mut core.replies);
+    }
+}

@@ -1,0 +1,10 @@
+//! The whole gateway, over real sockets, in front of a fake core.
+
+mod fake;
+mod http;
+mod limits;
+mod rust_client;
+mod socket;
+mod streams;
+mod support;
+mod users;

@@ -1,0 +1,101 @@
+//! Tokens, rates and TLS.
+
+use std::fs;
+use std::os::unix::fs::PermissionsExt;
+
+use client::{Client, Code, Error};
+use reqwest::Method;
+use tokio_rustls::rustls::RootCertStore;
+
+use crate::fake::{Node, TOKEN};
+use crate::support::{Events, failure, send};
+
+#[tokio::test]
+async fn a_user_chats_as_themselves_and_administers_nothing_until_revoked() {
+    let mut node = Node::start();
+    let token = node.user("ada", 1000).await;
+    node.restart();
+    let as_user =
+        |node: &Node, method, path: &str| node.anonymous(method, path).bearer_auth(&token);
+    for (method, path) in [
+        (Method::GET, "/v1/users"),
+        (Method::POST, "/v1/users"),
+        (Method::DELETE, "/v1/users/ada"),
+        (Method::POST, "/v1/leave"),
+        (Method::GET, "/v1/peers"),
+        (Method::GET, "/v1/status"),
+        (Method::GET, "/metrics"),
+    ] {
+        assert_eq!(failure(as_user(&node, method, path)).await, "403 forbidden", "{path}");
+    }
+    let client = Client::connect(node.endpoint(&token)).await.unwrap();
+    let mut subscription = client.subscribe("a", None).await.unwrap();
+    let mut events = Events::open(as_user(&node, Method::GET, "/v1/topics/a/events")).await;
+    client.publish("a", "hi").await.unwrap();
+    assert_eq!(subscription.next().await.unwrap().sender, "ada");
+    assert_eq!(events.next().await.unwrap()["sender"], "ada");
+
+    let admin = node.endpoint(TOKEN);
+    assert_eq!(admin.users().await.unwrap()[0].burst, Some(1000));
+    admin.revoke_user("ada").await.unwrap();
+    assert_eq!(events.next().await, None);
+    let ended = subscription.next().await;
+    assert!(matches!(ended, Err(Error::Refused(refusal)) if refusal.code == Code::Unauthorized));
+    node.restart();
+    let history = as_user(&node, Method::GET, "/v1/topics/a/messages");
+    assert_eq!(failure(history).await, "401 unauthorized");
+}
+
+#[tokio::test]
+async fn names_are_plain_and_distinct() {
+    let node = Node::start();
+    node.user("ada", 1).await;
+    for name in ["ADA", "Admin", "", "a b", "a@b", "1a", &"a".repeat(33)] {
+        let body = format!(r#"{{"name": "{name}"}}"#);
+        assert_eq!(failure(node.post("/v1/users", body)).await, "400 invalid", "{name}");
+    }
+    for body in ["", r#"{"name": "bo", "rate": 0}"#, r#"{"name": "bo", "is_admin": true}"#] {
+        assert_eq!(failure(node.post("/v1/users", body)).await, "400 invalid", "{body}");
+    }
+}
+
+#[tokio::test]
+async fn a_rate_binds_its_user_alone() {
+    let node = Node::start();
+    let token = node.user("ada", 1).await;
+    let path = "/v1/topics/a/messages";
+    let burst = (0..20).map(|_| send(node.anonymous(Method::POST, path).bearer_auth(&token)));
+    let answers = futures_util::future::join_all(burst).await;
+    assert!(answers.iter().any(|(status, _)| *status == 201));
+    assert!(answers.iter().any(|(status, body)| *status == 429 && body["error"] == "throttled"));
+    assert_eq!(send(node.post(path, "")).await.0, 201);
+}
+
+#[tokio::test]
+async fn secrets_on_disk_are_private_and_users_tokens_are_not_among_them() {
+    let node = Node::with(|config, _| config.token = None);
+    let read = |name| {
+        let path = node.home.path().join(name);
+        assert_eq!(path.metadata().unwrap().permissions().mode() & 0o777, 0o600);
+        fs::read_to_string(path).unwrap()
+    };
+    let user = client::User { name: "ada".into(), rate: None, burst: None };
+    let token = node.endpoint(read("admin.token").trim()).create_user(&user).await.unwrap();
+    assert!(read("users.json").contains("ada") && !read("users.json").contains(&token));
+}
+
+#[tokio::test]
+async fn tls_serves_those_who_trust_its_certificate() {
+    let certified = rcgen::generate_simple_self_signed(["127.0.0.1".into()]).unwrap();
+    let node = Node::with(|config, home| {
+        fs::write(home.join("cert.pem"), certified.cert.pem()).unwrap();
+        fs::write(home.join("key.pem"), certified.signing_key.serialize_pem()).unwrap();
+        config.tls = Some(gateway::Tls { certificate: "cert.pem".into(), key: "key.pem".into() });
+    });
+    let mut roots = RootCertStore::empty();
+    assert!(node.endpoint(TOKEN).health().await.is_err());
+    assert!(node.endpoint(TOKEN).with_roots(roots.clone()).health().await.is_err());
+    roots.add(certified.cert.der().clone()).unwrap();
+    let client = Client::connect(node.endpoint(TOKEN).with_roots(roots)).await.unwrap();
+    assert_eq!(client.publish("a", "hi").await.unwrap().copies.len(), 3);
+}
