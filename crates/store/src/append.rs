@@ -3,7 +3,7 @@
 use std::io;
 use std::sync::Arc;
 
-use base::{Key, Map, Record, Stamp, TopicId};
+use base::{Map, MessageId, Record, Stamp};
 
 use crate::config::MAX_SEGMENT_BYTES;
 use crate::disk::unless_gone;
@@ -61,11 +61,11 @@ impl Store {
 
         let mut plan: Vec<Planned> = Vec::with_capacity(batch.len());
         // Each message's last place in `plan`.
-        let mut planned = Map::<(TopicId, Key), usize>::default();
+        let mut planned = Map::<MessageId, usize>::default();
         planned.reserve(batch.len());
         for &Append { ref record, arrived, stored_at, copy } in batch {
             let (topic, key) = (record.topic(), record.key());
-            let held = match planned.get(&(topic, key)) {
+            let held = match planned.get(&key.id) {
                 Some(&at) => Some((plan[at].arrived, plan[at].stored_at)),
                 None => match reader.find(Entry { topic, key })? {
                     Some(held) => {
@@ -83,7 +83,7 @@ impl Store {
                 }
                 _ => continue,
             };
-            planned.insert((topic, key), plan.len());
+            planned.insert(key.id, plan.len());
             plan.push(Planned { record, arrived, stored_at, len, copy });
         }
         Ok(plan)

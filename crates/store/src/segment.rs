@@ -130,11 +130,15 @@ impl Segment {
         {
             return false;
         }
-        let (Index::File(index), Some(topic)) = (&self.index, selection.only_topic()) else {
-            return true;
-        };
-        let ids = self.messages.as_ref().filter(|_| selection.first == selection.last);
-        ids.is_none_or(|ids| ids.may_hold(selection.first.key.id.0)) && index.may_hold(topic)
+        let one = (selection.first == selection.last).then_some(selection.first.key);
+        match &self.index {
+            Index::Memory(index) => one.is_none_or(|key| index.may_hold(key)),
+            Index::File(index) => {
+                let filtered = one.zip(self.messages.as_ref());
+                filtered.is_none_or(|(key, messages)| messages.may_hold(key.id.0))
+                    && selection.only_topic().is_none_or(|topic| index.may_hold(topic))
+            }
+        }
     }
 
     /// Visits the selected rows in order, until `visit` breaks off.

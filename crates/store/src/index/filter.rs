@@ -6,17 +6,23 @@ use serde::{Deserialize, Serialize};
 const BITS_PER_ID: usize = 12;
 const PROBES: u32 = 5;
 
-#[derive(Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Filter(Vec<u64>);
 
 impl Filter {
-    pub fn new(ids: impl ExactSizeIterator<Item = [u8; 16]>) -> Self {
-        let mut filter = Self(vec![0; (ids.len() * BITS_PER_ID).div_ceil(64)]);
+    pub fn with_capacity(ids: usize) -> Self {
+        Self(vec![0; (ids * BITS_PER_ID).div_ceil(64)])
+    }
+
+    pub fn capacity(&self) -> usize {
+        self.0.len() * 64 / BITS_PER_ID
+    }
+
+    pub fn extend(&mut self, ids: impl Iterator<Item = [u8; 16]>) {
         for id in ids {
-            let (word, bits) = filter.place(id);
-            filter.0[word] |= bits;
+            let (word, bits) = self.place(id);
+            self.0[word] |= bits;
         }
-        filter
     }
 
     pub fn may_hold(&self, id: [u8; 16]) -> bool {

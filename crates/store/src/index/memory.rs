@@ -1,9 +1,13 @@
 //! The index of a segment that has no index file yet.
+//!
+//! An append touches as little memory as it can: it never looks at an older row. A topic's rows
+//! are put in order only when somebody reads them.
 
+use std::cmp::Ordering;
 use std::ops::ControlFlow;
 
-use base::{Map, Stamp, TopicId};
-use parking_lot::RwLock;
+use base::{Key, Map, Stamp, TopicId};
+use parking_lot::{RwLock, RwLockReadGuard, RwLockWriteGuard};
 
 use super::{Filter, visit_toward};
 use crate::Direction;
@@ -20,36 +24,70 @@ struct Rows {
     /// In the order of the segment.
     rows: Vec<Row>,
     topics: Map<TopicId, Run>,
+    messages: Filter,
 }
 
 /// One topic's rows.
 #[derive(Default)]
 struct Run {
-    /// Places in `rows`, by key.
-    order: Vec<u32>,
-    /// Lets the usual message, which is its topic's newest, go in without a look at any row.
-    newest: Stamp,
+    places: Vec<Place>,
+    /// How many of `places`, from the start, are in the order of their keys.
+    sorted: usize,
     bytes: u64,
+}
+
+/// Where a row is, with enough of its key to settle nearly every comparison.
+#[derive(Clone, Copy)]
+struct Place {
+    sent_at: Stamp,
+    row: usize,
+}
+
+impl Place {
+    fn compare(&self, key: &Key, rows: &[Row]) -> Ordering {
+        self.sent_at.cmp(&key.sent_at).then_with(|| rows[self.row].id().cmp(&key.id))
+    }
+}
+
+impl Run {
+    fn is_sorted(&self) -> bool {
+        self.sorted == self.places.len()
+    }
+
+    fn sort(&mut self, rows: &[Row]) {
+        let (sorted, new) = self.places.split_at(self.sorted);
+        let Some(earliest) = new.iter().map(|place| place.sent_at).min() else { return };
+        let start = sorted.partition_point(|place| place.sent_at < earliest);
+        let by_id = |a: &Place, b: &Place| rows[a.row].id().cmp(&rows[b.row].id());
+        self.places[start..].sort_by(|a, b| a.sent_at.cmp(&b.sent_at).then_with(|| by_id(a, b)));
+        self.sorted = self.places.len();
+    }
 }
 
 impl MemoryIndex {
     /// Adds `new`, and returns the heaviest of their topics with its bytes so far.
     pub fn extend(&self, new: &[Row]) -> Option<(u64, TopicId)> {
-        let Rows { rows, topics } = &mut *self.0.write();
+        let Rows { rows, topics, messages } = &mut *self.0.write();
         let mut heaviest = None;
-        for row in new {
+        for (at, row) in (rows.len()..).zip(new) {
             let run = topics.entry(row.topic()).or_default();
-            let at = match row.sent_at() > run.newest {
-                true => run.order.len(),
-                false => partition_from_end(&run.order, |at| rows[at].key() <= row.key()),
-            };
-            run.order.insert(at, rows.len() as u32);
-            run.newest = run.newest.max(row.sent_at());
+            run.places.push(Place { sent_at: row.sent_at(), row: at });
             run.bytes += (row.frame_len() + size_of::<Row>()) as u64;
-            heaviest = heaviest.max(Some((run.bytes, row.topic())));
-            rows.push(*row);
+            if heaviest.is_none_or(|(most, _)| run.bytes > most) {
+                heaviest = Some((run.bytes, row.topic()));
+            }
         }
+        rows.extend_from_slice(new);
+        let mut unfiltered = new;
+        if rows.len() > messages.capacity() {
+            (*messages, unfiltered) = (Filter::with_capacity(rows.len().next_power_of_two()), rows);
+        }
+        messages.extend(unfiltered.iter().map(|row| row.id().0));
         heaviest
+    }
+
+    pub fn may_hold(&self, key: Key) -> bool {
+        self.0.read().messages.may_hold(key.id.0)
     }
 
     /// Visits the selected rows in order, until `visit` breaks off.
@@ -57,7 +95,7 @@ impl MemoryIndex {
         &self,
         selection: &Selection,
         direction: Direction,
-        mut visit: impl FnMut(&Row) -> ControlFlow<()>,
+        visit: impl FnMut(&Row) -> ControlFlow<()>,
     ) {
         let Some(topic) = selection.only_topic() else {
             let mut rows = Vec::new();
@@ -66,15 +104,14 @@ impl MemoryIndex {
             let _ = visit_toward(direction, rows.iter(), visit);
             return;
         };
-        let Rows { rows, topics } = &*self.0.read();
-        let Some(run) = topics.get(&topic).filter(|run| run.newest >= selection.sent.first) else {
-            return;
-        };
-        let end = partition_from_end(&run.order, |at| rows[at].key() <= selection.last.key);
+        let Some(at) = self.0.read().topics.get_index_of(&topic) else { return };
+        let Rows { rows, topics, .. } = &*self.with_sorted_topic(at);
+        let places = &topics[at].places;
+        let end = places.partition_point(|it| it.compare(&selection.last.key, rows).is_le());
         let start =
-            partition_from_end(&run.order[..end], |at| rows[at].key() < selection.first.key);
-        let found = run.order[start..end].iter().map(|&at| &rows[at as usize]);
-        let _ = visit_toward(direction, found.filter(|row| selection.is_timely(row)), &mut visit);
+            places[..end].partition_point(|it| it.compare(&selection.first.key, rows).is_lt());
+        let found = places[start..end].iter().map(|place| &rows[place.row]);
+        let _ = visit_toward(direction, found.filter(|row| selection.is_timely(row)), visit);
     }
 
     /// Visits the selected rows in any order.
@@ -92,35 +129,43 @@ impl MemoryIndex {
         batch: usize,
         mut take: impl FnMut(&[Row]) -> Result<(), E>,
     ) -> Result<(), E> {
-        let Rows { rows, topics } = &*self.0.read();
-        let mut runs: Vec<_> =
-            topics.iter().map(|(topic, run)| (u128::from_be_bytes(topic.0), run)).collect();
-        runs.sort_unstable_by_key(|(topic, _)| *topic);
-        let order: Vec<u32> = runs.iter().flat_map(|(_, run)| &run.order).copied().collect();
+        let number = |topic: &TopicId| u128::from_be_bytes(topic.0);
+        let mut topics: Vec<_> = self.0.read().topics.keys().map(number).zip(0..).collect();
+        topics.sort_unstable();
+        let mut order = Vec::new();
+        for (_, at) in topics {
+            order.extend(self.with_sorted_topic(at).topics[at].places.iter().map(|it| it.row));
+        }
+        // Every topic is sorted now, so nothing will wait for this lock.
+        let rows = &self.0.read().rows;
         let mut sorted = Vec::new();
         order.chunks(batch).try_for_each(|places| {
             sorted.clear();
-            sorted.extend(places.iter().map(|&at| rows[at as usize]));
+            sorted.extend(places.iter().map(|&at| rows[at]));
             take(&sorted)
         })
     }
 
     pub fn topic_filter(&self) -> Filter {
-        Filter::new(self.0.read().topics.keys().map(|topic| topic.0))
+        let topics = &self.0.read().topics;
+        let mut filter = Filter::with_capacity(topics.len());
+        filter.extend(topics.keys().map(|topic| topic.0));
+        filter
     }
 
     pub fn message_filter(&self) -> Filter {
-        Filter::new(self.0.read().rows.iter().map(|row| row.id().0))
+        self.0.read().messages.clone()
     }
-}
 
-/// [`slice::partition_point`] for a point that is most likely near the end.
-fn partition_from_end(order: &[u32], is_before: impl Fn(usize) -> bool) -> usize {
-    let (mut end, mut step) = (order.len(), 1);
-    while end >= step && !is_before(order[end - step] as usize) {
-        end -= step;
-        step *= 2;
+    fn with_sorted_topic(&self, at: usize) -> RwLockReadGuard<'_, Rows> {
+        let shared = self.0.read();
+        if shared.topics[at].is_sorted() {
+            return shared;
+        }
+        drop(shared);
+        let mut exclusive = self.0.write();
+        let Rows { rows, topics, .. } = &mut *exclusive;
+        topics[at].sort(rows);
+        RwLockWriteGuard::downgrade(exclusive)
     }
-    let start = (end + 1).saturating_sub(step);
-    start + order[start..end].partition_point(|&at| is_before(at as usize))
 }
