@@ -63,9 +63,8 @@ impl Store {
         }
         for number in expired {
             unless_gone(self.disk.remove(FileName::Segment(number)))?;
+            Arc::make_mut(&mut self.state.write().segments).retain(|it| it.facts.number != number);
             unless_gone(self.disk.remove(FileName::Index(number)))?;
-            let mut state = self.state.write();
-            Arc::make_mut(&mut state.segments).retain(|it| it.facts.number != number);
         }
         self.disk.sync_folder()
     }

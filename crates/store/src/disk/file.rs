@@ -65,7 +65,12 @@ impl FileDisk {
 impl Disk for FileDisk {
     fn list(&self) -> io::Result<Vec<(FileName, u64)>> {
         let mut files = Vec::new();
-        for entry in fs::read_dir(&self.path)? {
+        let entries = match fs::read_dir(&self.path) {
+            // The log must learn that its files are gone, though their descriptors still work.
+            Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(files),
+            entries => entries?,
+        };
+        for entry in entries {
             let entry = entry?;
             if let Some(name) = entry.file_name().to_str().and_then(FileName::parse) {
                 files.push((name, entry.metadata()?.len()));

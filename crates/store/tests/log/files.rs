@@ -29,6 +29,17 @@ fn a_folder_has_one_writer_and_can_be_listed_without_change() {
 }
 
 #[test]
+fn a_folder_that_is_removed_under_the_log_takes_no_more_appends() {
+    let dir = tempfile::tempdir().unwrap();
+    let store = Store::open(FileDisk::open(dir.path()).unwrap(), small_segments(), START).unwrap();
+    let sent = publishes(START, 10);
+    store.append(START, &sent[..5]).unwrap();
+    dir.close().unwrap();
+    assert_eq!((store.upkeep(START).damage, listed(&store, START).len()), (5, 0));
+    assert!(store.append(START, &sent[5..]).is_err());
+}
+
+#[test]
 fn pages_are_whole_while_other_threads_append_seal_and_expire() {
     const BATCHES: u64 = 300;
     let dir = tempfile::tempdir().unwrap();

@@ -5,7 +5,8 @@ use std::time::Duration;
 
 use base::{Key, Span, Stamp, Topic};
 use fastrand::Rng;
-use store::{Append, Config, Direction, Entry, MemoryDisk, Query, Scan, Store, StoreError};
+use store::{Append, Config, Direction, Disk, Entry, FileName, MemoryDisk};
+use store::{Query, Scan, Store, StoreError};
 
 use crate::model::Model;
 use crate::{ALWAYS, START, entry, record, seconds, topic};
@@ -240,6 +241,23 @@ fn indexes_of_many_blocks_agree_with_the_model() {
     for seed in seeds(150).step_by(25) {
         let mut run = Run::new(seed, 2 << 20, 2000);
         (0..40).for_each(|_| run.step());
+    }
+}
+
+#[test]
+fn saved_tallies_are_right_wherever_a_span_ends() {
+    let mut run = Run::new(0, 1 << 20, 0);
+    run.topics = (0..200).map(topic).collect();
+    let batch: Vec<_> = (0..8000).map(|_| run.append()).collect();
+    run.commit(&batch);
+    let closing: Vec<_> = (0..8000).map(|_| run.append()).collect();
+    run.commit(&closing);
+    run.store.upkeep(run.now);
+    assert!(run.disk.list().unwrap().iter().any(|(name, _)| *name == FileName::Index(0)));
+    for position in run.topics.iter().map(|topic| topic.id().prefix()) {
+        for (first, last) in [(0, position), (position, u64::MAX)] {
+            run.check(&Query::Summary { span: Span { first, last }, sent: ALWAYS, shift: 32 });
+        }
     }
 }
 
