@@ -177,7 +177,7 @@ impl Bench {
         }
         let mut failures = cluster.borrow_mut().failures();
         if failures.is_empty() {
-            let ready = cluster.borrow_mut().wait_until_ready(nodes.iter().copied(), 0).await;
+            let ready = cluster.borrow_mut().wait_until_ready(nodes.iter().copied()).await;
             failures.extend(ready.err().map(|error| error.to_string()));
         }
         self.each_lane(Driver::await_deliveries).await;

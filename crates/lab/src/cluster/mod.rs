@@ -8,13 +8,13 @@ mod serve;
 mod setting;
 
 use std::fs::File;
-use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::process::Command;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use base::{COPIES, NetworkId};
+use client::Status;
 use rustix::process::{Resource, Rlimit, Signal, getrlimit, setrlimit};
 use tokio::signal::unix::{SignalKind, signal};
 
@@ -86,8 +86,8 @@ pub struct Cluster {
     manifest: Manifest,
     dir: PathBuf,
     binary: PathBuf,
-    /// The groups in which nodes start. Each is ready before the next begins.
-    waves: Vec<Range<usize>>,
+    /// The stores that start together. The others join one by one.
+    founding_stores: usize,
     _ports: Claim,
     _lock: File,
 }
@@ -109,7 +109,7 @@ impl Cluster {
         _ = setrlimit(Resource::Nofile, Rlimit { current: limit, maximum: limit });
 
         let count = nodes.saturating_add(shape.adversaries.len());
-        let (ports, manifest, together) = match layout(&dir)? {
+        let (ports, manifest, founding_stores) = match layout(&dir)? {
             Some(manifest) => {
                 let same =
                     manifest.nodes.iter().map(|member| member.roles.clone()).eq(shape.roles());
@@ -123,7 +123,7 @@ impl Cluster {
                 let ports =
                     Claim::again(manifest.nodes.iter().map(|member| member.address.port()))?;
                 provision::update(&manifest, settings)?;
-                // Each store waits to hear from its fellows.
+                // Every store has its place already.
                 (ports, manifest, stores)
             }
             None => {
@@ -136,29 +136,33 @@ impl Cluster {
         manifest::remove_if_present(&dir.join(manifest::FILE))?;
         manifest.heal()?;
 
-        // A store chooses its place on the ring from the stores before it, so they join in turn.
-        let joining = (together..stores).map(|store| store..store + 1);
-        let relays = (stores..count).step_by(WAVE).map(|first| first..count.min(first + WAVE));
         Ok(Self {
             processes: (0..count).map(|_| None).collect(),
             manifest,
             dir,
             binary: binary.to_owned(),
-            waves: std::iter::once(0..together).chain(joining).chain(relays).collect(),
+            founding_stores,
             _ports: ports,
             _lock: lock,
         })
     }
 
-    /// Starts every node, waits until all are ready and know every store, and writes `cluster.json`.
+    /// Starts every node, waits until all are ready, and writes `cluster.json`.
     pub async fn start(&mut self) -> Result<()> {
+        let count = self.nodes().len();
         let stores = self.nodes().iter().filter(|member| member.is_store()).count();
-        for wave in self.waves.clone() {
-            wave.clone().try_for_each(|node| self.restart(node))?;
-            // A joining store must also be known to those that the next one will join through.
-            let watched = if wave.end <= stores { 0..wave.end } else { wave.clone() };
-            self.wait_until_ready(watched, wave.end.min(stores)).await?;
+        (0..self.founding_stores).try_for_each(|store| self.restart(store))?;
+        // A store chooses its place on the ring from the stores before it, so they join in turn.
+        for store in self.founding_stores..stores {
+            self.restart(store)?;
+            self.wait_for(0..store + 1, |status| knows(status, store + 1)).await?;
         }
+        for first in (stores..count).step_by(WAVE) {
+            let wave = first..count.min(first + WAVE);
+            wave.clone().try_for_each(|node| self.restart(node))?;
+            self.wait_for(wave, |status| knows(status, stores)).await?;
+        }
+        self.wait_until_ready(0..count).await?;
         node::files::write_json(&self.dir.join(manifest::FILE), &self.manifest)
     }
 
@@ -183,28 +187,10 @@ impl Cluster {
         Ok(provision::charter(&self.dir)?.network())
     }
 
-    /// Waits until each of `nodes` is healthy and has at least `stores` in its directory.
-    pub async fn wait_until_ready(
-        &mut self,
-        nodes: impl Iterator<Item = usize> + Clone,
-        stores: usize,
-    ) -> Result<()> {
-        let deadline = Instant::now() + READY_WITHIN;
-        for node in nodes.clone() {
-            while let Err(reason) = readiness(&self.nodes()[node], stores).await {
-                if let Some(failure) = nodes.clone().find_map(|node| self.failure(node)) {
-                    bail!(failure);
-                }
-                let Member { name, log, .. } = &self.nodes()[node];
-                let (waited, log) = (READY_WITHIN.as_secs(), log.display());
-                ensure!(
-                    Instant::now() < deadline,
-                    "{name} is not ready after {waited} s: {reason}; see {log}"
-                );
-                tokio::time::sleep(POLL).await;
-            }
-        }
-        Ok(())
+    /// Waits until each of `nodes` is healthy.
+    pub async fn wait_until_ready(&mut self, nodes: impl Iterator<Item = usize>) -> Result<()> {
+        self.wait_for(nodes, |status| status.not_ready.map_or(Ok(()), |why| Err(anyhow!(why))))
+            .await
     }
 
     /// Starts a node's process, after killing any that it has. Does not wait until it is ready.
@@ -267,6 +253,36 @@ impl Cluster {
         }
     }
 
+    async fn wait_for(
+        &mut self,
+        nodes: impl Iterator<Item = usize>,
+        check: impl Fn(Status) -> Result<()>,
+    ) -> Result<()> {
+        let deadline = Instant::now() + READY_WITHIN;
+        for node in nodes {
+            let Member { name, log, roles, .. } = self.nodes()[node].clone();
+            // Sybils are made on demand, so the one that answers has only just started.
+            let sybil = roles == [Role::Adversary(AdversaryKind::Sybil)];
+            let (endpoint, check) =
+                (
+                    self.nodes()[node].endpoint(),
+                    |status| if sybil { Ok(()) } else { check(status) },
+                );
+            while let Err(why) = endpoint.status().await.map_err(Into::into).and_then(check) {
+                if let Some(failure) = self.failures().pop() {
+                    bail!(failure);
+                }
+                let log = log.display();
+                ensure!(
+                    Instant::now() < deadline,
+                    "{name} is not ready in {READY_WITHIN:?}: {why}; see {log}"
+                );
+                tokio::time::sleep(POLL).await;
+            }
+        }
+        Ok(())
+    }
+
     fn failure(&mut self, node: usize) -> Option<String> {
         let obituary = self.processes[node].as_mut()?.obituary()?;
         self.processes[node] = None;
@@ -291,15 +307,7 @@ fn layout(dir: &Path) -> Result<Option<Manifest>> {
     path.exists().then(|| node::files::read_json(&path)).transpose()
 }
 
-async fn readiness(member: &Member, stores: usize) -> Result<()> {
-    let status = member.endpoint().status().await?;
-    // Sybils are made on demand, so the one that answers has only just started.
-    if member.roles == [Role::Adversary(AdversaryKind::Sybil)] {
-        return Ok(());
-    }
-    if let Some(reason) = status.not_ready {
-        bail!(reason);
-    }
+fn knows(status: Status, stores: usize) -> Result<()> {
     ensure!(status.stores >= stores, "it knows {} of {stores} stores", status.stores);
     Ok(())
 }
