@@ -1,6 +1,6 @@
 //! The JSON shapes that HTTP, server-sent events and the WebSocket share.
 
-use std::time::{Duration, UNIX_EPOCH};
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use base::{MessageId, NodeId, Topic};
 use base64::prelude::{BASE64_STANDARD, Engine};
@@ -76,8 +76,12 @@ pub fn encode(value: &impl Serialize) -> String {
 }
 
 fn rfc3339<S: Serializer>(micros: &u64, serializer: S) -> Result<S::Ok, S::Error> {
+    serializer.collect_str(&humantime::format_rfc3339_micros(calendar_time(*micros)))
+}
+
+/// A message's time as one that RFC 3339 can write.
+pub fn calendar_time(micros: u64) -> SystemTime {
     /// The format ends with the year 9999, and another node's clock may not.
     const LAST: Duration = Duration::from_secs(253_402_300_799);
-    let time = UNIX_EPOCH + Duration::from_micros(*micros).min(LAST);
-    serializer.collect_str(&humantime::format_rfc3339_micros(time))
+    UNIX_EPOCH + Duration::from_micros(micros).min(LAST)
 }

@@ -5,10 +5,12 @@
 //! | `port` | the boundary with the shell's event loop |
 //! | `service` | everything that does not depend on the protocol: users, limits, subscriptions |
 //! | `http` | HTTP, server-sent events and WebSocket over that service |
+//! | `irc` | IRCv3 over the same service |
 //! | `listener`, `workers` | sockets, TLS and threads |
 
 mod config;
 mod http;
+mod irc;
 mod json;
 mod listener;
 mod port;
@@ -20,6 +22,7 @@ use std::sync::Arc;
 use anyhow::Context;
 
 pub use config::{Config, Tls, Token};
+pub use irc::IrcConfig;
 pub use port::{Host, Port, Traffic};
 
 use listener::Listener;
@@ -33,7 +36,7 @@ pub fn start(config: &Config, host: Host) -> anyhow::Result<Port> {
     let service = Arc::new(Service::open(config, host)?);
     let workers = Arc::new(Workers::start(config.threads)?);
     let port = Port {
-        switch: service.switch.clone(),
+        service: service.clone(),
         workers: workers.clone(),
         address: listener.address()?,
     };

@@ -13,7 +13,7 @@ use base::NodeId;
 use mesh::{Call, Command, Reply};
 use serde::Serialize;
 
-use crate::service::Switch;
+use crate::service::Service;
 use crate::workers::Workers;
 
 /// What the gateway needs from the node around it.
@@ -41,7 +41,7 @@ pub struct Traffic {
 
 /// The shell's end of a running gateway. Dropping it closes the API.
 pub struct Port {
-    pub(crate) switch: Arc<Switch>,
+    pub(crate) service: Arc<Service>,
     pub(crate) workers: Arc<Workers>,
     pub(crate) address: SocketAddr,
 }
@@ -54,12 +54,12 @@ impl Port {
 
     /// Moves every waiting command to the end of `batch`, oldest first.
     pub fn take_commands(&self, batch: &mut Vec<(Call, Command)>) {
-        self.switch.take_commands(batch);
+        self.service.switch.take_commands(batch);
     }
 
     /// Hands over the core's replies, in order, and leaves `batch` empty.
     pub fn deliver(&self, batch: &mut Vec<(Call, Reply)>) {
-        self.switch.deliver(batch);
+        self.service.switch.deliver(batch);
     }
 }
 

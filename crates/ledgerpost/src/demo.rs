@@ -91,6 +91,8 @@ Publish to it through another node:
   {} -d 'Hello again'
 Read its history:
   {}
+Chat in #{TOPIC} from an IRC client:
+  irssi -c {} -p {} -w {}
 See what a node and its neighbours owe each other:
   {}
 Cut a store off, publish without it, and bring it back:
@@ -101,6 +103,9 @@ Ctrl-C stops the network and deletes its data.",
         curl(reader, &format!("topics/{TOPIC}/events")),
         curl(writer, &messages),
         curl(reader, &messages),
+        reader.irc.ip(),
+        reader.irc.port(),
+        reader.token,
         curl(writer, "peers"),
     );
 }

@@ -33,6 +33,11 @@ pub struct Cursor {
 pub struct CursorError;
 
 impl Cursor {
+    /// A place in history's order, for a reader that has no cursor. Nothing before it counts as late.
+    pub fn at(topic: TopicId, through: Key) -> Self {
+        Self { topic, through, marks: [(NodeId([0; 32]), Stamp::MAX)].into_iter().collect() }
+    }
+
     /// The cursor as URL-safe text. Any node of the network accepts it.
     pub fn encode(&self) -> String {
         let mut bytes = codec::encode(&(FORMAT, self.through, &self.marks));

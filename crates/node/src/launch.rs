@@ -152,6 +152,10 @@ fn start_api(config: &Config, identity: &Identity, waker: &Arc<mio::Waker>) -> R
         traffic: Arc::clone(&traffic),
     };
     let port = gateway::start(&config.api, host).context("cannot start the API")?;
+    if let Some(irc) = &config.irc {
+        let address = port.open_irc(irc, &config.api, &config.home).context("cannot start IRC")?;
+        tracing::info!(%address, "serving IRC");
+    }
     Ok(Api { port, traffic })
 }
 

@@ -26,7 +26,8 @@ use serde::Serialize;
 use tokio::sync::Semaphore;
 
 pub use session::{Outcome, Session};
-pub use switch::Switch;
+pub use switch::{Delivery, Switch};
+pub use topics::topic;
 pub use users::{Profile, User, Users};
 
 use crate::{Config, Host, Traffic};

@@ -108,7 +108,7 @@ impl Session {
 
     pub fn request(&mut self, tag: Tag, request: Request<'_>) {
         let started = match request {
-            Request::Publish { topic, stamp, payload } => self.publish(tag, topic, stamp, payload),
+            Request::Publish { topic, stamp, payload } => self.publish(tag, topic, stamp, payload).map(drop),
             Request::History { topic, start, limit, partial } => {
                 self.history(tag, topic, start, limit as usize, partial)
             }
@@ -166,23 +166,25 @@ impl Session {
         self.ready.pop_front()
     }
 
-    fn publish(
+    /// [`Request::Publish`] for a caller that must know the message before it is acknowledged.
+    pub fn publish(
         &mut self,
         tag: Tag,
         name: &str,
         stamp: Option<wire::Stamp>,
         payload: &[u8],
-    ) -> Result<(), Refusal> {
+    ) -> Result<Key, Refusal> {
         let (topic, now) = self.admit_publish(name, payload)?;
         let (sent_at, salt) = match stamp {
             Some(stamp) => (clock::check(Stamp(stamp.sent_at))?, stamp.salt),
             None => (self.service.stamper.next(), 0),
         };
         let record = self.seal(&topic, sent_at, salt, payload)?;
-        let wait = Wait::Publish { tag, message: record.key(), key: None };
+        let message = record.key();
+        let wait = Wait::Publish { tag, message, key: None };
         let call = self.begin(now, REQUEST_COST + payload.len(), wait)?;
         self.outbox.push((call, Command::Publish(record)));
-        Ok(())
+        Ok(message)
     }
 
     fn publish_with_key(

@@ -30,6 +30,7 @@ pub struct Member {
     pub id: NodeId,
     pub roles: Vec<Role>,
     pub api: String,
+    pub irc: SocketAddr,
     pub token: String,
     pub pid: u32,
     pub config: PathBuf,

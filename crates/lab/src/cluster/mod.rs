@@ -120,15 +120,15 @@ impl Cluster {
                 );
                 let moved = manifest.nodes.iter().any(|member| !member.config.starts_with(&dir));
                 ensure!(!moved, "the cluster in {} was made in another folder", dir.display());
-                let ports =
-                    Claim::again(manifest.nodes.iter().map(|member| member.address.port()))?;
+                let ports_of = |member: &Member| [member.address.port(), member.irc.port()];
+                let ports = Claim::again(manifest.nodes.iter().flat_map(ports_of))?;
                 provision::update(&manifest, settings)?;
                 // Every store has its place already.
                 (ports, manifest, stores)
             }
             None => {
-                let (ports, numbers) = Claim::fresh(count)?;
-                let manifest = provision::create(&dir, shape, &numbers, settings)?;
+                let (ports, numbers) = Claim::fresh(count.saturating_mul(2))?;
+                let manifest = provision::create(&dir, shape, numbers.as_chunks().0, settings)?;
                 node::files::write_json(&dir.join(LAYOUT), &manifest)?;
                 (ports, manifest, shape.founding_stores())
             }

@@ -2,7 +2,7 @@
 //!
 //! Ports are taken in blocks, below the range that the system hands to outgoing connections. A
 //! cluster listens on the first port of each of its blocks, which tells other clusters to keep out
-//! and ends with its process. A node uses one number for both UDP and TCP.
+//! and ends with its process. A node uses one number for UDP and its API, and another for IRC.
 
 use std::collections::BTreeSet;
 use std::net::{Ipv4Addr, TcpListener, UdpSocket};
@@ -34,7 +34,7 @@ impl Claim {
         }
         ensure!(
             ports.len() == count,
-            "only {} loopback ports are free for {count} nodes",
+            "only {} loopback ports are free of the {count} needed",
             ports.len()
         );
         Ok((Self { _markers: markers }, ports))

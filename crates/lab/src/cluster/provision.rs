@@ -25,10 +25,11 @@ pub(super) fn charter(dir: &Path) -> Result<membership::Charter> {
 pub(super) fn create(
     dir: &Path,
     shape: &Shape,
-    ports: &[u16],
+    ports: &[[u16; 2]],
     settings: &[Setting],
 ) -> Result<Manifest> {
-    let address = |index: usize| SocketAddr::from((Ipv4Addr::LOCALHOST, ports[index]));
+    let address = |index: usize| SocketAddr::from((Ipv4Addr::LOCALHOST, ports[index][0]));
+    let irc = |index: usize| SocketAddr::from((Ipv4Addr::LOCALHOST, ports[index][1]));
     let mut mint = Mint::new("local", shape.seed, FOUNDERS);
     let (mut nodes, mut founding) = (Vec::new(), Vec::new());
     for (index, roles) in shape.roles().enumerate() {
@@ -48,6 +49,7 @@ pub(super) fn create(
             address: Some(address(index)),
             bootstrap: bootstrap.map(address).collect(),
             store: roles.contains(&Role::Store).then(<_>::default),
+            irc: Some(gateway::IrcConfig { listen: irc(index), ..<_>::default() }),
             impairment: Some(Impairment { blocked: Some(BLOCKED.into()), ..<_>::default() }),
             ..Config::default()
         };
@@ -69,6 +71,7 @@ pub(super) fn create(
             id: identity.id(),
             roles,
             api: format!("http://{}", address(index)),
+            irc: irc(index),
             token,
             pid: 0,
             config: home.join("node.toml"),

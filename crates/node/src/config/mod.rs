@@ -46,6 +46,8 @@ pub struct Config {
     /// `None` for a node that only relays.
     pub store: Option<StoreConfig>,
     pub api: gateway::Config,
+    /// `None` for a node without IRC.
+    pub irc: Option<gateway::IrcConfig>,
     pub impairment: Option<Impairment>,
 }
 
@@ -66,6 +68,7 @@ impl Default for Config {
             ledger: ledger::Config::default(),
             store: None,
             api: gateway::Config::default(),
+            irc: None,
             impairment: None,
         }
     }
@@ -202,6 +205,8 @@ impl Config {
             let share = (0.0..=100.0).contains(&loss_percent);
             require(share, "impairment.loss_percent must be 0 to 100")?;
         }
+        let patient = self.irc.as_ref().is_none_or(|irc| !irc.ping_after.is_zero());
+        require(patient, "irc.ping_after must be above zero")?;
         self.ledger.validate()
     }
 }

@@ -1,0 +1,152 @@
+//! The channels that a client is in. Each is one subscription.
+
+use std::collections::BTreeSet;
+
+use ::client::Refusal;
+use ::client::wire::{Request, Tag};
+use base::Key;
+
+use super::client::Client;
+use super::names::{CHANNEL_RULE, Channel};
+use super::output::{Batch, Label, Output};
+use super::{Post, numeric};
+use crate::service::Delivery;
+
+/// A user at the default rate can join this many at once.
+pub const MAX_CHANNELS: usize = 100;
+/// A message that was refused may never come back, so the oldest are forgotten past this.
+const MAX_OWN: usize = 16_384;
+
+#[derive(Default)]
+pub struct Channels {
+    /// In the order of their tags.
+    seats: Vec<Seat>,
+    /// What this connection sent and its subscriptions have not yet brought back. A keeper passes a
+    /// message on before it has three copies, so showing that would be a false acknowledgement.
+    own: BTreeSet<Key>,
+}
+
+struct Seat {
+    tag: Tag,
+    channel: Channel,
+    /// Where the answer to `JOIN` goes, until the subscription is live.
+    joining: Option<Batch>,
+}
+
+impl Client {
+    pub(super) fn join(&mut self, names: &str, label: Label, out: &mut Output) {
+        let batch = out.open_response(label);
+        out.within(batch, |out| match names {
+            "0" => {
+                let live = self.channels.joined().map(|channel| channel.name().to_owned());
+                live.collect::<Vec<_>>().iter().for_each(|name| self.part(name, &[], out));
+            }
+            _ => names.split(',').for_each(|name| self.join_one(name, batch, out)),
+        });
+        self.channels.close_if_done(batch, out);
+    }
+
+    fn join_one(&mut self, name: &str, batch: Batch, out: &mut Output) {
+        match Channel::parse(name) {
+            None => out.reply(numeric::NO_SUCH_CHANNEL, &[name, CHANNEL_RULE]),
+            Some(channel) if self.channels.position(&channel).is_some() => {}
+            Some(_) if self.channels.seats.len() == MAX_CHANNELS => {
+                out.reply(numeric::TOO_MANY_CHANNELS, &[name, "Leave another channel first"]);
+            }
+            Some(channel) => {
+                let tag = self.new_tag();
+                self.session.request(tag, Request::Subscribe { topic: channel.topic(), after: None });
+                self.channels.seats.push(Seat { tag, channel, joining: Some(batch) });
+            }
+        }
+    }
+
+    pub(super) fn part(&mut self, names: &str, reason: &[&str], out: &mut Output) {
+        for name in names.split(',') {
+            let Some(index) = Channel::parse(name).and_then(|it| self.channels.position(&it)) else {
+                out.reply(numeric::NOT_ON_CHANNEL, &[name, "You are not on that channel"]);
+                continue;
+            };
+            let Seat { tag, channel, .. } = self.channels.seats.remove(index);
+            self.session.request(tag, Request::Unsubscribe);
+            out.relay("PART", &[&[channel.name()], &reason[..reason.len().min(1)]].concat());
+        }
+    }
+}
+
+impl Channels {
+    pub fn joined(&self) -> impl Iterator<Item = &Channel> {
+        self.seats.iter().filter(|seat| seat.joining.is_none()).map(|seat| &seat.channel)
+    }
+
+    /// The joined channel that a client means by `name`.
+    pub fn find(&self, name: &str) -> Option<&Channel> {
+        self.joined().find(|channel| channel.name().eq_ignore_ascii_case(name))
+    }
+
+    pub fn is_joining(&self) -> bool {
+        self.seats.iter().any(|seat| seat.joining.is_some())
+    }
+
+    pub fn has(&self, tag: Tag) -> bool {
+        self.index(tag).is_some()
+    }
+
+    /// Keeps a message that this connection is publishing out of its live messages.
+    pub fn expect_own(&mut self, channel: &Channel, message: Key) {
+        if self.position(channel).is_some() && self.own.insert(message) && self.own.len() > MAX_OWN {
+            self.own.pop_first();
+        }
+    }
+
+    pub fn on_live(&mut self, tag: Tag, out: &mut Output) {
+        let Some(index) = self.index(tag) else { return };
+        let Seat { channel, joining, .. } = &mut self.seats[index];
+        let Some(batch) = joining.take() else { return };
+        out.within(batch, |out| {
+            out.relay("JOIN", &[channel.name()]);
+            self::names(channel.name(), true, out);
+        });
+        self.close_if_done(batch, out);
+    }
+
+    pub fn on_delivery(&mut self, tag: Tag, delivery: &Delivery, out: &mut Output) {
+        let Delivery { topic, message, .. } = delivery;
+        if !self.own.remove(&message.key) && self.has(tag) {
+            out.post(&Post::new(topic.name(), message, &out.node));
+        }
+    }
+
+    pub fn on_refused(&mut self, tag: Tag, refusal: &Refusal, out: &mut Output) {
+        let Some(index) = self.index(tag) else { return };
+        let Seat { channel, joining, .. } = self.seats.remove(index);
+        if let Some(batch) = joining {
+            out.within(batch, |out| out.refuse("JOIN", channel.name(), refusal));
+            self.close_if_done(batch, out);
+        } else {
+            out.send("KICK", &[channel.name(), &out.nick.clone(), &refusal.to_string()]);
+        }
+    }
+
+    fn close_if_done(&self, batch: Batch, out: &mut Output) {
+        if self.seats.iter().all(|seat| seat.joining != Some(batch)) {
+            out.close(batch);
+        }
+    }
+
+    fn index(&self, tag: Tag) -> Option<usize> {
+        self.seats.binary_search_by_key(&tag, |seat| seat.tag).ok()
+    }
+
+    fn position(&self, channel: &Channel) -> Option<usize> {
+        self.seats.iter().position(|seat| seat.channel == *channel)
+    }
+}
+
+/// No node knows who reads a topic, so a client sees only itself.
+pub fn names(channel: &str, joined: bool, out: &mut Output) {
+    if joined {
+        out.reply(numeric::NAMES_REPLY, &["=", channel, &out.nick.clone()]);
+    }
+    out.reply(numeric::END_OF_NAMES, &[channel, "End of NAMES list"]);
+}

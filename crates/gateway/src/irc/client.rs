@@ -1,0 +1,90 @@
+//! A client that has logged in.
+//!
+//! IRC clients expect each command to see the effect of those before it. Commands of one kind
+//! cannot affect each other, so they run together. Any other waits until they are answered.
+
+use std::collections::VecDeque;
+
+use ::client::wire::Tag;
+
+use super::channels::Channels;
+use super::history::Query;
+use super::input::Command;
+use super::output::Output;
+use super::publish::Publish;
+use super::{Goodbye, info};
+use crate::service::{Outcome, Session};
+
+/// Enough for 5,000 messages a second at 200 ms each.
+const MAX_PUBLISHES: usize = 1024;
+const MAX_QUERIES: usize = 4;
+
+pub struct Client {
+    pub session: Session,
+    pub(super) channels: Channels,
+    /// Unanswered, in the order of their commands and so of their tags.
+    pub(super) publishes: VecDeque<Publish>,
+    pub(super) queries: VecDeque<Query>,
+    last_tag: Tag,
+}
+
+impl Client {
+    pub fn new(session: Session) -> Self {
+        let (channels, publishes, queries, last_tag) = Default::default();
+        Self { session, channels, publishes, queries, last_tag }
+    }
+
+    pub fn is_idle(&self) -> bool {
+        self.publishes.is_empty() && self.queries.is_empty() && !self.channels.is_joining()
+    }
+
+    pub fn may_start(&self, verb: &str) -> bool {
+        let may_join_in = match verb {
+            "PRIVMSG" | "NOTICE" => (1..MAX_PUBLISHES).contains(&self.publishes.len()),
+            "CHATHISTORY" => (1..MAX_QUERIES).contains(&self.queries.len()),
+            "JOIN" => self.channels.is_joining(),
+            // Typing notices and keep-alives change nothing.
+            "TAGMSG" | "PONG" => true,
+            _ => false,
+        };
+        may_join_in || self.is_idle()
+    }
+
+    pub fn obey(&mut self, command: &Command, out: &mut Output) -> Result<(), Goodbye> {
+        let label = out.label(command);
+        match (&*command.verb, &command.params[..]) {
+            (verb, _) if let Some(flaw) = command.flaw => {
+                out.respond(label, |out| out.reject(verb, flaw));
+            }
+            ("PRIVMSG", params) => self.publish("PRIVMSG", params, label, out),
+            ("NOTICE", params) => self.publish("NOTICE", params, label, out),
+            ("CHATHISTORY", params) => self.query(params, label, out),
+            ("JOIN", [names, ..]) => self.join(names, label, out),
+            ("PART", [names, reason @ ..]) => out.respond(label, |out| self.part(names, reason, out)),
+            ("QUIT", _) => return Err("Quit".into()),
+            (verb, params) => out.respond(label, |out| info::answer(verb, params, &self.channels, out)),
+        }
+        Ok(())
+    }
+
+    pub fn on_outcome(&mut self, tag: Tag, outcome: Outcome, out: &mut Output) {
+        match outcome {
+            Outcome::Event(delivery) => self.channels.on_delivery(tag, &delivery, out),
+            Outcome::Subscribed(_) => self.channels.on_live(tag, out),
+            Outcome::Published(_) => self.on_published(tag, Ok(()), out),
+            Outcome::Page(_, page) => self.on_page(tag, Ok(*page), out),
+            Outcome::Refused(refusal) if self.channels.has(tag) => {
+                self.channels.on_refused(tag, &refusal, out);
+            }
+            Outcome::Refused(refusal) if self.queries.is_empty() => {
+                self.on_published(tag, Err(refusal), out);
+            }
+            Outcome::Refused(refusal) => self.on_page(tag, Err(refusal), out),
+        }
+    }
+
+    pub(super) fn new_tag(&mut self) -> Tag {
+        self.last_tag += 1;
+        self.last_tag
+    }
+}

@@ -1,0 +1,146 @@
+//! A connection until it has logged in. The password is the user's token.
+
+use std::sync::Arc;
+
+use base64::prelude::{BASE64_STANDARD, Engine};
+
+use super::caps::{self, Cap};
+use super::input::Command;
+use super::output::Output;
+use super::{Goodbye, info, numeric};
+use crate::service::{Service, Session, User};
+
+/// A piece of a SASL response. One of just this length is followed by another.
+const SASL_PIECE: usize = 400;
+const MAX_SASL: usize = 4 * SASL_PIECE;
+const MAX_FAILURES: u32 = 3;
+/// A login takes about ten.
+const MAX_COMMANDS: u32 = 100;
+const NO_TOKEN: &str = "Log in with your token, as the SASL PLAIN password or the server password";
+
+pub struct Guest {
+    service: Arc<Service>,
+    negotiating: bool,
+    sent_nick: bool,
+    sent_user: bool,
+    password: Option<String>,
+    /// The response so far, during a SASL exchange.
+    sasl: Option<String>,
+    account: Option<Arc<User>>,
+    failures: u32,
+    commands: u32,
+}
+
+impl Guest {
+    pub fn new(service: Arc<Service>) -> Self {
+        Self {
+            service,
+            negotiating: false,
+            sent_nick: false,
+            sent_user: false,
+            password: None,
+            sasl: None,
+            account: None,
+            failures: 0,
+            commands: 0,
+        }
+    }
+
+    /// Returns a session once the login is complete.
+    pub fn obey(&mut self, command: &Command, out: &mut Output) -> Result<Option<Session>, Goodbye> {
+        self.commands += 1;
+        if self.commands > MAX_COMMANDS {
+            return Err(NO_TOKEN.into());
+        }
+        match (&*command.verb, &command.params[..]) {
+            // An old client's real name may be in any encoding, and is not used.
+            ("USER", [_, _, _, ..]) if command.flaw.is_some() => self.sent_user = true,
+            (verb, _) if let Some(flaw) = command.flaw => out.reject(verb, flaw),
+            ("CAP", params) => {
+                let is = |name| params.first().is_some_and(|it| it.eq_ignore_ascii_case(name));
+                self.negotiating = (self.negotiating || is("LS") || is("REQ")) && !is("END");
+                caps::negotiate(out, params);
+            }
+            ("AUTHENTICATE", [piece, ..]) => self.authenticate(piece, out)?,
+            ("PASS", [password, ..]) => self.password = Some((*password).into()),
+            ("NICK", [] | [""]) => out.reply(numeric::NO_NICKNAME_GIVEN, &["No nickname given"]),
+            ("NICK", _) => self.sent_nick = true,
+            ("USER", [_, _, _, name, ..]) if !name.is_empty() => self.sent_user = true,
+            (verb @ ("AUTHENTICATE" | "PASS" | "USER"), _) => out.too_few_params(verb),
+            ("PING", params) => info::pong(out, params),
+            ("PONG", _) => {}
+            ("QUIT", _) => return Err("Quit".into()),
+            _ => out.reply(numeric::NOT_REGISTERED, &["You have not registered"]),
+        }
+        let complete = self.sent_nick && self.sent_user && !self.negotiating;
+        complete.then(|| self.register(out)).transpose()
+    }
+
+    fn register(&mut self, out: &mut Output) -> Result<Session, Goodbye> {
+        if self.sasl.is_some() {
+            out.reply(numeric::SASL_ABORTED, &["SASL authentication aborted"]);
+        }
+        let user = match (self.account.take(), &self.password) {
+            (Some(user), _) => Ok(user),
+            (None, Some(password)) => self.service.authenticate(password).map_err(|it| it.message),
+            (None, None) => Err(NO_TOKEN.into()),
+        };
+        let user = user.inspect_err(|cause| out.reply(numeric::PASSWORD_MISMATCH, &[cause]))?;
+        out.nick.clone_from(&user.name);
+        let session = Session::open(self.service.clone(), user)?;
+        info::welcome(out);
+        Ok(session)
+    }
+
+    fn authenticate(&mut self, piece: &str, out: &mut Output) -> Result<(), Goodbye> {
+        let (code, cause) = match self.sasl.take() {
+            _ if self.account.is_some() => (numeric::SASL_ALREADY, "You are logged in".into()),
+            _ if !out.caps.has(Cap::Sasl) => (numeric::SASL_FAIL, "Request sasl first".into()),
+            _ if piece == "*" => (numeric::SASL_ABORTED, "SASL authentication aborted".into()),
+            None if piece.eq_ignore_ascii_case("PLAIN") => {
+                self.sasl = Some(String::new());
+                out.send_bare("AUTHENTICATE +");
+                return Ok(());
+            }
+            None => {
+                // Clients try one mechanism after another, which is no failure.
+                out.reply(numeric::SASL_MECHANISMS, &["PLAIN", "are available SASL mechanisms"]);
+                out.reply(numeric::SASL_FAIL, &["Use PLAIN"]);
+                return Ok(());
+            }
+            Some(start) if piece.len() > SASL_PIECE || start.len() >= MAX_SASL => {
+                (numeric::SASL_TOO_LONG, "SASL message too long".into())
+            }
+            Some(start) if piece.len() == SASL_PIECE => {
+                self.sasl = Some(start + piece);
+                return Ok(());
+            }
+            Some(start) => match self.check(&(start + if piece == "+" { "" } else { piece })) {
+                Ok(user) => {
+                    out.nick.clone_from(&user.name);
+                    out.reply(numeric::LOGGED_IN, &[&out.source(), &user.name, "You are logged in"]);
+                    out.reply(numeric::SASL_SUCCESS, &["SASL authentication successful"]);
+                    self.account = Some(user);
+                    return Ok(());
+                }
+                Err(cause) => (numeric::SASL_FAIL, cause),
+            },
+        };
+        out.reply(code, &[&cause]);
+        self.failures += 1;
+        if self.failures == MAX_FAILURES { Err("Too many failed logins".into()) } else { Ok(()) }
+    }
+
+    fn check(&self, response: &str) -> Result<Arc<User>, String> {
+        let bytes = BASE64_STANDARD.decode(response).unwrap_or_default();
+        let fields: Vec<_> = str::from_utf8(&bytes).unwrap_or_default().split('\0').collect();
+        let [role, name, token] = fields[..] else {
+            return Err("Expected a PLAIN response in base64".into());
+        };
+        let user = self.service.authenticate(token).map_err(|refusal| refusal.message)?;
+        if [role, name].iter().all(|it| it.is_empty() || it.eq_ignore_ascii_case(&user.name)) {
+            return Ok(user);
+        }
+        Err(format!("This token belongs to {}; log in with that name", user.name))
+    }
+}

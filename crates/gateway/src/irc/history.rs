@@ -1,0 +1,238 @@
+//! `CHATHISTORY`. Every form is one or more scans of a range of keys, which run together.
+
+use std::collections::BTreeMap;
+use std::ops::Bound::{self, Excluded, Included};
+use std::ops::RangeBounds;
+use std::time::Duration;
+
+use ::client::wire::{Request, Start, Tag};
+use ::client::{Code, Refusal};
+use base::{Key, NodeId};
+use mesh::{Cursor, Page};
+
+use super::client::Client;
+use super::names::{self, CHANNEL_RULE, Channel};
+use super::output::{Label, Output};
+use super::Post;
+use crate::service::{Session, topic};
+
+pub const MAX_MESSAGES: usize = 200;
+/// Clients take a short answer for the end of history, so a short page is followed by more.
+const MAX_PAGES: u32 = 16;
+const VERB: &str = "CHATHISTORY";
+const USAGE: &str = "Expected a subcommand, a channel, msgid=ID or timestamp=TIME, and a limit";
+
+pub struct Query {
+    label: Label,
+    subcommand: String,
+    subject: Subject,
+    scans: Vec<Scan>,
+}
+
+enum Subject {
+    Messages(Channel),
+    /// The joined channels whose latest message lies in this window.
+    Targets(Window),
+}
+
+/// Up to `limit` messages between two bounds.
+#[derive(Clone, Copy)]
+struct Window {
+    after: Key,
+    before: Bound<Key>,
+    /// Whether the messages are the oldest of the range, not the newest.
+    forwards: bool,
+    limit: usize,
+}
+
+struct Scan {
+    tag: Tag,
+    channel: Channel,
+    window: Window,
+    found: BTreeMap<Key, Post>,
+    pages: u32,
+    result: Option<Result<(), Refusal>>,
+}
+
+/// The keys that a reference covers: one for a message, a millisecond's worth for a time.
+#[derive(Clone, Copy)]
+struct Point {
+    first: Key,
+    last: Key,
+}
+
+impl Point {
+    const START: Self = Self { first: Key::MIN, last: Key::MIN };
+    const END: Self = Self { first: Key::MAX, last: Key::MAX };
+
+    fn parse(text: &str) -> Option<Self> {
+        match text.split_once('=')? {
+            ("msgid", id) => names::parse_msgid(id).map(|key| Self { first: key, last: key }),
+            ("timestamp", time) => names::parse_time(time).map(|at| Self {
+                first: Key::first_at(at),
+                last: Key { sent_at: at + Duration::from_micros(999), ..Key::MAX },
+            }),
+            _ => None,
+        }
+    }
+
+    /// The first `limit` messages on the way from this point to `end`, without either.
+    fn towards(self, end: Self, limit: usize) -> Window {
+        let forwards = self.first <= end.first;
+        let (older, newer) = if forwards { (self, end) } else { (end, self) };
+        Window { after: older.last, before: Excluded(newer.first), forwards, limit }
+    }
+}
+
+impl Window {
+    /// `params` are those after the target.
+    fn parse(subcommand: &str, params: &[&str]) -> Option<Vec<Self>> {
+        let (limit, points) = params.split_last()?;
+        let limit = limit.parse::<usize>().ok().filter(|&limit| limit > 0)?.min(MAX_MESSAGES);
+        let (start, end) = match (subcommand, points) {
+            ("LATEST", ["*"]) => (Point::END, Point::START),
+            ("LATEST", [since]) => (Point::END, Point::parse(since)?),
+            ("BEFORE", [point]) => (Point::parse(point)?, Point::START),
+            ("AFTER", [point]) => (Point::parse(point)?, Point::END),
+            ("BETWEEN" | "TARGETS", [start, end]) => (Point::parse(start)?, Point::parse(end)?),
+            ("AROUND", [point]) => {
+                let point = Point::parse(point)?;
+                let older = point.towards(Point::START, limit.div_ceil(2));
+                let older = Self { before: Included(point.last), ..older };
+                return Some(vec![older, point.towards(Point::END, limit / 2)]);
+            }
+            _ => return None,
+        };
+        Some(vec![start.towards(end, limit)])
+    }
+
+    fn contains(&self, key: &Key) -> bool {
+        (Excluded(self.after), self.before).contains(key)
+    }
+
+    fn start(&self) -> Key {
+        match self.before {
+            Included(key) | Excluded(key) if !self.forwards => key,
+            _ => self.after,
+        }
+    }
+}
+
+impl Client {
+    pub(super) fn query(&mut self, params: &[&str], label: Label, out: &mut Output) {
+        let subcommand = params.first().unwrap_or(&"*").to_ascii_uppercase();
+        let skipped = if subcommand == "TARGETS" { 1 } else { 2 };
+        let Some(windows) = params.get(skipped..).and_then(|it| Window::parse(&subcommand, it))
+        else {
+            return out.respond(label, |out| out.fail(VERB, "INVALID_PARAMS", &[&subcommand, USAGE]));
+        };
+        let (subject, plan): (_, Vec<_>) = if subcommand == "TARGETS" {
+            let latest = |channel: &Channel| (channel.clone(), Point::END.towards(Point::START, 1));
+            (Subject::Targets(windows[0]), self.channels.joined().map(latest).collect())
+        } else if let Some(channel) = Channel::parse(params[1]) {
+            let plan = windows.into_iter().map(|window| (channel.clone(), window)).collect();
+            (Subject::Messages(channel), plan)
+        } else {
+            let details = [&subcommand, params[1], CHANNEL_RULE];
+            return out.respond(label, |out| out.fail(VERB, "INVALID_TARGET", &details));
+        };
+        let start = |(channel, window)| Scan::start(self.new_tag(), channel, window, &mut self.session);
+        let scans = plan.into_iter().filter(|(_, window)| window.limit > 0).map(start).collect();
+        self.queries.push_back(Query { label, subcommand, subject, scans });
+        self.answer_queries(out);
+    }
+
+    pub(super) fn on_page(&mut self, tag: Tag, page: Result<Page, Refusal>, out: &mut Output) {
+        let mut scans = self.queries.iter_mut().flat_map(|query| &mut query.scans);
+        let Some(scan) = scans.find(|scan| scan.tag == tag) else { return };
+        match page.map(|page| scan.take(page, &out.node)) {
+            Ok(None) => scan.result = Some(Ok(())),
+            Ok(Some(cursor)) => scan.read(&cursor, &mut self.session),
+            Err(refusal) => scan.result = Some(Err(refusal)),
+        }
+        self.answer_queries(out);
+    }
+
+    fn answer_queries(&mut self, out: &mut Output) {
+        let is_done = |query: &mut Query| query.scans.iter().all(|scan| scan.result.is_some());
+        while let Some(query) = self.queries.pop_front_if(is_done) {
+            query.answer(out);
+        }
+    }
+}
+
+impl Scan {
+    fn start(tag: Tag, channel: Channel, window: Window, session: &mut Session) -> Self {
+        let topic = topic(channel.topic()).expect("a channel's name is a valid topic");
+        let mut scan = Self { tag, channel, window, found: BTreeMap::new(), pages: 0, result: None };
+        scan.read(&Cursor::at(topic.id(), window.start()), session);
+        scan
+    }
+
+    fn read(&mut self, cursor: &Cursor, session: &mut Session) {
+        self.pages += 1;
+        if self.pages > MAX_PAGES {
+            let refusal = Refusal::new(Code::Unavailable, "this took too many reads; ask for less");
+            return session.refuse(self.tag, refusal);
+        }
+        let cursor = cursor.encode();
+        let room = (self.window.limit - self.found.len()) as u32;
+        // A page before a cursor includes the message at it, which may be outside the window.
+        let (start, limit) = match self.window.forwards {
+            true => (Start::After(&cursor), room),
+            false => (Start::Before(&cursor), room + 1),
+        };
+        let topic = self.channel.topic();
+        session.request(self.tag, Request::History { topic, start, limit, partial: false });
+    }
+
+    /// Returns where to read on, unless the scan is complete.
+    fn take(&mut self, mut page: Page, here: &NodeId) -> Option<Cursor> {
+        let Self { window, found, channel, .. } = self;
+        if !window.forwards {
+            page.messages.reverse();
+        }
+        let wanted = page.messages.iter().filter(|message| window.contains(&message.key));
+        for message in wanted.take(window.limit - found.len()) {
+            found.insert(message.key, Post::new(channel.topic(), message, here));
+        }
+        let past_the_end = page.messages.last().is_some_and(|last| match window.forwards {
+            true => !(Bound::Unbounded, window.before).contains(&last.key),
+            false => last.key <= window.after,
+        });
+        let next = if window.forwards { Some(page.newer) } else { page.older };
+        next.filter(|_| page.more && !past_the_end && found.len() < window.limit)
+    }
+}
+
+impl Query {
+    fn answer(self, out: &mut Output) {
+        let Self { label, subcommand, subject, scans } = self;
+        for Scan { channel, result, .. } in &scans {
+            if let Some(Err(refusal)) = result {
+                let details = [&subcommand, channel.name(), &refusal.to_string()];
+                return out.respond(label, |out| out.fail(VERB, "MESSAGE_ERROR", &details));
+            }
+        }
+        let batch = match &subject {
+            Subject::Messages(channel) => out.open(label, &["chathistory", channel.name()]),
+            Subject::Targets(_) => out.open(label, &["draft/chathistory-targets"]),
+        };
+        out.within(batch, |out| match subject {
+            Subject::Messages(_) => {
+                scans.iter().flat_map(|scan| scan.found.values()).for_each(|post| out.post(post));
+            }
+            Subject::Targets(window) => list_targets(&scans, window, out),
+        });
+        out.close(batch);
+    }
+}
+
+fn list_targets(scans: &[Scan], window: Window, out: &mut Output) {
+    let latest = scans.iter().flat_map(|scan| scan.found.keys().map(|key| (key, &scan.channel)));
+    let targets: BTreeMap<_, _> = latest.filter(|(key, _)| window.contains(key)).collect();
+    let skipped = if window.forwards { 0 } else { targets.len().saturating_sub(window.limit) };
+    for (key, channel) in targets.into_iter().skip(skipped).take(window.limit) {
+        out.send(VERB, &["TARGETS", channel.name(), &names::time(key.sent_at)]);
+    }
+}

@@ -1,0 +1,108 @@
+//! Commands that need nothing from the network. Clients send most of them unasked.
+
+use super::channels::{self, Channels, MAX_CHANNELS};
+use super::history::MAX_MESSAGES;
+use super::names::{self, MAX_CHANNEL, MAX_NICK};
+use super::output::Output;
+use super::{caps, numeric};
+
+const VERSION: &str = concat!("ledgerpost-", env!("CARGO_PKG_VERSION"));
+const MOTD: [&str; 3] = [
+    "Channels are shared by the whole network. Anyone who knows a channel's name can read it.",
+    "Nobody sees who is in a channel. A nick like ada|1f2e3d4c is ada of node 1f2e3d4c.",
+    "To read what you missed: /quote CHATHISTORY LATEST #channel * 50",
+];
+
+pub fn welcome(out: &mut Output) {
+    let server = out.server.clone();
+    out.reply(numeric::WELCOME, &[&format!("Welcome to Ledgerpost, {}", out.nick)]);
+    out.reply(numeric::YOUR_HOST, &[&format!("Your host is {server}, running {VERSION}")]);
+    out.reply(numeric::CREATED, &[&format!("This is node {}", out.node)]);
+    out.reply(numeric::MY_INFO, &[&server, VERSION, "i", "t"]);
+    let support = format!(
+        "CASEMAPPING=ascii CHANLIMIT=#:{MAX_CHANNELS} CHANMODES=,,,t CHANNELLEN={MAX_CHANNEL} \
+         CHANTYPES=# CHATHISTORY={MAX_MESSAGES} CLIENTTAGDENY=* MSGREFTYPES=msgid,timestamp \
+         NETWORK=Ledgerpost NICKLEN={MAX_NICK} PREFIX= TARGMAX=JOIN:,PART:,PRIVMSG:1,NOTICE:1 \
+         UTF8ONLY"
+    );
+    let tokens: Vec<_> = support.split(' ').chain(["are supported by this server"]).collect();
+    out.reply(numeric::I_SUPPORT, &tokens);
+    motd(out);
+}
+
+pub fn pong(out: &mut Output, params: &[&str]) {
+    match params.first() {
+        Some(token) => out.send("PONG", &[&out.server.clone(), token]),
+        None => out.reply(numeric::NO_ORIGIN, &["No origin specified"]),
+    }
+}
+
+pub fn answer(verb: &str, params: &[&str], channels: &Channels, out: &mut Output) {
+    let nick = out.nick.clone();
+    match (verb, params) {
+        ("PING", _) => pong(out, params),
+        ("PONG" | "TAGMSG", _) => {}
+        ("CAP", _) => caps::negotiate(out, params),
+        ("MOTD", _) => motd(out),
+        ("NICK", [wanted, ..]) if *wanted == nick => {}
+        ("NICK", _) => out.reply(numeric::NO_NICK_CHANGE, &["Your nick is your user's name"]),
+        ("PASS" | "USER", _) => out.reply(numeric::ALREADY_REGISTERED, &["You are logged in"]),
+        ("AUTHENTICATE", _) => out.reply(numeric::SASL_ALREADY, &["You are logged in"]),
+        ("AWAY", [] | [""]) => out.reply(numeric::UNAWAY, &["You are back"]),
+        ("AWAY", _) => out.reply(numeric::NOW_AWAY, &["You are away, though nobody is told"]),
+        ("NAMES", []) => channels::names("*", false, out),
+        ("NAMES", [name, ..]) => channels::names(name, channels.find(name).is_some(), out),
+        ("LIST", _) => {
+            channels.joined().for_each(|it| out.reply(numeric::LIST, &[it.name(), "1", ""]));
+            out.reply(numeric::LIST_END, &["Only channels that you are in can be listed"]);
+        }
+        ("WHO", [mask, ..]) => who(mask, channels, out),
+        ("WHOIS", [.., target]) => whois(target, out),
+        ("MODE", [target, modes @ ..]) => mode(target, modes, out),
+        ("TOPIC", [name]) => out.reply(numeric::NO_TOPIC, &[name, "No topic is set"]),
+        ("TOPIC" | "KICK", [name, _, ..]) => no_operators(name, out),
+        ("JOIN" | "PART" | "WHO" | "WHOIS" | "MODE" | "TOPIC" | "KICK", _) => out.too_few_params(verb),
+        _ => out.reply(numeric::UNKNOWN_COMMAND, &[verb, "Unknown command"]),
+    }
+}
+
+fn motd(out: &mut Output) {
+    out.reply(numeric::MOTD_START, &["- Message of the day -"]);
+    MOTD.iter().for_each(|line| out.reply(numeric::MOTD, &[&format!("- {line}")]));
+    out.reply(numeric::END_OF_MOTD, &["End of MOTD"]);
+}
+
+fn who(mask: &str, channels: &Channels, out: &mut Output) {
+    let (nick, host, server) = (out.nick.clone(), names::host(&out.node), out.server.clone());
+    let channel = channels.find(mask).map(|channel| channel.name());
+    if let Some(channel) = channel.or(mask.eq_ignore_ascii_case(&nick).then_some("*")) {
+        let row = [channel, &nick, &host, &server, &nick, "H", &format!("0 {nick}")];
+        out.reply(numeric::WHO_REPLY, &row);
+    }
+    out.reply(numeric::END_OF_WHO, &[mask, "End of WHO list"]);
+}
+
+fn whois(target: &str, out: &mut Output) {
+    let nick = out.nick.clone();
+    if target.eq_ignore_ascii_case(&nick) {
+        out.reply(numeric::WHOIS_USER, &[&nick, &nick, &names::host(&out.node), "*", &nick]);
+    } else {
+        out.reply(numeric::NO_SUCH_NICK, &[target, "Other users cannot be looked up"]);
+    }
+    out.reply(numeric::END_OF_WHOIS, &[target, "End of WHOIS list"]);
+}
+
+/// Every user is invisible, and nobody can set a channel's topic.
+fn mode(target: &str, modes: &[&str], out: &mut Output) {
+    match (target.starts_with('#'), modes) {
+        (true, []) => out.reply(numeric::CHANNEL_MODE_IS, &[target, "+t"]),
+        (true, ["b" | "+b"]) => out.reply(numeric::END_OF_BAN_LIST, &[target, "End of ban list"]),
+        (true, _) => no_operators(target, out),
+        (false, [] | ["+i"]) => out.reply(numeric::USER_MODE_IS, &["+i"]),
+        (false, _) => out.reply(numeric::UNKNOWN_USER_MODE, &["Modes cannot be changed"]),
+    }
+}
+
+fn no_operators(channel: &str, out: &mut Output) {
+    out.reply(numeric::OPERATOR_NEEDED, &[channel, "Channels have no operators, topics or modes"]);
+}

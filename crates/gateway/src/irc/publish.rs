@@ -1,0 +1,71 @@
+//! `PRIVMSG` and `NOTICE`. The echo is the acknowledgement, so it waits for three copies.
+
+use ::client::Refusal;
+use ::client::wire::Tag;
+use base::Message;
+
+use super::caps::Cap;
+use super::client::Client;
+use super::names::{CHANNEL_RULE, Channel};
+use super::output::{Label, Output};
+use super::{Post, numeric, post};
+use crate::service::invalid;
+
+const NO_DIRECT_MESSAGES: &str = "Only channels carry messages; share one with a secret name";
+
+pub struct Publish {
+    tag: Tag,
+    verb: &'static str,
+    label: Label,
+    channel: Channel,
+    echo: Option<Post>,
+    result: Option<Result<(), Refusal>>,
+}
+
+impl Client {
+    pub(super) fn publish(&mut self, verb: &'static str, params: &[&str], label: Label, out: &mut Output) {
+        let (code, details): (_, &[&str]) = match *params {
+            [] => (numeric::NO_RECIPIENT, &["No recipient given"]),
+            [_] | [_, "", ..] => (numeric::NO_TEXT_TO_SEND, &["No text to send"]),
+            [target, text, ..] => match Channel::parse(target) {
+                Some(channel) => return self.send(verb, channel, text, label, out),
+                None if target.starts_with('#') => (numeric::NO_SUCH_CHANNEL, &[target, CHANNEL_RULE]),
+                None => (numeric::NO_SUCH_NICK, &[target, NO_DIRECT_MESSAGES]),
+            },
+        };
+        // Programs send notices, and could answer an error with another for ever.
+        out.respond(label, |out| (verb != "NOTICE").then(|| out.reply(code, details)));
+    }
+
+    fn send(&mut self, verb: &'static str, channel: Channel, text: &str, label: Label, out: &Output) {
+        let tag = self.new_tag();
+        let payload = post::payload(text).ok_or_else(|| invalid("the only CTCP is ACTION"));
+        let started = payload.and_then(|payload| {
+            let key = self.session.publish(tag, channel.topic(), None, payload.as_bytes())?;
+            self.channels.expect_own(&channel, key);
+            Ok(out.caps.has(Cap::EchoMessage).then(|| {
+                let (origin, sender) = (out.node, out.nick.clone());
+                let message = Message { key, origin, sender, payload: payload.into() };
+                Post::new(channel.topic(), &message, &out.node)
+            }))
+        });
+        let echo = started.unwrap_or_else(|refusal| {
+            self.session.refuse(tag, refusal);
+            None
+        });
+        self.publishes.push_back(Publish { tag, verb, label, channel, echo, result: None });
+    }
+
+    /// Answers in the order of the commands, which is also the order of history.
+    pub(super) fn on_published(&mut self, tag: Tag, result: Result<(), Refusal>, out: &mut Output) {
+        let Ok(index) = self.publishes.binary_search_by_key(&tag, |it| it.tag) else { return };
+        self.publishes[index].result = Some(result);
+        while let Some(done) = self.publishes.pop_front_if(|it| it.result.is_some()) {
+            out.respond(done.label, |out| match (done.result, done.echo) {
+                (Some(Err(refusal)), _) => out.refuse(done.verb, done.channel.name(), &refusal),
+                (_, Some(echo)) => out.post(&echo),
+                (_, None) => {}
+            });
+        }
+    }
+}
