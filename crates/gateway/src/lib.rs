@@ -35,11 +35,8 @@ pub fn start(config: &Config, host: Host) -> anyhow::Result<Port> {
     let listener = Listener::bind(config.listen, config, &host.home).context("api.listen")?;
     let service = Arc::new(Service::open(config, host)?);
     let workers = Arc::new(Workers::start(config.threads)?);
-    let port = Port {
-        service: service.clone(),
-        workers: workers.clone(),
-        address: listener.address()?,
-    };
+    let port =
+        Port { service: service.clone(), workers: workers.clone(), address: listener.address()? };
     workers.spawn(service.clone().run());
     let router = http::router(service);
     listener.serve(&workers, move |stream, seat| http::serve(router.clone(), stream, seat))?;

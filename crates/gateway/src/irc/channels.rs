@@ -55,7 +55,8 @@ impl Client {
             }
             Some(channel) => {
                 let tag = self.new_tag();
-                self.session.request(tag, Request::Subscribe { topic: channel.topic(), after: None });
+                self.session
+                    .request(tag, Request::Subscribe { topic: channel.topic(), after: None });
                 self.channels.seats.push(Seat { tag, channel, joining: Some(batch) });
             }
         }
@@ -63,7 +64,8 @@ impl Client {
 
     pub(super) fn part(&mut self, names: &str, reason: &[&str], out: &mut Output) {
         for name in names.split(',') {
-            let Some(index) = Channel::parse(name).and_then(|it| self.channels.position(&it)) else {
+            let Some(index) = Channel::parse(name).and_then(|it| self.channels.position(&it))
+            else {
                 out.reply(numeric::NOT_ON_CHANNEL, &[name, "You are not on that channel"]);
                 continue;
             };
@@ -94,7 +96,8 @@ impl Channels {
 
     /// Keeps a message that this connection is publishing out of its live messages.
     pub fn expect_own(&mut self, channel: &Channel, message: Key) {
-        if self.position(channel).is_some() && self.own.insert(message) && self.own.len() > MAX_OWN {
+        if self.position(channel).is_some() && self.own.insert(message) && self.own.len() > MAX_OWN
+        {
             self.own.pop_first();
         }
     }

@@ -60,9 +60,13 @@ impl Client {
             ("NOTICE", params) => self.publish("NOTICE", params, label, out),
             ("CHATHISTORY", params) => self.query(params, label, out),
             ("JOIN", [names, ..]) => self.join(names, label, out),
-            ("PART", [names, reason @ ..]) => out.respond(label, |out| self.part(names, reason, out)),
+            ("PART", [names, reason @ ..]) => {
+                out.respond(label, |out| self.part(names, reason, out))
+            }
             ("QUIT", _) => return Err("Quit".into()),
-            (verb, params) => out.respond(label, |out| info::answer(verb, params, &self.channels, out)),
+            (verb, params) => {
+                out.respond(label, |out| info::answer(verb, params, &self.channels, out))
+            }
         }
         Ok(())
     }

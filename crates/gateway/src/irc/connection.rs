@@ -23,7 +23,8 @@ const CLOSE_TIMEOUT: Duration = Duration::from_secs(2);
 const FULL_OUTPUT: usize = 64 << 10;
 
 pub async fn serve(service: Arc<Service>, ping_after: Duration, stream: Stream, _seat: Seat) {
-    let mut connection = Connection { stream, input: Input::default(), out: Output::new(service.id) };
+    let mut connection =
+        Connection { stream, input: Input::default(), out: Output::new(service.id) };
     let Err(Goodbye(reason)) = connection.run(Guest::new(service), ping_after).await;
     tracing::debug!(user = connection.out.nick, reason, "an IRC client left");
     // A client that is gone, or still not reading, cannot be told.

@@ -47,7 +47,11 @@ impl Guest {
     }
 
     /// Returns a session once the login is complete.
-    pub fn obey(&mut self, command: &Command, out: &mut Output) -> Result<Option<Session>, Goodbye> {
+    pub fn obey(
+        &mut self,
+        command: &Command,
+        out: &mut Output,
+    ) -> Result<Option<Session>, Goodbye> {
         self.commands += 1;
         if self.commands > MAX_COMMANDS {
             return Err(NO_TOKEN.into());
@@ -118,7 +122,10 @@ impl Guest {
             Some(start) => match self.check(&(start + if piece == "+" { "" } else { piece })) {
                 Ok(user) => {
                     out.nick.clone_from(&user.name);
-                    out.reply(numeric::LOGGED_IN, &[&out.source(), &user.name, "You are logged in"]);
+                    out.reply(
+                        numeric::LOGGED_IN,
+                        &[&out.source(), &user.name, "You are logged in"],
+                    );
                     out.reply(numeric::SASL_SUCCESS, &["SASL authentication successful"]);
                     self.account = Some(user);
                     return Ok(());

@@ -10,10 +10,10 @@ use ::client::{Code, Refusal};
 use base::{Key, NodeId};
 use mesh::{Cursor, Page};
 
+use super::Post;
 use super::client::Client;
 use super::names::{self, CHANNEL_RULE, Channel};
 use super::output::{Label, Output};
-use super::Post;
 use crate::service::{Session, topic};
 
 pub const MAX_MESSAGES: usize = 200;
@@ -124,7 +124,8 @@ impl Client {
         let skipped = if subcommand == "TARGETS" { 1 } else { 2 };
         let Some(windows) = params.get(skipped..).and_then(|it| Window::parse(&subcommand, it))
         else {
-            return out.respond(label, |out| out.fail(VERB, "INVALID_PARAMS", &[&subcommand, USAGE]));
+            return out
+                .respond(label, |out| out.fail(VERB, "INVALID_PARAMS", &[&subcommand, USAGE]));
         };
         let (subject, plan): (_, Vec<_>) = if subcommand == "TARGETS" {
             let latest = |channel: &Channel| (channel.clone(), Point::END.towards(Point::START, 1));
@@ -136,7 +137,8 @@ impl Client {
             let details = [&subcommand, params[1], CHANNEL_RULE];
             return out.respond(label, |out| out.fail(VERB, "INVALID_TARGET", &details));
         };
-        let start = |(channel, window)| Scan::start(self.new_tag(), channel, window, &mut self.session);
+        let start =
+            |(channel, window)| Scan::start(self.new_tag(), channel, window, &mut self.session);
         let scans = plan.into_iter().filter(|(_, window)| window.limit > 0).map(start).collect();
         self.queries.push_back(Query { label, subcommand, subject, scans });
         self.answer_queries(out);
@@ -164,7 +166,8 @@ impl Client {
 impl Scan {
     fn start(tag: Tag, channel: Channel, window: Window, session: &mut Session) -> Self {
         let topic = topic(channel.topic()).expect("a channel's name is a valid topic");
-        let mut scan = Self { tag, channel, window, found: BTreeMap::new(), pages: 0, result: None };
+        let mut scan =
+            Self { tag, channel, window, found: BTreeMap::new(), pages: 0, result: None };
         scan.read(&Cursor::at(topic.id(), window.start()), session);
         scan
     }

@@ -61,7 +61,9 @@ pub fn answer(verb: &str, params: &[&str], channels: &Channels, out: &mut Output
         ("MODE", [target, modes @ ..]) => mode(target, modes, out),
         ("TOPIC", [name]) => out.reply(numeric::NO_TOPIC, &[name, "No topic is set"]),
         ("TOPIC" | "KICK", [name, _, ..]) => no_operators(name, out),
-        ("JOIN" | "PART" | "WHO" | "WHOIS" | "MODE" | "TOPIC" | "KICK", _) => out.too_few_params(verb),
+        ("JOIN" | "PART" | "WHO" | "WHOIS" | "MODE" | "TOPIC" | "KICK", _) => {
+            out.too_few_params(verb)
+        }
         _ => out.reply(numeric::UNKNOWN_COMMAND, &[verb, "Unknown command"]),
     }
 }

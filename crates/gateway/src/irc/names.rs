@@ -79,7 +79,8 @@ mod tests {
     #[test]
     fn a_remote_sender_cannot_pass_for_anybody_else() {
         let (here, there) = (NodeId([0x11; 32]), NodeId([0xab; 32]));
-        let nick = |sender, origin| source(sender, origin, &here).split('!').next().unwrap().to_owned();
+        let nick =
+            |sender, origin| source(sender, origin, &here).split('!').next().unwrap().to_owned();
         assert_eq!(nick("ada", &here), "ada");
         assert_eq!(nick("ada", &there), "ada|abababab");
         assert_eq!(nick("ada!a@b PART\r\n|", &there), "ada_a_b_PART___|abababab");

@@ -184,7 +184,9 @@ fn write_line(text: &mut String, source: &str, verb: &str, params: &[&str]) {
 }
 
 fn is_word(text: &str) -> bool {
-    !text.is_empty() && !text.starts_with(':') && !text.contains(|c: char| c == ' ' || c.is_control())
+    !text.is_empty()
+        && !text.starts_with(':')
+        && !text.contains(|c: char| c == ' ' || c.is_control())
 }
 
 #[cfg(test)]

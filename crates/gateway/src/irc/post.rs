@@ -130,11 +130,13 @@ mod tests {
         let mut rng = fastrand::Rng::with_seed(3);
         for _ in 0..500 {
             let mut text = |most| -> String {
-                let letters = &['a', '🦀', 'é', ':', '\0', '\x01', ' ', '\n', '\r'][..rng.usize(1..=9)];
+                let letters =
+                    &['a', '🦀', 'é', ':', '\0', '\x01', ' ', '\n', '\r'][..rng.usize(1..=9)];
                 (0..rng.usize(1..most)).map(|_| rng.choice(letters).unwrap()).collect()
             };
             let (sender, payload) = (text(64), format!("a{}", text(1500)));
-            let lines = shown(&"t".repeat(rng.usize(1..names::MAX_CHANNEL)), &sender, payload.as_bytes());
+            let lines =
+                shown(&"t".repeat(rng.usize(1..names::MAX_CHANNEL)), &sender, payload.as_bytes());
             let expected = payload.replace(['\r', '\n'], "").replace(['\0', '\x01'], "?");
             let kept = lines[..lines.len().min(MAX_LINES)].concat();
             assert!(kept == expected || lines.len() > MAX_LINES && expected.starts_with(&kept));

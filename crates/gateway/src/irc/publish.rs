@@ -23,13 +23,21 @@ pub struct Publish {
 }
 
 impl Client {
-    pub(super) fn publish(&mut self, verb: &'static str, params: &[&str], label: Label, out: &mut Output) {
+    pub(super) fn publish(
+        &mut self,
+        verb: &'static str,
+        params: &[&str],
+        label: Label,
+        out: &mut Output,
+    ) {
         let (code, details): (_, &[&str]) = match *params {
             [] => (numeric::NO_RECIPIENT, &["No recipient given"]),
             [_] | [_, "", ..] => (numeric::NO_TEXT_TO_SEND, &["No text to send"]),
             [target, text, ..] => match Channel::parse(target) {
                 Some(channel) => return self.send(verb, channel, text, label, out),
-                None if target.starts_with('#') => (numeric::NO_SUCH_CHANNEL, &[target, CHANNEL_RULE]),
+                None if target.starts_with('#') => {
+                    (numeric::NO_SUCH_CHANNEL, &[target, CHANNEL_RULE])
+                }
                 None => (numeric::NO_SUCH_NICK, &[target, NO_DIRECT_MESSAGES]),
             },
         };
@@ -37,7 +45,14 @@ impl Client {
         out.respond(label, |out| (verb != "NOTICE").then(|| out.reply(code, details)));
     }
 
-    fn send(&mut self, verb: &'static str, channel: Channel, text: &str, label: Label, out: &Output) {
+    fn send(
+        &mut self,
+        verb: &'static str,
+        channel: Channel,
+        text: &str,
+        label: Label,
+        out: &Output,
+    ) {
         let tag = self.new_tag();
         let payload = post::payload(text).ok_or_else(|| invalid("the only CTCP is ACTION"));
         let started = payload.and_then(|payload| {

@@ -108,7 +108,9 @@ impl Session {
 
     pub fn request(&mut self, tag: Tag, request: Request<'_>) {
         let started = match request {
-            Request::Publish { topic, stamp, payload } => self.publish(tag, topic, stamp, payload).map(drop),
+            Request::Publish { topic, stamp, payload } => {
+                self.publish(tag, topic, stamp, payload).map(drop)
+            }
             Request::History { topic, start, limit, partial } => {
                 self.history(tag, topic, start, limit as usize, partial)
             }
