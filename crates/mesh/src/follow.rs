@@ -67,7 +67,9 @@ struct Sweep {
 impl Core {
     pub(crate) fn subscribe(&mut self, call: Call, topic: Topic, after: Option<Cursor>) {
         self.unsubscribe(call);
-        let (id, given) = (topic.id(), Recent::new(Key::MIN));
+        // Whatever lies behind `after` was given elsewhere, so only the keepers can say what is new.
+        let given = Recent::new(after.as_ref().map_or(Key::MIN, |cursor| cursor.through));
+        let id = topic.id();
         let follower = Follower {
             topic,
             cursor: after,
@@ -140,9 +142,11 @@ impl Core {
         };
         let marks = &channel.cursor.marks;
         for &call in &channel.followers {
-            match self.followers.all.get_mut(&call).map(|follower| &mut follower.state) {
-                Some(State::Live) if !stale => self.give_live(call, message.clone(), marks),
-                Some(State::Sweeping(sweep)) if !stale && sweep.held.len() < MAX_HELD => {
+            let Some(follower) = self.followers.all.get_mut(&call) else { continue };
+            let new = !stale && message.key > follower.given.floor;
+            match &mut follower.state {
+                State::Live if new => self.give_live(call, message.clone(), marks),
+                State::Sweeping(sweep) if new && sweep.held.len() < MAX_HELD => {
                     sweep.held.push((message.clone(), marks.clone()));
                 }
                 _ => self.begin_sweep(call, marks),
