@@ -2,25 +2,30 @@
 
 use std::time::Duration;
 
-use base::{GROUP, Instant, Map, NodeId, Stamp};
+use base::{GROUP, Instant, Map, NodeId, Set, Stamp};
 use store::StoreError;
 
 use crate::Action;
 use crate::context::Context;
 use crate::memory::{MAX_HISTORY, Memory, Stage};
 use crate::merge::{Memo, Merge, Source};
-use crate::note::{Question, Reply, Role, Standing};
+use crate::note::{Question, Reply, Role, Standing, Status};
 use crate::quorum::Quorum;
 
 /// How long a merge waits for keepers that it could do without. With three fellows that agree, a
 /// spare has nothing to copy; with two, it must copy everything.
 const GRACE: Duration = Duration::from_secs(1);
 const RETRY: Duration = Duration::from_secs(1);
+/// How often to look again at who is missing, when nothing has prompted it.
+const REVIEW: Duration = Duration::from_millis(250);
 
 #[derive(Debug)]
 pub(crate) struct CatchUp {
     since: Instant,
+    /// The stores that we should ask.
+    candidates: Set<NodeId>,
     probes: Map<NodeId, Probe>,
+    review_at: Instant,
     /// With the time at which it started.
     merge: Option<(Merge, Instant)>,
     memo: Memo,
@@ -32,11 +37,13 @@ pub(crate) struct CatchUp {
 }
 
 /// Our question about one store's standing.
-#[derive(Debug)]
+#[derive(Debug, Default)]
 struct Probe {
     pending: Option<u64>,
-    /// The store's latest beat at the time. A later one is a reason to ask again.
-    beat: Option<u64>,
+    /// What the store's beats said of the epoch at the time.
+    status: Option<Status>,
+    /// Its answer may be different now.
+    outdated: bool,
     /// With the store's count of losses.
     standing: Option<(Standing, u64)>,
 }
@@ -45,7 +52,9 @@ impl CatchUp {
     pub fn new(now: Instant) -> Self {
         Self {
             since: now,
+            candidates: Set::default(),
             probes: Map::default(),
+            review_at: now,
             merge: None,
             memo: Memo::default(),
             next_merge: now,
@@ -68,14 +77,8 @@ impl CatchUp {
         if stuck { Role::Stuck } else { Role::CatchingUp }
     }
 
-    /// The stores that we should ask.
-    pub fn candidates(&self, cx: &Context, memory: &Memory) -> Vec<NodeId> {
-        let earlier = self.quorum(cx, memory).earlier_groups();
-        // A former keeper speaks up, in case every keeper is too new to know of it.
-        let former = cx.fellows.table.keys();
-        let former = former.filter(|id| cx.fellows.role(id, &memory.epoch) == Some(Role::Former));
-        let earlier = earlier.into_iter().flat_map(|(group, _)| group);
-        memory.keepers.iter().chain(earlier).chain(former).copied().collect()
+    pub fn candidates(&self) -> &Set<NodeId> {
+        &self.candidates
     }
 
     pub fn reason(&self, cx: &Context, memory: &Memory) -> String {
@@ -99,10 +102,11 @@ impl CatchUp {
         losses: u64,
         reply: Reply,
     ) {
+        self.review_at = cx.now.instant;
         let probe = &mut self.probes[&peer];
         if self.merge.is_some() {
             // It says nothing of the answers that the merge already has. Ask again afterwards.
-            (probe.pending, probe.beat) = (None, Some(0));
+            (probe.pending, probe.outdated) = (None, true);
             return;
         }
         (probe.pending, probe.standing) = (None, None);
@@ -120,6 +124,21 @@ impl CatchUp {
         }
     }
 
+    pub fn on_beat(&mut self, cx: &Context, memory: &Memory, peer: &NodeId) {
+        let status = cx.fellows.status(peer, &memory.epoch);
+        let prompts = match self.probes.get_mut(peer) {
+            Some(probe) => {
+                // A store that refused us beats when its directory changes.
+                probe.outdated |= probe.status != status || probe.standing.is_none();
+                probe.outdated
+            }
+            None => status.is_some() || self.candidates.contains(peer),
+        };
+        if prompts {
+            self.review_at = cx.now.instant;
+        }
+    }
+
     pub fn link_down(&mut self, peer: &NodeId) {
         self.probes.swap_remove(peer);
     }
@@ -134,7 +153,12 @@ impl CatchUp {
             if self.conclude(cx, memory) {
                 return true;
             }
+        } else if cx.now.instant < self.review_at {
+            return false;
         }
+        let waits = self.next_merge > cx.now.instant;
+        self.review_at =
+            (cx.now.instant + REVIEW).min(if waits { self.next_merge } else { Instant::MAX });
         self.probe(cx, memory);
         if self.may_merge(cx, memory) {
             let sources = self.probes.iter().filter_map(|(&id, probe)| {
@@ -155,15 +179,23 @@ impl CatchUp {
     }
 
     fn probe(&mut self, cx: &mut Context, memory: &Memory) {
-        for id in self.candidates(cx, memory) {
-            let beat = cx.fellows.beat(&id).map(|beat| beat.number);
+        let earlier = self.quorum(cx, memory).earlier_groups();
+        let earlier = earlier.into_iter().flat_map(|(group, _)| group);
+        // A former keeper speaks up, in case every keeper is too new to know of it.
+        let former = cx.fellows.table.keys();
+        let former = former.filter(|id| cx.fellows.role(id, &memory.epoch) == Some(Role::Former));
+        let candidates: Set<_> =
+            memory.keepers.iter().chain(earlier).chain(former).copied().collect();
+        cx.wants_changed |= candidates != self.candidates;
+        self.candidates = candidates;
+
+        for &id in &self.candidates {
             let known = self.probes.get(&id);
-            let due = known.is_none_or(|probe| probe.pending.is_none() && probe.beat != beat);
+            let due = known.is_none_or(|probe| probe.pending.is_none() && probe.outdated);
             if due && id != cx.me && cx.fellows.linked.contains(&id) {
-                let pending = Some(cx.port.ask(id, memory.epoch, Question::Standing));
-                let probe =
-                    self.probes.entry(id).or_insert(Probe { pending, beat, standing: None });
-                (probe.pending, probe.beat) = (pending, beat);
+                let probe = self.probes.entry(id).or_default();
+                probe.pending = Some(cx.port.ask(id, memory.epoch, Question::Standing));
+                (probe.status, probe.outdated) = (cx.fellows.status(&id, &memory.epoch), false);
             }
         }
     }

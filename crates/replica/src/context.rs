@@ -23,6 +23,8 @@ pub(crate) struct Context {
     pub saves: Saves,
     pub intake: Throttle,
     pub health: Health,
+    /// The stores that we need links to may be different now.
+    pub wants_changed: bool,
     /// A merge makes us ready only if it starts at this time or later.
     pub hold_until: Instant,
     /// The highest arrival that any fellow saw in our earlier lives, if one knew such a life.

@@ -6,7 +6,7 @@ use base::{Instant, Map, NodeId, Set, Stamp};
 use serde::{Deserialize, Serialize};
 
 use crate::memory::Epoch;
-use crate::note::{Beat, Health, Role};
+use crate::note::{Beat, Health, Role, Status};
 
 /// How far a fellow's disk is known to have come.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -121,9 +121,12 @@ impl Fellows {
     }
 
     /// `None` unless `id` is linked and in `epoch`.
+    pub fn status(&self, id: &NodeId, epoch: &Epoch) -> Option<Status> {
+        self.beat(id)?.news.statuses.iter().find(|status| status.epoch == *epoch).copied()
+    }
+
     pub fn role(&self, id: &NodeId, epoch: &Epoch) -> Option<Role> {
-        let statuses = &self.beat(id)?.news.statuses;
-        statuses.iter().find(|status| status.epoch == *epoch).map(|status| status.role)
+        self.status(id, epoch).map(|status| status.role)
     }
 
     pub fn health(&self, id: &NodeId) -> Health {

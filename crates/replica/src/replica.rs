@@ -91,6 +91,7 @@ impl Replica {
                 port: Port::default(),
                 saves,
                 health: Health::Able,
+                wants_changed: false,
                 hold_until: now.instant + PROOF_LIFE,
                 earlier: None,
             },
@@ -137,6 +138,7 @@ impl Replica {
             self.cx.saves.request();
             self.cx.port.actions.push_back(Action::Changed);
         }
+        self.cx.wants_changed = true;
         // A fellow may be waiting for us to learn of its epoch, in a span that is not ours.
         self.cx.fellows.table.values_mut().for_each(|fellow| fellow.told_at = None);
         self.advance();
@@ -241,6 +243,8 @@ impl Replica {
         self.cx.now = now;
         self.clock = (arrival.clock, now.instant);
         self.heart.reached(arrival.durable);
+        // This also forgets the stores that no longer want us.
+        self.cx.wants_changed = true;
         if self.cx.fellows.unsaved && now.instant - self.saved_at >= SAVE_PERIOD {
             self.cx.saves.request();
         }
@@ -297,6 +301,7 @@ impl Replica {
         if cx.fellows.on_beat(cx.now.instant, peer, beat) {
             cx.saves.request();
         }
+        self.shares.iter_mut().for_each(|share| share.on_beat(cx, &peer));
     }
 
     fn on_ask(&mut self, peer: NodeId, id: u64, epoch: Epoch, question: Question) {
@@ -387,10 +392,13 @@ impl Replica {
         if changed {
             cx.saves.request();
         }
-        let mut wanted = Set::default();
-        self.shares.iter().for_each(|share| share.want(cx, &mut wanted));
-        wanted.swap_remove(&cx.me);
-        if cx.fellows.want(cx.now.instant, &wanted) || changed {
+        if std::mem::take(&mut cx.wants_changed) || changed {
+            let mut wanted = Set::default();
+            self.shares.iter().for_each(|share| share.want(&mut wanted));
+            wanted.swap_remove(&cx.me);
+            changed |= cx.fellows.want(cx.now.instant, &wanted);
+        }
+        if changed {
             cx.port.actions.push_back(Action::Changed);
         }
         self.server.advance(cx);

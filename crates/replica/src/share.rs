@@ -116,11 +116,17 @@ impl Share {
     }
 
     /// Adds the stores that this share needs links to.
-    pub fn want(&self, cx: &Context, wanted: &mut Set<NodeId>) {
+    pub fn want(&self, wanted: &mut Set<NodeId>) {
         match &self.state {
             State::Dormant => {}
-            State::CatchingUp(catch_up) => wanted.extend(catch_up.candidates(cx, &self.memory)),
+            State::CatchingUp(catch_up) => wanted.extend(catch_up.candidates()),
             State::Former | State::Ready(_) => wanted.extend(&self.memory.keepers),
+        }
+    }
+
+    pub fn on_beat(&mut self, cx: &Context, peer: &NodeId) {
+        if let State::CatchingUp(catch_up) = &mut self.state {
+            catch_up.on_beat(cx, &self.memory, peer);
         }
     }
 
