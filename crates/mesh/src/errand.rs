@@ -56,6 +56,8 @@ pub struct Errand {
     pub relay: Option<Relay>,
     /// An earlier relay that proved nothing, though it had only the last hop to make.
     pub suspect: Option<Relay>,
+    /// Proofs that were asked for before this time no longer count.
+    pub floor: Instant,
     pub started: Instant,
     pub deadline: Instant,
     pub wake: Instant,
@@ -105,6 +107,7 @@ impl Errand {
             avoid: ArrayVec::new(),
             relay: None,
             suspect: None,
+            floor: Instant::default(),
             started: Instant::default(),
             deadline,
             wake: Instant::default(),

@@ -240,6 +240,8 @@ pub struct Finding {
     pub position: Stamp,
     /// The keeper's arrival clock.
     pub clock: Stamp,
+    /// The keeper has been caught up for at least this many tenths of a second.
+    pub ready_for: u8,
     /// Late messages with their arrivals, in the order of arrival.
     pub late: Vec<(Key, Stamp)>,
     pub more_late: bool,

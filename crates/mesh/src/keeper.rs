@@ -33,6 +33,8 @@ pub struct Keeper {
     pub feeds: Map<TopicId, Feed>,
     /// It has left the directory on purpose, so it does not join again.
     pub leaving: bool,
+    /// No span has become ready since this time.
+    pub changed: Instant,
     writes: VecDeque<Write>,
     unsynced_bytes: usize,
 }
@@ -103,6 +105,7 @@ impl Keeper {
             lookups: Window::default(),
             feeds: Map::default(),
             leaving: false,
+            changed: now.instant,
             writes: VecDeque::new(),
             unsynced_bytes: 0,
         }

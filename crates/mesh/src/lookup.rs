@@ -54,10 +54,12 @@ impl Core {
             }
             Owner::Errand { .. } => true,
         };
+        let ready_for = self.now.instant - keeper.changed;
         let found = Found::Page(Vec::new());
         let finding = Finding {
             position: until,
             clock,
+            ready_for: u8::try_from(ready_for.as_millis() / 100).unwrap_or(u8::MAX),
             late: Vec::new(),
             more_late: false,
             found,

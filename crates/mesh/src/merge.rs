@@ -68,7 +68,15 @@ mod tests {
         let (position, clock) = (Stamp(0), Stamp(0));
         (
             NodeId([0; 32]),
-            Finding { position, clock, late: Vec::new(), more_late: false, found, more },
+            Finding {
+                position,
+                clock,
+                ready_for: 0,
+                late: Vec::new(),
+                more_late: false,
+                found,
+                more,
+            },
         )
     }
 

@@ -77,6 +77,7 @@ impl Core {
             replica::Action::Pardon(store) => self.gossip.pardon(now, store),
             replica::Action::Reconcile(peer) => self.gossip.reconcile(now, peer),
             replica::Action::Changed => {
+                self.keeper.iter_mut().for_each(|keeper| keeper.changed = now);
                 self.review_feeds();
                 self.dial_soon();
             }

@@ -10,7 +10,7 @@ use membership::View;
 use crate::core::{Core, Timer};
 use crate::errand::{Asked, Errand, Purpose, Relay, State, Whom};
 use crate::forward::{Failed, Leg, Legs, Order, Owner, Proven, Ways, slots_of};
-use crate::frame::{Attempt, MAX_RELAYS, Path, ShortId, Work};
+use crate::frame::{Attempt, Finding, MAX_RELAYS, Path, ShortId, Work};
 use crate::hedge::{MAX_PAUSE, QUICK_ATTEMPTS, RETRY_PAUSE};
 use crate::link::LOCAL;
 use crate::machine::LinkId;
@@ -176,8 +176,12 @@ impl Core {
         if let Some(reading) = proven.reading {
             let key = self.keys.get(&self.identity, &id);
             let genuine = key.is_some_and(|key| reading.is_genuine(proven.leg.lock, &key));
-            let finding = codec::decode(&reading.body).ok().filter(|_| genuine);
+            let finding = codec::decode::<Finding>(&reading.body).ok().filter(|_| genuine);
             let finding = finding.ok_or(Failed { slots, reason: Refusal::Invalid })?;
+            // A keeper that catches up skips what three others hold by then. An answer that one of
+            // them gave earlier may lack it, and with this keeper's would make a quorum with a hole.
+            let ready_for = Duration::from_millis(100 * u64::from(finding.ready_for));
+            errand.floor = errand.floor.max(now - ready_for);
             errand.findings.retain(|(keeper, _)| *keeper != id);
             errand.findings.push((id, finding));
         }
@@ -187,10 +191,10 @@ impl Core {
         errand.relay.take_if(|relay| relay.link == via);
         errand.suspect.take_if(|relay| relay.link == via);
         if let Work::Store(_) = errand.work {
-            errand
-                .keepers
-                .iter_mut()
-                .for_each(|keeper| _ = keeper.proven.take_if(|asked| now - *asked > PROOF_LIFE));
+            errand.floor = now - PROOF_LIFE;
+        }
+        for keeper in &mut errand.keepers {
+            keeper.proven.take_if(|asked| *asked < errand.floor);
         }
         Ok(errand.count(|keeper| keeper.proven.is_some()) >= errand.need)
     }

@@ -6,8 +6,8 @@ mod users;
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Result, anyhow};
-use base::{Map, MessageId};
+use anyhow::{Result, ensure};
+use base::{Instant, Map, MessageId};
 use lab::checker::{PATIENCE, Violation};
 use lab::plan::{Lane, Plan, Schedule};
 use lab::report::{Costs, Report};
@@ -52,8 +52,10 @@ pub fn run(workload: Workload, settings: Settings, progress: &dyn Fn(&str)) -> R
     let honest: Vec<Node> = world.nodes().collect();
     honest.iter().for_each(|&node| world.start(node));
     add_adversaries(&mut world, &plan);
-    progress("starting");
-    world.settle(START_LIMIT).map_err(|late| anyhow!("the network did not start: {late}"))?;
+    while let Err(late) = world.settle(Duration::from_secs(1)) {
+        ensure!(world.now() - Instant(0) < START_LIMIT, "the network did not start: {late}");
+        progress(&format!("at {} s, {late}", world.now().0 / 1_000_000));
+    }
     let ready_after = world.now();
 
     progress("subscribing");
