@@ -18,11 +18,14 @@ use crate::transport::{Event, Traffic, Transport};
 pub const SOCKET: mio::Token = mio::Token(0);
 pub const WAKER: mio::Token = mio::Token(1);
 
-/// What one turn takes from peers and from local users. The rest waits for the next, so that neither
-/// holds up the other, and answers leave while there is still input.
-const BYTES_PER_TURN: usize = 256 << 10;
-const COMMANDS_PER_TURN: usize = 512;
-/// What an event counts for, besides its bytes.
+/// The bytes that one turn takes from peers, and from local users. The rest waits for the next, so
+/// that neither holds up the other, and answers leave while there is still input.
+const PEER_BYTES: usize = 256 << 10;
+const USER_BYTES: usize = 128 << 10;
+/// The same for users while good neighbours are left waiting. Each command makes more work for
+/// them and then for us, so starting faster than we finish would end with nothing finished in time.
+const USER_BYTES_WHEN_BEHIND: usize = 16 << 10;
+/// What an event or a command counts for, besides its bytes.
 const EVENT_COST: usize = 256;
 
 const _: () = assert!(mesh::MAX_FRAME <= crate::transport::MAX_BATCH);
@@ -55,8 +58,9 @@ pub struct Shell {
     meter: LoadMeter,
     /// The time of this turn, on the system's clock and as the core is told it.
     now: (Instant, Now),
-    /// Commands that have been taken from the gateway, and when.
-    commands: (VecDeque<(Call, Command)>, Instant),
+    taken: Vec<(Call, Command)>,
+    /// Commands that wait for their turn, and since when.
+    commands: VecDeque<(Instant, Call, Command)>,
     outputs: Vec<Output>,
     replies: Vec<(Call, Reply)>,
 }
@@ -78,7 +82,8 @@ impl Shell {
             meter: LoadMeter::default(),
             now: (now, clock.read(now)),
             clock,
-            commands: (VecDeque::new(), now),
+            taken: Vec::new(),
+            commands: VecDeque::new(),
             outputs: Vec::new(),
             replies: Vec::new(),
         }
@@ -110,13 +115,15 @@ impl Shell {
             self.handle(input);
         }
         self.serve_peers();
-        let command_wait = self.serve_users();
+        self.serve_users();
+        let command_wait = self.commands.front().map_or(Duration::ZERO, |(since, ..)| now - *since);
         let waits = Load {
             cpu: read_wait.max(command_wait),
             uplink: self.transport.uplink_wait(now),
             disk: self.disk.wait(now),
         };
         if let Some(load) = self.meter.observe(now, waits) {
+            tracing::debug!(cpu = ?load.cpu, uplink = ?load.uplink, disk = ?load.disk, "work waits");
             self.handle(Input::Load(load));
         }
         // Last, so that nothing times out while its answer is at hand.
@@ -135,7 +142,7 @@ impl Shell {
     }
 
     fn time_to_sleep(&mut self) -> Duration {
-        if !self.commands.0.is_empty() {
+        if !self.commands.is_empty() {
             return Duration::ZERO;
         }
         let now = Instant::now();
@@ -146,7 +153,7 @@ impl Shell {
 
     fn serve_peers(&mut self) {
         let mut spent = 0;
-        while spent < BYTES_PER_TURN
+        while spent < PEER_BYTES
             && let Some(event) = self.transport.poll(self.now.0)
         {
             spent += EVENT_COST;
@@ -176,26 +183,20 @@ impl Shell {
         }
     }
 
-    /// Returns how long the commands have waited.
-    fn serve_users(&mut self) -> Duration {
-        self.refill_commands();
-        let wait = self.now.0 - self.commands.1;
-        for _ in 0..COMMANDS_PER_TURN {
-            let Some((call, command)) = self.commands.0.pop_front() else { break };
+    fn serve_users(&mut self) {
+        let (now, Some(api)) = (self.now.0, &self.api) else { return };
+        api.port.take_commands(&mut self.taken);
+        self.commands.extend(self.taken.drain(..).map(|(call, command)| (now, call, command)));
+        let most = if self.transport.is_behind() { USER_BYTES_WHEN_BEHIND } else { USER_BYTES };
+        let mut spent = 0;
+        while spent < most
+            && let Some((_, call, command)) = self.commands.pop_front()
+        {
+            spent += EVENT_COST;
+            if let Command::Publish(record) = &command {
+                spent += record.bytes().len();
+            }
             self.handle(Input::Command { call, command });
-        }
-        // The gateway may have woken us for commands that came while these were waiting.
-        if !wait.is_zero() {
-            self.refill_commands();
-        }
-        wait
-    }
-
-    fn refill_commands(&mut self) {
-        if self.commands.0.is_empty() {
-            let mut taken = Vec::from(std::mem::take(&mut self.commands.0));
-            self.api.iter().for_each(|api| api.port.take_commands(&mut taken));
-            self.commands = (taken.into(), self.now.0);
         }
     }
 

@@ -2,6 +2,7 @@
 //! slows the peer.
 
 use std::collections::VecDeque;
+use std::time::Instant;
 
 use base::Map;
 use bytes::Bytes;
@@ -11,26 +12,34 @@ use super::{LINK_WINDOW, MAX_BATCH};
 
 #[derive(Default)]
 pub struct Inbox {
-    /// Streams that were begun and have more to read.
-    readable: VecDeque<StreamId>,
+    /// Streams that have something to read, and since when.
+    readable: VecDeque<(StreamId, Instant)>,
     /// The start of each batch that is not whole yet.
     partial: Map<StreamId, Vec<u8>>,
     partial_bytes: usize,
 }
 
 impl Inbox {
-    pub fn mark_readable(&mut self, stream: StreamId) {
+    pub fn accept_streams(&mut self, now: Instant, quic: &mut Connection) {
+        let opened = std::iter::from_fn(|| quic.streams().accept(Dir::Uni));
+        self.readable.extend(opened.map(|stream| (stream, now)));
+    }
+
+    pub fn mark_readable(&mut self, now: Instant, stream: StreamId) {
         // QUIC reports every packet of a stream, and we may not read for a long time.
-        if !self.readable.contains(&stream) {
-            self.readable.push_back(stream);
+        if !self.readable.iter().rev().any(|&(listed, _)| listed == stream) {
+            self.readable.push_back((stream, now));
         }
+    }
+
+    /// When the oldest of what is unread arrived.
+    pub fn since(&self) -> Option<Instant> {
+        self.readable.front().map(|&(_, since)| since)
     }
 
     /// The next whole batch. An error names the rule that the peer broke.
     pub fn pop(&mut self, quic: &mut Connection) -> Result<Option<Bytes>, &'static str> {
-        while let Some(stream) =
-            self.readable.pop_front().or_else(|| quic.streams().accept(Dir::Uni))
-        {
+        while let Some((stream, _)) = self.readable.pop_front() {
             if let Some(batch) = self.read(quic, stream)? {
                 return Ok(Some(batch));
             }

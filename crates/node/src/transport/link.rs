@@ -78,7 +78,7 @@ impl Link {
             id,
             quic,
             phase: Phase::Handshake { since: now, expected },
-            rank: super::FIRST_RANK,
+            rank: super::NEWCOMER,
             inbox: Inbox::default(),
             outbox: Outbox::default(),
             sent: Sent::default(),

@@ -35,7 +35,7 @@ use self::budget::Budget;
 use self::link::Phase;
 use self::links::Links;
 use self::quic::Profiles;
-use self::ranked::Ranked;
+use self::ranked::{NEWCOMER, Ranked};
 use self::socket::{Datagram, Socket};
 pub use self::traffic::{Sent, Traffic};
 use crate::config::{Impairment, Rate};
@@ -55,8 +55,6 @@ const MAX_BACKLOG: usize = 256 << 20;
 const ACK_DELAY: Duration = Duration::from_millis(10);
 /// All links are looked after together, so that an idle node wakes seldom.
 const TICK: Duration = Duration::from_millis(500);
-/// The rank of a link until the core gives it one.
-const FIRST_RANK: u8 = 2;
 /// How much unused uplink is saved up.
 const UPLINK_BURST: Duration = Duration::from_millis(50);
 
@@ -170,12 +168,17 @@ impl Transport {
 
     /// How long what has arrived waits to be read.
     pub fn read_wait(&self, now: Instant) -> Duration {
-        self.socket_wait.max(self.readers.longest_wait(now))
+        self.socket_wait.max(self.readers.wait(now))
+    }
+
+    /// Whether links of a good rank have batches left to read.
+    pub fn is_behind(&self) -> bool {
+        self.readers.has_neighbours()
     }
 
     /// How long what is to be sent waits for the uplink.
     pub fn uplink_wait(&self, now: Instant) -> Duration {
-        self.writers.longest_wait(now)
+        self.uplink.as_ref().map_or(Duration::ZERO, |_| self.writers.wait(now))
     }
 
     /// Answered by one [`Event::Up`] or [`Event::DialFailed`] within three seconds.
@@ -196,7 +199,7 @@ impl Transport {
     pub fn rank(&mut self, id: LinkId, rank: u8) {
         let Some(link) = self.links.get(id) else { return };
         link.rank = rank;
-        if rank < FIRST_RANK {
+        if rank < NEWCOMER {
             self.admission.remember(link.quic.remote_address());
         }
     }

@@ -1,6 +1,7 @@
 //! The sending half of a link: frames gather into batches, and each batch takes a stream.
 
 use std::collections::VecDeque;
+use std::time::Instant;
 
 use base::Map;
 use bytes::Bytes;
@@ -17,8 +18,8 @@ const URGENCIES: [Urgency; 3] = [Urgency::Urgent, Urgency::Normal, Urgency::Bulk
 
 #[derive(Default)]
 pub struct Outbox {
-    /// Batches that QUIC has not taken yet, in the order of [`URGENCIES`].
-    queues: [VecDeque<Vec<u8>>; 3],
+    /// Batches that QUIC has not taken yet, in the order of [`URGENCIES`], and when each began.
+    queues: [VecDeque<(Vec<u8>, Instant)>; 3],
     queued: usize,
     /// A batch that the peer's flow control stopped part of the way.
     writing: Option<(StreamId, Bytes)>,
@@ -37,6 +38,7 @@ impl Outbox {
     /// Queues the frame that `encode` appends, and returns its length.
     pub fn push(
         &mut self,
+        now: Instant,
         urgency: Urgency,
         lossy: bool,
         encode: impl FnOnce(&mut Vec<u8>),
@@ -44,16 +46,16 @@ impl Outbox {
         let limit = if lossy && self.queued < BATCH { LOSSY_BATCH } else { BATCH };
         let class = URGENCIES.iter().position(|&each| each == urgency).expect("all are listed");
         let queue = &mut self.queues[class];
-        if queue.back().is_none_or(|batch| batch.len() >= limit) {
-            queue.push_back(Vec::with_capacity(512));
+        if queue.back().is_none_or(|(batch, _)| batch.len() >= limit) {
+            queue.push_back((Vec::with_capacity(512), now));
         }
-        let batch = queue.back_mut().expect("one was just added");
+        let (batch, _) = queue.back_mut().expect("one was just added");
         let start = batch.len();
         encode(batch);
         let length = batch.len() - start;
         if start > 0 && batch.len() > limit {
             let frame = batch.split_off(start);
-            queue.push_back(frame);
+            queue.push_back((frame, now));
         }
         self.queued += length;
         length
@@ -68,14 +70,14 @@ impl Outbox {
             return Ok(None);
         };
         // Each class leaves half of what it could take to the more urgent ones.
-        let bytes = self.queues[class][0].len();
+        let bytes = self.queues[class][0].0.len();
         let fits = self.unacked_bytes + bytes <= LINK_WINDOW >> class
             && self.unacked.len() < MAX_STREAMS >> class;
         if !fits && !self.unacked.is_empty() {
             return Ok(None);
         }
         let Some(stream) = quic.streams().open(Dir::Uni) else { return Ok(None) };
-        let batch = self.queues[class].pop_front().expect("the queue is not empty");
+        let (batch, _) = self.queues[class].pop_front().expect("the queue is not empty");
         let small_and_urgent = class == 0 && bytes <= SMALL_BATCH;
         // Ranks by class, and within the urgent class by size. Equals go in order.
         let priority = i32::from(small_and_urgent) - class as i32;
@@ -105,6 +107,11 @@ impl Outbox {
 
     pub fn acknowledged(&mut self, stream: StreamId) {
         self.unacked_bytes -= self.unacked.swap_remove(&stream).unwrap_or(0);
+    }
+
+    /// When the batch that is next in line began.
+    pub fn since(&self) -> Option<Instant> {
+        self.queues.iter().find_map(VecDeque::front).map(|&(_, since)| since)
     }
 
     pub fn has_unsent(&self) -> bool {

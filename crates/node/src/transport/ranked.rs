@@ -5,7 +5,9 @@ use std::time::{Duration, Instant};
 
 use mesh::LinkId;
 
-pub const RANKS: usize = 4;
+const RANKS: usize = 4;
+/// Links of a better rank than this are our good neighbours.
+pub const NEWCOMER: u8 = 2;
 
 /// Each rank gets eight turns for each of the next. The last is never starved outright, because its
 /// peers must still be told that they are refused.
@@ -16,8 +18,9 @@ pub struct Ranked {
 }
 
 impl Ranked {
-    pub fn push(&mut self, link: LinkId, rank: u8, now: Instant) {
-        self.queues[usize::from(rank).min(RANKS - 1)].push_back((link, now));
+    /// The link's oldest work has waited from `since`.
+    pub fn push(&mut self, link: LinkId, rank: u8, since: Instant) {
+        self.queues[usize::from(rank).min(RANKS - 1)].push_back((link, since));
     }
 
     pub fn pop(&mut self) -> Option<LinkId> {
@@ -32,8 +35,15 @@ impl Ranked {
         self.queues.iter().all(VecDeque::is_empty)
     }
 
-    pub fn longest_wait(&self, now: Instant) -> Duration {
-        let since = self.queues.iter().filter_map(|queue| Some(queue.front()?.1)).min();
+    pub fn has_neighbours(&self) -> bool {
+        self.queues[..NEWCOMER.into()].iter().any(|queue| !queue.is_empty())
+    }
+
+    /// How long the work next in line has waited. Others count only while no neighbour waits: they
+    /// are held back on purpose, which is no reason to refuse a neighbour.
+    pub fn wait(&self, now: Instant) -> Duration {
+        let counted = if self.has_neighbours() { NEWCOMER.into() } else { RANKS };
+        let since = self.queues[..counted].iter().filter_map(|queue| Some(queue.front()?.1)).min();
         now - since.unwrap_or(now)
     }
 }

@@ -116,9 +116,12 @@ impl Transport {
             match event {
                 Connected => self.on_connected(now, id),
                 ConnectionLost { reason } => self.on_lost(now, id, &reason),
-                Stream(StreamEvent::Opened { .. }) => self.await_reading(now, id),
+                Stream(StreamEvent::Opened { .. }) => {
+                    link.inbox.accept_streams(now, &mut link.quic);
+                    self.await_reading(now, id);
+                }
                 Stream(StreamEvent::Readable { id: stream }) => {
-                    link.inbox.mark_readable(stream);
+                    link.inbox.mark_readable(now, stream);
                     self.await_reading(now, id);
                 }
                 Stream(StreamEvent::Finished { id: stream }) => {
@@ -173,9 +176,10 @@ impl Transport {
 
     fn await_reading(&mut self, now: Instant, id: LinkId) {
         if let Some(link) = self.links.get(id)
+            && let Some(since) = link.inbox.since().or((link.phase == Phase::Ending).then_some(now))
             && !std::mem::replace(&mut link.in_readers, true)
         {
-            self.readers.push(id, link.rank, now);
+            self.readers.push(id, link.rank, since);
         }
     }
 }
