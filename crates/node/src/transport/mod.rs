@@ -178,7 +178,11 @@ impl Transport {
 
     /// How long what is to be sent waits for the uplink.
     pub fn uplink_wait(&self, now: Instant) -> Duration {
-        self.uplink.as_ref().map_or(Duration::ZERO, |_| self.writers.wait(now))
+        if self.uplink_is_short(now) { self.writers.wait(now) } else { Duration::ZERO }
+    }
+
+    fn uplink_is_short(&self, now: Instant) -> bool {
+        self.uplink.as_ref().is_some_and(|uplink| uplink.used(now) > UPLINK_BURST / 2)
     }
 
     /// Answered by one [`Event::Up`] or [`Event::DialFailed`] within three seconds.

@@ -109,9 +109,9 @@ impl Outbox {
         self.unacked_bytes -= self.unacked.swap_remove(&stream).unwrap_or(0);
     }
 
-    /// When the batch that is next in line began.
+    /// When the batch that is next in line began. Bulk is meant to wait, so it does not count.
     pub fn since(&self) -> Option<Instant> {
-        self.queues.iter().find_map(VecDeque::front).map(|&(_, since)| since)
+        self.queues[..2].iter().find_map(VecDeque::front).map(|&(_, since)| since)
     }
 
     pub fn has_unsent(&self) -> bool {

@@ -6,7 +6,7 @@ use mesh::{LinkId, Urgency};
 
 use super::link::Phase;
 use super::links::handle_of;
-use super::{MAX_LINK_BACKLOG, Transport, UPLINK_BURST};
+use super::{MAX_LINK_BACKLOG, Transport};
 
 impl Transport {
     /// Queues the frame that `encode` appends to its argument. The frame arrives, or the link ends.
@@ -71,10 +71,10 @@ impl Transport {
         while self.uplink.as_ref().is_none_or(|uplink| uplink.wait(now).is_zero())
             && let Some(id) = self.writers.pop()
         {
+            let may_repeat = !self.uplink_is_short(now);
             let Some(link) = self.links.touch(id) else { continue };
             link.in_writers = false;
-            let spare = self.uplink.as_ref().is_none_or(|up| up.used(now) < UPLINK_BURST / 2);
-            match link.write(spare) {
+            match link.write(may_repeat) {
                 Ok(Some(bytes)) => {
                     total += bytes;
                     self.uplink.iter_mut().for_each(|uplink| uplink.spend(now, bytes));
