@@ -24,6 +24,10 @@ pub struct Status {
     pub cell: u32,
     pub cells: u32,
     pub links: usize,
+    /// The links that the peer dialed.
+    pub inbound_links: usize,
+    /// How far the node's clock is ahead of its median neighbour's.
+    pub clock_ahead_ms: Option<i64>,
     /// Stores in the directory.
     pub stores: usize,
     pub subscriptions: usize,
@@ -99,6 +103,12 @@ impl Endpoint {
     /// Makes a store leave the directory. [`Status::store`] shows the handoff.
     pub async fn leave(&self) -> Result<(), Error> {
         self.call(Method::POST, "/v1/leave", Vec::new()).await.map(drop)
+    }
+
+    /// Spreads an operator's signed revocation of an invitation.
+    pub async fn revoke_invitation(&self, revocation: &impl Serialize) -> Result<(), Error> {
+        let body = serde_json::to_vec(revocation).map_err(Error::protocol)?;
+        self.call(Method::POST, "/v1/revocations", body).await.map(drop)
     }
 
     pub async fn users(&self) -> Result<Vec<User>, Error> {

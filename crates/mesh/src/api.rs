@@ -10,6 +10,8 @@ use crate::Cursor;
 
 /// A publish or a read is answered within this time.
 pub const DEADLINE: Duration = Duration::from_secs(8);
+/// Keepers refuse a message that is stamped further ahead of their clock than this.
+pub const MAX_AHEAD: Duration = Duration::from_secs(15 * 60);
 /// The most messages in one page.
 pub const MAX_PAGE: usize = 500;
 
@@ -35,8 +37,11 @@ pub enum Command {
     Status,
     /// Answered by [`Reply::Peers`].
     Peers,
-    /// Takes this store out of the directory. [`Status::store`] shows the handoff. Not answered.
+    /// Has the spares take this store's place, then takes it out of the directory.
+    /// [`Status::store`] shows the handoff. Not answered.
     Leave,
+    /// Spreads a revocation. Answered by [`Reply::Revoked`].
+    Revoke(Box<membership::Revocation>),
 }
 
 #[derive(Clone, Debug)]
@@ -55,6 +60,7 @@ pub enum Reply {
     Event(Box<Event>),
     Status(Box<Status>),
     Peers(Vec<ledger::PeerReport>),
+    Revoked(Result<(), membership::Error>),
 }
 
 #[derive(Clone, Debug)]
@@ -93,6 +99,10 @@ pub struct Status {
     pub cell: u32,
     pub cells: u32,
     pub links: usize,
+    /// The links that the peer dialed.
+    pub inbound_links: usize,
+    /// How far this node's clock is ahead of the median neighbour's. Members count if there are any.
+    pub clock_ahead_ms: Option<i64>,
     /// Stores in the directory.
     pub stores: usize,
     pub subscriptions: usize,
@@ -102,6 +112,7 @@ pub struct Status {
 
 #[derive(Clone, Debug, Serialize)]
 pub struct StoreStatus {
+    pub leaving: bool,
     pub log: store::Condition,
     pub replica: replica::Report,
 }

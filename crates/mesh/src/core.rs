@@ -262,6 +262,10 @@ impl Core {
             Command::Status => self.reply(call, Reply::Status(Box::new(self.status()))),
             Command::Peers => self.reply(call, Reply::Peers(self.ledger.reports())),
             Command::Leave => self.leave(),
+            Command::Revoke(revocation) => {
+                let result = self.gossip.revoke(self.now.instant, *revocation);
+                self.reply(call, Reply::Revoked(result));
+            }
         }
     }
 

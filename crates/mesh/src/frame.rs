@@ -98,6 +98,8 @@ pub struct Hello {
     pub credential: Option<Credential>,
     pub address: Option<SocketAddr>,
     pub directory: u64,
+    /// The sender's clock, which only serves to warn operators.
+    pub clock: Stamp,
     pub checkpoint: Option<ledger::Checkpoint>,
 }
 

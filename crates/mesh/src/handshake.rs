@@ -36,6 +36,7 @@ impl Core {
             credential: self.credential.clone(),
             address: self.address,
             directory: self.gossip.directory().version(),
+            clock: self.now.wall,
             checkpoint: self.ledger.last_checkpoint(&peer),
         };
         self.send(id, Frame::Hello(Box::new(hello)));
@@ -74,7 +75,7 @@ impl Core {
             Ok(account) => account,
             Err(error) => return self.close(id, &error.to_string()),
         };
-        let link = Link::new(self.now, &greeting, account);
+        let link = Link { clock: hello.clock, ..Link::new(self.now, &greeting, account) };
         self.links.insert(id, Link { member, address: hello.address, role, seat, ..link });
         self.out.push(Output::Rank { link: id, rank: self.ledger.standing(account).rank() });
         self.send_place(id, !greeting.dialed);

@@ -8,6 +8,7 @@ use membership::View;
 use replica::Replica;
 use store::{Append, Condition, StoreError};
 
+use crate::api::MAX_AHEAD;
 use crate::core::Core;
 use crate::cursor::ARRIVAL_SPREAD;
 use crate::feed::Feed;
@@ -20,7 +21,6 @@ use crate::proof::{Proof, SharedKey, Subject};
 use crate::window::Window;
 
 /// How far a message's time may be ahead of a keeper's clock, and how far behind.
-const MAX_AHEAD: Duration = Duration::from_secs(15 * 60);
 const MAX_BEHIND: Duration = Duration::from_secs(24 * 3600);
 /// Record bytes that may wait for the disk.
 const MAX_UNSYNCED: usize = 32 << 20;

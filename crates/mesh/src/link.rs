@@ -2,7 +2,7 @@
 
 use std::net::SocketAddr;
 
-use base::{Instant, Map, NodeId, Now};
+use base::{Instant, Map, NodeId, Now, Stamp};
 use ledger::AccountId;
 use membership::Member;
 
@@ -39,6 +39,8 @@ pub struct Link {
     pub reached_at: SocketAddr,
     pub dialed: bool,
     pub since: Instant,
+    /// What the peer's clock read then, by its hello.
+    pub clock: Stamp,
     pub last_heard: Instant,
     /// What the peer is to us.
     pub role: Role,
@@ -74,6 +76,7 @@ impl Link {
             reached_at: greeting.reached_at,
             dialed: greeting.dialed,
             since: greeting.since,
+            clock: now.wall,
             last_heard: now.instant,
             role: Role::Visitor,
             seat: Cell::default(),

@@ -20,6 +20,9 @@ impl Core {
             self.now,
             replica::Arrival { clock: keeper.arrivals.read(now), durable: keeper.arrivals.durable },
         );
+        if keeper.leaving && keeper.replica.report().drained {
+            self.gossip.leave(now);
+        }
         // A store announces itself once it knows the directory, which may already list it.
         if let (Some(credential), Some(address)) = (&self.credential, self.address)
             && !keeper.leaving
@@ -128,7 +131,7 @@ impl Core {
     pub(crate) fn leave(&mut self) {
         if let Some(keeper) = &mut self.keeper {
             keeper.leaving = true;
-            self.gossip.leave(self.now.instant);
+            keeper.replica.retire(self.now);
         }
     }
 

@@ -13,10 +13,11 @@ const LINKING: Duration = Duration::from_secs(4);
 
 impl Core {
     pub(crate) fn status(&self) -> Status {
-        let store = self
-            .keeper
-            .as_ref()
-            .map(|it| StoreStatus { log: it.condition, replica: it.replica.report() });
+        let store = self.keeper.as_ref().map(|it| StoreStatus {
+            leaving: it.leaving,
+            log: it.condition,
+            replica: it.replica.report(),
+        });
         Status {
             id: self.id,
             not_ready: self.not_ready().or_else(|| store.as_ref()?.replica.not_ready.clone()),
@@ -24,11 +25,26 @@ impl Core {
             cell: self.overlay.cell.index(),
             cells: self.overlay.cell.count(),
             links: self.links.open.len(),
+            inbound_links: self.links.open.values().filter(|link| !link.dialed).count(),
+            clock_ahead_ms: self.clock_ahead_ms(),
             stores: self.gossip.directory().len(),
             subscriptions: self.followers.len(),
             store,
             counters: self.counters,
         }
+    }
+
+    fn clock_ahead_ms(&self) -> Option<i64> {
+        let links = || self.links.open.values();
+        let any_member = links().any(|link| link.member.is_some());
+        let ahead = |link: &Link| {
+            let theirs = link.clock + (self.now.instant - link.since);
+            (self.now.wall.0 / 1000) as i64 - (theirs.0 / 1000) as i64
+        };
+        let mut offsets: Vec<_> =
+            links().filter(|link| link.member.is_some() == any_member).map(ahead).collect();
+        offsets.sort_unstable();
+        offsets.get(offsets.len() / 2).copied()
     }
 
     fn not_ready(&self) -> Option<String> {
@@ -53,6 +69,7 @@ impl Core {
                 Some(holder) if holder.id != self.id => {
                     "another store uses this node's serial; admit nodes from one copy of the invitation"
                 }
+                _ if self.keeper.as_ref().is_some_and(|it| it.leaving) => "this store has left",
                 _ => "this store is not in the directory",
             }
         } else {

@@ -40,6 +40,11 @@ pub async fn leave(Admin(service): Admin) -> Result<(StatusCode, Json<Value>)> {
     Ok((StatusCode::ACCEPTED, Json(json!({ "leaving": true }))))
 }
 
+pub async fn revoke_invitation(Admin(service): Admin, body: Body) -> Result<StatusCode> {
+    service.revoke(serde_json::from_slice(&extract::body(body).await?).map_err(invalid)?).await?;
+    Ok(StatusCode::NO_CONTENT)
+}
+
 pub async fn users(admin: Admin) -> Json<Value> {
     Json(json!({ "users": on_disk(admin, Users::list).await }))
 }

@@ -42,6 +42,7 @@ pub fn router(service: Arc<Service>) -> Router {
         .route("/v1/peers", get(admin::peers))
         .route("/v1/peers/{id}", get(admin::peer))
         .route("/v1/leave", post(admin::leave))
+        .route("/v1/revocations", post(admin::revoke_invitation))
         .route("/v1/users", get(admin::users).post(admin::create_user))
         .route("/v1/users/{name}", delete(admin::revoke_user))
         .route("/metrics", get(metrics::metrics))

@@ -135,11 +135,22 @@ impl Service {
     }
 
     pub async fn leave(&self) -> Result<(), Refusal> {
-        if self.status().await?.store.is_none() {
+        let status = self.status().await?;
+        let Some(store) = status.store else {
             return Err(invalid("this node stores nothing, so it can simply be stopped"));
+        };
+        if !store.leaving && status.stores <= base::COPIES {
+            return Err(invalid("too few stores would remain for three copies; add one first"));
         }
         self.switch.submit([(Call { session: 0, number: 0 }, Command::Leave)]);
         Ok(())
+    }
+
+    pub async fn revoke(&self, revocation: membership::Revocation) -> Result<(), Refusal> {
+        match self.ask(Command::Revoke(Box::new(revocation))).await? {
+            Reply::Revoked(result) => result.map_err(invalid),
+            other => unreachable!("the core answered Revoke with {other:?}"),
+        }
     }
 
     async fn ask(&self, command: Command) -> Result<Reply, Refusal> {

@@ -171,7 +171,9 @@ impl Users {
                 self.checker.delivered(node.0, number, at, (&event.message).into());
                 self.advance(node, number, event.cursor);
             }
-            Reply::Status(_) | Reply::Peers(_) => unreachable!("users ask for neither"),
+            Reply::Status(_) | Reply::Peers(_) | Reply::Revoked(_) => {
+                unreachable!("users only chat")
+            }
         }
     }
 
