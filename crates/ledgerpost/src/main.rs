@@ -2,14 +2,16 @@
 
 mod bench;
 mod cluster;
+mod completions;
 mod demo;
 mod inspect;
+mod operator;
 mod run_node;
 mod simulate;
 
 use std::process::ExitCode;
 
-use clap::{Parser, Subcommand};
+use clap::{CommandFactory, Parser, Subcommand};
 
 /// Fair-share peer-to-peer messaging.
 #[derive(Parser)]
@@ -23,6 +25,8 @@ struct Cli {
 enum Command {
     /// Runs one node in the foreground.
     Node(run_node::Args),
+    #[command(flatten)]
+    Operator(operator::Command),
     /// Runs a workload, or random faults, on the real core in simulated time.
     Sim(simulate::Args),
     /// Looks at a stopped node's data.
@@ -34,11 +38,15 @@ enum Command {
     Cluster(cluster::Command),
     /// Starts a network, drives it through the public API, checks every answer, and reports.
     Bench(bench::Args),
+    /// Prints a shell's completion script.
+    Completions(completions::Args),
 }
 
 fn main() -> ExitCode {
     let result = match Cli::parse().command {
         Command::Node(args) => run_node::run(args),
+        Command::Operator(command) => operator::run(command),
+        Command::Completions(args) => completions::run(args, Cli::command()),
         Command::Sim(args) => simulate::run(args),
         Command::Inspect(args) => inspect::run(args),
         Command::Demo(args) => demo::run(args),

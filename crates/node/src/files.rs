@@ -47,7 +47,7 @@ pub fn write_json<T: Serialize>(path: &Path, value: &T) -> Result<()> {
     write_private(path, (serde_json::to_string_pretty(value)? + "\n").as_bytes())
 }
 
-pub(crate) fn read_text(path: &Path) -> Result<String> {
+pub fn read_text(path: &Path) -> Result<String> {
     std::fs::read_to_string(path).with_context(|| format!("cannot read {}", path.display()))
 }
 

@@ -81,6 +81,8 @@ impl Core {
                 cell: 0,
                 cells: 1,
                 links: 3,
+                inbound_links: 0,
+                clock_ahead_ms: None,
                 stores: 3,
                 subscriptions: self.subscriptions(),
                 store: None,
@@ -88,6 +90,7 @@ impl Core {
             })),
             Command::Peers => Reply::Peers(Vec::new()),
             Command::Leave => unreachable!("this is no store"),
+            Command::Revoke(_) => unreachable!("this is in no network"),
         };
         self.replies.push((call, reply));
     }

@@ -22,6 +22,7 @@ async fn a_user_chats_as_themselves_and_administers_nothing_until_revoked() {
         (Method::POST, "/v1/users"),
         (Method::DELETE, "/v1/users/ada"),
         (Method::POST, "/v1/leave"),
+        (Method::POST, "/v1/revocations"),
         (Method::GET, "/v1/peers"),
         (Method::GET, "/v1/status"),
         (Method::GET, "/metrics"),

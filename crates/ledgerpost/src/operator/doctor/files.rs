@@ -1,0 +1,59 @@
+//! Checks of the files beside the config.
+
+use std::os::unix::fs::MetadataExt;
+use std::path::Path;
+
+use anyhow::{Context, Result, ensure};
+use base::{NetworkId, NodeId};
+use membership::{Charter, Credential};
+use node::Config;
+use node::files::{read_json, read_key};
+
+use super::{Finding, Verdict};
+
+pub fn identity(config: &Config) -> Result<(NodeId, NetworkId, String)> {
+    let charter: Charter = read_json(&config.resolve(&config.charter))?;
+    let id = read_key(&config.resolve(&config.key))?.id();
+    let role = match &config.credential {
+        Some(path) => {
+            let credential: Credential = read_json(&config.resolve(path))?;
+            let fits = credential.verify(&charter, &id);
+            fits.context("the credential is not for this key and this charter")?;
+            "a member of"
+        }
+        None => {
+            ensure!(config.store.is_none(), "only a member can store; set `credential`");
+            "a stranger in"
+        }
+    };
+    Ok((id, charter.network(), format!("{id:?} is {role} {}", charter.name)))
+}
+
+pub fn permissions(path: &Path, config: &Config) -> Result<Finding> {
+    let Config { key, api, home, .. } = config;
+    let token = if api.token.is_some() { path.to_owned() } else { config.resolve(&api.token_file) };
+    let tls = api.tls.as_ref().map(|tls| config.resolve(&tls.key));
+    let has = |path: &Path, bits: u32| path.metadata().is_ok_and(|file| file.mode() & bits != 0);
+    for secret in [config.resolve(key), token] {
+        ensure!(!has(&secret, 0o077), "others can use {}; run `chmod 600` on it", secret.display());
+    }
+    // A certificate's key is often shared with a group.
+    if let Some(key) = tls.filter(|key| has(key, 0o007)) {
+        anyhow::bail!("anyone can read {}; run `chmod o=` on it", key.display());
+    }
+    Ok(match [path, home].into_iter().find(|path| has(path, 0o002)) {
+        Some(open) => {
+            (Verdict::Warn, format!("anyone can change {}; run `chmod o-w` on it", open.display()))
+        }
+        None => (Verdict::Ok, "keys and tokens are private".into()),
+    })
+}
+
+pub fn api(config: &Config) -> Finding {
+    let listen = config.api.listen;
+    match (listen.ip().is_loopback(), &config.api.tls) {
+        (_, Some(_)) => (Verdict::Ok, format!("{listen}, with TLS")),
+        (true, None) => (Verdict::Ok, format!("{listen}, for this machine only")),
+        (false, None) => (Verdict::Warn, format!("tokens reach {listen} in clear; set api.tls")),
+    }
+}

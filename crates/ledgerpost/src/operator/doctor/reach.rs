@@ -1,0 +1,103 @@
+//! Checks of reachability: real handshakes, made with a key that is then thrown away.
+
+use std::collections::HashMap;
+use std::net::{SocketAddr, UdpSocket};
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, bail, ensure};
+use base::{Identity, NetworkId, NodeId};
+use client::Status;
+use node::Config;
+use node::transport::{Event, Options, Transport};
+
+use super::{Finding, Report, Verdict};
+use crate::operator::address::local_for;
+
+/// Who answered at each address, and how long the handshake took.
+type Answers = HashMap<SocketAddr, Option<(NodeId, Duration)>>;
+
+pub fn check(report: &mut Report, config: &Config, network: NetworkId, status: Option<&Status>) {
+    let own = config.address.filter(|_| status.is_some());
+    let addresses: Vec<_> = config.bootstrap.iter().copied().chain(own).collect();
+    let answers = match dial(config.listen, network, &addresses) {
+        Ok(answers) => answers,
+        Err(error) => return report.add("bootstrap", Err(error)),
+    };
+    let linked = status.is_some_and(|status| status.links > 0);
+    report.add("bootstrap", Ok(bootstrap(&config.bootstrap, &answers, linked)));
+    let finding = match (status, config.address) {
+        (None, _) => can_listen(config.listen),
+        (Some(status), Some(address)) => own_address(address, &answers, status),
+        (Some(_), None) => Ok((Verdict::Ok, "none, so outgoing links only".into())),
+    };
+    report.add("address", finding);
+}
+
+fn bootstrap(addresses: &[SocketAddr], answers: &Answers, linked: bool) -> Finding {
+    let describe = |address: &SocketAddr| match answers[address] {
+        Some((_, took)) => format!("{address} answers in {took:.0?}"),
+        None => format!("{address} is silent"),
+    };
+    let seen = addresses.iter().map(describe).collect::<Vec<_>>().join(", ");
+    if addresses.is_empty() {
+        (Verdict::Ok, "none, as suits a network's first node".into())
+    } else if addresses.iter().any(|address| answers[address].is_some()) {
+        (Verdict::Ok, seen)
+    } else if linked {
+        (Verdict::Warn, format!("{seen}; add a live node, in case this one loses its data"))
+    } else {
+        (Verdict::Fail, format!("{seen}; is it running, in this network, and does UDP get out?"))
+    }
+}
+
+fn can_listen(listen: SocketAddr) -> Result<Finding> {
+    UdpSocket::bind(listen)
+        .with_context(|| format!("cannot bind UDP {listen}; change `listen`"))?;
+    Ok((Verdict::Ok, format!("UDP {listen} is free")))
+}
+
+/// Only a neighbour's dial shows that the way in is open. Our own may stay inside the firewall, or
+/// fail at a router that does not turn packets back.
+fn own_address(address: SocketAddr, answers: &Answers, status: &Status) -> Result<Finding> {
+    let answered = answers[&address].map(|(id, _)| id.0);
+    ensure!(answered.is_none_or(|id| id == status.id.0), "another node answers at {address}");
+    Ok(match (status.inbound_links, answered) {
+        (0, None) => bail!("{address} is silent; open or forward that UDP port, or fix `address`"),
+        (0, Some(_)) => {
+            (Verdict::Warn, format!("{address} answers from here, but no neighbour has dialed it"))
+        }
+        (count, _) => (Verdict::Ok, format!("{count} neighbours came in through {address}")),
+    })
+}
+
+/// Dials from where the node would, and waits for every outcome.
+fn dial(listen: SocketAddr, network: NetworkId, addresses: &[SocketAddr]) -> Result<Answers> {
+    let identity = Arc::new(Identity::from_seed(node::files::random()));
+    let listen = local_for(listen, 0);
+    let options = Options { identity, network, listen, uplink: None, impairment: None };
+    let (mut poll, mut events) = (mio::Poll::new()?, mio::Events::with_capacity(1));
+    let mut transport = Transport::bind(options, poll.registry(), mio::Token(0))?;
+    let (started, mut answers) = (Instant::now(), Answers::new());
+    addresses.iter().for_each(|&address| transport.dial(started, address, None));
+    loop {
+        let now = Instant::now();
+        transport.receive(now);
+        while let Some(event) = transport.poll(now) {
+            match event {
+                Event::Up { peer, address, .. } => {
+                    answers.insert(address, Some((peer, now - started)))
+                }
+                Event::DialFailed { address } => answers.insert(address, None),
+                Event::Down { .. } | Event::Batch { .. } => None,
+            };
+        }
+        transport.flush(now);
+        if addresses.iter().all(|address| answers.contains_key(address)) {
+            transport.shut_down(now);
+            return Ok(answers);
+        }
+        poll.poll(&mut events, Some(transport.next_turn(now) - now))?;
+        transport.set_readable();
+    }
+}

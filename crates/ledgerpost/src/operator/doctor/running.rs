@@ -1,0 +1,66 @@
+//! Checks that need the node to be running.
+
+use std::time::Duration;
+
+use anyhow::{Result, ensure};
+use base::NodeId;
+use client::{Error, Status};
+
+use super::{Finding, Report, Verdict};
+use crate::operator::status::Store;
+use crate::operator::target::Target;
+
+/// Past this, messages from different nodes are visibly out of order.
+const NOTICEABLE_SKEW: Duration = Duration::from_secs(2);
+
+/// Reports on the node with `id`, and returns its status if it runs.
+pub async fn status(report: &mut Report, target: &Target, id: NodeId) -> Option<Status> {
+    let status = match ask(target, id).await {
+        Ok(status) => status,
+        Err(error) if matches!(error.downcast_ref(), Some(Error::Connection(_))) => {
+            let detail = format!("{error}; start it to check its clock and address");
+            report.add("node", Ok((Verdict::Warn, detail)));
+            return None;
+        }
+        Err(error) => {
+            report.add("node", Err(error));
+            return None;
+        }
+    };
+    report.add("node", health(&status));
+    Some(status)
+}
+
+async fn ask(target: &Target, id: NodeId) -> Result<Status> {
+    let status = target.endpoint()?.status().await?;
+    ensure!(status.id.0 == id.0, "another node answers at this API; change api.listen");
+    Ok(status)
+}
+
+fn health(status: &Status) -> Result<Finding> {
+    let Status { links, stores, .. } = status;
+    let store = Store::of(status)?;
+    Ok(if let Some(reason) = &status.not_ready {
+        (Verdict::Fail, format!("not ready: {reason}"))
+    } else if store.as_ref().is_some_and(|store| store.log.damage > 0) {
+        (Verdict::Warn, "ready, but stored data was found damaged; check the disk".into())
+    } else if let Some(silent) = store.and_then(|store| store.silent()) {
+        (Verdict::Warn, format!("ready, but these fellow keepers are silent: {silent}"))
+    } else {
+        (Verdict::Ok, format!("ready, with {links} links; the network has {stores} stores"))
+    })
+}
+
+pub fn clock(status: &Status) -> Finding {
+    let Some(ahead_ms) = status.clock_ahead_ms else {
+        return (Verdict::Warn, "there is no neighbour to compare it with".into());
+    };
+    let skew = Duration::from_millis(ahead_ms.unsigned_abs());
+    let side = if ahead_ms < 0 { "behind" } else { "ahead of" };
+    let seen = format!("{skew:?} {side} the median neighbour's");
+    match skew {
+        _ if skew < NOTICEABLE_SKEW => (Verdict::Ok, seen),
+        _ if skew < mesh::MAX_AHEAD => (Verdict::Warn, format!("{seen}; turn on NTP")),
+        _ => (Verdict::Fail, format!("{seen}, so publishes may be refused; turn on NTP")),
+    }
+}

@@ -1,0 +1,56 @@
+//! `ledgerpost found`.
+
+use std::path::PathBuf;
+
+use anyhow::{Context, Result};
+use base::Identity;
+use membership::{Charter, Invitation};
+use node::files::{random, write_json};
+
+use super::address;
+use super::invitation_file::{InvitationFile, ensure_absent};
+use super::print::{safe, say};
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// The network's name.
+    #[arg(value_parser = clap::builder::NonEmptyStringValueParser::new())]
+    name: String,
+    /// Where the network's first node will be reached, over UDP. May be repeated.
+    #[arg(long, required = true, value_name = "HOST:PORT", value_parser = address::parse)]
+    bootstrap: Vec<String>,
+    /// How many founders. A topic's copies go under different founders where they can.
+    #[arg(long, default_value_t = 1, value_parser = clap::value_parser!(u8).range(1..=64))]
+    founders: u8,
+    /// The folder to write to.
+    #[arg(long, value_name = "FOLDER", default_value = ".")]
+    out: PathBuf,
+}
+
+pub fn run(args: Args) -> Result<()> {
+    let charter_path = args.out.join("charter.json");
+    let paths: Vec<_> = match args.founders {
+        1 => vec![args.out.join("founder.json")],
+        count => (1..=count).map(|n| args.out.join(format!("founder-{n}.json"))).collect(),
+    };
+    paths.iter().chain([&charter_path]).try_for_each(|path| ensure_absent(path))?;
+    std::fs::create_dir_all(&args.out)
+        .with_context(|| format!("cannot create {}", args.out.display()))?;
+
+    let keys: Vec<_> = paths.iter().map(|_| Identity::from_seed(random())).collect();
+    let founders = keys.iter().map(Identity::operator_id).collect();
+    let charter = Charter { name: args.name, founders };
+    write_json(&charter_path, &charter)?;
+    say!("Founded {}, network {}.", safe(&charter.name), charter.network())?;
+    say!("  {}: public; all that a stranger needs to run a relay", charter_path.display())?;
+    for (key, path) in keys.into_iter().zip(&paths) {
+        let mut invitation = Invitation::founder(charter.clone(), key)?;
+        invitation.bootstrap.clone_from(&args.bootstrap);
+        InvitationFile::create(path, invitation)?;
+        say!("  {}: secret; a founder's invitation. Back it up", path.display())?;
+    }
+    let (founder, first) = (paths[0].display(), &args.bootstrap[0]);
+    say!("Next, set up the first node, and invite at least two more operators who store:")?;
+    say!("  ledgerpost join {founder} --address {first} --store 100GB")?;
+    Ok(say!("  ledgerpost invite NAME --from {founder}")?)
+}

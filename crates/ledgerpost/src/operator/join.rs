@@ -1,0 +1,169 @@
+//! `ledgerpost join`: writes all that `ledgerpost node` needs.
+
+use std::fs::DirBuilder;
+use std::net::SocketAddr;
+use std::os::unix::fs::DirBuilderExt;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result, anyhow, ensure};
+use base::{Identity, NodeId};
+use membership::{Charter, Credential};
+use node::files::{random, read_json, write_json, write_key, write_private};
+use node::{Config, Rate, Size, StoreConfig};
+
+use super::invitation_file::{InvitationFile, ensure_absent, folder_of, give_to};
+use super::print::{safe, say};
+use super::{address, template};
+
+const CREDENTIAL: &str = "credential.json";
+/// An invitation learns of its operator's nodes, up to this many, and passes them on.
+const MAX_BOOTSTRAP: usize = 8;
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// The invitation that you were sent. It records this node, so keep it.
+    #[arg(required_unless_present = "charter")]
+    invitation: Option<PathBuf>,
+    /// Joins this charter's network with no invitation, as a stranger that only relays.
+    #[arg(long, value_name = "FILE", requires = "bootstrap")]
+    #[arg(conflicts_with_all = ["invitation", "store", "index"])]
+    charter: Option<PathBuf>,
+    /// The config to write. Keys and data go beside it.
+    #[arg(long, value_name = "FILE", env = "LEDGERPOST_CONFIG", default_value = "node.toml")]
+    config: PathBuf,
+    /// Where others reach this node, over UDP. Leave it out behind NAT.
+    #[arg(long, value_name = "HOST:PORT", value_parser = address::parse)]
+    address: Option<String>,
+    /// Stores messages, in this much disk, such as 100GB.
+    #[arg(long, value_name = "SIZE", requires = "address")]
+    #[arg(value_parser = |text: &str| Size::try_from(text.to_owned()))]
+    store: Option<Size>,
+    /// The most to send to other nodes, such as 20Mbit/s.
+    #[arg(long, value_name = "RATE", value_parser = |text: &str| Rate::try_from(text.to_owned()))]
+    uplink: Option<Rate>,
+    /// Units of debt to forgive a second, among all neighbours.
+    #[arg(long, value_name = "UNITS")]
+    gift: Option<u64>,
+    /// A node to join through. May be repeated [default: those in the invitation]
+    #[arg(long, value_name = "HOST:PORT", value_parser = address::parse)]
+    bootstrap: Vec<String>,
+    /// The UDP address to bind [default: the port of --address, or any]
+    #[arg(long, value_name = "IP:PORT")]
+    listen: Option<SocketAddr>,
+    /// Where the HTTP API listens.
+    #[arg(long, value_name = "IP:PORT", default_value_t = Config::default().api.listen)]
+    api: SocketAddr,
+    /// This node's number under the invitation, from 0. Needed only if you use copies of the file.
+    #[arg(long, value_name = "N")]
+    index: Option<u32>,
+}
+
+pub fn run(args: Args) -> Result<()> {
+    let (charter, known): (Charter, _) = match (&args.invitation, &args.charter) {
+        (Some(path), _) => {
+            let invitation = InvitationFile::read(path)?.invitation;
+            (invitation.charter, invitation.bootstrap)
+        }
+        (None, Some(path)) => (read_json(path).context("expected a charter")?, Vec::new()),
+        (None, None) => unreachable!("the parser requires one of them"),
+    };
+    let config =
+        args.to_config(if args.bootstrap.is_empty() { &known } else { &args.bootstrap })?;
+    make_room(&args.config, &config, &charter)?;
+
+    let identity = Identity::from_seed(random());
+    let credential = args.invitation.as_ref().map(|path| args.admit(path, &identity.id()));
+    write(&args.config, &config, &charter, &identity, credential.transpose()?)?;
+
+    let role = match (&config.store, &config.credential) {
+        (Some(_), _) => "a store",
+        (None, Some(_)) => "a relay",
+        (None, None) => "a stranger's relay",
+    };
+    say!("Set up node {} as {role} in {}.", identity.id(), safe(&charter.name))?;
+    match config.address {
+        Some(address) => say!("Others must be able to reach it at {address}, over UDP.")?,
+        None => say!("It has no address, so it makes outgoing links only.")?,
+    }
+    Ok(say!("Start it with:\n  ledgerpost node --config {}", args.config.display())?)
+}
+
+impl Args {
+    fn to_config(&self, known: &[String]) -> Result<Config> {
+        let address = self.address.as_deref().map(address::resolve).transpose()?;
+        let mut bootstrap = Vec::new();
+        for name in known {
+            match address::resolve(name) {
+                Ok(found) => bootstrap.push(found),
+                Err(error) => eprintln!("warning: {}", safe(&format!("{error:#}"))),
+            }
+        }
+        let first = *bootstrap.first().context("no node to join through; give --bootstrap")?;
+        bootstrap.retain(|&other| Some(other) != address);
+        let usual = address::local_for(address.unwrap_or(first), address.map_or(0, |it| it.port()));
+        let mut config = Config {
+            home: folder_of(&self.config),
+            credential: self.invitation.is_some().then(|| CREDENTIAL.into()),
+            listen: self.listen.unwrap_or(usual),
+            address,
+            bootstrap,
+            uplink: self.uplink,
+            store: self.store.map(|max_bytes| StoreConfig { max_bytes, ..<_>::default() }),
+            ..Config::default()
+        };
+        config.api.listen = self.api;
+        config.ledger.gift = self.gift.unwrap_or(config.ledger.gift);
+        config.validate().map_err(|problem| anyhow!(problem))?;
+        Ok(config)
+    }
+
+    fn admit(&self, path: &Path, node: &NodeId) -> Result<Credential> {
+        InvitationFile::update(path, |InvitationFile { invitation, .. }| {
+            let known = &mut invitation.bootstrap;
+            let new = self.address.clone().filter(|address| !known.contains(address));
+            known.extend(new);
+            known.drain(..known.len().saturating_sub(MAX_BOOTSTRAP));
+            let credential = match self.index {
+                Some(index) => invitation.admit_nth(node, index),
+                None => invitation.admit(node),
+            };
+            credential.ok().context("the invitation has no room for this node; ask for another")
+        })
+    }
+}
+
+/// Creates the node's folder, and makes sure that nothing in it will be overwritten.
+fn make_room(path: &Path, config: &Config, charter: &Charter) -> Result<()> {
+    ensure_absent(path)?;
+    for file in [&config.key, Path::new(CREDENTIAL), &config.data] {
+        ensure_absent(&config.resolve(file))?;
+    }
+    let found = config.resolve(&config.charter);
+    let fits = !found.exists() || read_json::<Charter>(&found)? == *charter;
+    ensure!(fits, "{} is another network's; choose another folder", found.display());
+    let folder = DirBuilder::new().recursive(true).mode(0o700).create(&config.home);
+    // Fail now if it cannot be written to, before the invitation is used.
+    let trial = folder.and_then(|()| tempfile::tempfile_in(&config.home));
+    trial.map(drop).with_context(|| format!("cannot write in {}", config.home.display()))
+}
+
+fn write(
+    path: &Path,
+    config: &Config,
+    charter: &Charter,
+    identity: &Identity,
+    credential: Option<Credential>,
+) -> Result<()> {
+    let mut files = vec![&config.key, &config.charter, &config.api.token_file];
+    write_key(&config.resolve(&config.key), identity)?;
+    write_json(&config.resolve(&config.charter), charter)?;
+    config.api.admin_token(&config.home)?;
+    if let Some((file, credential)) = config.credential.as_ref().zip(credential) {
+        write_json(&config.resolve(file), &credential)?;
+        files.push(file);
+    }
+    write_private(path, template::render(config).as_bytes())?;
+    let owner = config.home.metadata()?;
+    files.into_iter().try_for_each(|file| give_to(&config.resolve(file), &owner))?;
+    give_to(path, &owner)
+}

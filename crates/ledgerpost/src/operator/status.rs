@@ -1,0 +1,123 @@
+//! `ledgerpost status`.
+
+use anyhow::{Context, Result};
+use client::{NodeId, Status};
+use serde::Deserialize;
+
+use super::print::{self, Format, bytes, short};
+use super::target::Target;
+
+#[derive(clap::Args)]
+pub struct Args {
+    #[command(flatten)]
+    format: Format,
+    #[command(flatten)]
+    target: Target,
+}
+
+/// The part of a store's status that the commands read.
+#[derive(Deserialize)]
+pub struct Store {
+    pub leaving: bool,
+    pub log: Log,
+    pub replica: Replica,
+}
+
+#[derive(Deserialize)]
+pub struct Log {
+    pub messages: u64,
+    pub bytes: u64,
+    pub max_bytes: u64,
+    pub damage: u64,
+}
+
+#[derive(Deserialize)]
+pub struct Replica {
+    spans: usize,
+    ready_spans: usize,
+    backlog: u64,
+    copied_messages: u64,
+    silent: Vec<NodeId>,
+    pub handed_over: bool,
+}
+
+impl Store {
+    pub fn of(status: &Status) -> Result<Option<Self>> {
+        let store = status.store.as_ref().map(Self::deserialize).transpose();
+        store.context("the node's status has another form; use the same version as the node")
+    }
+
+    /// How far a store that is leaving has come.
+    pub fn handover(&self) -> String {
+        let stage = match self.replica {
+            Replica { handed_over: true, .. } => "handed over".to_owned(),
+            Replica { spans: 0, .. } => "out of the directory; the new keepers are copying".into(),
+            Replica { spans, .. } => format!("spares are copying its {spans} spans of the ring"),
+        };
+        self.silent().map_or(stage.clone(), |silent| format!("{stage}; silent: {silent}"))
+    }
+
+    /// The fellow keepers that do not answer, if any.
+    pub fn silent(&self) -> Option<String> {
+        let ids: Vec<_> = self.replica.silent.iter().map(short).collect();
+        (!ids.is_empty()).then(|| ids.join(" "))
+    }
+
+    fn rows(&self) -> impl Iterator<Item = (&'static str, String)> {
+        let Log { messages, bytes: used, max_bytes, .. } = self.log;
+        let Replica { spans, ready_spans, backlog, copied_messages, .. } = self.replica;
+        [
+            ("disk", format!("{messages} messages, {} of {}", bytes(used), bytes(max_bytes))),
+            ("spans", format!("{ready_spans} of {spans} served")),
+            ("repair", format!("{copied_messages} messages copied in, {backlog} to go")),
+        ]
+        .into_iter()
+        .chain(self.silent().map(|silent| ("silent keepers", silent)))
+        .chain(self.leaving.then(|| ("leaving", self.handover())))
+    }
+}
+
+pub async fn run(args: Args) -> Result<()> {
+    let status = args.target.endpoint()?.status().await?;
+    if args.format.json {
+        return print::json(&status);
+    }
+    let store = Store::of(&status)?;
+    let count = |name: &str| status.counters.get(name).copied().unwrap_or_default();
+    let counts = |labels: &[(&str, &str)]| {
+        let parts = labels.iter().map(|(name, label)| format!("{} {label}", count(name)));
+        parts.collect::<Vec<_>>().join(", ")
+    };
+    let role = match (&store, status.member) {
+        (Some(_), _) => "store and relay",
+        (None, true) => "relay",
+        (None, false) => "relay, as a stranger",
+    };
+    let Status { id, cell, cells, links, inbound_links, stores, subscriptions, .. } = &status;
+    let node = [
+        ("node", id.to_string()),
+        (
+            "state",
+            status.not_ready.as_ref().map_or("ready".into(), |it| format!("not ready: {it}")),
+        ),
+        ("role", role.to_owned()),
+        ("network", format!("{stores} stores; this node is in cell {cell} of {cells}")),
+        ("links", format!("{links}, of which {inbound_links} inbound")),
+        ("subscriptions", subscriptions.to_string()),
+    ];
+    let (sent, received) = (bytes(count("wire_bytes_sent")), bytes(count("wire_bytes_received")));
+    let publishes = [("publishes_acknowledged", "acknowledged"), ("publishes_refused", "refused")];
+    let work = [
+        ("requests_relayed", "relayed"),
+        ("copies_stored", "stored"),
+        ("deliveries_sent", "delivered"),
+        ("refusals_sent", "refused"),
+    ];
+    let totals = [
+        ("publishes", counts(&publishes)),
+        ("history pages", counts(&[("pages_answered", "answered"), ("pages_refused", "refused")])),
+        ("work", counts(&work)),
+        ("traffic", format!("{sent} sent, {received} received")),
+    ];
+    print::fields(node.into_iter().chain(store.iter().flat_map(Store::rows)).chain(totals))
+}

@@ -1,0 +1,49 @@
+//! `ledgerpost tail`.
+
+use std::collections::HashSet;
+
+use anyhow::Result;
+
+use super::history::read_back;
+use super::print::{self, Format};
+use super::target::Target;
+
+#[derive(clap::Args)]
+pub struct Args {
+    topic: String,
+    /// How many stored messages to start with.
+    #[arg(short = 'n', long, value_name = "N", default_value_t = 10)]
+    last: usize,
+    /// Exits after this many new messages.
+    #[arg(long, value_name = "N")]
+    count: Option<usize>,
+    #[command(flatten)]
+    format: Format,
+    #[command(flatten)]
+    target: Target,
+}
+
+pub async fn run(Args { topic, last, count, format, target }: Args) -> Result<()> {
+    let client = target.client().await?.retry_for(mesh::DEADLINE);
+    let (mut shown, mut cursor) = (HashSet::new(), None);
+    if last > 0 {
+        for page in read_back(&client, &topic, None, last, false).await? {
+            for message in &page.messages {
+                print::message(&topic, message, format)?;
+                shown.insert(message.id);
+            }
+            cursor = Some(page.newer);
+        }
+    }
+    let mut subscription = client.subscribe(&topic, cursor.as_deref()).await?;
+    let mut printed = 0;
+    while count != Some(printed) {
+        let message = subscription.next().await?;
+        // A cursor never skips a message, but may repeat one.
+        if !shown.contains(&message.id) {
+            print::message(&topic, &message, format)?;
+            printed += 1;
+        }
+    }
+    Ok(())
+}

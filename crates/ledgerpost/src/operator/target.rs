@@ -1,0 +1,105 @@
+//! Finds the node that a command is for.
+
+use std::env;
+use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr};
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result, ensure};
+use client::{Client, Endpoint};
+use lab::cluster::Manifest;
+use node::Config;
+
+/// Where a config is sought when none is named. The second is the Debian package's.
+const USUAL_CONFIGS: [&str; 2] = ["node.toml", "/var/lib/ledgerpost/node.toml"];
+
+/// A flag always beats the environment, which is why the parser does not read the variables.
+#[derive(clap::Args)]
+#[command(next_help_heading = "Which node")]
+pub struct Target {
+    /// The node's config [env: LEDGERPOST_CONFIG] [default: node.toml, then the package's]
+    #[arg(long, value_name = "FILE", global = true)]
+    config: Option<PathBuf>,
+    /// The node's API, with the token in LEDGERPOST_TOKEN or --token-file [env: LEDGERPOST_API]
+    #[arg(long, value_name = "URL", global = true)]
+    api: Option<String>,
+    /// A file that holds the token to use.
+    #[arg(long, value_name = "FILE", global = true)]
+    token_file: Option<PathBuf>,
+    /// The folder of a local cluster.
+    #[arg(long, value_name = "FOLDER", global = true, conflicts_with_all = ["config", "api"])]
+    dir: Option<PathBuf>,
+    /// A node of that cluster [default: n0]
+    #[arg(long, value_name = "NAME", global = true, requires = "dir")]
+    node: Option<String>,
+}
+
+impl Target {
+    pub async fn client(&self) -> Result<Client> {
+        Ok(Client::connect(self.endpoint()?).await?)
+    }
+
+    pub fn endpoint(&self) -> Result<Endpoint> {
+        let token = self.token_file.as_deref().map(read_token).transpose()?;
+        let names_config = self.config.is_some() || self.dir.is_some();
+        let api = self.api.clone().or_else(|| variable("LEDGERPOST_API").filter(|_| !names_config));
+        if let Some(api) = api.as_ref().filter(|_| !names_config) {
+            // A config's token is never sent to an address that was not given along with it.
+            let token = token.or_else(|| variable("LEDGERPOST_TOKEN"));
+            let token = token.context("set LEDGERPOST_TOKEN, or give --token-file")?;
+            return Ok(Endpoint::new(api, &token)?);
+        }
+        let config = Config::load(&self.config_path()?)?;
+        let api = api.map_or_else(|| local_url(&config), Ok)?;
+        let token = token.or_else(|| Some(config.api.token.clone()?.0));
+        let token =
+            token.map_or_else(|| read_token(&config.resolve(&config.api.token_file)), Ok)?;
+        Ok(Endpoint::new(&api, &token)?)
+    }
+
+    pub fn config_path(&self) -> Result<PathBuf> {
+        if let Some(dir) = &self.dir {
+            let mut cluster = Manifest::load(dir)?;
+            let index = cluster.find(self.node.as_deref().unwrap_or("n0"))?;
+            return Ok(cluster.nodes.swap_remove(index).config);
+        }
+        // One that cannot be looked at is taken, so that the error says why.
+        let usual = || USUAL_CONFIGS.iter().find(|it| Path::new(it).try_exists().unwrap_or(true));
+        let named = self.config.clone().or_else(|| Some(variable("LEDGERPOST_CONFIG")?.into()));
+        let path = named.or_else(|| Some(usual()?.into()));
+        path.context("there is no node.toml here; name a node with --config, --api or --dir")
+    }
+
+    /// The node with this config, whatever the environment names.
+    pub fn at(self, config: &Path) -> Self {
+        Self { config: Some(config.to_owned()), ..self }
+    }
+
+    /// Whether a flag names an API but no config.
+    pub fn is_remote(&self) -> bool {
+        self.api.is_some() && self.config.is_none()
+    }
+}
+
+fn variable(name: &str) -> Option<String> {
+    env::var(name).ok().filter(|value| !value.is_empty())
+}
+
+fn read_token(path: &Path) -> Result<String> {
+    Ok(node::files::read_text(path)?.trim().to_owned())
+}
+
+fn local_url(config: &Config) -> Result<String> {
+    let mut address = config.api.listen;
+    let port = address.port();
+    ensure!(port != 0, "api.listen has no fixed port; add --api with the one in the node's log");
+    ensure!(
+        config.api.tls.is_none(),
+        "this API uses TLS; add --api https://NAME:{port}, with the name in its certificate"
+    );
+    match address {
+        _ if !address.ip().is_unspecified() => {}
+        SocketAddr::V4(_) => address.set_ip(Ipv4Addr::LOCALHOST.into()),
+        SocketAddr::V6(_) => address.set_ip(Ipv6Addr::LOCALHOST.into()),
+    }
+    Ok(format!("http://{address}"))
+}

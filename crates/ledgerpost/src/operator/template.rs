@@ -1,0 +1,130 @@
+//! The commented config that `join` writes.
+
+use node::{Config, StoreConfig};
+use serde::Serialize;
+use toml::Value;
+
+/// Writes what `join` can set. Every other line is a comment that shows a default or an example.
+pub fn render(config: &Config) -> String {
+    let Config { api, ledger, .. } = config;
+    let usual = StoreConfig::default();
+    let time = |time| value(humantime::format_duration(time).to_string());
+    let store = if config.store.is_some() { "" } else { "# " };
+    format!(
+        r#"# A Ledgerpost node. Restart it after a change; `ledgerpost doctor` checks the result.
+# Paths start at this file's folder. Sizes, rates and times take units: "50GB", "20Mbit/s", "90s".
+# A setting behind a # shows its default or an example. configuration.md lists the rarer ones.
+
+# The node's identity and its accounts depend on this key. Back it up, and keep it private.
+key = {key}
+# The network that it belongs to.
+charter = {charter}
+# Its proof of membership. A node without one is a stranger, and cannot store.
+{credential}
+# Accounts and messages.
+data = {data}
+
+# The UDP address to bind. Port 0 takes any.
+listen = {listen}
+# Where others reach it. Leave it out behind NAT: the node then makes outgoing links only.
+{address}
+# Nodes to join through. One that answers is enough.
+bootstrap = {bootstrap}
+# The most that it sends to other nodes. Left out, there is no limit.
+{uplink}
+
+[ledger]
+# Units of debt forgiven a second, shared among the neighbours that do their part.
+# Relaying or sending a KiB costs 1 unit, and storing it 4. Zero is strict tit-for-tat.
+{gift}
+# How long work may go without a signed checkpoint.
+# checkpoint_interval = {checkpoint_interval}
+
+# With this table the node stores messages, for which it needs `credential` and `address`.
+# Run `ledgerpost leave` before you remove it.
+{store}[store]
+# The disk that it gives. When that is full it refuses new messages, and keeps the old.
+{store}max_bytes = {max_bytes}
+# How long messages are kept. Use the same throughout a network.
+# retention = {retention}
+# The most that catch-up and repair copy, each way.
+# repair_rate = {repair_rate}
+
+[api]
+# Where this node's own users connect. Beyond loopback, set `tls` too.
+listen = {api_listen}
+# The admin's token. Give others their own with `ledgerpost user add`.
+token_file = {token_file}
+# The sender of what the admin publishes.
+# admin_name = {admin_name}
+# Requests a second for each user, unless set for that user.
+# user_rate = {user_rate}
+# PEM files: the certificate with its chain, and its key.
+# tls = {{ certificate = "fullchain.pem", key = "privkey.pem" }}
+"#,
+        key = value(&config.key),
+        charter = value(&config.charter),
+        credential = optional("credential", config.credential.as_ref(), "credential.json"),
+        data = value(&config.data),
+        listen = value(config.listen),
+        address = optional("address", config.address, "203.0.113.7:7701"),
+        bootstrap = value(&config.bootstrap),
+        uplink = optional("uplink", config.uplink, "20Mbit/s"),
+        gift = {
+            let usual = ledger::Config::default().gift;
+            optional("gift", Some(ledger.gift).filter(|&gift| gift != usual), usual)
+        },
+        checkpoint_interval = time(ledger.checkpoint_interval),
+        max_bytes = value(config.store.as_ref().unwrap_or(&usual).max_bytes),
+        retention = time(usual.retention),
+        repair_rate = value(usual.repair_rate),
+        api_listen = value(api.listen),
+        token_file = value(&api.token_file),
+        admin_name = value(&api.admin_name),
+        user_rate = api.user_rate,
+    )
+}
+
+fn value(value: impl Serialize) -> Value {
+    Value::try_from(value).expect("settings are plain values")
+}
+
+fn optional(key: &str, set: Option<impl Serialize>, example: impl Serialize) -> String {
+    match set {
+        Some(set) => format!("{key} = {}", value(set)),
+        None => format!("# {key} = {}", value(example)),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use node::{Rate, Size};
+
+    use super::*;
+
+    #[test]
+    fn the_file_says_what_it_was_made_from() {
+        let mut store = Config {
+            credential: Some("mine.json".into()),
+            address: Some(([127, 0, 0, 1], 9).into()),
+            bootstrap: vec!["[::1]:7".parse().unwrap()],
+            uplink: Some(Rate(2_500_000)),
+            store: Some(StoreConfig { max_bytes: Size(5_000_000_000), ..<_>::default() }),
+            ..Config::default()
+        };
+        store.ledger.gift = 0;
+        for config in [store, Config::default()] {
+            assert_eq!(value(Config::parse(&render(&config)).unwrap()), value(&config));
+        }
+    }
+
+    #[test]
+    fn every_commented_setting_works_once_uncommented() {
+        let text = render(&Config::default());
+        let is_setting = |line: &&str| line.contains(" = ") || line.starts_with('[');
+        let lines = text.lines().map(|line| line.trim_start_matches("# ")).filter(is_setting);
+        let config = Config::parse(&lines.collect::<Vec<_>>().join("\n")).unwrap();
+        assert_eq!((config.store, config.ledger), (Some(<_>::default()), <_>::default()));
+        assert!(config.api.tls.is_some() && config.uplink.is_some());
+    }
+}
