@@ -169,6 +169,9 @@ impl Core {
         if !(wall - MAX_BEHIND..=wall + MAX_AHEAD).contains(&record.sent_at()) {
             return Err(Refusal::BadClock);
         }
+        if keeper.condition.crowding == Some(record.topic()) {
+            return Err(Refusal::Full);
+        }
         if keeper.unsynced_bytes >= MAX_UNSYNCED {
             return Err(Refusal::Overloaded);
         }
