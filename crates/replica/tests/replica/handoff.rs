@@ -101,16 +101,18 @@ fn the_old_view_is_fenced_though_two_keepers_never_hear() {
     world.until_ready(secs(8.0));
 }
 
-/// The view is then the same as before, and two keepers have been ready in it all along.
+/// The view is then the same as before, and two keepers have been ready in it all along. They must
+/// not make a third ready while the stores that took the writes are out of reach.
 #[test]
 fn a_store_that_joins_and_leaves_takes_nothing_with_it() {
-    for seed in 0..10 {
+    for (seed, third) in (0..6).zip([2, 3, 4].into_iter().cycle()) {
         let mut world = World::new(seed, 5);
-        world.hedged = 1.0;
         world.partition(&[0, 1]);
         let new = world.join(2);
         world.load(100.0, secs(6.0));
-        world.depart(new, new);
+        world.depart(new, third);
+        world.partition(&[0, 1, third]);
+        world.run(secs(15.0));
         world.partition(&[]);
         world.until_ready(secs(10.0));
         world.until(secs(10.0), |world| world.report(new).handed_over);
