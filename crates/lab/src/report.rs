@@ -67,6 +67,8 @@ pub struct Publishes {
 pub struct Deliveries {
     pub expected: u64,
     pub arrived: u64,
+    /// Given again by a stream that was resumed.
+    pub repeated: u64,
     pub p50_ms: Option<f64>,
     pub p99_ms: Option<f64>,
 }
@@ -111,6 +113,7 @@ impl Report {
             deliveries: Deliveries {
                 expected: tally.deliveries.count(),
                 arrived: tally.deliveries.successes(),
+                repeated: tally.repeats,
                 p50_ms: tally.deliveries.percentile_ms(50.0),
                 p99_ms: tally.deliveries.percentile_ms(99.0),
             },
@@ -155,6 +158,7 @@ impl Report {
             Row::time("publish p99", publishes.p99_ms, None),
             Row::time("publish p99.9", publishes.p999_ms, None),
             Row::part("deliveries arrived", deliveries.arrived, deliveries.expected),
+            Row::new("repeated after a resume", deliveries.repeated),
             Row::time("delivery p99", deliveries.p99_ms, Some(600.0)),
             Row::part("history pages answered", history.answered, history.offered),
             Row::time("history p99", history.p99_ms, Some(1000.0)),

@@ -130,10 +130,15 @@ pub async fn maintain(driver: Arc<Driver>, node: u32) {
 
 async fn converse(driver: &Driver, node: u32) -> Result<Infallible, Error> {
     let (sender, receiver, _) = connection::open(&driver.target.endpoints[node as usize]).await?;
-    tokio::select! {
+    let Err(error) = tokio::select! {
         failure = write(driver, node, sender) => failure,
         failure = read(driver, node, receiver) => failure,
+    };
+    // A connection that merely breaks shows as a fault, a failed node or silence.
+    if !matches!(error, Error::Connection(_)) {
+        eprintln!("lost the connection to n{node}: {error}");
     }
+    Err(error)
 }
 
 async fn write(driver: &Driver, node: u32, mut sender: Sender) -> Result<Infallible, Error> {

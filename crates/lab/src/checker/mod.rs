@@ -121,6 +121,10 @@ pub struct Checker {
     delays_us: Vec<u32>,
     /// For each subscription of the plan: when it went live.
     live_since: Vec<Option<Duration>>,
+    /// By node and topic: when the subscription was last resumed.
+    resumed: Map<(u32, u32), Duration>,
+    /// The node, the publish and the resumption of each repeated delivery.
+    repeats: Set<(u32, u32, Duration)>,
     outages: Map<u32, Vec<Range<Duration>>>,
     pub violations: Violations,
 }
@@ -161,6 +165,8 @@ impl Checker {
             topics: lane.topics(&plan).map(|_| Acknowledged::default()).collect(),
             delays_us: Vec::new(),
             live_since: vec![None; plan.subscription_count()],
+            resumed: Map::default(),
+            repeats: Set::default(),
             outages: Map::default(),
             violations: Violations::default(),
             plan: plan.clone(),
@@ -261,20 +267,31 @@ impl Checker {
         }
     }
 
-    /// Notes that a subscription of the plan is live. Resuming it later changes nothing.
+    /// Notes that a subscription of the plan is live, for the first time or resumed by its cursor.
     pub fn subscribed(&mut self, node: u32, topic: u32, at: Duration) {
         let subscription = self.plan.subscriptions(topic).start + self.place(node, topic);
-        self.live_since[subscription].get_or_insert(at);
+        match &mut self.live_since[subscription] {
+            first @ None => *first = Some(at),
+            Some(_) => _ = self.resumed.insert((node, topic), at),
+        }
     }
 
+    /// One stream never gives a message twice. A resumed stream may repeat what an earlier one
+    /// gave, since its cursor may name a keeper that is gone: that is counted, and no violation.
     pub fn delivered(&mut self, node: u32, topic: u32, at: Duration, message: Seen<'_>) {
         let Some(number) = self.recognise(topic, &message) else { return };
         let (publish, place) = (&self.publishes[number as usize], self.place(node, topic));
-        match &mut self.delays_us[publish.delays_at + place] {
-            delay @ 0 => *delay = publish.request.micros_until(at),
-            _ => self.violations.add(Violation::DeliveredTwice, || {
-                format!("{} in t{topic} to n{node} at {at:.3?}", message.key.id)
-            }),
+        let delay = &mut self.delays_us[publish.delays_at + place];
+        if *delay == 0 {
+            *delay = publish.request.micros_until(at);
+            return;
+        }
+        let first = publish.request.after(*delay);
+        let resumed = self.resumed.get(&(node, topic)).filter(|&&resumed| first < resumed);
+        if !resumed.is_some_and(|&resumed| self.repeats.insert((node, number, resumed))) {
+            self.violations.add(Violation::DeliveredTwice, || {
+                format!("{} in t{topic} to n{node} at {first:.3?} and {at:.3?}", message.key.id)
+            });
         }
     }
 

@@ -73,6 +73,8 @@ pub struct Tally {
     pub publishes: Latencies,
     pub publish_outcomes: Outcomes,
     pub deliveries: Latencies,
+    /// Deliveries that a resumed stream gave again.
+    pub repeats: u64,
     pub reads: Latencies,
     pub read_outcomes: Outcomes,
     /// Honest requests left out because their own node was down, cut off or recovering.
@@ -92,6 +94,7 @@ impl Tally {
         self.deliveries.merge(other.deliveries);
         self.reads.merge(other.reads);
         self.read_outcomes.merge(other.read_outcomes);
+        self.repeats += other.repeats;
         self.excused += other.excused;
         self.acknowledged += other.acknowledged;
         for (kind, outcomes) in other.adversaries {
@@ -120,7 +123,8 @@ pub struct Operation {
 impl Checker {
     /// Call once every answer has had time to come: what is still missing is a violation.
     pub fn tally(&self) -> Tally {
-        let mut tally = Tally { violations: self.violations.clone(), ..Tally::default() };
+        let (violations, repeats) = (self.violations.clone(), self.repeats.len() as u64);
+        let mut tally = Tally { violations, repeats, ..Tally::default() };
         for publish in &self.publishes {
             let request = &publish.request;
             if self.count(request, 1, &mut tally) {

@@ -124,6 +124,19 @@ fn a_message_has_one_id_and_arrives_once() {
 }
 
 #[test]
+fn a_resumed_stream_may_repeat_a_message_only_once() {
+    let mut checker = checker();
+    let node = subscriber(&mut checker);
+    let sent = publish(&mut checker, 0, 100);
+    checker.delivered(node, 0, at(120), sent.seen());
+    checker.subscribed(node, 0, at(200));
+    checker.delivered(node, 0, at(220), sent.seen());
+    assert_eq!((checker.tally().repeats, found(&checker)), (1, vec![]));
+    checker.delivered(node, 0, at(230), sent.seen());
+    assert_eq!(found(&checker), [Violation::DeliveredTwice]);
+}
+
+#[test]
 fn a_page_is_ordered_and_has_no_hole() {
     assert_eq!(page(400, &[0, 1, 2], false), []);
     assert_eq!(page(400, &[1, 2], true), []);
