@@ -8,7 +8,7 @@ use std::io::{BufWriter, Write};
 use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, ensure};
 use base::{Map, MessageId};
 use client::Endpoint;
 use futures_util::future::join_all;
@@ -127,17 +127,31 @@ impl Bench {
     async fn subscribe(&self) -> Result<()> {
         self.each_lane(Driver::connect).await;
         let left = || self.sum(|state| state.links.iter().map(Link::unsubscribed).sum());
-        let left = wait_for_none(SUBSCRIBE_PATIENCE, left).await;
-        for (_, driver) in self.lanes.iter().filter(|_| left > 0) {
-            let links = &driver.state().links;
-            let Some(node) = links.iter().position(|link| link.unsubscribed() > 0) else {
-                continue;
-            };
-            let failure = self.cluster.borrow_mut().failures().pop();
-            let why = failure.or(links[node].trouble.clone()).unwrap_or("no answer".into());
-            bail!("{left} subscriptions did not go live, some of them on n{node}: {why}");
-        }
+        let progress = async {
+            loop {
+                tokio::time::sleep(PROGRESS_EVERY).await;
+                eprintln!("{} subscriptions to go; {}", left(), self.subscription_trouble());
+            }
+        };
+        let left = tokio::select! {
+            left = wait_for_none(SUBSCRIBE_PATIENCE, left) => left,
+            never = progress => never,
+        };
+        let why =
+            || self.cluster.borrow_mut().failures().pop().unwrap_or(self.subscription_trouble());
+        ensure!(left == 0, "{left} subscriptions did not go live; {}", why());
         Ok(())
+    }
+
+    /// Describes the node with the most subscriptions that are not live.
+    fn subscription_trouble(&self) -> String {
+        let links = self.lanes.iter().flat_map(|(_, driver)| {
+            let describe =
+                |(node, link): (usize, &Link)| (link.unsubscribed(), node, link.trouble.clone());
+            driver.state().links.iter().enumerate().map(describe).collect::<Vec<_>>()
+        });
+        let (count, node, trouble) = links.max().unwrap_or_default();
+        format!("n{node} has {count} ({})", trouble.as_deref().unwrap_or("none refused"))
     }
 
     /// The traffic and the faults. Returns figures for the report.
