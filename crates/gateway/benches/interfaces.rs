@@ -55,8 +55,8 @@ async fn main() {
     }
     run("page of 50, binary, 256 B".into(), async |load| load.pages(true).await).await;
     run("page of 50, HTTP, 256 B".into(), async |load| load.pages(false).await).await;
-    let crowd = async |load: &mut Load| load.fan_out(256, 10_000, false).await;
-    run("deliver, 10,000 binary, 256 B".into(), crowd).await;
+    let crowd = async |load: &mut Load| load.fan_out(256, 9_000, false).await;
+    run("deliver, 9,000 binary, 256 B".into(), crowd).await;
 }
 
 async fn run(name: String, start: impl AsyncFnOnce(&mut Load)) {

@@ -1,0 +1,212 @@
+//! The API of real nodes, held to `docs/openapi.yaml`.
+
+use std::collections::BTreeSet;
+use std::path::Path;
+use std::time::Duration;
+
+use client::{Client, Start};
+use lab::cluster::{Cluster, Member, Setting, Shape};
+use reqwest::{Method, RequestBuilder};
+use serde_json::{Value, json};
+use tempfile::TempDir;
+
+// The example knows the client by its published name.
+extern crate client as ledgerpost_client;
+
+#[path = "../../client/examples/bot.rs"]
+#[expect(dead_code, reason = "its main function reads the command line")]
+mod bot;
+
+const MESSAGES: &str = "/v1/topics/general/messages";
+/// Only so that a broken test ends.
+const PATIENCE: Duration = Duration::from_secs(60);
+/// Nodes before these are stores.
+const RELAYS: [usize; 2] = [4, 5];
+
+async fn cluster() -> (Cluster, TempDir) {
+    let dir = tempfile::tempdir().unwrap();
+    let binary = Path::new(env!("CARGO_BIN_EXE_ledgerpost"));
+    let settings = [Setting::new("ledger.checkpoint_interval", "1s")];
+    let shape = Shape { seed: 1, ..Shape::new(6, RELAYS[0]) };
+    let mut cluster = Cluster::open(binary, dir.path(), &shape, &settings).unwrap();
+    cluster.start().await.unwrap();
+    (cluster, dir)
+}
+
+fn request(node: &Member, token: &str, method: Method, path: &str) -> RequestBuilder {
+    let http = reqwest::Client::builder().no_proxy().timeout(PATIENCE).build().unwrap();
+    http.request(method, format!("{}{path}", node.api)).bearer_auth(token)
+}
+
+fn get(node: &Member, path: &str) -> RequestBuilder {
+    request(node, &node.token, Method::GET, path)
+}
+
+fn post(node: &Member, path: &str) -> RequestBuilder {
+    request(node, &node.token, Method::POST, path)
+}
+
+async fn eventually(mut holds: impl AsyncFnMut() -> bool) {
+    let wait = async {
+        while !holds().await {
+            tokio::time::sleep(Duration::from_millis(100)).await;
+        }
+    };
+    tokio::time::timeout(PATIENCE, wait).await.unwrap();
+}
+
+struct Spec {
+    document: Value,
+    /// The operations that have not succeeded yet.
+    untried: BTreeSet<String>,
+}
+
+impl Spec {
+    fn load() -> Self {
+        let document: Value = serde_norway::from_str(include_str!("../../../docs/openapi.yaml")).unwrap();
+        let paths = document["paths"].as_object().unwrap().values();
+        let operations = paths.flat_map(|path| path.as_object().unwrap().values());
+        let untried = operations.filter_map(|it| Some(it["operationId"].as_str()?.into())).collect();
+        Self { document, untried }
+    }
+
+    /// Sends `request`, and holds the answer to the document. Returns the body, if it is JSON.
+    async fn check(&mut self, status: u16, request: RequestBuilder) -> Value {
+        let (http, request) = request.build_split();
+        let request = request.unwrap();
+        let (method, path) = (request.method().as_str().to_lowercase(), request.url().path());
+        let paths = self.document["paths"].as_object().unwrap();
+        let operation = &paths.iter().find(|(template, _)| fits(template, path)).unwrap().1[method];
+        let name = operation["operationId"].as_str().unwrap();
+        let response = http.execute(request).await.unwrap();
+        assert_eq!(response.status(), status, "{name}: {:?}", response.text().await);
+        if status < 400 {
+            self.untried.remove(name);
+        }
+
+        let responses = &operation["responses"];
+        let described = responses.get(status.to_string()).or(responses.get("default")).unwrap();
+        let described = described["$ref"].as_str().map_or(described, |to| self.document.pointer(&to[1..]).unwrap());
+        for header in described["headers"].as_object().into_iter().flat_map(|all| all.keys()) {
+            assert!(response.headers().contains_key(header), "{name} lacks {header}");
+        }
+        let Some(content) = described.get("content") else { return Value::Null };
+        let kind = response.headers()["content-type"].to_str().unwrap().split(';').next().unwrap();
+        let Some(schema) = content.get(kind).unwrap().get("schema") else { return Value::Null };
+        let body = response.json().await.unwrap();
+        let schema = json!({"allOf": [schema], "components": self.document["components"]});
+        let validator = jsonschema::options().should_validate_formats(true).build(&schema).unwrap();
+        validator.validate(&body).unwrap_or_else(|error| panic!("{name}: {error}"));
+        body
+    }
+}
+
+fn fits(template: &str, path: &str) -> bool {
+    let (template, path) = (template.split('/'), path.split('/'));
+    template.clone().count() == path.clone().count()
+        && template.zip(path).all(|(wanted, part)| wanted.starts_with('{') || wanted == part)
+}
+
+#[tokio::test]
+async fn every_documented_operation_answers_as_documented() {
+    let (cluster, _dir) = cluster().await;
+    let [node, other] = RELAYS.map(|relay| &cluster.nodes()[relay]);
+    let mut spec = Spec::load();
+
+    let receipt = spec.check(201, post(node, MESSAGES).body("hello")).await;
+    spec.check(201, post(node, MESSAGES).body(vec![0xff; 65_536])).await;
+    spec.check(413, post(node, MESSAGES).body(vec![0; 65_537])).await;
+    let latest = spec.check(200, get(other, &format!("{MESSAGES}?limit=1"))).await;
+    let older = latest["older"].as_str().unwrap();
+    let first = spec.check(200, get(node, &format!("{MESSAGES}?before={older}"))).await;
+    assert_eq!((&first["messages"][0]["id"], &first["older"]), (&receipt["id"], &Value::Null));
+    spec.check(400, get(node, &format!("/v1/topics/other/messages?before={older}"))).await;
+    spec.check(200, get(node, "/v1/topics/general/events")).await;
+    let upgrade = get(node, "/v1/ws")
+        .header("connection", "upgrade")
+        .header("upgrade", "websocket")
+        .header("sec-websocket-version", "13")
+        .header("sec-websocket-key", "AAAAAAAAAAAAAAAAAAAAAA==");
+    spec.check(101, upgrade).await;
+
+    let user = spec.check(201, post(node, "/v1/users").body(r#"{"name": "ada", "rate": 1}"#)).await;
+    let as_user = |path| request(node, user["token"].as_str().unwrap(), Method::GET, path);
+    spec.check(403, as_user("/v1/users")).await;
+    spec.check(200, get(node, "/v1/users")).await;
+    spec.check(204, request(node, &node.token, Method::DELETE, "/v1/users/ada")).await;
+    spec.check(401, as_user(MESSAGES)).await;
+
+    let keeper = format!("/v1/peers/{}", receipt["copies"][0].as_str().unwrap());
+    eventually(async || spec.check(200, get(node, &keeper)).await["checkpoint"].is_object()).await;
+    let store = &cluster.nodes()[0];
+    for path in ["/v1/health", "/v1/status", "/v1/peers", "/metrics"] {
+        spec.check(200, get(node, path)).await;
+        spec.check(200, get(store, path)).await;
+    }
+    assert!(node.endpoint().peers().await.unwrap().iter().any(|peer| peer.checkpoint.is_some()));
+    spec.check(400, post(node, "/v1/leave")).await;
+    spec.check(202, post(store, "/v1/leave")).await;
+    assert_eq!(spec.untried, BTreeSet::new());
+}
+
+#[tokio::test]
+async fn a_key_is_one_message_across_an_outage_and_a_kill() {
+    let (mut cluster, _dir) = cluster().await;
+    let node = cluster.nodes()[RELAYS[0]].clone();
+    let mut spec = Spec::load();
+    let keyed = || post(&node, MESSAGES).header("idempotency-key", "k").body("once");
+    (0..2).for_each(|store| cluster.pause(store));
+    spec.check(503, keyed()).await;
+    cluster.restart(RELAYS[0]).unwrap();
+    (0..2).for_each(|store| cluster.resume(store));
+
+    eventually(async || keyed().send().await.is_ok_and(|answer| answer.status() == 201)).await;
+    let receipt = spec.check(201, keyed()).await;
+    let client = Client::connect(node.endpoint()).await.unwrap();
+    let page = client.history("general", Start::Latest, 50).await.unwrap();
+    assert_eq!(json!(page.messages.iter().map(|m| m.id).collect::<Vec<_>>()), json!([receipt["id"]]));
+}
+
+#[tokio::test]
+async fn the_client_misses_nothing_while_its_node_is_down() {
+    let (mut cluster, _dir) = cluster().await;
+    let [reader, writer] = RELAYS.map(|relay| Client::connect(cluster.nodes()[relay].endpoint()));
+    let (reader, writer) = tokio::try_join!(reader, writer).unwrap();
+    let mut subscription = reader.subscribe("general", None).await.unwrap();
+    for kill in [true, false, true] {
+        if kill {
+            cluster.kill(RELAYS[0]);
+        }
+        let mut unseen = BTreeSet::new();
+        for n in 0..250 {
+            unseen.insert(writer.publish("general", n.to_string()).await.unwrap().id);
+        }
+        if kill {
+            cluster.restart(RELAYS[0]).unwrap();
+        }
+        while !unseen.is_empty() {
+            let message = tokio::time::timeout(PATIENCE, subscription.next()).await.unwrap();
+            assert!(unseen.remove(&message.unwrap().id), "a message came twice");
+        }
+    }
+}
+
+#[tokio::test]
+async fn the_example_bot_answers_through_another_node() {
+    let (cluster, _dir) = cluster().await;
+    let [home, other] = RELAYS.map(|relay| cluster.nodes()[relay].endpoint());
+    let chat = async {
+        let client = Client::connect(other).await.unwrap();
+        let mut messages = client.subscribe("general", None).await.unwrap();
+        // The bot hears only what is sent once it has subscribed.
+        eventually(async || {
+            client.publish("general", "ping").await.unwrap();
+            messages.next().await.unwrap().text() == Some("pong")
+        })
+        .await;
+    };
+    tokio::select! {
+        ended = bot::run(home, "general") => panic!("the bot ended: {ended:?}"),
+        () = chat => {}
+    }
+}

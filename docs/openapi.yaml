@@ -1,0 +1,351 @@
+openapi: 3.1.0
+info:
+  title: Ledgerpost node API
+  version: "1"
+  description: The manual, with the WebSocket's frames, is api.md.
+  license: { name: MIT, identifier: MIT }
+servers:
+  - url: http://127.0.0.1:7700
+security:
+  - token: []
+
+paths:
+  /v1/topics/{topic}/messages:
+    parameters:
+      - $ref: "#/components/parameters/topic"
+    post:
+      operationId: publish
+      summary: Publish a message. After a 503 it may be stored; retry with the same key.
+      parameters:
+        - name: Idempotency-Key
+          in: header
+          description: The same key within 10 minutes, for one user and topic, is the same message.
+          schema: { type: string, minLength: 1, maxLength: 255 }
+      requestBody:
+        description: The payload, up to 65,536 bytes.
+        content:
+          "*/*": {}
+      responses:
+        "201":
+          description: Three stores hold the message on disk.
+          content:
+            application/json:
+              schema: { $ref: "#/components/schemas/Receipt" }
+        "400": { $ref: "#/components/responses/Error" }
+        "401": { $ref: "#/components/responses/Error" }
+        "413": { $ref: "#/components/responses/Error" }
+        "429": { $ref: "#/components/responses/Retry" }
+        "503": { $ref: "#/components/responses/Retry" }
+    get:
+      operationId: history
+      summary: Read a page of history. With no cursor, the latest.
+      parameters:
+        - { name: limit, in: query, schema: { type: integer, minimum: 1, maximum: 500, default: 50 } }
+        - { name: before, in: query, schema: { $ref: "#/components/schemas/Cursor" } }
+        - { name: after, in: query, schema: { $ref: "#/components/schemas/Cursor" } }
+        - name: partial
+          in: query
+          description: Accept a page that may lack acknowledged messages.
+          schema: { type: boolean, default: false }
+      responses:
+        "200":
+          description: A page, oldest message first.
+          content:
+            application/json:
+              schema: { $ref: "#/components/schemas/Page" }
+        "400": { $ref: "#/components/responses/Error" }
+        "401": { $ref: "#/components/responses/Error" }
+        "429": { $ref: "#/components/responses/Retry" }
+        "503": { $ref: "#/components/responses/Retry" }
+
+  /v1/topics/{topic}/events:
+    parameters:
+      - $ref: "#/components/parameters/topic"
+    get:
+      operationId: subscribe
+      summary: Follow a topic. The headers are sent once no message can be missed.
+      parameters:
+        - { name: Last-Event-ID, in: header, schema: { $ref: "#/components/schemas/Cursor" } }
+        - name: after
+          in: query
+          description: Used if there is no Last-Event-ID.
+          schema: { $ref: "#/components/schemas/Cursor" }
+      responses:
+        "200":
+          description: Server-sent events. Each has a Cursor as its id and a Message as its data.
+          content:
+            text/event-stream: {}
+        "400": { $ref: "#/components/responses/Error" }
+        "401": { $ref: "#/components/responses/Error" }
+        "429": { $ref: "#/components/responses/Retry" }
+        "503": { $ref: "#/components/responses/Retry" }
+
+  /v1/ws:
+    get:
+      operationId: webSocket
+      summary: Publish, subscribe and read history, pipelined on one WebSocket.
+      responses:
+        "101": { description: The WebSocket is open. }
+        "400": { $ref: "#/components/responses/Error" }
+        "401": { $ref: "#/components/responses/Error" }
+        "503": { $ref: "#/components/responses/Retry" }
+
+  /v1/health:
+    get:
+      operationId: health
+      summary: Whether the node is ready. A store is ready once it has caught up.
+      security: []
+      responses:
+        "200":
+          description: Ready.
+          content:
+            application/json:
+              schema: { type: object, required: [ready], properties: { ready: { const: true } } }
+        "503": { $ref: "#/components/responses/Retry" }
+
+  /v1/status:
+    get:
+      operationId: status
+      summary: The node's state and counters. Admin only.
+      responses:
+        "200":
+          description: The status.
+          content:
+            application/json:
+              schema: { $ref: "#/components/schemas/Status" }
+        default: { $ref: "#/components/responses/Error" }
+
+  /v1/peers:
+    get:
+      operationId: peers
+      summary: The account with each neighbour, connected or not. Admin only.
+      responses:
+        "200":
+          description: The peers.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [peers]
+                properties:
+                  peers: { type: array, items: { $ref: "#/components/schemas/Peer" } }
+        default: { $ref: "#/components/responses/Error" }
+
+  /v1/peers/{id}:
+    get:
+      operationId: peer
+      summary: The account with one neighbour. Admin only.
+      parameters:
+        - { name: id, in: path, required: true, schema: { $ref: "#/components/schemas/NodeId" } }
+      responses:
+        "200":
+          description: The peer.
+          content:
+            application/json:
+              schema: { $ref: "#/components/schemas/Peer" }
+        default: { $ref: "#/components/responses/Error" }
+
+  /v1/leave:
+    post:
+      operationId: leave
+      summary: Take this store out of the directory and hand over its data. Admin only.
+      responses:
+        "202":
+          description: Begun. In the status, store.replica.handed_over turns true at the end.
+          content:
+            application/json:
+              schema: { type: object, required: [leaving], properties: { leaving: { const: true } } }
+        default: { $ref: "#/components/responses/Error" }
+
+  /v1/users:
+    get:
+      operationId: users
+      summary: List the users. Admin only.
+      responses:
+        "200":
+          description: The users, without tokens.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [users]
+                properties:
+                  users: { type: array, items: { $ref: "#/components/schemas/User" } }
+        default: { $ref: "#/components/responses/Error" }
+    post:
+      operationId: createUser
+      summary: Create a user. Admin only.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: { $ref: "#/components/schemas/User" }
+      responses:
+        "201":
+          description: The user, with a token that is never shown again.
+          content:
+            application/json:
+              schema:
+                allOf:
+                  - $ref: "#/components/schemas/User"
+                  - { required: [rate, burst, token], properties: { token: { type: string } } }
+        default: { $ref: "#/components/responses/Error" }
+
+  /v1/users/{name}:
+    delete:
+      operationId: revokeUser
+      summary: Revoke a user's token and end their streams. Admin only.
+      parameters:
+        - { name: name, in: path, required: true, schema: { type: string } }
+      responses:
+        "204": { description: Revoked. }
+        default: { $ref: "#/components/responses/Error" }
+
+  /metrics:
+    get:
+      operationId: metrics
+      summary: Prometheus metrics. Admin only.
+      responses:
+        "200":
+          description: The text format, version 0.0.4.
+          content:
+            text/plain: {}
+        default: { $ref: "#/components/responses/Error" }
+
+components:
+  securitySchemes:
+    token: { type: http, scheme: bearer }
+
+  parameters:
+    topic:
+      name: topic
+      in: path
+      required: true
+      description: 1 to 255 bytes of UTF-8.
+      schema: { type: string, minLength: 1, maxLength: 255 }
+
+  responses:
+    Error:
+      description: Refused.
+      content:
+        application/json:
+          schema: { $ref: "#/components/schemas/Error" }
+    Retry:
+      description: Refused for now.
+      headers:
+        Retry-After: { required: true, schema: { type: integer } }
+      content:
+        application/json:
+          schema: { $ref: "#/components/schemas/Error" }
+
+  schemas:
+    NodeId: { type: string, pattern: "^[0-9a-f]{64}$" }
+    MessageId: { type: string, pattern: "^[0-9a-f]{32}$" }
+    Cursor: { type: string, pattern: "^[A-Za-z0-9_-]+$", description: Opaque. Any node accepts it. }
+    Time: { type: string, format: date-time }
+    Count: { type: integer, minimum: 0 }
+    Counts: { type: object, additionalProperties: { $ref: "#/components/schemas/Count" } }
+
+    Error:
+      type: object
+      additionalProperties: false
+      required: [error, message]
+      properties:
+        error:
+          enum: [invalid, unauthorized, forbidden, not_found, too_large, throttled, over_quota, overloaded, unavailable]
+        message: { type: string, description: The cause and the remedy. }
+
+    Receipt:
+      type: object
+      additionalProperties: false
+      required: [id, sent_at, copies]
+      properties:
+        id: { $ref: "#/components/schemas/MessageId" }
+        sent_at: { $ref: "#/components/schemas/Time" }
+        copies: { type: array, minItems: 3, uniqueItems: true, items: { $ref: "#/components/schemas/NodeId" } }
+
+    Message:
+      type: object
+      additionalProperties: false
+      required: [id, topic, sender, origin, sent_at]
+      oneOf: [{ required: [text] }, { required: [base64] }]
+      properties:
+        id: { $ref: "#/components/schemas/MessageId" }
+        topic: { type: string }
+        sender: { type: string, description: The user's name on the origin. }
+        origin: { $ref: "#/components/schemas/NodeId" }
+        sent_at: { $ref: "#/components/schemas/Time" }
+        text: { type: string, description: "The payload, if it is UTF-8." }
+        base64: { type: string, contentEncoding: base64, description: The payload otherwise. }
+
+    Page:
+      type: object
+      additionalProperties: false
+      required: [messages, older, newer, more, complete]
+      properties:
+        messages: { type: array, maxItems: 500, items: { $ref: "#/components/schemas/Message" } }
+        older:
+          oneOf: [{ $ref: "#/components/schemas/Cursor" }, { type: "null" }]
+        newer: { $ref: "#/components/schemas/Cursor" }
+        more: { type: boolean, description: Reading on in the same direction would find more now. }
+        complete: { type: boolean, description: False only with partial=true. }
+
+    User:
+      type: object
+      required: [name]
+      properties:
+        name: { type: string, pattern: "^[A-Za-z][A-Za-z0-9_-]{0,31}$" }
+        rate: { type: integer, minimum: 1, description: Requests a second. }
+        burst: { type: integer, minimum: 1, description: "Requests at once, after a pause." }
+
+    Status:
+      type: object
+      required: [id, not_ready, member, cell, cells, links, stores, subscriptions, store, counters, api]
+      properties:
+        id: { $ref: "#/components/schemas/NodeId" }
+        not_ready: { type: [string, "null"], description: Why the node is not ready. }
+        member: { type: boolean }
+        cell: { $ref: "#/components/schemas/Count" }
+        cells: { $ref: "#/components/schemas/Count" }
+        links: { $ref: "#/components/schemas/Count" }
+        stores: { $ref: "#/components/schemas/Count" }
+        subscriptions: { $ref: "#/components/schemas/Count" }
+        store:
+          description: The state of the log and of repair. Null for a node that only relays.
+          type: [object, "null"]
+          required: [log, replica]
+        counters: { $ref: "#/components/schemas/Counts", description: Totals since the node started. }
+        api: { $ref: "#/components/schemas/Counts", description: What users hold now. }
+
+    Peer:
+      type: object
+      required: [id, connected, standing, reason, remedy, balance, unsigned, soft_limit, hard_limit, throttled_total, refused_total, checkpoint]
+      properties:
+        id: { $ref: "#/components/schemas/NodeId" }
+        connected: { type: boolean }
+        standing: { enum: [cut_off, throttled, in_credit, contributor, newcomer, indebted] }
+        reason: { type: string, description: Why the peer has this standing. }
+        remedy: { type: string }
+        balance: { type: integer, description: What the peer owes by the checkpoint. Negative if this node owes. }
+        unsigned: { $ref: "#/components/schemas/Count" }
+        soft_limit: { $ref: "#/components/schemas/Count" }
+        hard_limit: { $ref: "#/components/schemas/Count" }
+        throttled_total: { $ref: "#/components/schemas/Count" }
+        refused_total: { $ref: "#/components/schemas/Count" }
+        checkpoint:
+          oneOf: [{ $ref: "#/components/schemas/Checkpoint" }, { type: "null" }]
+
+    Checkpoint:
+      description: Each map has the two nodes' ids as its keys.
+      type: object
+      required: [owed, forgiven, owed_by_kind, signed_bytes, signatures]
+      properties:
+        owed: { $ref: "#/components/schemas/Counts" }
+        forgiven: { $ref: "#/components/schemas/Counts" }
+        owed_by_kind:
+          type: object
+          additionalProperties: { $ref: "#/components/schemas/Counts", required: [relay, send, store] }
+        signed_bytes: { type: string, pattern: "^([0-9a-f]{2})+$" }
+        signatures:
+          type: object
+          additionalProperties: { type: string, pattern: "^[0-9a-f]{128}$" }
