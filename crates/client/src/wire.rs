@@ -18,6 +18,7 @@ pub const MAX_FRAME: usize = 1 << 20;
 pub const FULL_FRAME: usize = 64 << 10;
 pub const MAX_TOPIC: usize = 255;
 pub const MAX_PAYLOAD: usize = 64 << 10;
+pub const MAX_COPIES: usize = 5;
 /// A node repeats its [`Hello`] this often.
 pub const HEARTBEAT: Duration = Duration::from_secs(15);
 
@@ -94,7 +95,7 @@ pub struct Receipt {
     pub id: MessageId,
     /// Microseconds since the Unix epoch.
     pub sent_at: u64,
-    pub copies: ArrayVec<NodeId, 5>,
+    pub copies: ArrayVec<NodeId, MAX_COPIES>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -136,4 +137,21 @@ pub fn items<'a, T: Deserialize<'a>>(
             item
         }))
     })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_documented_example_holds_and_every_cut_of_it_is_an_error() {
+        let item = (1, Request::Publish { topic: "t", stamp: None, payload: b"hi" });
+        let mut frame = Vec::new();
+        put(&mut frame, &item);
+        assert_eq!(hex::encode(&frame), "0100017400026869");
+        assert_eq!(items(&frame.repeat(2)).collect::<Vec<_>>(), [Ok(item), Ok(item)]);
+        for length in 1..frame.len() {
+            assert!(matches!(items::<Request>(&frame[..length]).collect::<Vec<_>>()[..], [Err(_)]));
+        }
+    }
 }

@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 use std::path::Path;
 use std::time::Duration;
 
+use client::wire::{Answer, Request, Stamp};
 use client::{Client, Start};
 use lab::cluster::{Cluster, Member, Setting, Shape};
 use reqwest::{Method, RequestBuilder};
@@ -63,10 +64,12 @@ struct Spec {
 
 impl Spec {
     fn load() -> Self {
-        let document: Value = serde_norway::from_str(include_str!("../../../docs/openapi.yaml")).unwrap();
+        let document: Value =
+            serde_norway::from_str(include_str!("../../../docs/openapi.yaml")).unwrap();
         let paths = document["paths"].as_object().unwrap().values();
         let operations = paths.flat_map(|path| path.as_object().unwrap().values());
-        let untried = operations.filter_map(|it| Some(it["operationId"].as_str()?.into())).collect();
+        let untried =
+            operations.filter_map(|it| Some(it["operationId"].as_str()?.into())).collect();
         Self { document, untried }
     }
 
@@ -86,7 +89,9 @@ impl Spec {
 
         let responses = &operation["responses"];
         let described = responses.get(status.to_string()).or(responses.get("default")).unwrap();
-        let described = described["$ref"].as_str().map_or(described, |to| self.document.pointer(&to[1..]).unwrap());
+        let described = described["$ref"]
+            .as_str()
+            .map_or(described, |to| self.document.pointer(&to[1..]).unwrap());
         for header in described["headers"].as_object().into_iter().flat_map(|all| all.keys()) {
             assert!(response.headers().contains_key(header), "{name} lacks {header}");
         }
@@ -164,7 +169,10 @@ async fn a_key_is_one_message_across_an_outage_and_a_kill() {
     let receipt = spec.check(201, keyed()).await;
     let client = Client::connect(node.endpoint()).await.unwrap();
     let page = client.history("general", Start::Latest, 50).await.unwrap();
-    assert_eq!(json!(page.messages.iter().map(|m| m.id).collect::<Vec<_>>()), json!([receipt["id"]]));
+    assert_eq!(
+        json!(page.messages.iter().map(|m| m.id).collect::<Vec<_>>()),
+        json!([receipt["id"]])
+    );
 }
 
 #[tokio::test]
@@ -209,4 +217,33 @@ async fn the_example_bot_answers_through_another_node() {
         ended = bot::run(home, "general") => panic!("the bot ended: {ended:?}"),
         () = chat => {}
     }
+}
+
+#[tokio::test]
+async fn racing_retries_with_an_old_stamp_are_one_message_that_a_cursor_finds() {
+    const RETRIES: usize = 20;
+    let (cluster, _dir) = cluster().await;
+    let [node, other] = RELAYS.map(|relay| cluster.nodes()[relay].endpoint());
+    let reader = Client::connect(other).await.unwrap();
+    reader.publish("general", "newer").await.unwrap();
+    let cursor = reader.history("general", Start::Latest, 50).await.unwrap().newer;
+
+    let (mut sender, mut receiver, hello) = client::connection::open(&node).await.unwrap();
+    let stamp = Some(Stamp { sent_at: hello.now - 540_000_000, salt: 1 });
+    for tag in 1..=RETRIES as u64 {
+        sender.push(tag, &Request::Publish { topic: "general", stamp, payload: b"older" });
+    }
+    sender.flush().await.unwrap();
+    let mut ids = Vec::new();
+    while ids.len() < RETRIES {
+        for item in receiver.next().await.unwrap().answers() {
+            match item.unwrap().1 {
+                Answer::Published(receipt) => ids.push(receipt.id),
+                other => assert!(matches!(other, Answer::Hello(_)), "{other:?}"),
+            }
+        }
+    }
+    ids.dedup();
+    let page = reader.history("general", Start::After(&cursor), 50).await.unwrap();
+    assert_eq!(page.messages.iter().map(|message| message.id).collect::<Vec<_>>(), ids);
 }

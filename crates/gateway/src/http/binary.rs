@@ -5,6 +5,10 @@ use client::{Id, Refusal};
 
 use crate::service::{Outcome, Session, invalid};
 
+// The client crate stands alone, so it repeats these.
+const _: () = assert!(wire::MAX_TOPIC == base::MAX_TOPIC && wire::MAX_PAYLOAD == base::MAX_PAYLOAD);
+const _: () = assert!(wire::MAX_COPIES == base::GROUP);
+
 /// An error ends the connection, since nothing after it can be found.
 pub fn read(frame: &[u8], session: &mut Session) -> Result<(), Refusal> {
     for item in wire::items(frame) {

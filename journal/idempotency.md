@@ -1,0 +1,33 @@
+# A retry is the same message
+
+**Problem.** A publish that timed out may be stored, and its retry must not be a second message, even if the node
+lost power in between. A message's id is the hash of its sealed record, and equal drafts seal to equal records, so
+the whole problem is to give a retry the first attempt's `sent_at` and salt. At 5,000 keys a second, ten minutes
+are three million keys, and that node is to fit in 128 MiB. At 200,000 a second they are 120 million.
+
+The options were weighed on paper; only the chosen ones were built.
+
+| option | trouble |
+|---|---|
+| derive the id from the key, and let keepers drop repeats | a write reaches any three of five keepers, so two attempts with different times could both be kept, in different places in history |
+| derive `sent_at` from the key | history would no longer be in the order of sending |
+| a table in memory only | a kill between storing and answering is just when clients retry |
+| log the key while publishing, not before | a power cut can then leave a stored message whose stamp is forgotten |
+| a general key-value store | the store's own comparison had redb at 25,000 to 37,000 records a CPU-second, dearer than the rest of a publish |
+| **log the stamp, sync, then publish** | one more sync in each keyed publish |
+| **let the client choose the stamp** | needs the node's clock, so it does not fit plain HTTP |
+
+HTTP uses the log. The Rust client uses stamps, which cost the node nothing. A client can then backdate its own
+message by ten minutes, which cursors must survive anyway for nodes with slow clocks.
+
+**The table.** An entry is 22 bytes: a 64-bit hash of user, topic and key, a 32-bit time offset, a 32-bit digest of
+the payload, and three 16-bit indexes of stores. Generations of at most 229,376 entries fill their hash tables exactly
+and are dropped whole, so there is no queue for expiry and no large rehash. That computes to 26 bytes a key, 79 MB at
+5,000 a second. A 16-bit digest would have saved 7 MB, but one reused key in 65,536 would then be acknowledged for a
+payload that was never stored. A full table refuses new keys, since forgetting old ones would break the promise silently.
+
+**Races.** A retry of an unacknowledged key is logged again and waits for its own sync. That one rule covers a
+concurrent retry, a failed write and a restart, with no state for "being written".
+
+**What is left.** A retry through another node is another message, because the origin is part of the record.
+Emptying the data folder forgets the keys.
