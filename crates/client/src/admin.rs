@@ -27,7 +27,7 @@ pub struct Status {
     /// The links that the peer dialed.
     pub inbound_links: usize,
     /// How far the node's clock is ahead of its median neighbour's.
-    pub clock_ahead_ms: Option<i64>,
+    pub clock_ahead_seconds: Option<f64>,
     /// Stores in the directory.
     pub stores: usize,
     pub subscriptions: usize,

@@ -102,7 +102,7 @@ pub struct Status {
     /// The links that the peer dialed.
     pub inbound_links: usize,
     /// How far this node's clock is ahead of the median neighbour's. Members count if there are any.
-    pub clock_ahead_ms: Option<i64>,
+    pub clock_ahead_seconds: Option<f64>,
     /// Stores in the directory.
     pub stores: usize,
     pub subscriptions: usize,

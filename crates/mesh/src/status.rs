@@ -21,12 +21,12 @@ impl Core {
         Status {
             id: self.id,
             not_ready: self.not_ready().or_else(|| store.as_ref()?.replica.not_ready.clone()),
-            member: self.credential.is_some(),
+            member: self.credential.is_some() && !self.is_barred(),
             cell: self.overlay.cell.index(),
             cells: self.overlay.cell.count(),
             links: self.links.open.len(),
             inbound_links: self.links.open.values().filter(|link| !link.dialed).count(),
-            clock_ahead_ms: self.clock_ahead_ms(),
+            clock_ahead_seconds: self.clock_ahead_ms().map(|ms| ms as f64 / 1000.0),
             stores: self.gossip.directory().len(),
             subscriptions: self.followers.len(),
             store,
@@ -45,6 +45,11 @@ impl Core {
             links().filter(|link| link.member.is_some() == any_member).map(ahead).collect();
         offsets.sort_unstable();
         offsets.get(offsets.len() / 2).copied()
+    }
+
+    /// Whether neighbours take this node for a stranger, because its invitation was revoked.
+    fn is_barred(&self) -> bool {
+        self.credential.as_ref().is_some_and(|it| self.gossip.is_unadmitted(&self.id, it))
     }
 
     fn not_ready(&self) -> Option<String> {
@@ -70,6 +75,7 @@ impl Core {
                     "another store uses this node's serial; admit nodes from one copy of the invitation"
                 }
                 _ if self.keeper.as_ref().is_some_and(|it| it.leaving) => "this store has left",
+                _ if self.is_barred() => "its invitation was revoked, so it cannot become a store",
                 _ => "this store is not in the directory",
             }
         } else {

@@ -82,7 +82,7 @@ impl Core {
                 cells: 1,
                 links: 3,
                 inbound_links: 0,
-                clock_ahead_ms: None,
+                clock_ahead_seconds: None,
                 stores: 3,
                 subscriptions: self.subscriptions(),
                 store: None,

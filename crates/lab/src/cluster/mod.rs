@@ -20,7 +20,7 @@ use tokio::signal::unix::{SignalKind, signal};
 
 use crate::workload::AdversaryKind;
 pub use manifest::{Manifest, Member, Role};
-use ports::Claim;
+pub use ports::Claim;
 use process::Process;
 pub use serve::serve;
 pub use setting::Setting;

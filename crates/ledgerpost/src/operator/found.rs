@@ -22,20 +22,20 @@ pub struct Args {
     /// How many founders. A topic's copies go under different founders where they can.
     #[arg(long, default_value_t = 1, value_parser = clap::value_parser!(u8).range(1..=64))]
     founders: u8,
-    /// The folder to write to.
-    #[arg(long, value_name = "FOLDER", default_value = ".")]
-    out: PathBuf,
+    /// The folder to write to [default: this one]
+    #[arg(long, value_name = "FOLDER")]
+    out: Option<PathBuf>,
 }
 
 pub fn run(args: Args) -> Result<()> {
-    let charter_path = args.out.join("charter.json");
+    let out = args.out.unwrap_or_default();
+    let charter_path = out.join("charter.json");
     let paths: Vec<_> = match args.founders {
-        1 => vec![args.out.join("founder.json")],
-        count => (1..=count).map(|n| args.out.join(format!("founder-{n}.json"))).collect(),
+        1 => vec![out.join("founder.json")],
+        count => (1..=count).map(|n| out.join(format!("founder-{n}.json"))).collect(),
     };
     paths.iter().chain([&charter_path]).try_for_each(|path| ensure_absent(path))?;
-    std::fs::create_dir_all(&args.out)
-        .with_context(|| format!("cannot create {}", args.out.display()))?;
+    std::fs::create_dir_all(&out).with_context(|| format!("cannot create {}", out.display()))?;
 
     let keys: Vec<_> = paths.iter().map(|_| Identity::from_seed(random())).collect();
     let founders = keys.iter().map(Identity::operator_id).collect();

@@ -13,6 +13,7 @@ use node::{Config, Rate, Size, StoreConfig};
 
 use super::invitation_file::{InvitationFile, ensure_absent, folder_of, give_to};
 use super::print::{safe, say};
+use super::target::SERVICE_CONFIG;
 use super::{address, template};
 
 const CREDENTIAL: &str = "credential.json";
@@ -84,6 +85,9 @@ pub fn run(args: Args) -> Result<()> {
     match config.address {
         Some(address) => say!("Others must be able to reach it at {address}, over UDP.")?,
         None => say!("It has no address, so it makes outgoing links only.")?,
+    }
+    if args.config == Path::new(SERVICE_CONFIG) {
+        return Ok(say!("Start it with:\n  sudo systemctl enable --now ledgerpost")?);
     }
     Ok(say!("Start it with:\n  ledgerpost node --config {}", args.config.display())?)
 }

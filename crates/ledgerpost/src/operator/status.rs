@@ -52,7 +52,7 @@ impl Store {
         let stage = match self.replica {
             Replica { handed_over: true, .. } => "handed over".to_owned(),
             Replica { spans: 0, .. } => "out of the directory; the new keepers are copying".into(),
-            Replica { spans, .. } => format!("spares are copying its {spans} spans of the ring"),
+            _ => "waiting until three other keepers hold each message".into(),
         };
         self.silent().map_or(stage.clone(), |silent| format!("{stage}; silent: {silent}"))
     }

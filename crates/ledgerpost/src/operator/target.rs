@@ -9,8 +9,10 @@ use client::{Client, Endpoint};
 use lab::cluster::Manifest;
 use node::Config;
 
-/// Where a config is sought when none is named. The second is the Debian package's.
-const USUAL_CONFIGS: [&str; 2] = ["node.toml", "/var/lib/ledgerpost/node.toml"];
+/// The config that the Debian package's service runs.
+pub const SERVICE_CONFIG: &str = "/var/lib/ledgerpost/node.toml";
+/// Where a config is sought when none is named.
+const USUAL_CONFIGS: [&str; 2] = ["node.toml", SERVICE_CONFIG];
 
 /// A flag always beats the environment, which is why the parser does not read the variables.
 #[derive(clap::Args)]

@@ -61,6 +61,10 @@ token_file = {token_file}
 # user_rate = {user_rate}
 # PEM files: the certificate with its chain, and its key.
 # tls = {{ certificate = "fullchain.pem", key = "privkey.pem" }}
+
+# With this table the same users can connect with an IRC client.
+# [irc]
+# listen = {irc_listen}
 "#,
         key = value(&config.key),
         charter = value(&config.charter),
@@ -82,6 +86,7 @@ token_file = {token_file}
         token_file = value(&api.token_file),
         admin_name = value(&api.admin_name),
         user_rate = api.user_rate,
+        irc_listen = value(gateway::IrcConfig::default().listen),
     )
 }
 

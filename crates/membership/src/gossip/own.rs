@@ -71,7 +71,8 @@ impl Gossip {
         Ok(())
     }
 
-    pub(super) fn is_unadmitted(&self, id: &NodeId, credential: &Credential) -> bool {
+    /// Whether `credential` was revoked before the directory listed `id`.
+    pub fn is_unadmitted(&self, id: &NodeId, credential: &Credential) -> bool {
         self.directory.store(id).is_none() && self.directory.is_revoked(credential)
     }
 

@@ -1,10 +1,12 @@
 //! Checks of the files beside the config.
 
+use std::net::SocketAddr;
 use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use base::{NetworkId, NodeId};
+use gateway::Tls;
 use membership::{Charter, Credential};
 use node::Config;
 use node::files::{read_json, read_key};
@@ -39,7 +41,7 @@ pub fn permissions(path: &Path, config: &Config) -> Result<Finding> {
     }
     // A certificate's key is often shared with a group.
     if let Some(key) = tls.filter(|key| has(key, 0o007)) {
-        anyhow::bail!("anyone can read {}; run `chmod o=` on it", key.display());
+        bail!("anyone can read {}; run `chmod o=` on it", key.display());
     }
     Ok(match [path, home].into_iter().find(|path| has(path, 0o002)) {
         Some(open) => {
@@ -49,9 +51,9 @@ pub fn permissions(path: &Path, config: &Config) -> Result<Finding> {
     })
 }
 
-pub fn api(config: &Config) -> Finding {
-    let listen = config.api.listen;
-    match (listen.ip().is_loopback(), &config.api.tls) {
+/// Whether tokens are safe on their way to a port for users.
+pub fn door(listen: SocketAddr, tls: Option<&Tls>) -> Finding {
+    match (listen.ip().is_loopback(), tls) {
         (_, Some(_)) => (Verdict::Ok, format!("{listen}, with TLS")),
         (true, None) => (Verdict::Ok, format!("{listen}, for this machine only")),
         (false, None) => (Verdict::Warn, format!("tokens reach {listen} in clear; set api.tls")),

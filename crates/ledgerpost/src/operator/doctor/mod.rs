@@ -5,6 +5,8 @@ mod files;
 mod reach;
 mod running;
 
+use std::path::Path;
+
 use anyhow::{Result, ensure};
 use node::Config;
 use serde::Serialize;
@@ -80,9 +82,13 @@ pub async fn run(Args { format, target }: Args) -> Result<()> {
     Ok(())
 }
 
-async fn examine(report: &mut Report, path: &std::path::Path, config: &Config, target: &Target) {
+async fn examine(report: &mut Report, path: &Path, config: &Config, target: &Target) {
     report.add("permissions", files::permissions(path, config));
-    report.add("api", Ok(files::api(config)));
+    let tls = config.api.tls.as_ref();
+    report.add("api", Ok(files::door(config.api.listen, tls)));
+    if let Some(irc) = &config.irc {
+        report.add("irc", Ok(files::door(irc.listen, irc.tls.as_ref().or(tls))));
+    }
     report.add("disk", disk::room(config));
     report.add("fsync", disk::fsync(config));
     let (id, network) = match files::identity(config) {

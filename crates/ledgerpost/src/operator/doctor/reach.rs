@@ -67,7 +67,7 @@ fn own_address(address: SocketAddr, answers: &Answers, status: &Status) -> Resul
         (0, Some(_)) => {
             (Verdict::Warn, format!("{address} answers from here, but no neighbour has dialed it"))
         }
-        (count, _) => (Verdict::Ok, format!("{count} neighbours came in through {address}")),
+        (count, _) => (Verdict::Ok, format!("{address} is reachable; inbound links: {count}")),
     })
 }
 

@@ -52,12 +52,12 @@ fn health(status: &Status) -> Result<Finding> {
 }
 
 pub fn clock(status: &Status) -> Finding {
-    let Some(ahead_ms) = status.clock_ahead_ms else {
+    let Some(ahead) = status.clock_ahead_seconds else {
         return (Verdict::Warn, "there is no neighbour to compare it with".into());
     };
-    let skew = Duration::from_millis(ahead_ms.unsigned_abs());
-    let side = if ahead_ms < 0 { "behind" } else { "ahead of" };
-    let seen = format!("{skew:?} {side} the median neighbour's");
+    let skew = Duration::try_from_secs_f64(ahead.abs()).unwrap_or(Duration::MAX);
+    let side = if ahead < 0.0 { "behind" } else { "ahead of" };
+    let seen = format!("{skew:.0?} {side} the median neighbour's");
     match skew {
         _ if skew < NOTICEABLE_SKEW => (Verdict::Ok, seen),
         _ if skew < mesh::MAX_AHEAD => (Verdict::Warn, format!("{seen}; turn on NTP")),
