@@ -37,11 +37,14 @@ impl<'a> Quorum<'a> {
             let absent = group.iter().filter(|id| !self.has_answered(id));
             let answered = group.len() - absent.clone().count();
             let awaited: Vec<_> = absent.filter(|id| !self.is_excused(id, own)).copied().collect();
-            let covered = group.iter().filter(|id| !self.counts(id)).count() <= SPARED;
+            let given_up = awaited.iter().all(|id| self.cx.is_silent(id));
+            // Our fellows' word on our own disk is the last resort.
+            let trusted = given_up && self.cx.is_whole(self.memory);
+            let counts = |id: &NodeId| self.counts(id) || (trusted && *id == self.cx.me);
+            let covered = group.iter().filter(|id| !counts(id)).count() <= SPARED;
             // Three fenced keepers leave too few to answer a read under the old view, and meet
             // the three that any rival view has fenced.
-            let fenced =
-                !replaced || answered >= COPIES || awaited.iter().all(|id| self.cx.is_silent(id));
+            let fenced = !replaced || answered >= COPIES || given_up;
             // Once everyone has answered, there is nothing more to be had.
             let enough = (covered && fenced) || awaited.is_empty();
             (!enough).then_some(awaited)

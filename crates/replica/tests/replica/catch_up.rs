@@ -60,6 +60,18 @@ fn a_whole_network_restarts_with_one_store_missing() {
     }
 }
 
+#[test]
+fn a_restart_with_two_keepers_gone_waits_only_for_their_silence() {
+    let mut world = World::new(3, 5);
+    world.load(100.0, secs(5.0));
+    (0..2).for_each(|host| world.wipe(host));
+    world.restart(2);
+    world.run(secs(9.0));
+    assert!(!world.is_ready(2));
+    world.until_ready(secs(3.0));
+    world.until(secs(10.0), World::is_repaired);
+}
+
 /// The third copy is on a store that is down, and the rest must not vouch for one another.
 #[test]
 fn two_lost_disks_wait_for_the_last_copy() {
