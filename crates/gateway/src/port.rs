@@ -37,6 +37,11 @@ pub struct Traffic {
     pub wire_bytes_received: AtomicU64,
     /// The encoded length of the ledger's frames.
     pub checkpoint_bytes_sent: AtomicU64,
+    /// The part of `wire_bytes_sent` that repeated a packet in case of loss.
+    pub repeated_bytes_sent: AtomicU64,
+    /// Sent on links while they carried more than 100 frames a second.
+    pub busy_wire_bytes_sent: AtomicU64,
+    pub busy_checkpoint_bytes_sent: AtomicU64,
 }
 
 /// The shell's end of a running gateway. Dropping it closes the API.

@@ -46,6 +46,9 @@ impl Api {
         shown.wire_bytes_sent.store(traffic.all.wire_bytes, Relaxed);
         shown.wire_bytes_received.store(traffic.wire_bytes_received, Relaxed);
         shown.checkpoint_bytes_sent.store(traffic.all.checkpoint_bytes, Relaxed);
+        shown.repeated_bytes_sent.store(traffic.all.repeated_bytes, Relaxed);
+        shown.busy_wire_bytes_sent.store(traffic.busy.wire_bytes, Relaxed);
+        shown.busy_checkpoint_bytes_sent.store(traffic.busy.checkpoint_bytes, Relaxed);
     }
 }
 
