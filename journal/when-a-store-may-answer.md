@@ -1,0 +1,68 @@
+# When a store may answer
+
+**Problem.** There is no leader and no log position that keepers share. A store that starts may have an old
+or empty disk, and groups change without anyone agreeing on an order. A read that asks all but two keepers
+must still meet every acknowledged write.
+
+## The invariant
+
+"A ready keeper holds everything" is the obvious one, and would turn each spare into a full copy at its first
+restart: five copies in place of three. So a ready keeper holds a message *or has seen three others hold it*.
+Suppose three ready keepers of five lack it. The one that looked last saw three holders, one of them among
+the other two. That one lost the message afterwards and so looked later still: a contradiction. This was
+reasoned, then checked by the seeded test, whose observer reads every log.
+
+## Which earlier keepers to ask
+
+| option | verdict (on paper, unless it says otherwise) |
+|---|---|
+| all but two of the *union* of every group since we were last ready | The first plan. Two dead keepers and one empty newcomer make three that do not count, so the first vote-out would stop the span until the second. |
+| all but two of *each* such group | Chosen. `two_dead_keepers_are_replaced` is that case. |
+| fence all but two of the old group, as the starting design had it | Enough for five. Of three or four it leaves enough to answer a stale read, and two rival views can fence different stores. |
+| fence three of the old group, always | A network of three could never replace a dead store. |
+| fence three, or all that are not silent | Chosen. The stale read that remains in small groups is in the docs. |
+
+Sources report their own histories, because a view that we never saw may have taken writes. Its keepers fenced
+three of a group that we do know, and we ask three of that group too.
+
+That lets a store that was away for months hold everyone up with a group whose members are gone. Ordering the
+groups would cure it, but directories are only partly ordered, and a counter would need a second round before
+a view may be used. So a departed and silent store is excused: soon if only others name it, after an hour if our
+own history does.
+
+## Holes found on the way, all on paper first
+
+- **A view can come back.** A store joins, takes writes and leaves. The keepers are as before, and two that never
+  heard are still "ready in this view". Stores now agree on an *epoch*: span, view, and a digest of the departed
+  stores among the keepers. The first test for this passed without the fix, since the holders were in reach and
+  were merged from anyway. It needed a second partition.
+- **A half-refilled disk looks whole.** It is not empty, and its copies may pass the mark that fellows saw. The
+  doubt is now saved before the first copy.
+- **"Empty never counts" stops a span** when two stores join while one keeper is dead. An empty disk now counts
+  if two fellows with memories of their own never knew the store.
+- **"Never count yourself" can last for ever.** Two keepers are destroyed and a third restarts. It has two sources,
+  and the dead cannot be voted out without three ready keepers. It now counts itself as others would count it,
+  once the two have been silent for 10 s.
+- **Five new keepers know no history.** Former keepers announce themselves until the span is handed over.
+- **Full stores could never restart.** Failed publishes leave messages on one or two of them, which the rest have no
+  room to copy. The log keeps a reserve for copies, and past that a whole disk is trusted.
+- **A home that leaves stops its spans**, since the spares see two holders and must copy everything before they are
+  ready: minutes, for a large store. A store now retires first.
+
+## Does the checker see anything?
+
+Each rule was removed in turn. "Seed" is the first of the mixed-fault seeds 0 to 99 to show a read that could miss a message.
+
+| removed | seed | a scripted test shows it |
+|---|---|---|
+| the 3 s wait after a start | 0 | yes |
+| not counting ourselves at a start | 0 | yes |
+| three holders (two would do) | 0 | yes |
+| earlier groups | 2 | no |
+| the test of a whole disk | 10 | yes |
+| sources' histories | 59 | no |
+| the saved doubt | none | yes |
+| departures in the epoch | none | yes |
+
+With every rule in place, seeds 0 to 999 show no such read, and every run heals. Each has 36 random steps
+on 3 to 12 stores. Clocks in this test agree, and its partitions cut both ways.
