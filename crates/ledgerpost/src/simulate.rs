@@ -35,19 +35,21 @@ pub struct Args {
     /// Removes one safeguard, to show that the checkers notice.
     #[arg(long)]
     sabotage: Option<Sabotage>,
+    /// Lets stores join a group of three or four during a partition, which the promises rule out.
+    #[arg(long, conflicts_with = "workload")]
+    unsafe_joins: bool,
     /// Writes every input and output of every core to standard error.
     #[arg(long, conflicts_with = "workload")]
     trace: bool,
 }
 
 pub fn run(args: Args) -> Result<()> {
-    match (args.workload, args.seeds) {
-        (Some(path), _) => run_workload(&path, args.seed, args.json),
-        (None, seeds) => {
-            let options = Options { sabotage: args.sabotage, faults: args.faults, trace: args.trace };
-            run_trials(seeds.context("name a workload file, or pass --seeds")?, &options)
-        }
+    let Args { workload, json, seed, seeds, faults, sabotage, unsafe_joins, trace } = args;
+    if let Some(path) = workload {
+        return run_workload(&path, seed, json);
     }
+    let seeds = seeds.context("name a workload file, or pass --seeds")?;
+    run_trials(seeds, &Options { sabotage, faults, unsafe_joins, trace })
 }
 
 fn run_workload(path: &Path, seed: Option<u64>, json: bool) -> Result<()> {
@@ -102,6 +104,8 @@ fn run_trials(seeds: Range<u64>, options: &Options) -> Result<()> {
         let reached = all.iter().filter(|(_, findings)| findings.cases.contains(&case));
         println!("{:>7}  {case}", reached.count());
     }
+    let distrust = all.iter().filter(|(_, findings)| findings.distrust).count();
+    println!("{distrust:>7}  an honest node is distrusted for a fault behind it");
     counts.iter().for_each(|(breach, count)| println!("{count:>7}  BROKEN: {breach}"));
     let acknowledged: usize = all.iter().map(|(_, findings)| findings.acknowledged).sum();
     let repeats: usize = all.iter().map(|(_, findings)| findings.repeats).sum();

@@ -172,6 +172,8 @@ impl Core {
             channel.tries = channel.tries.max(QUICK_TRIES);
             return self.break_channel(channel, Refusal::Unreachable);
         }
+        // Sweeps read the new sources, so what only the old ones had must count as new again.
+        channel.recent = Recent::new(channel.recent.floor);
         channel.sources.reserve_exact(sources.len());
         for (id, from) in sources {
             self.streams += 1;

@@ -241,6 +241,7 @@ impl Core {
             Frame::Replica(note) => {
                 if let Some(keeper) = &mut self.keeper {
                     keeper.replica.on_note(self.now, self.links.open[&id].peer, *note);
+                    keeper.arrivals.raise(self.now.instant, keeper.replica.arrival_floor());
                 }
             }
         }

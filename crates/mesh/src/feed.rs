@@ -27,8 +27,7 @@ impl Core {
             if core.retire_sink(topic, &mut feed.sinks, link, stream) {
                 let mut sink = core.open_sink(link, stream)?;
                 let arrivals = &core.keeper.as_ref().ok_or(Refusal::StaleView)?.arrivals;
-                let (through, marks) =
-                    (Key::first_at(arrivals.read(core.now.instant)), core.mark(arrivals.durable));
+                let (through, marks) = (Key::first_at(core.now.wall), core.mark(arrivals.durable));
                 core.send_item(&mut sink, Item::Started { topic, through, marks });
                 feed.sinks.reserve_exact(1);
                 feed.sinks.push(sink);

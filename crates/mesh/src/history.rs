@@ -12,6 +12,7 @@ use crate::errand::{Errand, Purpose, Whom};
 use crate::frame::{Finding, Found, MAX_ANSWER, Question, Read, ShortId, Work};
 use crate::late::{Late, correct_for_skew};
 use crate::merge::{Merged, merge};
+use crate::quorum::read_quorum;
 
 /// A page stops growing at this many record bytes.
 const MAX_PAGE_BYTES: usize = 4 << 20;
@@ -117,6 +118,17 @@ impl Core {
             _ if paging.rounds > MAX_ROUNDS => return self.give_up(*paging, Refusal::Overloaded),
             Step::Fetch(keys, keepers) => {
                 (Question::Fetch(keys), MAX_ANSWER, Whom::Exactly(keepers))
+            }
+            // A message that is not yet acknowledged may be on one feeding keeper alone, and later
+            // gain only copies that feed nothing. So a sweep reads exactly those keepers.
+            Step::Scan if matches!(paging.reader, Reader::Sweep { .. }) => {
+                let group = &self.gossip.directory().group(paging.topic.id().prefix()).keepers;
+                let feeding: Vec<_> =
+                    group.iter().copied().filter(|id| paging.prefer.get(id).is_some()).collect();
+                if feeding.len() < read_quorum(group.len()) {
+                    return self.give_up(*paging, Refusal::StaleView);
+                }
+                (paging.scan(), paging.budget, Whom::Exactly(feeding))
             }
             Step::Scan if paging.prefer == Marks::default() => {
                 (paging.scan(), paging.budget, Whom::Any)

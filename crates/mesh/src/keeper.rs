@@ -39,7 +39,7 @@ pub struct Keeper {
     unsynced_bytes: usize,
 }
 
-/// Stamps each arrival. It starts from the wall clock, and then never steps back.
+/// Stamps each arrival. It keeps up with the clock that the keepers share, and never steps back.
 pub struct ArrivalClock {
     /// A reading, and when it was made.
     origin: (Stamp, Instant),
@@ -97,11 +97,7 @@ impl Keeper {
         Self {
             replica,
             condition,
-            arrivals: ArrivalClock {
-                origin: (now.wall.max(last), now.instant),
-                last,
-                durable: last,
-            },
+            arrivals: ArrivalClock { origin: (last, now.instant), last, durable: last },
             lookups: Window::default(),
             feeds: Map::default(),
             leaving: false,

@@ -80,7 +80,10 @@ impl Core {
             replica::Action::Pardon(store) => self.gossip.pardon(now, store),
             replica::Action::Reconcile(peer) => self.gossip.reconcile(now, peer),
             replica::Action::Changed => {
-                self.keeper.iter_mut().for_each(|keeper| keeper.changed = now);
+                if let Some(keeper) = &mut self.keeper {
+                    keeper.changed = now;
+                    keeper.arrivals.raise(now, keeper.replica.arrival_floor());
+                }
                 self.review_feeds();
                 self.dial_soon();
             }

@@ -8,6 +8,7 @@ use crate::core::Core;
 use crate::forward::{Failed, Leg, Legs, Order, Owner, Proven, Ways, passed_on, slots_of};
 use crate::frame::{Frame, Request, ShortId};
 use crate::machine::LinkId;
+use crate::overlay::Role;
 use crate::tariff::Tariff;
 
 /// A request that is still unanswered after this long is refused.
@@ -46,6 +47,9 @@ impl Core {
         let admitted =
             if legs.is_empty() || (path.paid() == 0 && legs.iter().any(|leg| leg.keeper != me)) {
                 Err(Refusal::Invalid)
+            } else if link.role == Role::Visitor {
+                // It has yet to hear that it is no longer our neighbour. That is no debt of its own.
+                Err(Refusal::Unreachable)
             } else if link.jobs.is_full() {
                 Err(Refusal::Overloaded)
             } else {

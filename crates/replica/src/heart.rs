@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use base::{Instant, Now, Stamp};
 
+use crate::clock::Reading;
 use crate::context::Context;
 use crate::note::{Beat, Body, MAX_STATUSES, News};
 use crate::share::Share;
@@ -38,7 +39,7 @@ impl Heart {
         self.arrival = self.arrival.max(arrival);
     }
 
-    pub fn advance(&mut self, cx: &mut Context, shares: &[Share]) {
+    pub fn advance(&mut self, cx: &mut Context, shares: &[Share], clock: Reading) {
         let now = cx.now.instant;
         let news = News {
             witness: self.news.witness || shares.iter().any(Share::is_ready),
@@ -70,7 +71,7 @@ impl Heart {
                 News { witness: self.news.witness && fellow.beat.is_some(), ..self.news.clone() };
             cx.port.send(
                 peer,
-                Body::Beat(Beat { number, life, arrival, copies, earlier, wants, news }),
+                Body::Beat(Beat { number, life, clock, arrival, copies, earlier, wants, news }),
             );
         }
     }

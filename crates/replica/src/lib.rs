@@ -11,6 +11,7 @@
 
 mod api;
 mod catch_up;
+mod clock;
 mod context;
 mod fellows;
 mod heart;

@@ -7,6 +7,7 @@ use base::{Record, Stamp};
 use serde::{Deserialize, Serialize};
 use store::{Bucket, Entry};
 
+use crate::clock::Reading;
 use crate::memory::{Epoch, Past};
 
 /// These limits keep a note under 300 KB.
@@ -54,6 +55,7 @@ pub(crate) struct Beat {
     pub number: u64,
     /// Differs at every start.
     pub life: u64,
+    pub clock: Reading,
     /// The highest arrival on the sender's disk.
     pub arrival: Stamp,
     /// Copies stored in this life, which need not raise `arrival`.

@@ -6,6 +6,7 @@ use base::{COPIES, Instant, NodeId, Now, Refusal, Set, Stamp};
 use membership::{Directory, View};
 use store::{Answer, Condition, StoreError};
 
+use crate::clock::{Basis, Clock, Reading};
 use crate::context::Context;
 use crate::fellows::Fellows;
 use crate::heart::Heart;
@@ -37,8 +38,7 @@ pub struct Replica {
     condition: Condition,
     /// What we know of the disk for a span that we have no memory of.
     disk: Disk,
-    /// A reading of the arrival clock, and when it was taken.
-    clock: (Stamp, Instant),
+    clock: Clock,
     saved_at: Instant,
     unable_until: Instant,
     retiring: bool,
@@ -62,8 +62,10 @@ impl Replica {
             Some(_) => Disk::Unproven(condition.last_arrival.max(Stamp(1))),
             None => Disk::Unproven(Stamp(0)),
         };
-        let heart = Heart::new(now, condition.last_arrival, saved.is_some());
         let Saved { memories, seen } = saved.unwrap_or_default();
+        // A second start does not make up for a first one on an empty disk.
+        let witness = memories.iter().any(|memory| memory.disk != Disk::Unproven(Stamp(0)));
+        let heart = Heart::new(now, condition.last_arrival, witness);
         let shares = memories.into_iter().map(|mut memory| {
             memory.disk = memory.disk.min(disk);
             Share { memory, state: State::Dormant }
@@ -76,7 +78,7 @@ impl Replica {
             heart,
             condition,
             disk,
-            clock: (now.wall.max(condition.last_arrival), now.instant),
+            clock: Clock::new(now, condition.last_arrival),
             saved_at: now.instant,
             unable_until: now.instant,
             retiring: false,
@@ -116,9 +118,11 @@ impl Replica {
         self.cx.fellows.wanted()
     }
 
-    /// The highest arrival that a fellow saw before our start. New arrivals must be later.
+    /// New arrivals must be later than this: the keepers' shared clock, and the highest arrival
+    /// that a fellow saw before our start.
     pub fn arrival_floor(&self) -> Stamp {
-        self.cx.earlier.unwrap_or_default()
+        let clock = self.clock.read(self.cx.now.instant);
+        self.cx.earlier.max((clock.basis == Basis::InUse).then_some(clock.time)).unwrap_or_default()
     }
 
     pub fn poll(&mut self) -> Option<Action> {
@@ -212,7 +216,7 @@ impl Replica {
             self.doubt();
         }
         if self.server.awaits(ticket) {
-            let clock = self.clock.0 + (now.instant - self.clock.1);
+            let clock = self.clock.read(now.instant).time;
             self.server.answered(&mut self.cx, clock, ticket, result);
         } else {
             self.on_local(ticket, result.map(Some));
@@ -241,7 +245,8 @@ impl Replica {
     /// Call about twice a second.
     pub fn tick(&mut self, now: Now, arrival: Arrival) {
         self.cx.now = now;
-        self.clock = (arrival.clock, now.instant);
+        let reading = Reading { time: arrival.clock, ..self.clock.read(now.instant) };
+        self.clock.follow(now.instant, reading);
         self.heart.reached(arrival.durable);
         // This also forgets the stores that no longer want us.
         self.cx.wants_changed = true;
@@ -274,7 +279,7 @@ impl Replica {
             copied_messages: cx.port.copied_messages,
             copied_bytes: cx.port.copied_bytes,
             silent: self.wanted().filter(|id| cx.is_silent(id)).collect(),
-            drained: self.retiring && kept().all(|share| share.is_safe_without(cx, &cx.me)),
+            drained: self.retiring && kept().all(|share| share.is_drained(cx)),
             handed_over: cx.has_departed(&cx.me) && self.shares.is_empty(),
         }
     }
@@ -295,6 +300,10 @@ impl Replica {
         }
         let earlier = beat.earlier.map(|earlier| earlier.min(cx.now.wall + MAX_LEAD));
         cx.earlier = cx.earlier.max(earlier);
+        let time = beat.clock.time.min(cx.now.wall + MAX_LEAD);
+        if self.clock.follow(cx.now.instant, Reading { time, ..beat.clock }) {
+            cx.fellows.table.values_mut().for_each(|fellow| fellow.told_at = None);
+        }
         if cx.fellows.beat(&peer).is_none() {
             cx.port.actions.push_back(Action::Pardon(peer));
         }
@@ -402,7 +411,10 @@ impl Replica {
             cx.port.actions.push_back(Action::Changed);
         }
         self.server.advance(cx);
-        self.heart.advance(cx, &self.shares);
+        if self.shares.iter_mut().any(|share| share.is_ready() || share.merge().is_some()) {
+            self.clock.start_using();
+        }
+        self.heart.advance(cx, &self.shares, self.clock.read(cx.now.instant));
         if cx.saves.due {
             self.save();
         }

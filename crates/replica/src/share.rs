@@ -1,6 +1,6 @@
 //! One span of the ring that this store keeps, or has yet to hand over.
 
-use base::{COPIES, NodeId, Set};
+use base::{COPIES, GROUP, NodeId, Set};
 
 use crate::catch_up::CatchUp;
 use crate::context::Context;
@@ -171,6 +171,14 @@ impl Share {
         };
         let others = self.memory.keepers.iter().filter(|keeper| *keeper != id);
         others.filter(|keeper| role(keeper) == Some(Role::Home)).count() >= COPIES
+    }
+
+    /// Whether a store that retires has nothing more to wait for. If too few keepers stay to take
+    /// its place, only its leaving can bring in others.
+    pub fn is_drained(&self, cx: &Context) -> bool {
+        let stays = |id: &&NodeId| **id != cx.me && cx.fellows.vouches(id) && !cx.is_silent(id);
+        let staying = self.memory.keepers.iter().filter(stays).count();
+        self.is_safe_without(cx, &cx.me) || (staying < COPIES && cx.directory.len() > GROUP)
     }
 
     /// Whether we were a keeper, and no live keeper of today still needs us.

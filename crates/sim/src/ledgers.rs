@@ -52,7 +52,7 @@ impl World {
     }
 
     /// The pairs that differ now, in order.
-    pub(crate) fn differing(&mut self, nodes: &[Node]) -> Vec<(Node, Node)> {
+    fn differing(&mut self, nodes: &[Node]) -> Vec<(Node, Node)> {
         // Ed25519 is deterministic, so equal checkpoints have equal signatures.
         let mut unmatched: Map<(Node, Node), u64> = Map::default();
         self.visit_ledgers(nodes, &self.by_id(nodes), |node, peer, report| {

@@ -29,8 +29,8 @@ pub enum Breach {
     BadCheckpoint,
     #[error("two sides of a link disagree 10 s after the heal")]
     Disagreement,
-    #[error("an honest node was throttled or distrusted")]
-    Punished,
+    #[error("an honest node was throttled")]
+    Throttle,
     #[error("a reservation was left behind")]
     Reservation,
     #[error("the healed network does not serve")]
@@ -98,6 +98,8 @@ pub struct Findings {
     pub acknowledged: usize,
     /// Messages that a stream or a forward cursor gave a second time.
     pub repeats: usize,
+    /// An honest node lost a neighbour's trust for a time, because of a fault behind it.
+    pub distrust: bool,
     /// Frames sent by all nodes. It tells apart runs that look alike otherwise.
     pub frames: u64,
 }

@@ -7,18 +7,19 @@ use std::ops::Range;
 use std::time::Duration;
 
 use base::Instant;
+use clap::ValueEnum;
 use mesh::Command;
 
 use super::findings::Case;
 use super::witness::Trap;
-use super::{Trial, VOTE_OUT_SOON};
-use crate::{Blocks, Cut, Disk, Node, Role};
+use super::{Options, Trial, VOTE_OUT_SOON};
+use crate::{Blocks, Cut, Disk, Node, Role, World};
 
 /// With more stores than this, two that join need not share a group.
 const MOST_STORES: usize = 2 * base::GROUP - 1;
 const MOST_SKEW_MS: i64 = 300_000;
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum)]
 pub enum Fault {
     Kill,
     PowerCut,
@@ -55,6 +56,8 @@ enum Undo {
 
 #[derive(Default)]
 pub(super) struct Mischief {
+    faults: Vec<Fault>,
+    unsafe_joins: bool,
     pending: Vec<(Instant, Undo)>,
     /// The stores that may lose data.
     unlucky: Vec<Node>,
@@ -66,14 +69,40 @@ pub(super) struct Mischief {
 }
 
 impl Mischief {
+    pub fn new(options: &Options, rng: &mut fastrand::Rng) -> Self {
+        let mut faults = options.faults.clone();
+        if faults.is_empty() {
+            // Few kinds at a time reach deeper than all kinds at once, which mostly mask each other.
+            let kinds = rng.usize(2..=7);
+            faults = rng.choose_multiple(Fault::value_variants().iter().copied(), kinds);
+        }
+        Self { faults, unsafe_joins: options.unsafe_joins, ..Self::default() }
+    }
+
+    /// Sets the clock of a node that is about to start: if clocks are at fault, to any time.
+    pub fn wind_clock(&self, world: &mut World, node: Node, rng: &mut fastrand::Rng) {
+        if self.faults.contains(&Fault::Clock) {
+            world.set_clock(node, skew_ms(rng));
+        }
+    }
+
+    /// The promises assume that a group of fewer than five does not change during a partition.
+    fn may_grow(&self, stores: usize) -> bool {
+        let cuts = [Fault::Partition, Fault::OneWayPartition, Fault::JoinBehindPartition];
+        stores >= base::GROUP
+            || self.unsafe_joins
+            || !cuts.iter().any(|it| self.faults.contains(it))
+    }
+
     pub fn partitioned(&self) -> bool {
         self.pending.iter().any(|(_, undo)| matches!(undo, Undo::Heal(_)))
     }
 }
 
 impl Trial {
-    /// Does nothing if the fault has no fit victim now.
-    pub(super) fn strike(&mut self, fault: Fault) -> Option<()> {
+    /// Draws a fault. Does nothing if it has no fit victim now.
+    pub(super) fn strike(&mut self) -> Option<()> {
+        let fault = *self.rng.choice(&self.mischief.faults)?;
         let running = self.running();
         let node = *self.rng.choice(&running)?;
         let store = self.rng.choice(self.running_stores());
@@ -101,8 +130,7 @@ impl Trial {
                 self.later(Undo::EndLoss(node));
             }
             Fault::Clock => {
-                let most = if self.rng.u8(..3) > 0 { MOST_SKEW_MS } else { 3000 };
-                let ahead_ms = self.rng.i64(-most..=most);
+                let ahead_ms = skew_ms(&mut self.rng);
                 self.tell(format!("{node}'s clock is {ahead_ms} ms ahead"));
                 self.world.set_clock(node, ahead_ms);
             }
@@ -151,6 +179,7 @@ impl Trial {
             }
             Fault::Leave => {
                 let store = store.filter(|_| self.staying().len() > base::COPIES + 1)?;
+                self.world.status(store).store.filter(|listed| listed.replica.spans > 0)?;
                 self.tell(format!("{store} leaves"));
                 self.world.command(store, Command::Leave);
                 self.mischief.departed.push(store);
@@ -240,7 +269,7 @@ impl Trial {
         self.tell(format!("kill {node} and give it a disk with {} bytes", disk.log.used()));
         self.stop(node, false);
         self.world.swap_disk(node, disk);
-        self.accounts.forget(node);
+        self.accounts.ledgers.wiped(self.world.id(node));
         self.mischief.disk_swaps.push((node, self.world.now()));
         self.later(Undo::Start(node));
     }
@@ -256,7 +285,8 @@ impl Trial {
     }
 
     fn join(&mut self, count: usize) -> Option<()> {
-        (self.world.stores().len() + count <= MOST_STORES).then(|| {
+        let room = self.world.stores().len() + count <= MOST_STORES;
+        (room && self.mischief.may_grow(self.staying().len())).then(|| {
             for _ in 0..count {
                 let node = self.world.add(Role::Store);
                 self.tell(format!("{node} joins as a store"));
@@ -281,4 +311,9 @@ impl Trial {
         let at = self.world.now() + Duration::from_millis(self.rng.u64(span));
         self.mischief.pending.push((at, undo));
     }
+}
+
+fn skew_ms(rng: &mut fastrand::Rng) -> i64 {
+    let most = if rng.bool() { MOST_SKEW_MS } else { 3000 };
+    rng.i64(-most..=most)
 }

@@ -15,7 +15,6 @@ use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::time::Duration;
 
 use base::{COPIES, Instant, Map, MessageId};
-use clap::ValueEnum;
 
 use crate::ledgers::AGREEMENT;
 use crate::{Node, Settings, Wires, World};
@@ -41,6 +40,8 @@ pub struct Options {
     pub sabotage: Option<Sabotage>,
     /// The faults to draw from. If empty, the seed picks a few kinds.
     pub faults: Vec<Fault>,
+    /// Lets stores join a group of three or four during a partition, which the promises rule out.
+    pub unsafe_joins: bool,
     /// Writes every input and output of every core to standard error.
     pub trace: bool,
 }
@@ -52,7 +53,11 @@ pub fn run(seed: u64, options: &Options) -> Findings {
     let witnesses = Witnesses::new(options);
     let mut findings = Findings::default();
     findings.tell(world.now(), describe(&world.settings));
-    world.nodes().for_each(|node| witnesses.start(&mut world, node));
+    let mischief = Mischief::new(options, &mut rng);
+    for node in world.nodes() {
+        mischief.wind_clock(&mut world, node, &mut rng);
+        witnesses.start(&mut world, node);
+    }
     let topics = rng.usize(2..=6);
     let clients =
         world.settle(CONVERGENCE).and_then(|()| Clients::new(&mut world, topics, rng.fork()));
@@ -63,9 +68,9 @@ pub fn run(seed: u64, options: &Options) -> Findings {
             return findings;
         }
     };
-    let (accounts, mischief) = Default::default();
+    let accounts = Accounts::new(&world);
     let mut trial = Trial { world, witnesses, clients, accounts, mischief, findings, rng };
-    if let Err(panic) = catch_unwind(AssertUnwindSafe(|| trial.run(&options.faults))) {
+    if let Err(panic) = catch_unwind(AssertUnwindSafe(|| trial.run())) {
         let text = panic.downcast_ref::<String>().map(String::as_str);
         let text = text.or(panic.downcast_ref::<&str>().copied()).unwrap_or_default();
         trial.findings.breach(Breach::Panic, trial.world.now(), text);
@@ -118,26 +123,19 @@ struct Trial {
 }
 
 impl Trial {
-    fn run(&mut self, faults: &[Fault]) {
-        let mut faults = faults.to_vec();
-        if faults.is_empty() {
-            // Few kinds at a time reach deeper than all kinds at once, which mostly mask each other.
-            let kinds = self.rng.usize(2..=7);
-            faults = self.rng.choose_multiple(Fault::value_variants().iter().copied(), kinds);
-        }
-        self.storm(&faults);
+    fn run(&mut self) {
+        self.storm();
         self.heal();
         self.converge();
     }
 
-    fn storm(&mut self, faults: &[Fault]) {
+    fn storm(&mut self) {
         let mean_gap = Duration::from_millis(self.rng.u64(1000..5000));
         let end = self.world.now() + STORM;
         let mut next_watch = self.world.now();
         while self.world.now() < end {
             if self.rng.f64() < STEP.div_duration_f64(mean_gap) {
-                let fault = faults[self.rng.usize(..faults.len())];
-                self.strike(fault);
+                self.strike();
             }
             self.offer_load();
             self.step();
@@ -156,28 +154,29 @@ impl Trial {
         self.tend_faults(Instant::MAX);
         // A node that was paused in its trap can crash only now.
         self.tend_faults(Instant::MAX);
-        self.world.nodes().for_each(|node| self.world.set_clock(node, 0));
 
-        // A busy link's sides differ whenever a signature is on its way, so a pair is at fault
-        // only if it differs at each of the last looks.
-        const LOOKS: u32 = 8;
-        const GAP: Duration = Duration::from_millis(220);
+        // A busy link signs again and again, so the test is that both sides come to show the
+        // newest checkpoint that either showed a little earlier.
         let deadline = self.world.now() + AGREEMENT;
-        let mut differing: Map<(Node, Node), u32> = Map::default();
-        for look in (0..LOOKS).rev() {
-            while self.world.now() + STEP <= deadline - GAP * look {
-                self.offer_load();
-                self.step();
-            }
-            for pair in self.world.differing(&self.running()) {
-                *differing.entry(pair).or_default() += 1;
-            }
+        self.load_until(deadline - WATCH);
+        let nodes = self.world.by_id(&self.running());
+        let newest = self.accounts.ledgers.newest(|a, b, connected| {
+            let pair = nodes.get(&a).zip(nodes.get(&b));
+            pair.is_some_and(|(&a, &b)| connected || self.must_link(a, b))
+        });
+        self.load_until(deadline);
+        for (holder, peer) in self.accounts.ledgers.behind(&newest) {
+            let detail = format!("{} is behind {}", nodes[&holder], nodes[&peer]);
+            self.findings.breach(Breach::Disagreement, self.world.now(), detail);
         }
-        for ((a, b), _) in differing.into_iter().filter(|&(_, looks)| looks == LOOKS) {
-            if self.world.neighbours(a).contains(&b) || self.must_link(a, b) {
-                self.findings.breach(Breach::Disagreement, self.world.now(), format!("{a}, {b}"));
-            }
+    }
+
+    fn load_until(&mut self, end: Instant) {
+        while self.world.now() + STEP <= end {
+            self.offer_load();
+            self.step();
         }
+        self.watch();
     }
 
     /// Other links are the overlay's to choose, and it need not choose the same ones again.
@@ -202,8 +201,6 @@ impl Trial {
         }
         self.watch();
         let running = self.running();
-        let forged = Accounts::unsettled(&mut self.world, &running, true);
-        self.report(forged.into_iter().filter(|&(breach, _)| breach == Breach::BadCheckpoint));
         self.clients.check_service(&mut self.world, &running, &mut self.findings);
 
         // Only what survives this was really on disk.
@@ -221,7 +218,7 @@ impl Trial {
             let reason = status.not_ready.or(handing_over);
             outstanding.extend(reason.map(|reason| (Breach::Stuck, format!("{node}: {reason}"))));
         }
-        outstanding.extend(Accounts::unsettled(&mut self.world, &running, false));
+        outstanding.extend(accounts::reservations(&mut self.world, &running));
         outstanding
     }
 
@@ -312,6 +309,7 @@ impl Trial {
 
     fn start(&mut self, node: Node) {
         self.tell(format!("start {node}"));
+        self.mischief.wind_clock(&mut self.world, node, &mut self.rng);
         self.witnesses.start(&mut self.world, node);
         self.accounts.watch(&mut self.world, &[node], &mut self.findings);
         if self.mischief.departed.contains(&node) {
