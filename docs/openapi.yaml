@@ -157,6 +157,19 @@ paths:
               schema: { type: object, required: [leaving], properties: { leaving: { const: true } } }
         default: { $ref: "#/components/responses/Error" }
 
+  /v1/revocations:
+    post:
+      operationId: revokeInvitation
+      summary: Spread an operator's signed revocation of an invitation. Admin only.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: { type: object, required: [by, signature, chain] }
+      responses:
+        "204": { description: Accepted. }
+        default: { $ref: "#/components/responses/Error" }
+
   /v1/users:
     get:
       operationId: users
@@ -300,7 +313,7 @@ components:
 
     Status:
       type: object
-      required: [id, not_ready, member, cell, cells, links, stores, subscriptions, store, counters, api]
+      required: [id, not_ready, member, cell, cells, links, inbound_links, clock_ahead_seconds, stores, subscriptions, store, counters, api]
       properties:
         id: { $ref: "#/components/schemas/NodeId" }
         not_ready: { type: [string, "null"], description: Why the node is not ready. }
@@ -308,12 +321,14 @@ components:
         cell: { $ref: "#/components/schemas/Count" }
         cells: { $ref: "#/components/schemas/Count" }
         links: { $ref: "#/components/schemas/Count" }
+        inbound_links: { $ref: "#/components/schemas/Count", description: The links that the peer dialed. }
+        clock_ahead_seconds: { type: [number, "null"], description: Against the median neighbour's clock. }
         stores: { $ref: "#/components/schemas/Count" }
         subscriptions: { $ref: "#/components/schemas/Count" }
         store:
           description: The state of the log and of repair. Null for a node that only relays.
           type: [object, "null"]
-          required: [log, replica]
+          required: [leaving, log, replica]
         counters: { $ref: "#/components/schemas/Counts", description: Totals since the node started. }
         api: { $ref: "#/components/schemas/Counts", description: What users hold now. }
 

@@ -7,6 +7,7 @@ use std::time::Duration;
 use client::wire::{Answer, Request, Stamp};
 use client::{Client, Start};
 use lab::cluster::{Cluster, Member, Setting, Shape};
+use membership::{Allowance, Invitation, mint};
 use reqwest::{Method, RequestBuilder};
 use serde_json::{Value, json};
 use tempfile::TempDir;
@@ -114,7 +115,7 @@ fn fits(template: &str, path: &str) -> bool {
 
 #[tokio::test]
 async fn every_documented_operation_answers_as_documented() {
-    let (cluster, _dir) = cluster().await;
+    let (cluster, dir) = cluster().await;
     let [node, other] = RELAYS.map(|relay| &cluster.nodes()[relay]);
     let mut spec = Spec::load();
 
@@ -149,6 +150,13 @@ async fn every_documented_operation_answers_as_documented() {
         spec.check(200, get(store, path)).await;
     }
     assert!(node.endpoint().peers().await.unwrap().iter().any(|peer| peer.checkpoint.is_some()));
+    let charter = node::files::read_json(&dir.path().join("charter.json")).unwrap();
+    let mut founder = Invitation::founder(charter, mint::identity(1, "founder", 0)).unwrap();
+    let allowance = Allowance { operators: 1, nodes: 1 };
+    let invitee = founder.invite(mint::identity(1, "invitee", 0), allowance, Vec::new()).unwrap();
+    let revocation = json!(founder.revoke(invitee.chain()).unwrap()).to_string();
+    spec.check(204, post(node, "/v1/revocations").body(revocation)).await;
+    spec.check(400, post(node, "/v1/revocations").body("{}")).await;
     spec.check(400, post(node, "/v1/leave")).await;
     spec.check(202, post(store, "/v1/leave")).await;
     assert_eq!(spec.untried, BTreeSet::new());
