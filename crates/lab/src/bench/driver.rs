@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 
 use base::{NodeId, Set};
 use client::Endpoint;
-use tokio::time::{sleep, sleep_until};
+use tokio::time::{sleep, sleep_until, timeout};
 
 use super::link::{self, Link, Ticket};
 use crate::checker::{Checker, Latencies, PATIENCE};
@@ -16,6 +16,8 @@ use crate::workload::AdversaryKind;
 /// A driver that is behind lets its connections run after this many operations.
 const BATCH: usize = 256;
 const POLL: Duration = Duration::from_millis(100);
+/// How long after the last answer a delivery still counts.
+const LAST_DELIVERY: Duration = Duration::from_secs(30);
 /// How long a sybil has to find neighbours before its first request.
 const SYBIL_HEAD_START: Duration = Duration::from_secs(1);
 
@@ -123,9 +125,11 @@ impl Driver {
         wait_for_none(PATIENCE, || self.state().links.iter().map(Link::unanswered).sum()).await;
     }
 
-    /// Waits for the deliveries that are still owed, as long as they keep coming.
+    /// Waits for the deliveries that are still owed, while they keep coming.
     pub async fn await_deliveries(self: Arc<Self>) {
-        wait_for_none(PATIENCE, || self.state().checker.deliveries_due()).await;
+        let arrivals = wait_for_none(PATIENCE, || self.state().checker.deliveries_due());
+        // Those that miss the deadline are violations.
+        _ = timeout(LAST_DELIVERY, arrivals).await;
     }
 
     /// A sybil's identity lasts as long as the connection to it.
