@@ -59,9 +59,11 @@ impl Late {
 
     /// Whether nothing late remains at any keeper.
     pub fn is_done(&self) -> bool {
-        self.lists
-            .iter()
-            .all(|list| list.end.is_some() && self.settled_prefix(list) == list.arrivals.len())
+        self.lists.iter().all(|list| self.is_finished(list))
+    }
+
+    fn is_finished(&self, list: &List) -> bool {
+        list.end.is_some() && self.settled_prefix(list) == list.arrivals.len()
     }
 
     pub fn settle(&mut self, key: Key) {
@@ -77,7 +79,12 @@ impl Late {
                 None => list.end.or(list.arrivals.last().map(|it| it.1)).unwrap_or(list.since),
             }
         };
-        self.lists.iter().map(|list| (list.keeper, mark(list))).collect()
+        // No mark passes a message that still waits at another keeper: a copy of it could be
+        // dated back behind that mark, and would then count as read.
+        let unfinished = self.lists.iter().filter(|list| !self.is_finished(list));
+        let waiting = unfinished.map(|list| Stamp(mark(list).0.saturating_add(1))).min();
+        let capped = |list: &List| mark(list).min(waiting.unwrap_or(Stamp::MAX).max(list.since));
+        self.lists.iter().map(|list| (list.keeper, capped(list))).collect()
     }
 
     fn settled_prefix(&self, list: &List) -> usize {
