@@ -8,8 +8,8 @@ use base::Key;
 
 use super::client::Client;
 use super::names::{CHANNEL_RULE, Channel};
+use super::numeric;
 use super::output::{Batch, Label, Output};
-use super::{Post, numeric};
 use crate::service::Delivery;
 
 /// A user at the default rate can join this many at once.
@@ -114,9 +114,8 @@ impl Channels {
     }
 
     pub fn on_delivery(&mut self, tag: Tag, delivery: &Delivery, out: &mut Output) {
-        let Delivery { topic, message, .. } = delivery;
-        if !self.own.remove(&message.key) && self.has(tag) {
-            out.post(&Post::new(topic.name(), message, &out.node));
+        if !self.own.remove(&delivery.message.key) && self.has(tag) {
+            out.post(delivery.irc(&out.node));
         }
     }
 

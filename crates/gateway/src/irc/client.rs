@@ -1,7 +1,7 @@
 //! A client that has logged in.
 //!
-//! IRC clients expect each command to see the effect of those before it. Commands of one kind
-//! cannot affect each other, so they run together. Any other waits until they are answered.
+//! IRC clients expect each command to see the effect of those before it. Commands of one kind do
+//! not depend on each other, so they run together. Any other waits until they are answered.
 
 use std::collections::VecDeque;
 
@@ -38,11 +38,11 @@ impl Client {
         self.publishes.is_empty() && self.queries.is_empty() && !self.channels.is_joining()
     }
 
-    pub fn may_start(&self, verb: &str) -> bool {
-        let may_join_in = match verb {
+    pub fn may_start(&self, command: &Command) -> bool {
+        let may_join_in = match &*command.verb {
             "PRIVMSG" | "NOTICE" => (1..MAX_PUBLISHES).contains(&self.publishes.len()),
             "CHATHISTORY" => (1..MAX_QUERIES).contains(&self.queries.len()),
-            "JOIN" => self.channels.is_joining(),
+            "JOIN" => self.channels.is_joining() && command.params.first() != Some(&"0"),
             // Typing notices and keep-alives change nothing.
             "TAGMSG" | "PONG" => true,
             _ => false,

@@ -101,7 +101,7 @@ impl Connection {
     async fn obey(&mut self, client: &mut Client) -> Result<(), Goodbye> {
         while let Some(line) = self.input.peek() {
             match Command::parse(line) {
-                Some(command) if !client.may_start(&command.verb) => break,
+                Some(command) if !client.may_start(&command) => break,
                 Some(command) => client.obey(&command, &mut self.out)?,
                 None => {}
             }

@@ -112,8 +112,11 @@ impl Guest {
                 out.reply(numeric::SASL_FAIL, &["Use PLAIN"]);
                 return Ok(());
             }
-            Some(start) if piece.len() > SASL_PIECE || start.len() >= MAX_SASL => {
+            Some(_) if piece.len() > SASL_PIECE => {
                 (numeric::SASL_TOO_LONG, "SASL message too long".into())
+            }
+            Some(start) if start.len() >= MAX_SASL => {
+                (numeric::SASL_FAIL, "No token is so long".into())
             }
             Some(start) if piece.len() == SASL_PIECE => {
                 self.sasl = Some(start + piece);

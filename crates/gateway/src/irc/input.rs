@@ -10,7 +10,9 @@ use super::MAX_LINE;
 const MAX_TAGS: usize = 4096;
 const MAX_LABEL: usize = 64;
 const MAX_PARAMS: usize = 15;
-const READ_SIZE: usize = 4096;
+/// The buffer starts small, since most clients say little, and doubles whenever a read fills it.
+const MIN_BUFFER: usize = 512;
+const MAX_BUFFER: usize = 32 << 10;
 
 /// Bytes that have been read and not yet obeyed.
 #[derive(Default)]
@@ -22,11 +24,13 @@ pub struct Input {
 impl Input {
     /// Where to append what is read next. Only for when [`Input::peek`] finds no line.
     pub fn room(&mut self) -> &mut Vec<u8> {
+        let filled = self.bytes.len() == self.bytes.capacity();
+        let size = (self.bytes.capacity() << u32::from(filled)).clamp(MIN_BUFFER, MAX_BUFFER);
         self.bytes.drain(..self.start);
         self.start = 0;
         // What is kept of an endless line is enough for it to be refused when it does end.
         self.bytes.truncate(MAX_TAGS + MAX_LINE);
-        self.bytes.reserve_exact(READ_SIZE - self.bytes.len().min(READ_SIZE / 2));
+        self.bytes.reserve_exact(size - self.bytes.len());
         &mut self.bytes
     }
 
@@ -156,7 +160,7 @@ mod tests {
                 let room = input.room();
                 let free = room.capacity() - room.len();
                 room.extend(rest.split_off(..rng.usize(1..=free).min(rest.len())).unwrap());
-                assert!(room.capacity() <= MAX_TAGS + MAX_LINE + READ_SIZE);
+                assert!(room.capacity() <= MAX_BUFFER);
                 while let Some(line) = input.peek() {
                     seen.extend(Command::parse(line).map(|it| (it.verb.to_string(), it.flaw)));
                     input.skip(line.len());

@@ -100,7 +100,7 @@ impl Output {
             Flaw::TooLong => {
                 self.reply(numeric::INPUT_TOO_LONG, &["A line is at most 512 bytes; split it"]);
             }
-            Flaw::NotUtf8 => self.fail(verb, "INVALID_UTF8", &["Set your client to send UTF-8"]),
+            Flaw::NotUtf8 => self.send("FAIL", &[verb, "INVALID_UTF8", "Set your client to UTF-8"]),
         }
     }
 

@@ -8,14 +8,14 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
-use base::{Message, Topic};
+use base::{Message, NodeId, Topic};
 use client::{Code, Refusal};
 use foldhash::HashMap;
 use mesh::{Call, Command, Cursor, Reply};
 use parking_lot::{Mutex, RwLock};
 use tokio::sync::Notify;
 
-use crate::json;
+use crate::{irc, json};
 
 /// New work is refused while a command has waited this long for the core.
 const MAX_WAIT: Duration = Duration::from_secs(2);
@@ -131,12 +131,18 @@ pub struct Delivery {
     /// Resumes just after the message.
     pub cursor: String,
     json: OnceLock<String>,
+    irc: OnceLock<irc::Post>,
 }
 
 impl Delivery {
     pub(super) fn new(topic: &Topic, message: Message, cursor: &Cursor) -> Arc<Self> {
         let (topic, cursor) = (topic.clone(), cursor.encode());
-        Arc::new(Self { topic, message, cursor, json: OnceLock::new() })
+        Arc::new(Self { topic, message, cursor, json: OnceLock::new(), irc: OnceLock::new() })
+    }
+
+    /// The message as IRC lines for users of the node `here`, rendered once.
+    pub fn irc(&self, here: &NodeId) -> &irc::Post {
+        self.irc.get_or_init(|| irc::Post::new(self.topic.name(), &self.message, here))
     }
 
     /// The message as JSON, encoded once.
