@@ -1,0 +1,60 @@
+# IRC is a view of topics, with no state of its own
+
+**Problem.** IRC assumes one server that knows who is where, orders everything, and answers at once.
+The network has topics, no presence, and an acknowledgement that takes a round trip to three disks.
+Options marked *reasoned* were not built.
+
+## The echo
+
+The obvious echo is the sender's own copy from the live subscription. But one keeper passes a message
+on before the other two hold it, so that echo could stand for a message that is then refused. The
+echo is instead built from the acknowledgement, and the live copy is dropped. Since the copy may come
+first, the service now tells the caller a message's key when it seals it. Dropping by sender's name
+(*reasoned*) would hide a user's messages from their other connections.
+
+## The order of commands
+
+| option | result |
+|---|---|
+| one command at a time | *reasoned*: 25 messages/s at 40 ms, and a client that joins 50 channels waits 50 round trips |
+| all at once, as on the WebSocket | *reasoned*: `CHATHISTORY` could overtake its `JOIN` and leave a gap, and `PING` would stop being the barrier that scripts and irctest take it for |
+| commands of one kind together, others wait | chosen: 200 pipelined messages are echoed and stored in order under jitter |
+
+The price is that a `PONG` can be 9 s late while stores are down, well inside clients' timeouts.
+
+## Names and ids
+
+Clients compare channel names without case, and no `CASEMAPPING` turns that off, so `#General` and
+`#general` cannot be two topics. Folding to lower case leaves topics with capitals out of reach.
+Escaping them (`#%47eneral`, *reasoned*) would give one topic several names.
+
+`CHATHISTORY` names a place by `msgid`, but stores index by `(sent_at, id)`. An index by id alone
+(*reasoned*) would cost every store for one protocol's sake, so the `msgid` carries both. Putting a
+whole cursor in it (*reasoned*) would close the gap for late messages, but cursors differ between
+nodes and reads, and a `msgid` must not. The gap is documented instead.
+
+Presence among one node's users (*reasoned*) would show a partial list as if it were whole, and 10,000
+clients joining one channel would be sent 50 million `JOIN` lines. It is left out.
+
+## Fan-out
+
+The first version rendered each live message for each reader, since the tags depend on the reader's
+capabilities. With 1,000 readers and 2,000 messages/s it fell seconds behind. Now the time, the id
+and the lines are rendered once, and each reader only picks its tags. Three runs each, on a busy machine:
+
+| | relay's user CPU for 10 million lines | delivery p50 | p99 |
+|---|---|---|---|
+| for each reader | 20.2-21.1 s | 0.3-2.2 s | 2.6-6.4 s |
+| once | 6.6-7.7 s | 26-35 ms | 0.2-0.7 s |
+
+It barely changed the CPU for 10,000 readers at 20 messages/s (8.6 s against 8.1 s), where every line
+is a wake-up and a `write` of its own. Holding lines back to batch them (*reasoned*) would save CPU
+there at the cost of delay in every quiet channel.
+
+Read buffers were 4 KiB each. Starting at 512 bytes and doubling when a read fills them took the peak
+for 10,000 clients from 123 MiB to 90 MiB.
+
+## What irctest changed
+
+An endless SASL response now gets 904, not 905. Invalid UTF-8 now gets `FAIL` even if the client
+negotiated nothing, as its tests expect. The failures that remain are listed in `docs/irc.md`.
