@@ -39,7 +39,7 @@ impl Price {
 
     /// Combines two prices kind by kind.
     #[inline]
-    pub(crate) fn zip(self, other: Self, combine: impl Fn(u64, u64) -> u64) -> Self {
+    pub fn zip(self, other: Self, combine: impl Fn(u64, u64) -> u64) -> Self {
         Self {
             relay: combine(self.relay, other.relay),
             send: combine(self.send, other.send),

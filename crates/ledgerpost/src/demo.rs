@@ -20,7 +20,9 @@ pub struct Args {
 pub fn run(args: Args) -> Result<()> {
     let (binary, dir) = (std::env::current_exe()?, tempfile::tempdir()?);
     println!("Starting {NODES} nodes on this machine, {STORES} of them stores.");
-    let cluster = Cluster::open(&binary, dir.path(), &Shape::new(NODES, STORES), &[])?;
+    // The console counts work once it is signed, which on a quiet link would take a minute.
+    let settings = ["ledger.checkpoint_interval=2s".parse().expect("the setting is well formed")];
+    let cluster = Cluster::open(&binary, dir.path(), &Shape::new(NODES, STORES), &settings)?;
     crate::cluster::supervise(cluster, async |cluster| {
         let [.., writer, reader] = cluster.nodes() else { unreachable!("there are {NODES} nodes") };
         greet(cluster, writer, reader).await?;
@@ -80,11 +82,16 @@ fn suggest(cluster: &Cluster, writer: &Member, reader: &Member, binary: &str) {
     let curl = |node: &Member, path: &str| {
         format!("curl -H 'Authorization: Bearer {}' {}/v1/{path}", node.token, node.api)
     };
+    let store = &cluster.nodes()[0];
     let (messages, dir) = (format!("topics/{TOPIC}/messages"), cluster.dir().display());
     println!(
         "
-The network is still running. In another terminal, try these.
+The network is still running. Try these.
 
+Chat in a browser:
+  {}/#token={}
+Watch a store's accounts in its console:
+  {}/console#token={}
 Follow the topic live:
   {} -N
 Publish to it through another node:
@@ -100,6 +107,10 @@ Cut a store off, publish without it, and bring it back:
   {binary} cluster heal --dir {dir}
 
 Ctrl-C stops the network and deletes its data.",
+        writer.api,
+        writer.token,
+        store.api,
+        store.token,
         curl(reader, &format!("topics/{TOPIC}/events")),
         curl(writer, &messages),
         curl(reader, &messages),

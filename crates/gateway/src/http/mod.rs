@@ -7,6 +7,7 @@ mod events;
 mod extract;
 mod messages;
 mod metrics;
+mod pages;
 mod socket;
 mod text;
 
@@ -33,7 +34,7 @@ const MAX_BUFFER: usize = 128 << 10;
 
 pub fn router(service: Arc<Service>) -> Router {
     let messages = get(messages::history).post(messages::publish);
-    Router::new()
+    pages::router()
         .route("/v1/topics/{topic}/messages", messages)
         .route("/v1/topics/{topic}/events", get(events::subscribe))
         .route("/v1/ws", get(socket::upgrade))
@@ -41,6 +42,7 @@ pub fn router(service: Arc<Service>) -> Router {
         .route("/v1/status", get(admin::status))
         .route("/v1/peers", get(admin::peers))
         .route("/v1/peers/{id}", get(admin::peer))
+        .route("/v1/activity", get(admin::activity))
         .route("/v1/leave", post(admin::leave))
         .route("/v1/revocations", post(admin::revoke_invitation))
         .route("/v1/users", get(admin::users).post(admin::create_user))

@@ -3,6 +3,7 @@
 //! A protocol calls [`Service::authenticate`], opens a [`Session`], and moves requests in and
 //! [`Outcome`]s out.
 
+mod activity;
 mod clock;
 mod files;
 mod hub;
@@ -22,6 +23,7 @@ use std::time::Duration;
 use base::NodeId;
 use client::{Code, Refusal};
 use mesh::{Call, Command, Reply};
+use parking_lot::Mutex;
 use serde::Serialize;
 use tokio::sync::Semaphore;
 
@@ -31,6 +33,7 @@ pub use topics::topic;
 pub use users::{Profile, User, Users};
 
 use crate::{Config, Host, Traffic};
+use activity::{Activity, SAMPLE_INTERVAL, Work};
 use clock::Stamper;
 use hub::Hub;
 use key_log::Keys;
@@ -45,6 +48,7 @@ pub struct Service {
     pub id: NodeId,
     pub users: Users,
     pub switch: Arc<Switch>,
+    pub activity: Mutex<Activity>,
     hub: Hub,
     keys: Keys,
     stamper: Stamper,
@@ -83,6 +87,7 @@ impl Service {
             hub: Hub::new(switch.clone()),
             keys: Keys::open(host.data.join("idempotency"), config.max_keys, switch.clone())?,
             switch,
+            activity: Mutex::default(),
             stamper: Stamper::default(),
             pools,
             reports: Semaphore::new(MAX_REPORTS),
@@ -94,7 +99,19 @@ impl Service {
 
     /// Must run for subscribers to hear anything.
     pub async fn run(self: Arc<Self>) {
-        self.hub.run().await;
+        tokio::join!(self.hub.run(), self.record_activity());
+    }
+
+    async fn record_activity(&self) {
+        let mut ticks = tokio::time::interval(SAMPLE_INTERVAL);
+        ticks.set_missed_tick_behavior(tokio::time::MissedTickBehavior::Skip);
+        loop {
+            ticks.tick().await;
+            // What a missed sample would have counted, the next one counts.
+            let Ok(peers) = self.peers().await else { continue };
+            let totals = peers.iter().map(|peer| (peer.id, Work::of(self.id, peer))).collect();
+            self.activity.lock().sample(clock::wall_clock().0 / 1_000_000, totals);
+        }
     }
 
     pub fn authenticate(&self, token: &str) -> Result<Arc<User>, Refusal> {

@@ -1,0 +1,41 @@
+//! The chat page and the console. They hold no secret, so they need no token.
+//!
+//! `npm run build` in `web/` writes the files.
+
+use axum::Router;
+use axum::http::HeaderName;
+use axum::http::header::{
+    CACHE_CONTROL, CONTENT_SECURITY_POLICY, CONTENT_TYPE, REFERRER_POLICY, X_CONTENT_TYPE_OPTIONS,
+};
+use axum::routing::get;
+
+const HTML: &str = "text/html; charset=utf-8";
+const SCRIPT: &str = "text/javascript; charset=utf-8";
+
+/// Path, type and contents.
+const FILES: [(&str, &str, &str); 6] = [
+    ("/", HTML, include_str!("../../pages/chat.html")),
+    ("/console", HTML, include_str!("../../pages/console.html")),
+    ("/assets/chat.js", SCRIPT, include_str!("../../pages/chat.js")),
+    ("/assets/console.js", SCRIPT, include_str!("../../pages/console.js")),
+    ("/assets/style.css", "text/css; charset=utf-8", include_str!("../../pages/style.css")),
+    ("/assets/icon.svg", "image/svg+xml", include_str!("../../pages/icon.svg")),
+];
+
+/// With no trusted type allowed, the browser refuses to turn any string into markup or script.
+const POLICY: &str = "default-src 'none'; script-src 'self'; style-src 'self'; img-src 'self'; \
+    connect-src 'self'; base-uri 'none'; form-action 'none'; frame-ancestors 'none'; \
+    require-trusted-types-for 'script'; trusted-types 'none'";
+
+const HEADERS: [(HeaderName, &str); 4] = [
+    (CONTENT_SECURITY_POLICY, POLICY),
+    (X_CONTENT_TYPE_OPTIONS, "nosniff"),
+    (REFERRER_POLICY, "no-referrer"),
+    (CACHE_CONTROL, "no-cache"),
+];
+
+pub fn router<S: Clone + Send + Sync + 'static>() -> Router<S> {
+    FILES.into_iter().fold(Router::new(), |router, (path, kind, body)| {
+        router.route(path, get(async move || (HEADERS, [(CONTENT_TYPE, kind)], body)))
+    })
+}

@@ -1,0 +1,13 @@
+import typescript from "typescript-eslint";
+
+export default typescript.config({
+  files: ["**/*.ts"],
+  extends: typescript.configs.recommendedTypeChecked,
+  languageOptions: { parserOptions: { projectService: true } },
+  rules: {
+    "@typescript-eslint/no-floating-promises": [
+      "error",
+      { allowForKnownSafeCalls: [{ from: "package", package: "node:test", name: "test" }] },
+    ],
+  },
+});

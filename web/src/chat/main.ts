@@ -1,0 +1,180 @@
+// The chat page's frame: the list of channels, the composer and the keys.
+
+import { Client, type LedgerpostError } from "../client/index.ts";
+import { button, h, render, submitted } from "../page/dom.ts";
+import { brief, nodeId, sentence } from "../page/format.ts";
+import { brand, signIn, signOutButton } from "../page/sign-in.ts";
+import type { Channel } from "./channel.ts";
+import { Channels } from "./channels.ts";
+import { Transcript } from "./transcript.ts";
+
+let trouble: LedgerpostError | undefined;
+let drawPending = false;
+/** The channel whose draft is in the composer. */
+let drafting: Channel | undefined;
+
+const client = await signIn("Chat with the token that this node's operator gave you.", (endpoint) =>
+  Client.connect(endpoint, {
+    onLink(reason) {
+      trouble = reason;
+      changed();
+    },
+  }),
+);
+const channels = new Channels(client, changed);
+const transcript = new Transcript(client.identity, changed);
+
+const list = h("ul");
+const header = h("header", "bar");
+const notice = h("div", { role: "status" });
+const composer = h("textarea", { rows: 1, dir: "auto", "aria-label": "Message", onkeydown: type });
+const joiner = h("input", {
+  placeholder: "Join a channel",
+  "aria-label": "Join a channel",
+  autocapitalize: "none",
+  oninput: () => joiner.setCustomValidity(""),
+});
+const { user, node } = client.identity;
+const page = h(
+  "div",
+  "chat",
+  h(
+    "nav",
+    { id: "channels", "aria-label": "Channels" },
+    h("div", "bar", brand("Ledgerpost")),
+    list,
+    h("form", { onsubmit: submitted(join) }, joiner),
+    h(
+      "footer",
+      {},
+      h("div", {}, h("strong", {}, user), h("small", "muted", "on node ", nodeId(node))),
+      signOutButton(),
+    ),
+  ),
+  h(
+    "main",
+    {},
+    header,
+    notice,
+    transcript.element,
+    h(
+      "form",
+      { class: "composer", onsubmit: submitted(send) },
+      composer,
+      h("button", "primary", "Send"),
+    ),
+  ),
+);
+
+document.body.replaceChildren(page);
+composer.focus();
+addEventListener("keydown", shortcut);
+addEventListener("beforeunload", (event) => {
+  if (channels.all.some(({ outgoing }) => outgoing.length > 0)) event.preventDefault();
+});
+draw();
+
+/** Redraws once a frame, however many messages arrive. */
+function changed(): void {
+  if (!drawPending) requestAnimationFrame(draw);
+  drawPending = true;
+}
+
+function draw(): void {
+  drawPending = false;
+  const { current } = channels;
+  transcript.show(current);
+  if (drafting !== current) {
+    if (drafting) drafting.draft = composer.value;
+    drafting = current;
+    composer.value = current.draft;
+    composer.placeholder = `Message #${current.topic}`;
+  }
+  render(list, channels.all.map(entry));
+  const expanded = String(page.classList.contains("menu-open"));
+  render(
+    header,
+    button("Channels", () => showMenu(expanded === "false"), {
+      class: "menu",
+      "aria-controls": "channels",
+      "aria-expanded": expanded,
+    }),
+    h("h1", {}, name(current)),
+    h("span", `dot ${trouble ? "warn" : "good"}`, trouble ? "Offline" : "Live"),
+    button("Leave", leave, { class: "quiet" }),
+  );
+  const outlook = trouble?.temporary ? "Reconnecting; nothing will be missed." : "Sign in again.";
+  render(notice, trouble && h("p", "notice", `${sentence(trouble)} ${outlook}`));
+}
+
+function name({ topic }: Channel): Element {
+  return h("span", "topic", h("bdi", {}, topic));
+}
+
+function entry(channel: Channel): Element {
+  const { topic, unread, outgoing } = channel;
+  const label = [
+    name(channel),
+    outgoing.some(({ state }) => state === "refused") && h("span", "badge refused", "unsent"),
+    unread > 0 && h("span", { class: "badge", "aria-label": `${unread} unread` }, brief(unread)),
+  ];
+  const open = () => {
+    channels.open(channel);
+    showMenu(false);
+  };
+  const attributes = { "aria-current": String(channel === channels.current) };
+  return h("li", { "data-key": topic }, button(label, open, attributes));
+}
+
+/** On a narrow screen, the list of channels covers the messages. */
+function showMenu(open: boolean): void {
+  page.classList.toggle("menu-open", open);
+  if (!open) composer.focus();
+  changed();
+}
+
+function join(): void {
+  joiner.setCustomValidity(channels.join(joiner.value) ?? "");
+  if (!joiner.reportValidity()) return;
+  joiner.value = "";
+  showMenu(false);
+  draw();
+}
+
+function leave(): void {
+  const unsent = channels.current.outgoing.length > 0;
+  if (!unsent || confirm("Some messages here are not stored yet. Leave all the same?")) {
+    channels.leaveCurrent();
+  }
+}
+
+function send(): void {
+  if (composer.value.trim()) drafting?.send(composer.value);
+  composer.value = "";
+  composer.focus();
+  transcript.toNewest();
+}
+
+function type(event: KeyboardEvent): void {
+  if (event.key === "Enter" && !event.shiftKey && !event.isComposing) send();
+  else if (event.key === "PageUp") transcript.page(-1);
+  else if (event.key === "PageDown") transcript.page(1);
+  else return;
+  event.preventDefault();
+}
+
+function shortcut(event: KeyboardEvent): void {
+  if (event.altKey && (event.key === "ArrowUp" || event.key === "ArrowDown")) {
+    channels.step(event.key === "ArrowUp" ? -1 : 1);
+    draw();
+  } else if ((event.ctrlKey || event.metaKey) && event.key === "k") {
+    showMenu(true);
+    joiner.focus();
+  } else if (event.key === "Escape" && !event.isComposing) {
+    showMenu(false);
+    transcript.toNewest();
+  } else {
+    return;
+  }
+  event.preventDefault();
+}

@@ -1,0 +1,97 @@
+// A channel's messages as elements.
+
+import type { Hello, Message, Receipt } from "../client/index.ts";
+import { button, h, type Child } from "../page/dom.ts";
+import { bytes, nodeId, sentence, shortId, timeOfDay } from "../page/format.ts";
+import type { Channel, Outgoing } from "./channel.ts";
+
+/** A sender's messages this close together stand under one heading. */
+const RUN_MS = 5 * 60_000;
+/** As many as the style sheet has. */
+const HUES = 6;
+
+const day = new Intl.DateTimeFormat(undefined, { dateStyle: "full" });
+/** Rows are built once for each form that they take, since a busy channel is redrawn often. */
+const built = new WeakMap<Message, { form: string; row: Element }>();
+
+interface Said extends Pick<Message, "sender" | "origin"> {
+  time: Date;
+}
+
+export function rows(channel: Channel, me: Hello): Child[] {
+  const echoes = new Set(channel.outgoing.map(({ echo }) => echo));
+  let last: Said | undefined;
+  /** The rule for a new day, if any, and whether `said` continues the last sender's run. */
+  const follow = (said: Said) => {
+    const [before, date] = [last, said.time.toDateString()];
+    last = said;
+    if (before?.time.toDateString() !== date) {
+      return [h("h2", { class: "day", "data-key": date }, day.format(said.time)), false] as const;
+    }
+    const sameAuthor = before.sender === said.sender && before.origin === said.origin;
+    return [null, sameAuthor && +said.time - +before.time < RUN_MS] as const;
+  };
+
+  const stored = channel.messages
+    .filter(({ id }) => !echoes.has(id))
+    .map((message) => {
+      const said = { ...message, time: new Date(message.sent_at) };
+      const [rule, continues] = follow(said);
+      const receipt = channel.receipts.get(message);
+      const form = `${message.id} ${continues} ${!!receipt}`;
+      if (built.get(message)?.form !== form) {
+        const content = [body(message), receipt && storedOn(receipt)];
+        built.set(message, { form, row: row(form, "", !continues && heading(said, me), content) });
+      }
+      return [rule, built.get(message)?.row];
+    });
+
+  const unconfirmed = channel.outgoing.map((outgoing) => {
+    const said = { sender: me.user, origin: me.node, time: new Date() };
+    const head = !follow(said)[1] && heading(said, me);
+    return row(outgoing.key, outgoing.state, head, [body(outgoing), progress(channel, outgoing)]);
+  });
+  return [stored, unconfirmed];
+}
+
+function row(key: string, state: string, head: Child, content: Child[]): Element {
+  return h("article", { class: `message ${state}`, "data-key": key }, head, h("div", {}, content));
+}
+
+/** Another node may call its users anything, so their node stands beside their name. */
+function heading({ sender, origin, time }: Said, me: Hello): Child {
+  const hue = [...sender, ...origin].reduce((sum, char) => sum + char.charCodeAt(0), 0) % HUES;
+  return h(
+    "header",
+    {},
+    h("span", { class: `avatar hue-${hue}`, "aria-hidden": "true" }, [...sender][0]),
+    h("bdi", "sender", sender),
+    origin !== me.node && nodeId(origin),
+    h("time", { datetime: time.toISOString(), title: time.toLocaleString() }, timeOfDay(time)),
+  );
+}
+
+function body({ text, base64 = "" }: Pick<Message, "text" | "base64">): Element {
+  if (text) return h("p", { class: "text", dir: "auto" }, text);
+  return h("p", "text muted", base64 ? `Binary data, ${bytes(atob(base64).length)}` : "Empty");
+}
+
+function storedOn({ copies }: Receipt): Element {
+  const title = `On the disks of ${copies.map(shortId).join(", ")}`;
+  return h("p", { class: "state stored", title }, `Stored on ${copies.length} nodes`);
+}
+
+function progress(channel: Channel, outgoing: Outgoing): Element {
+  const { state, problem } = outgoing;
+  if (!problem) return h("p", "state", "Sending…");
+  if (state === "sending") return h("p", "state explained warn", `Retrying. ${sentence(problem)}`);
+  // With no answer from the keepers, the message may have been stored all the same.
+  const inDoubt = problem.code === "unavailable" || problem.code === "disconnected";
+  return h(
+    "p",
+    "state explained bad",
+    h("span", {}, h("strong", {}, inDoubt ? "Not confirmed. " : "Refused. "), sentence(problem)),
+    problem.temporary && button("Retry", () => void channel.publish(outgoing)),
+    button("Discard", () => channel.discard(outgoing)),
+  );
+}

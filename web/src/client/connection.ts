@@ -1,0 +1,128 @@
+// One WebSocket, and the requests that share it.
+
+import { disconnected, LedgerpostError, refused, type Refusal } from "./error.ts";
+import { ANSWER_TIMEOUT_MS, checkToken, get, locate } from "./http.ts";
+import type { Endpoint, Hello } from "./types.ts";
+
+const PROTOCOL = "ledgerpost.v1.json";
+/** The tag of frames that concern the whole connection. */
+const CONNECTION = 0;
+/** The node repeats its hello every 15 s, so a longer silence is a dead link. */
+const SILENCE_MS = 35_000;
+/** A reader that falls this far behind loses its subscription, and resumes from its cursor. */
+const MAX_UNREAD = 1024;
+
+type Frame = { tag: number } & (
+  | ({ type: "hello" } & Hello)
+  | ({ type: "error" } & Refusal)
+  | { type: "published" | "page" | "subscribed" | "event" }
+);
+
+/** The answers to one request. Those that came before a failure are read before it. */
+export class Answers {
+  private readonly unread: object[] = [];
+  private failure?: LedgerpostError;
+  private wake?: () => void;
+
+  constructor(private readonly release: () => void) {}
+
+  async next<T>(): Promise<T> {
+    while (this.unread.length === 0) {
+      if (this.failure) throw this.failure;
+      await new Promise<void>((resolve) => (this.wake = resolve));
+    }
+    return this.unread.shift() as T;
+  }
+
+  push(answer: object): void {
+    this.unread.push(answer);
+    if (this.unread.length >= MAX_UNREAD) this.end();
+    this.wake?.();
+  }
+
+  end(failure = disconnected()): void {
+    if (this.failure) return;
+    this.failure = failure;
+    this.release();
+    this.wake?.();
+  }
+}
+
+export class Connection {
+  /** Resolves once the node has greeted us. */
+  readonly hello: Promise<Hello>;
+  /** Resolves with the reason once the connection is over. */
+  readonly closed: Promise<LedgerpostError>;
+  /** That reason, once there is one. */
+  failure?: LedgerpostError;
+  private readonly socket: WebSocket;
+  private readonly requests = new Map<number, Answers>();
+  private lastTag = CONNECTION;
+  private watchdog?: ReturnType<typeof setTimeout>;
+  private onClosed!: (reason: LedgerpostError) => void;
+
+  constructor(endpoint: Endpoint) {
+    checkToken(endpoint.token);
+    const url = locate(endpoint, "ws").href.replace(/^http/, "ws");
+    this.socket = new WebSocket(url, [PROTOCOL, `bearer.${endpoint.token}`]);
+    this.socket.onclose = this.socket.onerror = () => this.close();
+    this.closed = new Promise((resolve) => (this.onClosed = resolve));
+    this.expectFrame(ANSWER_TIMEOUT_MS);
+    const greeted = new Promise<Hello>((resolve, reject) => {
+      this.socket.onmessage = ({ data }) => this.read(JSON.parse(data as string) as Frame, resolve);
+      void this.closed.then(reject);
+    });
+    this.hello = greeted.catch(async () => Promise.reject(await diagnose(endpoint)));
+  }
+
+  /** Sends a request. The caller must end its answers. */
+  ask(request: { type: string; [field: string]: unknown }): Answers {
+    if (this.failure) throw this.failure;
+    const tag = ++this.lastTag;
+    const answers = new Answers(() => {
+      this.requests.delete(tag);
+      if (request.type === "subscribe" && !this.failure) this.send({ type: "unsubscribe", tag });
+    });
+    this.requests.set(tag, answers);
+    this.send({ ...request, tag });
+    return answers;
+  }
+
+  close(reason = disconnected()): void {
+    if (this.failure) return;
+    this.failure = reason;
+    clearTimeout(this.watchdog);
+    this.socket.onmessage = null;
+    this.socket.close();
+    for (const answers of this.requests.values()) answers.end(reason);
+    this.onClosed(reason);
+  }
+
+  private send(frame: object): void {
+    // The node could not read half of a surrogate pair, nor so the tag to refuse it under.
+    const wellFormed = (_: string, value: unknown) =>
+      typeof value === "string" ? value.toWellFormed() : value;
+    this.socket.send(JSON.stringify(frame, wellFormed));
+  }
+
+  private read({ tag, ...frame }: Frame, greet: (hello: Hello) => void): void {
+    this.expectFrame(SILENCE_MS);
+    const { type, ...fields } = frame;
+    if (frame.type === "hello") greet({ node: frame.node, user: frame.user });
+    else if (type !== "error") this.requests.get(tag)?.push(fields);
+    else if (tag === CONNECTION) this.close(refused(fields as Refusal));
+    else this.requests.get(tag)?.end(refused(fields as Refusal));
+  }
+
+  private expectFrame(withinMs: number): void {
+    clearTimeout(this.watchdog);
+    this.watchdog = setTimeout(() => this.close(), withinMs);
+  }
+}
+
+/** A browser hides why a WebSocket was refused, so this asks the same path over plain HTTP. */
+async function diagnose(endpoint: Endpoint): Promise<LedgerpostError> {
+  const error = await get(endpoint, "ws").catch((error: unknown) => error);
+  // `invalid` only objects that this request is no WebSocket.
+  return error instanceof LedgerpostError && error.code !== "invalid" ? error : disconnected();
+}

@@ -1,0 +1,34 @@
+const TEMPORARY = ["throttled", "over_quota", "overloaded", "unavailable", "disconnected"] as const;
+
+/** The API's codes, and `disconnected` when the node gave no answer. */
+export type ErrorCode =
+  (typeof TEMPORARY)[number] | "invalid" | "unauthorized" | "forbidden" | "not_found" | "too_large";
+
+/** A refusal as the node sends it. */
+export interface Refusal {
+  error: ErrorCode;
+  message: string;
+}
+
+export class LedgerpostError extends Error {
+  override readonly name = "LedgerpostError";
+
+  constructor(
+    readonly code: ErrorCode,
+    message: string,
+  ) {
+    super(message);
+  }
+
+  /** Whether the same request may succeed later. */
+  get temporary(): boolean {
+    return TEMPORARY.some((code) => code === this.code);
+  }
+}
+
+export const refused = ({ error, message }: Refusal) => new LedgerpostError(error, message);
+
+export const disconnected = () => new LedgerpostError("disconnected", "the node cannot be reached");
+
+export const isTemporary = (error: unknown): error is LedgerpostError =>
+  error instanceof LedgerpostError && error.temporary;

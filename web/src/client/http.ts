@@ -1,0 +1,29 @@
+import { disconnected, LedgerpostError, refused, type Refusal } from "./error.ts";
+import type { Endpoint } from "./types.ts";
+
+/** A node answers every request within 10 s. */
+export const ANSWER_TIMEOUT_MS = 12_000;
+/** What both a header and a WebSocket subprotocol can carry. */
+const TOKEN = /^[\w!#$%&'*+.^`|~-]+$/;
+
+export function checkToken(token: string): void {
+  if (!TOKEN.test(token)) {
+    throw new LedgerpostError("unauthorized", "that is not a token; check that it is pasted whole");
+  }
+}
+
+/** Keeps any path of the endpoint, for a node behind a proxy. */
+export const locate = (endpoint: Endpoint, path: string) =>
+  new URL(`${String(endpoint.url).replace(/\/$/, "")}/v1/${path}`);
+
+export async function get<T>(endpoint: Endpoint, path: string): Promise<T> {
+  checkToken(endpoint.token);
+  const [ok, body] = await fetch(locate(endpoint, path), {
+    headers: { authorization: `Bearer ${endpoint.token}` },
+    signal: AbortSignal.timeout(ANSWER_TIMEOUT_MS),
+  })
+    .then(async (response) => [response.ok, (await response.json()) as unknown] as const)
+    .catch(() => Promise.reject(disconnected()));
+  if (!ok) throw refused(body as Refusal);
+  return body as T;
+}

@@ -1,0 +1,4 @@
+export { Admin } from "./admin.ts";
+export { Client, type ClientOptions } from "./client.ts";
+export { LedgerpostError, type ErrorCode } from "./error.ts";
+export type * from "./types.ts";

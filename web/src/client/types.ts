@@ -1,0 +1,121 @@
+// The API's JSON, as docs/api.md describes it.
+
+export interface Endpoint {
+  /** Such as `http://127.0.0.1:7700`. */
+  url: string | URL;
+  token: string;
+}
+
+/** Who the node takes a connection for. */
+export interface Hello {
+  node: string;
+  user: string;
+}
+
+/** Has `text` if its payload is UTF-8, and otherwise `base64`. */
+export interface Message {
+  id: string;
+  topic: string;
+  sender: string;
+  /** The node that it was published through. */
+  origin: string;
+  sent_at: string;
+  text?: string;
+  base64?: string;
+}
+
+/** Says that a message is on the disks of `copies`. */
+export interface Receipt {
+  id: string;
+  sent_at: string;
+  copies: string[];
+}
+
+export interface PageQuery {
+  limit?: number;
+  before?: string;
+  after?: string;
+  /** Accepts a page that may lack a message, if too few keepers answer. */
+  partial?: boolean;
+}
+
+export interface Page {
+  /** Oldest first. */
+  messages: Message[];
+  older: string | null;
+  newer: string;
+  more: boolean;
+  complete: boolean;
+}
+
+export type Kind = "relay" | "send" | "store";
+/** Weighted units. */
+export type Work = Record<Kind, number>;
+
+export type Standing =
+  "cut_off" | "throttled" | "in_credit" | "contributor" | "newcomer" | "indebted";
+
+/** Both sides' totals, signed by both. Each record is keyed by node id. */
+export interface Checkpoint {
+  owed: Record<string, number>;
+  forgiven: Record<string, number>;
+  owed_by_kind: Record<string, Work>;
+  signed_bytes: string;
+  signatures: Record<string, string>;
+}
+
+export interface Peer {
+  id: string;
+  connected: boolean;
+  member: boolean;
+  standing: Standing;
+  reason: string;
+  remedy: string;
+  /** What the peer owes by the checkpoint. Negative if this node owes. */
+  balance: number;
+  unsigned: number;
+  soft_limit: number;
+  hard_limit: number;
+  throttled_total: number;
+  refused_total: number;
+  checkpoint: Checkpoint | null;
+  live: { reserved: number; exposure: number };
+}
+
+export interface Status {
+  id: string;
+  not_ready: string | null;
+  member: boolean;
+  links: number;
+  stores: number;
+  store: StoreStatus | null;
+  counters: Record<string, number>;
+}
+
+export interface StoreStatus {
+  leaving: boolean;
+  log: { messages: number; bytes: number; max_bytes: number; damage: number };
+  replica: {
+    spans: number;
+    ready_spans: number;
+    backlog: number;
+    copied_messages: number;
+    copied_bytes: number;
+    silent: string[];
+    handed_over: boolean;
+  };
+}
+
+/** Signed work over time, in at most `capacity` buckets of `step_s` seconds, oldest first. */
+export interface Series {
+  step_s: number;
+  capacity: number;
+  buckets: Bucket[];
+}
+
+export interface Bucket {
+  start_s: number;
+  gave: Work;
+  took: Work;
+  refused: number;
+}

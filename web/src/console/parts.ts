@@ -1,0 +1,38 @@
+// Pieces that the console's sections share. Sizes are SVG attributes, as inline styles are barred.
+
+import type { Work } from "../client/index.ts";
+import { h, svg, type Child } from "../page/dom.ts";
+import { KINDS } from "./work.ts";
+
+export const percent = (share: number) => `${(100 * share).toFixed(3)}%`;
+
+export const card = (title: string, aside: Child, ...content: Child[]) =>
+  h("section", "card", h("header", {}, h("h2", {}, title), aside), content);
+
+/** Names and their values. */
+export const facts = (...rows: [Child, Child][]) =>
+  h(
+    "dl",
+    "facts",
+    rows.map(([name, value]) => h("div", {}, h("dt", {}, name), h("dd", {}, value))),
+  );
+
+/** A bar of parts, each a class and its share of the width. The figures stand beside it. */
+export function bar(parts: [string, number][], mark?: number): Element {
+  let x = 0;
+  const rects = parts.map(([name, share]) => {
+    const width = Math.min(share, 1 - x);
+    x += width;
+    return svg("rect", {
+      class: name,
+      x: percent(x - width),
+      width: percent(width),
+      height: "100%",
+    });
+  });
+  const tick = mark !== undefined && { class: "mark", x: percent(mark), width: 2, height: "100%" };
+  return svg("svg", { class: "meter", "aria-hidden": "true" }, rects, tick && svg("rect", tick));
+}
+
+export const workBar = (work: Work, full: number) =>
+  bar(KINDS.map((kind) => [kind, work[kind] / (full || 1)]));

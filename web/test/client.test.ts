@@ -1,0 +1,98 @@
+import assert from "node:assert/strict";
+import { spawn } from "node:child_process";
+import { once } from "node:events";
+import { test } from "node:test";
+import { Admin, Client, type Message } from "ledgerpost-web";
+import { eventually, numbered, startCluster } from "./cluster.ts";
+
+const cluster = await startCluster();
+const { store, relay } = cluster;
+const [near, far] = [await cluster.connect(relay), await cluster.connect(store)];
+
+async function take(stream: AsyncGenerator<Message, never>, count: number) {
+  const texts = [];
+  while (texts.length < count) texts.push((await stream.next()).value.text);
+  return texts;
+}
+
+test("a key makes two publishes one message, and bytes survive", async () => {
+  const publish = () => near.publish("..", new Uint8Array([0, 255, 128]), { key: "once" });
+  const [first, second] = [await publish(), await publish()];
+  assert.equal(first.copies.length, 3);
+  assert.equal(second.id, first.id);
+  const { messages } = await far.history("..");
+  assert.deepEqual(
+    messages.map(({ id, base64 }) => [id, base64]),
+    [[first.id, "AP+A"]],
+  );
+});
+
+test("each lasting refusal has its code, and spares the connection", async () => {
+  await assert.rejects(Client.connect({ ...relay, token: "wrong" }), { code: "unauthorized" });
+  await assert.rejects(Client.connect({ ...relay, token: "two words" }), { code: "unauthorized" });
+  await assert.rejects(near.publish("big", "x".repeat(2 << 20)), { code: "too_large" });
+  await assert.rejects(near.publish("", "x"), { code: "invalid" });
+  await assert.rejects(near.subscribe("a", { after: "nonsense" }), { code: "invalid" });
+  const user = await cluster.addUser(relay, { name: "plain" });
+  await assert.rejects(new Admin(user).peers(), { code: "forbidden" });
+  await near.publish("half a pair \ud800", "x".repeat(64 << 10));
+});
+
+test("a throttled publish is retried", async () => {
+  const client = await cluster.connect(await cluster.addUser(relay, { name: "slow", rate: 1 }));
+  const codes = new Set<string>();
+  const publish = (text: string) =>
+    client.publish("slow", text, { onRetry: ({ code }) => codes.add(code) });
+  await Promise.all(numbered(3).map(publish));
+  assert(codes.has("throttled"));
+  assert.equal((await far.history("slow")).messages.length, 3);
+});
+
+test("a stream and its publishes outlast a crash of their node", async () => {
+  const stream = await near.subscribe("crash");
+  const inFlight = numbered(20).map((text) => near.publish("crash", text));
+  await inFlight[0];
+  await cluster.crash(relay, async () => {
+    inFlight.push(...numbered(10, 20).map((text) => near.publish("crash", text)));
+    await Promise.all(numbered(10, 30).map((text) => far.publish("crash", text)));
+  });
+  await Promise.all(inFlight);
+  assert.deepEqual((await take(stream, 40)).sort(), numbered(40).sort());
+  await far.publish("crash", "last");
+  assert.deepEqual(await take(stream, 1), ["last"]);
+  assert.equal((await far.history("crash")).messages.length, 41);
+});
+
+test("a reader that falls far behind misses nothing", async () => {
+  const [slow, prompt] = [await near.subscribe("flood"), await near.subscribe("flood")];
+  for (let sent = 0; sent < 1200; sent += 100) {
+    await Promise.all(numbered(100, sent).map((text) => far.publish("flood", text)));
+    await take(prompt, 100);
+  }
+  assert.deepEqual((await take(slow, 1200)).sort(), numbered(1200).sort());
+});
+
+test("a stream ends with its signal, or with its token", async () => {
+  const client = await cluster.connect(await cluster.addUser(relay, { name: "gone" }));
+  const stop = new AbortController();
+  const waiting = (await client.subscribe("quiet", { signal: stop.signal })).next();
+  stop.abort();
+  await assert.rejects(waiting, { name: "AbortError" });
+  const ended = assert.rejects((await client.subscribe("quiet")).next(), { code: "unauthorized" });
+  await cluster.revokeUser(relay, "gone");
+  await ended;
+});
+
+test("the example bot answers ping", async (t) => {
+  const args = ["--experimental-websocket", "--import=tsx", "examples/bot.ts"];
+  const bot = spawn(process.execPath, [...args, relay.url, relay.token, "games"]);
+  t.after(() => bot.kill());
+  await Promise.race([once(bot.stdout, "data"), once(bot, "exit")]);
+  await far.publish("games", "ping");
+  await eventually(async () => {
+    assert.deepEqual(
+      (await far.history("games")).messages.map(({ text }) => text),
+      ["ping", "pong"],
+    );
+  });
+});
