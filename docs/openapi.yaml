@@ -145,6 +145,22 @@ paths:
               schema: { $ref: "#/components/schemas/Peer" }
         default: { $ref: "#/components/responses/Error" }
 
+  /v1/activity:
+    get:
+      operationId: activity
+      summary: The signed work that this node lately gave and took, at three scales. Admin only.
+      responses:
+        "200":
+          description: The finest series first.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [series]
+                properties:
+                  series: { type: array, items: { $ref: "#/components/schemas/Series" } }
+        default: { $ref: "#/components/responses/Error" }
+
   /v1/leave:
     post:
       operationId: leave
@@ -258,6 +274,24 @@ components:
     Time: { type: string, format: date-time }
     Count: { type: integer, minimum: 0 }
     Counts: { type: object, additionalProperties: { $ref: "#/components/schemas/Count" } }
+
+    Series:
+      type: object
+      required: [step_s, capacity, buckets]
+      properties:
+        step_s: { $ref: "#/components/schemas/Count" }
+        capacity: { $ref: "#/components/schemas/Count" }
+        buckets:
+          description: Oldest first, and at most capacity. start_s counts from the Unix epoch.
+          type: array
+          items:
+            type: object
+            required: [start_s, gave, took, refused]
+            properties:
+              start_s: { $ref: "#/components/schemas/Count" }
+              gave: { $ref: "#/components/schemas/Counts", required: [relay, send, store] }
+              took: { $ref: "#/components/schemas/Counts", required: [relay, send, store] }
+              refused: { $ref: "#/components/schemas/Count" }
 
     Error:
       type: object

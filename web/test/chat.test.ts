@@ -178,6 +178,9 @@ test("a refusal says why, and a retry makes one message", async (t) => {
   await page.getByLabel("Message", { exact: true }).focus();
   await cluster.crash(store, async () => {
     await say(page, "needs three stores");
+    await page.locator(".sending").waitFor();
+    // Past the time for which the page retries by itself.
+    await page.clock.setFixedTime(Date.now() + 60_000);
     await page.getByText("Not confirmed.").waitFor();
   });
   await page.getByRole("button", { name: "Retry" }).click();

@@ -6,10 +6,10 @@ activity")).series}};var Mt=["onclick","oninput","onkeydown","onscroll","onsubmi
 rg/2000/svg",t),e,o)}function it(t,e,o){let r=typeof e=="string"?{class:e}:e;for(let[i,s]of Object.entries(r))typeof s=="function"?Object.assign(t,{[i]:s}):s===!0?t.setAttribute(i,""):(typeof s=="stri\
 ng"||typeof s=="number")&&t.setAttribute(i,String(s));return t.append(...J(o)),t}function J(t){return Array.isArray(t)?t.flatMap(J):t?[typeof t=="string"?new Text(t):t]:[]}var Y=t=>t instanceof Element?
 t.getAttribute("data-key"):null;function Q(t,...e){let o=[...t.childNodes],r=new Map(o.map(c=>[Y(c),c])),i=o.filter(c=>Y(c)===null),s=J(e).map(c=>{let p=Y(c),f=p===null?i.shift():r.get(p);return f?.nodeName===
-c.nodeName?_t(f,c):c}),d=new Set(s);for(let c of o)d.has(c)||c.remove();let a=t.firstChild;for(let c of s)c===a?a=a.nextSibling:t.insertBefore(c,a)}function _t(t,e){if(t===e)return t;if(t instanceof Element&&
+c.nodeName?Rt(f,c):c}),d=new Set(s);for(let c of o)d.has(c)||c.remove();let a=t.firstChild;for(let c of s)c===a?a=a.nextSibling:t.insertBefore(c,a)}function Rt(t,e){if(t===e)return t;if(t instanceof Element&&
 e instanceof Element){for(let o of t.getAttributeNames())e.hasAttribute(o)||t.removeAttribute(o);for(let{name:o,value:r}of e.attributes)t.getAttribute(o)!==r&&t.setAttribute(o,r);for(let o of Mt)Object.
 assign(t,{[o]:e[o]});Q(t,[...e.childNodes])}else t.nodeValue!==e.nodeValue&&(t.nodeValue=e.nodeValue);return t}var T=(t,e,o={})=>n("button",{type:"button",onclick:e,...o},t),at=t=>e=>{e.preventDefault(),
-t()};var Rt=new Intl.NumberFormat,Ct=new Intl.NumberFormat(void 0,{notation:"compact",maximumSignificantDigits:3}),$t=new Intl.DateTimeFormat(void 0,{timeStyle:"short"}),m=t=>Rt.format(t).replace("-","\u2212"),
+t()};var _t=new Intl.NumberFormat,Ct=new Intl.NumberFormat(void 0,{notation:"compact",maximumSignificantDigits:3}),$t=new Intl.DateTimeFormat(void 0,{timeStyle:"short"}),m=t=>_t.format(t).replace("-","\u2212"),
 w=t=>Ct.format(t),ct=t=>$t.format(t);function F(t){let e=Math.min(Math.floor(Math.log10(Math.max(t,1))/3),4);return`${w(t/1e3**e)} ${["B","kB","MB","GB","TB"][e]}`}var U=t=>t.slice(0,8),M=t=>n("code",
 {title:`Node ${t}`},U(t));function W(t){let e=t instanceof Error?t.message:String(t);return`${e.charAt(0).toUpperCase()}${e.slice(1)}.`}var P=`ledgerpost.token ${location.pathname}`,X=t=>n("span","brand",n("img",{src:"assets/icon.svg",alt:"",width:22,height:22}),t);async function dt(t,e){let o=new URLSearchParams(location.hash.slice(1)).
 get("token");history.replaceState(null,"",location.pathname),addEventListener("hashchange",()=>location.reload());let r=o??sessionStorage.getItem(P)??localStorage.getItem(P),i=r!==null&&r===localStorage.
@@ -17,48 +17,48 @@ getItem(P);for(let s;;){if(r!==null)try{let d=await e({url:new URL(".",location.
 null,i)}}function lt(){return T("Sign out",()=>{sessionStorage.removeItem(P),localStorage.removeItem(P),location.reload()},{class:"quiet"})}function Lt(t,e,o,r){return new Promise(i=>{let s=n("input",
 {id:"token",type:"password",required:!0,value:o}),d=n("input",{type:"checkbox",checked:r}),a=n("form",{onsubmit:at(()=>i([s.value.trim(),d.checked]))},n("h1",{},X(document.title)),n("p","muted",t),n("\
 label",{for:"token"},"Token"),s,e!==void 0&&n("p",{class:"bad",role:"alert"},W(e)),n("label","check",d,"Remember on this device"),n("button","primary","Sign in"));document.body.replaceChildren(n("main",
-"sign-in",a)),s.focus()})}var b=["store","relay","send"],_={store:"Store",relay:"Relay",send:"Send"},ut={store:0,relay:0,send:0},v=t=>t.store+t.relay+t.send,A=t=>t.reduce((e,o)=>e+o,0);function Z(t){let e=o=>A(t.map(r=>r[o]));
-return{store:e("store"),relay:e("relay"),send:e("send")}}function R(t,{id:e,checkpoint:o}){return{gave:o?.owed_by_kind[e]??ut,took:o?.owed_by_kind[t]??ut,forgave:o?.forgiven[t]??0,wasForgiven:o?.forgiven[e]??
+"sign-in",a)),s.focus()})}var b=["store","relay","send"],R={store:"Store",relay:"Relay",send:"Send"},ut={store:0,relay:0,send:0},S=t=>t.store+t.relay+t.send,A=t=>t.reduce((e,o)=>e+o,0);function Z(t){let e=o=>A(t.map(r=>r[o]));
+return{store:e("store"),relay:e("relay"),send:e("send")}}function _(t,{id:e,checkpoint:o}){return{gave:o?.owed_by_kind[e]??ut,took:o?.owed_by_kind[t]??ut,forgave:o?.forgiven[t]??0,wasForgiven:o?.forgiven[e]??
 0}}var y=t=>`${(100*t).toFixed(3)}%`,E=(t,e,...o)=>n("section","card",n("header",{},n("h2",{},t),e),o),B=(...t)=>n("dl","facts",t.map(([e,o])=>n("div",{},n("dt",{},e),n("dd",{},o))));function D(t,e){let o=0,
 r=t.map(([s,d])=>{let a=Math.min(d,1-o);return o+=a,g("rect",{class:s,x:y(o-a),width:y(a),height:"100%"})}),i=e!==void 0&&{class:"mark",x:y(e),width:2,height:"100%"};return g("svg",{class:"meter","ari\
 a-hidden":"true"},r,i&&g("rect",i))}var mt=(t,e)=>D(b.map(o=>[o,t[o]/(e||1)]));var pt=.72,ht=6,It=[120,600,4*3600];function Ot(t){let e=10**Math.floor(Math.log10(t));return e*([1,2,3,4,6,8].find(o=>e*o>=t)??10)}function ft({step_s:t,capacity:e,buckets:o}){let r=t*e,i=(o.at(-1)?.
-start_s??0)+t,s=l=>1-(i-l)/r,d=o.filter(({start_s:l})=>s(l)>=0),a=Math.max(0,...d.flatMap(({gave:l,took:h})=>[v(l),v(h)])),c=Ot(Math.max(a,10)),p=(l,h,q)=>{let $=.5;return b.filter(N=>l[N]>0).map(N=>{
+start_s??0)+t,s=l=>1-(i-l)/r,d=o.filter(({start_s:l})=>s(l)>=0),a=Math.max(0,...d.flatMap(({gave:l,took:h})=>[S(l),S(h)])),c=Ot(Math.max(a,10)),p=(l,h,q)=>{let $=.5;return b.filter(N=>l[N]>0).map(N=>{
 let[Pt,nt]=[$,l[N]/c/2];return $+=h*nt,g("rect",{class:N,x:y(s(q)+(1-pt)/2/e),y:y(Math.min(Pt,$)),width:y(pt/e),height:y(nt)})})},f=d.map(l=>{let{start_s:h,gave:q,took:$}=l,N={x:y(s(h)),width:y(1/e),height:"\
 100%"};return g("g",{class:"bucket","data-key":h},g("title",{},Wt(l)),g("rect",{class:"slot",...N}),p(q,-1,h),p($,1,h),l.refused>0&&g("circle",{class:"refusal",cx:y(s(h+t/2)),cy:"100%",r:2.5}))}),x=[1,
-.5,0,-.5,-1].map(l=>{let h=y((1-l)/2);return[g("line",{class:l?"rule":"axis",x2:"100%",y1:h,y2:h}),g("text",{class:"value",x:-8,y:h},w(Math.abs(l)*c))]}),u=It.find(l=>r/l<=ht)??r,S=Array.from({length:ht},
-(l,h)=>i-i%u-h*u).filter(l=>s(l)>.03&&s(l)<.98).map(l=>{let h={class:"time",x:y(s(l)),y:"100%",dy:20};return g("text",h,ct(new Date(1e3*l)))}),xt=[g("text",{class:"side",x:0,y:-8},"\u2191 Gave"),g("te\
-xt",{class:"side",x:0,y:"100%",dy:-8},"\u2193 Took")],ot=l=>m(A(d.map(h=>v(h[l])))),Tt=`In this period this node gave ${ot("gave")} units and took ${ot("took")}.`;return n("figure","chart",g("svg",{role:"\
-img","aria-label":Tt},x,f,S,xt),a===0&&n("figcaption","muted","No work was signed for in this period."))}function Wt({start_s:t,gave:e,took:o,refused:r}){let i=d=>b.map(a=>`${a} ${m(d[a])}`).join(", ");
-return`${new Date(1e3*t).toLocaleTimeString()}
+.5,0,-.5,-1].map(l=>{let h=y((1-l)/2);return[g("line",{x2:"100%",y1:h,y2:h}),g("text",{class:"value",x:-8,y:h},w(Math.abs(l)*c))]}),u=g("line",{class:"axis",x2:"100%",y1:"50%",y2:"50%"}),v=It.find(l=>r/
+l<=ht)??r,xt=Array.from({length:ht},(l,h)=>i-i%v-h*v).filter(l=>s(l)>.03&&s(l)<.98).map(l=>{let h={class:"time",x:y(s(l)),y:"100%",dy:20};return g("text",h,ct(new Date(1e3*l)))}),ot=l=>m(A(d.map(h=>S(
+h[l])))),Tt=`In this period this node gave ${ot("gave")} units and took ${ot("took")}.`;return n("figure","chart",g("svg",{role:"img","aria-label":Tt},x,f,u,xt),n("span","side gave","Gave"),n("span","\
+side took","Took"),a===0&&n("figcaption","muted","No work was signed for in this period."))}function Wt({start_s:t,gave:e,took:o,refused:r}){let i=d=>b.map(a=>`${a} ${m(d[a])}`).join(", ");return`${new Date(
+1e3*t).toLocaleTimeString()}
 Gave: ${i(e)}
 Took: ${i(o)}
 Refused: ${m(r)} requests`}var Dt=25,gt={cut_off:["Cut off","bad"],throttled:["Throttled","warn"],indebted:["Indebted","warn"],in_credit:["In credit","good"],contributor:["Contributor","good"],newcomer:["Newcomer","plain"]},Ft=[
 "Neighbour","Standing","We gave","We took","Owes us","Against its limits"],K=class{constructor(e){this.changed=e}changed;opened=new Set;showAll=!1;view(e,o){let r=({standing:u})=>Object.keys(gt).indexOf(
-u),i=u=>Math.min(r(u),3)+(u.connected?0:4),s=o.toSorted((u,S)=>i(u)-i(S)||u.id.localeCompare(S.id)),d=this.showAll?s:s.slice(0,Dt),a=o.map(u=>R(e,u)),c=Math.max(...a.flatMap(({gave:u,took:S})=>[v(u),v(
-S)])),p=o.filter(u=>u.connected).length,f=()=>{this.showAll=!0,this.changed()},x=[...Ft,"Refused"].map(u=>n("th",{scope:"col"},u));return E("Neighbours",n("span","muted",`${m(p)} of ${m(o.length)} con\
+u),i=u=>Math.min(r(u),3)+(u.connected?0:4),s=o.toSorted((u,v)=>i(u)-i(v)||u.id.localeCompare(v.id)),d=this.showAll?s:s.slice(0,Dt),a=o.map(u=>_(e,u)),c=Math.max(...a.flatMap(({gave:u,took:v})=>[S(u),S(
+v)])),p=o.filter(u=>u.connected).length,f=()=>{this.showAll=!0,this.changed()},x=[...Ft,"Refused"].map(u=>n("th",{scope:"col"},u));return E("Neighbours",n("span","muted",`${m(p)} of ${m(o.length)} con\
 nected`),o.length===0?n("p","muted","This node has no neighbours yet."):n("table","neighbours",n("thead",{},n("tr",{},x)),d.map(u=>this.rows(e,u,c))),d.length<o.length&&T(`Show all ${m(o.length)}`,f))}rows(e,o,r){
-let{gave:i,took:s}=R(e,o),[d,a]=gt[o.standing],c=this.opened.has(o.id),p=()=>{this.opened.delete(o.id)||this.opened.add(o.id),this.changed()},f=S=>n("td",{},yt(w(v(S)),mt(S,r))),x=n("tr",{class:"summa\
+let{gave:i,took:s}=_(e,o),[d,a]=gt[o.standing],c=this.opened.has(o.id),p=()=>{this.opened.delete(o.id)||this.opened.add(o.id),this.changed()},f=v=>n("td",{},yt(w(S(v)),mt(v,r))),x=n("tr",{class:"summa\
 ry",onclick:p},n("th",{scope:"row"},n("button",{type:"button","aria-expanded":String(c)},M(o.id)),!o.connected&&n("small","muted","offline")),n("td",{},n("span",`pill ${a}`,d)),f(i),f(s),n("td",{},m(o.
 balance)),n("td",{},Ut(o,a)),n("td",{},m(o.throttled_total+o.refused_total))),u=c&&n("tr","detail",n("td",{colspan:7},Bt(e,o)));return n("tbody",{"data-key":o.id},x,u)}},yt=(t,e)=>n("div","figure",n("\
 span",{},t),e),tt=({live:t,unsigned:e})=>Math.max(t.exposure,e+t.reserved);function Ut(t,e){let o=t.hard_limit||1,r=[w(tt(t)),n("span","muted",` / ${w(t.hard_limit)}`)];return yt(r,D([[e,tt(t)/o]],t.soft_limit/
-o))}function Bt(t,e){let{gave:o,took:r,forgave:i,wasForgiven:s}=R(t,e),d=(p,f,x)=>n("tr",{},n("th",{scope:"row"},p),[...b.map(u=>f[u]),x].map(u=>n("td",{},m(u)))),a=["Signed",...b.map(p=>_[p]),"Forgiv\
+o))}function Bt(t,e){let{gave:o,took:r,forgave:i,wasForgiven:s}=_(t,e),d=(p,f,x)=>n("tr",{},n("th",{scope:"row"},p),[...b.map(u=>f[u]),x].map(u=>n("td",{},m(u)))),a=["Signed",...b.map(p=>R[p]),"Forgiv\
 en"],c=`Stands at ${m(tt(e))}, with ${m(e.unsigned)} unsigned. Slowed at ${m(e.soft_limit)}, cut off at ${m(e.hard_limit)}.`;return n("div","account",n("dl",{},[["Why",e.reason],["Remedy",e.remedy],["\
 Limits",c],[e.member?"Member":"Stranger",n("code",{},e.id)]].map(([p,f])=>[n("dt",{},p),n("dd",{},f)])),n("div",{},n("table",{},n("tr",{},a.map(p=>n("th",{scope:"col"},p))),d("We gave",o,i),d("We took",
 r,s)),T("Export signed statement",()=>Kt(t,e),{disabled:!e.checkpoint,title:"Check it anywhere with: ledgerpost statement verify FILE"})))}function Kt(t,{id:e,checkpoint:o}){let r=new Blob([JSON.stringify(
 o,null,2),`
-`],{type:"application/json"}),i=URL.createObjectURL(r);n("a",{href:i,download:`statement-${U(t)}-${U(e)}.json`}).click(),URL.revokeObjectURL(i)}var wt=.85;function bt(t,e){let o=e.map(a=>R(t,a)),r=(a,c,p)=>n("div","card",n("h2",{},a),n("p",{class:"big",title:m(c)},w(c),n("small",{}," units")),n("p","muted",p)),i=(a,c)=>{let p=b.map(f=>n("span",
-{},`${_[f]} ${w(c[f])}`));return r(a,v(c),p)},s=a=>A(e.map(({balance:c})=>Math.max(a*c,0))),d=A(o.map(a=>a.wasForgiven));return n("div","totals",i("We gave",Z(o.map(a=>a.gave))),i("We took",Z(o.map(a=>a.
-took))),r("We forgave",A(o.map(a=>a.forgave)),`Neighbours forgave ${w(d)}`),r("Owed to us",s(1),`We owe ${w(s(-1))}`))}function kt({counters:t,store:e}){let o=s=>m(t[s]??0),r=E("Refusals",n("span","mu\
-ted","since the node started"),B(["Neighbours' requests",o("refusals_sent")],["Our users' publishes",o("publishes_refused")],["Our users' reads",o("pages_refused")],["Turned away at the API",o("api_re\
-quests_shed")])),i=E("Storage and repair",null,n("p","muted","This node relays, and stores nothing."));return n("div","health",r,e?[jt(e),Ht(e)]:i)}function jt({log:t,replica:e}){let o=t.bytes/t.max_bytes;
-return E("Storage",D([[o<wt?"store":"warn",o]],wt),B(["Disk",`${F(t.bytes)} of ${F(t.max_bytes)}`],["Messages",m(t.messages)],["Spans of the ring served",`${m(e.ready_spans)} of ${m(e.spans)}`],["Dama\
-ge",t.damage>0?n("span","bad","Found; see the log"):"None"]))}function Ht({replica:t,leaving:e}){let{backlog:o,silent:r,copied_messages:i,copied_bytes:s,handed_over:d}=t,[a,c]=e?["warn",d?"Handed over":
-"Leaving"]:o>0?["warn","Copying"]:r.length>0?["warn","Covering for a keeper"]:["good","Up to date"];return E("Repair",n("span",`dot ${a}`,c),B(["Messages still to copy",m(o)],["Messages copied in",m(i)],
-["Data copied in",F(s)],["Silent keepers",r.length>0?r.map(p=>[" ",M(p)]):"None"]))}var qt=2e3,Gt="Sign in with the admin token. It is in admin.token, beside the node's config file.",[Vt,zt]=await dt(Gt,async t=>{let e=new O(t);return[e,await Et(e)]}),j=zt,C,et=0,Yt=new K(H),St=n("di\
+`],{type:"application/json"}),i=URL.createObjectURL(r);n("a",{href:i,download:`statement-${U(t)}-${U(e)}.json`}).click(),URL.revokeObjectURL(i)}var wt=.85;function bt(t,e){let o=e.map(a=>_(t,a)),r=(a,c,p)=>n("div","card",n("h2",{},a),n("p",{class:"big",title:m(c)},w(c),n("small",{}," units")),n("p","muted",p)),i=(a,c)=>{let p=b.map(f=>n("span",
+{},`${R[f]} ${w(c[f])}`));return r(a,S(c),p)},s=a=>A(e.map(({balance:c})=>Math.max(a*c,0))),d=A(o.map(a=>a.wasForgiven));return n("div","totals",i("We gave",Z(o.map(a=>a.gave))),i("We took",Z(o.map(a=>a.
+took))),r("We forgave",A(o.map(a=>a.forgave)),`${w(d)} forgiven us`),r("Owed to us",s(1),`We owe ${w(s(-1))}`))}function vt({counters:t,store:e}){let o=s=>m(t[s]??0),r=E("Refusals",n("span","muted","s\
+ince the node started"),B(["Neighbours' requests",o("refusals_sent")],["Our users' publishes",o("publishes_refused")],["Our users' reads",o("pages_refused")],["Turned away at the API",o("api_requests_\
+shed")])),i=E("Storage and repair",null,n("p","muted","This node relays, and stores nothing."));return n("div","health",r,e?[jt(e),Ht(e)]:i)}function jt({log:t,replica:e}){let o=t.bytes/t.max_bytes;return E(
+"Storage",D([[o<wt?"store":"warn",o]],wt),B(["Disk",`${F(t.bytes)} of ${F(t.max_bytes)}`],["Messages",m(t.messages)],["Spans of the ring served",`${m(e.ready_spans)} of ${m(e.spans)}`],["Damage",t.damage>
+0?n("span","bad","Found; see the log"):"None"]))}function Ht({replica:t,leaving:e}){let{backlog:o,silent:r,copied_messages:i,copied_bytes:s,handed_over:d}=t,[a,c]=e?["warn",d?"Handed over":"Leaving"]:
+o>0?["warn","Copying"]:r.length>0?["warn","Covering for a keeper"]:["good","Up to date"];return E("Repair",n("span",`dot ${a}`,c),B(["Messages still to copy",m(o)],["Messages copied in",m(i)],["Data c\
+opied in",F(s)],["Silent keepers",r.length>0?r.map(p=>[" ",M(p)]):"None"]))}var qt=2e3,Gt="Sign in with the admin token. It is in admin.token, beside the node's config file.",[Vt,zt]=await dt(Gt,async t=>{let e=new O(t);return[e,await Et(e)]}),j=zt,C,et=0,Yt=new K(H),St=n("di\
 v","console");document.body.replaceChildren(St);for(;C===void 0||L(C);)H(),await new Promise(t=>setTimeout(t,qt)),!document.hidden&&await Et(Vt).then(t=>[j,C]=[t,void 0],t=>C=t);H();async function Et(t){
 let[e,o,r]=await Promise.all([t.status(),t.peers(),t.activity()]);return{status:e,peers:o,series:r,at:new Date}}function H(){let{status:t,peers:e,at:o}=j,[r,i,s]=C!==void 0?["bad","No answer",`${W(C)}\
  These figures are from ${o.toLocaleTimeString()}.`]:t.not_ready!==null?["warn","Not ready",W(t.not_ready)]:["good","Ready",null],d=t.store?"Store":t.member?"Relay":"Uninvited relay";Q(St,n("header","\
 bar",n("h1",{},X("Ledgerpost console")),n("span","muted about",`${d} `,M(t.id),` \xB7 ${m(t.stores)} stores in the network`),n("span",`dot ${r}`,i),n("a",{href:"."},"Chat"),lt()),n("div",{role:"status"},
-s&&n("p","notice",s)),n("main",{},bt(t.id,e),Jt(),Yt.view(t.id,e),kt(t)))}function Jt(){let t=j.series.map(({step_s:r,capacity:i},s)=>{let d=()=>{et=s,H()};return T(vt(r*i),d,{"aria-pressed":String(s===
-et)})}),e=[b.map(r=>n("span",`key ${r}`,_[r])),n("span","key refusal","Refusals")],o=j.series[et];return E("Work over time",[o&&n("span","muted grow",`signed units in each ${vt(o.step_s)}`),n("div","l\
-egend",e),n("div",{class:"choice",role:"group","aria-label":"Period"},t)],o&&ft(o))}function vt(t){return t<60?`${t} s`:t<3600?`${t/60} min`:`${t/3600} h`}
+s&&n("p","notice",s)),n("main",{},bt(t.id,e),Jt(),Yt.view(t.id,e),vt(t)))}function Jt(){let t=j.series.map(({step_s:r,capacity:i},s)=>{let d=()=>{et=s,H()};return T(kt(r*i),d,{"aria-pressed":String(s===
+et)})}),e=[b.map(r=>n("span",`key ${r}`,R[r])),n("span","key refusal","Refusals")],o=j.series[et];return E("Work over time",[o&&n("span","muted grow",`signed units in each ${kt(o.step_s)}`),n("div","l\
+egend",e),n("div",{class:"choice",role:"group","aria-label":"Period"},t)],o&&ft(o))}function kt(t){return t<60?`${t} s`:t<3600?`${t/60} min`:`${t/3600} h`}

@@ -3,7 +3,7 @@
 use anyhow::{Result, bail, ensure};
 use client::connection;
 use client::wire::{Answer, Request, Start};
-use lab::cluster::{Cluster, Member, Shape};
+use lab::cluster::{Cluster, Member, Setting, Shape};
 
 const NODES: usize = 6;
 const STORES: usize = 4;
@@ -21,7 +21,7 @@ pub fn run(args: Args) -> Result<()> {
     let (binary, dir) = (std::env::current_exe()?, tempfile::tempdir()?);
     println!("Starting {NODES} nodes on this machine, {STORES} of them stores.");
     // The console counts work once it is signed, which on a quiet link would take a minute.
-    let settings = ["ledger.checkpoint_interval=2s".parse().expect("the setting is well formed")];
+    let settings = [Setting::new("ledger.checkpoint_interval", "2s")];
     let cluster = Cluster::open(&binary, dir.path(), &Shape::new(NODES, STORES), &settings)?;
     crate::cluster::supervise(cluster, async |cluster| {
         let [.., writer, reader] = cluster.nodes() else { unreachable!("there are {NODES} nodes") };

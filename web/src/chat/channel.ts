@@ -27,13 +27,17 @@ export class Channel {
   readonly receipts = new WeakMap<Message, Receipt>();
   /** For earlier messages. `null` at the start of history, and unset until a page is read. */
   older?: string | null;
-  loading = false;
   /** Why the last read failed. */
   problem?: unknown;
+  /** Why the stream last had to be asked for again. */
+  delay?: LedgerpostError;
+  /** Why the stream is over for good. */
+  ended?: unknown;
   unread = 0;
   draft = "";
   /** Whether the reader has scrolled away from the newest message. */
   scrolledBack = false;
+  private loading = false;
   private readonly byId = new Map<string, Message>();
   private readonly leaving = new AbortController();
 
@@ -42,10 +46,7 @@ export class Channel {
     readonly topic: string,
     private readonly changed: () => void,
   ) {
-    this.follow().catch((error: unknown) => {
-      this.problem = error;
-      changed();
-    });
+    void this.follow();
   }
 
   leave(): void {
@@ -102,11 +103,21 @@ export class Channel {
   }
 
   private async follow(): Promise<void> {
-    // History is read once the stream is live, so that nothing falls between the two.
-    const stream = await this.client.subscribe(this.topic, { signal: this.leaving.signal });
-    void this.loadOlder();
-    for await (const message of stream) {
-      if (!this.byId.has(message.id)) this.arrive(message);
+    const onRetry = (refusal: LedgerpostError) => {
+      this.delay = refusal;
+      this.changed();
+    };
+    try {
+      const { signal } = this.leaving;
+      const stream = await this.client.subscribe(this.topic, { signal, onRetry });
+      // History is read once the stream is live, so that nothing falls between the two.
+      void this.loadOlder();
+      for await (const message of stream) {
+        if (!this.byId.has(message.id)) this.arrive(message);
+      }
+    } catch (error) {
+      this.ended = error;
+      this.changed();
     }
   }
 

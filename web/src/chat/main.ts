@@ -91,6 +91,7 @@ function draw(): void {
     composer.placeholder = `Message #${current.topic}`;
   }
   render(list, channels.all.map(entry));
+  const down = trouble ?? current.ended;
   const expanded = String(page.classList.contains("menu-open"));
   render(
     header,
@@ -100,11 +101,11 @@ function draw(): void {
       "aria-expanded": expanded,
     }),
     h("h1", {}, name(current)),
-    h("span", `dot ${trouble ? "warn" : "good"}`, trouble ? "Offline" : "Live"),
+    h("span", `dot ${down ? "warn" : "good"}`, down ? "Offline" : "Live"),
     button("Leave", leave, { class: "quiet" }),
   );
   const outlook = trouble?.temporary ? "Reconnecting; nothing will be missed." : "Sign in again.";
-  render(notice, trouble && h("p", "notice", `${sentence(trouble)} ${outlook}`));
+  render(notice, !!down && h("p", "notice", `${sentence(down)} ${outlook}`));
 }
 
 function name({ topic }: Channel): Element {

@@ -82,6 +82,7 @@ function start(channel: Channel): Child {
       button("Try again", () => void channel.loadOlder()),
     ];
   }
+  if (channel.older === undefined && channel.delay) return `Waiting. ${sentence(channel.delay)}`;
   if (channel.older !== null) return "Loading…";
   return channel.messages.length ? "There are no earlier messages." : "No messages yet.";
 }

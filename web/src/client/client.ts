@@ -17,14 +17,17 @@ export interface ClientOptions {
   onLink?: (trouble?: LedgerpostError) => void;
 }
 
-interface PublishOptions {
-  /** Publishes with the same key, within 10 minutes, are one message. Default: a fresh one. */
-  key?: string;
+interface Retried {
   /** Hears of each refusal that will be retried. */
   onRetry?: (refusal: LedgerpostError) => void;
 }
 
-interface SubscribeOptions {
+interface PublishOptions extends Retried {
+  /** Publishes with the same key, within 10 minutes, are one message. Default: a fresh one. */
+  key?: string;
+}
+
+interface SubscribeOptions extends Retried {
   /** A page's `newer` cursor. Default: from now. */
   after?: string;
   /** Ends the stream, which then throws the signal's reason. */
@@ -82,9 +85,9 @@ export class Client {
   /** Resolves once it is live. The stream outlasts any outage, with no gap. */
   async subscribe(
     topic: string,
-    { after, signal }: SubscribeOptions = {},
+    options: SubscribeOptions = {},
   ): Promise<AsyncGenerator<Message, never>> {
-    const stream = this.follow(topic, after, signal);
+    const stream = this.follow(topic, options);
     await stream.next();
     return stream as AsyncGenerator<Message, never>;
   }
@@ -95,7 +98,7 @@ export class Client {
   }
 
   /** Yields nothing once, when it first goes live, and then each message. */
-  private async *follow(topic: string, after?: string, signal?: AbortSignal) {
+  private async *follow(topic: string, { after, signal, onRetry }: SubscribeOptions) {
     const seen = new Set<string>();
     let answers: Answers | undefined;
     const stop = () => answers?.end();
@@ -114,7 +117,9 @@ export class Client {
           announced = true;
         }
       } catch (error) {
+        signal?.throwIfAborted();
         if (!isTemporary(error)) throw error;
+        onRetry?.(error);
       } finally {
         stop();
       }
@@ -122,7 +127,7 @@ export class Client {
     }
   }
 
-  private async call<T>(request: Request, onRetry?: PublishOptions["onRetry"]): Promise<T> {
+  private async call<T>(request: Request, onRetry?: Retried["onRetry"]): Promise<T> {
     const deadline = Date.now() + (this.options.patienceMs ?? DEFAULT_PATIENCE_MS);
     for (let failures = 0; ; failures++) {
       try {

@@ -63,10 +63,11 @@ export function chart({ step_s, capacity, buckets }: Series): Element {
   const grid = [1, 0.5, 0, -0.5, -1].map((level) => {
     const y = percent((1 - level) / 2);
     return [
-      svg("line", { class: level ? "rule" : "axis", x2: "100%", y1: y, y2: y }),
+      svg("line", { x2: "100%", y1: y, y2: y }),
       svg("text", { class: "value", x: -8, y }, brief(Math.abs(level) * top)),
     ];
   });
+  const axis = svg("line", { class: "axis", x2: "100%", y1: "50%", y2: "50%" });
   const every = LABEL_STEPS.find((step) => span / step <= TIME_LABELS) ?? span;
   const times = Array.from({ length: TIME_LABELS }, (_, back) => end - (end % every) - back * every)
     .filter((time_s) => x(time_s) > 0.03 && x(time_s) < 0.98)
@@ -74,17 +75,15 @@ export function chart({ step_s, capacity, buckets }: Series): Element {
       const place = { class: "time", x: percent(x(time_s)), y: "100%", dy: 20 };
       return svg("text", place, timeOfDay(new Date(1000 * time_s)));
     });
-  const sides = [
-    svg("text", { class: "side", x: 0, y: -8 }, "↑ Gave"),
-    svg("text", { class: "side", x: 0, y: "100%", dy: -8 }, "↓ Took"),
-  ];
 
   const of = (side: "gave" | "took") => count(sum(shown.map((bucket) => total(bucket[side]))));
   const label = `In this period this node gave ${of("gave")} units and took ${of("took")}.`;
   return h(
     "figure",
     "chart",
-    svg("svg", { role: "img", "aria-label": label }, grid, bars, times, sides),
+    svg("svg", { role: "img", "aria-label": label }, grid, bars, axis, times),
+    h("span", "side gave", "Gave"),
+    h("span", "side took", "Took"),
     peak === 0 && h("figcaption", "muted", "No work was signed for in this period."),
   );
 }

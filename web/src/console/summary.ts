@@ -30,11 +30,7 @@ export function totals(node: string, peers: Peer[]): Element {
     "totals",
     work("We gave", sumWork(links.map((link) => link.gave))),
     work("We took", sumWork(links.map((link) => link.took))),
-    tile(
-      "We forgave",
-      sum(links.map((link) => link.forgave)),
-      `Neighbours forgave ${brief(wasForgiven)}`,
-    ),
+    tile("We forgave", sum(links.map((link) => link.forgave)), `${brief(wasForgiven)} forgiven us`),
     tile("Owed to us", owed(1), `We owe ${brief(owed(-1))}`),
   );
 }
