@@ -6,8 +6,13 @@ use std::time::Duration;
 use base::Instant;
 use serde::{Deserialize, Serialize};
 
+use crate::book::Book;
+
 /// The first checkpoint comes early, so that a peer that will not sign is found out early.
 const FIRST_DEMAND: u64 = 256;
+/// One part in this many of the soft limit may be unsigned: as a rule, and while work is stale.
+const LEASH: u64 = 4;
+const SHORT_LEASH: u64 = 32;
 const REMINDER_GAP: Duration = Duration::from_secs(1);
 const MAX_REMINDERS: u8 = 12;
 
@@ -28,10 +33,13 @@ impl Dunning {
         self.reminders >= MAX_REMINDERS
     }
 
-    /// Counts work for a peer that has signed for `signed` in all. True if a demand is due.
-    pub fn on_earned(&mut self, units: u64, signed: u64, soft_limit: u64) -> bool {
+    /// Counts work for the peer. True if a demand is due.
+    pub fn on_earned(&mut self, units: u64, book: &Book, soft_limit: u64) -> bool {
         self.fresh = self.fresh.saturating_add(units);
-        self.fresh >= (4 * signed).max(FIRST_DEMAND).min(soft_limit / 4)
+        // A peer that crashed may crash again, and each loss would take more of its limit.
+        let short = (soft_limit / SHORT_LEASH).max(FIRST_DEMAND);
+        let leash = if book.stale > short { short } else { soft_limit / LEASH };
+        self.fresh >= (4 * book.theirs.owed.total()).max(FIRST_DEMAND).min(leash)
     }
 
     pub fn demand(&mut self, now: Instant) {

@@ -46,7 +46,7 @@ impl Ledger {
         state.book.earn(units);
         state.check.on_taken(units);
         state.settled_by_us.add(units);
-        if state.dunning.on_earned(units, state.book.theirs.owed.total(), state.limits.soft) {
+        if state.dunning.on_earned(units, &state.book, state.limits.soft) {
             self.demand_checkpoint(now, id);
         }
         self.on_work(now, id, units);
