@@ -99,7 +99,7 @@ impl Ledger {
         let account = &mut self.accounts[id];
         (account.admission, account.connected, account.since) = (admission, true, now);
         if account.is_stranger() {
-            // A throwaway identity is gone before it is worth a probe.
+            // Its first probe is the caller's to send, once the link can carry work.
             account.state.check.delay_probe(now);
         }
         self.resume_signing(now, id, theirs);

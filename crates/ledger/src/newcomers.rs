@@ -1,24 +1,19 @@
-//! What all strangers together may cost: starter credit, and probes.
+//! What all strangers together may cost: one pool of starter credit.
 
 use base::Instant;
 
 use crate::Config;
 use crate::bucket::Bucket;
 
-/// Probes a second of strangers that have never served.
-const PROBE_RATE: f64 = 8.0;
-
 pub(crate) struct Newcomers {
     pool: Bucket,
-    probes: Bucket,
     /// Work proven for members since the pool was last refilled.
     worked: u64,
 }
 
 impl Newcomers {
     pub fn new(now: Instant, config: &Config) -> Self {
-        let pool = Bucket::new(now, config.newcomer_pool as f64);
-        Self { pool, probes: Bucket::new(now, PROBE_RATE), worked: 0 }
+        Self { pool: Bucket::new(now, config.newcomer_pool as f64), worked: 0 }
     }
 
     pub fn on_work(&mut self, units: u64) {
@@ -40,10 +35,5 @@ impl Newcomers {
 
     pub fn repay(&mut self, units: u64) {
         self.pool.tokens += units as f64;
-    }
-
-    pub fn may_probe(&mut self, now: Instant) -> bool {
-        self.probes.refill(now, PROBE_RATE, PROBE_RATE);
-        self.probes.spend(1)
     }
 }

@@ -1,18 +1,15 @@
-//! Testing neighbours with work that looks like any other: probes, and audits of stored messages.
+//! Audits: fetching a message from a keeper that acknowledged it, with a read like any other.
 
 use std::time::Duration;
 
-use base::{COPIES, Instant, Key, MAX_RECORD, Map, NodeId, Record, TopicId};
+use base::{COPIES, Instant, Key, MAX_RECORD, Map, NodeId, TopicId};
 use ledger::Evidence;
 
 use crate::core::Core;
 use crate::errand::{Errand, Purpose, Whom};
 use crate::frame::{Finding, Found, Question, Read, Work};
-use crate::machine::LinkId;
 
 const PATIENCE: Duration = Duration::from_secs(4);
-/// Decoys are as long as the middle of real messages.
-const DECOY_BYTES: std::ops::Range<usize> = 60..600;
 /// A message is audited within this time, and each keeper about as often.
 const AUDIT_WITHIN: Duration = Duration::from_secs(60);
 /// The same, for a keeper that has just failed.
@@ -51,20 +48,6 @@ pub struct Audit {
 }
 
 impl Core {
-    /// Publishes a decoy through `id`, to keepers that it should be linked to.
-    pub(crate) fn probe(&mut self, id: LinkId) {
-        let Some(link) = self.links.open.get(&id).filter(|link| link.is_ready()) else { return };
-        let position = link.cell.span().pick(self.rng.u64(..));
-        let topic =
-            TopicId((u128::from(position) << 64 | u128::from(self.rng.u64(..))).to_be_bytes());
-        let mut noise = vec![0; self.rng.usize(DECOY_BYTES)];
-        self.rng.fill(&mut noise);
-        let work =
-            Work::Store(Record::decoy(topic, self.id, self.now.wall, self.rng.u32(..), &noise));
-        self.counters.probes += 1;
-        self.start(Errand::new(Purpose::Probe(id), work, Whom::Any, self.now.instant + PATIENCE));
-    }
-
     /// Plans audits of an acknowledged publish. Only homes must keep what they acknowledge.
     pub(crate) fn sample_for_audit(&mut self, errand: &Errand) {
         if !std::mem::take(&mut self.audits.sampling) {

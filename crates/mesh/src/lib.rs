@@ -36,6 +36,7 @@ mod merge;
 mod overlay;
 mod pace;
 mod parts;
+mod probe;
 pub mod proof;
 mod publish;
 mod quorum;

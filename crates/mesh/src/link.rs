@@ -64,6 +64,8 @@ pub struct Link {
     pub sinks: usize,
     /// Whether we ever took a stream from the peer.
     pub sourced: bool,
+    /// The peer has a probe to pass back to us.
+    pub returns_probe: bool,
 }
 
 impl Link {
@@ -90,6 +92,7 @@ impl Link {
             receipts: Vec::new(),
             sinks: 0,
             sourced: false,
+            returns_probe: false,
         }
     }
 

@@ -248,6 +248,7 @@ impl Core {
         else {
             return;
         };
+        let greeted = link.welcomed.is_none();
         (link.revision_heard, link.cell, link.welcomed) =
             (place.revision, place.cell, Some(place.welcome));
         let overlay = &mut self.overlay;
@@ -263,6 +264,10 @@ impl Core {
         {
             contacts.extend(place.contacts);
             contacts.drain(..contacts.len().saturating_sub(MAX_CONTACTS));
+        }
+        if greeted && link.member.is_none() {
+            // In a flood it has only a second to show that it is worth its place.
+            self.probe(id);
         }
         self.dial_soon();
     }

@@ -44,17 +44,21 @@ impl Core {
             .collect();
         let tariff = Tariff::new(&work, path.paid());
         let ceiling = tariff.ceiling(legs.iter().map(|leg| leg.keeper));
-        let admitted =
-            if legs.is_empty() || (path.paid() == 0 && legs.iter().any(|leg| leg.keeper != me)) {
-                Err(Refusal::Invalid)
-            } else if link.role == Role::Visitor {
-                // It has yet to hear that it is no longer our neighbour. That is no debt of its own.
-                Err(Refusal::Unreachable)
-            } else if link.jobs.is_full() {
-                Err(Refusal::Overloaded)
-            } else {
-                self.ledger.admit(now, link.account, ceiling)
-            };
+        let for_us = legs.iter().all(|leg| leg.keeper == me);
+        let admitted = if legs.is_empty() || (path.paid() == 0 && !for_us) {
+            Err(Refusal::Invalid)
+        } else if link.role == Role::Visitor {
+            // It has yet to hear that it is no longer our neighbour. That is no debt of its own.
+            Err(Refusal::Unreachable)
+        } else if link.jobs.is_full() {
+            Err(Refusal::Overloaded)
+        } else if link.returns_probe && work.origin() == self.id && for_us {
+            link.returns_probe = false;
+            self.ledger.admit_own(link.account, ceiling);
+            Ok(())
+        } else {
+            self.ledger.admit(now, link.account, ceiling)
+        };
         let open = slots_of(&legs);
         if let Err(reason) = admitted {
             self.counters.refusals_sent += 1;

@@ -35,6 +35,11 @@ impl Ledger {
         outcome
     }
 
+    /// Reserves `price`, whatever the peer's limits, for work of our own that it is passing back.
+    pub fn admit_own(&mut self, id: AccountId, price: Price) {
+        self.accounts[id].state.book.reserved += price.total();
+    }
+
     /// We have proven reserved work to the peer.
     pub fn earn(&mut self, now: Instant, id: AccountId, price: Price) {
         let (account, units) = (&mut self.accounts[id], price.total());
@@ -168,9 +173,8 @@ impl Ledger {
     fn consider_probe(&mut self, now: Instant, id: AccountId, at_limit: bool) {
         let account = &mut self.accounts[id];
         let (stranger, check) = (account.is_stranger(), &mut account.state.check);
-        let needs_work = at_limit || stranger && check.served && !check.proven();
-        let rationed = stranger && !check.served;
-        if check.wants_probe(now, needs_work) && (!rationed || self.newcomers.may_probe(now)) {
+        let needs_work = at_limit || stranger && !check.proven();
+        if check.wants_probe(now, needs_work) {
             check.delay_probe(now);
             self.counters.probes += 1;
             self.actions.push_back(Action::Probe { account: id });

@@ -67,7 +67,6 @@ fn a_freeloader_is_cut_off_aloud_and_a_restart_clears_nothing() {
 }
 
 #[test]
-#[ignore = "a relay that every keeper has cut off cannot pass a probe on, so it never recovers"]
 fn a_freeloader_that_begins_to_serve_recovers_unaided() {
     let (mut world, cheat) = with(AdversaryKind::Freeloader);
     exploit(&mut world, cheat, 60);
