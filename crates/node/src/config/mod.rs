@@ -117,8 +117,8 @@ impl StoreConfig {
     }
 }
 
-/// A bad network for tests. It acts on the UDP packets that this node sends, so both ends of a link
-/// need the same table.
+/// A bad network for tests. It acts on the UDP packets that this node sends and receives, so both
+/// ends of a link need the same table.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct Impairment {

@@ -1,24 +1,27 @@
 //! A bad network, for the lab: it delays, loses and blocks UDP packets below QUIC.
+//!
+//! The receiver holds each packet for the length of its trip. Holding it at the sender would wake
+//! both ends, and a machine that runs hundreds of nodes would spend most of its time on that.
 
-use std::cmp::Reverse;
-use std::collections::BinaryHeap;
+use std::collections::{BTreeMap, VecDeque};
 use std::hash::BuildHasher;
 use std::net::SocketAddr;
 use std::time::{Duration, Instant};
 
 use super::budget::Budget;
+use super::socket::Datagram;
 use crate::config::Impairment;
 
 /// How stale the list of blocked peers may be.
 const REREAD: Duration = Duration::from_millis(50);
-/// Sends past this many on their way are lost.
+/// Packets past this many on their way are lost.
 const MAX_DELAYED: usize = 1 << 16;
+/// On a trip at least this long, looking at the socket now and then finds each packet in time.
+const LONG_TRIP: Duration = Duration::from_millis(10);
 
-#[derive(PartialEq, Eq, PartialOrd, Ord)]
-pub struct Delayed {
+/// Packets of `segment` bytes each, end to end, that leave together.
+pub struct Departure {
     due: Instant,
-    /// Keeps the order of packets that are due together.
-    serial: u64,
     pub to: SocketAddr,
     pub bytes: Vec<u8>,
     pub segment: usize,
@@ -30,7 +33,9 @@ pub struct Impairer {
     outages: foldhash::quality::FixedState,
     started: Instant,
     bottleneck: Option<Budget>,
-    delayed: BinaryHeap<Reverse<Delayed>>,
+    leaving: VecDeque<Departure>,
+    /// By the end of their trip, and then in the order of sending.
+    arriving: BTreeMap<(Instant, u64), Datagram>,
     serial: u64,
     blocked_to: Vec<SocketAddr>,
     blocked_from: Vec<SocketAddr>,
@@ -45,7 +50,8 @@ impl Impairer {
             rng,
             started: now,
             bottleneck: config.bottleneck.map(|rate| Budget::new(rate.0, config.queue, now)),
-            delayed: BinaryHeap::new(),
+            leaving: VecDeque::new(),
+            arriving: BTreeMap::new(),
             serial: 0,
             blocked_to: Vec::new(),
             blocked_from: Vec::new(),
@@ -55,10 +61,10 @@ impl Impairer {
     }
 
     /// Takes packets of `segment` bytes each, end to end, on their way out. They travel together,
-    /// and [`Impairer::pop_due`] returns those that survive.
+    /// and [`Impairer::pop_leaving`] returns those that survive.
     pub fn send(&mut self, now: Instant, to: SocketAddr, packets: &[u8], segment: usize) {
         self.reread(now);
-        if self.blocked_to.contains(&to) || self.delayed.len() == MAX_DELAYED {
+        if self.blocked_to.contains(&to) || self.leaving.len() == MAX_DELAYED {
             return;
         }
         let mut bytes = Vec::with_capacity(packets.len());
@@ -70,25 +76,42 @@ impl Impairer {
             }
         }
         let queued = self.bottleneck.as_ref().map_or(Duration::ZERO, |line| line.used(now));
-        let due = now + queued + (self.config.rtt + self.config.jitter.mul_f64(self.rng.f64())) / 2;
         if !bytes.is_empty() {
-            self.serial += 1;
-            self.delayed.push(Reverse(Delayed { due, serial: self.serial, to, bytes, segment }));
+            self.leaving.push_back(Departure { due: now + queued, to, bytes, segment });
         }
     }
 
-    pub fn admits(&mut self, now: Instant, from: SocketAddr) -> bool {
-        self.reread(now);
-        !self.blocked_from.contains(&from)
+    pub fn pop_leaving(&mut self, now: Instant) -> Option<Departure> {
+        self.leaving.pop_front_if(|departure| departure.due <= now)
     }
 
-    pub fn next_due(&self) -> Option<Instant> {
-        self.delayed.peek().map(|packet| packet.0.due)
+    /// Takes packets that were `sent` together. [`Impairer::pop_arrived`] returns them in time.
+    pub fn receive(&mut self, sent: Instant, packets: impl Iterator<Item = Datagram>) {
+        self.reread(sent);
+        let due = sent + (self.config.rtt + self.config.jitter.mul_f64(self.rng.f64())) / 2;
+        for packet in packets {
+            if !self.blocked_from.contains(&packet.from) && self.arriving.len() < MAX_DELAYED {
+                self.serial += 1;
+                self.arriving.insert((due, self.serial), packet);
+            }
+        }
     }
 
-    pub fn pop_due(&mut self, now: Instant) -> Option<Delayed> {
-        self.next_due().filter(|&due| due <= now)?;
-        self.delayed.pop().map(|packet| packet.0)
+    /// A packet whose trip is over, and when it ended.
+    pub fn pop_arrived(&mut self, now: Instant) -> Option<(Instant, Datagram)> {
+        let first = self.arriving.first_entry().filter(|first| first.key().0 <= now)?;
+        Some((first.key().0, first.remove()))
+    }
+
+    /// How often to look at the socket, if its packets need not wake the node.
+    pub fn look_every(&self) -> Option<Duration> {
+        Some(self.config.rtt / 2).filter(|&trip| trip >= LONG_TRIP)
+    }
+
+    pub fn next_due(&self, now: Instant) -> Option<Instant> {
+        let leaving = self.leaving.front().map(|departure| departure.due);
+        let arriving = self.arriving.first_key_value().map(|(&(due, _), _)| due);
+        [leaving, arriving, self.look_every().map(|every| now + every)].into_iter().flatten().min()
     }
 
     /// With bursts, time is cut into slots, and each path loses all or nothing of a slot.

@@ -163,7 +163,10 @@ impl Transport {
         let uplink = self.uplink.as_ref().filter(|_| !self.writers.is_empty());
         let uplink = uplink.map(|uplink| now + uplink.wait(now));
         let timer = self.links.first_timer().map(|(at, _)| at);
-        [uplink, timer, self.socket.next_due()].into_iter().flatten().fold(self.next_tick, Ord::min)
+        [uplink, timer, self.socket.next_due(now)]
+            .into_iter()
+            .flatten()
+            .fold(self.next_tick, Ord::min)
     }
 
     /// How long what has arrived waits to be read.

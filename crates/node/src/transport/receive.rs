@@ -1,6 +1,6 @@
 //! The way in: packets to QUIC, and QUIC's events and batches to the caller.
 
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use mesh::LinkId;
 use quinn_proto::{ConnectionError, DatagramEvent, Incoming, StreamEvent, TransportErrorCode};
@@ -10,23 +10,15 @@ use super::link::Phase;
 use super::socket::Datagram;
 use super::{Event, Transport, tls};
 
-/// System calls that one turn spends on reading, so that a flood cannot hold up the rest.
-const READS_PER_TURN: usize = 32;
 /// TLS's alert for a peer that shares no protocol name with us.
 const NO_APPLICATION_PROTOCOL: u8 = 120;
 
 impl Transport {
     /// Takes in packets, then runs the timers that those packets have not made needless.
     pub fn receive(&mut self, now: Instant) {
-        self.socket_wait = Duration::ZERO;
         let mut datagrams = std::mem::take(&mut self.datagrams);
-        for _ in 0..READS_PER_TURN {
-            if !self.socket.readable {
-                break;
-            }
-            self.socket_wait = self.socket_wait.max(self.socket.receive(now, &mut datagrams));
-            datagrams.drain(..).for_each(|datagram| self.on_datagram(now, datagram));
-        }
+        self.socket_wait = self.socket.receive(now, &mut datagrams);
+        datagrams.drain(..).for_each(|datagram| self.on_datagram(now, datagram));
         self.datagrams = datagrams;
         while let Some(link) = self.links.pop_expired(now) {
             link.quic.handle_timeout(now);

@@ -17,6 +17,8 @@ use crate::config::Impairment;
 const MAX_SEND: usize = 65_000;
 const SLOT: usize = 1 << 16;
 const SLOTS: usize = 8;
+/// System calls that one turn spends on reading, so that a flood cannot hold up the rest.
+const READS_PER_TURN: usize = 32;
 /// Asked of the kernel, which may grant less.
 const KERNEL_BUFFER: usize = 4 << 20;
 
@@ -54,7 +56,14 @@ impl Socket {
     }
 
     pub fn register(&mut self, registry: &mio::Registry, token: mio::Token) -> io::Result<()> {
+        if self.is_polled() {
+            return Ok(());
+        }
         registry.register(&mut self.udp, token, mio::Interest::READABLE)
+    }
+
+    fn is_polled(&self) -> bool {
+        self.impairer.as_ref().is_some_and(|impairer| impairer.look_every().is_some())
     }
 
     pub fn address(&self) -> SocketAddr {
@@ -69,8 +78,25 @@ impl Socket {
         self.state.max_gso_segments().min(MAX_SEND / mtu)
     }
 
-    /// Reads what one system call gives, and returns how long the first packet had waited.
+    /// Takes the packets that have come, and returns the longest that one of them had waited.
     pub fn receive(&mut self, now: Instant, into: &mut Vec<Datagram>) -> Duration {
+        self.readable |= self.is_polled();
+        let mut wait = Duration::ZERO;
+        for _ in 0..READS_PER_TURN {
+            if !self.readable {
+                break;
+            }
+            wait = wait.max(self.read(into));
+        }
+        while let Some((due, packet)) = self.impairer.as_mut().and_then(|it| it.pop_arrived(now)) {
+            wait = wait.max(now - due);
+            into.push(packet);
+        }
+        wait
+    }
+
+    /// Makes one system call.
+    fn read(&mut self, into: &mut Vec<Datagram>) -> Duration {
         let mut slots = self.slots.chunks_mut(SLOT).map(IoSliceMut::new);
         let mut slots: [_; SLOTS] = std::array::from_fn(|_| slots.next().expect("one for each"));
         let mut metas = [RecvMeta::default(); SLOTS];
@@ -84,20 +110,25 @@ impl Socket {
         };
         // A short read has emptied the socket, and the next packet raises a new event.
         self.readable = count >= SLOTS.min(quinn_udp::BATCH_SIZE);
+        let mut longest = Duration::ZERO;
         for (meta, slot) in metas[..count].iter().zip(&slots) {
             let from = SocketAddr::new(meta.addr.ip().to_canonical(), meta.addr.port());
-            if self.impairer.as_mut().is_some_and(|impairer| !impairer.admits(now, from)) {
-                continue;
-            }
             let ecn = meta.ecn.and_then(|ecn| EcnCodepoint::from_bits(ecn as u8));
             let mut rest = BytesMut::from(&slot[..meta.len]);
-            while !rest.is_empty() {
-                let bytes = rest.split_to(meta.stride.clamp(1, rest.len()));
-                into.push(Datagram { from, local_ip: meta.dst_ip, ecn, bytes });
+            let packets = std::iter::from_fn(|| {
+                let length = (!rest.is_empty()).then(|| meta.stride.clamp(1, rest.len()))?;
+                Some(Datagram { from, local_ip: meta.dst_ip, ecn, bytes: rest.split_to(length) })
+            });
+            let arrived = meta.timestamp.map(|since_epoch| SystemTime::UNIX_EPOCH + since_epoch);
+            let waited = arrived.and_then(|arrived| arrived.elapsed().ok()).unwrap_or_default();
+            if let Some(impairer) = &mut self.impairer {
+                impairer.receive(Instant::now() - waited, packets);
+            } else {
+                into.extend(packets);
+                longest = longest.max(waited);
             }
         }
-        let arrived = metas[0].timestamp.map(|since_epoch| SystemTime::UNIX_EPOCH + since_epoch);
-        arrived.and_then(|arrived| arrived.elapsed().ok()).unwrap_or_default()
+        longest
     }
 
     pub fn send(&mut self, now: Instant, transmit: &Transmit, buffer: &[u8]) {
@@ -125,13 +156,13 @@ impl Socket {
         self.send(now, &both, buffer);
     }
 
-    /// When the impairment next has a packet for [`Socket::send_due`].
-    pub fn next_due(&self) -> Option<Instant> {
-        self.impairer.as_ref()?.next_due()
+    /// When the impairment next has work for [`Socket::receive`] or [`Socket::send_due`].
+    pub fn next_due(&self, now: Instant) -> Option<Instant> {
+        self.impairer.as_ref()?.next_due(now)
     }
 
     pub fn send_due(&mut self, now: Instant) {
-        while let Some(packet) = self.impairer.as_mut().and_then(|impairer| impairer.pop_due(now)) {
+        while let Some(packet) = self.impairer.as_mut().and_then(|it| it.pop_leaving(now)) {
             self.send_now(quinn_udp::Transmit {
                 destination: packet.to,
                 ecn: None,
