@@ -1,0 +1,73 @@
+"""The command line: `python3 -m tools.check --help`."""
+
+import argparse
+import signal
+import sys
+import time
+from pathlib import Path
+
+from .load import Load
+from .provision import ROLES, provision
+from .record import NOTES, Journal, Note, Record, parse, read_nodes
+from .report import report
+
+
+def host(text: str) -> tuple[str, str]:
+    role, _, name = text.partition("=")
+    if role not in ROLES or not name:
+        raise argparse.ArgumentTypeError(f"expected ROLE=HOST, where ROLE is one of {', '.join(ROLES)}")
+    return role, name
+
+
+def arguments() -> argparse.Namespace:
+    parser = argparse.ArgumentParser(prog="python3 -m tools.check")
+    commands = parser.add_subparsers(dest="command", required=True)
+
+    command = commands.add_parser("provision", help="write a folder for each host, and cluster.json")
+    command.add_argument("out", type=Path)
+    command.add_argument("hosts", type=host, nargs="+", metavar="ROLE=HOST")
+    command.add_argument("--binary", type=Path, default=Path("target/release/ledgerpost"))
+    command.add_argument("--port", type=int, default=7800, help="the first node's; each next one adds 1")
+    command.add_argument("--cells", type=int, help="force a grid, and so relayed paths")
+
+    command = commands.add_parser("run", help="load the nodes and record their answers; SIGTERM ends the load early")
+    command.add_argument("nodes", type=Path, help="a cluster.json")
+    command.add_argument("record", type=Path)
+    command.add_argument("--seconds", type=float, default=60)
+    command.add_argument("--rate", type=float, default=200, help="most honest publishes a second")
+    command.add_argument("--seed", type=int, default=1)
+
+    command = commands.add_parser("note", help="add a fault to the record, on the machine that records")
+    command.add_argument("record", type=Path)
+    command.add_argument("kind", choices=NOTES, help="; ".join(f"{kind}: {text}" for kind, text in NOTES.items()))
+    command.add_argument("node", nargs="?", default="")
+
+    command = commands.add_parser("judge", help="check a record, and exit with 1 if it breaks a guarantee")
+    command.add_argument("nodes", type=Path)
+    command.add_argument("record", type=Path)
+    command.add_argument("disks", type=Path, nargs="*", help="`inspect messages` of each store that remains")
+    command.add_argument("--timeline", action="store_true", help="also show each five seconds of the run")
+    return parser.parse_args()
+
+
+def main() -> int:
+    args = arguments()
+    match args.command:
+        case "provision":
+            provision(args.binary, args.out, args.hosts, args.port, args.cells)
+        case "run":
+            args.record.touch(exist_ok=False)
+            load = Load(read_nodes(args.nodes), Journal(args.record), args.rate, args.seed)
+            signal.signal(signal.SIGTERM, lambda *_: load.stop_writing.set())
+            load.run(args.seconds)
+        case "note":
+            Journal(args.record).add(Note(time.time(), args.kind, args.node))
+        case "judge":
+            disks = {str(path): set(path.read_text().split()) for path in args.disks}
+            with args.record.open() as lines:
+                record = Record(read_nodes(args.nodes), map(parse, lines), disks or None)
+            return 0 if report(record, args.timeline) else 1
+    return 0
+
+
+sys.exit(main())

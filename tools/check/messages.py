@@ -1,0 +1,163 @@
+"""The guarantees about messages. Each check yields a line for each violation."""
+
+import math
+from bisect import bisect_left
+from collections import Counter, defaultdict
+from collections.abc import Iterator
+
+from .record import Delivery, Message, Page, Publish, Record, Subscribe
+
+COPIES = 3
+
+
+def three_stores_acknowledge(record: Record) -> Iterator[str]:
+    stores = {node.id for node in record.nodes.values() if "store" in node.roles}
+    for publish in record.all(Publish):
+        if publish.message and len(stores.intersection(publish.copies)) < COPIES:
+            yield f"{publish.message.id} was acknowledged with the copies {publish.copies}"
+
+
+def three_disks_hold(record: Record) -> Iterator[str]:
+    if record.disks is None:
+        return
+    copies = Counter(held for disk in record.disks.values() for held in disk)
+    for topic, messages in record.acknowledged.items():
+        for message, at in messages.items():
+            if copies[message.id] < COPIES:
+                yield f"{message.id} of {topic}, acknowledged at {at:.1f}, is on {copies[message.id]} disks"
+
+
+def served(record: Record) -> set[Message]:
+    messages = {message for page in record.all(Page) for message in page.messages}
+    messages.update(delivery.message for delivery in record.all(Delivery))
+    return messages.union(*record.acknowledged.values())
+
+
+def messages_are_unaltered(record: Record) -> Iterator[str]:
+    for message in served(record):
+        if message.fingerprint not in record.attempts:
+            yield f"{message.id} was served, but nobody published it"
+
+
+def a_retry_is_the_same_message(record: Record) -> Iterator[str]:
+    versions = defaultdict(list)
+    for message in served(record):
+        versions[message.fingerprint].append(message)
+    for fingerprint, attempts in record.attempts.items():
+        first, last = attempts[0], attempts[-1]
+        # The keys are on the disk of the node that took the publish.
+        if len(versions[fingerprint]) > 1 and not record.noted("disk", first.node, first.start, last.end):
+            yield f"one publish through {first.node} at {first.start:.1f} became {versions[fingerprint]}"
+
+
+def writers_keep_their_order(record: Record) -> Iterator[str]:
+    latest: dict[tuple[int, str], Message] = {}
+    for publish in record.all(Publish):
+        if not publish.message:
+            continue
+        before = latest.get((publish.writer, publish.topic), publish.message)
+        if publish.message < before and not record.noted("clock", publish.node, record.first_sent(before), publish.end):
+            yield f"{publish.message.id}, sent through {publish.node} after {before.id}, sorts before it"
+        latest[publish.writer, publish.topic] = publish.message
+
+
+def readers(record: Record, forwards: bool) -> list[list[Page]]:
+    """The pages that each reader got."""
+    pages = defaultdict(list)
+    for page in record.all(Page):
+        if page.status == 200 and page.forwards == forwards:
+            pages[page.reader].append(page)
+    return list(pages.values())
+
+
+def pages_are_well_formed(record: Record) -> Iterator[str]:
+    for page in record.all(Page):
+        if len(page.messages) > page.limit or not page.complete or len(set(page.messages)) < len(page.messages):
+            yield f"a page from {page.node} at {page.start:.1f} is too long, partial, or has a message twice"
+    for pages in readers(record, forwards=False):
+        messages = [message for page in reversed(pages) for message in page.messages]
+        if messages != sorted(set(messages)):
+            yield f"paging back through {pages[0].topic} from {pages[0].start:.1f} gave messages out of order"
+
+
+def history_has_no_hole(record: Record) -> Iterator[str]:
+    """Paging back shows all that was acknowledged before it began, as far back as it goes."""
+    histories = {topic: sorted(messages) for topic, messages in record.acknowledged.items()}
+    for pages in readers(record, forwards=False):
+        topic, start = pages[0].topic, pages[0].start
+        seen = {message for page in pages for message in page.messages}
+        if not seen and not pages[-1].last:
+            continue
+        history = histories.get(topic, [])
+        for message in history[0 if pages[-1].last else bisect_left(history, min(seen)) :]:
+            if message not in seen and (at := record.acknowledged[topic][message]) < start:
+                nodes = [page.node for page in pages]
+                yield f"{message.id} of {topic}, acknowledged at {at:.1f}, is not in pages of {nodes} at {start:.1f}"
+
+
+def everything_is_readable_at_the_end(record: Record) -> Iterator[str]:
+    whole = {pages[0].topic: pages[0].start for pages in readers(record, forwards=False) if pages[-1].last}
+    for topic, messages in record.acknowledged.items():
+        if whole.get(topic, -math.inf) < max(messages.values()):
+            yield f"{topic} could not be read to its start after its last publish"
+
+
+def cursors_miss_nothing(record: Record) -> Iterator[str]:
+    """A reader that is told of no more has all that was sent since it began and acknowledged before it asked."""
+    for first, *pages in readers(record, forwards=True):
+        acknowledged = record.acknowledged.get(first.topic, {})
+        due = sorted(((at, m) for m, at in acknowledged.items() if record.first_sent(m) > first.end), reverse=True)
+        seen: set[Message] = set()
+        for page in pages:
+            seen.update(page.messages)
+            while page.last and due and due[-1][0] < page.start:
+                at, message = due.pop()
+                if message not in seen:
+                    yield f"{message.id} of {page.topic}, acknowledged at {at:.1f}, was skipped at {page.start:.1f}"
+        if due:
+            yield f"a reader of {first.topic} never caught up with {len(due)} messages"
+
+
+def arrivals(record: Record) -> Iterator[tuple[Subscribe, Message, float, float | None]]:
+    """Each delivery that was owed: its reader's first stream, the message, its acknowledgement and its arrival."""
+    first: dict[int, Subscribe] = {}
+    for stream in record.all(Subscribe):
+        if stream.status == 200:
+            first.setdefault(stream.reader, stream)
+    arrived = {(delivery.reader, delivery.message): delivery.at for delivery in reversed(record.all(Delivery))}
+    for stream in first.values():
+        for message, at in record.acknowledged.get(stream.topic, {}).items():
+            if record.first_sent(message) > stream.end:
+                yield stream, message, at, arrived.get((stream.reader, message))
+
+
+def streams_miss_nothing(record: Record) -> Iterator[str]:
+    for stream, message, at, arrived in arrivals(record):
+        if arrived is None:
+            yield f"{message.id} of {stream.topic}, acknowledged at {at:.1f}, never reached reader {stream.reader}"
+
+
+def one_stream_repeats_nothing(record: Record) -> Iterator[str]:
+    given: dict[int, set[Message]] = {}
+    for event in record.events:
+        if isinstance(event, Subscribe):
+            given[event.reader] = set()
+        elif isinstance(event, Delivery):
+            if event.message in given[event.reader]:
+                yield f"{event.message.id} came twice on one stream of reader {event.reader}, at {event.at:.1f}"
+            given[event.reader].add(event.message)
+
+
+CHECKS = [
+    three_stores_acknowledge,
+    three_disks_hold,
+    messages_are_unaltered,
+    a_retry_is_the_same_message,
+    writers_keep_their_order,
+    pages_are_well_formed,
+    history_has_no_hole,
+    everything_is_readable_at_the_end,
+    cursors_miss_nothing,
+    streams_miss_nothing,
+    one_stream_repeats_nothing,
+]

@@ -1,0 +1,172 @@
+"""The nodes under test, and the record of what clients sent and got back: one JSON event a line.
+
+All times are seconds on the clock of the one machine that records.
+"""
+
+import json
+from collections import defaultdict
+from collections.abc import Iterable
+from dataclasses import dataclass, field
+from pathlib import Path
+from typing import Any, NamedTuple, TypeVar
+
+NO_ANSWER = 0
+
+
+@dataclass
+class Node:
+    name: str
+    id: str
+    roles: list[str]
+    api: str
+    token: str
+
+    @property
+    def honest(self) -> bool:
+        return "freeloader" not in self.roles
+
+
+class Message(NamedTuple):
+    """Sorts in the order of history."""
+
+    sent_at: int
+    id: str
+    fingerprint: str
+    """Of the topic, origin and payload. No two publishes share one."""
+
+
+@dataclass
+class Call:
+    node: str
+    start: float
+    end: float
+    status: int
+    error: str = ""
+    reason: str = ""
+    retry_after: bool = False
+
+
+@dataclass(kw_only=True)
+class Publish(Call):
+    """One attempt. A writer finishes with one message before it sends the next."""
+
+    topic: str
+    writer: int
+    fingerprint: str
+    message: Message | None = None
+    copies: list[str] = field(default_factory=list)
+
+
+@dataclass(kw_only=True)
+class Page(Call):
+    """One step of a reader. Its first is the latest page, and each later one follows the cursor of the last."""
+
+    topic: str
+    reader: int
+    forwards: bool
+    limit: int
+    messages: list[Message] = field(default_factory=list)
+    last: bool = False
+    """The node said that nothing lies further in the reader's direction."""
+    complete: bool = True
+
+
+@dataclass(kw_only=True)
+class Subscribe(Call):
+    """A reader's first stream, or one that resumes from the last event that it got."""
+
+    topic: str
+    reader: int
+
+
+@dataclass
+class Delivery:
+    """An event on the stream that its reader opened last."""
+
+    reader: int
+    at: float
+    message: Message
+
+
+@dataclass(kw_only=True)
+class Peers(Call):
+    """Each node is polled all the time, so these also show when it was down or frozen."""
+
+    peers: list[dict[str, Any]] = field(default_factory=list)
+
+
+@dataclass
+class Note:
+    """What the API cannot show, as told by whoever causes the faults."""
+
+    at: float
+    kind: str
+    node: str = ""
+
+
+NOTES = {
+    "cut": "a partition is about to begin",
+    "heal": "every partition has just ended",
+    "disk": "this stopped node's data was emptied, swapped or damaged",
+    "full": "this node's disk is about to fill",
+    "freed": "this node's disk has room again",
+    "clock": "this node's clock is about to be set",
+}
+
+Event = Publish | Page | Subscribe | Delivery | Peers | Note
+KINDS = {kind.__name__: kind for kind in (Publish, Page, Subscribe, Delivery, Peers, Note)}
+E = TypeVar("E")
+
+
+def read_nodes(path: Path) -> list[Node]:
+    nodes = json.loads(path.read_text())["nodes"]
+    return [Node(n["name"], n["id"], n["roles"], n["api"], n["token"]) for n in nodes]
+
+
+class Journal:
+    """Appends each event in one write, so threads and processes can share the file."""
+
+    def __init__(self, path: Path) -> None:
+        self.file = path.open("ab", buffering=0)
+
+    def add(self, event: Event) -> None:
+        self.file.write(json.dumps([type(event).__name__, vars(event)], separators=(",", ":")).encode() + b"\n")
+
+
+def parse(line: str) -> Event:
+    kind, fields = json.loads(line)
+    if fields.get("message"):
+        fields["message"] = Message(*fields["message"])
+    if "messages" in fields:
+        fields["messages"] = [Message(*message) for message in fields["messages"]]
+    event: Event = KINDS[kind](**fields)
+    return event
+
+
+class Record:
+    """A finished run. `disks` has the message ids on each store that remains, if they were listed."""
+
+    def __init__(self, nodes: list[Node], events: Iterable[Event], disks: dict[str, set[str]] | None = None) -> None:
+        self.nodes = {node.name: node for node in nodes}
+        self.events = list(events)
+        self.disks = disks
+        self.notes = self.all(Note)
+        self.attempts: dict[str, list[Publish]] = defaultdict(list)
+        self.acknowledged: dict[str, dict[Message, float]] = defaultdict(dict)
+        """For each topic, when each message was first acknowledged."""
+        for publish in self.all(Publish):
+            self.attempts[publish.fingerprint].append(publish)
+            if publish.message:
+                self.acknowledged[publish.topic].setdefault(publish.message, publish.end)
+        self.polls: dict[str, list[Peers]] = defaultdict(list)
+        for poll in self.all(Peers):
+            self.polls[poll.node].append(poll)
+
+    def all(self, kind: type[E]) -> list[E]:
+        return [event for event in self.events if isinstance(event, kind)]
+
+    def first_sent(self, message: Message) -> float:
+        return self.attempts[message.fingerprint][0].start
+
+    def noted(self, kind: str, node: str, start: float, end: float) -> bool:
+        return any(note.kind == kind and note.node == node and start <= note.at <= end for note in self.notes)

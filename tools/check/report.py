@@ -1,0 +1,72 @@
+"""Runs every check on a record, and prints the verdicts with how much each had to go on."""
+
+from collections import Counter, defaultdict
+from collections.abc import Sequence
+
+from . import answers, ledgers, messages
+from .record import NO_ANSWER, Call, Delivery, Page, Peers, Publish, Record, Subscribe
+
+CHECKS = [*messages.CHECKS, *ledgers.CHECKS, *answers.CHECKS]
+EXAMPLES = 5
+SLICE = 5
+
+
+def violations(record: Record) -> dict[str, list[str]]:
+    return {check.__name__: list(check(record)) for check in CHECKS}
+
+
+def spread(seconds: list[float]) -> str:
+    ordered = sorted(seconds)
+    if not ordered:
+        return "none"
+    p50, p99, most = (1000 * ordered[int(share * (len(ordered) - 1))] for share in (0.5, 0.99, 1))
+    return f"p50 {p50:.0f}, p99 {p99:.0f}, max {most:.0f} ms"
+
+
+def outcomes(calls: Sequence[Call]) -> str:
+    counts = Counter("no answer" if call.status == NO_ANSWER else call.error or "ok" for call in calls)
+    took = spread([call.end - call.start for call in calls if call.status in (200, 201)])
+    return f"{dict(counts.most_common())}; ok in {took}"
+
+
+def print_timeline(record: Record) -> None:
+    slices: dict[int, list[Call]] = defaultdict(list)
+    for call in record.all(Call):
+        if record.nodes[call.node].honest:
+            slices[int(call.start // SLICE)].append(call)
+    for index, calls in sorted(slices.items()):
+        down = sorted({call.node for call in calls if isinstance(call, Peers) and call.status == NO_ANSWER})
+        notes = [f"{note.kind} {note.node}".strip() for note in record.notes if note.at // SLICE == index]
+        refused = sum(isinstance(call, Page) and call.status > 200 for call in calls)
+        publishes = outcomes([call for call in calls if isinstance(call, Publish)])
+        print(index * SLICE, publishes, f"; {refused} pages refused", *(["; down:", *down] if down else []), *notes)
+
+
+def print_figures(record: Record) -> None:
+    for kind in (Publish, Page, Subscribe, Peers):
+        calls = [call for call in record.all(Call) if isinstance(call, kind) and record.nodes[call.node].honest]
+        print(f"{kind.__name__}: {outcomes(calls)}")
+    print("freeloaders:", outcomes([call for call in record.all(Publish) if not record.nodes[call.node].honest]))
+    print("messages acknowledged:", sum(map(len, record.acknowledged.values())))
+    delays = [max(arrived - at, 0) for _, _, at, arrived in messages.arrivals(record) if arrived is not None]
+    deliveries = [(delivery.reader, delivery.message) for delivery in record.all(Delivery)]
+    print(f"deliveries: {len(delays)}, after the acknowledgement by {spread(delays)}")
+    print("repeated by streams:", len(deliveries) - len(set(deliveries)))
+    read = [(page.reader, message) for page in record.all(Page) if page.forwards for message in page.messages]
+    print(f"repeated by forward cursors: {len(read) - len(set(read))} of {len(read)}")
+    checkpoints = [account["checkpoint"] for _, _, account in ledgers.accounts(record)]
+    print("checkpoints:", len({checkpoint["signed_bytes"] for checkpoint in checkpoints if checkpoint}))
+    print("disks listed:", len(record.disks) if record.disks else "none, so the copies on disk were not checked")
+
+
+def report(record: Record, timeline: bool) -> bool:
+    """Says whether every guarantee held."""
+    if timeline:
+        print_timeline(record)
+    print_figures(record)
+    found = violations(record)
+    for name, lines in found.items():
+        print(f"{f'FAILED {len(lines)}' if lines else 'ok':12} {name.replace('_', ' ')}")
+        for line in lines[:EXAMPLES]:
+            print(f"    {line}")
+    return not any(found.values())

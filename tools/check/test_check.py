@@ -1,0 +1,240 @@
+"""Shows that a faultless record passes, and that each check catches the fault that it is for."""
+
+import struct
+import tempfile
+import unittest
+from dataclasses import replace
+from pathlib import Path
+from typing import Any
+
+from . import ed25519, ledgers
+from .record import Delivery, Event, Journal, Message, Node, Note, Page, Peers, Publish, Record, Subscribe, parse
+from .report import violations
+
+# The test vector of docs/ledger.md.
+LOW = "8139770ea87d175f56a35466c34c7ecccb8d8a91b4ee37a25df60f5b8fc9b394"
+HIGH = "8a88e3dd7409f195fd52db2d3cba5d72ca6709bf1d94121bf3748801b40f6f5c"
+SIGNED = ledgers.PREFIX + b"\7" * 32 + bytes.fromhex(LOW + HIGH) + struct.pack(">8Q", 100, 0, 800, 0, 16, 64, 0, 700)
+SIGNATURES = {
+    LOW: "657c79e29f7434e3c675d99831590d32cfffd922f94d51e921705722498be556"
+    "a63b627de344f551c16ad99bdb637b6a11d22970b93099bc35adc297df447b0f",
+    HIGH: "37761b2e43015feff54bf9eb84c4a8779b8ba9670b689f466c8874e082265570"
+    "e1e24634d5921d9f87b29ad1840556cbe75bbe76a98d742f911bbd8ff21d600a",
+}
+IDS = {"a": LOW, "b": HIGH, "c": "cc" * 32}
+FIRST, SECOND, THIRD = (Message(number, f"id{number}", f"mark{number}") for number in (1, 2, 3))
+SECONDS = 40
+
+
+def account(peer: str) -> dict[str, Any]:
+    checkpoint = {
+        "owed": {LOW: 900, HIGH: 80},
+        "forgiven": {LOW: 0, HIGH: 700},
+        "owed_by_kind": {LOW: {"relay": 100, "send": 0, "store": 800}, HIGH: {"relay": 16, "send": 64, "store": 0}},
+        "signed_bytes": SIGNED.hex(),
+        "signatures": dict(SIGNATURES),
+    }
+    standing = {"standing": "contributor", "reason": "", "throttled_total": 0, "refused_total": 0}
+    amounts = {"balance": 120 if peer == LOW else -120, "unsigned": 0, "hard_limit": 2000}
+    return {"id": peer, "checkpoint": checkpoint, **standing, **amounts}
+
+
+def publish(node: str, at: float, message: Message) -> Publish:
+    mark, copies = message.fingerprint, list(IDS.values())
+    return Publish(
+        node, at, at + 0.1, 201, topic="t", writer=ord(node), fingerprint=mark, message=message, copies=copies
+    )
+
+
+def page(at: float, reader: int, forwards: bool, messages: list[Message], last: bool) -> Page:
+    return Page(
+        "a", at, at + 0.1, 200, topic="t", reader=reader, forwards=forwards, limit=3, messages=messages, last=last
+    )
+
+
+class Checks(unittest.TestCase):
+    def setUp(self) -> None:
+        self.nodes = [Node(name, key, ["relay", "store"], "", "") for name, key in IDS.items()]
+        self.disks = {name: {"id1", "id2", "id3"} for name in IDS}
+        self.stream = Subscribe("a", 0, 0.1, 200, topic="t", reader=0)
+        self.publishes = [publish("a", 1, FIRST), publish("b", 2, SECOND), publish("c", 3, THIRD)]
+        self.deliveries = [Delivery(0, 4, message) for message in (FIRST, SECOND, THIRD)]
+        self.forwards = [page(0, 1, True, [], False), page(2.5, 1, True, [FIRST, SECOND], True)]
+        self.forwards.append(page(5, 1, True, [THIRD], True))
+        self.backwards = [page(5, 2, False, [SECOND, THIRD], False), page(6, 2, False, [FIRST], True)]
+        self.a = [Peers("a", at, at + 0.1, 200, peers=[account(HIGH)]) for at in range(SECONDS)]
+        self.b = [Peers("b", at, at + 0.1, 200, peers=[account(LOW)]) for at in range(SECONDS)]
+        self.more: list[Event] = []
+
+    def events(self) -> list[Event]:
+        pages, polls = self.forwards + self.backwards, self.a + self.b
+        return [self.stream, *self.publishes, *self.deliveries, *pages, *polls, *self.more]
+
+    def expect(self, *failed: str) -> None:
+        found = violations(Record(self.nodes, self.events(), self.disks))
+        self.assertEqual({name for name, lines in found.items() if lines}, set(failed))
+
+    def b_lacks_the_checkpoint(self, start: int, end: int) -> None:
+        for poll in self.b[start:end]:
+            poll.peers = []
+
+    def test_a_faultless_run_passes(self) -> None:
+        self.expect()
+
+    def test_a_record_reads_back_as_written(self) -> None:
+        with tempfile.TemporaryDirectory() as folder:
+            journal = Journal(Path(folder, "record"))
+            with journal.file:
+                for event in self.events():
+                    journal.add(event)
+            self.assertEqual([parse(line) for line in Path(folder, "record").read_text().splitlines()], self.events())
+
+    def test_one_store_named_twice(self) -> None:
+        self.publishes[0].copies = [LOW, LOW, HIGH]
+        self.expect("three_stores_acknowledge")
+
+    def test_a_copy_on_a_node_that_is_no_store(self) -> None:
+        self.nodes[2].roles = ["relay"]
+        self.expect("three_stores_acknowledge")
+
+    def test_a_lost_copy(self) -> None:
+        self.disks["c"].remove("id2")
+        self.expect("three_disks_hold")
+
+    def test_an_altered_message(self) -> None:
+        self.more.append(Delivery(0, 5, FIRST._replace(fingerprint="other")))
+        self.expect("messages_are_unaltered")
+
+    def test_a_retry_with_another_id(self) -> None:
+        self.more += [replace(self.publishes[0], start=4, end=5), Delivery(0, 5, FIRST._replace(id="other"))]
+        self.expect("a_retry_is_the_same_message")
+        self.more.append(Note(3, "disk", "a"))
+        self.expect()
+
+    def test_a_writer_out_of_order(self) -> None:
+        self.more.append(publish("b", 4, FIRST))
+        self.expect("writers_keep_their_order")
+
+    def test_a_page_out_of_order(self) -> None:
+        self.backwards[0].messages.reverse()
+        self.expect("pages_are_well_formed")
+
+    def test_pages_that_overlap(self) -> None:
+        self.backwards[1].messages.append(SECOND)
+        self.expect("pages_are_well_formed")
+
+    def test_a_partial_page_that_nobody_asked_for(self) -> None:
+        self.forwards[1].complete = False
+        self.expect("pages_are_well_formed")
+
+    def test_a_hole_anywhere_in_history(self) -> None:
+        for index, message in ((0, THIRD), (0, SECOND), (1, FIRST)):
+            self.setUp()
+            self.backwards[index].messages.remove(message)
+            self.expect("history_has_no_hole")
+
+    def test_a_page_need_not_show_a_publish_in_flight(self) -> None:
+        self.backwards.insert(0, page(3.05, 3, False, [SECOND], False))
+        self.expect()
+        self.backwards[0].start = 3.15
+        self.expect("history_has_no_hole")
+
+    def test_history_that_stays_unavailable(self) -> None:
+        self.backwards.pop()
+        self.expect("everything_is_readable_at_the_end")
+
+    def test_a_cursor_that_skips_a_message_for_a_while(self) -> None:
+        self.forwards[2].messages.append(self.forwards[1].messages.pop())
+        self.expect("cursors_miss_nothing")
+
+    def test_a_cursor_that_never_catches_up(self) -> None:
+        self.forwards.pop()
+        self.expect("cursors_miss_nothing")
+
+    def test_a_gap_at_a_resume(self) -> None:
+        del self.deliveries[1:]
+        self.more += [replace(self.stream, start=4, end=5), Delivery(0, 6, THIRD)]
+        self.expect("streams_miss_nothing")
+
+    def test_only_a_resumed_stream_may_repeat(self) -> None:
+        self.more.append(Delivery(0, 6, FIRST))
+        self.expect("one_stream_repeats_nothing")
+        self.more.insert(0, replace(self.stream, start=4, end=5))
+        self.expect()
+
+    def test_a_forged_signature(self) -> None:
+        self.a[3].peers[0]["checkpoint"]["signatures"][HIGH] = SIGNATURES[LOW]
+        self.expect("balances_are_countersigned")
+
+    def test_totals_that_were_not_signed(self) -> None:
+        self.a[-1].peers[0]["checkpoint"]["forgiven"][LOW] = 1
+        self.a[-1].peers[0]["balance"] -= 1
+        self.expect("balances_are_countersigned")
+
+    def test_a_balance_that_was_not_signed(self) -> None:
+        self.a[3].peers[0]["balance"] += 1
+        self.expect("balances_are_countersigned")
+
+    def test_a_rollback(self) -> None:
+        self.b_lacks_the_checkpoint(5, 8)
+        self.expect("checkpoints_never_roll_back")
+
+    def test_a_lost_disk_must_adopt_its_neighbours_checkpoint(self) -> None:
+        self.more.append(Note(4.5, "disk", "b"))
+        self.b_lacks_the_checkpoint(5, 8)
+        self.expect()
+        self.b_lacks_the_checkpoint(5, 20)
+        self.expect("neighbours_agree")
+
+    def test_agreement_within_ten_seconds_of_a_heal(self) -> None:
+        self.more += [Note(0, "cut"), Note(15, "heal")]
+        self.b_lacks_the_checkpoint(0, 25)
+        self.expect()
+        self.b_lacks_the_checkpoint(0, 26)
+        self.expect("neighbours_agree")
+
+    def test_service_past_the_hard_limit(self) -> None:
+        self.b[3].peers[0]["unsigned"] = 2400
+        self.expect("debts_stop_at_the_limit")
+
+    def test_a_throttle_between_honest_nodes(self) -> None:
+        self.b[3].peers[0]["throttled_total"] = 1
+        self.expect("honest_nodes_are_not_throttled")
+
+    def test_silence_is_excused_only_while_the_node_is_down(self) -> None:
+        self.more.append(replace(self.publishes[0], start=5, end=22, status=0, message=None))
+        self.expect("requests_are_answered")
+        self.a[8].status = 0
+        self.expect()
+
+    def test_refusals(self) -> None:
+        refusal = replace(self.publishes[0], status=503, error="unavailable", reason="why", message=None)
+        self.more = [refusal]
+        self.expect("refusals_are_explicit")
+        refusal.retry_after = True
+        self.expect()
+        refusal.status, refusal.error = 400, "invalid"
+        self.expect("refusals_are_explicit")
+        refusal.status, refusal.error = 429, "throttled"
+        self.expect("honest_users_are_not_throttled")
+
+    def test_a_freeloader_that_is_never_refused(self) -> None:
+        self.nodes.append(Node("f", "ff" * 32, ["freeloader"], "", ""))
+        self.expect("freeloaders_are_refused")
+        self.more.append(Publish("f", 1, 2, 429, "over_quota", "why", True, topic="t", writer=9, fingerprint="f"))
+        self.expect()
+
+    def test_a_node_that_serves_nothing(self) -> None:
+        self.nodes.append(Node("d", "dd" * 32, ["relay"], "", ""))
+        self.expect("every_node_serves")
+
+
+class Signatures(unittest.TestCase):
+    def test_any_flipped_bit_fails(self) -> None:
+        parts = [bytes.fromhex(LOW), SIGNED, bytes.fromhex(SIGNATURES[LOW])]
+        self.assertTrue(ed25519.verify(*parts))
+        for index, part in enumerate(parts):
+            for place in range(len(part)):
+                flipped = bytearray(part)
+                flipped[place] ^= 1 << place % 8
+                self.assertFalse(ed25519.verify(*parts[:index], bytes(flipped), *parts[index + 1 :]))
