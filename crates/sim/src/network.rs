@@ -166,7 +166,7 @@ impl Network {
         for _ in 0..packets {
             let mut waited = Duration::ZERO;
             while waited < limit && rng.f64() < loss {
-                waited += waited + timeout;
+                waited = 2 * waited + timeout;
             }
             longest = longest.max(waited);
         }

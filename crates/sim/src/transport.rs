@@ -196,7 +196,11 @@ impl Transport {
         match timer {
             Timer::Redial => self.knock(turn, link),
             Timer::DialTimeout => {
-                let Dial { address, .. } = self.dials.swap_remove(&link)?;
+                let dial = self.dials.swap_remove(&link);
+                if self.dials.is_empty() {
+                    self.dials.shrink_to_fit();
+                }
+                let Dial { address, .. } = dial?;
                 return Some(Input::DialFailed { address });
             }
             Timer::KeepAlive => self.transmit(turn, link, Packet::Ping),

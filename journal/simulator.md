@@ -1,0 +1,44 @@
+# A simulator that is parallel and still replays
+
+**Problem.** One tool has two jobs: thousands of tiny fault runs, and one run of 40,000 real cores with
+about 1.5 million links. The second needs every core of the machine, and both must replay from a seed.
+Only the chosen option was built; the others were reasoned about.
+
+| option | why not |
+|---|---|
+| one event queue on one thread | the large run costs over an hour of CPU |
+| optimistic threads that roll back | a core cannot be rolled back, short of cloning it |
+| real QUIC on simulated sockets | 31 KiB a link end is about 90 GiB |
+| **windows as long as the least link delay** | within one, no node can affect another |
+
+**Choice.** Each node has its own queue and its own dice. Events sort by time, sender and the sender's
+count, so the order in which threads post them cannot matter. A test compares one thread with four.
+
+**Keep-alives are not sent.** Three million link ends would make 600,000 events a simulated second that
+change nothing. Whatever breaks a link tells its ends when their next keep-alive falls due.
+
+**Sabotage from outside.** The core has no switch that turns a safeguard off, so each is defeated by a
+filter round it. The first idea for the fence, hiding directory changes from old keepers, meant forging
+the keepers' private notes. It was simpler to let the filter store and prove what the core had just refused
+for its old view. Of 24 seeds, a missing sync showed in 24, signing before saving in 24, and a missing
+catch-up in 18; the missing fence left a hole in a page in 27 of 60. Watching outcomes alone is much
+weaker than watching the rule: early signing caused an actual rollback in 1 seed of the 24.
+
+**Few kinds of fault in each seed.** A seed draws 2 to 7 of the 20 kinds. With all of them at once the
+network would mostly be down, and a network that acknowledges nothing breaks no promise.
+
+**A weak fault that hid a bug.** At first a clock fault stepped one node's clock, and 3 seeds in 200 had
+keepers minutes apart. Most of those steps did nothing, because a running store ignores its wall clock.
+Once clocks were wrong from the start, about 1 seed in 40 lost a message: see `shared-arrival-clock.md`.
+
+## What the first thousand seeds found
+
+| symptom | cause | now |
+|---|---|---|
+| a page with a hole | a read waited 6 s for its third answer. Meanwhile the first two keepers got their copies, and the third caught up without one, because three others held it | an answer says how long its keeper has been ready, and older answers are asked for again |
+| a stream with a hole | the read that fills a gap only *preferred* the keepers that feed the stream. A message on one of them, not yet acknowledged, fell between the two | it reads exactly those keepers |
+| a stream with a hole | a message seen from an old source, and never passed on, was a repeat when a new source sent it | a change of sources forgets it |
+| a cursor with a hole | a short page left a message unread at one keeper, and its copy was dated back behind the mark on another | no mark passes a message that waits |
+| a page with a hole | two wiped stores vouched for each other after a second restart | a restart does not make a witness |
+| stores that never leave | three of a group left together, and each waited for the others to take its place | with too few staying, it leaves at once |
+| an honest throttle | a store that had left treated requests already on their way as a stranger's | they are refused without a mark |
