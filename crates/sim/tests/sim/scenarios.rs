@@ -114,11 +114,12 @@ fn a_full_disk_refuses_aloud_serves_reads_and_erases_nothing() {
     }
 }
 
-#[derive(Clone, Copy, PartialEq)]
+/// The disk that a store returns on.
+#[derive(Clone, Copy)]
 enum Returns {
-    OnItsDisk,
-    OnAnOldDisk,
-    OnAnEmptyDisk,
+    Intact,
+    Old,
+    Empty,
 }
 
 /// Reads through and beside a store as it returns. Without its fellow homes, which are away for
@@ -135,9 +136,9 @@ fn read_on_return(seed: u64, how: Returns, homes_away: bool) -> usize {
     world.kill(back);
     sent.extend((0..20).map(|_| publish(&mut world).0));
     match how {
-        Returns::OnItsDisk => {}
-        Returns::OnAnOldDisk => drop(world.swap_disk(back, old)),
-        Returns::OnAnEmptyDisk => drop(world.swap_disk(back, Disk::default())),
+        Returns::Intact => {}
+        Returns::Old => drop(world.swap_disk(back, old)),
+        Returns::Empty => drop(world.swap_disk(back, Disk::default())),
     }
     let away = if homes_away { vec![b, c] } else { Vec::new() };
     away.iter().for_each(|&node| world.kill(node));
@@ -160,11 +161,11 @@ fn read_on_return(seed: u64, how: Returns, homes_away: bool) -> usize {
 #[test]
 fn a_store_read_as_it_returns_gives_whole_history_or_a_refusal() {
     for seed in 0..3 {
-        for how in [Returns::OnItsDisk, Returns::OnAnOldDisk, Returns::OnAnEmptyDisk] {
+        for how in [Returns::Intact, Returns::Old, Returns::Empty] {
             assert_eq!(read_on_return(seed, how, false), 0);
         }
-        read_on_return(seed, Returns::OnItsDisk, true);
-        assert!(read_on_return(seed, Returns::OnAnEmptyDisk, true) > 0);
+        read_on_return(seed, Returns::Intact, true);
+        assert!(read_on_return(seed, Returns::Empty, true) > 0);
     }
 }
 
@@ -172,7 +173,7 @@ fn a_store_read_as_it_returns_gives_whole_history_or_a_refusal() {
 #[ignore = "after 10 s a store takes the spares' word that its disk is whole, and they can be wrong"]
 fn a_store_on_a_slightly_old_disk_waits_for_the_other_homes() {
     for seed in 0..6 {
-        assert!(read_on_return(seed, Returns::OnAnOldDisk, true) > 0);
+        assert!(read_on_return(seed, Returns::Old, true) > 0);
     }
 }
 
