@@ -26,6 +26,8 @@ fn mangled_notes_from_one_store_stop_nothing() {
     world.wipe(0);
     world.start(0);
     for _ in 0..20_000 {
+        // Some of the notes are well-formed lies, and no quorum is safe that counts a liar.
+        world.call(0, |replica, now| replica.distrust(now, peer, true));
         let bytes = notes[world.rng.usize(..notes.len())].clone();
         if let Ok(note) = codec::decode::<Note>(&mangle(&mut world.rng, bytes)) {
             world.call(0, |replica, now| replica.on_note(now, peer, note));
