@@ -28,7 +28,8 @@ pub(crate) enum Event {
     /// From the script: a user's command, as a rule.
     Input(Box<Input>),
     /// The log has finished what it was doing.
-    Log,
+    Appends,
+    Query,
     /// The saves under way are synced.
     Saves,
     Upkeep,

@@ -187,7 +187,8 @@ impl Host {
                 inputs.extend(self.transport.on_timer(turn, link, timer))
             }
             Event::Input(input) => inputs.push(*input),
-            Event::Log => inputs.push(self.storage.finish_job(turn, wall)),
+            Event::Appends => inputs.push(self.storage.finish_appends(turn, wall)),
+            Event::Query => inputs.push(self.storage.finish_query(turn, wall)),
             Event::Saves => inputs.push(self.storage.finish_saves(turn)),
             Event::Upkeep => inputs.extend(self.storage.upkeep(turn, wall)),
         }

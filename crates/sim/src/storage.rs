@@ -46,15 +46,14 @@ pub(crate) enum Crash {
     PowerCut,
 }
 
-enum Job {
-    Appends(Vec<Append>),
-    Query { ticket: u64, query: Query },
-}
-
-/// The open log of a running store. The job at the front is under way.
+/// The open log of a running store. Appends and queries do not wait for each other.
 struct Log {
     store: Store,
-    jobs: VecDeque<Job>,
+    appends: Vec<Append>,
+    /// How many of `appends` are being synced.
+    syncing: usize,
+    /// The one at the front is under way.
+    queries: VecDeque<(u64, Query)>,
     reported: Condition,
 }
 
@@ -76,7 +75,13 @@ impl Storage {
     ) -> Result<Condition, StoreError> {
         let store = Store::open(self.disk.log.clone(), config, wall)?;
         let reported = store.condition();
-        self.log = Some(Box::new(Log { store, jobs: VecDeque::new(), reported }));
+        self.log = Some(Box::new(Log {
+            store,
+            appends: Vec::new(),
+            syncing: 0,
+            queries: VecDeque::new(),
+            reported,
+        }));
         turn.schedule(turn.now + UPKEEP, Event::Upkeep);
         Ok(reported)
     }
@@ -88,13 +93,11 @@ impl Storage {
         }
         (self.saves, self.syncing) = (Vec::new(), 0);
         let Some(log) = self.log.take() else { return };
-        if let Some(Job::Appends(batch)) = log.jobs.front()
-            && rng.bool()
-        {
+        if log.syncing > 0 && rng.bool() {
             let steps = (how == Crash::PowerCut).then(|| rng.u64(..STEPS_IN_APPEND));
             self.disk.log.fail_after(steps);
             // Nobody is left to hear the result.
-            let _ = log.store.append(wall, batch);
+            let _ = log.store.append(wall, &log.appends[..log.syncing]);
         }
         drop(log);
         self.disk.log.fail_after(None);
@@ -102,29 +105,34 @@ impl Storage {
 
     pub fn append(&mut self, turn: &mut Turn, append: Append) {
         let log = self.log();
-        let waiting = log.jobs.len() > 1;
-        match log.jobs.back_mut() {
-            Some(Job::Appends(batch)) if waiting => batch.push(append),
-            _ => log.enqueue(turn, Job::Appends(vec![append])),
+        log.appends.push(append);
+        if log.syncing == 0 {
+            log.begin_appends(turn);
         }
+    }
+
+    pub fn finish_appends(&mut self, turn: &mut Turn, wall: Stamp) -> Input {
+        let log = self.log();
+        let batch: Vec<_> = log.appends.drain(..log.syncing).collect();
+        log.begin_appends(turn);
+        Input::Appended { count: batch.len(), result: log.store.append(wall, &batch) }
     }
 
     pub fn query(&mut self, turn: &mut Turn, ticket: u64, query: Query) {
-        self.log().enqueue(turn, Job::Query { ticket, query });
+        let log = self.log();
+        log.queries.push_back((ticket, query));
+        if log.queries.len() == 1 {
+            after(turn, READ_MICROS, Event::Query);
+        }
     }
 
-    pub fn finish_job(&mut self, turn: &mut Turn, wall: Stamp) -> Input {
+    pub fn finish_query(&mut self, turn: &mut Turn, wall: Stamp) -> Input {
         let log = self.log();
-        let job = log.jobs.pop_front().expect("a job was under way");
-        log.begin(turn);
-        match job {
-            Job::Appends(batch) => {
-                Input::Appended { count: batch.len(), result: log.store.append(wall, &batch) }
-            }
-            Job::Query { ticket, query } => {
-                Input::Answered { ticket, result: log.store.query(wall, &query) }
-            }
+        let (ticket, query) = log.queries.pop_front().expect("a query was under way");
+        if !log.queries.is_empty() {
+            after(turn, READ_MICROS, Event::Query);
         }
+        Input::Answered { ticket, result: log.store.query(wall, &query) }
     }
 
     pub fn upkeep(&mut self, turn: &mut Turn, wall: Stamp) -> Option<Input> {
@@ -171,18 +179,10 @@ impl Storage {
 }
 
 impl Log {
-    fn enqueue(&mut self, turn: &mut Turn, job: Job) {
-        self.jobs.push_back(job);
-        if self.jobs.len() == 1 {
-            self.begin(turn);
-        }
-    }
-
-    fn begin(&self, turn: &mut Turn) {
-        match self.jobs.front() {
-            Some(Job::Appends(_)) => after(turn, SYNC_MICROS, Event::Log),
-            Some(Job::Query { .. }) => after(turn, READ_MICROS, Event::Log),
-            None => {}
+    fn begin_appends(&mut self, turn: &mut Turn) {
+        self.syncing = self.appends.len();
+        if self.syncing > 0 {
+            after(turn, SYNC_MICROS, Event::Appends);
         }
     }
 }
