@@ -368,7 +368,7 @@ impl Core {
 
     fn take_message(&mut self, channel: &mut Channel, record: &Record, bill: Bill) {
         let key = record.key();
-        let new = channel.recent.insert(self.now, key, Seen::default());
+        let new = channel.recent.insert(self.now.wall, &channel.cursor.marks, key, Seen::default());
         let Some(seen) = channel.recent.get_mut(key) else { return };
         let billed =
             seen.bills.iter().all(|it| it.link != bill.link) && seen.bills.try_push(bill).is_ok();

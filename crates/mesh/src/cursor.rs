@@ -73,8 +73,15 @@ impl Marks {
 
     /// Where to start reading `keeper`. Without a mark, that is safely before the oldest other one.
     pub(crate) fn since(&self, keeper: &NodeId) -> Stamp {
-        let oldest = || self.0.iter().map(|&(_, mark)| mark).min().unwrap_or_default();
-        self.get(keeper).unwrap_or_else(|| oldest() - ARRIVAL_SPREAD - USUAL_SKEW)
+        self.get(keeper).unwrap_or_else(|| self.oldest() - ARRIVAL_SPREAD - USUAL_SKEW)
+    }
+
+    pub(crate) fn oldest(&self) -> Stamp {
+        self.0.iter().map(|&(_, mark)| mark).min().unwrap_or_default()
+    }
+
+    pub(crate) fn newest(&self) -> Stamp {
+        self.0.iter().map(|&(_, mark)| mark).max().unwrap_or_default()
     }
 
     pub(crate) fn set(&mut self, keeper: &NodeId, mark: Stamp) {

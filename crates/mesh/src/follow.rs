@@ -170,7 +170,7 @@ impl Core {
     fn give(&mut self, call: Call, event: Event) {
         let Some(follower) = self.followers.all.get_mut(&call) else { return };
         follower.cursor = Some(event.cursor.clone());
-        if follower.given.insert(self.now, event.message.key, ()) {
+        if follower.given.insert(self.now.wall, &event.cursor.marks, event.message.key, ()) {
             self.reply(call, Reply::Event(Box::new(event)));
         }
     }

@@ -3,14 +3,17 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use base::{Key, Now};
+use base::{Key, Stamp};
 
-const HORIZON: Duration = Duration::from_secs(20);
+use crate::cursor::Marks;
+
+/// Covers how far back a keeper without a mark is read, and how late a copy of a message arrives.
+const HORIZON: Duration = Duration::from_secs(25);
 const MAX_KEPT: usize = 1 << 16;
 
 pub struct Recent<T> {
-    /// In key order, with the time of adding.
-    entries: VecDeque<(Key, base::Instant, T)>,
+    /// In key order, with the newest mark at the time of adding.
+    entries: VecDeque<(Key, Stamp, T)>,
     /// Anything up to here may have been seen and forgotten.
     pub floor: Key,
 }
@@ -25,15 +28,16 @@ impl<T> Recent<T> {
         Some(&mut self.entries[at].2)
     }
 
-    /// Returns whether `key` was absent.
-    pub fn insert(&mut self, now: Now, key: Key, value: T) -> bool {
+    /// Returns whether `key` was absent. Older keys are forgotten once every one of `marks` is
+    /// well past them: however long a stream stalls, a keeper can list nothing older again.
+    pub fn insert(&mut self, wall: Stamp, marks: &Marks, key: Key, value: T) -> bool {
         if self.find(key).is_ok() {
             return false;
         }
         // A message from a fast clock stays, or the floor would pass those yet to come.
         while let Some(&(first, added, _)) = self.entries.front()
             && (self.entries.len() >= MAX_KEPT
-                || (now.instant - added > HORIZON && first.sent_at < now.wall))
+                || (marks.oldest() - added > HORIZON && first.sent_at < wall))
         {
             self.floor = self.floor.max(first);
             self.entries.pop_front();
@@ -42,7 +46,7 @@ impl<T> Recent<T> {
             self.entries.reserve_exact(1); // Most topics are nearly silent.
         }
         let (Ok(at) | Err(at)) = self.find(key);
-        self.entries.insert(at, (key, now.instant, value));
+        self.entries.insert(at, (key, marks.newest(), value));
         true
     }
 
