@@ -4,6 +4,7 @@ pub mod adversary;
 pub mod bench;
 pub mod checker;
 pub mod cluster;
+pub mod fleet;
 mod payload;
 pub mod plan;
 pub mod report;

@@ -3,13 +3,13 @@
 use std::collections::BTreeMap;
 use std::fmt;
 
-use serde::Serialize;
+use serde::{Deserialize, Serialize};
 
 use crate::checker::{Outcome, Outcomes, Tally};
 use crate::workload::{AdversaryKind, Workload};
 
 /// What the honest nodes spent while the traffic ran.
-#[derive(Clone, Copy, Debug, Default)]
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub struct Costs {
     /// Requests that one honest node throttled or refused for another's debt.
     pub honest_throttles: u64,
@@ -22,6 +22,19 @@ pub struct Costs {
     pub hop_publishes: u64,
     pub cpu_s: f64,
     pub max_rss_mb: f64,
+}
+
+impl Costs {
+    pub fn merge(&mut self, other: Self) {
+        self.honest_throttles += other.honest_throttles;
+        self.honest_links += other.honest_links;
+        self.wire_bytes += other.wire_bytes;
+        self.checkpoint_bytes += other.checkpoint_bytes;
+        self.hops += other.hops;
+        self.hop_publishes += other.hop_publishes;
+        self.cpu_s += other.cpu_s;
+        self.max_rss_mb = self.max_rss_mb.max(other.max_rss_mb);
+    }
 }
 
 #[derive(Clone, Debug, Serialize)]
@@ -90,10 +103,10 @@ pub struct Adversaries {
 
 impl Report {
     pub fn new(workload: &Workload, mut tally: Tally, costs: Costs) -> Self {
-        let served: u64 = tally.served_late.values().sum();
+        let served = tally.honest_served_late + tally.served_late.values().sum::<u64>();
         let share = |kind| ratio(*tally.served_late.get(&kind).unwrap_or(&0) as f64, served as f64);
         let adversaries: BTreeMap<_, _> = (tally.adversaries.into_iter())
-            .map(|(kind, outcomes)| (kind, Adversaries { share: share(Some(kind)), outcomes }))
+            .map(|(kind, outcomes)| (kind, Adversaries { share: share(kind), outcomes }))
             .collect();
         let (offered, acknowledged) = (tally.publishes.count(), tally.publishes.successes());
         let unanswered = tally.publish_outcomes.of(Outcome::Unanswered);

@@ -97,14 +97,24 @@ fn up(args: Up) -> Result<()> {
 /// Starts `cluster` and calls `ready`. If that returns true, runs until a signal comes. Whatever
 /// happens, it then stops the nodes.
 pub fn supervise(
-    mut cluster: Cluster,
+    cluster: Cluster,
     ready: impl AsyncFnOnce(&Cluster) -> Result<bool>,
+) -> Result<()> {
+    supervise_with(cluster, async |cluster| {
+        cluster.start().await?;
+        ready(cluster).await
+    })
+}
+
+/// Like [`supervise`], for a cluster that `start` starts in a way of its own.
+pub fn supervise_with(
+    mut cluster: Cluster,
+    start: impl AsyncFnOnce(&mut Cluster) -> Result<bool>,
 ) -> Result<()> {
     tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(async {
         let interrupted = interruption()?;
         let running = async {
-            cluster.start().await?;
-            if ready(&cluster).await? {
+            if start(&mut cluster).await? {
                 cluster.watch(|failure| eprintln!("{failure}")).await?;
             }
             Ok(())

@@ -4,6 +4,7 @@ mod bench;
 mod cluster;
 mod completions;
 mod demo;
+mod fleet;
 mod inspect;
 mod operator;
 mod run_node;
@@ -38,6 +39,9 @@ enum Command {
     Cluster(cluster::Command),
     /// Starts a network, drives it through the public API, checks every answer, and reports.
     Bench(bench::Args),
+    /// Runs and checks one network over many machines.
+    #[command(subcommand)]
+    Fleet(fleet::Command),
     /// Prints a shell's completion script.
     Completions(completions::Args),
 }
@@ -52,6 +56,7 @@ fn main() -> ExitCode {
         Command::Demo(args) => demo::run(args),
         Command::Cluster(command) => cluster::run(command),
         Command::Bench(args) => bench::run(args),
+        Command::Fleet(command) => fleet::run(command),
     };
     match result {
         Ok(()) => ExitCode::SUCCESS,

@@ -9,8 +9,8 @@ use client::Endpoint;
 use tokio::time::{sleep, sleep_until, timeout};
 
 use super::link::{self, Link, Ticket};
-use crate::checker::{Checker, Latencies, PATIENCE};
-use crate::plan::{Lane, OpKind, Plan, Schedule};
+use crate::checker::{Checker, Latencies, PATIENCE, PublishId};
+use crate::plan::{Lane, Op, OpKind, Plan, Schedule};
 use crate::workload::AdversaryKind;
 
 /// A driver that is behind lets its connections run after this many operations.
@@ -24,8 +24,8 @@ const SYBIL_HEAD_START: Duration = Duration::from_secs(1);
 /// What all lanes share.
 pub struct Target {
     pub plan: Arc<Plan>,
-    /// By node number.
-    pub endpoints: Vec<Endpoint>,
+    /// By node number. `None` for a node that another machine drives.
+    pub endpoints: Vec<Option<Endpoint>>,
     pub topic_names: Vec<String>,
     pub stores: Arc<Set<NodeId>>,
     /// When the traffic starts.
@@ -33,6 +33,14 @@ pub struct Target {
 }
 
 impl Target {
+    pub fn endpoint(&self, node: usize) -> &Endpoint {
+        self.endpoints[node].as_ref().expect("only this machine's nodes are asked")
+    }
+
+    fn drives(&self, node: u32) -> bool {
+        self.endpoints[node as usize].is_some()
+    }
+
     /// Zero until the traffic starts.
     pub fn now(&self) -> Duration {
         self.start.get().map_or(Duration::ZERO, Instant::elapsed)
@@ -89,38 +97,67 @@ impl Driver {
 
     /// Connects to every lasting node. Each connection then makes its subscriptions.
     pub async fn connect(self: Arc<Self>) {
-        for node in 0..self.target.endpoints.len() as u32 {
+        for node in (0..self.target.endpoints.len() as u32).filter(|&node| self.target.drives(node))
+        {
             if self.target.plan.gang(node).is_none_or(|gang| gang.kind != AdversaryKind::Sybil) {
                 tokio::spawn(link::maintain(self.clone(), node));
             }
         }
     }
 
+    /// Tells the checker of every publish in advance, since other machines' clocks may be ahead.
+    /// Returns this machine's operations, for [`Driver::offer_these`].
+    pub fn rehearse(&self) -> Vec<(Op, Option<PublishId>)> {
+        let checker = &mut self.state().checker;
+        let own = |op: Op| match (op.kind, self.target.drives(op.node)) {
+            (OpKind::Publish { len }, true) => Some((op, Some(checker.publish(&op, len)))),
+            (OpKind::Publish { len }, false) => {
+                checker.publish_elsewhere(&op, len);
+                None
+            }
+            (OpKind::Read, here) => here.then_some((op, None)),
+        };
+        Schedule::new(self.target.plan.clone(), self.lane).filter_map(own).collect()
+    }
+
     /// Offers the whole schedule, then waits for answers as long as they keep coming.
     pub async fn offer(self: Arc<Self>) {
+        let schedule = Schedule::new(self.target.plan.clone(), self.lane);
+        self.offer_these(schedule.map(|op| (op, None))).await;
+    }
+
+    /// A publish comes with its id if the checker knows it already.
+    pub async fn offer_these(
+        self: Arc<Self>,
+        schedule: impl Iterator<Item = (Op, Option<PublishId>)>,
+    ) {
         let target = &self.target;
         for gang in target.plan.gangs.iter().filter(|gang| gang.kind == AdversaryKind::Sybil) {
-            for node in gang.nodes.clone() {
+            for node in gang.nodes.clone().filter(|&node| target.drives(node)) {
                 tokio::spawn(self.clone().sybil(node, gang.turn(node)));
             }
         }
-        let mut schedule = Schedule::new(target.plan.clone(), self.lane).peekable();
+        let mut schedule = schedule.peekable();
         target.wait_until(Duration::ZERO).await;
-        while let Some(next) = schedule.peek() {
+        while let Some((next, _)) = schedule.peek() {
             match next.due > target.now() {
                 true => target.wait_until(next.due).await,
                 false => tokio::task::yield_now().await,
             }
             let (now, state) = (target.now(), &mut *self.state());
-            for op in std::iter::from_fn(|| schedule.next_if(|op| op.due <= now)).take(BATCH) {
+            for (op, known) in
+                std::iter::from_fn(|| schedule.next_if(|(op, _)| op.due <= now)).take(BATCH)
+            {
                 let ticket = match op.kind {
-                    OpKind::Publish { len } => Ticket::Publish(state.checker.publish(&op, len)),
+                    OpKind::Publish { len } => {
+                        Ticket::Publish(known.unwrap_or_else(|| state.checker.publish(&op, len)))
+                    }
                     OpKind::Read => Ticket::Read(state.checker.read(&op, now)),
                 };
                 state.links[op.node as usize].send(ticket, op.topic);
                 state.lag.add((now - op.due).as_micros().try_into().ok());
             }
-            state.offered_until = schedule.peek().map_or(Duration::MAX, |op| op.due);
+            state.offered_until = schedule.peek().map_or(Duration::MAX, |(op, _)| op.due);
         }
         wait_for_none(PATIENCE, || self.state().links.iter().map(Link::unanswered).sum()).await;
     }

@@ -129,7 +129,7 @@ pub async fn maintain(driver: Arc<Driver>, node: u32) {
 }
 
 async fn converse(driver: &Driver, node: u32) -> Result<Infallible, Error> {
-    let (sender, receiver, _) = connection::open(&driver.target.endpoints[node as usize]).await?;
+    let (sender, receiver, _) = connection::open(driver.target.endpoint(node as usize)).await?;
     let Err(error) = tokio::select! {
         failure = write(driver, node, sender) => failure,
         failure = read(driver, node, receiver) => failure,

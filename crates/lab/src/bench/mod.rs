@@ -1,12 +1,12 @@
 //! Runs a workload on real processes, through the public API, and checks every answer.
 
-mod driver;
+pub(crate) mod driver;
 mod faults;
-mod link;
-mod observer;
-mod readback;
+pub(crate) mod link;
+pub(crate) mod observer;
+pub(crate) mod readback;
 mod stages;
-mod usage;
+pub(crate) mod usage;
 
 use std::fs::File;
 use std::path::PathBuf;
@@ -44,11 +44,11 @@ pub fn run(workload: Workload, options: &Options) -> Result<Report> {
     };
     let record = options.record.as_ref().map(create).transpose()?;
 
-    let Network { nodes, stores, cells, rtt_ms, jitter_ms, loss_percent } = plan.workload.network;
+    let Network { nodes, stores, .. } = plan.workload.network;
     let adversaries = plan.gangs.iter().flat_map(|gang| vec![gang.kind; processes(gang)]).collect();
     let seed = plan.workload.seed;
     let shape = Shape { nodes: nodes as usize, stores: stores as usize, adversaries, seed };
-    let mut settings = Setting::network(cells, Some(rtt_ms), Some(jitter_ms), Some(loss_percent));
+    let mut settings = Setting::of(&plan.workload.network);
     settings.extend_from_slice(&options.settings);
     let cluster = Cluster::open(&options.binary, &options.dir, &shape, &settings)?;
 

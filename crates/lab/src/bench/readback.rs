@@ -15,12 +15,11 @@ use super::driver::Driver;
 use super::link::{RETRY, seen};
 use crate::checker::{PATIENCE, Question, Violation};
 
-const READERS: usize = 32;
 const PAGE: u32 = 200;
 const TIME: Duration = Duration::from_secs(3);
 
 /// Returns how many messages it read. `nodes` are those that are running.
-pub async fn read_back(driver: Arc<Driver>, nodes: Vec<usize>) -> usize {
+pub async fn read_back(driver: Arc<Driver>, nodes: Vec<usize>, readers: usize) -> usize {
     let mut rng = fastrand::Rng::with_seed(driver.target.plan.workload.seed);
     let mut topics: Vec<u32> = driver.state().checker.written_topics().collect();
     rng.shuffle(topics.get_mut(1..).unwrap_or_default());
@@ -29,10 +28,10 @@ pub async fn read_back(driver: Arc<Driver>, nodes: Vec<usize>) -> usize {
         || topics.lock().expect("no task panics").next().filter(|_| Instant::now() < until);
     let (driver, next_topic) = (&*driver, &next_topic);
 
-    let chosen: Vec<usize> = (0..READERS).filter_map(|_| rng.choice(&nodes).copied()).collect();
+    let chosen: Vec<usize> = (0..readers).filter_map(|_| rng.choice(&nodes).copied()).collect();
     let readers = chosen.into_iter().map(|node| async move {
         let reading = async {
-            let (sender, receiver, _) = connection::open(&driver.target.endpoints[node]).await?;
+            let (sender, receiver, _) = connection::open(driver.target.endpoint(node)).await?;
             let mut reader = Reader { driver, sender, receiver, messages: 0 };
             while let Some(topic) = next_topic() {
                 reader.read_topic(topic, until).await?;

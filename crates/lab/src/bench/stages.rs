@@ -29,6 +29,8 @@ use crate::workload::{AdversaryKind, FaultKind};
 /// Requests a second that one thread offers, with room to spare.
 const LANE_RATE: f64 = 200_000.0;
 const MAX_LANES: u32 = 16;
+/// Connections that read history back, for each lane.
+const READERS: usize = 32;
 /// A lost disk's messages are on three live stores again within this time.
 const REPAIR_WITHIN: Duration = Duration::from_secs(20);
 /// Subscribing fails once it has made no headway for this long.
@@ -59,7 +61,7 @@ impl Bench {
         let of = ((plan.workload.peak_rate() / LANE_RATE).ceil() as u32).clamp(1, most);
         let target = Arc::new(Target {
             plan,
-            endpoints,
+            endpoints: endpoints.into_iter().map(Some).collect(),
             topic_names: (0..topics).map(Plan::topic_name).collect(),
             stores: Arc::new(members.iter().filter(|m| m.is_store()).map(|m| m.id).collect()),
             start: OnceLock::new(),
@@ -195,7 +197,7 @@ impl Bench {
             failures.extend(ready.err().map(|error| error.to_string()));
         }
         self.each_lane(Driver::await_deliveries).await;
-        let read_back = self.each_lane(|driver| read_back(driver, nodes.clone())).await;
+        let read_back = self.each_lane(|driver| read_back(driver, nodes.clone(), READERS)).await;
         failures.extend(observer.audit(nodes.clone()).await);
         let newest = observer
             .newest(|a, b, connected| connected && nodes.contains(&a) && nodes.contains(&b));

@@ -12,7 +12,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use base::{COPIES, Key, Map, Message, MessageId, NodeId, Refusal, Set};
-use serde::Serialize;
+use serde::{Deserialize, Serialize};
 
 use crate::payload;
 use crate::plan::{Lane, Op, Plan};
@@ -32,7 +32,7 @@ pub struct PublishId(pub u32);
 pub struct ReadId(pub u32);
 
 /// How a request ended. The refusals are the API's error codes.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Outcome {
     Ok,
@@ -91,6 +91,8 @@ struct Request {
 struct Publish {
     request: Request,
     len: u32,
+    /// Another machine makes it, so its answer is not known here.
+    elsewhere: bool,
     /// Where its subscribers' entries start in `Checker::delays_us`.
     delays_at: usize,
     /// [`Key::MIN`] until an answer shows it.
@@ -188,8 +190,15 @@ impl Checker {
     pub fn publish(&mut self, op: &Op, len: u32) -> PublishId {
         let delays_at = self.delays_us.len();
         self.delays_us.resize(delays_at + self.plan.subscribers(op.topic).len(), 0);
-        self.publishes.push(Publish { request: Request::new(op), len, delays_at, key: Key::MIN });
+        let request = Request::new(op);
+        self.publishes.push(Publish { request, len, elsewhere: false, delays_at, key: Key::MIN });
         PublishId(self.publishes.len() as u32 - 1)
+    }
+
+    /// Notes a publish that another machine's checker follows. This one will still know it on sight.
+    pub fn publish_elsewhere(&mut self, op: &Op, len: u32) {
+        let id = self.publish(op, len);
+        self.publishes[id.0 as usize].elsewhere = true;
     }
 
     pub fn write_payload(&self, id: PublishId, out: &mut String) {

@@ -1,17 +1,18 @@
 //! The end of a run: what was offered and served, how fast, and what is still owed.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use base::{Key, MessageId};
-use serde::Serialize;
+use serde::{Deserialize, Serialize};
 
 use super::{Checker, Outcome, PATIENCE, Publish, RECOVERY, Request, Violation, Violations};
 use crate::plan::Plan;
 use crate::workload::AdversaryKind;
 
 /// Exact latencies. A failure counts as infinitely slow.
-#[derive(Clone, Debug, Default)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[serde(from = "Histogram", into = "Histogram")]
 pub struct Latencies {
     micros: Vec<u32>,
     failures: u64,
@@ -49,8 +50,26 @@ impl Latencies {
     }
 }
 
+/// Latencies in a file: how many took each number of milliseconds, rounded up, and the failures.
+type Histogram = (BTreeMap<u32, usize>, u64);
+
+impl From<Latencies> for Histogram {
+    fn from(Latencies { micros, failures }: Latencies) -> Self {
+        let mut counts = BTreeMap::new();
+        micros.into_iter().for_each(|it| *counts.entry(it.div_ceil(1000)).or_default() += 1);
+        (counts, failures)
+    }
+}
+
+impl From<Histogram> for Latencies {
+    fn from((counts, failures): Histogram) -> Self {
+        let each = |(ms, count): (u32, usize)| std::iter::repeat_n(ms.saturating_mul(1000), count);
+        Self { micros: counts.into_iter().flat_map(each).collect(), failures }
+    }
+}
+
 /// How many requests ended each way.
-#[derive(Clone, Debug, Default, Serialize)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Outcomes(pub BTreeMap<Outcome, u64>);
 
 impl Outcomes {
@@ -68,7 +87,7 @@ impl Outcomes {
 }
 
 /// What the checkers found. The latencies and outcomes are of honest users who were not excused.
-#[derive(Clone, Debug, Default)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Tally {
     pub publishes: Latencies,
     pub publish_outcomes: Outcomes,
@@ -82,9 +101,21 @@ pub struct Tally {
     /// Honest publishes acknowledged, excused or not.
     pub acknowledged: u64,
     pub adversaries: BTreeMap<AdversaryKind, Outcomes>,
-    /// Publishes and history messages served in the last third of the run. `None` is the honest.
-    pub served_late: BTreeMap<Option<AdversaryKind>, u64>,
+    /// Publishes and history messages served in the last third of the run.
+    pub served_late: BTreeMap<AdversaryKind, u64>,
+    pub honest_served_late: u64,
     pub violations: Violations,
+    /// The honest publishes that were not acknowledged, by number.
+    unacknowledged: BTreeSet<u32>,
+    doubts: Vec<Doubt>,
+}
+
+/// A publish of another machine that never reached a subscriber here, and was perhaps refused.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+struct Doubt {
+    publish: u32,
+    origin: u32,
+    subscriber: u32,
 }
 
 impl Tally {
@@ -103,7 +134,22 @@ impl Tally {
         for (kind, served) in other.served_late {
             *self.served_late.entry(kind).or_default() += served;
         }
+        self.honest_served_late += other.honest_served_late;
         self.violations.merge(other.violations);
+        self.unacknowledged.extend(other.unacknowledged);
+        self.doubts.extend(other.doubts);
+    }
+
+    /// Once the machines' tallies are merged: what was acknowledged on one had to arrive on the
+    /// others. `merged` says whether an origin's tally is among them.
+    pub fn settle_doubts(&mut self, merged: impl Fn(u32) -> bool) {
+        for Doubt { publish, origin, subscriber } in std::mem::take(&mut self.doubts) {
+            if merged(origin) && !self.unacknowledged.contains(&publish) {
+                self.deliveries.add(None);
+                let describe = || format!("publish {publish} from n{origin}, to n{subscriber}");
+                self.violations.add(Violation::NotDelivered, describe);
+            }
+        }
     }
 }
 
@@ -125,15 +171,26 @@ impl Checker {
     pub fn tally(&self) -> Tally {
         let (violations, repeats) = (self.violations.clone(), self.repeats.len() as u64);
         let mut tally = Tally { violations, repeats, ..Tally::default() };
-        for publish in &self.publishes {
+        for (number, publish) in (0..).zip(&self.publishes) {
             let request = &publish.request;
-            if self.count(request, 1, &mut tally) {
+            if !publish.elsewhere && self.count(request, 1, &mut tally) {
                 tally.publishes.add(request.latency());
                 tally.publish_outcomes.add(request.outcome, 1);
             }
             let honest = self.plan.is_honest(request.node);
             tally.acknowledged += u64::from(honest && request.outcome == Outcome::Ok);
+            if honest && !publish.elsewhere && request.outcome != Outcome::Ok {
+                tally.unacknowledged.insert(number);
+            }
             for (node, delay) in self.deliveries(publish) {
+                if delay.is_none() && publish.elsewhere {
+                    tally.doubts.push(Doubt {
+                        publish: number,
+                        origin: request.node,
+                        subscriber: node,
+                    });
+                    continue;
+                }
                 if delay.is_none() {
                     tally.violations.add(Violation::NotDelivered, || {
                         let (id, topic, due) = (publish.key.id, request.topic, request.due());
@@ -194,7 +251,10 @@ impl Checker {
         let Request { node, topic, outcome, .. } = *request;
         let kind = self.plan.gang(node).map(|gang| gang.kind);
         if outcome == Outcome::Ok && request.due() >= self.plan.workload.duration() * 2 / 3 {
-            *tally.served_late.entry(kind).or_default() += u64::from(work);
+            *match kind {
+                Some(kind) => tally.served_late.entry(kind).or_default(),
+                None => &mut tally.honest_served_late,
+            } += u64::from(work);
         }
         if self.is_excused(node, request, request.took()) {
             tally.excused += 1;
@@ -213,8 +273,13 @@ impl Checker {
     /// The subscribers who are owed `publish`, and how long each waited.
     fn deliveries(&self, publish: &Publish) -> impl Iterator<Item = (u32, Option<u32>)> {
         let (request, due) = (&publish.request, publish.request.due());
-        let nodes =
-            if request.outcome == Outcome::Ok { self.plan.subscribers(request.topic) } else { &[] };
+        // Adversaries are mostly refused, so theirs are owed only where their answer is known.
+        let presumed = publish.elsewhere && self.plan.is_honest(request.node);
+        let nodes = if request.outcome == Outcome::Ok || presumed {
+            self.plan.subscribers(request.topic)
+        } else {
+            &[]
+        };
         let live_since = &self.live_since[self.plan.subscriptions(request.topic)];
         let delays = &self.delays_us[publish.delays_at..];
         nodes.iter().zip(live_since).zip(delays).filter_map(move |((&node, since), &delay)| {

@@ -189,5 +189,6 @@ fn shares_are_of_the_last_third() {
     for (node, due) in [(FREELOADER, 19_000), (FREELOADER, 21_000), (0, 22_000), (0, 23_000)] {
         publish(&mut checker, node, due);
     }
-    assert_eq!(checker.tally().served_late.into_values().collect::<Vec<_>>(), [2, 1]);
+    let tally = checker.tally();
+    assert_eq!((tally.honest_served_late, tally.served_late.into_values().sum()), (2, 1));
 }

@@ -30,6 +30,7 @@ pub struct Member {
     pub id: NodeId,
     pub roles: Vec<Role>,
     pub api: String,
+    /// Port 0 if it has none.
     pub irc: SocketAddr,
     pub token: String,
     pub pid: u32,

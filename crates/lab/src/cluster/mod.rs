@@ -6,6 +6,7 @@ mod process;
 mod provision;
 mod serve;
 mod setting;
+mod share;
 
 use std::fs::File;
 use std::path::{Path, PathBuf};
@@ -22,6 +23,7 @@ use crate::workload::AdversaryKind;
 pub use manifest::{Manifest, Member, Role};
 pub use ports::Claim;
 use process::Process;
+pub(crate) use provision::{Site, network_in};
 pub use serve::serve;
 pub use setting::Setting;
 
@@ -88,7 +90,8 @@ pub struct Cluster {
     binary: PathBuf,
     /// The stores that start together. The others join one by one.
     founding_stores: usize,
-    _ports: Claim,
+    ready_within: Duration,
+    _ports: Option<Claim>,
     _lock: File,
 }
 
@@ -99,14 +102,7 @@ impl Cluster {
         let Shape { nodes, stores, .. } = *shape;
         ensure!(stores >= COPIES, "a network needs at least {COPIES} stores, not {stores}");
         ensure!(stores <= nodes, "{stores} stores need at least as many nodes, not {nodes}");
-        std::fs::create_dir_all(dir).with_context(|| format!("cannot create {}", dir.display()))?;
-        let dir = dir.canonicalize()?;
-        let lock = File::open(&dir)?;
-        lock.try_lock()
-            .map_err(|_| anyhow!("a cluster is already running in {}", dir.display()))?;
-        let limit = getrlimit(Resource::Nofile).maximum;
-        // Some systems refuse an unlimited number. A small cluster needs no more than it has.
-        _ = setrlimit(Resource::Nofile, Rlimit { current: limit, maximum: limit });
+        let (dir, lock) = lock(dir)?;
 
         let count = nodes.saturating_add(shape.adversaries.len());
         let (ports, manifest, founding_stores) = match layout(&dir)? {
@@ -128,9 +124,11 @@ impl Cluster {
             }
             None => {
                 let (ports, numbers) = Claim::fresh(count.saturating_mul(2))?;
-                let manifest = provision::create(&dir, shape, numbers.as_chunks().0, settings)?;
+                let sites: Vec<_> = numbers.as_chunks().0.iter().map(Site::loopback).collect();
+                let founding = shape.founding_stores();
+                let manifest = provision::create(&dir, shape, founding, &sites, settings)?;
                 node::files::write_json(&dir.join(LAYOUT), &manifest)?;
-                (ports, manifest, shape.founding_stores())
+                (ports, manifest, founding)
             }
         };
         manifest::remove_if_present(&dir.join(manifest::FILE))?;
@@ -142,7 +140,8 @@ impl Cluster {
             dir,
             binary: binary.to_owned(),
             founding_stores,
-            _ports: ports,
+            ready_within: READY_WITHIN,
+            _ports: Some(ports),
             _lock: lock,
         })
     }
@@ -184,13 +183,12 @@ impl Cluster {
     }
 
     pub fn network(&self) -> Result<NetworkId> {
-        Ok(provision::charter(&self.dir)?.network())
+        network_in(&self.dir)
     }
 
     /// Waits until each of `nodes` is healthy.
     pub async fn wait_until_ready(&mut self, nodes: impl Iterator<Item = usize>) -> Result<()> {
-        self.wait_for(nodes, |status| status.not_ready.map_or(Ok(()), |why| Err(anyhow!(why))))
-            .await
+        self.wait_for(nodes, healthy).await
     }
 
     /// Starts a node's process, after killing any that it has. Does not wait until it is ready.
@@ -258,7 +256,7 @@ impl Cluster {
         nodes: impl Iterator<Item = usize>,
         check: impl Fn(Status) -> Result<()>,
     ) -> Result<()> {
-        let deadline = Instant::now() + READY_WITHIN;
+        let (within, deadline) = (self.ready_within, Instant::now() + self.ready_within);
         for node in nodes {
             let Member { name, log, roles, .. } = self.nodes()[node].clone();
             // Sybils are made on demand, so the one that answers has only just started.
@@ -275,7 +273,7 @@ impl Cluster {
                 let log = log.display();
                 ensure!(
                     Instant::now() < deadline,
-                    "{name} is not ready in {READY_WITHIN:?}: {why}; see {log}"
+                    "{name} is not ready in {within:?}: {why}; see {log}"
                 );
                 tokio::time::sleep(POLL).await;
             }
@@ -302,9 +300,25 @@ pub fn interruption() -> Result<impl Future<Output = ()>> {
     })
 }
 
+/// Takes a cluster's folder, and as many open files as the system allows.
+fn lock(dir: &Path) -> Result<(PathBuf, File)> {
+    std::fs::create_dir_all(dir).with_context(|| format!("cannot create {}", dir.display()))?;
+    let dir = dir.canonicalize()?;
+    let lock = File::open(&dir)?;
+    lock.try_lock().map_err(|_| anyhow!("a cluster is already running in {}", dir.display()))?;
+    let limit = getrlimit(Resource::Nofile).maximum;
+    // Some systems refuse an unlimited number. A small cluster needs no more than it has.
+    _ = setrlimit(Resource::Nofile, Rlimit { current: limit, maximum: limit });
+    Ok((dir, lock))
+}
+
 fn layout(dir: &Path) -> Result<Option<Manifest>> {
     let path = dir.join(LAYOUT);
     path.exists().then(|| node::files::read_json(&path)).transpose()
+}
+
+fn healthy(status: Status) -> Result<()> {
+    status.not_ready.map_or(Ok(()), |why| Err(anyhow!(why)))
 }
 
 fn knows(status: Status, stores: usize) -> Result<()> {

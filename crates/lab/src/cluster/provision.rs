@@ -1,9 +1,10 @@
 //! Lays out a new cluster's folder: a charter, and each node's key, credential and config.
 
-use std::net::{Ipv4Addr, SocketAddr};
+use std::net::{IpAddr, Ipv4Addr, SocketAddr};
 use std::path::Path;
 
 use anyhow::Result;
+use base::NetworkId;
 use membership::mint::{self, Mint};
 use node::files::{random, write_json, write_key};
 use node::{Config, Impairment};
@@ -11,6 +12,7 @@ use node::{Config, Impairment};
 use super::manifest::{ADVERSARY, BLOCKED};
 use super::{Manifest, Member, Role, Setting, Shape};
 use crate::plan::Plan;
+use crate::workload::AdversaryKind;
 
 const FOUNDERS: usize = 5;
 /// How many stores each node is told to join through. Any one of them is enough.
@@ -18,60 +20,86 @@ const BOOTSTRAP: usize = 3;
 const CHARTER: &str = "charter.json";
 const DIRECTORY: &str = "directory.json";
 
-pub(super) fn charter(dir: &Path) -> Result<membership::Charter> {
-    node::files::read_json(&dir.join(CHARTER))
+/// Where a node runs. Its API takes the same port as its peers' packets, on loopback.
+pub(crate) struct Site {
+    pub address: SocketAddr,
+    pub listen: IpAddr,
+    pub irc: Option<u16>,
+    /// On this machine, so that it needs a folder.
+    pub here: bool,
+}
+
+impl Site {
+    pub fn loopback(&[port, irc]: &[u16; 2]) -> Self {
+        Self { address: local(port), listen: local(port).ip(), irc: Some(irc), here: true }
+    }
+}
+
+fn local(port: u16) -> SocketAddr {
+    (Ipv4Addr::LOCALHOST, port).into()
+}
+
+pub(crate) fn network_in(dir: &Path) -> Result<NetworkId> {
+    Ok(node::files::read_json::<membership::Charter>(&dir.join(CHARTER))?.network())
 }
 
 pub(super) fn create(
     dir: &Path,
     shape: &Shape,
-    ports: &[[u16; 2]],
+    founding_stores: usize,
+    sites: &[Site],
     settings: &[Setting],
 ) -> Result<Manifest> {
-    let address = |index: usize| SocketAddr::from((Ipv4Addr::LOCALHOST, ports[index][0]));
-    let irc = |index: usize| SocketAddr::from((Ipv4Addr::LOCALHOST, ports[index][1]));
+    let address = |index: usize| sites[index].address;
     let mut mint = Mint::new("local", shape.seed, FOUNDERS);
     let (mut nodes, mut founding) = (Vec::new(), Vec::new());
-    for (index, roles) in shape.roles().enumerate() {
+    for ((index, roles), site) in shape.roles().enumerate().zip(sites) {
+        let (port, irc) = (site.address.port(), site.irc.map(local));
         let name = Plan::node_name(index as u32);
         let home = dir.join(&name);
         let token = hex::encode(random::<24>());
-        let founds = index < shape.founding_stores();
+        let founds = index < founding_stores;
+        // Or a sybil would spend its short life checking the directory.
+        let briefed = founds
+            || (founding_stores == shape.stores
+                && roles == [Role::Adversary(AdversaryKind::Sybil)]);
         // A store joins through those that started before it; other nodes spread over all stores.
-        let known = index.clamp(shape.founding_stores(), shape.stores);
+        let known = index.clamp(founding_stores, shape.stores);
         let bootstrap = (1..=BOOTSTRAP).map(|step| (index + step) % known).filter(|&n| n != index);
         let mut config = Config {
             home: home.clone(),
             charter: Path::new("..").join(CHARTER),
             credential: Some("credential.json".into()),
-            directory: founds.then(|| Path::new("..").join(DIRECTORY)),
-            listen: address(index),
+            directory: briefed.then(|| Path::new("..").join(DIRECTORY)),
+            listen: (site.listen, port).into(),
             address: Some(address(index)),
             bootstrap: bootstrap.map(address).collect(),
             store: roles.contains(&Role::Store).then(<_>::default),
-            irc: Some(gateway::IrcConfig { listen: irc(index), ..<_>::default() }),
+            irc: irc.map(|listen| gateway::IrcConfig { listen, ..<_>::default() }),
             impairment: Some(Impairment { blocked: Some(BLOCKED.into()), ..<_>::default() }),
             ..Config::default()
         };
-        config.api.listen = address(index);
+        config.api.listen = local(port);
         config.api.token = Some(gateway::Token(token.clone()));
-        let config = Setting::apply(settings, config)?;
 
         let identity = mint::identity(shape.seed, "node", index);
         let credential = mint.credential(&identity.id());
-        std::fs::create_dir_all(&home)?;
-        config.save(&home.join("node.toml"))?;
-        write_key(&config.resolve(&config.key), &identity)?;
-        write_json(&home.join("credential.json"), &credential)?;
-        if let [Role::Adversary(kind)] = roles[..] {
-            write_json(&home.join(ADVERSARY), &kind)?;
+        if site.here {
+            config = Setting::apply(settings, config)?;
+            std::fs::create_dir_all(&home)?;
+            config.save(&home.join("node.toml"))?;
+            write_key(&config.resolve(&config.key), &identity)?;
+            write_json(&home.join("credential.json"), &credential)?;
+            if let [Role::Adversary(kind)] = roles[..] {
+                write_json(&home.join(ADVERSARY), &kind)?;
+            }
         }
         nodes.push(Member {
             name,
             id: identity.id(),
             roles,
-            api: format!("http://{}", address(index)),
-            irc: irc(index),
+            api: format!("http://{}", local(port)),
+            irc: irc.unwrap_or(local(0)),
             token,
             pid: 0,
             config: home.join("node.toml"),

@@ -29,9 +29,9 @@ pub fn serve(config: Config) -> Result<()> {
 /// and lasts as long as the connection.
 fn host_sybils(config: Config) -> Result<()> {
     let front = config.api.listen;
-    let any_port = SocketAddr::from((Ipv4Addr::LOCALHOST, 0));
-    let mut config =
-        Config { credential: None, listen: any_port, address: None, irc: None, ..config };
+    let (listen, any_port) =
+        ((config.listen.ip(), 0).into(), SocketAddr::from((Ipv4Addr::LOCALHOST, 0)));
+    let mut config = Config { credential: None, listen, address: None, irc: None, ..config };
     (config.api.listen, config.api.threads) = (any_port, NonZero::<usize>::MIN);
     let template = Launch { keep_state: false, ..Launch::load(config)? };
 

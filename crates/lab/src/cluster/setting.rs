@@ -6,6 +6,8 @@ use anyhow::{Context, Result, anyhow};
 use node::Config;
 use toml::{Table, Value};
 
+use crate::workload::Network;
+
 #[derive(Clone, Debug)]
 pub struct Setting {
     key: String,
@@ -26,6 +28,12 @@ impl FromStr for Setting {
 impl Setting {
     pub fn new(key: &str, value: impl Into<Value>) -> Self {
         Self { key: key.to_owned(), value: value.into() }
+    }
+
+    /// The settings that a workload's `[network]` table asks for.
+    pub fn of(network: &Network) -> Vec<Self> {
+        let &Network { cells, rtt_ms, jitter_ms, loss_percent, .. } = network;
+        Self::network(cells, Some(rtt_ms), Some(jitter_ms), Some(loss_percent))
     }
 
     /// The settings for a forced grid and a bad network, where they are given.

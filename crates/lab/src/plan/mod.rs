@@ -108,6 +108,16 @@ impl Plan {
         Ok(Self { workload, outages, gangs, by_activity, activity, subscribers, subscriber_starts })
     }
 
+    /// Drops the subscriptions of every other node.
+    pub fn keep_subscribers(&mut self, keep: impl Fn(u32) -> bool) {
+        let (mut kept, mut starts) = (Vec::new(), vec![0]);
+        for topic in 0..self.workload.traffic.topics {
+            kept.extend(self.subscribers(topic).iter().filter(|&&node| keep(node)));
+            starts.push(kept.len());
+        }
+        (self.subscribers, self.subscriber_starts) = (kept, starts);
+    }
+
     pub fn is_honest(&self, node: u32) -> bool {
         node < self.workload.network.nodes
     }

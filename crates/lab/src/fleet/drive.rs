@@ -1,0 +1,135 @@
+//! One machine's share of a run: its users' requests, and its nodes' costs.
+
+use std::collections::BTreeMap;
+use std::path::Path;
+use std::sync::Arc;
+use std::time::{Duration, Instant, SystemTime};
+
+use anyhow::{Context, Result, ensure};
+use client::Endpoint;
+
+use super::{Hosts, Part, READY_AFTER};
+use crate::bench::driver::{Driver, Target};
+use crate::bench::link::Link;
+use crate::bench::observer::Observer;
+use crate::bench::readback::read_back;
+use crate::bench::usage::Usage;
+use crate::checker::{Ledgers, Violation};
+use crate::cluster::{Manifest, Member, Role, network_in};
+use crate::plan::{Lane, Plan};
+use crate::workload::{AdversaryKind, Workload};
+
+/// The nodes' counters are first read this long before the traffic.
+const LEAD: Duration = Duration::from_secs(1);
+/// On each machine, since all of them read back at once.
+const READERS: usize = 1;
+
+/// Drives the nodes that run in `dir`, with traffic from `start` on. Subscribes in the time before.
+pub async fn drive(
+    dir: &Path,
+    workload: Workload,
+    hosts: &Hosts,
+    start: SystemTime,
+) -> Result<Part> {
+    let members = Manifest::load(dir)?.nodes;
+    let mut plan = Plan::new(workload)?;
+    plan.keep_subscribers(|node| hosts.runs(node as usize));
+    let own: Vec<usize> = hosts.own(plan.workload.network.nodes as usize).collect();
+    let pids: Vec<_> = own.iter().map(|&node| (node, members[node].pid)).collect();
+    let observer = Observer::new(&members, Ledgers::new(network_in(dir)?));
+
+    // Each run has topics of its own, so that one network can serve many.
+    let run = start.duration_since(SystemTime::UNIX_EPOCH)?.as_secs();
+    let name = |topic| format!("{}-{run}", Plan::topic_name(topic));
+    let wait = start.duration_since(SystemTime::now()).ok().context("the start has passed")?;
+    let (start, duration) = (Instant::now() + wait, plan.workload.duration());
+    let target = Arc::new(Target {
+        endpoints: endpoints(&plan, &members, hosts)?,
+        topic_names: (0..plan.workload.traffic.topics).map(name).collect(),
+        stores: Arc::new(members.iter().filter(|m| m.is_store()).map(|m| m.id).collect()),
+        start: start.into(),
+        plan: Arc::new(plan),
+    });
+    let driver = Driver::new(target.clone(), Lane::ALL);
+    let schedule = driver.rehearse();
+    driver.clone().connect().await;
+
+    tokio::time::sleep_until((start - LEAD).into()).await;
+    let late: usize = driver.state().links.iter().map(Link::unsubscribed).sum();
+    observer.meter(&pids).await;
+    observer.zero();
+    let relays: Vec<_> = pids.iter().filter(|(node, _)| !members[*node].is_store()).collect();
+    let relay_cpu_s = || relays.iter().filter_map(|it| Some(Usage::of(it.1)?.cpu_s)).sum::<f64>();
+    let relay_cpu_before = relay_cpu_s();
+    let measure = async {
+        target.wait_until(duration).await;
+        let relay_cpu_s = relay_cpu_s() - relay_cpu_before;
+        observer.meter(&pids).await;
+        relay_cpu_s
+    };
+    let (_, relay_cpu_s) = tokio::join!(driver.clone().offer_these(schedule.into_iter()), measure);
+
+    let mut peaks = peaks(own.iter().map(|&node| &members[node])).await;
+    driver.clone().await_deliveries().await;
+    let failures = observer.audit(own.clone()).await;
+    let read_back = read_back(driver.clone(), own, READERS).await;
+
+    let state = &mut *driver.state();
+    let mut tally = state.checker.tally();
+    tally.violations.merge(observer.violations());
+    failures.into_iter().for_each(|why| tally.violations.add(Violation::NodeFailed, || why));
+    peaks.insert("ready_after_s".into(), node::files::read_json(&dir.join(READY_AFTER))?);
+    peaks.extend(state.lag.percentile_ms(99.0).map(|ms| ("generator_lag_p99_ms".into(), ms)));
+    let sums = [
+        ("machines", 1.0),
+        ("messages_read_back", read_back as f64),
+        ("relay_cpu_s", relay_cpu_s),
+        ("subscriptions_late", late as f64),
+    ];
+    Ok(Part {
+        machine: hosts.index,
+        machines: hosts.len(),
+        run,
+        tally,
+        costs: observer.costs(),
+        counters: observer.counters(),
+        sums: sums.into_iter().map(|(name, figure)| (name.to_owned(), figure)).collect(),
+        peaks,
+    })
+}
+
+/// The API of each node of the plan that runs here.
+fn endpoints(plan: &Plan, members: &[Member], hosts: &Hosts) -> Result<Vec<Option<Endpoint>>> {
+    let nodes = plan.workload.network.nodes as usize;
+    let honest = members.iter().filter(|member| member.is_honest()).count();
+    ensure!(honest == nodes, "the workload has {nodes} nodes, and the network {honest}");
+    let endpoint = |at: usize| hosts.runs(at).then(|| members[at].endpoint());
+    let mut endpoints: Vec<_> = (0..nodes).map(endpoint).collect();
+    let mut next = nodes;
+    for gang in &plan.gangs {
+        let count = if gang.kind == AdversaryKind::Sybil { hosts.len() } else { gang.nodes.len() };
+        let is_one = |member: &Member| member.roles == [Role::Adversary(gang.kind)];
+        ensure!(
+            members.get(next..next + count).is_some_and(|all| all.iter().all(is_one)),
+            "the network was started with other adversaries"
+        );
+        endpoints.extend((next..next + count).cycle().take(gang.nodes.len()).map(endpoint));
+        next += count;
+    }
+    Ok(endpoints)
+}
+
+/// The most links and memory that a relay and a store have.
+async fn peaks(members: impl Iterator<Item = &Member>) -> BTreeMap<String, f64> {
+    let mut peaks = BTreeMap::<String, f64>::new();
+    for member in members {
+        let role = if member.is_store() { "store" } else { "relay" };
+        let links = member.endpoint().status().await.map_or(0, |status| status.links);
+        let megabytes = Usage::of(member.pid).map_or(0.0, |usage| usage.peak_rss_mb);
+        for (what, figure) in [("links", links as f64), ("mb", megabytes)] {
+            let peak = peaks.entry(format!("most_{what}_on_a_{role}")).or_default();
+            *peak = peak.max(figure);
+        }
+    }
+    peaks
+}

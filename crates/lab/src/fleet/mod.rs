@@ -1,0 +1,57 @@
+//! One network over many machines, which need no channel between them but the network itself.
+//!
+//! Every machine derives all keys and the whole schedule from the workload's seed. It runs its own
+//! share of the nodes, makes their users' requests from an agreed moment, and reports its [`Part`].
+
+mod drive;
+mod hosts;
+mod part;
+
+use std::path::Path;
+use std::time::{Duration, Instant, SystemTime};
+
+use anyhow::{Result, ensure};
+
+use crate::cluster::{Cluster, Setting, Shape};
+use crate::workload::{Adversary, AdversaryKind, Workload};
+pub use drive::drive;
+pub use hosts::Hosts;
+pub use part::{Part, merge};
+
+/// In a machine's folder: the seconds that its nodes took to become ready.
+const READY_AFTER: &str = "ready-after.json";
+
+/// Lays out this machine's share of the workload's network in `dir`, or takes over the stopped one
+/// that is there. Starts nothing.
+pub fn open(
+    binary: &Path,
+    dir: &Path,
+    workload: &Workload,
+    hosts: &Hosts,
+    settings: &[Setting],
+) -> Result<Cluster> {
+    ensure!(workload.faults.is_empty(), "a fleet plays no faults; break its machines instead");
+    // Each machine makes its own sybils, in one process.
+    let processes = |&Adversary { kind, count, .. }: &Adversary| {
+        vec![kind; if kind == AdversaryKind::Sybil { hosts.len() } else { count as usize }]
+    };
+    let shape = Shape {
+        nodes: workload.network.nodes as usize,
+        stores: workload.network.stores as usize,
+        adversaries: workload.adversaries.iter().flat_map(processes).collect(),
+        seed: workload.seed,
+    };
+    let sites = hosts.sites(shape.nodes + shape.adversaries.len())?;
+    let settings = [&Setting::of(&workload.network), settings].concat();
+    Cluster::open_share(binary, dir, &shape, &sites, &settings)
+}
+
+/// Starts all of this machine's nodes at once, at `at`. Returns how long they took to be ready.
+pub async fn start(cluster: &mut Cluster, hosts: &Hosts, at: SystemTime) -> Result<Duration> {
+    tokio::time::sleep(at.duration_since(SystemTime::now()).unwrap_or_default()).await;
+    let began = Instant::now();
+    cluster.start_share(hosts.own(cluster.nodes().len())).await?;
+    let took = began.elapsed();
+    node::files::write_json(&cluster.dir().join(READY_AFTER), &took.as_secs_f64())?;
+    Ok(took)
+}

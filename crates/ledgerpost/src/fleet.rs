@@ -1,0 +1,92 @@
+//! `ledgerpost fleet`.
+
+use std::path::PathBuf;
+use std::time::{Duration, SystemTime};
+
+use anyhow::{Result, ensure};
+use lab::cluster::Setting;
+use lab::fleet::{self, Hosts};
+use lab::workload::Workload;
+
+#[derive(clap::Subcommand)]
+pub enum Command {
+    /// Runs this machine's share of the nodes in the foreground. Resumes the folder's, if any.
+    Up {
+        #[command(flatten)]
+        share: Share,
+        /// When the nodes start, in seconds since 1970 [default: now]
+        #[arg(long, value_name = "T", default_value_t = 0, hide_default_value = true)]
+        at: u32,
+        /// Overrides a key of every node's config, as in `--set ledger.gift=0`.
+        #[arg(long = "set", value_name = "KEY=VALUE")]
+        settings: Vec<Setting>,
+    },
+    /// Makes this machine's share of the traffic, checks the answers, and prints its part.
+    Drive {
+        #[command(flatten)]
+        share: Share,
+        /// When the traffic starts, in seconds since 1970. Subscribing needs the time before it.
+        #[arg(long, value_name = "T")]
+        at: u32,
+    },
+    /// Makes one report of the machines' parts.
+    Merge {
+        #[arg(value_name = "WORKLOAD.toml")]
+        workload: PathBuf,
+        #[arg(required = true, value_name = "PART.json")]
+        parts: Vec<PathBuf>,
+        /// Prints one JSON object instead of the table.
+        #[arg(long)]
+        json: bool,
+    },
+}
+
+#[derive(clap::Args)]
+pub struct Share {
+    #[arg(value_name = "WORKLOAD.toml")]
+    workload: PathBuf,
+    /// A line of HOST or HOST:PORT for each machine, the same on all of them.
+    #[arg(long, value_name = "FILE")]
+    hosts: PathBuf,
+    /// This machine's line, counted from 0.
+    #[arg(long, value_name = "I")]
+    index: usize,
+    /// The folder of this machine's keys, configs, data and logs.
+    #[arg(long, value_name = "D", default_value = "ledgerpost-fleet")]
+    dir: PathBuf,
+}
+
+impl Share {
+    fn load(&self) -> Result<(Workload, Hosts)> {
+        Ok((Workload::load(&self.workload)?, Hosts::load(&self.hosts, self.index)?))
+    }
+}
+
+pub fn run(command: Command) -> Result<()> {
+    let moment = |at: u32| SystemTime::UNIX_EPOCH + Duration::from_secs(at.into());
+    match command {
+        Command::Up { share, at, settings } => {
+            let ((workload, hosts), binary) = (share.load()?, std::env::current_exe()?);
+            let cluster = fleet::open(&binary, &share.dir, &workload, &hosts, &settings)?;
+            crate::cluster::supervise_with(cluster, async |cluster| {
+                let took = fleet::start(cluster, &hosts, moment(at)).await?;
+                println!("ready after {took:.1?}");
+                Ok(true)
+            })
+        }
+        Command::Drive { share, at } => {
+            let (workload, hosts) = share.load()?;
+            let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+            let part = runtime.block_on(fleet::drive(&share.dir, workload, &hosts, moment(at)))?;
+            println!("{}", serde_json::to_string(&part)?);
+            Ok(())
+        }
+        Command::Merge { workload, parts, json } => {
+            let parts = parts.iter().map(|path| node::files::read_json(path));
+            let report = fleet::merge(&Workload::load(&workload)?, parts.collect::<Result<_>>()?)?;
+            println!("{}", report.render(json));
+            ensure!(report.violations.is_empty(), "the run broke a promise; see its violations");
+            Ok(())
+        }
+    }
+}
