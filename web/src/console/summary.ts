@@ -30,7 +30,11 @@ export function totals(node: string, peers: Peer[]): Element {
     "totals",
     work("We gave", sumWork(links.map((link) => link.gave))),
     work("We took", sumWork(links.map((link) => link.took))),
-    tile("We forgave", sum(links.map((link) => link.forgave)), `${brief(wasForgiven)} forgiven us`),
+    tile(
+      "We forgave",
+      sum(links.map((link) => link.forgave)),
+      `We were forgiven ${brief(wasForgiven)}`,
+    ),
     tile("Owed to us", owed(1), `We owe ${brief(owed(-1))}`),
   );
 }
