@@ -1,6 +1,7 @@
 //! What every other crate shares: ids, time, keys, sealed records and the byte encoding.
 
 pub mod codec;
+mod hash;
 mod ids;
 mod keys;
 mod record;
@@ -8,6 +9,7 @@ mod refusal;
 mod ring;
 mod time;
 
+pub use hash::short_hash;
 pub use ids::{MessageId, NetworkId, NodeId, OperatorId, Signature, TopicId};
 pub use keys::Identity;
 pub use record::{Draft, Key, Message, Record, RecordError, Topic};

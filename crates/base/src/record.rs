@@ -15,7 +15,7 @@ use aws_lc_rs::aead::{AES_256_GCM_SIV, Aad, LessSafeKey, Nonce, UnboundKey};
 use bytes::Bytes;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
-use crate::{MessageId, NodeId, Stamp, TopicId};
+use crate::{MessageId, NodeId, Stamp, TopicId, short_hash};
 
 pub const MAX_TOPIC: usize = 255;
 pub const MAX_SENDER: usize = 64;
@@ -227,10 +227,6 @@ fn field<const N: usize>(bytes: &[u8], at: usize) -> [u8; N] {
 
 fn nonce(header: &[u8]) -> Nonce {
     Nonce::assume_unique_for_key(field(header, SENT_AT))
-}
-
-fn short_hash(bytes: &[u8]) -> [u8; 16] {
-    field(blake3::hash(bytes).as_bytes(), 0)
 }
 
 #[cfg(test)]

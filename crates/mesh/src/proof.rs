@@ -1,6 +1,6 @@
 //! Hash-lock proofs: a keeper shows that it did the work, and any relay can check with one hash.
 
-use base::{Identity, Key, Map, NodeId, codec};
+use base::{Identity, Key, Map, NodeId, codec, short_hash};
 use serde::{Deserialize, Serialize};
 
 use crate::frame::{Attempt, Reading, Seal, ShortId, Work};
@@ -26,7 +26,7 @@ impl Subject {
     pub fn of(work: &Work) -> Self {
         let (kind, hash) = match work {
             Work::Store(record) => (0, record.id().0),
-            Work::Read(read) => (1, short(blake3::hash(&codec::encode(read)))),
+            Work::Read(read) => (1, short_hash(&codec::encode(read))),
         };
         let mut bytes = [kind; 17];
         bytes[1..].copy_from_slice(&hash);
@@ -39,26 +39,27 @@ impl Subject {
 pub struct SharedKey(pub [u8; 32]);
 
 impl SharedKey {
+    /// The input has one length and the hash is cut short, so a key in front makes a MAC. With half
+    /// the key, it all fits one block.
     pub fn proof(&self, subject: Subject, keeper: ShortId, attempt: Attempt) -> Proof {
-        let mut bytes = [0; 33];
-        bytes[..17].copy_from_slice(&subject.0);
-        bytes[17..25].copy_from_slice(&keeper.0);
-        bytes[25..29].copy_from_slice(&attempt.view.0.to_be_bytes());
-        bytes[29..].copy_from_slice(&attempt.nonce);
-        Proof(short(blake3::keyed_hash(&self.0, &bytes)))
+        let mut bytes = [0; 49];
+        bytes[..16].copy_from_slice(&self.0[..16]);
+        bytes[16..33].copy_from_slice(&subject.0);
+        bytes[33..41].copy_from_slice(&keeper.0);
+        bytes[41..45].copy_from_slice(&attempt.view.0.to_be_bytes());
+        bytes[45..].copy_from_slice(&attempt.nonce);
+        Proof(short_hash(&bytes))
     }
 
-    /// The leading 2 keeps this apart from proofs, whose subjects start with 0 or 1.
     fn mac(&self, lock: Lock, body: &[u8]) -> [u8; 16] {
-        short(
-            blake3::Hasher::new_keyed(&self.0).update(&[2]).update(&lock.0).update(body).finalize(),
-        )
+        let hash = blake3::Hasher::new_keyed(&self.0).update(&lock.0).update(body).finalize();
+        *hash.as_bytes().first_chunk().expect("a hash has 32 bytes")
     }
 }
 
 impl Proof {
     pub fn lock(&self) -> Lock {
-        Lock(short(blake3::hash(&self.0)))
+        Lock(short_hash(&self.0))
     }
 }
 
@@ -99,15 +100,11 @@ impl Reading {
 /// Stands for a page's keys, so that keepers can agree on a page without sending it.
 pub fn digest(keys: impl Iterator<Item = Key>) -> [u8; 16] {
     let ids: Vec<u8> = keys.flat_map(|key| key.id.0).collect();
-    short(blake3::hash(&ids))
+    short_hash(&ids)
 }
 
 fn signed(lock: Lock, body: &[u8]) -> Vec<u8> {
     [b"ledgerpost 1 reading", &lock.0[..], blake3::hash(body).as_bytes()].concat()
-}
-
-fn short(hash: blake3::Hash) -> [u8; 16] {
-    *hash.as_bytes().first_chunk().expect("a hash has 32 bytes")
 }
 
 /// Recently used shared keys, since deriving one costs as much as a hundred proofs.
