@@ -146,7 +146,7 @@ impl Core {
 
     pub(crate) fn ask(&mut self, id: LinkId, order: Order, legs: &[Leg], path: Path) {
         let now = self.now.instant;
-        let Some(link) = self.links.open.get_mut(&id).filter(|link| !link.asks.is_full()) else {
+        let Some(link) = self.links.open.get_mut(&id).filter(|link| !link.is_full()) else {
             return self.fail(order.owner, id, slots_of(legs), Refusal::Overloaded);
         };
         let peer = ShortId::from(&link.peer);
@@ -155,12 +155,14 @@ impl Core {
             lock: leg.lock,
         };
         link.score.waiting_since.get_or_insert(now);
+        let tariff = Tariff::new(order.work, path.paid());
+        link.asked += tariff.weight();
         let number = link.asks.push(Ask {
             owner: order.owner,
             legs: legs.iter().copied().collect(),
             open: (1 << legs.len()) - 1,
             proven: false,
-            tariff: Tariff::new(order.work, path.paid()),
+            tariff,
             sent: now,
         });
         let (targets, work) = (legs.iter().map(target).collect(), order.work.clone());
@@ -194,6 +196,7 @@ impl Core {
         let first = !ask.proven;
         ask.proven |= valid;
         if ask.open == 0 {
+            link.asked -= tariff.weight();
             link.asks.remove(number);
         }
         if !valid {
@@ -220,6 +223,7 @@ impl Core {
             if !ask.proven && (ask.legs.len() > 1 || !blames_keeper(reason)) {
                 link.score.failed();
             }
+            link.asked -= ask.tariff.weight();
             link.asks.remove(number);
         }
         self.fail(owner, id, slots, reason);
@@ -237,6 +241,7 @@ impl Core {
             && let Some(ask) = link.asks.pop_if(|ask| now - ask.sent > ASK_LIFE)
         {
             link.score.failed();
+            link.asked -= ask.tariff.weight();
             self.abandon(id, ask);
         }
     }

@@ -18,6 +18,9 @@ use crate::window::Window;
 
 /// Stands for this node itself, where it feeds its own subscriptions. Nothing on it is billed.
 pub const LOCAL: LinkId = LinkId(0);
+/// The most request bytes that a link has unanswered. More would only wait in its queue, in front
+/// of our answers to the peer, until all were too late.
+const MAX_ASKED: usize = 8 << 20;
 
 /// A link whose peer has not said hello yet.
 pub struct Greeting {
@@ -54,6 +57,8 @@ pub struct Link {
     pub score: Score,
     /// Our requests to the peer.
     pub asks: Window<Ask>,
+    /// Their weight.
+    pub asked: usize,
     /// The peer's requests to us.
     pub jobs: Window<Job>,
     /// Our deliveries to the peer that await its receipt.
@@ -87,6 +92,7 @@ impl Link {
             revision_heard: 0,
             score: Score::default(),
             asks: Window::default(),
+            asked: 0,
             jobs: Window::default(),
             unconfirmed: Window::default(),
             receipts: Vec::new(),
@@ -106,6 +112,11 @@ impl Link {
             && self.jobs.is_empty()
             && self.unconfirmed.is_empty()
             && self.receipts.is_empty())
+    }
+
+    /// Whether further requests must go elsewhere, or be refused.
+    pub fn is_full(&self) -> bool {
+        self.asked >= MAX_ASKED || self.asks.is_full()
     }
 
     pub fn shrink(&mut self) {

@@ -65,11 +65,13 @@ impl Pace {
 }
 
 impl Core {
-    /// Whether `keeper` has failed lately, seems frozen, or has lost our trust.
+    /// Whether `keeper` has failed lately, seems frozen, has all it can take, or has lost our trust.
     pub(crate) fn doubts(&self, keeper: &NodeId) -> bool {
         self.pace.doubted.contains_key(keeper)
             || self.links.to(keeper).is_some_and(|(_, link)| {
-                link.score.is_silent(self.now.instant) || !self.ledger.trusted(link.account)
+                link.is_full()
+                    || link.score.is_silent(self.now.instant)
+                    || !self.ledger.trusted(link.account)
             })
     }
 

@@ -19,6 +19,8 @@ use crate::proof::Subject;
 /// Proofs count together only if asked for this recently. A store that restarts waits as long
 /// before it catches up, so a copy that it lost with its disk is never one of three.
 pub const PROOF_LIFE: Duration = Duration::from_secs(3);
+/// Bounds the retries of a node whose keepers cannot be reached.
+const MAX_ERRANDS: usize = 1 << 16;
 
 /// How many of a group of `keepers` must answer a read, so that it meets every write.
 pub fn read_quorum(keepers: usize) -> usize {
@@ -27,12 +29,20 @@ pub fn read_quorum(keepers: usize) -> usize {
 
 impl Core {
     pub(crate) fn start(&mut self, mut errand: Errand) {
-        if self.errands.is_full() {
+        self.follow_view(&mut errand);
+        if !self.has_room_for(&errand) {
             return self.conclude(errand, Err(Refusal::Overloaded));
         }
         errand.started = self.now.instant;
         let number = self.errands.push(Box::new(errand));
         self.attempt(number);
+    }
+
+    /// Copies that cannot make a quorum are wasted, so a full link refuses before any is sent.
+    fn has_room_for(&self, errand: &Errand) -> bool {
+        let open = |it: &Asked| self.links.to(&it.id).is_none_or(|(_, link)| !link.is_full());
+        let enough = errand.keepers.iter().filter(|it| open(it)).take(errand.need).count();
+        self.errands.len() < MAX_ERRANDS && !self.errands.is_full() && enough == errand.need
     }
 
     /// Asks as many more keepers as the errand lacks, and sets its timer.

@@ -69,6 +69,7 @@ impl Core {
             if f32::from(needed) < least
                 && needed <= relays
                 && link.is_ready()
+                && !link.is_full()
                 && !avoid.contains(&id)
             {
                 let cost = f32::from(needed) + self.penalty(link) + NOISE * self.rng.f32();

@@ -6,6 +6,8 @@ use crate::frame::{MAX_ANSWER, Question, ShortId, Work};
 
 /// The most that the keys of late messages add to an answer.
 const LATE_BYTES: usize = 4 << 10;
+/// About the length of a request without a record.
+const REQUEST_BYTES: usize = 128;
 
 #[derive(Clone, Copy, Debug)]
 pub struct Tariff {
@@ -39,6 +41,14 @@ impl Tariff {
 
     pub fn is_read(&self) -> bool {
         matches!(self.kind, Kind::Read { .. })
+    }
+
+    /// About what the request takes in its link's queue.
+    pub fn weight(&self) -> usize {
+        match self.kind {
+            Kind::Store { bytes } => REQUEST_BYTES + bytes as usize,
+            Kind::Read { .. } => REQUEST_BYTES,
+        }
     }
 
     /// The price of one keeper's proof, with an answer of `body` bytes. A record crosses each

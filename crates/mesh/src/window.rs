@@ -7,18 +7,23 @@ const MAX_WIDTH: usize = 1 << 20;
 
 pub struct Window<T> {
     first: u64,
+    len: usize,
     entries: VecDeque<Option<T>>,
 }
 
 impl<T> Default for Window<T> {
     fn default() -> Self {
-        Self { first: 0, entries: VecDeque::new() }
+        Self { first: 0, len: 0, entries: VecDeque::new() }
     }
 }
 
 impl<T> Window<T> {
     pub fn is_empty(&self) -> bool {
         self.entries.is_empty()
+    }
+
+    pub fn len(&self) -> usize {
+        self.len
     }
 
     /// The spread of numbers from the oldest entry to the newest.
@@ -33,6 +38,7 @@ impl<T> Window<T> {
 
     /// Adds an entry and returns its number, which is never used again.
     pub fn push(&mut self, entry: T) -> u64 {
+        self.len += 1;
         self.entries.push_back(Some(entry));
         self.first + self.entries.len() as u64 - 1
     }
@@ -43,6 +49,7 @@ impl<T> Window<T> {
 
     pub fn remove(&mut self, number: u64) -> Option<T> {
         let entry = self.slot(number)?.take();
+        self.len -= usize::from(entry.is_some());
         while self.entries.pop_front_if(|entry| entry.is_none()).is_some() {
             self.first += 1;
         }
@@ -99,6 +106,7 @@ mod tests {
                 let number = (next + 1).saturating_sub(rng.u64(..12));
                 assert_eq!(window.remove(number), model.remove(&number));
             }
+            assert_eq!(window.len(), model.len());
             assert_eq!(window.oldest(), model.first_key_value().map(|(&n, value)| (n, value)));
         }
     }
