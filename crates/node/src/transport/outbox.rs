@@ -21,6 +21,8 @@ pub struct Outbox {
     /// Batches that QUIC has not taken yet, in the order of [`URGENCIES`], and when each began.
     queues: [VecDeque<(Vec<u8>, Instant)>; 3],
     queued: usize,
+    /// The length of the last batch, which the next is likely to match.
+    usual: usize,
     /// A batch that the peer's flow control stopped part of the way.
     writing: Option<(StreamId, Bytes)>,
     /// The length of each batch that QUIC has taken and the peer has not acknowledged.
@@ -47,14 +49,15 @@ impl Outbox {
         let class = URGENCIES.iter().position(|&each| each == urgency).expect("all are listed");
         let queue = &mut self.queues[class];
         if queue.back().is_none_or(|(batch, _)| batch.len() >= limit) {
-            queue.push_back((Vec::with_capacity(512), now));
+            queue.push_back((Vec::with_capacity(self.usual.min(limit) + 512), now));
         }
         let (batch, _) = queue.back_mut().expect("one was just added");
         let start = batch.len();
         encode(batch);
         let length = batch.len() - start;
         if start > 0 && batch.len() > limit {
-            let frame = batch.split_off(start);
+            let mut frame = Vec::with_capacity(limit + length);
+            frame.extend(batch.drain(start..));
             queue.push_back((frame, now));
         }
         self.queued += length;
@@ -83,6 +86,7 @@ impl Outbox {
         let priority = i32::from(small_and_urgent) - class as i32;
         quic.send_stream(stream).set_priority(priority).map_err(|_| WriteError::ClosedStream)?;
         self.queued -= bytes;
+        self.usual = bytes;
         self.unacked.insert(stream, bytes);
         self.unacked_bytes += bytes;
         self.writing = Some((stream, batch.into()));
