@@ -27,6 +27,16 @@ pub struct Workload {
     pub adversaries: Vec<Adversary>,
     #[serde(default, rename = "fault")]
     pub faults: Vec<Fault>,
+    #[serde(default)]
+    pub churn: Churn,
+}
+
+/// Stores that join and leave the directory, evenly over the traffic. For the simulator alone.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Churn {
+    pub joins: u32,
+    pub leaves: u32,
 }
 
 #[derive(Clone, Debug, Deserialize)]
@@ -183,6 +193,8 @@ impl Workload {
             within("fault.at_s", fault.at_s, 0.0, self.duration_s)?;
             within("fault.for_s", fault.for_s, 0.0, MAX_SECONDS)?;
         }
+        within("churn.joins", self.churn.joins, 0, self.network.stores)?;
+        within("churn.leaves", self.churn.leaves, 0, self.network.stores - COPIES as u32)?;
         ensure!(
             self.peak_rate() * self.duration_s <= MAX_OPERATIONS,
             "the run has over {MAX_OPERATIONS} operations; lower the rates or duration_s"

@@ -10,7 +10,7 @@ use crate::exchange::Exchange;
 use crate::gift::Claim;
 use crate::limits::{Limits, Recent};
 use crate::overload::Flow;
-use crate::{AccountId, Admission, Checkpoint, Config, Standing};
+use crate::{AccountId, Admission, Checkpoint, Config, Standing, Tally};
 
 const FORMAT: u8 = 1;
 const MAX_GROWTH: u64 = 1 << 40;
@@ -93,6 +93,17 @@ impl Account {
 
     pub fn is_stranger(&self) -> bool {
         self.admission == Admission::Stranger
+    }
+
+    /// Whether it is a stranger's and says nothing, as after a visit.
+    pub fn is_blank(&self) -> bool {
+        let State { book, check, starter, throttled_total, refused_total, .. } = &self.state;
+        self.is_stranger()
+            && self.trusted()
+            && !(self.on_disk || self.exchange.has_checkpoint())
+            && check.is_untested()
+            && (book.ours, book.net()) == (Tally::default(), 0)
+            && starter + throttled_total + refused_total == 0
     }
 
     pub fn trusted(&self) -> bool {

@@ -86,6 +86,10 @@ impl Check {
         self.convicted
     }
 
+    pub fn is_untested(&self) -> bool {
+        self.score == UNTESTED && self.round.is_none() && !(self.served || self.failed_last)
+    }
+
     pub fn failed_audit(&self) -> bool {
         self.audit_penalty > 0
     }

@@ -79,7 +79,7 @@ pub(crate) struct Exchange {
     peer: NodeId,
     lower: bool,
     /// The newest checkpoint on disk. No other is ever shown, so no crash takes one back.
-    durable: Option<Checkpoint>,
+    durable: Option<Box<Checkpoint>>,
     unsynced: Option<Box<Checkpoint>>,
     /// The peer's totals in the checkpoint that it showed, which ours may not cover.
     shown: Tally,
@@ -92,11 +92,12 @@ pub(crate) struct Exchange {
 impl Exchange {
     pub fn new(own: NodeId, peer: NodeId, durable: Option<Checkpoint>) -> Self {
         let (lower, shown, phase) = (own < peer, Tally::default(), Phase::Idle);
+        let durable = durable.map(Box::new);
         Self { peer, lower, durable, unsynced: None, shown, phase, offer: None, wanted: false }
     }
 
     pub fn durable(&self) -> Option<Checkpoint> {
-        self.durable
+        self.durable.as_deref().copied()
     }
 
     pub fn has_checkpoint(&self) -> bool {
@@ -104,7 +105,7 @@ impl Exchange {
     }
 
     pub fn newest(&self) -> Option<Checkpoint> {
-        self.unsynced.as_deref().copied().or(self.durable)
+        self.unsynced.as_deref().copied().or(self.durable())
     }
 
     /// Our tally and the peer's, in that order.
@@ -220,15 +221,14 @@ impl Exchange {
 
     /// The account's last save is on disk. Returns the signature that waited for it.
     pub fn on_synced(&mut self) -> Option<Note> {
-        self.durable = self.newest();
-        self.unsynced = None;
+        self.durable = self.unsynced.take().or(self.durable.take());
         let (phase, note) = match mem::take(&mut self.phase) {
             Phase::SavingProposal(proposal) => {
                 let Proposal { totals, signature } = *proposal;
                 (Phase::Proposed(proposal), Some(Note::Propose { totals, signature }))
             }
             Phase::SavingCheckpoint => {
-                (Phase::Idle, self.durable.map(|it| Note::Accept { signature: it.signatures[1] }))
+                (Phase::Idle, self.durable().map(|it| Note::Accept { signature: it.signatures[1] }))
             }
             phase => (phase, None),
         };

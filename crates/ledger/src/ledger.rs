@@ -126,7 +126,8 @@ impl Ledger {
         if unsaved {
             self.save_standing(id);
         }
-        if let Some(surplus) = self.accounts.surplus(stranger) {
+        let blank = Some(id).filter(|&id| self.accounts[id].is_blank());
+        if let Some(surplus) = blank.or_else(|| self.accounts.surplus(stranger)) {
             let forgotten = self.accounts.remove(surplus);
             if forgotten.on_disk {
                 self.write(forgotten.peer, None);

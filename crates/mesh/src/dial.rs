@@ -21,6 +21,8 @@ const REMEMBERED: Duration = Duration::from_secs(24 * 3600);
 const DIALING: Duration = Duration::from_secs(4);
 const SEEK_PAUSE: Duration = Duration::from_millis(600);
 const MAX_SEEK_PAUSE: Duration = Duration::from_secs(60);
+/// Introductions kept for a cell where we lack nobody.
+const SPARE_CONTACTS: usize = 2;
 /// Gathers the changes of one burst into one round of dialing.
 const SOON: Duration = Duration::from_millis(20);
 
@@ -56,6 +58,7 @@ impl Core {
         let now = self.now.instant;
         self.dials.round = None;
         self.dials.next.retain(|_, next| *next > now);
+        self.dials.next.shrink_to_fit();
         self.overlay.former.retain(|_, (_, lost)| now - *lost < REMEMBERED);
 
         let directory = self.gossip.directory().clone();
@@ -75,10 +78,10 @@ impl Core {
         }
 
         // A node that was given a directory tries that first, and so spares the address that all share.
-        let alone = !self.links.open.values().any(Link::is_ready);
+        let alone = !self.links.all().any(Link::is_ready);
         if directory.len() < COPIES || (alone && now - self.started > DIALING) {
             for address in self.dials.bootstrap.clone() {
-                if !self.links.open.values().any(|link| link.reached_at == address) {
+                if !self.links.all().any(|link| link.reached_at == address) {
                     self.dial(None, address, DIALING);
                 }
             }
@@ -89,6 +92,11 @@ impl Core {
     fn seek_cells(&mut self) {
         let (now, lacking) = (self.now.instant, self.lacking_cells());
         self.dials.seeking.retain(|cell, _| lacking.contains(cell));
+        self.dials.seeking.shrink_to_fit();
+        for (_, contacts) in self.overlay.lines.iter_mut().filter(|it| !lacking.contains(it.0)) {
+            contacts.truncate(SPARE_CONTACTS);
+            contacts.shrink_to_fit();
+        }
         for cell in lacking {
             let (tries, next) = self.dials.seeking.entry(cell).or_default();
             if *next <= now {

@@ -126,5 +126,6 @@ impl Core {
         let ids: Vec<_> =
             self.links.greeting.iter().filter(|(_, it)| late(it)).map(|(&id, _)| id).collect();
         ids.into_iter().for_each(|id| self.close(id, "no hello"));
+        self.links.greeting.shrink_to_fit();
     }
 }

@@ -134,23 +134,28 @@ impl Link {
 #[derive(Default)]
 pub struct Links {
     pub greeting: Map<LinkId, Greeting>,
-    pub open: Map<LinkId, Link>,
+    /// Boxed, or the spare room of the table would take more than the links.
+    pub open: Map<LinkId, Box<Link>>,
     by_peer: Map<ShortId, LinkId>,
     by_account: Map<AccountId, LinkId>,
 }
 
 impl Links {
+    pub fn all(&self) -> impl Iterator<Item = &Link> {
+        self.open.values().map(Box::as_ref)
+    }
+
     pub fn insert(&mut self, id: LinkId, link: Link) {
         self.by_peer.insert(ShortId::from(&link.peer), id);
         self.by_account.insert(link.account, id);
-        self.open.insert(id, link);
+        self.open.insert(id, Box::new(link));
     }
 
     pub fn remove(&mut self, id: LinkId) -> Option<Link> {
         let link = self.open.swap_remove(&id)?;
         self.by_peer.swap_remove(&ShortId::from(&link.peer));
         self.by_account.swap_remove(&link.account);
-        Some(link)
+        Some(*link)
     }
 
     pub fn to(&self, peer: impl Into<ShortId>) -> Option<(LinkId, &Link)> {

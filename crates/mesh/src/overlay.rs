@@ -16,6 +16,7 @@ use crate::machine::LinkId;
 /// The most neighbours of a relay and of a store, unless the keepers that it needs are more.
 const RELAY_LINKS: usize = 64;
 const STORE_LINKS: usize = 256;
+const STORE_GRID_LINKS: usize = 44;
 /// A store at the edge of a cell also keeps topics of the next, whose nodes get this many links.
 const FOREIGN_LINKS: usize = 48;
 /// Links to members that are no neighbours, and to strangers.
@@ -159,43 +160,46 @@ impl Core {
         let cell = self.cell_of(peer);
         let role = self.natural_role(peer, cell);
         let count = |test: &dyn Fn(&Link) -> bool| {
-            self.links.open.values().filter(|it| it.member.is_some() && test(it)).count()
-        };
-        let grid_links = || {
-            let left = if self.keeper.is_some() {
-                RELAY_LINKS * 5 / 8
-            } else {
-                RELAY_LINKS.saturating_sub(self.overlay.keepers.len())
-            };
-            left.max(self.overlay.lines.len())
+            self.links.all().filter(|it| it.member.is_some() && test(it)).count()
         };
         let has_room = match role {
             _ if !member => true,
             Role::Keeper | Role::Visitor => true,
             Role::Client { foreign } => {
-                let clients = STORE_LINKS
-                    .saturating_sub(self.overlay.lines.len() + self.overlay.keepers.len());
+                let clients =
+                    STORE_LINKS.saturating_sub(self.grid_links() + self.overlay.keepers.len());
                 count(&|it| matches!(it.role, Role::Client { .. })) < clients
                     && (!foreign || count(&|it| it.role == role) < FOREIGN_LINKS)
             }
             Role::Grid => {
                 let (lacking, taken) = (self.lacking_cells(), count(&|it| it.role == role));
-                // A cell whose links are all useless may take us a little past the limit.
-                let needed = lacking.contains(&cell) && taken < grid_links() + RELAY_LINKS / 4;
-                needed || taken + lacking.len() < grid_links()
+                if lacking.contains(&cell) {
+                    taken < self.grid_links()
+                } else {
+                    // Some of the spare places wait for neighbours that turn out useless.
+                    let wanted = self.overlay.lines.len() * self.overlay.per_cell();
+                    let reserve = self.grid_links().saturating_sub(wanted).div_ceil(4);
+                    taken + lacking.len() + reserve < self.grid_links()
+                }
             }
         };
         if has_room { role } else { Role::Visitor }
     }
 
+    /// The most neighbours in the cells of our row and column.
+    fn grid_links(&self) -> usize {
+        let left = match self.keeper {
+            Some(_) => STORE_GRID_LINKS,
+            None => RELAY_LINKS.saturating_sub(self.overlay.keepers.len()),
+        };
+        left.max(self.overlay.lines.len() * self.overlay.per_cell())
+    }
+
     /// The cells in line with ours where we have too few good neighbours.
     pub(crate) fn lacking_cells(&self) -> Vec<Cell> {
         let mut have = vec![0; self.overlay.lines.len()];
-        for link in self
-            .links
-            .open
-            .values()
-            .filter(|it| it.role != Role::Visitor && it.welcomed != Some(false))
+        for link in
+            self.links.all().filter(|it| it.role != Role::Visitor && it.welcomed != Some(false))
         {
             if let Some(at) = self.overlay.lines.get_index_of(&link.seat)
                 && link.member.is_some()
@@ -233,7 +237,7 @@ impl Core {
         let here = |it: &&Link| {
             it.seat == self.overlay.cell && it.member.is_some() && self.ledger.trusted(it.account)
         };
-        let known = self.links.open.values().filter(here).filter_map(Link::contact);
+        let known = self.links.all().filter(here).filter_map(Link::contact);
         let wanted = if introduce && link.seat != self.overlay.cell { 6 } else { 0 };
         let contacts = self.rng.choose_multiple(known, wanted).into_iter().collect();
         self.overlay.revision += 1;
@@ -304,7 +308,7 @@ impl Core {
                 && !self.replica_wants(&link.peer)
         };
         // A lone node holds on to whoever it has.
-        let settled = self.links.open.values().any(Link::is_ready);
+        let settled = self.links.all().any(Link::is_ready);
         let ids: Vec<_> = self
             .links
             .open

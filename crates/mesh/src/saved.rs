@@ -66,7 +66,7 @@ impl Core {
     /// Saves whom to dial after a restart, beside the keepers, so that their ledgers can agree.
     pub(crate) fn save_neighbours(&mut self) {
         if std::mem::take(&mut self.overlay.unsaved) {
-            let grid = self.links.open.values().filter(|it| {
+            let grid = self.links.all().filter(|it| {
                 it.is_ready() && it.member.is_some() && it.role == crate::overlay::Role::Grid
             });
             let former =

@@ -25,7 +25,7 @@ impl Core {
             cell: self.overlay.cell.index(),
             cells: self.overlay.cell.count(),
             links: self.links.open.len(),
-            inbound_links: self.links.open.values().filter(|link| !link.dialed).count(),
+            inbound_links: self.links.all().filter(|link| !link.dialed).count(),
             clock_ahead_seconds: self.clock_ahead_ms().map(|ms| ms as f64 / 1000.0),
             stores: self.gossip.directory().len(),
             subscriptions: self.followers.len(),
@@ -35,7 +35,7 @@ impl Core {
     }
 
     fn clock_ahead_ms(&self) -> Option<i64> {
-        let links = || self.links.open.values();
+        let links = || self.links.all();
         let any_member = links().any(|link| link.member.is_some());
         let ahead = |link: &Link| {
             let theirs = link.clock + (self.now.instant - link.since);
@@ -55,7 +55,7 @@ impl Core {
     fn not_ready(&self) -> Option<String> {
         let directory = self.gossip.directory();
         let keepers = directory.group(self.id.prefix()).keepers.len();
-        let ready = || self.links.open.values().filter(|link| Link::is_ready(link));
+        let ready = || self.links.all().filter(|link| Link::is_ready(link));
         let linked = self.overlay.keepers.iter().all(|id| self.links.ready_to(id).is_some())
             && self.overlay.lines.keys().all(|&cell| ready().any(|link| link.seat == cell));
         let reason = if self.links.open.is_empty() {

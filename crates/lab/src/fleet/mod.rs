@@ -13,7 +13,7 @@ use std::time::{Duration, Instant, SystemTime};
 use anyhow::{Result, ensure};
 
 use crate::cluster::{Cluster, Setting, Shape};
-use crate::workload::{Adversary, AdversaryKind, Workload};
+use crate::workload::{Adversary, AdversaryKind, Churn, Workload};
 pub use drive::drive;
 pub use hosts::Hosts;
 pub use part::{Part, merge};
@@ -30,7 +30,8 @@ pub fn open(
     hosts: &Hosts,
     settings: &[Setting],
 ) -> Result<Cluster> {
-    ensure!(workload.faults.is_empty(), "a fleet plays no faults; break its machines instead");
+    let calm = workload.faults.is_empty() && workload.churn == Churn::default();
+    ensure!(calm, "a fleet plays no faults or churn; break its machines instead");
     // Each machine makes its own sybils, in one process.
     let processes = |&Adversary { kind, count, .. }: &Adversary| {
         vec![kind; if kind == AdversaryKind::Sybil { hosts.len() } else { count as usize }]

@@ -1,5 +1,6 @@
 //! Runs a workload file in simulated time, with the plan, checker and report of a real run.
 
+mod figures;
 mod script;
 mod users;
 
@@ -52,6 +53,7 @@ pub fn run(workload: Workload, settings: Settings, progress: &dyn Fn(&str)) -> R
     let honest: Vec<Node> = world.nodes().collect();
     honest.iter().for_each(|&node| world.start(node));
     add_adversaries(&mut world, &plan);
+    let joiners: Vec<_> = (0..plan.workload.churn.joins).map(|_| world.add(Role::Store)).collect();
     while let Err(late) = world.settle(Duration::from_secs(1)) {
         ensure!(world.now() - Instant(0) < START_LIMIT, "the network did not start: {late}");
         progress(&format!("at {} s, {late}", world.now().0 / 1_000_000));
@@ -62,17 +64,10 @@ pub fn run(workload: Workload, settings: Settings, progress: &dyn Fn(&str)) -> R
     let mut users = Users::new(&world, plan.clone());
     users.subscribe_all(&mut world, START_LIMIT)?;
     let before = Usage::of(&world, &honest);
-    drive(&mut world, &mut users, &plan, progress);
+    drive(&mut world, &mut users, &plan, &joiners, progress);
     let after = Usage::of(&world, &honest);
-    let links = |nodes: Vec<Node>| {
-        let honest = nodes.into_iter().filter(|node| plan.is_honest(node.0));
-        honest.map(|node| world.neighbours(node).len()).max().unwrap_or(0) as f64
-    };
-    let mut extras = vec![
-        ("ready_after_s", ready_after.0 as f64 / 1e6),
-        ("most_links_on_a_relay", links(world.relays())),
-        ("most_links_on_a_store", links(world.stores())),
-    ];
+    let mut extras = figures::links(&world, &plan);
+    extras.insert("ready_after_s".into(), ready_after.0 as f64 / 1e6);
 
     progress("checking");
     let alive: Vec<Node> = honest.into_iter().filter(|&node| world.is_running(node)).collect();
@@ -87,12 +82,14 @@ pub fn run(workload: Workload, settings: Settings, progress: &dyn Fn(&str)) -> R
     }
     users.drain(&mut world, PATIENCE, DRAIN_LIMIT);
     users.read_back(&mut world, &alive);
-    extras.push(("fullest_store_over_mean", check_disks(&world, &mut users, &alive)));
-    count_work(&mut world, &alive, &mut costs);
+    let held = check_disks(&world, &mut users, &[alive.as_slice(), &joiners].concat());
+    extras.extend(figures::balance(&held, &users.hot));
+    let most_deliveries = count_work(&mut world, &alive, &mut costs);
+    let fan_out = most_deliveries as f64 / costs.hop_publishes.max(1) as f64;
+    extras.insert("busiest_sends_per_publish".into(), fan_out);
+    extras.extend(figures::newcomer(&mut world));
 
-    let mut report = Report::new(&plan.workload, users.checker.tally(), costs);
-    report.extras.extend(extras.into_iter().map(|(name, figure)| (name.to_owned(), figure)));
-    Ok(report)
+    Ok(Report { extras, ..Report::new(&plan.workload, users.checker.tally(), costs) })
 }
 
 /// Members start with the network. The script starts each sybil when its turn comes.
@@ -110,9 +107,15 @@ fn add_adversaries(world: &mut World, plan: &Plan) {
     }
 }
 
-fn drive(world: &mut World, users: &mut Users, plan: &Arc<Plan>, progress: &dyn Fn(&str)) {
+fn drive(
+    world: &mut World,
+    users: &mut Users,
+    plan: &Arc<Plan>,
+    joiners: &[Node],
+    progress: &dyn Fn(&str),
+) {
     let (start, duration) = (users.begin(world), plan.workload.duration());
-    let mut script = Script::new(plan);
+    let mut script = Script::new(plan, joiners);
     let mut ops = Schedule::new(plan.clone(), Lane::ALL).peekable();
     let mut at = Duration::ZERO;
     while at < duration {
@@ -130,8 +133,8 @@ fn drive(world: &mut World, users: &mut Users, plan: &Arc<Plan>, progress: &dyn 
     script.play(world, users, duration);
 }
 
-/// Requires three copies of every acknowledged message. Returns the fullest store over the mean.
-fn check_disks(world: &World, users: &mut Users, alive: &[Node]) -> f64 {
+/// Requires three copies of every acknowledged message. Returns what each store holds.
+fn check_disks(world: &World, users: &mut Users, alive: &[Node]) -> Vec<Vec<MessageId>> {
     let disks: Vec<_> = (alive.iter().filter(|&&node| world.setup(node).store.is_some()))
         .map(|&node| world.disk(node))
         .collect();
@@ -139,12 +142,14 @@ fn check_disks(world: &World, users: &mut Users, alive: &[Node]) -> f64 {
     let mut copies: Map<MessageId, usize> = Map::default();
     held.iter().flatten().for_each(|&id| *copies.entry(id).or_default() += 1);
     users.checker.check_disks(|id| copies.get(id).copied().unwrap_or(0));
-    let counts = || held.iter().map(Vec::len);
-    (counts().max().unwrap_or(0) * held.len()) as f64 / counts().sum::<usize>().max(1) as f64
+    held
 }
 
-fn count_work(world: &mut World, alive: &[Node], costs: &mut Costs) {
+/// Returns the most live messages that one node sent.
+fn count_work(world: &mut World, alive: &[Node], costs: &mut Costs) -> u64 {
+    let mut most_deliveries = 0;
     for status in world.statuses(alive) {
+        most_deliveries = most_deliveries.max(status.counters.deliveries_sent);
         costs.hops += status.counters.publish_hops;
         costs.hop_publishes += status.counters.publishes_acknowledged;
     }
@@ -152,6 +157,7 @@ fn count_work(world: &mut World, alive: &[Node], costs: &mut Costs) {
         costs.honest_throttles += report.throttled_total + report.refused_total;
         costs.honest_links += if report.connected { 0.5 } else { 0.0 };
     });
+    most_deliveries
 }
 
 /// What some nodes have spent so far.

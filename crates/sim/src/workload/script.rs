@@ -1,10 +1,11 @@
-//! A plan's faults and sybils, as things to do to the world at set times.
+//! A plan's faults, churn and sybils, as things to do to the world at set times.
 
 use std::time::Duration;
 
 use base::Map;
 use lab::plan::{Outage, Plan};
 use lab::workload::{AdversaryKind, FaultKind};
+use mesh::{Call, Command, Input};
 
 use super::STEP;
 use super::users::Users;
@@ -13,11 +14,17 @@ use crate::{Blocks, Cut, Disk, Node, World};
 /// A sybil starts this long before its turn, to find neighbours, and stays as long for answers.
 const SYBIL_MARGIN: Duration = Duration::from_secs(1);
 
+/// It has no reply, so any call will do.
+const LEAVE: Input =
+    Input::Command { call: Call { session: 0, number: 0 }, command: Command::Leave };
+
 enum Cue {
     Begin(usize),
     End(usize),
     SybilComes(Node),
     SybilGoes(Node),
+    Joins(Node),
+    Leaves(Node),
 }
 
 pub(super) struct Script {
@@ -28,7 +35,8 @@ pub(super) struct Script {
 }
 
 impl Script {
-    pub fn new(plan: &Plan) -> Self {
+    /// `joiners` are the stores that the plan's churn adds.
+    pub fn new(plan: &Plan, joiners: &[Node]) -> Self {
         let mut cues = Vec::new();
         for (index, outage) in plan.outages.iter().enumerate() {
             cues.push((outage.during.start, Cue::Begin(index)));
@@ -45,6 +53,12 @@ impl Script {
                 cues.push((goes, Cue::SybilGoes(Node(node))));
             }
         }
+        let (duration, churn) = (plan.workload.duration(), plan.workload.churn);
+        let spread = |count: u32| (0..count).map(move |turn| duration * turn / count);
+        cues.extend(spread(churn.joins).zip(joiners.iter().copied().map(Cue::Joins)));
+        let unharmed = |node: &u32| plan.outages.iter().all(|it| !it.nodes.contains(node));
+        let leavers = (0..plan.workload.network.stores).rev().filter(unharmed).map(Node);
+        cues.extend(spread(churn.leaves).zip(leavers.map(Cue::Leaves)));
         cues.sort_by_key(|&(at, _)| at);
         cues.reverse();
         Self { outages: plan.outages.clone(), cues, cuts: Map::default() }
@@ -60,7 +74,8 @@ impl Script {
             match cue {
                 Cue::Begin(index) => self.begin(world, index),
                 Cue::End(index) => self.end(world, users, index),
-                Cue::SybilComes(node) => world.start(node),
+                Cue::SybilComes(node) | Cue::Joins(node) => world.start(node),
+                Cue::Leaves(node) => world.inject(node, world.now(), LEAVE),
                 Cue::SybilGoes(node) => {
                     world.kill(node);
                     world.swap_disk(node, Disk::default());

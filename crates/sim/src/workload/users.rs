@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
-use base::{Instant, Key, Map, Refusal, Topic};
+use base::{Instant, Key, Map, MessageId, Refusal, Set, Topic};
 use lab::checker::{Checker, PATIENCE, PublishId, Question, ReadId, Seen, Violation};
 use lab::plan::{Lane, Op, OpKind, Plan};
 use mesh::{Call, Command, Cursor, Input, Page, Reply, Start};
@@ -33,6 +33,8 @@ pub(super) struct Users {
     /// When the traffic began.
     start: Instant,
     keys: Vec<Key>,
+    /// The messages of the busiest hundredth of the topics.
+    pub hot: Set<MessageId>,
     /// Where each subscription resumes, on the nodes that the plan will fail.
     cursors: Map<u32, Map<u32, Cursor>>,
     live: usize,
@@ -51,6 +53,7 @@ impl Users {
             topics: (0..plan.workload.traffic.topics).into_par_iter().map(topic).collect(),
             start: Instant::MAX,
             keys: Vec::new(),
+            hot: Set::default(),
             cursors: victims.map(|&node| (node, Map::default())).collect(),
             live: 0,
             reading_back: Map::default(),
@@ -100,6 +103,9 @@ impl Users {
                 let topic = &self.topics[op.topic as usize];
                 let record = world.seal(node, at, topic, self.payload.as_bytes());
                 self.keys.push(record.key());
+                self.hot.extend(
+                    (op.topic < self.plan.workload.traffic.topics / 100).then(|| record.id()),
+                );
                 (PUBLISH, id.0, Command::Publish(record))
             }
             OpKind::Read => (READ, self.checker.read(op, op.due).0, self.latest(op.topic)),
