@@ -2,7 +2,11 @@
 
 mod adversaries;
 mod engine;
+mod pitfalls;
+mod replays;
 mod scenarios;
+mod soak;
+mod strangers;
 mod trials;
 
 use std::time::Duration;

@@ -1,0 +1,107 @@
+//! A store that has worked honestly, and then tries to be paid again for what it sent.
+
+use std::sync::{Arc, Mutex};
+
+use base::{Map, Now, Record, TopicId};
+use lab::adversary::{Filter, Pass, filter};
+use ledger::Note;
+use mesh::frame::Item;
+use mesh::proof::Proof;
+use mesh::{Core, Frame, LinkId, Output};
+use sim::{Node, World};
+
+use crate::{SECOND, account, lossy, offer, outcomes, topic};
+
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+enum Replaying {
+    #[default]
+    Nothing,
+    Deliveries,
+    Proofs,
+    Checkpoints,
+}
+
+#[derive(Default)]
+struct Tape {
+    replaying: Replaying,
+    replayed: usize,
+    proofs: Map<LinkId, (u64, Proof)>,
+    deliveries: Map<(LinkId, TopicId), Record>,
+    notes: Map<LinkId, Note>,
+}
+
+struct Replayer(Arc<Mutex<Tape>>);
+
+impl Filter for Replayer {
+    fn on_output(&mut self, _: Now, output: Output, pass: &mut Pass) {
+        let Output::Send { link, mut frame } = output else { return pass.outward(output) };
+        let tape = &mut *self.0.lock().unwrap();
+        let mut send = |frame| pass.outward(Output::Send { link, frame });
+        match (&mut frame, tape.replaying) {
+            (&mut Frame::Done { id, proof, .. }, Replaying::Nothing) => {
+                tape.proofs.insert(link, (id, proof));
+            }
+            (&mut Frame::Done { id, slot, .. }, Replaying::Proofs) => {
+                let Some(&(old, proof)) = tape.proofs.get(&link) else { return };
+                tape.replayed += 1;
+                send(Frame::Done { id: old, slot, proof, reading: None });
+                return send(Frame::Done { id, slot, proof, reading: None });
+            }
+            (Frame::Done { .. }, _) => return,
+            (Frame::Item { item: Item::Message { record, .. }, .. }, Replaying::Nothing) => {
+                tape.deliveries.insert((link, record.topic()), record.clone());
+            }
+            (Frame::Item { item: Item::Message { record, .. }, .. }, replaying) => {
+                let Some(old) = tape.deliveries.get(&(link, record.topic())) else { return };
+                tape.replayed += usize::from(replaying == Replaying::Deliveries);
+                *record = old.clone();
+            }
+            (Frame::Ledger(note), Replaying::Nothing) => {
+                if matches!(**note, Note::Propose { .. } | Note::Accept { .. }) {
+                    tape.notes.insert(link, **note);
+                }
+            }
+            (_, Replaying::Checkpoints) => {
+                if let Some(note) = tape.notes.swap_remove(&link) {
+                    tape.replayed += 1;
+                    send(Frame::Ledger(Box::new(note)));
+                }
+            }
+            _ => {}
+        }
+        send(frame);
+    }
+}
+
+#[test]
+fn a_replayed_proof_delivery_or_checkpoint_gains_nothing() {
+    for replaying in [Replaying::Deliveries, Replaying::Proofs, Replaying::Checkpoints] {
+        let (mut world, cheat) = (World::new(lossy(1, 5, 1)), Node(0));
+        let (user, tape) = (world.relays()[0], Arc::new(Mutex::new(Tape::default())));
+        let shared = tape.clone();
+        world.set_build(
+            cheat,
+            Arc::new(move |setup, now| {
+                filter(Box::new(Core::new(setup, now)), Replayer(shared.clone()))
+            }),
+        );
+        world.nodes().for_each(|node| world.start(node));
+        world.settle(60 * SECOND).unwrap();
+        for number in 0..50 {
+            world.subscribe(user, &topic(number), None).unwrap();
+        }
+        offer(&mut world, &[user], 50, 5 * SECOND);
+        world.run_for(2 * SECOND);
+        let before = account(&mut world, user, cheat);
+        assert!(before.live.owed.send > 0 && before.live.owed.store > 0, "{before:?}");
+
+        tape.lock().unwrap().replaying = replaying;
+        // Long enough for the first deliveries to leave the subscriber's memory.
+        offer(&mut world, &[user], 50, 40 * SECOND);
+        world.run_for(10 * SECOND);
+        assert!(tape.lock().unwrap().replayed > 0, "{replaying:?}");
+        assert!(outcomes(&mut world, user).iter().all(Result::is_ok), "{replaying:?}");
+        let after = account(&mut world, user, cheat);
+        assert_eq!(after.live.owed, before.live.owed, "{replaying:?}");
+    }
+}

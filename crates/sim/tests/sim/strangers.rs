@@ -1,0 +1,80 @@
+//! A flood of throwaway identities, and an honest stranger who joins in the middle of it.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use lab::workload::AdversaryKind;
+use ledger::Standing;
+use mesh::Reply;
+use sim::{Node, Role, Settings, World};
+
+use crate::{SECOND, lossy, topic};
+
+const STEP: Duration = Duration::from_millis(100);
+const STEPS: usize = 400;
+/// Identities that are up at once, if there are enough: more than a node has places for.
+const CROWD: usize = 100;
+
+/// Publishes acknowledged.
+#[derive(Debug, Default)]
+struct Served {
+    members: usize,
+    sybils: usize,
+    stranger: usize,
+}
+
+/// For 40 s members publish 1,000 times a second, and `identities` sybils in turn try as often.
+/// An honest stranger joins after 10 s, and publishes once a second.
+fn flood(identities: usize) -> (World, Node, Served) {
+    let mut world = World::running(Settings { cells: Some(4), ..lossy(1, 8, 4) });
+    let members: Vec<Node> = world.nodes().collect();
+    let stranger = world.add(Role::Stranger);
+    let (mut crowd, mut made, mut served) = (VecDeque::new(), 0, Served::default());
+    for step in 0..STEPS {
+        while made < (identities * (step + 1) / STEPS).max(identities.min(CROWD)) {
+            let sybil = world.add(Role::Stranger);
+            world.set_build(sybil, sim::adversary(AdversaryKind::Sybil));
+            world.start(sybil);
+            crowd.push_back(sybil);
+            made += 1;
+        }
+        crowd.drain(..crowd.len().saturating_sub(CROWD)).for_each(|sybil| world.kill(sybil));
+        for number in step * 100..(step + 1) * 100 {
+            world.send(members[number % members.len()], &topic(number % 53), b"member");
+            world.send(crowd[number % crowd.len()], &topic(number % 53), b"sybil");
+        }
+        if step == STEPS / 4 {
+            world.start(stranger);
+        } else if step > STEPS / 4 && step % 10 == 0 {
+            world.send(stranger, &topic(step), b"stranger");
+        }
+        world.run_for(STEP);
+    }
+    world.run_for(10 * SECOND);
+    for heard in world.replies() {
+        let count = match heard.node {
+            node if node == stranger => &mut served.stranger,
+            node if members.contains(&node) => &mut served.members,
+            _ => &mut served.sybils,
+        };
+        *count += usize::from(matches!(heard.reply, Reply::Published(Ok(_))));
+    }
+    println!("{identities} identities: {served:?}");
+    assert_eq!(served.members, 100 * STEPS);
+    assert!(served.sybils * 100 <= served.members, "{served:?}");
+    (world, stranger, served)
+}
+
+#[test]
+fn a_flood_gets_what_ten_identities_do_and_an_honest_stranger_earns_standing_in_it() {
+    let (_, _, few) = flood(10);
+    let (mut world, stranger, many) = flood(2_000);
+    assert!(few.sybils > 0 && many.sybils * 10 <= few.sybils * 12, "{few:?} {many:?}");
+    assert!(many.stranger >= 25, "{many:?}");
+
+    let (id, members) = (world.id(stranger), (0..12).map(Node).collect::<Vec<_>>());
+    let ledgers = world.ledgers(&members);
+    assert!(ledgers.iter().all(|reports| reports.len() <= 11 + 32 + 256));
+    let mut opinions = ledgers.iter().flatten().filter(|report| report.id == id);
+    assert!(opinions.any(|it| matches!(it.standing, Standing::Contributor | Standing::InCredit)));
+}
