@@ -219,8 +219,8 @@ impl Core {
         let Some(ask) = link.asks.get_mut(number) else { return };
         let (owner, slots) = (ask.owner, ask.close(places));
         if ask.open == 0 {
-            // One keeper's own trouble says nothing about the way to it.
-            if !ask.proven && (ask.legs.len() > 1 || !blames_keeper(reason)) {
+            // A keeper's own trouble says nothing of it as a relay. A relay's excuse may be false.
+            if !ask.proven && (ask.tariff.relays() > 0 || !blames_keeper(reason)) {
                 link.score.failed();
             }
             link.asked -= ask.tariff.weight();

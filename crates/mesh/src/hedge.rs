@@ -24,17 +24,19 @@ impl Core {
     ) {
         let Some(mut errand) = self.errands.lend(number) else { return };
         // A relay that turns down several keepers at once is more likely at fault than they are.
-        let keeper_at_fault = blames_keeper(reason) && (slots.count_ones() == 1 || via == LOCAL);
+        let alone = slots.count_ones() == 1 || via == LOCAL;
+        let keeper_at_fault = blames_keeper(reason) && alone;
         let direct = errand.relay.is_none_or(|relay| relay.link != via);
         for keeper in errand.in_slots(slots).filter(|keeper| keeper.state != State::Out) {
             let lasting = matches!(reason, Refusal::Full | Refusal::BadClock);
             keeper.state = if lasting { State::Out } else { State::Idle };
-            keeper.strikes = keeper.strikes.saturating_add((keeper_at_fault || direct).into());
+            keeper.strikes = keeper.strikes.saturating_add((alone || direct).into());
             if keeper_at_fault {
                 self.pace.doubt(self.now.instant, keeper.id);
             }
         }
-        if !keeper_at_fault {
+        // A relay may be blaming one keeper after another for its own idleness.
+        if !keeper_at_fault || (!direct && errand.attempts > 1) {
             errand.shun(via);
             if let Some(relay) = errand.relay.take_if(|relay| relay.link == via) {
                 self.suspect(&mut errand, Relay { refused: true, ..relay });
