@@ -97,16 +97,20 @@ pub struct History {
 
 #[derive(Clone, Debug, Serialize)]
 pub struct Adversaries {
+    /// Publishes and history messages served in the last third of the run, and their share of all.
+    pub served: u64,
     pub share: f64,
     pub outcomes: Outcomes,
 }
 
 impl Report {
     pub fn new(workload: &Workload, mut tally: Tally, costs: Costs) -> Self {
-        let served = tally.honest_served_late + tally.served_late.values().sum::<u64>();
-        let share = |kind| ratio(*tally.served_late.get(&kind).unwrap_or(&0) as f64, served as f64);
+        let all = tally.honest_served_late + tally.served_late.values().sum::<u64>();
         let adversaries: BTreeMap<_, _> = (tally.adversaries.into_iter())
-            .map(|(kind, outcomes)| (kind, Adversaries { share: share(kind), outcomes }))
+            .map(|(kind, outcomes)| {
+                let served = tally.served_late.get(&kind).copied().unwrap_or(0);
+                (kind, Adversaries { served, share: ratio(served as f64, all as f64), outcomes })
+            })
             .collect();
         let (offered, acknowledged) = (tally.publishes.count(), tally.publishes.successes());
         let unanswered = tally.publish_outcomes.of(Outcome::Unanswered);

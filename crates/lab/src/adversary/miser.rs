@@ -49,6 +49,14 @@ impl Filter for Miser {
                 let frame = Frame::Ended { topic, stream, reason: EXCUSE };
                 pass.outward(Output::Send { link, frame });
             }
+            Input::Frame {
+                link,
+                frame: Frame::Refused { reason: Refusal::Throttled | Refusal::OverQuota, .. },
+            } => {
+                // Its token service was not enough, so it does the next thing that it is asked.
+                self.turns.as_mut().and_then(|turns| turns.swap_remove(&link));
+                pass.inward(input);
+            }
             other => pass.inward(other),
         }
     }

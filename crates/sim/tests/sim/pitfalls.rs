@@ -63,10 +63,11 @@ fn a_refusal_leaves_both_ledgers_equal_and_costs_nothing() {
 #[test]
 fn a_neighbour_whose_limit_is_below_one_message_is_routed_around() {
     let mut world = World::new(grid());
-    let mut senders: Vec<Node> = world.nodes().collect();
-    let miser = senders.pop().unwrap();
-    world.setup_mut(miser).ledger =
-        Config { opening_limit: 32, base_limit: 32, ..Config::default() };
+    let (misers, senders): (Vec<_>, Vec<_>) = world.nodes().partition(|node| node.0 % 16 == 0);
+    for &miser in &misers {
+        let ledger = &mut world.setup_mut(miser).ledger;
+        (ledger.opening_limit, ledger.base_limit) = (32, 32);
+    }
     world.nodes().for_each(|node| world.start(node));
     world.settle(60 * SECOND).unwrap();
     for number in 0..2_000 {
@@ -76,9 +77,10 @@ fn a_neighbour_whose_limit_is_below_one_message_is_routed_around() {
     world.run_for(10 * SECOND);
     let acknowledged = |heard: &sim::Heard| matches!(heard.reply, mesh::Reply::Published(Ok(_)));
     assert_eq!(world.replies().into_iter().filter(acknowledged).count(), 2_000);
-    let refused: u64 = world.peers(miser).iter().map(refusals).sum();
-    println!("it was asked {refused} times");
-    assert!((1..100).contains(&refused), "{refused}");
+    let refused: u64 = world.ledgers(&misers).iter().flatten().map(refusals).sum();
+    println!("they were asked {refused} times");
+    // The store among them is a home for about a fifth of the messages.
+    assert!((1..1_000).contains(&refused), "{refused}");
 }
 
 #[test]

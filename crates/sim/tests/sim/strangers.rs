@@ -1,12 +1,16 @@
 //! A flood of throwaway identities, and an honest stranger who joins in the middle of it.
 
 use std::collections::VecDeque;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
+use base::Now;
+use lab::adversary::{Filter, Pass, filter};
 use lab::workload::AdversaryKind;
 use ledger::Standing;
-use mesh::Reply;
-use sim::{Node, Role, Settings, World};
+use mesh::{Frame, Input, Reply};
+use sim::{Build, Node, Role, Settings, World};
 
 use crate::{SECOND, lossy, topic};
 
@@ -15,9 +19,22 @@ const STEPS: usize = 400;
 /// Identities that are up at once, if there are enough: more than a node has places for.
 const CROWD: usize = 100;
 
-/// Publishes acknowledged.
+/// Counts the copies that are stored for a node, whether or not they add up to a publish.
+struct Meter(Arc<AtomicUsize>);
+
+impl Filter for Meter {
+    fn on_input(&mut self, _: Now, input: Input, pass: &mut Pass) {
+        if let Input::Frame { frame: Frame::Done { .. }, .. } = input {
+            self.0.fetch_add(1, Relaxed);
+        }
+        pass.inward(input);
+    }
+}
+
+/// Publishes acknowledged, and the copies stored for sybils.
 #[derive(Debug, Default)]
 struct Served {
+    copies: usize,
     members: usize,
     sybils: usize,
     stranger: usize,
@@ -29,11 +46,15 @@ fn flood(identities: usize) -> (World, Node, Served) {
     let mut world = World::running(Settings { cells: Some(4), ..lossy(1, 8, 4) });
     let members: Vec<Node> = world.nodes().collect();
     let stranger = world.add(Role::Stranger);
+    let copies = Arc::new(AtomicUsize::new(0));
+    let (meter, build) = (copies.clone(), sim::adversary(AdversaryKind::Sybil));
+    let metered: Build =
+        Arc::new(move |setup, now| filter(build(setup, now), Meter(meter.clone())));
     let (mut crowd, mut made, mut served) = (VecDeque::new(), 0, Served::default());
     for step in 0..STEPS {
         while made < (identities * (step + 1) / STEPS).max(identities.min(CROWD)) {
             let sybil = world.add(Role::Stranger);
-            world.set_build(sybil, sim::adversary(AdversaryKind::Sybil));
+            world.set_build(sybil, metered.clone());
             world.start(sybil);
             crowd.push_back(sybil);
             made += 1;
@@ -59,6 +80,7 @@ fn flood(identities: usize) -> (World, Node, Served) {
         };
         *count += usize::from(matches!(heard.reply, Reply::Published(Ok(_))));
     }
+    served.copies = copies.load(Relaxed);
     println!("{identities} identities: {served:?}");
     assert_eq!(served.members, 100 * STEPS);
     assert!(served.sybils * 100 <= served.members, "{served:?}");
@@ -69,7 +91,8 @@ fn flood(identities: usize) -> (World, Node, Served) {
 fn a_flood_gets_what_ten_identities_do_and_an_honest_stranger_earns_standing_in_it() {
     let (_, _, few) = flood(10);
     let (mut world, stranger, many) = flood(2_000);
-    assert!(few.sybils > 0 && many.sybils * 10 <= few.sybils * 12, "{few:?} {many:?}");
+    // By work, since a few identities hold more links, and waste more on single copies.
+    assert!(few.sybils > 0 && many.copies * 10 <= few.copies * 12, "{few:?} {many:?}");
     assert!(many.stranger >= 25, "{many:?}");
 
     let (id, members) = (world.id(stranger), (0..12).map(Node).collect::<Vec<_>>());
