@@ -1,7 +1,5 @@
 //! The files beside a node's config: its key, and the JSON of its charter, credential and directory.
 
-use std::fs::File;
-use std::io::Write;
 use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
 
@@ -57,16 +55,7 @@ pub fn read_text(path: &Path) -> Result<String> {
 
 /// Replaces a file at one stroke, durably and with mode 0600.
 pub fn write_private(path: &Path, bytes: &[u8]) -> Result<()> {
-    let write = || -> Result<()> {
-        let path = std::path::absolute(path)?;
-        let folder = path.parent().context("it is not a file")?;
-        let mut file = tempfile::NamedTempFile::new_in(folder)?;
-        file.write_all(bytes)?;
-        file.as_file().sync_all()?;
-        file.persist(&path)?;
-        Ok(File::open(folder)?.sync_all()?)
-    };
-    write().with_context(|| format!("cannot write {}", path.display()))
+    durable::write_private(path, bytes).with_context(|| format!("cannot write {}", path.display()))
 }
 
 #[cfg(test)]

@@ -25,7 +25,6 @@ use mesh::{Call, Command};
 use parking_lot::Mutex;
 
 use super::clock::{RETRY_WINDOW, Stamper, wall_clock};
-use super::files::sync_name;
 use super::invalid;
 use super::key_table::{Digest, KeyId, KeyTable, Known, digest};
 use super::switch::Switch;
@@ -150,7 +149,7 @@ impl Writer {
             None => {
                 let path = self.folder.join(format!("{}.{EXTENSION}", now.0));
                 let file = File::create_new(&path)?;
-                sync_name(&path)?;
+                durable::sync_name(&path)?;
                 (file, now)
             }
         };
@@ -162,8 +161,7 @@ impl Writer {
 }
 
 fn load(folder: &Path, now: Stamp) -> io::Result<KeyTable> {
-    fs::create_dir_all(folder)?;
-    sync_name(folder)?;
+    durable::create_folder(folder)?;
     remove_old(folder, now)?;
     let mut table = KeyTable::default();
     for (_, path) in files(folder)? {

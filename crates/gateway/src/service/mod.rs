@@ -5,7 +5,6 @@
 
 mod activity;
 mod clock;
-mod files;
 mod hub;
 mod key_log;
 mod key_table;

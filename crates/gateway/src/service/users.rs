@@ -12,7 +12,6 @@ use client::{Code, Refusal};
 use parking_lot::{Mutex, RwLock};
 use serde::{Deserialize, Serialize};
 
-use super::files::write_private;
 use super::invalid;
 use super::limits::{Pools, RateLimit, Share};
 use super::switch::Mailbox;
@@ -173,9 +172,9 @@ impl Users {
 
     fn save(&self, users: Vec<Account>) -> Result<Vec<Account>, Refusal> {
         let saved = Saved { format: FORMAT, users };
-        write_private(&self.path, crate::json::encode(&saved).as_bytes()).map_err(|error| {
-            Refusal::new(Code::Unavailable, format!("cannot save {FILE}: {error}"))
-        })?;
+        durable::write_private(&self.path, crate::json::encode(&saved).as_bytes()).map_err(
+            |error| Refusal::new(Code::Unavailable, format!("cannot save {FILE}: {error}")),
+        )?;
         Ok(saved.users)
     }
 }
@@ -199,7 +198,7 @@ impl Config {
 
 fn read_or_create(path: &Path) -> io::Result<Token> {
     if !path.try_exists()? {
-        write_private(path, format!("{}\n", Token::generate().0).as_bytes())?;
+        durable::write_private(path, format!("{}\n", Token::generate().0).as_bytes())?;
     }
     Ok(Token(fs::read_to_string(path)?.trim().to_owned()))
 }

@@ -35,7 +35,8 @@ pub fn run(args: Args) -> Result<()> {
         count => (1..=count).map(|n| out.join(format!("founder-{n}.json"))).collect(),
     };
     paths.iter().chain([&charter_path]).try_for_each(|path| ensure_absent(path))?;
-    std::fs::create_dir_all(&out).with_context(|| format!("cannot create {}", out.display()))?;
+    durable::create_folder(durable::folder_of(&charter_path))
+        .with_context(|| format!("cannot create {}", out.display()))?;
 
     let keys: Vec<_> = paths.iter().map(|_| Identity::from_seed(random())).collect();
     let founders = keys.iter().map(Identity::operator_id).collect();

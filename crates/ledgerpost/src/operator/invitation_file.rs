@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::fs::File;
 use std::os::unix::fs::{MetadataExt, chown};
-use std::path::{Path, PathBuf};
+use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
 use membership::{Chain, Invitation};
@@ -39,7 +39,7 @@ impl InvitationFile {
         let path =
             path.canonicalize().with_context(|| format!("cannot read {}", path.display()))?;
         // The file is replaced at each save, so the lock is on its folder.
-        let folder = File::open(folder_of(&path))?;
+        let folder = File::open(durable::folder_of(&path))?;
         folder.lock()?;
         let (mut file, owner) = (Self::read(&path)?, path.metadata()?);
         let result = change(&mut file)?;
@@ -53,11 +53,6 @@ impl InvitationFile {
 pub fn ensure_absent(path: &Path) -> Result<()> {
     ensure!(!path.exists(), "{} exists already; move it, or choose another place", path.display());
     Ok(())
-}
-
-pub fn folder_of(path: &Path) -> PathBuf {
-    let folder = path.parent().filter(|folder| !folder.as_os_str().is_empty());
-    folder.unwrap_or(Path::new(".")).to_owned()
 }
 
 /// Under `sudo`, makes a file that root wrote belong to the user who is to read it.

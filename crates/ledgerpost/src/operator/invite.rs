@@ -7,7 +7,7 @@ use base::Identity;
 use membership::Allowance;
 
 use super::address;
-use super::invitation_file::{InvitationFile, ensure_absent, folder_of};
+use super::invitation_file::{InvitationFile, ensure_absent};
 use super::print::say;
 
 #[derive(clap::Args)]
@@ -42,7 +42,7 @@ pub fn run(args: Args) -> Result<()> {
     let Args { name, from, nodes, operators, bootstrap, out } = args;
     let out = out.unwrap_or_else(|| format!("{name}.json").into());
     ensure_absent(&out)?;
-    ensure!(folder_of(&out).is_dir(), "the folder of {} does not exist", out.display());
+    ensure!(durable::folder_of(&out).is_dir(), "the folder of {} does not exist", out.display());
     let (invitation, left) = InvitationFile::update(&from, |own| {
         ensure!(!own.invitees.contains_key(&name), "you invited {name} before; choose a new name");
         let bootstrap = if bootstrap.is_empty() { &own.invitation.bootstrap } else { &bootstrap };

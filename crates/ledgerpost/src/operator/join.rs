@@ -1,8 +1,6 @@
 //! `ledgerpost join`: writes all that `ledgerpost node` needs.
 
-use std::fs::DirBuilder;
 use std::net::SocketAddr;
-use std::os::unix::fs::DirBuilderExt;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, anyhow, ensure};
@@ -11,7 +9,7 @@ use membership::{Charter, Credential};
 use node::files::{random, read_json, write_json, write_key, write_private};
 use node::{Config, Rate, Size, StoreConfig};
 
-use super::invitation_file::{InvitationFile, ensure_absent, folder_of, give_to};
+use super::invitation_file::{InvitationFile, ensure_absent, give_to};
 use super::print::{safe, say};
 use super::target::SERVICE_CONFIG;
 use super::{address, template};
@@ -106,7 +104,7 @@ impl Args {
         bootstrap.retain(|&other| Some(other) != address);
         let usual = address::local_for(address.unwrap_or(first), address.map_or(0, |it| it.port()));
         let mut config = Config {
-            home: folder_of(&self.config),
+            home: durable::folder_of(&self.config).into(),
             credential: self.invitation.is_some().then(|| CREDENTIAL.into()),
             listen: self.listen.unwrap_or(usual),
             address,
@@ -145,7 +143,7 @@ fn make_room(path: &Path, config: &Config, charter: &Charter) -> Result<()> {
     let found = config.resolve(&config.charter);
     let fits = !found.exists() || read_json::<Charter>(&found)? == *charter;
     ensure!(fits, "{} is another network's; choose another folder", found.display());
-    let folder = DirBuilder::new().recursive(true).mode(0o700).create(&config.home);
+    let folder = durable::create_folder(&config.home);
     // Fail now if it cannot be written to, before the invitation is used.
     let trial = folder.and_then(|()| tempfile::tempfile_in(&config.home));
     trial.map(drop).with_context(|| format!("cannot write in {}", config.home.display()))

@@ -4,9 +4,8 @@ mod state;
 mod workers;
 
 use std::collections::VecDeque;
-use std::fs::{DirBuilder, File, TryLockError};
+use std::fs::{File, TryLockError};
 use std::io;
-use std::os::unix::fs::DirBuilderExt;
 use std::path::Path;
 use std::sync::mpsc::{self, Receiver, Sender};
 use std::sync::{Arc, Mutex};
@@ -177,21 +176,12 @@ impl Disk {
 
 /// Locks the folder itself, which takes no room on a full disk.
 fn lock(data: &Path) -> Result<File> {
-    let open = || {
-        DirBuilder::new().recursive(true).mode(0o700).create(data)?;
-        sync_folder_of(data)?;
-        File::open(data)
-    };
     let name = data.display();
-    let folder = open().with_context(|| format!("cannot open the data folder {name}"))?;
+    let folder = durable::create_folder(data).and_then(|()| File::open(data));
+    let folder = folder.with_context(|| format!("cannot open the data folder {name}"))?;
     match folder.try_lock() {
         Ok(()) => Ok(folder),
         Err(TryLockError::WouldBlock) => bail!("another node is using {name}; stop it first"),
         Err(TryLockError::Error(error)) => Err(error).context(format!("cannot lock {name}")),
     }
-}
-
-/// Makes the name of a new file survive a power cut.
-fn sync_folder_of(path: &Path) -> io::Result<()> {
-    std::path::absolute(path)?.parent().map_or(Ok(()), |folder| File::open(folder)?.sync_all())
 }

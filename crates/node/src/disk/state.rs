@@ -94,7 +94,7 @@ impl State {
         let mut builder = Database::builder();
         let database =
             builder.set_cache_size(CACHE).set_check_integrity_on_open(true).create(&self.path)?;
-        super::sync_folder_of(&self.path)?;
+        durable::sync_name(&self.path)?;
         Ok(database)
     }
 }

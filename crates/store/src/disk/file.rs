@@ -26,7 +26,7 @@ impl FileDisk {
     /// Creates the folder if need be, and locks it against other writers.
     pub fn open(dir: impl AsRef<Path>) -> io::Result<Self> {
         let path = std::path::absolute(dir)?;
-        create_folder(&path)?;
+        durable::create_folder(&path)?;
         let disk = Self { writable: true, ..Self::read_only(&path)? };
         match disk.folder.try_lock() {
             Ok(()) => Ok(disk),
@@ -112,12 +112,4 @@ impl Disk for FileDisk {
     fn sync_folder(&self) -> io::Result<()> {
         self.folder.sync_all()
     }
-}
-
-/// Like [`fs::create_dir_all`], but each new folder survives a power cut.
-fn create_folder(path: &Path) -> io::Result<()> {
-    let Some(parent) = path.parent().filter(|_| !path.is_dir()) else { return Ok(()) };
-    create_folder(parent)?;
-    fs::create_dir_all(path)?;
-    File::open(parent)?.sync_all()
 }

@@ -1,0 +1,61 @@
+//! Files and folders that survive a power cut.
+//!
+//! Syncing a file keeps its bytes, but not its name: that is part of its folder, whose own name is
+//! part of the folder above.
+
+use std::fs::{DirBuilder, File};
+use std::io::{self, Write};
+use std::os::unix::fs::DirBuilderExt;
+use std::path::Path;
+
+/// Creates a folder that only its owner can enter, and any that are missing above it.
+pub fn create_folder(path: &Path) -> io::Result<()> {
+    let path = std::path::absolute(path)?;
+    let missing: Vec<&Path> = path.ancestors().take_while(|folder| !folder.is_dir()).collect();
+    // Somebody else may need a way through the folders above, such as the node's own user.
+    DirBuilder::new().recursive(true).create(folder_of(&path))?;
+    DirBuilder::new().recursive(true).mode(0o700).create(&path)?;
+    missing.into_iter().try_for_each(sync_name)
+}
+
+/// Replaces `path` at one stroke with a file that only its owner can read.
+pub fn write_private(path: &Path, bytes: &[u8]) -> io::Result<()> {
+    let mut file = tempfile::NamedTempFile::new_in(folder_of(path))?;
+    file.write_all(bytes)?;
+    file.as_file().sync_all()?;
+    file.persist(path)?;
+    sync_name(path)
+}
+
+/// Makes it durable that `path` exists.
+pub fn sync_name(path: &Path) -> io::Result<()> {
+    File::open(folder_of(path))?.sync_all()
+}
+
+/// The folder that holds `path`.
+pub fn folder_of(path: &Path) -> &Path {
+    path.parent().filter(|folder| !folder.as_os_str().is_empty()).unwrap_or(Path::new("."))
+}
+
+#[cfg(test)]
+mod tests {
+    use std::os::unix::fs::PermissionsExt;
+
+    use super::*;
+
+    #[test]
+    fn what_is_made_is_private_and_leaves_nothing_else_behind() {
+        let root = tempfile::tempdir().unwrap();
+        let folder = root.path().join("a/b/c");
+        let file = folder.join("file");
+        for bytes in [b"first", b"again"] {
+            create_folder(&folder).unwrap();
+            write_private(&file, bytes).unwrap();
+            assert_eq!(std::fs::read(&file).unwrap(), bytes);
+        }
+        let mode = |path: &Path| path.metadata().unwrap().permissions().mode() & 0o777;
+        assert_eq!((mode(&folder), mode(&file)), (0o700, 0o600));
+        assert_eq!(folder.read_dir().unwrap().count(), 1);
+        assert!(create_folder(&file).is_err());
+    }
+}
