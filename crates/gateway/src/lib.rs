@@ -6,7 +6,7 @@
 //! | `service` | everything that does not depend on the protocol: users, limits, subscriptions |
 //! | `http` | HTTP, server-sent events and WebSocket over that service |
 //! | `irc` | IRCv3 over the same service |
-//! | `listener`, `workers` | sockets, TLS and threads |
+//! | `listener`, `tcp`, `workers` | sockets, TLS and threads |
 
 mod config;
 mod http;
@@ -15,6 +15,7 @@ mod json;
 mod listener;
 mod port;
 mod service;
+mod tcp;
 mod workers;
 
 use std::sync::Arc;
@@ -39,6 +40,6 @@ pub fn start(config: &Config, host: Host) -> anyhow::Result<Port> {
         Port { service: service.clone(), workers: workers.clone(), address: listener.address()? };
     workers.spawn(service.clone().run());
     let router = http::router(service);
-    listener.serve(&workers, move |stream, seat| http::serve(router.clone(), stream, seat))?;
+    listener.serve(&workers, move |stream| http::serve(router.clone(), stream))?;
     Ok(port)
 }

@@ -17,6 +17,7 @@ use tokio_rustls::rustls::{ServerConfig, crypto};
 use tokio_rustls::{TlsAcceptor, server::TlsStream};
 use tokio_util::either::Either;
 
+use crate::tcp::Socket;
 use crate::workers::{Placement, Workers};
 use crate::{Config, Tls};
 
@@ -27,13 +28,7 @@ const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
 const PAUSE_AFTER_ERROR: Duration = Duration::from_millis(100);
 
 /// A write fails once the client has read nothing for [`Config::write_timeout`].
-pub type Stream = Pin<Box<TimeoutWriter<Either<TcpStream, Box<TlsStream<TcpStream>>>>>>;
-
-/// Must be held for as long as its connection is open.
-pub struct Seat {
-    _permit: OwnedSemaphorePermit,
-    _placement: Placement,
-}
+pub type Stream = Pin<Box<TimeoutWriter<Either<Socket, Box<TlsStream<Socket>>>>>>;
 
 pub struct Listener {
     socket: TcpSocket,
@@ -71,7 +66,7 @@ impl Listener {
     /// Starts to run `protocol` on each connection, on one of `workers`.
     pub fn serve<P, F>(self, workers: &Arc<Workers>, protocol: P) -> io::Result<()>
     where
-        P: Fn(Stream, Seat) -> F + Clone + Send + Sync + 'static,
+        P: Fn(Stream) -> F + Clone + Send + Sync + 'static,
         F: Future<Output = ()> + Send,
     {
         let Self { socket, seats, transport } = self;
@@ -79,13 +74,12 @@ impl Listener {
         let listener = socket.listen(ACCEPT_QUEUE)?;
         let pool = workers.clone();
         workers.spawn(async move {
-            while let Ok(permit) = seats.clone().acquire_owned().await {
+            while let Ok(seat) = seats.clone().acquire_owned().await {
                 let (tcp, placement) = accept(&listener, &pool).await;
                 let (transport, protocol) = (transport.clone(), protocol.clone());
                 placement.runtime.clone().spawn(async move {
-                    let seat = Seat { _permit: permit, _placement: placement };
-                    match transport.open(tcp).await {
-                        Ok(stream) => protocol(stream, seat).await,
+                    match transport.open(tcp, placement, seat).await {
+                        Ok(stream) => protocol(stream).await,
                         Err(error) => tracing::debug!(%error, "a client's handshake failed"),
                     }
                 });
@@ -107,9 +101,15 @@ async fn accept(listener: &TcpListener, workers: &Workers) -> (std::net::TcpStre
 }
 
 impl Transport {
-    async fn open(self, tcp: std::net::TcpStream) -> io::Result<Stream> {
+    async fn open(
+        self,
+        tcp: std::net::TcpStream,
+        placement: Placement,
+        seat: OwnedSemaphorePermit,
+    ) -> io::Result<Stream> {
         let tcp = TcpStream::from_std(tcp)?;
         tcp.set_nodelay(true)?;
+        let tcp = Socket::new(tcp, placement, seat);
         let mut stream = TimeoutWriter::new(match self.tls {
             None => Either::Left(tcp),
             Some(tls) => {

@@ -21,7 +21,7 @@ use hyper::service::{Service as _, service_fn};
 use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::service::TowerToHyperService;
 
-use crate::listener::{Seat, Stream};
+use crate::listener::Stream;
 use crate::service::Service;
 use error::Failure;
 
@@ -54,11 +54,9 @@ pub fn router(service: Arc<Service>) -> Router {
 }
 
 /// Serves one connection.
-pub async fn serve(router: Router, stream: Stream, seat: Seat) {
-    let (router, seat) = (TowerToHyperService::new(router), Arc::new(seat));
-    let service = service_fn(move |mut request: hyper::Request<_>| {
-        // A WebSocket outlives this function, and takes the seat along.
-        request.extensions_mut().insert(seat.clone());
+pub async fn serve(router: Router, stream: Stream) {
+    let router = TowerToHyperService::new(router);
+    let service = service_fn(move |request: hyper::Request<_>| {
         let response = tokio::time::timeout(REQUEST_TIMEOUT, router.call(request));
         async { response.await.unwrap_or_else(|_| Ok(error::timed_out())) }
     });

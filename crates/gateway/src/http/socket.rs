@@ -2,9 +2,7 @@
 
 use std::convert::Infallible;
 use std::mem;
-use std::sync::Arc;
 
-use axum::Extension;
 use axum::extract::ws::rejection::WebSocketUpgradeRejection;
 use axum::extract::ws::{CloseFrame, Message, WebSocket, WebSocketUpgrade, close_code};
 use axum::response::Response;
@@ -15,7 +13,6 @@ use tokio::time::MissedTickBehavior;
 
 use super::error::Failure;
 use super::{binary, text};
-use crate::listener::Seat;
 use crate::service::{Outcome, Session, invalid};
 
 /// Every connection has one, and it is cleared before each read.
@@ -26,7 +23,6 @@ type Received = Option<Result<Message, axum::Error>>;
 
 pub async fn upgrade(
     session: Session,
-    Extension(seat): Extension<Arc<Seat>>,
     upgrade: Result<WebSocketUpgrade, WebSocketUpgradeRejection>,
 ) -> Result<Response, Failure> {
     let upgrade = upgrade
@@ -42,7 +38,6 @@ pub async fn upgrade(
         if let Err(error) = connection.run().await {
             tracing::debug!(%error, "a client's WebSocket failed");
         }
-        drop(seat);
     }))
 }
 

@@ -13,7 +13,7 @@ use super::client::Client;
 use super::guest::Guest;
 use super::input::{Command, Input};
 use super::output::Output;
-use crate::listener::{Seat, Stream};
+use crate::listener::Stream;
 use crate::service::Service;
 
 const LOGIN_TIMEOUT: Duration = Duration::from_secs(30);
@@ -22,7 +22,7 @@ const CLOSE_TIMEOUT: Duration = Duration::from_secs(2);
 /// Output is written once there is this much, even if more is ready.
 const FULL_OUTPUT: usize = 64 << 10;
 
-pub async fn serve(service: Arc<Service>, ping_after: Duration, stream: Stream, _seat: Seat) {
+pub async fn serve(service: Arc<Service>, ping_after: Duration, stream: Stream) {
     let mut connection =
         Connection { stream, input: Input::default(), out: Output::new(service.id) };
     let Err(Goodbye(reason)) = connection.run(Guest::new(service), ping_after).await;
@@ -124,10 +124,7 @@ impl Connection {
     async fn close(&mut self, reason: &str) -> std::io::Result<()> {
         self.out.send("ERROR", &[reason]);
         self.flush().await?;
-        self.stream.shutdown().await?;
-        // Closing with input unread would reset the connection, and could lose the last lines.
-        while self.stream.read(&mut [0; 256]).await? > 0 {}
-        Ok(())
+        self.stream.shutdown().await
     }
 }
 

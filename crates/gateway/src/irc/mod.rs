@@ -69,8 +69,8 @@ impl Port {
         let listener = Listener::bind(irc.listen, &config, home).context("irc.listen")?;
         let address = listener.address()?;
         let (service, ping_after) = (self.service.clone(), irc.ping_after);
-        listener.serve(&self.workers, move |stream, seat| {
-            connection::serve(service.clone(), ping_after, stream, seat)
+        listener.serve(&self.workers, move |stream| {
+            connection::serve(service.clone(), ping_after, stream)
         })?;
         Ok(address)
     }

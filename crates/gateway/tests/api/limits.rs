@@ -9,7 +9,7 @@ use client::{Client, Code};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
 use crate::fake::{Node, TOKEN};
-use crate::support::{failure, send};
+use crate::support::{Socket, failure, send};
 
 #[tokio::test]
 async fn a_greedy_user_is_refused_while_others_are_served_and_all_get_an_answer() {
@@ -68,4 +68,22 @@ async fn a_full_table_of_keys_refuses_new_ones_and_forgets_none() {
     let first = send(keyed("1")).await;
     assert_eq!(failure(keyed("2")).await, "503 overloaded");
     assert_eq!(send(keyed("1")).await, first);
+}
+
+#[tokio::test]
+async fn a_client_that_is_still_sending_hears_why_it_was_refused() {
+    // More than the kernel buffers, so the node is done with each connection before its client is.
+    let large = vec![b'x'; 16 << 20];
+    let node = Node::start();
+
+    let mut tcp = tokio::net::TcpStream::connect(node.config.listen).await.unwrap();
+    let head = format!("POST /v1/topics/a/messages HTTP/1.1\r\ncontent-length: {}", large.len());
+    tcp.write_all(&[head.as_bytes(), b"\r\n\r\n", &large].concat()).await.unwrap();
+    let mut answer = String::new();
+    tcp.read_to_string(&mut answer).await.unwrap();
+    assert!(answer.starts_with("HTTP/1.1 401"), "{answer}");
+
+    let mut socket = Socket::open(&node, "ledgerpost.v1.json").await;
+    assert_eq!(socket.next().await["type"], "hello");
+    assert_eq!(socket.ask(String::from_utf8(large).unwrap()).await["error"], "invalid");
 }

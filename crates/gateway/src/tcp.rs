@@ -1,0 +1,96 @@
+//! A client's TCP connection, which closes in stages (RFC 9112, section 9.6).
+//!
+//! Closing a socket with input unread resets it. A client that is still sending would then see
+//! that reset instead of the refusal which says what it did wrong.
+
+use std::io::{self, IoSlice};
+use std::pin::Pin;
+use std::task::{Context, Poll};
+use std::time::Duration;
+
+use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt, ReadBuf};
+use tokio::net::TcpStream;
+use tokio::sync::OwnedSemaphorePermit;
+
+use crate::workers::Placement;
+
+/// How long a client has to finish sending and close its own end.
+const LINGER: Duration = Duration::from_secs(2);
+
+/// `None` only while it is dropped.
+pub struct Socket(Option<Open>);
+
+struct Open {
+    tcp: TcpStream,
+    placement: Placement,
+    _seat: OwnedSemaphorePermit,
+}
+
+impl Socket {
+    /// The connection keeps its `seat` until it is fully closed.
+    pub fn new(tcp: TcpStream, placement: Placement, seat: OwnedSemaphorePermit) -> Self {
+        Self(Some(Open { tcp, placement, _seat: seat }))
+    }
+
+    fn tcp(&mut self) -> Pin<&mut TcpStream> {
+        Pin::new(&mut self.0.as_mut().expect("it is not being dropped").tcp)
+    }
+}
+
+impl Drop for Socket {
+    fn drop(&mut self) {
+        if let Some(open) = self.0.take() {
+            open.placement
+                .runtime
+                .clone()
+                .spawn(async { tokio::time::timeout(LINGER, open.close()).await });
+        }
+    }
+}
+
+impl Open {
+    async fn close(mut self) -> io::Result<u64> {
+        self.tcp.shutdown().await?;
+        tokio::io::copy(&mut self.tcp, &mut tokio::io::sink()).await
+    }
+}
+
+impl AsyncRead for Socket {
+    fn poll_read(
+        mut self: Pin<&mut Self>,
+        cx: &mut Context,
+        buffer: &mut ReadBuf,
+    ) -> Poll<io::Result<()>> {
+        self.tcp().poll_read(cx, buffer)
+    }
+}
+
+impl AsyncWrite for Socket {
+    fn poll_write(
+        mut self: Pin<&mut Self>,
+        cx: &mut Context,
+        bytes: &[u8],
+    ) -> Poll<io::Result<usize>> {
+        self.tcp().poll_write(cx, bytes)
+    }
+
+    fn poll_write_vectored(
+        mut self: Pin<&mut Self>,
+        cx: &mut Context,
+        slices: &[IoSlice],
+    ) -> Poll<io::Result<usize>> {
+        self.tcp().poll_write_vectored(cx, slices)
+    }
+
+    fn is_write_vectored(&self) -> bool {
+        true
+    }
+
+    fn poll_flush(mut self: Pin<&mut Self>, cx: &mut Context) -> Poll<io::Result<()>> {
+        self.tcp().poll_flush(cx)
+    }
+
+    fn poll_shutdown(mut self: Pin<&mut Self>, cx: &mut Context) -> Poll<io::Result<()>> {
+        self.tcp().poll_shutdown(cx)
+    }
+}
