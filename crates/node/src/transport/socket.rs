@@ -21,6 +21,8 @@ const SLOTS: usize = 8;
 const READS_PER_TURN: usize = 32;
 /// Asked of the kernel, which may grant less.
 const KERNEL_BUFFER: usize = 4 << 20;
+/// `EIO` and `EINVAL`, with which a device refuses to segment.
+const NO_SEGMENTATION: [i32; 2] = [5, 22];
 
 pub struct Datagram {
     pub from: SocketAddr,
@@ -32,6 +34,9 @@ pub struct Datagram {
 pub struct Socket {
     udp: UdpSocket,
     state: UdpSocketState,
+    /// The most packets in one send. `state` keeps such a count too, but lowers it for good after
+    /// any send to an impossible address, which any peer can bring about.
+    segments: usize,
     address: SocketAddr,
     slots: Box<[u8]>,
     impairer: Option<Impairer>,
@@ -48,6 +53,7 @@ impl Socket {
         Ok(Self {
             address: udp.local_addr()?,
             udp,
+            segments: state.max_gso_segments(),
             state,
             slots: vec![0; SLOT * SLOTS].into(),
             impairer: impairment.map(|config| Impairer::new(config, Instant::now())),
@@ -75,7 +81,7 @@ impl Socket {
     }
 
     pub fn max_segments(&self, mtu: usize) -> usize {
-        self.state.max_gso_segments().min(MAX_SEND / mtu)
+        self.segments.min(MAX_SEND / mtu)
     }
 
     /// Takes the packets that have come, and returns the longest that one of them had waited.
@@ -174,12 +180,33 @@ impl Socket {
     }
 
     /// A packet that the kernel refuses is lost like any other, and QUIC sends it again.
-    fn send_now(&self, mut transmit: quinn_udp::Transmit) {
+    fn send_now(&mut self, mut transmit: quinn_udp::Transmit) {
         if let (SocketAddr::V6(_), IpAddr::V4(ip)) = (self.address, transmit.destination.ip()) {
             transmit.destination.set_ip(ip.to_ipv6_mapped().into());
         }
         if let Err(error) = self.state.try_send((&self.udp).into(), &transmit) {
             tracing::debug!(%error, to = %transmit.destination, "sending failed");
+            let segmented =
+                transmit.segment_size.is_some_and(|size| size < transmit.contents.len());
+            if segmented && error.raw_os_error().is_some_and(|code| NO_SEGMENTATION.contains(&code))
+            {
+                self.segments = 1;
+            }
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn an_impossible_address_does_not_end_segmentation() {
+        let destination = SocketAddr::from(([127, 0, 0, 1], 0));
+        let mut socket = Socket::bind(destination, None).unwrap();
+        let before = socket.max_segments(1200);
+        let packet = Transmit { destination, ecn: None, size: 1, segment_size: None, src_ip: None };
+        socket.send(Instant::now(), &packet, &[0]);
+        assert_eq!((socket.state.max_gso_segments(), socket.max_segments(1200)), (1, before));
     }
 }
