@@ -29,7 +29,7 @@ open what they would fetch.
 
 A subscriber that withholds receipts gains nothing: unconfirmed deliveries count against its limit as failed attempts.
 
-**Replays.** A node remembers 20 s of each topic. Anything older is a replay or comes from a slow clock. It is
+**Replays.** A node remembers 25 s of each topic. Anything older is a replay or comes from a slow clock. It is
 not paid for and not shown; the subscriber reads from its cursor, and the keepers settle which it was.
 
 **What is left.** A relay that serves requests well and silently drops deliveries is not caught, since quiet and
