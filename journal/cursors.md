@@ -1,9 +1,9 @@
-# Cursors that miss nothing and rarely repeat
+# Cursors that miss nothing, and repeat only when keepers fail
 
 **Problem.** History is ordered by the sender's clock, and there is no leader. So a message can be
 acknowledged *behind* a reader: by a few milliseconds on any busy topic, by minutes from a slow clock. A
-forward cursor must still return it, and should not return anything twice. All of this was worked out on
-paper; the simulator's cursor checker is the test.
+forward cursor must still return it, and should not return anything twice. The options in
+this table were weighed on paper.
 
 | option | why not |
 |---|---|
@@ -14,8 +14,8 @@ paper; the simulator's cursor checker is the test.
 
 **Choice.** A boundary key, plus marks on each keeper's *arrival clock*.
 - A position that is a time survives restarts, and gives an unnamed keeper a safe start: the three arrivals
-  of one acknowledgement lie within 8 s of each other. Each answer carries the keeper's clock, so a slow one
-  is noticed and asked again from earlier.
+  of one acknowledgement lie within 8 s of each other. Comparing clocks within each answer was meant to cope
+  with skew, and did not: see `shared-arrival-clock.md`.
 - A repaired copy is dated back by its *age* at the source. Ages need no agreement between clocks.
 - A late candidate is checked against the other keepers' marks in a second round. It costs a round trip,
   and only when there are candidates.
@@ -24,5 +24,26 @@ paper; the simulator's cursor checker is the test.
 That copy's arrival is then far older than the other two. So a publish of a message that has been held for over
 5 s counts as a new arrival. The price is that such a retry can be read twice.
 
-**What is left.** A repeat is possible when the only keeper that had a message by its mark is down. Clients
-drop repeats by id.
+**Wrong guess: that repeats would be rare.** The first 10,000 fault seeds gave 1.7 million repeats for 5.1
+million messages. Each row below adds to the one above.
+
+| change | repeats, as a share of messages |
+|---|---|
+| as first built | 34% (10,000 seeds) |
+| sift only up to the first cut list, and keep the old keepers' marks until the late ones are done | 16% (600 seeds); still 25% with bursts of loss alone |
+| also ask the marked keepers that are outside the quorum | 8% (1,000 seeds); 2% with bursts of loss, 0 with skewed clocks |
+
+The last one mattered most in groups of three, where a quorum is one keeper and two quorums need not meet.
+
+**Wrong guess: that late candidates are few.** When a stream changes keepers, the new one lists 13 s of the topic.
+At 2,000 messages a second, fetching 120 candidates a round never caught up: live delivery p99 on `failures.toml`
+was 66 s, and the reads ran into honest limits (168 throttles). Candidates are now weeded out by key, up to 2,048
+a round, and a node runs at most four large sweeps at once. That gave 10 s and no throttle.
+
+**Which arrivals show that a message was read.** Not one that was dated back, since it may have landed after the
+cursor passed. And not one long before a listed *publish*, which is a failed attempt that no reader had to see.
+Applying that second rule to copies too repeated a few messages 31 s later, so an arrival's last bits now say
+whether it was published, copied or dated back.
+
+**What is left.** Repeats remain when the keepers that a cursor names are down or have lost their disks. Clients
+drop them by id, and so does a node within one stream.

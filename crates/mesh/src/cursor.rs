@@ -3,23 +3,22 @@
 //! A message lies behind a cursor if its key is at most `through` and it arrived at some keeper by
 //! that keeper's mark. One with such a key that arrives afterwards is *late*, and still to be read.
 
+use std::cmp::Reverse;
 use std::time::Duration;
 
 use arrayvec::ArrayVec;
-use base::{GROUP, Key, MessageId, NodeId, Stamp, TopicId, codec};
+use base::{COPIES, GROUP, Key, MessageId, NodeId, Stamp, TopicId, codec};
 use base64::Engine;
 use base64::engine::general_purpose::URL_SAFE_NO_PAD;
 use serde::{Deserialize, Serialize};
 
-use crate::quorum::PROOF_LIFE;
+use crate::arrival::ARRIVAL_SPREAD;
 
 const FORMAT: u8 = 1;
 const CHECK_LEN: usize = 6;
 
-/// The three arrivals that acknowledge a message lie at most this far apart.
-pub(crate) const ARRIVAL_SPREAD: Duration = PROOF_LIFE.saturating_add(store::REARRIVAL);
-/// Keepers' clocks are first assumed to agree this well.
-pub(crate) const USUAL_SKEW: Duration = Duration::from_secs(5);
+/// How far before a cursor's marks a keeper without one is read, with room for a step in the clock.
+const LOOK_BACK: Duration = ARRIVAL_SPREAD.saturating_add(Duration::from_secs(5));
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Cursor {
@@ -71,9 +70,25 @@ impl Marks {
         self.0.iter().find(|(name, _)| *name == name_of(keeper)).map(|&(_, mark)| mark)
     }
 
-    /// Where to start reading `keeper`. Without a mark, that is safely before the oldest other one.
+    /// Where to start reading `keeper`. Any three marks cover what was acknowledged before the
+    /// oldest of them, so no keeper need be read from much earlier than that.
     pub(crate) fn since(&self, keeper: &NodeId) -> Stamp {
-        self.get(keeper).unwrap_or_else(|| self.oldest() - ARRIVAL_SPREAD - USUAL_SKEW)
+        let mut marks: ArrayVec<_, GROUP> = self.0.iter().map(|&(_, mark)| Reverse(mark)).collect();
+        marks.sort_unstable();
+        let covered = marks.iter().take(COPIES).next_back().map_or(Stamp(0), |mark| mark.0);
+        self.get(keeper).unwrap_or_default().max(covered - LOOK_BACK)
+    }
+
+    pub(crate) fn are_among(&self, keepers: &[NodeId]) -> bool {
+        self.0.iter().all(|(name, _)| keepers.iter().any(|keeper| name_of(keeper) == *name))
+    }
+
+    /// Raises each mark to the same keeper's in `other`.
+    pub(crate) fn raise(&mut self, other: &Self) {
+        for (name, mark) in &mut self.0 {
+            *mark =
+                other.0.iter().filter(|it| it.0 == *name).fold(*mark, |mark, it| mark.max(it.1));
+        }
     }
 
     pub(crate) fn oldest(&self) -> Stamp {
@@ -98,7 +113,8 @@ impl Marks {
             return;
         }
         if self.0.is_full() {
-            self.0.remove(0);
+            let oldest = self.oldest();
+            self.0.retain(|entry| entry.1 != oldest);
         }
         self.0.push((name, mark));
     }

@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 
 use base::{Instant, Key, Map, Message, Record, Refusal, Topic};
 
-use crate::api::{Call, DEADLINE, Event, Page, Reply, Start};
+use crate::api::{Call, DEADLINE, Event, MAX_PAGE, Page, Reply, Start};
 use crate::channel::Channel;
 use crate::core::Core;
 use crate::cursor::{Cursor, Marks};
@@ -15,7 +15,8 @@ use crate::recent::Recent;
 
 /// Reads that fill gaps at one time. A lost relay can open thousands of gaps at once.
 const MAX_SWEEPS: usize = 64;
-const SWEEP_PAGE: usize = 200;
+/// One that has proved large counts as this many, which keeps what they reserve within our credit.
+const LARGE_SWEEP: usize = 16;
 /// Live messages held back during a sweep. Beyond that, the sweep starts again.
 const MAX_HELD: usize = 4096;
 
@@ -59,9 +60,14 @@ enum State {
 struct Sweep {
     /// Tells this sweep's pages from those of one that it replaced.
     number: u64,
+    large: bool,
     /// The keepers that feed the channel, which hold whatever it has seen.
     prefer: Marks,
     held: Vec<(Message, Marks)>,
+}
+
+fn weight(large: bool) -> usize {
+    if large { LARGE_SWEEP } else { 1 }
 }
 
 impl Core {
@@ -159,11 +165,11 @@ impl Core {
         let Some(cursor) = self.followers.all.get(&call).and_then(|it| it.cursor.as_ref()) else {
             return;
         };
-        let cursor = Cursor {
-            topic: cursor.topic,
-            through: cursor.through.max(message.key),
-            marks: marks.clone(),
-        };
+        // A sweep may have read the same keepers further than the stream has got.
+        let mut marks = marks.clone();
+        marks.raise(&cursor.marks);
+        let cursor =
+            Cursor { topic: cursor.topic, through: cursor.through.max(message.key), marks };
         self.give(call, Event { message, cursor });
     }
 
@@ -190,6 +196,7 @@ impl Core {
         self.followers.sweeps_begun += 1;
         follower.state = State::Sweeping(Box::new(Sweep {
             number: self.followers.sweeps_begun,
+            large: false,
             prefer: prefer.clone(),
             held,
         }));
@@ -205,16 +212,24 @@ impl Core {
         if let Some(follower) = self.followers.all.get(&call)
             && let (State::Sweeping(sweep), Some(cursor)) = (&follower.state, &follower.cursor)
         {
-            let (reader, start) =
-                (Reader::Sweep { call, sweep: sweep.number }, Start::After(cursor.clone()));
-            self.followers.sweeping += 1;
-            self.read(reader, follower.topic.clone(), start, SWEEP_PAGE, sweep.prefer.clone());
+            let (reader, start) = (
+                Reader::Sweep { call, sweep: sweep.number, large: sweep.large },
+                Start::After(cursor.clone()),
+            );
+            self.followers.sweeping += weight(sweep.large);
+            self.read(reader, follower.topic.clone(), start, MAX_PAGE, sweep.prefer.clone());
         }
         true
     }
 
-    pub(crate) fn on_swept(&mut self, call: Call, number: u64, page: Result<Page, Refusal>) {
-        self.followers.sweeping -= 1;
+    pub(crate) fn on_swept(
+        &mut self,
+        call: Call,
+        number: u64,
+        large: bool,
+        page: Result<Page, Refusal>,
+    ) {
+        self.followers.sweeping -= weight(large);
         let Some(State::Sweeping(sweep)) = self.followers.all.get(&call).map(|it| &it.state) else {
             return;
         };
@@ -229,6 +244,9 @@ impl Core {
             .for_each(|(message, cursor)| self.give(call, Event { message, cursor }));
         let Some(follower) = self.followers.all.get_mut(&call) else { return };
         follower.cursor = Some(newer);
+        if let State::Sweeping(sweep) = &mut follower.state {
+            sweep.large = more;
+        }
         if more || !current {
             return self.followers.queue.push_back(call);
         }

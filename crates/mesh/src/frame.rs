@@ -210,12 +210,21 @@ pub struct Read {
     pub only: Option<ShortId>,
 }
 
+impl Read {
+    /// The most keys that may be listed with their arrivals, in an answer of `max_bytes`.
+    pub fn most_keys(max_bytes: usize) -> usize {
+        max_bytes.min(MAX_ANSWER) / 128
+    }
+}
+
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Question {
     /// A page beyond `from`. With `late`, also what arrived after those marks with a key up to it.
     Scan { from: Key, direction: Direction, limit: u16, late: Option<Marks> },
     /// Those of these messages that the keeper holds.
     Fetch(Vec<Key>),
+    /// The same, with arrivals but no records.
+    Locate(Vec<Key>),
 }
 
 /// A keeper's answer to a read, as relays see it.
@@ -240,11 +249,9 @@ pub enum Seal {
 pub struct Finding {
     /// The answer covers every arrival up to this one, and no later one.
     pub position: Stamp,
-    /// The keeper's arrival clock.
-    pub clock: Stamp,
     /// The keeper has been caught up for at least this many tenths of a second.
     pub ready_for: u8,
-    /// Late messages with their arrivals, in the order of arrival.
+    /// Late messages with their arrivals, in the order of arrival; or those that were located.
     pub late: Vec<(Key, Stamp)>,
     pub more_late: bool,
     pub found: Found,

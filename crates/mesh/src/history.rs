@@ -10,7 +10,7 @@ use crate::core::Core;
 use crate::cursor::{self, Cursor, Marks};
 use crate::errand::{Errand, Purpose, Whom};
 use crate::frame::{Finding, Found, MAX_ANSWER, Question, Read, ShortId, Work};
-use crate::late::{Late, correct_for_skew};
+use crate::late::Late;
 use crate::merge::{Merged, merge};
 use crate::quorum::read_quorum;
 
@@ -21,7 +21,10 @@ const USUAL_RECORD: usize = 768;
 const LEAST_BUDGET: usize = 8 << 10;
 /// How long a read that may be partial waits for a quorum.
 const PARTIAL_PATIENCE: Duration = Duration::from_secs(2);
+const LOCATE_PATIENCE: Duration = Duration::from_secs(1);
 const MAX_ROUNDS: u32 = 64;
+/// With more late candidates than this, it pays to weed them out before fetching records.
+const FEW_LATE: usize = 16;
 
 /// Who waits for a page.
 #[derive(Clone, Copy)]
@@ -30,10 +33,11 @@ pub enum Reader {
         call: Call,
         partial: bool,
     },
-    /// A subscription that is closing a gap, which is usually empty.
+    /// A subscription that is closing a gap. Most are empty, so only a `large` one reads much.
     Sweep {
         call: Call,
         sweep: u64,
+        large: bool,
     },
 }
 
@@ -57,13 +61,27 @@ pub struct Paging {
     rounds: u32,
     complete: bool,
     /// The scan that waits while the keepers are asked about its late messages.
-    waiting: Option<(Late, Vec<Key>, Merged)>,
+    waiting: Option<Box<Waiting>>,
+    /// More is late than one round lists, so the next asks for no page.
+    backlog: bool,
+}
+
+struct Waiting {
+    late: Late,
+    merged: Merged,
+    keys: Vec<Key>,
+    /// Their records were asked for, and not only their arrivals.
+    fetching: bool,
 }
 
 enum Step {
     Scan,
+    /// Questions about late messages, for the keepers that listed them.
+    Locate(Vec<Key>, Vec<NodeId>),
     Fetch(Vec<Key>, Vec<NodeId>),
-    Finish { more: bool },
+    Finish {
+        more: bool,
+    },
 }
 
 impl Core {
@@ -85,7 +103,7 @@ impl Core {
         };
         let (expected, partial) = match reader {
             Reader::User { partial, .. } => (limit, partial),
-            Reader::Sweep { .. } => (0, false),
+            Reader::Sweep { large, .. } => (if large { limit } else { 0 }, false),
         };
         let paging = Paging {
             reader,
@@ -104,6 +122,7 @@ impl Core {
             rounds: 0,
             complete: true,
             waiting: None,
+            backlog: false,
         };
         match self.ledger.admit_local(self.now.instant) {
             Ok(()) => self.take_step(Box::new(paging), Step::Scan),
@@ -113,11 +132,20 @@ impl Core {
 
     fn take_step(&mut self, mut paging: Box<Paging>, step: Step) {
         paging.rounds += 1;
-        let (question, max_bytes, whom) = match step {
+        let (question, whom) = match step {
             Step::Finish { more } => return self.answer(paging.reader, Ok(paging.into_page(more))),
             _ if paging.rounds > MAX_ROUNDS => return self.give_up(*paging, Refusal::Overloaded),
-            Step::Fetch(keys, keepers) => {
-                (Question::Fetch(keys), MAX_ANSWER, Whom::Exactly(keepers))
+            Step::Fetch(keys, keepers) => (Question::Fetch(keys), Whom::Exactly(keepers)),
+            // A keeper that the cursor has read knows what the reader has had, even if it is not
+            // in this quorum. Without it, the reader only gets repeats.
+            Step::Locate(keys, listing) => {
+                let group = &self.gossip.directory().group(paging.topic.id().prefix()).keepers;
+                let useful =
+                    |id: &NodeId| listing.contains(id) || paging.at.marks.get(id).is_some();
+                (
+                    Question::Locate(keys),
+                    Whom::Exactly(group.iter().copied().filter(useful).collect()),
+                )
             }
             // A message that is not yet acknowledged may be on one feeding keeper alone, and later
             // gain only copies that feed nothing. So a sweep reads exactly those keepers.
@@ -128,16 +156,13 @@ impl Core {
                 if feeding.len() < read_quorum(group.len()) {
                     return self.give_up(*paging, Refusal::StaleView);
                 }
-                (paging.scan(), paging.budget, Whom::Exactly(feeding))
+                (paging.scan(), Whom::Exactly(feeding))
             }
-            Step::Scan if paging.prefer == Marks::default() => {
-                (paging.scan(), paging.budget, Whom::Any)
-            }
-            Step::Scan => {
-                (paging.scan(), paging.budget, Whom::Prefer(Box::new(paging.prefer.clone())))
-            }
+            Step::Scan if paging.prefer == Marks::default() => (paging.scan(), Whom::Any),
+            Step::Scan => (paging.scan(), Whom::Prefer(Box::new(paging.prefer.clone()))),
         };
         let deadline = match (&whom, paging.reader) {
+            _ if matches!(question, Question::Locate(_)) => self.now.instant + LOCATE_PATIENCE,
             (Whom::Exactly(_), _) | (_, Reader::User { partial: true, .. }) => {
                 self.now.instant + PARTIAL_PATIENCE
             }
@@ -150,7 +175,7 @@ impl Core {
             origin: self.id,
             topic: paging.topic.id(),
             question,
-            max_bytes: max_bytes as u32,
+            max_bytes: paging.budget as u32,
             only,
         };
         let deadline = deadline.min(paging.deadline);
@@ -170,9 +195,8 @@ impl Core {
     ) {
         let has_page = findings.iter().any(|(_, finding)| matches!(finding.found, Found::Page(_)));
         let step = match (paging.waiting.take(), result) {
-            (Some((late, keys, merged)), Ok(())) => {
-                paging.take_fetched(late, &keys, merged, &findings)
-            }
+            (Some(waiting), _) if !waiting.fetching => paging.take_located(*waiting, &findings),
+            (Some(waiting), Ok(())) => paging.take_fetched(*waiting, &findings),
             (None, Ok(())) => paging.take_scanned(&findings),
             // One of the keepers that listed late messages has failed: start over with others.
             (Some(_), Err(_)) if self.now.instant < paging.deadline => Step::Scan,
@@ -203,7 +227,7 @@ impl Core {
 
     fn tell(&mut self, reader: Reader, page: Result<Page, Refusal>) {
         match reader {
-            Reader::Sweep { call, sweep } => self.on_swept(call, sweep, page),
+            Reader::Sweep { call, sweep, large } => self.on_swept(call, sweep, large, page),
             Reader::User { call, .. } => {
                 *if page.is_ok() {
                     &mut self.counters.pages_answered
@@ -226,7 +250,7 @@ impl Paging {
         Question::Scan {
             from: self.at.through,
             direction: self.direction,
-            limit: self.room() as u16,
+            limit: if self.backlog { 0 } else { self.room() as u16 },
             late,
         }
     }
@@ -246,31 +270,42 @@ impl Paging {
             }
             return self.take_records(merged);
         }
-        if correct_for_skew(&mut self.at.marks, findings) {
-            return Step::Scan;
-        }
+        let merged = Merged { more: merged.more || self.backlog, ..merged };
         let late = Late::new(&self.at, findings);
-        let keys = late.unsettled();
-        if keys.is_empty() {
-            return self.after_late(&late, merged);
-        }
-        if !self.messages.is_empty() {
+        let mut keys = late.unsettled();
+        if !keys.is_empty() && !self.messages.is_empty() {
             // Late messages would break this page's order, so they open the next one.
             return Step::Finish { more: true };
         }
-        let step = Step::Fetch(keys.clone(), late.keepers());
-        self.waiting = Some((late, keys, merged));
+        if keys.is_empty() || (keys.len() <= FEW_LATE && self.at.marks.are_among(&late.keepers())) {
+            return self.fetch_late(late, merged, keys);
+        }
+        keys.truncate(Read::most_keys(self.budget));
+        let step = Step::Locate(keys.clone(), late.keepers());
+        self.waiting = Some(Box::new(Waiting { late, merged, keys, fetching: false }));
         step
     }
 
-    fn take_fetched(
-        &mut self,
-        mut late: Late,
-        keys: &[Key],
-        merged: Merged,
-        findings: &[(NodeId, Finding)],
-    ) -> Step {
-        for record in late.sift(&self.at.marks, keys, findings, self.room()) {
+    fn take_located(&mut self, waiting: Waiting, findings: &[(NodeId, Finding)]) -> Step {
+        let Waiting { mut late, merged, mut keys, .. } = waiting;
+        late.locate(findings);
+        keys.retain(|key| !late.is_settled(key));
+        self.fetch_late(late, merged, keys)
+    }
+
+    fn fetch_late(&mut self, late: Late, merged: Merged, mut keys: Vec<Key>) -> Step {
+        if keys.is_empty() {
+            return self.after_late(&late, merged);
+        }
+        keys.truncate(self.room().max(FEW_LATE));
+        let step = Step::Fetch(keys.clone(), late.keepers());
+        self.waiting = Some(Box::new(Waiting { late, merged, keys, fetching: true }));
+        step
+    }
+
+    fn take_fetched(&mut self, waiting: Waiting, findings: &[(NodeId, Finding)]) -> Step {
+        let Waiting { mut late, merged, keys, .. } = waiting;
+        for record in late.sift(&keys, findings, self.room()) {
             late.settle(record.key());
             self.at.marks = late.marks();
             self.add(&record);
@@ -280,11 +315,12 @@ impl Paging {
 
     /// Goes on to the scan's own records, if nothing late is left.
     fn after_late(&mut self, late: &Late, merged: Merged) -> Step {
-        self.at.marks = late.marks();
-        match (late.is_done(), self.messages.is_empty()) {
-            (true, _) => self.take_records(merged),
-            (false, true) if self.rounds < MAX_ROUNDS / 8 => Step::Scan,
-            (false, _) => Step::Finish { more: true },
+        (self.at.marks, self.backlog) = (late.marks(), !late.is_done());
+        self.digests &= !self.backlog;
+        match (self.backlog, self.messages.is_empty()) {
+            (false, _) => self.take_records(merged),
+            (true, true) if self.rounds < MAX_ROUNDS / 4 => self.scan_more(),
+            (true, _) => Step::Finish { more: true },
         }
     }
 
@@ -296,9 +332,16 @@ impl Paging {
             self.at.through = record.key();
             self.add(record);
         }
-        self.budget = MAX_ANSWER;
         let full = self.room() == 0 || self.bytes >= MAX_PAGE_BYTES || self.rounds == MAX_ROUNDS;
-        if more && !full { Step::Scan } else { Step::Finish { more } }
+        if more && !full { self.scan_more() } else { Step::Finish { more } }
+    }
+
+    fn scan_more(&mut self) -> Step {
+        if matches!(self.reader, Reader::Sweep { large: false, .. }) {
+            return Step::Finish { more: true };
+        }
+        self.budget = MAX_ANSWER;
+        Step::Scan
     }
 
     /// Adds a record to the page, unless it was sealed by somebody who lacks the topic's name.

@@ -9,8 +9,8 @@ use replica::Replica;
 use store::{Append, Condition, StoreError};
 
 use crate::api::MAX_AHEAD;
+use crate::arrival::{ArrivalClock, Came};
 use crate::core::Core;
-use crate::cursor::ARRIVAL_SPREAD;
 use crate::feed::Feed;
 use crate::forward::{Leg, Order, Outcome, Owner, Proven};
 use crate::frame::{Reading, Work};
@@ -39,33 +39,6 @@ pub struct Keeper {
     unsynced_bytes: usize,
 }
 
-/// Stamps each arrival. It keeps up with the clock that the keepers share, and never steps back.
-pub struct ArrivalClock {
-    /// A reading, and when it was made.
-    origin: (Stamp, Instant),
-    last: Stamp,
-    /// The highest arrival that is on disk.
-    pub durable: Stamp,
-}
-
-impl ArrivalClock {
-    pub fn read(&self, now: Instant) -> Stamp {
-        (self.origin.0 + (now - self.origin.1)).max(self.last)
-    }
-
-    /// Moves the clock up to `floor`, if it is behind.
-    pub fn raise(&mut self, now: Instant, floor: Stamp) {
-        if self.read(now) < floor {
-            self.origin = (floor, now);
-        }
-    }
-
-    fn next(&mut self, now: Instant) -> Stamp {
-        self.last = self.read(now).max(self.last + Duration::from_micros(1));
-        self.last
-    }
-}
-
 /// A leg whose lock we could open.
 #[derive(Clone, Copy)]
 pub struct Duty {
@@ -85,19 +58,15 @@ struct Write {
 
 enum Cause {
     Publish(Duty),
-    /// `fresh`: it counts as a new arrival, so subscribers hear of it.
-    Copy {
-        fresh: bool,
-    },
+    Copy,
 }
 
 impl Keeper {
     pub fn new(now: Now, replica: Replica, condition: Condition) -> Self {
-        let last = condition.last_arrival;
         Self {
             replica,
             condition,
-            arrivals: ArrivalClock { origin: (last, now.instant), last, durable: last },
+            arrivals: ArrivalClock::new(now.instant, condition.last_arrival),
             lookups: Window::default(),
             feeds: Map::default(),
             leaving: false,
@@ -109,14 +78,13 @@ impl Keeper {
 
     fn write(&mut self, write: Write, stored_at: Stamp) -> Output {
         let (record, arrived) = (write.record.clone(), write.arrived);
-        let copy = matches!(write.cause, Cause::Copy { .. });
+        let copy = matches!(write.cause, Cause::Copy);
         self.unsynced_bytes += record.bytes().len();
         self.writes.push_back(write);
         Output::Append(Append { record, arrived, stored_at, copy })
     }
 
-    /// Stores a record from a fellow keeper, where it arrived `age` ago. Dating it back keeps it
-    /// behind the cursors that have passed it.
+    /// Stores a record from a fellow keeper, where it arrived `age` ago.
     pub fn copy(
         &mut self,
         now: Instant,
@@ -124,9 +92,7 @@ impl Keeper {
         age: Duration,
         stored_at: Stamp,
     ) -> Output {
-        let back = age.saturating_sub(ARRIVAL_SPREAD);
-        let (arrived, cause) =
-            (self.arrivals.next(now) - back, Cause::Copy { fresh: back.is_zero() });
+        let (arrived, cause) = (self.arrivals.for_copy(now, age), Cause::Copy);
         self.write(Write { record, arrived, cause }, stored_at)
     }
 }
@@ -171,7 +137,7 @@ impl Core {
         if keeper.unsynced_bytes >= MAX_UNSYNCED {
             return Err(Refusal::Overloaded);
         }
-        let arrived = keeper.arrivals.next(instant);
+        let arrived = keeper.arrivals.for_publish(instant);
         let write = Write { record: record.clone(), arrived, cause: Cause::Publish(duty) };
         self.out.push(keeper.write(write, wall));
         Ok(())
@@ -186,7 +152,7 @@ impl Core {
             if result.is_ok() {
                 keeper.arrivals.durable = keeper.arrivals.durable.max(arrived);
                 self.counters.copies_stored += 1;
-                if !matches!(cause, Cause::Copy { fresh: false }) {
+                if Came::of(arrived) != Came::Backdated {
                     self.feed(&record, arrived);
                 }
             }
@@ -194,7 +160,7 @@ impl Core {
                 Cause::Publish(duty) => {
                     self.finish(duty, record.topic(), result.clone().map(|()| None))
                 }
-                Cause::Copy { .. } => copies += 1,
+                Cause::Copy => copies += 1,
             }
         }
         if let Some(keeper) = self.keeper.as_mut().filter(|_| copies > 0) {

@@ -3,17 +3,21 @@
 //! Each keeper lists its arrivals since its mark. A listed message is new to the reader unless
 //! some keeper held it by its own mark, which a second round finds out.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use base::{Key, NodeId, Record, Stamp};
 
-use crate::cursor::{ARRIVAL_SPREAD, Cursor, Marks, USUAL_SKEW};
+use crate::arrival::{ARRIVAL_SPREAD, Came};
+use crate::cursor::{Cursor, Marks};
 use crate::frame::{Finding, Found};
-use crate::lookup::MAX_LATE;
 
 /// What the keepers listed, and how much of it has been dealt with.
 pub struct Late {
+    /// The cursor's marks.
+    marks: Marks,
     lists: Vec<List>,
+    /// The earliest listed arrival of each message.
+    listed: BTreeMap<Key, Stamp>,
     settled: BTreeSet<Key>,
 }
 
@@ -21,21 +25,32 @@ struct List {
     keeper: NodeId,
     since: Stamp,
     arrivals: Vec<(Key, Stamp)>,
-    /// The keeper's position, if the list reaches it.
-    end: Option<Stamp>,
+    /// The arrival up to which the list is whole.
+    end: Stamp,
+    /// A limit cut it short.
+    cut: bool,
 }
 
 impl Late {
     pub fn new(cursor: &Cursor, findings: &[(NodeId, Finding)]) -> Self {
-        let list = |(keeper, finding): &(NodeId, Finding)| List {
-            keeper: *keeper,
-            since: cursor.marks.since(keeper),
-            arrivals: finding.late.iter().copied().filter(|it| it.0 <= cursor.through).collect(),
-            end: (!finding.more_late).then_some(finding.position),
+        let list = |(keeper, finding): &(NodeId, Finding)| {
+            let (since, cut) = (cursor.marks.since(keeper), finding.more_late);
+            let end =
+                if cut { finding.late.last().map_or(since, |it| it.1) } else { finding.position };
+            let arrivals =
+                finding.late.iter().copied().filter(|it| it.0 <= cursor.through).collect();
+            List { keeper: *keeper, since, arrivals, end, cut }
         };
+        let lists: Vec<_> = findings.iter().map(list).collect();
+        let mut listed = BTreeMap::new();
+        for &(key, arrived) in lists.iter().flat_map(|list| &list.arrivals) {
+            listed.entry(key).and_modify(|first| *first = arrived.min(*first)).or_insert(arrived);
+        }
         // A cursor's own key is that of a message already read, or of none.
         Self {
-            lists: findings.iter().map(list).collect(),
+            marks: cursor.marks.clone(),
+            lists,
+            listed,
             settled: BTreeSet::from([cursor.through]),
         }
     }
@@ -44,88 +59,107 @@ impl Late {
         self.lists.iter().map(|list| list.keeper).collect()
     }
 
-    /// Keys still to be dealt with, earliest arrival first.
+    /// Keys to be dealt with now, earliest arrival first. They end where the first list was cut,
+    /// since no mark can pass that point yet.
     pub fn unsettled(&self) -> Vec<Key> {
-        let mut arrivals: Vec<_> = self.lists.iter().flat_map(|list| &list.arrivals).collect();
-        arrivals.sort_by_key(|(_, arrived)| *arrived);
-        let mut seen = self.settled.clone();
-        arrivals
-            .iter()
-            .map(|(key, _)| *key)
-            .filter(|key| seen.insert(*key))
-            .take(MAX_LATE)
-            .collect()
+        let cut = self.lists.iter().filter(|list| list.cut).map(|list| list.end).min();
+        let due = |(key, arrived): &(&Key, &Stamp)| {
+            !self.settled.contains(key) && cut.is_none_or(|cut| **arrived <= cut)
+        };
+        let mut keys: Vec<_> = self.listed.iter().filter(due).collect();
+        keys.sort_by_key(|(_, arrived)| **arrived);
+        keys.into_iter().map(|(key, _)| *key).collect()
     }
 
     /// Whether nothing late remains at any keeper.
     pub fn is_done(&self) -> bool {
-        self.lists.iter().all(|list| self.is_finished(list))
+        self.lists.iter().all(|list| self.unfinished_from(list).is_none())
     }
 
-    fn is_finished(&self, list: &List) -> bool {
-        list.end.is_some() && self.settled_prefix(list) == list.arrivals.len()
+    pub fn is_settled(&self, key: &Key) -> bool {
+        self.settled.contains(key)
     }
 
     pub fn settle(&mut self, key: Key) {
         self.settled.insert(key);
     }
 
+    /// The earliest arrival at this keeper that may still have to be dealt with.
+    fn unfinished_from(&self, list: &List) -> Option<Stamp> {
+        let waiting = list.arrivals.iter().find(|(key, _)| !self.settled.contains(key));
+        waiting.map(|it| it.1).or(list.cut.then_some(Stamp(list.end.0.saturating_add(1))))
+    }
+
     /// For each keeper, the arrival up to which everything is dealt with.
     pub fn marks(&self) -> Marks {
-        let mark = |list: &List| {
-            let done = self.settled_prefix(list);
-            match list.arrivals.get(done) {
-                Some(&(_, waiting)) => Stamp(waiting.0.saturating_sub(1)),
-                None => list.end.or(list.arrivals.last().map(|it| it.1)).unwrap_or(list.since),
-            }
+        let Some(first) = self.lists.iter().filter_map(|list| self.unfinished_from(list)).min()
+        else {
+            return self.lists.iter().map(|list| (list.keeper, list.end)).collect();
         };
-        // No mark passes a message that still waits at another keeper: a copy of it could be
-        // dated back behind that mark, and would then count as read.
-        let unfinished = self.lists.iter().filter(|list| !self.is_finished(list));
-        let waiting = unfinished.map(|list| Stamp(mark(list).0.saturating_add(1))).min();
-        let capped = |list: &List| mark(list).min(waiting.unwrap_or(Stamp::MAX).max(list.since));
-        self.lists.iter().map(|list| (list.keeper, capped(list))).collect()
+        // The boundary has not moved, so other keepers' marks still hold. No mark passes a message
+        // that waits at another keeper: a copy of it could be dated back behind that mark.
+        let mut marks = self.marks.clone();
+        for list in &self.lists {
+            let own =
+                self.unfinished_from(list).map_or(list.end, |at| Stamp(at.0.saturating_sub(1)));
+            marks.set(&list.keeper, own.min(first).max(list.since));
+        }
+        marks
     }
 
-    fn settled_prefix(&self, list: &List) -> usize {
-        list.arrivals.iter().take_while(|(key, _)| self.settled.contains(key)).count()
+    /// Whether the reader has had `key`, given that `keeper` has held it since `arrived`. An
+    /// arrival long before a listed publish shows nothing: it may be from a publish that failed,
+    /// which no reader needed to see until it was tried again.
+    fn was_read(&self, key: Key, keeper: &NodeId, arrived: Stamp) -> bool {
+        let together = |&listed: &Stamp| {
+            Came::of(listed) != Came::Published || listed - arrived <= ARRIVAL_SPREAD
+        };
+        self.marks.get(keeper).is_some_and(|mark| arrived <= mark)
+            && Came::of(arrived) != Came::Backdated
+            && self.listed.get(&key).is_some_and(together)
     }
 
-    /// Reads the second round, in which every keeper was asked for `keys`. Settles those that are
-    /// old to the reader or gone, and returns up to `limit` new ones, in history's order.
+    /// Settles what the keepers' arrivals show to have been read.
+    pub fn locate(&mut self, located: &[(NodeId, Finding)]) {
+        for (keeper, finding) in located {
+            for &(key, arrived) in &finding.late {
+                if self.was_read(key, keeper, arrived) {
+                    self.settle(key);
+                }
+            }
+        }
+    }
+
+    /// Reads a round in which every keeper was asked for the records of `keys`. Settles those that
+    /// have been read or are gone, and returns up to `limit` new ones, in history's order.
     pub fn sift(
         &mut self,
-        marks: &Marks,
         keys: &[Key],
         fetched: &[(NodeId, Finding)],
         limit: usize,
     ) -> Vec<Record> {
-        let copies = |finding: &'_ Finding| match &finding.found {
-            Found::Fetched(copies) => copies.clone(),
-            _ => Vec::new(),
-        };
-        let answers: Vec<_> =
-            fetched.iter().map(|(keeper, it)| (marks.get(keeper), copies(it), it.more)).collect();
         let mut fresh = Vec::new();
+        let mut answers: Vec<_> = fetched
+            .iter()
+            .map(|(keeper, it)| (keeper, copies_in(it).iter().peekable(), it.more))
+            .collect();
         for &key in keys {
-            let held = || {
-                answers.iter().filter_map(|(mark, copies, _)| {
-                    Some((mark, copies.iter().find(|it| it.0.key() == key)?))
-                })
-            };
-            if held().any(|(mark, (_, arrived))| mark.is_some_and(|mark| *arrived <= mark)) {
-                self.settle(key);
-            } else if let Some((_, (record, _))) = held().next() {
-                fresh.push(record.clone());
-            } else {
-                self.settle(key);
-            }
             // Past the point where a limit cut a keeper's answer, its silence means nothing.
-            let cut = answers
-                .iter()
-                .any(|(_, copies, more)| *more && copies.last().is_none_or(|it| it.0.key() == key));
-            if cut || fresh.len() == limit {
+            if fresh.len() == limit
+                || answers.iter_mut().any(|(_, copies, more)| *more && copies.peek().is_none())
+            {
                 break;
+            }
+            let held: Vec<_> = (answers.iter_mut())
+                .filter_map(|(keeper, copies, _)| {
+                    Some((*keeper, copies.next_if(|it| it.0.key() == key)?))
+                })
+                .collect();
+            let read =
+                held.iter().any(|(keeper, (_, arrived))| self.was_read(key, keeper, *arrived));
+            match held.first() {
+                Some((_, (record, _))) if !read => fresh.push(record.clone()),
+                _ => self.settle(key),
             }
         }
         fresh.sort_by_key(Record::key);
@@ -133,21 +167,9 @@ impl Late {
     }
 }
 
-/// Gives a mark to any keeper that was read from too recent a start because its clock is slow.
-/// Returns whether it did, in which case the round must be repeated.
-pub fn correct_for_skew(marks: &mut Marks, findings: &[(NodeId, Finding)]) -> bool {
-    let ages =
-        findings.iter().filter_map(|(keeper, finding)| Some(finding.clock - marks.get(keeper)?));
-    let Some(age) = ages.max() else { return false };
-    let asked_from = marks.clone();
-    let mut corrected = false;
-    for (keeper, finding) in findings.iter().filter(|(keeper, _)| asked_from.get(keeper).is_none())
-    {
-        let needed = finding.clock - age - ARRIVAL_SPREAD;
-        if asked_from.since(keeper) > needed {
-            marks.set(keeper, needed - USUAL_SKEW);
-            corrected = true;
-        }
+fn copies_in(finding: &Finding) -> &[(Record, Stamp)] {
+    match &finding.found {
+        Found::Fetched(copies) => copies,
+        _ => &[],
     }
-    corrected
 }

@@ -12,6 +12,7 @@
 //! node's `channel` to `follow`. `overlay`, `dial` and `handshake` keep the links.
 
 mod api;
+mod arrival;
 mod audit;
 mod channel;
 mod core;

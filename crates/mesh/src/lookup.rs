@@ -11,8 +11,8 @@ use crate::keeper::Duty;
 use crate::machine::Output;
 use crate::proof::{self, SharedKey};
 
-/// Late messages listed in one answer.
-pub const MAX_LATE: usize = 120;
+/// Late messages listed beside a digest, which is paid as one KiB.
+const LATE_WITH_DIGEST: usize = 28;
 /// Queries that may wait for the disk.
 const MAX_WAITING: usize = 4096;
 
@@ -46,7 +46,7 @@ impl Core {
         if keeper.lookups.width() >= MAX_WAITING {
             return Err(Refusal::Overloaded);
         }
-        let (until, clock) = (keeper.arrivals.durable, keeper.arrivals.read(self.now.instant));
+        let until = keeper.arrivals.durable;
         let (query, then) = self.queries_for(read, until)?;
         let first_hand = match duty.owner {
             Owner::Job { link, .. } => {
@@ -58,7 +58,6 @@ impl Core {
         let found = Found::Page(Vec::new());
         let finding = Finding {
             position: until,
-            clock,
             ready_for: u8::try_from(ready_for.as_millis() / 100).unwrap_or(u8::MAX),
             late: Vec::new(),
             more_late: false,
@@ -79,6 +78,9 @@ impl Core {
                 let entries = keys.iter().map(|&key| Entry { topic, key }).collect();
                 Ok((Query::Fetch { entries, max_bytes }, None))
             }
+            Question::Locate(keys) if keys.len() <= Read::most_keys(max_bytes) => {
+                Ok((Query::Locate { topic, keys: keys.clone() }, None))
+            }
             &Question::Scan { from, direction, limit, ref late }
                 if usize::from(limit) <= MAX_PAGE =>
             {
@@ -89,7 +91,11 @@ impl Core {
                     through: from,
                     since: marks.since(&self.id),
                     until,
-                    limit: MAX_LATE,
+                    limit: if sends_records {
+                        Read::most_keys(max_bytes)
+                    } else {
+                        LATE_WITH_DIGEST
+                    },
                 });
                 Ok((if sends_records { Query::Page(scan) } else { Query::Keys(scan) }, late))
             }

@@ -65,18 +65,10 @@ mod tests {
     const TOPIC: TopicId = TopicId([1; 16]);
 
     fn finding(found: Found, more: bool) -> (NodeId, Finding) {
-        let (position, clock) = (Stamp(0), Stamp(0));
+        let position = Stamp(0);
         (
             NodeId([0; 32]),
-            Finding {
-                position,
-                clock,
-                ready_for: 0,
-                late: Vec::new(),
-                more_late: false,
-                found,
-                more,
-            },
+            Finding { position, ready_for: 0, late: Vec::new(), more_late: false, found, more },
         )
     }
 

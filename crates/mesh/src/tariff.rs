@@ -4,8 +4,6 @@ use ledger::Price;
 
 use crate::frame::{MAX_ANSWER, Question, ShortId, Work};
 
-/// The most that the keys of late messages add to an answer.
-const LATE_BYTES: usize = 4 << 10;
 /// About the length of a request without a record.
 const REQUEST_BYTES: usize = 128;
 
@@ -26,9 +24,10 @@ impl Tariff {
         let kind = match work {
             Work::Store(record) => Kind::Store { bytes: record.bytes().len() as u32 },
             Work::Read(read) => {
+                // The keys of late messages may add a quarter.
                 let late = matches!(read.question, Question::Scan { late: Some(_), .. });
-                let max_bytes =
-                    (read.max_bytes as usize).min(MAX_ANSWER) + LATE_BYTES * usize::from(late);
+                let records = (read.max_bytes as usize).min(MAX_ANSWER);
+                let max_bytes = if late { records + records / 4 } else { records };
                 Kind::Read { max_bytes: max_bytes as u32, only: read.only }
             }
         };

@@ -1,0 +1,101 @@
+//! A store's arrival clock, whose readings order what it stores and say how each message came.
+
+use std::time::Duration;
+
+use base::{Instant, Stamp};
+
+use replica::PROOF_LIFE;
+
+/// The three arrivals that acknowledge a message lie at most this far apart.
+pub const ARRIVAL_SPREAD: Duration = PROOF_LIFE.saturating_add(store::REARRIVAL);
+
+/// How a message came, which the last three bits of its arrival say.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Came {
+    Published,
+    /// From a fellow keeper, soon after it came there. It counts as new.
+    Copied,
+    /// The same, but later. It is dated back, to stay behind the cursors that have passed it.
+    Backdated,
+}
+
+impl Came {
+    pub fn of(arrival: Stamp) -> Self {
+        match arrival.0 % 8 {
+            6 => Self::Copied,
+            7 => Self::Backdated,
+            _ => Self::Published,
+        }
+    }
+}
+
+/// It keeps up with the clock that the keepers share, and never steps back.
+pub struct ArrivalClock {
+    /// A reading, and when it was made.
+    origin: (Stamp, Instant),
+    last: Stamp,
+    /// The highest arrival that is on disk.
+    pub durable: Stamp,
+}
+
+impl ArrivalClock {
+    pub fn new(now: Instant, last: Stamp) -> Self {
+        Self { origin: (last, now), last, durable: last }
+    }
+
+    pub fn read(&self, now: Instant) -> Stamp {
+        (self.origin.0 + (now - self.origin.1)).max(self.last)
+    }
+
+    /// Moves the clock up to `floor`, if it is behind.
+    pub fn raise(&mut self, now: Instant, floor: Stamp) {
+        if self.read(now) < floor {
+            self.origin = (floor, now);
+        }
+    }
+
+    pub fn for_publish(&mut self, now: Instant) -> Stamp {
+        self.next(now, Came::Published)
+    }
+
+    /// The arrival of a copy that came to its source `age` ago.
+    pub fn for_copy(&mut self, now: Instant, age: Duration) -> Stamp {
+        let back = age.saturating_sub(ARRIVAL_SPREAD);
+        // Never back by only a little, or a publish of the same message would not arrive anew.
+        if back <= store::REARRIVAL {
+            return self.next(now, Came::Copied);
+        }
+        Stamp((self.read(now) - back).0 | 7)
+    }
+
+    fn next(&mut self, now: Instant, came: Came) -> Stamp {
+        self.last = self.read(now).max(Stamp(self.last.0 + 1));
+        while Came::of(self.last) != came {
+            self.last.0 += 1;
+        }
+        self.last
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn arrivals_say_how_they_came_and_new_ones_always_rise() {
+        let mut rng = fastrand::Rng::with_seed(1);
+        let (mut now, mut last) = (Instant(0), Stamp(1 << 40));
+        let mut clock = ArrivalClock::new(now, last);
+        for _ in 0..2000 {
+            now.0 += rng.u64(..3);
+            let old = clock.for_copy(now, Duration::from_secs(rng.u64(14..99)));
+            assert!(Came::of(old) == Came::Backdated && last - old > store::REARRIVAL);
+            let (arrival, came) = match rng.bool() {
+                true => (clock.for_publish(now), Came::Published),
+                false => (clock.for_copy(now, Duration::from_secs(rng.u64(..=13))), Came::Copied),
+            };
+            assert!(Came::of(arrival) == came && arrival > last);
+            last = arrival;
+        }
+    }
+}
