@@ -51,14 +51,18 @@ def a_retry_is_the_same_message(record: Record) -> Iterator[str]:
 
 
 def writers_keep_their_order(record: Record) -> Iterator[str]:
+    """A clock that is set back excuses one step back, which may come as late as the node's next start."""
     latest: dict[tuple[int, str], Message] = {}
+    steps: Counter[tuple[int, str]] = Counter()
     for publish in record.all(Publish):
         if not publish.message:
             continue
-        before = latest.get((publish.writer, publish.topic), publish.message)
-        if publish.message < before and not record.noted("clock", publish.node, record.first_sent(before), publish.end):
-            yield f"{publish.message.id}, sent through {publish.node} after {before.id}, sorts before it"
-        latest[publish.writer, publish.topic] = publish.message
+        sender = publish.writer, publish.topic
+        if publish.message < latest.get(sender, publish.message):
+            steps[sender] += 1
+            if steps[sender] > record.noted("clock", publish.node, 0, publish.end):
+                yield f"{publish.message.id}, sent through {publish.node} after {latest[sender].id}, sorts before it"
+        latest[sender] = publish.message
 
 
 def readers(record: Record, forwards: bool) -> list[list[Page]]:

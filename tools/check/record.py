@@ -168,5 +168,5 @@ class Record:
     def first_sent(self, message: Message) -> float:
         return self.attempts[message.fingerprint][0].start
 
-    def noted(self, kind: str, node: str, start: float, end: float) -> bool:
-        return any(note.kind == kind and note.node == node and start <= note.at <= end for note in self.notes)
+    def noted(self, kind: str, node: str, start: float, end: float) -> int:
+        return sum(note.kind == kind and note.node == node and start <= note.at <= end for note in self.notes)

@@ -114,6 +114,10 @@ class Checks(unittest.TestCase):
     def test_a_writer_out_of_order(self) -> None:
         self.more.append(publish("b", 4, FIRST))
         self.expect("writers_keep_their_order")
+        self.more.append(Note(3, "clock", "b"))
+        self.expect()
+        self.more += [publish("b", 5, SECOND), publish("b", 6, FIRST)]
+        self.expect("writers_keep_their_order")
 
     def test_a_page_out_of_order(self) -> None:
         self.backwards[0].messages.reverse()
