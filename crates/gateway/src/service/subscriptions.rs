@@ -8,10 +8,10 @@ use std::mem;
 use std::sync::Arc;
 use std::time::Instant;
 
-use base::Topic;
+use base::{MessageId, Topic};
 use client::wire::Tag;
 use client::{Code, Refusal};
-use foldhash::HashMap;
+use foldhash::{HashMap, HashSet};
 use mesh::{Command, Cursor, Event, Page, Start};
 
 use super::invalid;
@@ -23,6 +23,8 @@ use super::topics::topic;
 const BACKLOG_PAGE: usize = 200;
 /// Backlogs of one session that are read at once. The others wait their turn.
 const MAX_READING: usize = 64;
+/// A session remembers at least this many of the last messages of its backlogs, and at most twice.
+const REMEMBERED: usize = 4096;
 
 pub struct Subscriptions {
     /// By the number that all of a subscription's calls carry.
@@ -31,7 +33,30 @@ pub struct Subscriptions {
     /// Backlogs to read on, and from where.
     waiting: VecDeque<(u64, Cursor)>,
     reading: usize,
+    given: Given,
     lease: Lease,
+}
+
+/// What backlogs have given lately, by subscription. The next page, or the core's first sweep, may
+/// ask other keepers, and those can take a message that the cursor has passed for a late one.
+#[derive(Default)]
+struct Given {
+    newer: HashSet<(u64, MessageId)>,
+    older: HashSet<(u64, MessageId)>,
+}
+
+impl Given {
+    fn contains(&self, entry: &(u64, MessageId)) -> bool {
+        self.newer.contains(entry) || self.older.contains(entry)
+    }
+
+    /// Returns whether `entry` was absent.
+    fn insert(&mut self, entry: (u64, MessageId)) -> bool {
+        if self.newer.len() == REMEMBERED {
+            self.older = mem::take(&mut self.newer);
+        }
+        !self.older.contains(&entry) && self.newer.insert(entry)
+    }
 }
 
 struct Subscription {
@@ -51,8 +76,8 @@ enum Stage {
 
 impl Subscriptions {
     pub fn new(lease: Lease) -> Self {
-        let (all, numbers, waiting) = Default::default();
-        Self { all, numbers, waiting, reading: 0, lease }
+        let (all, numbers, waiting, given) = Default::default();
+        Self { all, numbers, waiting, reading: 0, given, lease }
     }
 }
 
@@ -153,7 +178,9 @@ impl Session {
         self.subscriptions.reading -= 1;
         self.on_live(number, &from);
         for (message, cursor) in page.messages.into_iter().zip(&page.cursors) {
-            self.ready.push_back((tag, Outcome::Event(Delivery::new(&topic, message, cursor))));
+            if self.subscriptions.given.insert((number, message.key.id)) {
+                self.ready.push_back((tag, Outcome::Event(Delivery::new(&topic, message, cursor))));
+            }
         }
         if page.more {
             self.subscriptions.waiting.push_back((number, page.newer));
@@ -170,7 +197,9 @@ impl Session {
     }
 
     pub(super) fn on_event(&mut self, number: u64, event: Event) {
-        if let Some(Subscription { tag, topic, .. }) = self.subscriptions.all.get(&number) {
+        if let Some(Subscription { tag, topic, .. }) = self.subscriptions.all.get(&number)
+            && !self.subscriptions.given.contains(&(number, event.message.key.id))
+        {
             let delivery = Delivery::new(topic, event.message, &event.cursor);
             self.ready.push_back((*tag, Outcome::Event(delivery)));
         }

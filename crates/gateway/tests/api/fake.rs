@@ -22,6 +22,8 @@ pub struct Core {
     pub black_hole: Option<TopicId>,
     /// Publishes are acknowledged and delivered, but not kept.
     pub forgetful: bool,
+    /// A read from a cursor starts one message early, as it may when other keepers answer it.
+    pub repetitive: bool,
     pub publishes: usize,
     pub pages: usize,
     subscribers: HashMap<TopicId, (Topic, Vec<Call>)>,
@@ -35,6 +37,7 @@ struct Log {
     records: Vec<Record>,
     /// The cursor before each record, and one after the last.
     cursors: Vec<Cursor>,
+    repetitive: bool,
     ids: base::Set<base::MessageId>,
 }
 
@@ -45,7 +48,9 @@ impl Core {
 
     fn log(&mut self, topic: TopicId) -> &mut Log {
         let empty = || Log { cursors: vec![cursor(topic, 0)], ..Log::default() };
-        self.logs.entry(topic).or_insert_with(empty)
+        let log = self.logs.entry(topic).or_insert_with(empty);
+        log.repetitive = self.repetitive;
+        log
     }
 
     fn handle(&mut self, call: Call, command: Command) {
@@ -133,7 +138,7 @@ impl Log {
         let (first, end) = match start {
             Start::Latest => ending(count),
             Start::Before(cursor) => ending(place(cursor)),
-            Start::After(cursor) => starting(place(cursor)),
+            Start::After(cursor) => starting(place(cursor).saturating_sub(self.repetitive.into())),
         };
         Page {
             messages: self.records[first..end].iter().map(|it| topic.open(it).unwrap()).collect(),

@@ -52,6 +52,24 @@ async fn a_stream_resumes_from_its_opening_id_while_messages_keep_coming() {
 }
 
 #[tokio::test]
+async fn a_resumed_stream_gives_each_message_once_though_its_reads_overlap() {
+    let node = Node::start();
+    let client = node.client().await;
+    let opening = Events::open(node.get(EVENTS)).await.cursor;
+    for n in 0..500 {
+        client.publish("general", n.to_string()).await.unwrap();
+    }
+    node.core().repetitive = true;
+    let mut events = Events::open(node.get(EVENTS).header("last-event-id", opening)).await;
+    for n in 0..500 {
+        assert_eq!(events.next().await.unwrap()["text"], n.to_string());
+    }
+    eventually(async || node.core().subscriptions() == 1).await;
+    client.publish("general", "live").await.unwrap();
+    assert_eq!(events.next().await.unwrap()["text"], "live");
+}
+
+#[tokio::test]
 async fn a_stalled_reader_delays_nobody_and_is_cut_off_to_resume_with_no_gap() {
     const COUNT: usize = 1000;
     let node = Node::with(|config, _| config.max_backlog = ByteSize::mib(1));
