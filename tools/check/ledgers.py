@@ -109,7 +109,8 @@ def neighbours_agree(record: Record) -> Iterator[str]:
                 continue
             later, held = theirs[index]
             hindered_again = any(poll.end < start < later.end for start, _ in spans)
-            if not hindered_again and not covers(held.get(node.id, NOTHING), ours[peer.id]):
+            both_lost_it = all(record.noted("disk", side.name, poll.start, later.end) for side in (node, peer))
+            if not (hindered_again or both_lost_it or covers(held.get(node.id, NOTHING), ours[peer.id])):
                 yield f"at {later.start:.1f}, {peer.name} lacks the checkpoint that {node.name} had at {poll.end:.1f}"
 
 

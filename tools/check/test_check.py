@@ -190,6 +190,15 @@ class Checks(unittest.TestCase):
         self.b_lacks_the_checkpoint(5, 20)
         self.expect("neighbours_agree")
 
+    def test_only_two_lost_disks_lose_an_account(self) -> None:
+        for poll in self.a[5:]:
+            poll.peers = []
+        self.b_lacks_the_checkpoint(0, SECONDS)
+        self.more.append(Note(4.5, "disk", "a"))
+        self.expect("neighbours_agree")
+        self.more.append(Note(4.5, "disk", "b"))
+        self.expect()
+
     def test_agreement_within_ten_seconds_of_a_heal(self) -> None:
         self.more += [Note(0, "cut"), Note(15, "heal")]
         self.b_lacks_the_checkpoint(0, 25)
