@@ -107,7 +107,7 @@ impl Ledger {
         Ok(id)
     }
 
-    /// Moves a connected peer into one of our slots, or out of it.
+    /// Moves a connected peer into one of our slots.
     pub fn readmit(&mut self, now: Instant, account: AccountId, admission: Admission) {
         self.accounts[account].admission = admission;
         self.review(now, account);

@@ -222,7 +222,9 @@ impl Core {
         let link = &mut self.links.open[&id];
         let changed = (link.role == Role::Visitor) != (role == Role::Visitor);
         (link.role, link.seat) = (role, seat);
-        if changed {
+        // A former neighbour keeps its limits while this link lasts. It ran up its debt under them,
+        // and its streams would otherwise be throttled at once.
+        if changed && role != Role::Visitor {
             self.ledger.readmit(self.now.instant, link.account, role.admission(link.member));
         }
         if changed || moved {

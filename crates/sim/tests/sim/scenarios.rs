@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use base::{MessageId, Refusal};
+use ledger::Standing;
 use mesh::{Command, Reply};
 use sim::{Disk, Node, Settings, World};
 
@@ -209,5 +210,21 @@ fn every_node_sees_one_order_that_keeps_each_senders_sequence() {
     for sender in senders {
         let own = history.iter().filter(|message| message.payload[0] == sender.0 as u8);
         assert!(own.map(|message| message.payload[1]).eq(0..EACH), "{sender} is out of order");
+    }
+}
+
+#[test]
+fn a_store_that_leaves_a_grid_throttles_none_of_its_former_neighbours() {
+    for seed in 1..=6 {
+        let mut world = World::running(Settings { cells: Some(4), ..lossy(seed, 8, 8) });
+        let nodes: Vec<Node> = world.nodes().collect();
+        offer(&mut world, &nodes, 20, 55 * SECOND);
+        world.command(Node(seed as u32), Command::Leave);
+        for _ in 0..16 {
+            offer(&mut world, &nodes, 20, SECOND / 2);
+            for report in world.ledgers(&nodes).into_iter().flatten() {
+                assert_ne!(report.standing, Standing::Throttled, "seed {seed}: {report:?}");
+            }
+        }
     }
 }
