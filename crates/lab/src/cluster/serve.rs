@@ -8,11 +8,16 @@ use anyhow::{Context, Result};
 use base::Identity;
 use node::{Config, Launch};
 use tokio::net::{TcpListener, TcpStream};
+use tokio::sync::Semaphore;
 use tokio::task::spawn_blocking;
 
 use super::manifest::ADVERSARY;
 use crate::adversary::wrap;
 use crate::workload::AdversaryKind;
+
+/// Identities that one process runs at once. Each has threads of its own, so on a machine that
+/// falls behind, more of them would only slow the ones that are trying to stop.
+const MAX_SYBILS: usize = 64;
 
 /// Runs the node of `config` until SIGINT or SIGTERM. It is honest unless a cluster made it
 /// otherwise, so one command restarts any of a cluster's nodes.
@@ -38,7 +43,9 @@ fn host_sybils(config: Config) -> Result<()> {
     tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(async {
         let listener =
             TcpListener::bind(front).await.with_context(|| format!("cannot listen on {front}"))?;
+        let places = Arc::new(Semaphore::new(MAX_SYBILS));
         loop {
+            let place = places.clone().acquire_owned().await?;
             let (client, _) = listener.accept().await?;
             let identity = Arc::new(Identity::from_seed(node::files::random()));
             let launch = Launch { identity, ..template.clone() };
@@ -46,6 +53,7 @@ fn host_sybils(config: Config) -> Result<()> {
                 if let Err(error) = impersonate(launch, client).await {
                     tracing::error!("a sybil failed: {error:#}");
                 }
+                drop(place);
             });
         }
     })
