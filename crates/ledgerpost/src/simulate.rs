@@ -35,21 +35,18 @@ pub struct Args {
     /// Removes one safeguard, to show that the checkers notice.
     #[arg(long)]
     sabotage: Option<Sabotage>,
-    /// Lets stores join a group of three or four during a partition, which the promises rule out.
-    #[arg(long, conflicts_with = "workload")]
-    unsafe_joins: bool,
     /// Writes every input and output of every core to standard error.
     #[arg(long, conflicts_with = "workload")]
     trace: bool,
 }
 
 pub fn run(args: Args) -> Result<()> {
-    let Args { workload, json, seed, seeds, faults, sabotage, unsafe_joins, trace } = args;
+    let Args { workload, json, seed, seeds, faults, sabotage, trace } = args;
     if let Some(path) = workload {
         return run_workload(&path, seed, json);
     }
     let seeds = seeds.context("name a workload file, or pass --seeds")?;
-    run_trials(seeds, &Options { sabotage, faults, unsafe_joins, trace })
+    run_trials(seeds, &Options { sabotage, faults, trace })
 }
 
 fn run_workload(path: &Path, seed: Option<u64>, json: bool) -> Result<()> {

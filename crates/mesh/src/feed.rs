@@ -2,6 +2,7 @@
 
 use base::{Key, Record, Refusal, Stamp, TopicId};
 use membership::View;
+use replica::Access;
 
 use crate::core::Core;
 use crate::cursor::Marks;
@@ -22,7 +23,7 @@ impl Core {
         stream: u64,
         view: View,
     ) -> Result<(), Refusal> {
-        self.keeps(topic, view)?;
+        self.keeps(Access::Read, topic, view)?;
         self.with_feed(topic, view, |core, feed| {
             if core.retire_sink(topic, &mut feed.sinks, link, stream) {
                 let mut sink = core.open_sink(link, stream)?;
@@ -58,7 +59,7 @@ impl Core {
     pub(crate) fn review_feeds(&mut self) {
         let Some(keeper) = &self.keeper else { return };
         let lapsed = |(&topic, feed): (&TopicId, &Feed)| {
-            Some((topic, feed.view, self.keeps(topic, feed.view).err()?))
+            Some((topic, feed.view, self.keeps(Access::Read, topic, feed.view).err()?))
         };
         for (topic, view, reason) in keeper.feeds.iter().filter_map(lapsed).collect::<Vec<_>>() {
             self.with_feed(topic, view, |core, feed| {

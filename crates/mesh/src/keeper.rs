@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use base::{Instant, Map, Now, Record, Refusal, Stamp, TopicId};
 use membership::View;
-use replica::Replica;
+use replica::{Access, Replica};
 use store::{Append, Condition, StoreError};
 
 use crate::api::MAX_AHEAD;
@@ -46,6 +46,7 @@ pub struct Duty {
     pub leg: Leg,
     pub proof: Proof,
     pub view: View,
+    access: Access,
     since: Instant,
 }
 
@@ -111,18 +112,19 @@ impl Core {
 
     fn accept(&mut self, order: Order, leg: Leg) -> Result<(Duty, SharedKey), Refusal> {
         let Order { owner, attempt, work } = order;
-        self.keeps(work.topic(), attempt.view)?;
+        let access = if matches!(work, Work::Store(_)) { Access::Write } else { Access::Read };
+        self.keeps(access, work.topic(), attempt.view)?;
         let key = self.keys.get(&self.identity, &work.origin()).ok_or(Refusal::Invalid)?;
         let proof = key.proof(Subject::of(work), leg.keeper, attempt);
         if proof.lock() != leg.lock {
             return Err(Refusal::Invalid);
         }
-        Ok((Duty { owner, leg, proof, view: attempt.view, since: self.now.instant }, key))
+        Ok((Duty { owner, leg, proof, view: attempt.view, access, since: self.now.instant }, key))
     }
 
     /// Whether this node is a caught-up keeper of `topic` under `view`.
-    pub(crate) fn keeps(&self, topic: TopicId, view: View) -> Result<(), Refusal> {
-        self.keeper.as_ref().ok_or(Refusal::StaleView)?.replica.admits(topic.prefix(), view)
+    pub(crate) fn keeps(&self, access: Access, topic: TopicId, view: View) -> Result<(), Refusal> {
+        self.keeper.as_ref().ok_or(Refusal::StaleView)?.replica.admits(access, topic.prefix(), view)
     }
 
     fn store(&mut self, duty: Duty, record: &Record) -> Result<(), Refusal> {
@@ -175,8 +177,8 @@ impl Core {
         topic: TopicId,
         result: Result<Option<Box<Reading>>, StoreError>,
     ) {
-        let Duty { owner, leg, proof, view, since } = duty;
-        match self.keeps(topic, view).and(result.map_err(refusal_for)) {
+        let Duty { owner, leg, proof, view, access, since } = duty;
+        match self.keeps(access, topic, view).and(result.map_err(refusal_for)) {
             Ok(reading) => {
                 let proven = Proven { leg, proof, reading, asked: since, relays: 0 };
                 self.outcomes.push_back(Outcome { owner, via: LOCAL, result: Ok(proven) });

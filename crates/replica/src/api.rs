@@ -16,7 +16,7 @@ pub struct Config {
     /// How long a keeper is silent before its messages are copied to a spare.
     #[serde(with = "humantime_serde")]
     pub repair_after: Duration,
-    /// How long a keeper is silent before this store votes it out of the directory.
+    /// How long a keeper is silent before this store does without it, and votes it out.
     #[serde(with = "humantime_serde")]
     pub vote_out_after: Duration,
 }
@@ -29,6 +29,13 @@ impl Default for Config {
             vote_out_after: Duration::from_secs(3600),
         }
     }
+}
+
+/// A span may answer reads before it can take writes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Access {
+    Read,
+    Write,
 }
 
 /// Two readings of this store's arrival clock.

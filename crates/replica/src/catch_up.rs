@@ -5,12 +5,12 @@ use std::time::Duration;
 use base::{GROUP, Instant, Map, NodeId, Set, Stamp};
 use store::StoreError;
 
-use crate::Action;
 use crate::context::Context;
 use crate::memory::{MAX_HISTORY, Memory, Stage};
 use crate::merge::{Memo, Merge, Source};
-use crate::note::{Question, Reply, Role, Standing, Status};
+use crate::note::{Integrity, Question, Reply, Role, Standing, Status};
 use crate::quorum::Quorum;
+use crate::{Access, Action};
 
 /// How long a merge waits for keepers that it could do without. With three fellows that agree, a
 /// spare has nothing to copy; with two, it must copy everything.
@@ -34,6 +34,8 @@ pub(crate) struct CatchUp {
     progress_at: Instant,
     /// Why the last merge failed.
     trouble: Option<StoreError>,
+    /// We have merged from enough sources, and wait only to fence an earlier group.
+    readable: bool,
 }
 
 /// Our question about one store's standing.
@@ -60,11 +62,16 @@ impl CatchUp {
             next_merge: now,
             progress_at: now,
             trouble: None,
+            readable: false,
         }
     }
 
     pub fn merge(&mut self) -> Option<&mut Merge> {
         self.merge.as_mut().map(|(merge, _)| merge)
+    }
+
+    pub fn is_readable(&self) -> bool {
+        self.readable
     }
 
     pub fn backlog(&self) -> u64 {
@@ -82,8 +89,11 @@ impl CatchUp {
     }
 
     pub fn reason(&self, cx: &Context, memory: &Memory) -> String {
-        match (&self.trouble, self.quorum(cx, memory).awaited()) {
+        match (&self.trouble, self.quorum(cx, memory).awaited(Access::Write)) {
             (Some(error), _) => format!("cannot catch up: {error}"),
+            (None, Some(awaited)) if self.readable => {
+                format!("refusing writes while waiting for the stores {awaited:?}")
+            }
             (None, Some(awaited)) => format!("waiting for the stores {awaited:?}"),
             (None, None) => "catching up with the other keepers".to_owned(),
         }
@@ -209,11 +219,13 @@ impl CatchUp {
         let absent = |id: &NodeId| now >= cx.hold_until && !cx.fellows.linked.contains(id);
         let gathered = now >= cx.hold_until.max(self.since + GRACE)
             || memory.keepers.iter().all(|id| answered(id) || absent(id));
-        now >= self.next_merge && gathered && self.quorum(cx, memory).awaited().is_none()
+        let for_reads = !self.readable && now >= self.since + GRACE;
+        let access = if for_reads { Access::Read } else { Access::Write };
+        now >= self.next_merge && gathered && self.quorum(cx, memory).awaited(access).is_none()
     }
 
     /// Ends the merge, and returns whether it has made us ready.
-    fn conclude(&mut self, cx: &Context, memory: &Memory) -> bool {
+    fn conclude(&mut self, cx: &mut Context, memory: &Memory) -> bool {
         let Some((merge, started)) = self.merge.take() else { return false };
         let now = cx.now.instant;
         let in_time = started >= cx.hold_until;
@@ -222,12 +234,19 @@ impl CatchUp {
             Ok(merged) => {
                 (self.progress_at, self.trouble) = (now, None);
                 self.probes.retain(|id, _| merged.contains(id));
-                in_time && self.quorum(cx, memory).awaited().is_none()
+                let quorum = self.quorum(cx, memory);
+                let [readable, ready] = [Access::Read, Access::Write]
+                    .map(|access| in_time && quorum.awaited(access).is_none());
+                if readable && !ready && !std::mem::replace(&mut self.readable, true) {
+                    cx.port.actions.push_back(Action::Changed);
+                }
+                ready
             }
             Err(error) => {
                 // A full store cannot copy, but needs nothing if it was ready in this epoch and
                 // its fellows confirm that it has lost nothing since.
-                let intact = memory.stage == Stage::Settled && cx.is_whole(memory);
+                let intact =
+                    memory.stage == Stage::Settled && cx.integrity(memory) == Integrity::Whole;
                 let ready = error == StoreError::Full && intact && in_time;
                 self.trouble = Some(error);
                 ready

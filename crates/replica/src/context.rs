@@ -8,7 +8,7 @@ use membership::Directory;
 use crate::Config;
 use crate::fellows::Fellows;
 use crate::memory::{Disk, Memory, Stage};
-use crate::note::Health;
+use crate::note::{Health, Integrity};
 use crate::port::{Port, Saves, Throttle};
 
 #[derive(Debug)]
@@ -29,6 +29,8 @@ pub(crate) struct Context {
     pub hold_until: Instant,
     /// The highest arrival that any fellow saw in our earlier lives, if one knew such a life.
     pub earlier: Option<Stamp>,
+    /// At some time in this life, every span that we kept was ready.
+    pub caught_up: bool,
 }
 
 impl Context {
@@ -44,22 +46,37 @@ impl Context {
         self.directory.store(id).is_some_and(|store| !store.live)
     }
 
-    /// Whether we can tell that we have lost nothing of a span.
-    pub fn is_whole(&self, memory: &Memory) -> bool {
-        let Disk::Unproven(mark) = memory.disk else { return memory.disk == Disk::Sound };
-        // An empty disk is whole only in a store's first life.
-        let empty = mark == Stamp(0);
-        if self.earlier.is_some_and(|earlier| empty || mark < earlier) {
-            return false;
-        }
+    /// Whether `id` has been silent for so long that its disk is taken for lost.
+    pub fn is_written_off(&self, id: &NodeId) -> bool {
+        self.silence(id) >= self.config.vote_out_after
+    }
+
+    /// Whether a fellow knows of more than a disk that started at `mark`. An empty one is whole
+    /// only in a store's first life.
+    pub fn refutes(&self, mark: Stamp) -> bool {
+        self.earlier.is_some_and(|earlier| mark == Stamp(0) || mark < earlier)
+    }
+
+    pub fn integrity(&self, memory: &Memory) -> Integrity {
+        let mark = match memory.disk {
+            Disk::Damaged => return Integrity::Lossy,
+            Disk::Sound => return Integrity::Whole,
+            Disk::Unproven(mark) => mark,
+        };
+        let witnesses = self.fellows.table.iter().filter_map(|(id, fellow)| {
+            let beat = fellow.beat.as_ref()?;
+            (beat.news.witness && memory.members().any(|member| member == id)).then_some(beat)
+        });
         // Of two witnesses, one may have lost its disk together with us.
         let needed = if memory.keepers.len() > COPIES { 2 } else { 1 };
-        let witnesses = self.fellows.table.iter().filter(|(id, fellow)| {
-            let beat = fellow.beat.as_ref();
-            beat.is_some_and(|beat| beat.news.witness && (empty || beat.earlier.is_some()))
-                && memory.members().any(|member| member == *id)
-        });
-        witnesses.count() >= needed
+        let empty = mark == Stamp(0);
+        let confirmed = witnesses.filter(|beat| empty || beat.earlier.is_some()).count() >= needed;
+        // A mark from before an earlier start is also refuted by what we copied after it.
+        match (confirmed, self.refutes(mark)) {
+            (true, false) => Integrity::Whole,
+            (false, _) if empty => Integrity::Lossy,
+            _ => Integrity::Unknown,
+        }
     }
 
     /// Notes that another store shares the epoch. See [`Saves::pledges`].

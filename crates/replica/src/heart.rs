@@ -25,11 +25,11 @@ pub(crate) struct Heart {
 }
 
 impl Heart {
-    pub fn new(now: Now, arrival: Stamp, witness: bool) -> Self {
+    pub fn new(now: Now, arrival: Stamp) -> Self {
         Self {
             life: now.wall.0 ^ now.instant.0.rotate_left(32),
             arrival,
-            news: News { witness, ..News::default() },
+            news: News::default(),
             announced: (arrival, 0),
             announced_at: now.instant,
         }
@@ -39,10 +39,10 @@ impl Heart {
         self.arrival = self.arrival.max(arrival);
     }
 
-    pub fn advance(&mut self, cx: &mut Context, shares: &[Share], clock: Reading) {
+    pub fn advance(&mut self, cx: &mut Context, shares: &[Share], clock: Reading, witness: bool) {
         let now = cx.now.instant;
         let news = News {
-            witness: self.news.witness || shares.iter().any(Share::is_ready),
+            witness,
             health: cx.health,
             statuses: shares
                 .iter()

@@ -20,6 +20,7 @@ mod merge;
 mod note;
 mod port;
 mod quorum;
+mod recovery;
 mod repair;
 mod replica;
 mod serve;
@@ -27,7 +28,7 @@ mod share;
 
 use std::time::Duration;
 
-pub use api::{Action, Arrival, Config, Report};
+pub use api::{Access, Action, Arrival, Config, Report};
 pub use note::Note;
 pub use replica::Replica;
 

@@ -3,6 +3,7 @@
 use base::{COPIES, NodeId, Span, Stamp, codec};
 use membership::{Directory, Group, View};
 use serde::{Deserialize, Serialize};
+use store::Condition;
 
 use crate::fellows::Seen;
 
@@ -66,6 +67,7 @@ pub(crate) enum Stage {
 /// Whether this store may have lost messages of a span. The worst comes first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(crate) enum Disk {
+    /// The log has found damage, or a fellow has shown that the disk is old.
     Damaged,
     /// It started with this highest arrival, zero if empty, and has not caught up since.
     Unproven(Stamp),
@@ -131,10 +133,24 @@ impl Memory {
     }
 }
 
+/// Tells one state of a log's damage from another. The count alone can start again from zero.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Damage(u64, Stamp);
+
+impl Damage {
+    pub fn of(condition: &Condition) -> Self {
+        Self(condition.damage, condition.last_lost)
+    }
+}
+
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Saved {
     pub memories: Vec<Memory>,
     pub seen: Vec<(NodeId, Seen)>,
+    /// We have caught up on this disk, so what we remember of others is worth having.
+    pub witness: bool,
+    /// The log's damage when we last caught up.
+    pub mended: Damage,
 }
 
 impl Saved {

@@ -70,7 +70,7 @@ pub(crate) struct Beat {
 /// The part of a beat that is sent as soon as it changes.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct News {
-    /// The sender did not just start on an empty disk, so its memory of others is worth having.
+    /// The sender has caught up since its disk was last empty, so its memory of others is worth having.
     pub witness: bool,
     pub health: Health,
     pub statuses: Vec<Status>,
@@ -97,7 +97,18 @@ pub(crate) enum Health {
 pub(crate) struct Status {
     pub epoch: Epoch,
     pub role: Role,
-    pub whole: bool,
+    pub integrity: Integrity,
+}
+
+/// What a store can tell of its own disk, in one span.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Integrity {
+    /// It has lost messages, or is empty and may have.
+    Lossy,
+    /// Nothing shows a loss, and nothing rules one out.
+    Unknown,
+    /// It has lost nothing, or has made the loss good.
+    Whole,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -154,10 +165,9 @@ pub(crate) enum Reply {
 }
 
 /// What a source's answers are worth.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Standing {
-    /// It has lost nothing of the span, or has made the loss good.
-    pub whole: bool,
+    pub integrity: Integrity,
     /// It has been ready in this epoch.
     pub settled: bool,
     pub history: Vec<Past>,

@@ -1,11 +1,12 @@
 //! Which sources are enough. A message was acknowledged by three keepers of some group, so any
 //! set that lacks only two of that group holds it.
 
-use base::{COPIES, NodeId};
+use base::{COPIES, NodeId, Stamp};
 
+use crate::Access;
 use crate::context::Context;
 use crate::memory::{Disk, Memory};
-use crate::note::Standing;
+use crate::note::{Integrity, Standing};
 
 /// The keepers of a group that a merge can do without.
 const SPARED: usize = COPIES - 1;
@@ -30,37 +31,62 @@ impl<'a> Quorum<'a> {
     }
 
     /// The stores to wait for, of the first group that is short of sources. `None` if none is.
-    pub fn awaited(&self) -> Option<Vec<NodeId>> {
+    pub fn awaited(&self, access: Access) -> Option<Vec<NodeId>> {
         let current = (&self.memory.keepers[..], true, false);
         let earlier = self.earlier_groups().into_iter().map(|(group, own)| (group, own, true));
         [current].into_iter().chain(earlier).find_map(|(group, own, replaced)| {
-            let absent = group.iter().filter(|id| !self.has_answered(id));
+            let absent = group.iter().filter(|id| self.integrity(id).is_none());
             let answered = group.len() - absent.clone().count();
             let awaited: Vec<_> = absent.filter(|id| !self.is_excused(id, own)).copied().collect();
-            let given_up = awaited.iter().all(|id| self.cx.is_silent(id));
-            // Our fellows' word on our own disk is the last resort.
-            let trusted = given_up && self.cx.is_whole(self.memory);
-            let counts = |id: &NodeId| self.counts(id) || (trusted && *id == self.cx.me);
-            let covered = group.iter().filter(|id| !counts(id)).count() <= SPARED;
+            let covered = group.iter().filter(|id| !self.counts(id)).count() <= SPARED
+                || self.can_write_off(group, &awaited);
             // Three fenced keepers leave too few to answer a read under the old view, and meet
-            // the three that any rival view has fenced.
-            let fenced = !replaced || answered >= COPIES || given_up;
+            // the three that any rival view has fenced. Until then we must add nothing that such
+            // a read would miss.
+            let gone = |id| {
+                self.cx.is_written_off(id) || (self.cx.has_departed(id) && self.cx.is_silent(id))
+            };
+            let fenced = !replaced || answered >= COPIES || awaited.iter().all(gone);
             // Once everyone has answered, there is nothing more to be had.
-            let enough = (covered && fenced) || awaited.is_empty();
+            let enough = (covered && (fenced || access == Access::Read)) || awaited.is_empty();
             (!enough).then_some(awaited)
         })
     }
 
-    fn has_answered(&self, id: &NodeId) -> bool {
-        *id == self.cx.me || self.sources.iter().any(|(source, _)| source == id)
+    /// The last resort, without which a dead store could hold up a group for ever: long silence is
+    /// taken for a lost disk, and a disk that shows no loss for a whole one.
+    fn can_write_off(&self, group: &[NodeId], awaited: &[NodeId]) -> bool {
+        let lossy = group.iter().filter(|id| self.integrity(id) == Some(Integrity::Lossy));
+        // A store that is cut off must not write off the rest.
+        self.has_company()
+            && awaited.iter().all(|id| self.cx.is_written_off(id))
+            && awaited.len() + lossy.count() <= SPARED
+    }
+
+    /// `None` for a store that has not answered.
+    fn integrity(&self, id: &NodeId) -> Option<Integrity> {
+        if *id == self.cx.me {
+            return Some(self.cx.integrity(self.memory));
+        }
+        let (_, standing) = self.sources.iter().find(|(source, _)| source == id)?;
+        let distrusted = self.cx.fellows.distrusted.contains(id);
+        Some(if distrusted { Integrity::Lossy } else { standing.integrity })
     }
 
     fn counts(&self, id: &NodeId) -> bool {
-        if *id == self.cx.me {
-            return self.memory.disk == Disk::Sound;
+        let whole = self.integrity(id) == Some(Integrity::Whole);
+        match self.memory.disk {
+            // Fellows may not have seen our last writes, so their word is enough only if we can
+            // have made none: in a first life, or in a span that came after we had caught up.
+            Disk::Unproven(mark) if *id == self.cx.me => {
+                whole && self.has_company() && (mark == Stamp(0) || self.cx.caught_up)
+            }
+            _ => whole,
         }
-        !self.cx.fellows.distrusted.contains(id)
-            && self.sources.iter().any(|(source, standing)| source == id && standing.whole)
+    }
+
+    fn has_company(&self) -> bool {
+        self.sources.len() + 1 >= COPIES
     }
 
     /// A departed store that stays silent is given up on. That is soon for a group that only

@@ -11,11 +11,12 @@ use crate::context::Context;
 use crate::fellows::Fellows;
 use crate::heart::Heart;
 use crate::memory::{Disk, Epoch, Saved};
-use crate::note::{Beat, Body, Health, Note, Question, Reply, Standing};
+use crate::note::{Beat, Body, Health, Integrity, Note, Question, Reply, Standing};
 use crate::port::{Port, Saves, Throttle};
+use crate::recovery::Recovery;
 use crate::serve::Server;
 use crate::share::{self, Share, State};
-use crate::{Action, Arrival, Config, PROOF_LIFE, Report};
+use crate::{Access, Action, Arrival, Config, PROOF_LIFE, Report};
 
 /// The least time between saves that only record how far fellows have come.
 const SAVE_PERIOD: Duration = Duration::from_secs(5);
@@ -36,8 +37,7 @@ pub struct Replica {
     server: Server,
     heart: Heart,
     condition: Condition,
-    /// What we know of the disk for a span that we have no memory of.
-    disk: Disk,
+    recovery: Recovery,
     clock: Clock,
     saved_at: Instant,
     unable_until: Instant,
@@ -56,18 +56,10 @@ impl Replica {
         now: Now,
     ) -> Self {
         let saved = saved.as_deref().and_then(Saved::decode);
-        let disk = match &saved {
-            _ if condition.damage > 0 => Disk::Damaged,
-            // A spare may never have stored a message, but its disk is not empty.
-            Some(_) => Disk::Unproven(condition.last_arrival.max(Stamp(1))),
-            None => Disk::Unproven(Stamp(0)),
-        };
-        let Saved { memories, seen } = saved.unwrap_or_default();
-        // A second start does not make up for a first one on an empty disk.
-        let witness = memories.iter().any(|memory| memory.disk != Disk::Unproven(Stamp(0)));
-        let heart = Heart::new(now, condition.last_arrival, witness);
+        let recovery = Recovery::new(&condition, saved.as_ref());
+        let Saved { memories, seen, .. } = saved.unwrap_or_default();
         let shares = memories.into_iter().map(|mut memory| {
-            memory.disk = memory.disk.min(disk);
+            memory.disk = memory.disk.min(recovery.disk());
             Share { memory, state: State::Dormant }
         });
         let mut saves = Saves::default();
@@ -75,9 +67,9 @@ impl Replica {
         let mut replica = Self {
             shares: shares.collect(),
             server: Server::new(config.repair_rate),
-            heart,
+            heart: Heart::new(now, condition.last_arrival),
             condition,
-            disk,
+            recovery,
             clock: Clock::new(now, condition.last_arrival),
             saved_at: now.instant,
             unable_until: now.instant,
@@ -96,6 +88,7 @@ impl Replica {
                 wants_changed: false,
                 hold_until: now.instant + PROOF_LIFE,
                 earlier: None,
+                caught_up: false,
             },
         };
         replica.set_directory(now, directory);
@@ -104,10 +97,11 @@ impl Replica {
 
     /// Whether to take a write or answer a read at `position`. Ask before the work, and again
     /// before releasing its result: that second check is what a fence relies on.
-    pub fn admits(&self, position: u64, view: View) -> Result<(), Refusal> {
+    pub fn admits(&self, access: Access, position: u64, view: View) -> Result<(), Refusal> {
         let share = self.shares.iter().find(|share| share.memory.epoch.span.contains(position));
         match share.filter(|share| share.memory.epoch.view == view).map(|share| &share.state) {
             Some(State::Ready(_)) => Ok(()),
+            Some(State::CatchingUp(it)) if access == Access::Read && it.is_readable() => Ok(()),
             Some(State::CatchingUp(_)) => Err(Refusal::CatchingUp),
             _ => Err(Refusal::StaleView),
         }
@@ -136,8 +130,8 @@ impl Replica {
         };
         let before = outline(&self.shares);
         let previous = std::mem::replace(&mut self.cx.directory, directory.clone());
-        self.shares =
-            share::follow(&self.cx, &previous, std::mem::take(&mut self.shares), self.disk);
+        let old = std::mem::take(&mut self.shares);
+        self.shares = share::follow(&self.cx, &previous, old, self.recovery.disk());
         if outline(&self.shares) != before {
             self.cx.saves.request();
             self.cx.port.actions.push_back(Action::Changed);
@@ -286,7 +280,7 @@ impl Replica {
 
     fn doubt(&mut self) {
         self.server.losses += 1;
-        self.disk = Disk::Damaged;
+        self.recovery.lossy = true;
         self.cx.hold_until = self.cx.now.instant + PROOF_LIFE;
         self.cx.saves.doubts = self.cx.saves.request();
         self.shares.iter_mut().for_each(|share| share.damaged(&self.cx));
@@ -300,6 +294,12 @@ impl Replica {
         }
         let earlier = beat.earlier.map(|earlier| earlier.min(cx.now.wall + MAX_LEAD));
         cx.earlier = cx.earlier.max(earlier);
+        if self.recovery.finds_loss(cx) {
+            // After another start, the disk may have come as far as anyone saw.
+            let unproven = self.shares.iter_mut().filter(|share| share.memory.disk != Disk::Sound);
+            unproven.for_each(|share| share.memory.disk = Disk::Damaged);
+            cx.saves.doubts = cx.saves.request();
+        }
         let time = beat.clock.time.min(cx.now.wall + MAX_LEAD);
         if self.clock.follow(cx.now.instant, Reading { time, ..beat.clock }) {
             cx.fellows.table.values_mut().for_each(|fellow| fellow.told_at = None);
@@ -324,7 +324,9 @@ impl Replica {
         } else if self.server.is_busy_with(&peer) {
             self.server.reply(cx, asker, Reply::Failed);
         } else if question == Question::Standing {
-            let standing = share.map_or_else(Standing::default, |share| {
+            let integrity = if self.recovery.lossy { Integrity::Lossy } else { Integrity::Unknown };
+            let blank = Standing { integrity, settled: false, history: Vec::new() };
+            let standing = share.map_or(blank, |share| {
                 cx.pledge(&mut share.memory);
                 share.standing(cx)
             });
@@ -400,6 +402,11 @@ impl Replica {
         });
         if changed {
             cx.saves.request();
+            let mut kept = self.shares.iter().filter(|share| share.is_kept()).peekable();
+            if kept.peek().is_some() && kept.all(Share::is_ready) {
+                cx.caught_up = true;
+                self.recovery.complete(&self.condition);
+            }
         }
         if std::mem::take(&mut cx.wants_changed) || changed {
             let mut wanted = Set::default();
@@ -414,7 +421,8 @@ impl Replica {
         if self.shares.iter_mut().any(|share| share.is_ready() || share.merge().is_some()) {
             self.clock.start_using();
         }
-        self.heart.advance(cx, &self.shares, self.clock.read(cx.now.instant));
+        let clock = self.clock.read(cx.now.instant);
+        self.heart.advance(cx, &self.shares, clock, self.recovery.witness);
         if cx.saves.due {
             self.save();
         }
@@ -429,6 +437,8 @@ impl Replica {
         let saved = Saved {
             memories: self.shares.iter().map(|share| share.memory.clone()).collect(),
             seen: fellows.seen.iter().map(|(id, seen)| (*id, *seen)).collect(),
+            witness: self.recovery.witness,
+            mended: self.recovery.mended,
         };
         port.actions.push_back(Action::Save(saved.encode()));
         saves.started += 1;

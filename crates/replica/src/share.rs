@@ -104,12 +104,12 @@ impl Share {
 
     pub fn status(&self, cx: &Context) -> Option<Status> {
         let role = self.role(cx)?;
-        Some(Status { epoch: self.memory.epoch, role, whole: cx.is_whole(&self.memory) })
+        Some(Status { epoch: self.memory.epoch, role, integrity: cx.integrity(&self.memory) })
     }
 
     pub fn standing(&self, cx: &Context) -> Standing {
         Standing {
-            whole: cx.is_whole(&self.memory),
+            integrity: cx.integrity(&self.memory),
             settled: self.memory.stage == Stage::Settled,
             history: self.memory.history.clone(),
         }

@@ -125,6 +125,8 @@ pub struct Condition {
     pub last_arrival: Stamp,
     /// Rises whenever synced data is found missing or damaged. Zero for a whole log.
     pub damage: u64,
+    /// No lost message was stored after this.
+    pub last_lost: Stamp,
     /// Like `bytes`, this counts expired messages until their segment is dropped.
     pub messages: u64,
     pub bytes: u64,

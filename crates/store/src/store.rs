@@ -88,6 +88,7 @@ impl Store {
         Condition {
             last_arrival: state.history.last_arrival,
             damage: state.history.damage,
+            last_lost: state.history.last_lost,
             messages: state.segments.iter().map(|it| u64::from(it.facts.messages)).sum(),
             bytes,
             max_bytes: self.config.max_bytes,

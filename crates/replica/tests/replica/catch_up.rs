@@ -1,8 +1,9 @@
 //! Starts on whole, old, empty, damaged and full disks.
 
 use base::Refusal;
+use replica::Access;
 
-use crate::world::{World, secs};
+use crate::world::{WRITE_OFF, World, secs};
 
 #[test]
 fn a_new_network_of_any_size_becomes_ready() {
@@ -19,7 +20,7 @@ fn two_stores_admit_nothing() {
     (0..2).for_each(|host| world.start(host));
     world.load(100.0, secs(10.0));
     let view = world.directory().group(0).view;
-    assert!(world.replica(0).admits(0, view).is_err() && !world.is_ready(0));
+    assert!(world.replica(0).admits(Access::Read, 0, view).is_err() && !world.is_ready(0));
 }
 
 #[test]
@@ -32,7 +33,10 @@ fn a_restart_is_refused_until_old_proofs_have_lapsed() {
         world.restart(keepers[0]);
         world.run(secs(2.9));
         let view = world.directory().group(position).view;
-        assert_eq!(world.replica(keepers[0]).admits(position, view), Err(Refusal::CatchingUp));
+        assert_eq!(
+            world.replica(keepers[0]).admits(Access::Read, position, view),
+            Err(Refusal::CatchingUp)
+        );
         world.until_ready(secs(1.5));
     }
 }
@@ -61,22 +65,60 @@ fn a_whole_network_restarts_with_one_store_missing() {
 }
 
 #[test]
-fn a_restart_with_two_keepers_gone_waits_only_for_their_silence() {
-    let mut world = World::new(3, 5);
+fn a_restart_with_two_keepers_gone_waits_until_they_are_written_off() {
+    let mut world = World::impatient(3, 5);
     world.load(100.0, secs(5.0));
     (0..2).for_each(|host| world.wipe(host));
     world.restart(2);
-    world.run(secs(9.0));
+    world.run(WRITE_OFF - secs(1.0));
     assert!(!world.is_ready(2));
     world.until_ready(secs(3.0));
     world.until(secs(10.0), World::is_repaired);
+}
+
+/// A newcomer that restarts before it is ready cannot show that its disk is whole.
+#[test]
+fn a_dead_keeper_does_not_hold_up_unproven_disks_for_ever() {
+    for seed in 0..6 {
+        let mut world = World::impatient(seed, 5);
+        world.load(100.0, secs(5.0));
+        world.wipe(0);
+        let new = [1, 2].map(|sponsor| world.join(sponsor));
+        world.run(secs(2.0));
+        (1..=new[1]).for_each(|host| world.restart(host));
+        world.until_ready(WRITE_OFF + secs(5.0));
+        world.until(secs(20.0), World::is_repaired);
+    }
+}
+
+/// One of two emptied stores is ready in a first span when the last copies go out of reach again.
+#[test]
+fn a_store_that_is_half_refilled_is_no_witness() {
+    for seed in 0..10 {
+        let mut world = World::stopped(seed, 3);
+        (world.config.repair_rate, world.payload) = (100_000, 1000);
+        let mut world = world.started();
+        world.load(200.0, secs(5.0));
+        let directory = world.directory();
+        for host in 0..2 {
+            world.wipe(host);
+            world.hosts[host].data.directory = directory.clone();
+        }
+        world.start(0);
+        world.until(secs(30.0), |world| world.report(0).ready_spans > 0);
+        world.kill(2);
+        world.start(1);
+        world.run(secs(15.0));
+        world.start(2);
+        world.until_ready(secs(40.0));
+    }
 }
 
 /// The third copy is on a store that is down, and the rest must not vouch for one another.
 #[test]
 fn two_lost_disks_wait_for_the_last_copy() {
     for (stores, old) in [(3, false), (5, false), (5, true)] {
-        let mut world = World::new(4, stores);
+        let mut world = World::impatient(4, stores);
         world.hedged = 0.0;
         world.load(100.0, secs(2.0));
         let (keepers, _) = world.some_group();
@@ -91,7 +133,7 @@ fn two_lost_disks_wait_for_the_last_copy() {
         world.run(secs(15.0));
         // What they have copied meanwhile must not make their disks look whole.
         keepers[..2].iter().for_each(|host| world.restart(*host));
-        world.run(secs(15.0));
+        world.run(WRITE_OFF + secs(15.0));
         assert!(!world.is_ready(keepers[0]) && !world.is_ready(keepers[1]));
         world.start(keepers[2]);
         world.until_ready(secs(6.0));
@@ -115,6 +157,21 @@ fn a_damaged_record_is_copied_again() {
         assert!(world.held(0).len() + 20 > before.len());
     }
     assert!(found > 0);
+}
+
+#[test]
+fn damage_that_was_made_good_does_not_count_at_the_next_start() {
+    for seed in 0..8 {
+        let mut world = World::new(seed, 3);
+        world.load(100.0, secs(5.0));
+        world.hosts[0].data.disk.corrupt(seed);
+        world.restart(0);
+        world.run(secs(30.0));
+        // The only source that the second store can count is then the first.
+        (0..3).for_each(|host| world.kill(host));
+        (0..2).for_each(|host| world.start(host));
+        world.until_ready(secs(5.0));
+    }
 }
 
 #[test]

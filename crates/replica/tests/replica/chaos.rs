@@ -40,8 +40,7 @@ fn run(seed: u64) {
                     losses += 1;
                     world.hosts[host].data.disk.corrupt(world.rng.u64(..));
                 }
-                // Small groups go on without a silent keeper, which may then serve stale reads.
-                5 if stores >= 5 => {
+                5 => {
                     let side: Vec<_> =
                         present.into_iter().filter(|_| world.rng.u8(..3) == 0).collect();
                     world.partition(&side);
@@ -54,7 +53,7 @@ fn run(seed: u64) {
                 }
                 _ => {}
             }
-            let pause = world.rng.f64().powi(3) * if stores >= 5 { 12.0 } else { 4.0 };
+            let pause = world.rng.f64().powi(3) * 12.0;
             world.run(secs(pause));
         }
 

@@ -1,8 +1,9 @@
 //! Stores that join and leave.
 
 use base::Refusal;
+use replica::Access;
 
-use crate::world::{World, secs};
+use crate::world::{WRITE_OFF, World, secs};
 
 #[test]
 fn a_join_pauses_its_fellows_for_a_few_round_trips() {
@@ -39,13 +40,45 @@ fn a_network_grows_sixfold_at_once() {
 #[test]
 fn stores_join_while_a_keeper_is_dead() {
     for (seed, stores) in (0..12).zip([3, 4, 5, 7].into_iter().cycle()) {
-        let mut world = World::new(seed, stores);
+        let mut world = World::impatient(seed, stores);
         world.load(100.0, secs(5.0));
         world.kill(0);
         world.join(1);
         world.join(2);
-        world.until_ready(secs(15.0));
+        // Of three, the missing one could answer reads by itself.
+        world.until_ready(if stores == 3 { WRITE_OFF + secs(5.0) } else { secs(15.0) });
         world.until(secs(20.0), World::is_repaired);
+    }
+}
+
+#[test]
+fn a_store_joins_while_two_keepers_are_dead() {
+    for seed in 0..6 {
+        let mut world = World::new(seed, 5);
+        world.load(100.0, secs(5.0));
+        (0..2).for_each(|host| world.kill(host));
+        world.join(2);
+        world.until_ready(secs(8.0));
+    }
+}
+
+#[test]
+fn a_small_group_that_grows_in_a_partition_reads_but_does_not_write() {
+    for (seed, (stores, cut)) in (0..6).zip([(3, &[0][..]), (4, &[0, 1])].into_iter().cycle()) {
+        let mut world = World::new(seed, stores);
+        world.load(100.0, secs(5.0));
+        world.partition(cut);
+        let new = world.join(2);
+        world.run(secs(8.0));
+        let before = world.acknowledged.len();
+        world.load(100.0, secs(60.0));
+        assert_eq!(world.acknowledged.len(), before);
+        let view = world.directory().group(0).view;
+        for host in cut.len()..=new {
+            assert_eq!(world.replica(host).admits(Access::Read, 0, view), Ok(()));
+        }
+        world.partition(&[]);
+        world.until_ready(secs(8.0));
     }
 }
 
@@ -91,11 +124,9 @@ fn the_old_view_is_fenced_though_two_keepers_never_hear() {
     let directory = world.directory();
     for group in directory.groups_of(&world.hosts[new].id) {
         let (position, view) = (group.span.last, old.group(group.span.last).view);
-        assert_eq!(world.replica(0).admits(position, view), Ok(()));
-        assert!(
-            (2..5)
-                .all(|host| world.replica(host).admits(position, view) == Err(Refusal::StaleView))
-        );
+        assert_eq!(world.replica(0).admits(Access::Read, position, view), Ok(()));
+        assert!((2..5).all(|host| world.replica(host).admits(Access::Read, position, view)
+            == Err(Refusal::StaleView)));
     }
     world.partition(&[]);
     world.until_ready(secs(8.0));

@@ -12,7 +12,7 @@ use mesh::Command;
 
 use super::findings::Case;
 use super::witness::Trap;
-use super::{Options, Trial, VOTE_OUT_SOON};
+use super::{Options, STORM, Trial, VOTE_OUT_SOON};
 use crate::{Blocks, Cut, Disk, Node, Role, World};
 
 /// With more stores than this, two that join need not share a group.
@@ -57,7 +57,6 @@ enum Undo {
 #[derive(Default)]
 pub(super) struct Mischief {
     faults: Vec<Fault>,
-    unsafe_joins: bool,
     pending: Vec<(Instant, Undo)>,
     /// The stores that may lose data.
     unlucky: Vec<Node>,
@@ -76,7 +75,7 @@ impl Mischief {
             let kinds = rng.usize(2..=7);
             faults = rng.choose_multiple(Fault::value_variants().iter().copied(), kinds);
         }
-        Self { faults, unsafe_joins: options.unsafe_joins, ..Self::default() }
+        Self { faults, ..Self::default() }
     }
 
     /// Sets the clock of a node that is about to start: if clocks are at fault, to any time.
@@ -86,11 +85,12 @@ impl Mischief {
         }
     }
 
-    /// The promises assume that a group of fewer than five does not change during a partition.
-    fn may_grow(&self, stores: usize) -> bool {
+    /// The promises assume that a group of fewer than five does not change during a partition that
+    /// outlasts `vote_out_after`.
+    fn may_grow(&self, stores: usize, vote_out_after: Duration) -> bool {
         let cuts = [Fault::Partition, Fault::OneWayPartition, Fault::JoinBehindPartition];
         stores >= base::GROUP
-            || self.unsafe_joins
+            || vote_out_after > STORM
             || !cuts.iter().any(|it| self.faults.contains(it))
     }
 
@@ -286,7 +286,8 @@ impl Trial {
 
     fn join(&mut self, count: usize) -> Option<()> {
         let room = self.world.stores().len() + count <= MOST_STORES;
-        (room && self.mischief.may_grow(self.staying().len())).then(|| {
+        let vote_out_after = self.world.settings.replica.vote_out_after;
+        (room && self.mischief.may_grow(self.staying().len(), vote_out_after)).then(|| {
             for _ in 0..count {
                 let node = self.world.add(Role::Store);
                 self.tell(format!("{node} joins as a store"));

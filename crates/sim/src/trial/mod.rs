@@ -40,8 +40,6 @@ pub struct Options {
     pub sabotage: Option<Sabotage>,
     /// The faults to draw from. If empty, the seed picks a few kinds.
     pub faults: Vec<Fault>,
-    /// Lets stores join a group of three or four during a partition, which the promises rule out.
-    pub unsafe_joins: bool,
     /// Writes every input and output of every core to standard error.
     pub trace: bool,
 }

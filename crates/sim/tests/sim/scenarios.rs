@@ -171,7 +171,6 @@ fn a_store_read_as_it_returns_gives_whole_history_or_a_refusal() {
 }
 
 #[test]
-#[ignore = "after 10 s a store takes the spares' word that its disk is whole, and they can be wrong"]
 fn a_store_on_a_slightly_old_disk_waits_for_the_other_homes() {
     for seed in 0..6 {
         assert!(read_on_return(seed, Returns::Old, true) > 0);

@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use base::{COPIES, Span, Stamp};
 use membership::View;
+use replica::Access;
 use store::{Answer, Entry, Query};
 
 use super::World;
@@ -50,7 +51,7 @@ impl World {
         for host in self.running() {
             let (id, directory) = (&self.hosts[host].id, &self.hosts[host].data.directory);
             for group in directory.groups_of(id) {
-                if self.replica(host).admits(group.span.last, group.view).is_ok() {
+                if self.replica(host).admits(Access::Read, group.span.last, group.view).is_ok() {
                     let key = (group.span, group.view, group.keepers.len());
                     views.entry(key).or_default().push(host);
                 }

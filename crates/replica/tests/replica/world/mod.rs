@@ -23,6 +23,8 @@ const TICK: Duration = Duration::from_millis(500);
 const CHECK: Duration = Duration::from_millis(100);
 /// How long a link outlives the peer at its other end.
 const LINK_TIMEOUT: Duration = Duration::from_secs(2);
+/// `vote_out_after` in a [`World::impatient`].
+pub const WRITE_OFF: Duration = Duration::from_secs(40);
 
 pub fn secs(seconds: f64) -> Duration {
     Duration::from_secs_f64(seconds)
@@ -83,6 +85,13 @@ pub struct World {
 }
 
 impl World {
+    /// A running network that gives up on a silent store after [`WRITE_OFF`].
+    pub fn impatient(seed: u64, stores: usize) -> Self {
+        let mut world = Self::stopped(seed, stores);
+        world.config.vote_out_after = WRITE_OFF;
+        world.started()
+    }
+
     /// `stores` stores that know one another, not yet started.
     pub fn stopped(seed: u64, stores: usize) -> Self {
         let mut world = Self {

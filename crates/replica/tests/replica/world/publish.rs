@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use base::{COPIES, Draft, Instant, NodeId, Record};
 use membership::View;
+use replica::Access;
 use replica::PROOF_LIFE;
 use store::{Append, Entry};
 
@@ -41,8 +42,9 @@ impl World {
         let mut keepers: Vec<_> = group.keepers.iter().map(|id| self.index(id)).collect();
         keepers.retain(|keeper| {
             let host = &self.hosts[*keeper];
-            let admits =
-                |life: &super::host::Life| life.replica.admits(topic.id().prefix(), group.view);
+            let admits = |life: &super::host::Life| {
+                life.replica.admits(Access::Write, topic.id().prefix(), group.view)
+            };
             host.side == origin.side && host.life.as_ref().is_some_and(|life| admits(life).is_ok())
         });
         if self.rng.f64() < self.hedged {
@@ -60,7 +62,7 @@ impl World {
 
     fn admits(&self, host: usize, publish: usize) -> bool {
         let Publish { record, view, .. } = &self.publishes[publish];
-        self.replica(host).admits(record.topic().prefix(), *view).is_ok()
+        self.replica(host).admits(Access::Write, record.topic().prefix(), *view).is_ok()
     }
 
     pub(super) fn on_write(&mut self, host: usize, publish: usize) {

@@ -1,0 +1,49 @@
+//! What a store knows of its disk as a whole, apart from any span.
+
+use base::Stamp;
+use store::Condition;
+
+use crate::context::Context;
+use crate::memory::{Damage, Disk, Saved};
+
+#[derive(Debug)]
+pub(crate) struct Recovery {
+    /// The highest arrival at the start. Zero for an empty disk.
+    mark: Stamp,
+    /// A loss is known, and not yet made good.
+    pub lossy: bool,
+    /// See [`Saved`] for these two.
+    pub witness: bool,
+    pub mended: Damage,
+}
+
+impl Recovery {
+    pub fn new(condition: &Condition, saved: Option<&Saved>) -> Self {
+        let mended = saved.map_or_else(Damage::default, |saved| saved.mended);
+        Self {
+            // A spare may never have stored a message, but its disk is not empty.
+            mark: saved.map_or(Stamp(0), |_| condition.last_arrival.max(Stamp(1))),
+            lossy: condition.damage > 0 && Damage::of(condition) != mended,
+            witness: saved.is_some_and(|saved| saved.witness),
+            mended,
+        }
+    }
+
+    /// The disk of a span that we have no memory of.
+    pub fn disk(&self) -> Disk {
+        if self.lossy { Disk::Damaged } else { Disk::Unproven(self.mark) }
+    }
+
+    /// Returns whether fellows have just shown that we started on an old or emptied disk.
+    pub fn finds_loss(&mut self, cx: &Context) -> bool {
+        let found = !self.lossy && !cx.caught_up && cx.refutes(self.mark);
+        self.lossy |= found;
+        found
+    }
+
+    /// Every span that we keep is ready.
+    pub fn complete(&mut self, condition: &Condition) {
+        (self.lossy, self.witness) = (false, true);
+        self.mended = Damage::of(condition);
+    }
+}
