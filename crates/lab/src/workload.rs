@@ -177,6 +177,22 @@ impl Workload {
         Duration::from_secs_f64(self.duration_s)
     }
 
+    /// The same workload on `nodes` honest nodes, with as much of everything for each of them.
+    pub fn scale_to(&mut self, nodes: u32) {
+        let factor = f64::from(nodes) / f64::from(self.network.nodes);
+        let scale = |count: &mut u32| *count = (f64::from(*count) * factor).round().max(1.0) as u32;
+        self.network.nodes = nodes;
+        scale(&mut self.network.stores);
+        scale(&mut self.traffic.topics);
+        self.traffic.publishes_per_s *= factor;
+        self.traffic.history_reads_per_s *= factor;
+        for adversary in &mut self.adversaries {
+            scale(&mut adversary.count);
+            adversary.requests_per_s *= factor;
+        }
+        self.faults.iter_mut().for_each(|fault| scale(&mut fault.count));
+    }
+
     pub fn validate(&self) -> Result<()> {
         within("duration_s", self.duration_s, 0.1, MAX_SECONDS)?;
         self.network.validate()?;

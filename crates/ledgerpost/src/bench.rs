@@ -5,7 +5,8 @@ use std::path::PathBuf;
 use anyhow::{Result, ensure};
 use lab::bench::Options;
 use lab::cluster::Setting;
-use lab::workload::Workload;
+
+use crate::resize::Resize;
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -17,15 +18,11 @@ pub struct Args {
     /// Writes a JSON line for each operation.
     #[arg(long, value_name = "FILE")]
     record: Option<PathBuf>,
-    /// Publishes a second, instead of the file's.
-    #[arg(long, value_name = "N")]
-    rate: Option<f64>,
+    #[command(flatten)]
+    resize: Resize,
     /// Cells in the grid, instead of the file's.
     #[arg(long, value_name = "C")]
     cells: Option<u32>,
-    /// Seconds of traffic, instead of the file's.
-    #[arg(long, value_name = "S")]
-    duration_s: Option<f64>,
     /// Leaves out the file's adversaries. The honest traffic stays the same.
     #[arg(long)]
     no_adversaries: bool,
@@ -38,10 +35,8 @@ pub struct Args {
 }
 
 pub fn run(args: Args) -> Result<()> {
-    let mut workload = Workload::load(&args.workload)?;
-    workload.traffic.publishes_per_s = args.rate.unwrap_or(workload.traffic.publishes_per_s);
+    let mut workload = args.resize.load(&args.workload)?;
     workload.network.cells = args.cells.or(workload.network.cells);
-    workload.duration_s = args.duration_s.unwrap_or(workload.duration_s);
     if args.no_adversaries {
         workload.adversaries.clear();
     }

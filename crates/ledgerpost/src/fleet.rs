@@ -8,6 +8,8 @@ use lab::cluster::Setting;
 use lab::fleet::{self, Hosts};
 use lab::workload::Workload;
 
+use crate::resize::Resize;
+
 #[derive(clap::Subcommand)]
 pub enum Command {
     /// Runs this machine's share of the nodes in the foreground. Resumes the folder's, if any.
@@ -33,6 +35,8 @@ pub enum Command {
     Merge {
         #[arg(value_name = "WORKLOAD.toml")]
         workload: PathBuf,
+        #[command(flatten)]
+        resize: Resize,
         #[arg(required = true, value_name = "PART.json")]
         parts: Vec<PathBuf>,
         /// Prints one JSON object instead of the table.
@@ -45,6 +49,8 @@ pub enum Command {
 pub struct Share {
     #[arg(value_name = "WORKLOAD.toml")]
     workload: PathBuf,
+    #[command(flatten)]
+    resize: Resize,
     /// A line of HOST or HOST:PORT for each machine, the same on all of them.
     #[arg(long, value_name = "FILE")]
     hosts: PathBuf,
@@ -58,7 +64,7 @@ pub struct Share {
 
 impl Share {
     fn load(&self) -> Result<(Workload, Hosts)> {
-        Ok((Workload::load(&self.workload)?, Hosts::load(&self.hosts, self.index)?))
+        Ok((self.resize.load(&self.workload)?, Hosts::load(&self.hosts, self.index)?))
     }
 }
 
@@ -81,9 +87,9 @@ pub fn run(command: Command) -> Result<()> {
             println!("{}", serde_json::to_string(&part)?);
             Ok(())
         }
-        Command::Merge { workload, parts, json } => {
+        Command::Merge { workload, resize, parts, json } => {
             let parts = parts.iter().map(|path| node::files::read_json(path));
-            let report = fleet::merge(&Workload::load(&workload)?, parts.collect::<Result<_>>()?)?;
+            let report = fleet::merge(&resize.load(&workload)?, parts.collect::<Result<_>>()?)?;
             println!("{}", report.render(json));
             ensure!(report.violations.is_empty(), "the run broke a promise; see its violations");
             Ok(())

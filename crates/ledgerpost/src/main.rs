@@ -7,6 +7,7 @@ mod demo;
 mod fleet;
 mod inspect;
 mod operator;
+mod resize;
 mod run_node;
 mod simulate;
 

@@ -3,13 +3,15 @@
 use std::cell::Cell;
 use std::collections::BTreeMap;
 use std::ops::Range;
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 use std::time::Instant;
 
 use anyhow::{Context, Result, ensure};
 use lab::workload::Workload;
 use rayon::prelude::*;
 use sim::trial::{self, Case, Fault, Findings, Options, Sabotage};
+
+use crate::resize::Resize;
 
 /// Seeds that are described for each kind of breach. The rest are only counted.
 const SHOWN: usize = 10;
@@ -19,6 +21,8 @@ pub struct Args {
     /// The workload file to run.
     #[arg(required_unless_present = "seeds", conflicts_with_all = ["seeds", "faults", "sabotage"])]
     workload: Option<PathBuf>,
+    #[command(flatten)]
+    resize: Resize,
     /// Prints the report as one JSON object.
     #[arg(long, conflicts_with = "seeds")]
     json: bool,
@@ -41,16 +45,15 @@ pub struct Args {
 }
 
 pub fn run(args: Args) -> Result<()> {
-    let Args { workload, json, seed, seeds, faults, sabotage, trace } = args;
+    let Args { workload, resize, json, seed, seeds, faults, sabotage, trace } = args;
     if let Some(path) = workload {
-        return run_workload(&path, seed, json);
+        return run_workload(resize.load(&path)?, seed, json);
     }
     let seeds = seeds.context("name a workload file, or pass --seeds")?;
     run_trials(seeds, &Options { sabotage, faults, trace })
 }
 
-fn run_workload(path: &Path, seed: Option<u64>, json: bool) -> Result<()> {
-    let mut workload = Workload::load(path)?;
+fn run_workload(mut workload: Workload, seed: Option<u64>, json: bool) -> Result<()> {
     workload.seed = seed.unwrap_or(workload.seed);
     let (began, nodes) = (Instant::now(), workload.network.nodes);
     let shown = Cell::new(began);

@@ -162,6 +162,10 @@ impl Cluster {
             self.wait_for(wave, |status| knows(status, stores)).await?;
         }
         self.wait_until_ready(0..count).await?;
+        self.announce()
+    }
+
+    pub(crate) fn announce(&self) -> Result<()> {
         node::files::write_json(&self.dir.join(manifest::FILE), &self.manifest)
     }
 

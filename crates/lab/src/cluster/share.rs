@@ -46,15 +46,13 @@ impl Cluster {
         })
     }
 
-    /// Starts `nodes` at once, waits until each is healthy and knows every store, and writes
-    /// `cluster.json`.
+    /// Starts `nodes` at once, and waits until each is healthy and knows every store.
     pub(crate) async fn start_share(
         &mut self,
         nodes: impl Iterator<Item = usize> + Clone,
     ) -> Result<()> {
         let stores = self.founding_stores;
         nodes.clone().try_for_each(|node| self.restart(node))?;
-        self.wait_for(nodes, |status| knows(status.clone(), stores).and(healthy(status))).await?;
-        node::files::write_json(&self.dir.join(manifest::FILE), &self.manifest)
+        self.wait_for(nodes, |status| knows(status.clone(), stores).and(healthy(status))).await
     }
 }

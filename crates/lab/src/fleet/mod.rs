@@ -54,5 +54,6 @@ pub async fn start(cluster: &mut Cluster, hosts: &Hosts, at: SystemTime) -> Resu
     cluster.start_share(hosts.own(cluster.nodes().len())).await?;
     let took = began.elapsed();
     node::files::write_json(&cluster.dir().join(READY_AFTER), &took.as_secs_f64())?;
+    cluster.announce()?;
     Ok(took)
 }

@@ -1,0 +1,32 @@
+//! The flags that change a workload's size, for every command that runs one.
+
+use std::path::Path;
+
+use anyhow::Result;
+use lab::workload::Workload;
+
+#[derive(clap::Args)]
+pub struct Resize {
+    /// Honest nodes, instead of the file's. Stores, topics, rates, adversaries and faults follow.
+    #[arg(long, value_name = "N")]
+    nodes: Option<u32>,
+    /// Publishes a second, instead of the file's.
+    #[arg(long, value_name = "N")]
+    rate: Option<f64>,
+    /// Seconds of traffic, instead of the file's.
+    #[arg(long, value_name = "S")]
+    duration_s: Option<f64>,
+}
+
+impl Resize {
+    pub fn load(&self, path: &Path) -> Result<Workload> {
+        let mut workload = Workload::load(path)?;
+        if let Some(nodes) = self.nodes {
+            workload.scale_to(nodes);
+        }
+        workload.traffic.publishes_per_s = self.rate.unwrap_or(workload.traffic.publishes_per_s);
+        workload.duration_s = self.duration_s.unwrap_or(workload.duration_s);
+        workload.validate()?;
+        Ok(workload)
+    }
+}
