@@ -8,9 +8,9 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use arrayvec::ArrayVec;
-use base::{COPIES, GROUP, Instant, Key, NodeId, Record, Refusal, TopicId};
+use base::{COPIES, GROUP, Instant, Key, NodeId, Record, Refusal, Stamp, TopicId, codec};
 
-use crate::api::Call;
+use crate::api::{Call, MAX_AHEAD};
 use crate::core::{Core, Timer};
 use crate::cursor::{Cursor, Marks};
 use crate::delivery::{Bill, Sink};
@@ -22,8 +22,8 @@ use crate::quorum::read_quorum;
 use crate::recent::Recent;
 
 const MAX_CHANNELS: usize = 1 << 18;
-/// Items that may wait for an earlier one that is still on its way.
-const MAX_EARLY: usize = 4096;
+/// The weight of one link's items that may wait for earlier ones, which are still on their way.
+const MAX_EARLY: usize = 8 << 20;
 /// How long each relay on the way may take to start a stream.
 const START_PATIENCE: Duration = Duration::from_millis(700);
 /// Tries with other sources before the sinks are told.
@@ -79,10 +79,21 @@ impl Channel {
         self.cursor.topic
     }
 
+    /// No real message is stamped far ahead, and a source that says so must not make all that
+    /// follow look old.
+    fn advance(&mut self, wall: Stamp, key: Key) {
+        self.cursor.through = self.cursor.through.max(key.min(Key::first_at(wall + MAX_AHEAD)));
+    }
+
     fn started(&self) -> Item {
         let Cursor { topic, through, marks } = self.cursor.clone();
         Item::Started { topic, through, marks }
     }
+}
+
+/// About the memory that an item takes while it waits.
+fn weight(item: &Item) -> usize {
+    2 * size_of::<Item>() + codec::encoded_len(item)
 }
 
 impl Core {
@@ -300,7 +311,8 @@ impl Core {
     }
 
     fn drop_sources(&mut self, channel: &mut Channel) {
-        for Source { link, stream, .. } in std::mem::take(&mut channel.sources) {
+        for Source { link, stream, early, .. } in std::mem::take(&mut channel.sources) {
+            self.weigh_early(link, 0, early.values());
             self.send(link, Frame::Unsubscribe { topic: channel.topic(), stream });
         }
     }
@@ -312,8 +324,9 @@ impl Core {
                 channel.sources.iter().position(|it| it.link == link && it.stream == stream)?;
             let source = &mut channel.sources[at];
             if seq != source.next_seq {
-                source.early.insert(seq, item);
-                if source.early.len() > MAX_EARLY {
+                let added = weight(&item);
+                let replaced = source.early.insert(seq, item);
+                if core.weigh_early(link, added, replaced.iter()) > MAX_EARLY {
                     core.lose_source(channel, link, Refusal::Overloaded);
                 }
                 return Some(());
@@ -323,6 +336,9 @@ impl Core {
                 let source = &mut channel.sources[at];
                 source.next_seq += 1;
                 next = source.early.remove(&source.next_seq);
+                if next.is_some() {
+                    core.weigh_early(link, 0, next.iter());
+                }
                 core.take_item(channel, link, item);
             }
             Some(())
@@ -333,6 +349,18 @@ impl Core {
         }
     }
 
+    /// Keeps count of what waits from one link, and returns the count.
+    fn weigh_early<'a>(
+        &mut self,
+        id: LinkId,
+        added: usize,
+        gone: impl Iterator<Item = &'a Item>,
+    ) -> usize {
+        let Some(link) = self.links.open.get_mut(&id) else { return 0 };
+        link.early = link.early + added - gone.map(weight).sum::<usize>();
+        link.early
+    }
+
     fn take_item(&mut self, channel: &mut Channel, link: LinkId, item: Item) {
         match item {
             Item::Started { .. } if channel.live => {}
@@ -341,7 +369,7 @@ impl Core {
                     channel.cursor.marks = Marks::default();
                 }
                 channel.cursor.marks.update(&marks);
-                channel.cursor.through = channel.cursor.through.max(through);
+                channel.advance(self.now.wall, through);
                 if channel.sources.iter().all(|source| source.next_seq > 0) {
                     self.go_live(channel);
                 }
@@ -378,7 +406,7 @@ impl Core {
         if !new {
             return;
         }
-        channel.cursor.through = channel.cursor.through.max(key);
+        channel.advance(self.now.wall, key);
         if channel.live {
             self.deliver(&mut channel.sinks, record, &channel.cursor.marks);
             if self.offer_to_followers(channel, record, key <= channel.recent.floor) {

@@ -3,7 +3,7 @@
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use base::NodeId;
+use base::{NodeId, codec};
 
 use crate::core::Core;
 use crate::frame::{Frame, Hello};
@@ -13,7 +13,7 @@ use crate::machine::{LinkId, Output};
 const HELLO_TIMEOUT: Duration = Duration::from_secs(5);
 const MAX_GREETING: usize = 1024;
 /// A peer waits for our hello before it sends much, and for our welcome before it asks for work.
-const MAX_EARLY_FRAMES: usize = 64;
+const MAX_EARLY_BYTES: usize = 128 << 10;
 /// Two links to one peer that start this close together, in opposite directions, are a race.
 const RACE: Duration = Duration::from_secs(2);
 
@@ -47,8 +47,10 @@ impl Core {
         let Some(greeting) = self.links.greeting.get_mut(&id) else { return };
         match frame {
             Frame::Hello(hello) => self.on_hello(id, *hello),
-            frame if greeting.early.len() < MAX_EARLY_FRAMES => greeting.early.push(frame),
-            _ => self.close(id, "too many frames before its hello"),
+            frame if greeting.early.len() + codec::encoded_len(&frame) <= MAX_EARLY_BYTES => {
+                codec::encode_into(&frame, &mut greeting.early)
+            }
+            _ => self.close(id, "too much before its hello"),
         }
     }
 
@@ -83,7 +85,11 @@ impl Core {
         if let Some(keeper) = &mut self.keeper {
             keeper.replica.link_up(self.now, peer);
         }
-        greeting.early.into_iter().for_each(|frame| self.on_frame(id, frame));
+        let mut early = &greeting.early[..];
+        while let Ok((frame, rest)) = codec::decode_prefix(early) {
+            early = rest;
+            self.on_frame(id, frame);
+        }
     }
 
     pub(crate) fn close(&mut self, id: LinkId, why: &str) {

@@ -8,7 +8,7 @@ use membership::Member;
 
 use crate::delivery::Unconfirmed;
 use crate::forward::Ask;
-use crate::frame::{Contact, Frame, ShortId};
+use crate::frame::{Contact, ShortId};
 use crate::grid::Cell;
 use crate::machine::LinkId;
 use crate::overlay::Role;
@@ -28,8 +28,8 @@ pub struct Greeting {
     pub reached_at: SocketAddr,
     pub dialed: bool,
     pub since: Instant,
-    /// Frames that overtook the hello.
-    pub early: Vec<Frame>,
+    /// Frames that overtook the hello. They wait encoded, as decoding can make them far larger.
+    pub early: Vec<u8>,
 }
 
 pub struct Link {
@@ -69,6 +69,8 @@ pub struct Link {
     pub sinks: usize,
     /// Whether we ever took a stream from the peer.
     pub sourced: bool,
+    /// The weight of its items that wait for an earlier one.
+    pub early: usize,
     /// The peer has a probe to pass back to us.
     pub returns_probe: bool,
 }
@@ -98,6 +100,7 @@ impl Link {
             receipts: Vec::new(),
             sinks: 0,
             sourced: false,
+            early: 0,
             returns_probe: false,
         }
     }

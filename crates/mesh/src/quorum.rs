@@ -6,6 +6,7 @@ use arrayvec::ArrayVec;
 use base::{COPIES, GROUP, NodeId, Refusal, codec};
 use ledger::Evidence;
 use membership::View;
+use replica::PROOF_LIFE;
 
 use crate::core::{Core, Timer};
 use crate::errand::{Asked, Errand, Purpose, Relay, State, Whom};
@@ -16,9 +17,6 @@ use crate::link::LOCAL;
 use crate::machine::LinkId;
 use crate::proof::Subject;
 
-/// Proofs count together only if asked for this recently. A store that restarts waits as long
-/// before it catches up, so a copy that it lost with its disk is never one of three.
-pub const PROOF_LIFE: Duration = Duration::from_secs(3);
 /// Bounds the retries of a node whose keepers cannot be reached.
 const MAX_ERRANDS: usize = 1 << 16;
 
@@ -192,6 +190,10 @@ impl Core {
             // them gave earlier may lack it, and with this keeper's would make a quorum with a hole.
             let ready_for = Duration::from_millis(100 * u64::from(finding.ready_for));
             errand.floor = errand.floor.max(now - ready_for);
+            if now - ready_for > proven.asked {
+                // It could say so every time, so the next attempt turns to others.
+                errand.keepers[rank].strikes = errand.keepers[rank].strikes.saturating_add(1);
+            }
             errand.findings.retain(|(keeper, _)| *keeper != id);
             errand.findings.push((id, finding));
         }
