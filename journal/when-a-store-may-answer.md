@@ -20,7 +20,9 @@ reasoned, then checked by the seeded test, whose observer reads every log.
 | all but two of *each* such group | Chosen. `two_dead_keepers_are_replaced` is that case. |
 | fence all but two of the old group, as the starting design had it | Enough for five. Of three or four it leaves enough to answer a stale read, and two rival views can fence different stores. |
 | fence three of the old group, always | A network of three could never replace a dead store. |
-| fence three, or all that are not silent | Chosen. The stale read that remains in small groups is in the docs. |
+| fence three, or all that have not been silent for 10 s | Built first. The simulator found its stale read as soon as it let a store join in a partition. |
+| a lease: a keeper that hears too few fellows stops answering | Closes the hole for good, but one store of three could no longer serve reads with two dead. |
+| fence three, or all that have not been silent for an hour | Chosen. Alone it would make adding a store to a crippled group stop its reads for that hour. But only *writes* make the old view stale, so the new group answers reads without the fence. |
 
 Sources report their own histories, because a view that we never saw may have taken writes. Its keepers fenced
 three of a group that we do know, and we ask three of that group too.
@@ -41,13 +43,36 @@ own history does.
 - **"Empty never counts" stops a span** when two stores join while one keeper is dead. An empty disk now counts
   if two fellows with memories of their own never knew the store.
 - **"Never count yourself" can last for ever.** Two keepers are destroyed and a third restarts. It has two sources,
-  and the dead cannot be voted out without three ready keepers. It now counts itself as others would count it,
-  once the two have been silent for 10 s.
+  and the dead cannot be voted out without three ready keepers. See the next section.
 - **Five new keepers know no history.** Former keepers announce themselves until the span is handed over.
 - **Full stores could never restart.** Failed publishes leave messages on one or two of them, which the rest have no
   room to copy. The log keeps a reserve for copies, and past that a whole disk is trusted.
 - **A home that leaves stops its spans**, since the spares see two holders and must copy everything before they are
   ready: minutes, for a large store. A store now retires first.
+
+## A dead store and a doubtful disk
+
+The first cure let a store count itself, on its fellows' word, once the missing keepers had been silent for 10 s.
+It was wrong both ways, and the simulator showed both.
+
+- **Unsafe.** Fellows hear of a write up to a second late. A home on a disk that lacked its last message, with the
+  other two homes down, served a page with a hole.
+- **Still stuck,** in 17 seeds of 10,000. Each had destroyed a store. The first guess was that two wipes had
+  joined it, but a trial loses only two disks. The third was a *good* disk that could not show it: a newcomer that
+  restarted before it was ready, a store that restarted twice and had copied in between, or one that had handed the span over.
+
+| option | verdict |
+|---|---|
+| go on without any store that has been silent for `vote_out_after` | On paper: two wiped keepers would serve a hole while the last copy was away, though both knew that they were wiped. |
+| vote out without ready homes | On paper: the same hole, through the directory. |
+| make the proof of a whole disk exact | On paper: fellows would track each span of each life, and newcomers still have no proof. |
+| three verdicts on a disk: whole, unknown, lossy | Chosen. Whole disks count at once. After `vote_out_after`, unknown ones do too, if the silent and the lossy are at most two. |
+
+A refuted disk is saved as lossy, since after another restart its copies would make it merely unknown. Without that,
+`two_lost_disks_wait_for_the_last_copy` finds a hole. The price is an hour, in place of 10 s, for a third keeper that restarts while two are down.
+
+One more seed had a hole from two wiped stores of three. The first became ready in one span, which made it a witness, and it
+truthfully said that it had never known the second. A store is now a witness only once it is ready in every span.
 
 ## Does the checker see anything?
 

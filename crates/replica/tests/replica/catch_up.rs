@@ -164,10 +164,11 @@ fn damage_that_was_made_good_does_not_count_at_the_next_start() {
     for seed in 0..8 {
         let mut world = World::new(seed, 3);
         world.load(100.0, secs(5.0));
-        world.hosts[0].data.disk.corrupt(seed);
-        world.restart(0);
-        world.run(secs(30.0));
-        // The only source that the second store can count is then the first.
+        for host in 0..2 {
+            world.hosts[host].data.disk.corrupt(seed);
+            world.restart(host);
+            world.run(secs(30.0));
+        }
         (0..3).for_each(|host| world.kill(host));
         (0..2).for_each(|host| world.start(host));
         world.until_ready(secs(5.0));
