@@ -16,7 +16,7 @@ real power cuts or a real network. `tools/check` was written from the documents,
 |---|---|---|
 | One stream gave 18 messages twice, 0.2 s apart, just after a heal. | The gateway read the backlog, and then the core's first sweep gave it again. The core's memory of what it had given began empty. | The gateway remembers its backlogs. |
 | A leaving store showed two honest relays as `throttled`. | They stopped being its neighbours, and fell to a stranger's limits with a member's debt. | A former neighbour keeps its limits while the link lasts. The simulator showed it only after 55 s of load, not 25 s. |
-| A store on an empty disk showed one as `throttled`, for under a second. | The same, the other way round: the link opened as a visit, and the store adopted the old debt. | Open. A visitor's requests are refused before the ledger sees them, so none was throttled. |
+| A store on an empty disk showed one as `throttled`, for under a second. | The same, the other way round: the link opened as a visit, and the store adopted the old debt. | The ledger now takes every member as a member. The mesh gives a visitor no work, so it still cannot collect allowances. |
 | Forward cursors repeated 10 to 15% of what they read, in bursts of up to 22 s of a topic. | By reading the code: a cursor keeps marks only for the keepers last asked, and each new keeper starts 13 s before the oldest mark. Two changes in a row leave no good mark. | Allowed, and documented. Keeping the old marks looks unsafe, since the boundary moves on without them. |
 
 **Where the checker was wrong.** It expected a sender's order to break at the moment when a clock is set back, but a

@@ -19,7 +19,7 @@ impl AccountId {
 /// The terms on which a peer is connected.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Admission {
-    /// A member in one of our bounded overlay slots.
+    /// A member. The caller gives it work only in one of its bounded overlay slots.
     Slot { operator: OperatorId },
     /// Anyone else.
     Stranger,

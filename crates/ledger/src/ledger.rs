@@ -107,12 +107,6 @@ impl Ledger {
         Ok(id)
     }
 
-    /// Moves a connected peer into one of our slots.
-    pub fn readmit(&mut self, now: Instant, account: AccountId, admission: Admission) {
-        self.accounts[account].admission = admission;
-        self.review(now, account);
-    }
-
     /// The link is down. What is reserved is released, and what is unsigned goes stale.
     pub fn close(&mut self, now: Instant, id: AccountId) {
         self.release(now, id, self.accounts[id].state.book.reserved, 0);

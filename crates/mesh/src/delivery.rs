@@ -13,6 +13,7 @@ use crate::cursor::Marks;
 use crate::frame::{Frame, Item};
 use crate::link::LOCAL;
 use crate::machine::LinkId;
+use crate::overlay::Role;
 
 /// A delivery without a receipt by then counts as a failed attempt.
 const RECEIPT_PATIENCE: Duration = Duration::from_secs(10);
@@ -55,6 +56,9 @@ impl Core {
     /// A new sink, if the neighbour may have one.
     pub(crate) fn open_sink(&mut self, id: LinkId, stream: u64) -> Result<Sink, Refusal> {
         if let Some(link) = self.links.open.get_mut(&id) {
+            if link.role == Role::Visitor {
+                return Err(Refusal::Unreachable);
+            }
             if link.sinks >= if link.member.is_some() { MAX_SINKS } else { MAX_STRANGER_SINKS } {
                 return Err(Refusal::Overloaded);
             }

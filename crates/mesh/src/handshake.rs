@@ -4,6 +4,7 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use base::{NodeId, codec};
+use ledger::Admission;
 
 use crate::core::Core;
 use crate::frame::{Frame, Hello};
@@ -73,7 +74,9 @@ impl Core {
         if !self.make_room(member.is_some(), role) {
             return self.close(id, "no room");
         }
-        let account = match self.ledger.open(now, peer, role.admission(member), hello.checkpoint) {
+        let admission =
+            member.map_or(Admission::Stranger, |it| Admission::Slot { operator: it.operator });
+        let account = match self.ledger.open(now, peer, admission, hello.checkpoint) {
             Ok(account) => account,
             Err(error) => return self.close(id, &error.to_string()),
         };

@@ -4,8 +4,7 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use base::{Instant, Map, NodeId, Set};
-use ledger::Admission;
-use membership::{Directory, Member};
+use membership::Directory;
 
 use crate::core::Core;
 use crate::frame::{Contact, Frame, Place, ShortId};
@@ -39,17 +38,9 @@ pub enum Role {
     Client { foreign: bool },
     /// It lies in a cell of our row or column.
     Grid,
-    /// No neighbour: here to join, to catch up or to settle accounts.
+    /// No neighbour: here to join, to catch up or to settle accounts. It is given no work, so a
+    /// member cannot tour the network collecting allowances.
     Visitor,
-}
-
-impl Role {
-    pub fn admission(self, member: Option<Member>) -> Admission {
-        match member {
-            Some(Member { operator, .. }) if self != Self::Visitor => Admission::Slot { operator },
-            _ => Admission::Stranger,
-        }
-    }
 }
 
 #[derive(Default)]
@@ -222,11 +213,6 @@ impl Core {
         let link = &mut self.links.open[&id];
         let changed = (link.role == Role::Visitor) != (role == Role::Visitor);
         (link.role, link.seat) = (role, seat);
-        // A former neighbour keeps its limits while this link lasts. It ran up its debt under them,
-        // and its streams would otherwise be throttled at once.
-        if changed && role != Role::Visitor {
-            self.ledger.readmit(self.now.instant, link.account, role.admission(link.member));
-        }
         if changed || moved {
             self.send_place(id, false);
         }

@@ -14,6 +14,7 @@ use tokio::sync::Notify;
 use tokio::time::{sleep, timeout};
 
 use super::driver::{Driver, State};
+use crate::checker::Violation;
 use crate::checker::{Outcome, PublishId, ReadId, Seen};
 
 /// Subscriptions that one connection waits for at a time.
@@ -123,6 +124,13 @@ impl Link {
 pub async fn maintain(driver: Arc<Driver>, node: u32) {
     loop {
         let Err(error) = converse(&driver, node).await;
+        if let Error::Protocol(detail) = &error {
+            driver
+                .state()
+                .checker
+                .violations
+                .add(Violation::Garbled, || format!("n{node}: {detail}"));
+        }
         driver.state().links[node as usize].reset(&error);
         sleep(RETRY).await;
     }

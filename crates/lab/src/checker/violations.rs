@@ -24,6 +24,8 @@ pub enum Violation {
     BadPage,
     #[error("a page lacks an acknowledged message")]
     Hole,
+    #[error("a node broke the API's protocol")]
+    Garbled,
     #[error("a request was never answered")]
     Silence,
     #[error("acknowledged messages cannot be read back")]

@@ -6,7 +6,7 @@ use std::sync::mpsc::{Receiver, RecvTimeoutError, Sender, TryRecvError};
 use std::time::Duration;
 
 use mesh::Input;
-use store::{Append, Query, Store, StoreError};
+use store::{Append, Query, Store};
 
 use super::state::{Change, State};
 use crate::clock;
@@ -42,7 +42,7 @@ pub fn append(store: &Store, queue: Receiver<Vec<Append>>, reporter: Reporter) {
             group.extend(more);
         }
         let result = store.append(clock::wall(), &group);
-        if let (Err(error @ StoreError::Io(_)), Ok(())) = (&result, &last_result) {
+        if let (Err(error), Ok(())) = (&result, &last_result) {
             tracing::error!(%error, "cannot write to the log");
         }
         last_result = result.clone();
