@@ -16,7 +16,7 @@ use crate::clock::Clock;
 use crate::disk::Disk;
 use crate::shell::{self, Api, Shell};
 use crate::transport::{Options, Transport};
-use crate::{Config, files};
+use crate::{Config, Impairment, files, handicap};
 
 /// Runs a node until SIGINT or SIGTERM. For an ordinary node `wrap` only boxes the core.
 pub fn run(config: Config, wrap: impl FnOnce(Core) -> Box<dyn Machine>) -> Result<()> {
@@ -88,8 +88,10 @@ impl Launch {
 
         let mut disk = Disk::new(Arc::clone(&waker));
         let saved = if keep_state { disk.open_state(&data)? } else { Vec::new() };
+        let Impairment { request_time, disk: disk_rate, .. } =
+            config.impairment.clone().unwrap_or_default();
         let store = config.store.as_ref().map(|store| {
-            let condition = disk.open_log(&data, store.log())?;
+            let condition = disk.open_log(&data, store.log(), disk_rate)?;
             anyhow::Ok(StoreSetup {
                 condition,
                 retention: store.retention,
@@ -130,7 +132,10 @@ impl Launch {
         };
         let (member, stores) = (setup.credential.is_some(), setup.store.is_some());
         let clock = Clock::start();
-        let machine = wrap(Core::new(setup, clock.read(std::time::Instant::now())));
+        let mut machine = wrap(Core::new(setup, clock.read(std::time::Instant::now())));
+        if !request_time.is_zero() {
+            machine = handicap::slow_cpu(machine, request_time);
+        }
         let shell = Shell::new(machine, api, transport, disk, clock);
         let stopper = Stopper { flag: Arc::default(), waker };
         let flag = Arc::clone(&stopper.flag);

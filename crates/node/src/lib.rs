@@ -6,6 +6,7 @@ mod clock;
 mod config;
 mod disk;
 pub mod files;
+mod handicap;
 mod launch;
 mod load;
 mod shell;

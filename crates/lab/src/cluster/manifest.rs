@@ -84,8 +84,13 @@ impl Manifest {
     /// Drops every packet between the nodes of `side` and the rest. Earlier cuts remain. The cut
     /// is a file that each of those nodes watches, so it outlasts their restarts.
     pub fn partition(&self, side: &[usize]) -> Result<()> {
-        let others = self.nodes.iter().enumerate().filter(|(index, _)| !side.contains(index));
-        let lines: String = others.map(|(_, other)| format!("{}\n", other.address)).collect();
+        self.separate(side, (0..self.nodes.len()).filter(|index| !side.contains(index)))
+    }
+
+    /// The same, between `side` and `others` only.
+    pub fn separate(&self, side: &[usize], others: impl Iterator<Item = usize>) -> Result<()> {
+        let lines: String =
+            others.map(|other| format!("{}\n", self.nodes[other].address)).collect();
         side.iter().try_for_each(|&index| {
             let path = self.nodes[index].config.with_file_name(BLOCKED);
             let file = OpenOptions::new().create(true).append(true).open(&path);

@@ -118,7 +118,7 @@ impl Cluster {
                 ensure!(!moved, "the cluster in {} was made in another folder", dir.display());
                 let ports_of = |member: &Member| [member.address.port(), member.irc.port()];
                 let ports = Claim::again(manifest.nodes.iter().flat_map(ports_of))?;
-                provision::update(&manifest, settings)?;
+                provision::update(&manifest.nodes, settings)?;
                 // Every store has its place already.
                 (ports, manifest, stores)
             }
@@ -144,6 +144,11 @@ impl Cluster {
             _ports: Some(ports),
             _lock: lock,
         })
+    }
+
+    /// Changes one node's config, from its next start.
+    pub fn configure(&self, node: usize, settings: &[Setting]) -> Result<()> {
+        provision::update(&self.nodes()[node..=node], settings)
     }
 
     /// Starts every node, waits until all are ready, and writes `cluster.json`.

@@ -116,11 +116,11 @@ pub(super) fn create(
 }
 
 /// Changes the configs of a cluster that is resuming, or none if a setting is bad.
-pub(super) fn update(manifest: &Manifest, settings: &[Setting]) -> Result<()> {
+pub(super) fn update(nodes: &[Member], settings: &[Setting]) -> Result<()> {
     if settings.is_empty() {
         return Ok(());
     }
     let change = |member: &Member| Setting::apply(settings, Config::load(&member.config)?);
-    let configs = manifest.nodes.iter().map(change).collect::<Result<Vec<_>>>()?;
-    configs.iter().zip(&manifest.nodes).try_for_each(|(config, member)| config.save(&member.config))
+    let configs = nodes.iter().map(change).collect::<Result<Vec<_>>>()?;
+    configs.iter().zip(nodes).try_for_each(|(config, member)| config.save(&member.config))
 }

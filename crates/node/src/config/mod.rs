@@ -117,8 +117,8 @@ impl StoreConfig {
     }
 }
 
-/// A bad network for tests. It acts on the UDP packets that this node sends and receives, so both
-/// ends of a link need the same table.
+/// A bad network, or a slow machine, for tests. It acts on the UDP packets that this node sends and
+/// receives, so both ends of a link need the same table.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct Impairment {
@@ -142,6 +142,11 @@ pub struct Impairment {
     /// `ADDRESS` for both ways, `to ADDRESS` or `from ADDRESS`.
     pub blocked: Option<PathBuf>,
     pub seed: Option<u64>,
+    /// A slow CPU: how long the event loop takes over each request that reaches the log.
+    #[serde(with = "humantime_serde")]
+    pub request_time: Duration,
+    /// A slow disk: how fast the log takes records.
+    pub disk: Option<Rate>,
 }
 
 impl Impairment {
@@ -199,9 +204,10 @@ impl Config {
             let later = store.vote_out_after >= store.repair_after;
             require(later, "store.vote_out_after must be at least store.repair_after")?;
         }
-        if let Some(Impairment { rtt, jitter, loss_percent, .. }) = self.impairment {
+        if let Some(Impairment { rtt, jitter, loss_percent, request_time, .. }) = self.impairment {
             require(rtt <= MAX_DELAY, "impairment.rtt must be at most 10s")?;
             require(jitter <= MAX_DELAY, "impairment.jitter must be at most 10s")?;
+            require(request_time <= MAX_DELAY, "impairment.request_time must be at most 10s")?;
             let share = (0.0..=100.0).contains(&loss_percent);
             require(share, "impairment.loss_percent must be 0 to 100")?;
         }

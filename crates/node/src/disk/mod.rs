@@ -20,6 +20,7 @@ pub use self::state::Saved;
 use self::state::{Change, State};
 use self::workers::Reporter;
 use crate::clock;
+use crate::config::Rate;
 
 /// The folder of the message log, within a node's data folder.
 pub const LOG_FOLDER: &str = "log";
@@ -92,7 +93,13 @@ impl Disk {
         Ok(saved)
     }
 
-    pub fn open_log(&mut self, data: &Path, config: store::Config) -> Result<Condition> {
+    /// `rate` slows its appends, for tests.
+    pub fn open_log(
+        &mut self,
+        data: &Path,
+        config: store::Config,
+        rate: Option<Rate>,
+    ) -> Result<Condition> {
         let folder = data.join(LOG_FOLDER);
         let open = || anyhow::Ok(Store::open(FileDisk::open(&folder)?, config, clock::wall())?);
         let store = Arc::new(open().with_context(|| format!("cannot open {}", folder.display()))?);
@@ -100,7 +107,7 @@ impl Disk {
         let share = || (Arc::clone(&store), self.reporter.clone());
 
         let ((appender, queue), (store, reporter)) = (mpsc::channel(), share());
-        self.threads.spawn("append", move || workers::append(&store, queue, reporter))?;
+        self.threads.spawn("append", move || workers::append(&store, rate, queue, reporter))?;
         let ((upkeep, stop), (store, reporter)) = (mpsc::channel(), share());
         self.threads.spawn("upkeep", move || workers::upkeep(&store, stop, reporter))?;
         let mut pool = |name, threads| {

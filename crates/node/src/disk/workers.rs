@@ -10,6 +10,8 @@ use store::{Append, Query, Store};
 
 use super::state::{Change, State};
 use crate::clock;
+use crate::config::Rate;
+use crate::handicap::Drudge;
 
 /// One sync covers at most about this many appends.
 const MAX_GROUP: usize = 16_384;
@@ -33,13 +35,17 @@ impl Reporter {
 }
 
 /// Syncs together whatever came in during the last sync, and never waits for more.
-pub fn append(store: &Store, queue: Receiver<Vec<Append>>, reporter: Reporter) {
-    let mut last_result = Ok(());
+pub fn append(store: &Store, rate: Option<Rate>, queue: Receiver<Vec<Append>>, reporter: Reporter) {
+    let (mut last_result, mut slow_disk) = (Ok(()), Drudge::new());
     while let Ok(mut group) = queue.recv() {
         while group.len() < MAX_GROUP
             && let Ok(more) = queue.try_recv()
         {
             group.extend(more);
+        }
+        if let Some(Rate(rate)) = rate {
+            let bytes: usize = group.iter().map(|append| append.record.bytes().len()).sum();
+            slow_disk.work(Duration::from_secs_f64(bytes as f64 / rate as f64));
         }
         let result = store.append(clock::wall(), &group);
         if let (Err(error), Ok(())) = (&result, &last_result) {

@@ -1,0 +1,138 @@
+//! Overloads one store of a new cluster: `overload LEDGERPOST NEW_DIR cpu|uplink|disk|room`.
+//!
+//! `docs/overload.md` describes the experiment.
+
+mod flow;
+mod rig;
+
+use std::path::Path;
+use std::time::Duration;
+
+use anyhow::{Result, bail};
+use client::{Endpoint, User};
+use futures_util::future::try_join_all;
+use lab::cluster::Setting;
+
+use crate::flow::{Flow, Work};
+use crate::rig::{CONTRIBUTORS, CREDITOR, LARGE, MINIMAL_SERVER, NEWCOMER, Rig, TARGET};
+
+/// Requests a second that each handicap leaves the target.
+const CAPACITY: f64 = 500.0;
+/// The share of it that the user under observation asks for.
+const WATCHED: f64 = 0.25;
+const PHASE: Duration = Duration::from_secs(10);
+const REST: Duration = Duration::from_secs(4);
+/// The price of a page that holds one large message.
+const PAGE_UNITS: u64 = 8;
+
+/// A flow, and the node that it enters.
+type Source = (usize, Flow);
+
+struct Trial {
+    rig: Rig,
+    work: Work,
+}
+
+#[tokio::main(worker_threads = 2)]
+async fn main() -> Result<()> {
+    let args: Vec<String> = std::env::args().skip(1).collect();
+    let [binary, dir, shortage] = &args[..] else {
+        bail!("usage: overload LEDGERPOST NEW_DIR cpu|uplink|disk|room");
+    };
+    let (key, value, work) = match shortage.as_str() {
+        "cpu" => ("impairment.request_time", "2ms", Work::Publish { bytes: 250 }),
+        "uplink" => ("uplink", "4MB/s", Work::Read),
+        "disk" => ("impairment.disk", "4MB/s", Work::Publish { bytes: LARGE }),
+        "room" => ("store.max_bytes", "60MB", Work::Publish { bytes: LARGE }),
+        other => bail!("{other:?} is not cpu, uplink, disk or room"),
+    };
+    let rig = Rig::start(Path::new(binary), Path::new(dir), &[Setting::new(key, value)]).await?;
+    let mut trial = Trial { rig, work };
+    if shortage == "room" {
+        trial.room().await?;
+    } else {
+        trial.creditors().await?;
+        trial.bystanders().await?;
+    }
+    trial.rig.cluster.stop().await;
+    Ok(())
+}
+
+impl Trial {
+    /// Watches the creditor while all the other classes flood.
+    async fn creditors(&self) -> Result<()> {
+        self.rig.run_into_debt().await?;
+        let takers = [CONTRIBUTORS[0], CONTRIBUTORS[1], NEWCOMER];
+        // The target probes whoever takes from it, which settles each one's standing.
+        self.phase("warming up", takers.map(|node| self.source(node, 0.1)).into()).await?;
+        let watched = || self.source(CREDITOR, WATCHED);
+        self.phase("unloaded", vec![watched()]).await?;
+        for load in [2.0, 10.0] {
+            let floods = takers.map(|node| self.source(node, (load - WATCHED) / 3.0));
+            self.phase(&format!("{load}x"), [watched()].into_iter().chain(floods).collect())
+                .await?;
+        }
+        Ok(())
+    }
+
+    /// Watches a contributor's user while one topic, user or node asks for ten times the capacity.
+    async fn bystanders(&self) -> Result<()> {
+        let home = CONTRIBUTORS[0];
+        let watched = || self.source(home, WATCHED);
+        self.phase("a bystander alone", vec![watched()]).await?;
+        let [near, far] = CONTRIBUTORS.map(|node| self.one_topic(node, 5.0));
+        self.phase("one flooded topic", vec![watched(), near, far]).await?;
+
+        let user = User { name: "busy".into(), rate: None, burst: None };
+        let token = self.rig.endpoint(home).create_user(&user).await?;
+        let endpoint = Endpoint::new(&self.rig.cluster.nodes()[home].api, &token)?;
+        let busy = (home, Flow { endpoint, ..self.source(home, 10.0).1 });
+        self.phase("one busy user", vec![watched(), busy]).await?;
+        self.phase("one minimal server", vec![watched(), self.source(MINIMAL_SERVER, 10.0)]).await
+    }
+
+    /// Offers the target more than it has room for: first on one topic, then from one node.
+    async fn room(&self) -> Result<()> {
+        let watched = || self.source(CONTRIBUTORS[0], 0.02);
+        let flood = self.one_topic(CONTRIBUTORS[0], 2.0);
+        self.phase("one flooded topic", vec![watched(), flood]).await?;
+        let watched = self.source(CONTRIBUTORS[1], 0.02);
+        self.phase("one minimal server", vec![watched, self.source(MINIMAL_SERVER, 2.0)]).await?;
+        println!("store: {}", self.rig.endpoint(TARGET).status().await?.store.unwrap_or_default());
+        Ok(())
+    }
+
+    /// `load` times the target's capacity, over many topics.
+    fn source(&self, node: usize, load: f64) -> Source {
+        let (endpoint, topics) = (self.rig.endpoint(node), self.rig.topics[1..].into());
+        (node, Flow { endpoint, work: self.work, topics, per_s: load * CAPACITY })
+    }
+
+    fn one_topic(&self, node: usize, load: f64) -> Source {
+        (node, Flow { topics: self.rig.topics[..1].into(), ..self.source(node, load).1 })
+    }
+
+    /// Starts all `sources` at once, so the figures include the onset of a flood.
+    async fn phase(&self, name: &str, sources: Vec<Source>) -> Result<()> {
+        let before = self.rig.work_done().await?;
+        let start = |(seed, (_, flow)): (u64, &Source)| tokio::spawn(flow.clone().run(PHASE, seed));
+        let runs: Vec<_> = (0..).zip(&sources).map(start).collect();
+        tokio::time::sleep(PHASE).await;
+        let units = self.rig.work_done().await? - before;
+        let outcomes = try_join_all(runs).await?.into_iter().collect::<Result<Vec<_>>>()?;
+        let useful = match self.work {
+            Work::Publish { .. } => outcomes.iter().map(|it| it.served_within(PHASE)).sum(),
+            // The other stores answer the reads that the target refuses.
+            Work::Read => (units / PAGE_UNITS) as usize,
+        };
+        let share = 100.0 * useful as f64 / (CAPACITY * PHASE.as_secs_f64());
+        let machine = std::fs::read_to_string("/proc/loadavg")?;
+        let machine = machine.split(' ').next().unwrap_or_default();
+        println!("{name}: useful work {share:.1}% of capacity; load average {machine}");
+        for ((node, _), outcome) in sources.iter().zip(outcomes) {
+            println!("  n{node} {:12}{outcome}", self.rig.account(*node).await?.standing);
+        }
+        tokio::time::sleep(REST).await;
+        Ok(())
+    }
+}
