@@ -9,7 +9,6 @@ use crate::dunning::Dunning;
 use crate::exchange::Exchange;
 use crate::gift::Claim;
 use crate::limits::{Limits, Recent};
-use crate::overload::Flow;
 use crate::{AccountId, Admission, Checkpoint, Config, Standing, Tally};
 
 const FORMAT: u8 = 1;
@@ -42,7 +41,8 @@ pub(crate) struct Account {
     pub connected: bool,
     pub state: State,
     pub exchange: Exchange,
-    pub flow: Flow,
+    /// When it is next served whatever the overload.
+    pub next_token: Instant,
     /// When the link last opened or closed.
     pub since: Instant,
     /// When `tick` next has to look at it.
@@ -66,7 +66,7 @@ impl Account {
             connected: false,
             state: State::default(),
             exchange: Exchange::new(own, peer, None),
-            flow: Flow::default(),
+            next_token: Instant::default(),
             since: Instant::default(),
             wake: Instant::MAX,
             checkpoint_due: Instant::MAX,

@@ -77,6 +77,13 @@ impl Standing {
     }
 }
 
+/// Whether work is for a topic that takes a large share of the node's work, and so is shed first.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Lane {
+    Ordinary,
+    Hot,
+}
+
 /// What the ledger needs done.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Action {

@@ -12,7 +12,6 @@ use crate::account::Account;
 use crate::exchange::Signer;
 use crate::gift::Gift;
 use crate::newcomers::Newcomers;
-use crate::overload::{Flow, Overload};
 use crate::roster::Roster;
 use crate::{AccountId, Action, Admission, Checkpoint, Config, Counters, Evidence, OpenError};
 use crate::{PeerReport, Standing};
@@ -25,8 +24,6 @@ pub struct Ledger {
     accounts: Roster,
     gift: Gift,
     newcomers: Newcomers,
-    overload: Overload,
-    local: Flow,
     /// A peer that has more unpaid storage than this is refused more.
     storage_cap: u64,
     actions: VecDeque<Action>,
@@ -58,8 +55,6 @@ impl Ledger {
             accounts,
             gift: Gift::new(now, config.gift),
             newcomers: Newcomers::new(now, &config),
-            overload: Overload::new(config.overload_wait),
-            local: Flow::default(),
             storage_cap: u64::MAX,
             actions: VecDeque::new(),
             saving: VecDeque::new(),

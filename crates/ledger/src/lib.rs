@@ -24,7 +24,7 @@ mod report;
 mod roster;
 mod share;
 
-pub use api::{AccountId, Action, Admission, Counters, Evidence, Note, Standing};
+pub use api::{AccountId, Action, Admission, Counters, Evidence, Lane, Note, Standing};
 pub use api::{OpenError, Violation};
 pub use check::false_conviction_rate;
 pub use checkpoint::{Checkpoint, Tally, signed_bytes};

@@ -50,10 +50,6 @@ impl Roster {
         self.slots.iter().flatten().map(|account| &**account)
     }
 
-    pub fn iter_mut(&mut self) -> impl Iterator<Item = &mut Account> {
-        self.slots.iter_mut().flatten().map(|account| &mut **account)
-    }
-
     /// The account to forget, if too many strangers (or else members) are remembered: the longest
     /// gone of those that never served, or failing that of all.
     pub fn surplus(&self, strangers: bool) -> Option<AccountId> {

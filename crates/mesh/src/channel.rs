@@ -14,7 +14,7 @@ use crate::api::{Call, MAX_AHEAD};
 use crate::core::{Core, Timer};
 use crate::cursor::{Cursor, Marks};
 use crate::delivery::{Bill, Sink};
-use crate::forward::passed_on;
+use crate::forward::{blames_keeper, passed_on};
 use crate::frame::{Frame, Item, MAX_RELAYS, Upstream};
 use crate::link::LOCAL;
 use crate::machine::LinkId;
@@ -29,6 +29,8 @@ const START_PATIENCE: Duration = Duration::from_millis(700);
 /// Tries with other sources before the sinks are told.
 const QUICK_TRIES: u8 = 3;
 const RETRY_PAUSE: Duration = Duration::from_millis(250);
+/// A stream that is ended for overload or debt twice within this time pauses before it rejoins.
+const REBUFF_MEMORY: Duration = Duration::from_secs(10);
 
 pub struct Channel {
     sources: Vec<Source>,
@@ -40,6 +42,7 @@ pub struct Channel {
     recent: Recent<Seen>,
     relays: u8,
     tries: u8,
+    rebuffed: Option<Instant>,
     avoid: ArrayVec<LinkId, 2>,
     wake: Instant,
 }
@@ -70,6 +73,7 @@ impl Channel {
             recent: Recent::new(Key::MIN),
             relays,
             tries: 0,
+            rebuffed: None,
             avoid: ArrayVec::new(),
             wake: Instant::MAX,
         }
@@ -291,6 +295,14 @@ impl Core {
     fn break_channel(&mut self, channel: &mut Channel, reason: Refusal) {
         self.drop_sources(channel);
         channel.tries = channel.tries.saturating_add(1);
+        // Each new start makes every subscriber below read history, which adds to the overload.
+        if channel.live
+            && !blames_keeper(reason)
+            && let Some(last) = channel.rebuffed.replace(self.now.instant)
+            && self.now.instant - last < REBUFF_MEMORY
+        {
+            channel.tries = 2 * QUICK_TRIES;
+        }
         let quick = channel.tries < QUICK_TRIES;
         if std::mem::take(&mut channel.live) || !quick {
             for sink in std::mem::take(&mut channel.sinks) {

@@ -20,6 +20,7 @@ use crate::errand::Errand;
 use crate::follow::Followers;
 use crate::forward::{Outcome, Owner};
 use crate::frame::Frame;
+use crate::heat::Heat;
 use crate::history::Reader;
 use crate::keeper::Keeper;
 use crate::link::{LOCAL, Links};
@@ -56,6 +57,9 @@ pub struct Core {
     pub(crate) keys: KeyCache,
     pub(crate) nonce: u32,
     pub(crate) pace: Pace,
+    pub(crate) heat: Heat,
+    /// The standing queue of our own users' commands.
+    pub(crate) users_delay: Duration,
     pub(crate) audits: Audits,
 
     pub(crate) channels: Map<TopicId, Box<Channel>>,
@@ -156,6 +160,8 @@ impl Core {
             errands: Window::default(),
             keys: KeyCache::default(),
             pace: Pace::default(),
+            heat: Heat::default(),
+            users_delay: Duration::ZERO,
             audits: Audits::default(),
             channels: Map::default(),
             followers: Followers::default(),
@@ -207,9 +213,7 @@ impl Core {
             Input::Answered { ticket, result } => self.on_answered(ticket, result),
             Input::Saved { count } => self.on_saved(count),
             Input::Condition(condition) => self.on_condition(condition),
-            Input::Load(load) => {
-                self.ledger.set_load(now, load.cpu.max(load.uplink).max(load.disk))
-            }
+            Input::Delay { link, delay } => self.on_delay(link, delay),
         }
     }
 
@@ -323,6 +327,9 @@ impl Core {
             let (&id, link) =
                 self.links.open.get_index_mut(at).expect("no link closes in this loop");
             link.score.fade();
+            link.backoff.tick(self.now.instant);
+            // A link that we shed everything for brings no news that its queue is gone.
+            link.delay /= 4;
             link.shrink();
             if link.is_busy() {
                 self.send_receipts(id);
@@ -331,6 +338,7 @@ impl Core {
                 self.expire_deliveries(id);
             }
         }
+        self.expire_backlog();
         self.errands.shrink();
         self.pace.tick(self.now.instant);
         self.tick_parts();

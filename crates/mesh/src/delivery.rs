@@ -6,7 +6,7 @@
 use std::time::Duration;
 
 use base::{Instant, Key, Record, Refusal, TopicId};
-use ledger::Price;
+use ledger::{Lane, Price};
 
 use crate::core::Core;
 use crate::cursor::Marks;
@@ -132,6 +132,8 @@ impl Core {
             .ok_or(Refusal::Overloaded)?;
         let (topic, key, bytes) = (record.topic(), record.key(), record.bytes().len() as u32);
         let delivery = Unconfirmed { topic, key, bytes, since: self.now.instant };
+        // Ending a stream makes its subscribers read history, so even a hot topic's is patient.
+        self.ledger.bears(self.now.instant, Some(link.account), Lane::Ordinary, link.delay)?;
         self.ledger.admit(self.now.instant, link.account, delivery.price())?;
         self.counters.deliveries_sent += 1;
         Ok(link.unconfirmed.push(delivery))

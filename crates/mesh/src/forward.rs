@@ -8,6 +8,7 @@ use base::{GROUP, Instant, Refusal};
 use ledger::Evidence;
 use membership::View;
 
+use crate::backoff::Kind;
 use crate::core::Core;
 use crate::frame::{Attempt, Frame, Path, Reading, Request, ShortId, Target, Work};
 use crate::link::LOCAL;
@@ -25,6 +26,13 @@ pub enum Owner {
     Job { link: LinkId, number: u64 },
     /// This node's own work.
     Errand { number: u64, view: View },
+}
+
+impl Owner {
+    /// The link that the work came by.
+    pub fn link(self) -> LinkId {
+        if let Self::Job { link, .. } = self { link } else { LOCAL }
+    }
 }
 
 /// One keeper's part of a piece of work.
@@ -87,6 +95,8 @@ pub struct Ask {
     open: u8,
     proven: bool,
     tariff: Tariff,
+    /// Set if the neighbour is the keeper itself, so that any overload is its own.
+    direct: Option<Kind>,
     sent: Instant,
 }
 
@@ -145,10 +155,17 @@ impl Core {
     }
 
     pub(crate) fn ask(&mut self, id: LinkId, order: Order, legs: &[Leg], path: Path) {
-        let now = self.now.instant;
+        let (now, kind) = (self.now.instant, self.kind_of(order.work));
+        if let Err(reason) = self.may_join(order.owner, id, kind.lane) {
+            return self.fail(order.owner, id, slots_of(legs), reason);
+        }
         let Some(link) = self.links.open.get_mut(&id).filter(|link| !link.is_full()) else {
             return self.fail(order.owner, id, slots_of(legs), Refusal::Overloaded);
         };
+        let direct = (path.paid() == 0).then_some(kind);
+        if let Some(Err(reason)) = direct.map(|kind| link.backoff.ask(kind)) {
+            return self.fail(order.owner, id, slots_of(legs), reason);
+        }
         let peer = ShortId::from(&link.peer);
         let target = |leg: &Leg| Target {
             keeper: Some(leg.keeper).filter(|&it| it != peer),
@@ -163,6 +180,7 @@ impl Core {
             open: (1 << legs.len()) - 1,
             proven: false,
             tariff,
+            direct,
             sent: now,
         });
         let (targets, work) = (legs.iter().map(target).collect(), order.work.clone());
@@ -186,6 +204,9 @@ impl Core {
         let Some(&leg) = ask.legs.get(usize::from(place)) else { return };
         if ask.close(1 << place) == 0 {
             return; // A proof is paid once.
+        }
+        if let Some(kind) = ask.direct {
+            link.backoff.on_answer(now, kind, Ok(()));
         }
         let (owner, asked, tariff) = (ask.owner, ask.sent, ask.tariff);
         let first_hand =
@@ -219,6 +240,9 @@ impl Core {
         let Some(ask) = link.asks.get_mut(number) else { return };
         let (owner, slots) = (ask.owner, ask.close(places));
         if ask.open == 0 {
+            if let Some(kind) = ask.direct {
+                link.backoff.on_answer(self.now.instant, kind, Err(reason));
+            }
             // A keeper's own trouble says nothing of it as a relay. A relay's excuse may be false.
             if !ask.proven && (ask.tariff.relays() > 0 || !blames_keeper(reason)) {
                 link.score.failed();

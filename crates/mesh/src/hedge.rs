@@ -35,8 +35,10 @@ impl Core {
                 self.pace.doubt(self.now.instant, keeper.id);
             }
         }
+        // A detour to an overloaded keeper would only spend the relay's standing with it.
+        let any_way_fails = keeper_at_fault || (direct && reason == Refusal::Overloaded);
         // A relay may be blaming one keeper after another for its own idleness.
-        if !keeper_at_fault || (!direct && errand.attempts > 1) {
+        if !any_way_fails || (!direct && errand.attempts > 1) {
             errand.shun(via);
             if let Some(relay) = errand.relay.take_if(|relay| relay.link == via) {
                 self.suspect(&mut errand, Relay { refused: true, ..relay });
@@ -66,6 +68,18 @@ impl Core {
             self.end(number, Err(reason));
         } else if quick {
             self.attempt(number);
+        }
+    }
+
+    /// Waits a little for a keeper that we are backing off from, and then gives up. Asking the
+    /// others meanwhile would make them store what is likely to be refused.
+    pub(crate) fn hold_back(&mut self, number: u64, mut errand: Box<Errand>, reason: Refusal) {
+        (errand.rebuffs, errand.reason) = (errand.rebuffs + 2, reason);
+        let hopeless = errand.is_hopeless();
+        self.wake_errand(number, &mut errand, RETRY_PAUSE);
+        self.errands.restore(number, errand);
+        if hopeless {
+            self.end(number, Err(reason));
         }
     }
 

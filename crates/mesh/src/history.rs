@@ -124,9 +124,9 @@ impl Core {
             waiting: None,
             backlog: false,
         };
-        match self.ledger.admit_local(self.now.instant) {
+        match self.admit_local(paging.topic.id()) {
             Ok(()) => self.take_step(Box::new(paging), Step::Scan),
-            Err(reason) => self.tell(reader, Err(reason)),
+            Err(reason) => self.answer(reader, Err(reason)),
         }
     }
 
@@ -221,11 +221,6 @@ impl Core {
     }
 
     fn answer(&mut self, reader: Reader, page: Result<Page, Refusal>) {
-        self.ledger.finish_local();
-        self.tell(reader, page);
-    }
-
-    fn tell(&mut self, reader: Reader, page: Result<Page, Refusal>) {
         match reader {
             Reader::Sweep { call, sweep, large } => self.on_swept(call, sweep, large, page),
             Reader::User { call, .. } => {

@@ -4,12 +4,14 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use base::{Instant, Map, Now, Record, Refusal, Stamp, TopicId};
+use ledger::{Lane, Standing};
 use membership::View;
 use replica::{Access, Replica};
 use store::{Append, Condition, StoreError};
 
 use crate::api::MAX_AHEAD;
 use crate::arrival::{ArrivalClock, Came};
+use crate::backlog::{Backlog, Depth, Line, Party};
 use crate::core::Core;
 use crate::feed::Feed;
 use crate::forward::{Leg, Order, Outcome, Owner, Proven};
@@ -37,6 +39,8 @@ pub struct Keeper {
     pub changed: Instant,
     writes: VecDeque<Write>,
     unsynced_bytes: usize,
+    depth: Depth,
+    backlog: Backlog<(Record, Cause)>,
 }
 
 /// A leg whose lock we could open.
@@ -55,11 +59,19 @@ struct Write {
     record: Record,
     arrived: Stamp,
     cause: Cause,
+    since: Instant,
+    /// The bytes that were unsynced then.
+    ahead: usize,
 }
 
 enum Cause {
     Publish(Duty),
-    Copy,
+    /// It had been at its source for `age` at the time `seen`.
+    Copy {
+        age: Duration,
+        seen: Instant,
+        stored_at: Stamp,
+    },
 }
 
 impl Keeper {
@@ -74,27 +86,45 @@ impl Keeper {
             changed: now.instant,
             writes: VecDeque::new(),
             unsynced_bytes: 0,
+            depth: Depth::default(),
+            backlog: Backlog::new(),
         }
     }
 
-    fn write(&mut self, write: Write, stored_at: Stamp) -> Output {
-        let (record, arrived) = (write.record.clone(), write.arrived);
-        let copy = matches!(write.cause, Cause::Copy);
+    fn write(&mut self, now: Now, record: Record, cause: Cause) -> Output {
+        let (arrived, stored_at, copy) = match cause {
+            Cause::Publish(_) => (self.arrivals.for_publish(now.instant), now.wall, false),
+            Cause::Copy { age, seen, stored_at } => {
+                let age = age.saturating_add(now.instant - seen);
+                (self.arrivals.for_copy(now.instant, age), stored_at, true)
+            }
+        };
+        let ahead = self.unsynced_bytes;
         self.unsynced_bytes += record.bytes().len();
-        self.writes.push_back(write);
+        let since = now.instant;
+        self.writes.push_back(Write { record: record.clone(), arrived, cause, since, ahead });
         Output::Append(Append { record, arrived, stored_at, copy })
+    }
+
+    /// The next write of the backlog, if the disk has room for it.
+    fn release(&mut self, now: Now) -> Option<Output> {
+        let room = self.depth.has_room(self.unsynced_bytes);
+        let (record, cause) = room.then(|| self.backlog.pop())??;
+        Some(self.write(now, record, cause))
     }
 
     /// Stores a record from a fellow keeper, where it arrived `age` ago.
     pub fn copy(
         &mut self,
-        now: Instant,
+        now: Now,
         record: Record,
         age: Duration,
         stored_at: Stamp,
-    ) -> Output {
-        let (arrived, cause) = (self.arrivals.for_copy(now, age), Cause::Copy);
-        self.write(Write { record, arrived, cause }, stored_at)
+    ) -> Option<Output> {
+        let cause = Cause::Copy { age, seen: now.instant, stored_at };
+        let line = Line { class: Standing::Contributor.rank(), party: Party::Repair };
+        self.backlog.push(now.instant, line, record.bytes().len(), (record, cause));
+        self.release(now)
     }
 }
 
@@ -136,20 +166,49 @@ impl Core {
         if keeper.condition.crowding == Some(record.topic()) {
             return Err(Refusal::Full);
         }
-        if keeper.unsynced_bytes >= MAX_UNSYNCED {
+        if keeper.unsynced_bytes + keeper.backlog.bytes() >= MAX_UNSYNCED {
             return Err(Refusal::Overloaded);
         }
-        let arrived = keeper.arrivals.for_publish(instant);
-        let write = Write { record: record.clone(), arrived, cause: Cause::Publish(duty) };
-        self.out.push(keeper.write(write, wall));
+        if keeper.depth.has_room(keeper.unsynced_bytes) {
+            self.out.push(keeper.write(self.now, record.clone(), Cause::Publish(duty)));
+            return Ok(());
+        }
+        let link = duty.owner.link();
+        let standing = self.links.open.get(&link).map(|link| self.ledger.standing(link.account));
+        let hot = self.heat.lane(record.topic()) == Lane::Hot;
+        let line = Line {
+            class: standing.unwrap_or(Standing::Contributor).rank(),
+            party: if hot { Party::HotTopics } else { Party::Peer(link) },
+        };
+        if keeper.backlog.is_long(instant, line) {
+            return Err(Refusal::Overloaded);
+        }
+        let write = (record.clone(), Cause::Publish(duty));
+        keeper.backlog.push(instant, line, record.bytes().len(), write);
         Ok(())
     }
 
+    pub(crate) fn expire_backlog(&mut self) {
+        let Some(keeper) = &mut self.keeper else { return };
+        for (_, cause) in keeper.backlog.expire(self.now.instant) {
+            if let Cause::Publish(Duty { owner, leg, .. }) = cause {
+                self.fail(owner, LOCAL, 1 << leg.slot, Refusal::Overloaded);
+            }
+        }
+    }
+
     pub(crate) fn on_appended(&mut self, count: usize, result: Result<(), StoreError>) {
+        let Some(keeper) = &mut self.keeper else { return };
+        if let Some(last) = keeper.writes.iter().take(count).next_back() {
+            keeper.depth.on_synced(last.ahead, self.now.instant - last.since);
+            keeper.backlog.on_synced();
+        }
         let mut copies = 0;
         for _ in 0..count {
             let Some(keeper) = &mut self.keeper else { return };
-            let Some(Write { record, arrived, cause }) = keeper.writes.pop_front() else { break };
+            let Some(Write { record, arrived, cause, .. }) = keeper.writes.pop_front() else {
+                break;
+            };
             keeper.unsynced_bytes -= record.bytes().len();
             if result.is_ok() {
                 keeper.arrivals.durable = keeper.arrivals.durable.max(arrived);
@@ -162,12 +221,14 @@ impl Core {
                 Cause::Publish(duty) => {
                     self.finish(duty, record.topic(), result.clone().map(|()| None))
                 }
-                Cause::Copy => copies += 1,
+                Cause::Copy { .. } => copies += 1,
             }
         }
-        if let Some(keeper) = self.keeper.as_mut().filter(|_| copies > 0) {
+        let Some(keeper) = &mut self.keeper else { return };
+        if copies > 0 {
             keeper.replica.copied(self.now, copies, result);
         }
+        self.out.extend(std::iter::from_fn(|| keeper.release(self.now)));
     }
 
     /// Gives the proof, unless the view was fenced while the disk worked.

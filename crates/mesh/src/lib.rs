@@ -10,10 +10,13 @@
 //!
 //! A read starts in `history` and ends in `lookup`. A live message goes from `feed` through each
 //! node's `channel` to `follow`. `overlay`, `dial` and `handshake` keep the links.
+//! `shed`, `backlog`, `backoff` and `heat` decide who waits under overload.
 
 mod api;
 mod arrival;
 mod audit;
+mod backlog;
+mod backoff;
 mod channel;
 mod core;
 mod cursor;
@@ -26,6 +29,7 @@ mod forward;
 pub mod frame;
 mod grid;
 mod handshake;
+mod heat;
 mod hedge;
 mod history;
 mod keeper;
@@ -45,6 +49,7 @@ mod recent;
 mod relay;
 mod route;
 mod saved;
+mod shed;
 mod status;
 mod tariff;
 mod window;

@@ -1,11 +1,13 @@
 //! The state of one link, and the table of them all.
 
 use std::net::SocketAddr;
+use std::time::Duration;
 
 use base::{Instant, Map, NodeId, Now, Stamp};
 use ledger::AccountId;
 use membership::Member;
 
+use crate::backoff::Backoff;
 use crate::delivery::Unconfirmed;
 use crate::forward::Ask;
 use crate::frame::{Contact, ShortId};
@@ -55,6 +57,9 @@ pub struct Link {
     pub welcomed: Option<bool>,
     pub revision_heard: u32,
     pub score: Score,
+    pub backoff: Backoff,
+    /// The standing queue at our end of it.
+    pub delay: Duration,
     /// Our requests to the peer.
     pub asks: Window<Ask>,
     /// Their weight.
@@ -93,6 +98,8 @@ impl Link {
             welcomed: None,
             revision_heard: 0,
             score: Score::default(),
+            backoff: Backoff::default(),
+            delay: Duration::ZERO,
             asks: Window::default(),
             asked: 0,
             jobs: Window::default(),

@@ -63,16 +63,12 @@ pub enum Input {
     },
     /// Sent after upkeep of the log whenever the condition has changed.
     Condition(Condition),
-    /// Sent a few times a second while the node is busy, and once when it no longer is.
-    Load(Load),
-}
-
-/// How long work waits for each resource.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub struct Load {
-    pub cpu: std::time::Duration,
-    pub uplink: std::time::Duration,
-    pub disk: std::time::Duration,
+    /// The work that comes next from this link, or from local users, waited this long for the CPU or
+    /// would wait so long for the uplink. Sent while that queue stands, and as zero when it ends.
+    Delay {
+        link: Option<LinkId>,
+        delay: std::time::Duration,
+    },
 }
 
 #[derive(Debug)]

@@ -72,7 +72,9 @@ impl Core {
             replica::Action::Query { ticket, query } => self.query(Lookup::Replica(ticket), query),
             replica::Action::Copy { record, age, stored_at } => {
                 self.out.extend(
-                    self.keeper.as_mut().map(|keeper| keeper.copy(now, record, age, stored_at)),
+                    self.keeper
+                        .as_mut()
+                        .and_then(|keeper| keeper.copy(self.now, record, age, stored_at)),
                 );
             }
             replica::Action::Save(value) => self.save(Shelf::Replica, &[], Some(value)),

@@ -10,7 +10,7 @@ use crate::frame::Work;
 impl Core {
     pub(crate) fn publish(&mut self, call: Call, record: Record) {
         let deadline = self.now.instant + DEADLINE;
-        match self.ledger.admit_local(self.now.instant) {
+        match self.admit_local(record.topic()) {
             Ok(()) => self.start(Errand::new(
                 Purpose::Publish(call),
                 Work::Store(record),
@@ -30,7 +30,6 @@ impl Core {
         errand: &Errand,
         result: Result<(), Refusal>,
     ) {
-        self.ledger.finish_local();
         if result.is_ok() {
             self.counters.publishes_acknowledged += 1;
             self.counters.publish_hops += u64::from(errand.hops);

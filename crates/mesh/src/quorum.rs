@@ -48,6 +48,10 @@ impl Core {
         let Some(mut errand) = self.errands.lend(number) else { return };
         self.follow_view(&mut errand);
         let ranks = self.choose_keepers(&errand);
+        let backs_off = |&rank: &usize| self.backs_off(&errand.keepers[rank].id, &errand.work);
+        if let Some(reason) = ranks.iter().find_map(backs_off) {
+            return self.hold_back(number, errand, reason);
+        }
         let mut wait = self.pace.hedge_after(&errand.work, self.overlay.cell);
         if !ranks.is_empty() {
             self.ask_keepers(number, &mut errand, &ranks);
@@ -98,7 +102,8 @@ impl Core {
                 let Asked { id, strikes, .. } = &errand.keepers[rank];
                 let unmarked =
                     matches!(&errand.whom, Whom::Prefer(marks) if marks.get(id).is_none());
-                (*strikes, self.doubts(id), unmarked, self.keeper_order(rank, id))
+                let busy = self.backs_off(id, &errand.work).is_some();
+                (busy, *strikes, self.doubts(id), unmarked, self.keeper_order(rank, id))
             });
             ranks.truncate(lacking);
         }

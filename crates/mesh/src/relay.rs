@@ -44,6 +44,7 @@ impl Core {
             .collect();
         let tariff = Tariff::new(&work, path.paid());
         let ceiling = tariff.ceiling(legs.iter().map(|leg| leg.keeper));
+        let lane = self.heat.note(work.topic());
         let for_us = legs.iter().all(|leg| leg.keeper == me);
         let admitted = if legs.is_empty() || (path.paid() == 0 && !for_us) {
             Err(Refusal::Invalid)
@@ -57,7 +58,9 @@ impl Core {
             self.ledger.admit_own(link.account, ceiling);
             Ok(())
         } else {
-            self.ledger.admit(now, link.account, ceiling)
+            self.ledger
+                .bears(now, Some(link.account), lane, link.delay)
+                .and_then(|()| self.ledger.admit(now, link.account, ceiling))
         };
         let open = slots_of(&legs);
         if let Err(reason) = admitted {

@@ -105,7 +105,7 @@ fn station(
         net.receive(now);
         while let Some(event) = net.poll(now) {
             let (from, bytes) = match event {
-                Event::Batch { link, bytes } => (link, bytes),
+                Event::Batch { link, bytes, .. } => (link, bytes),
                 Event::Up { link, dialed, .. } => {
                     ahead.extend(dialed.then_some(link));
                     continue;

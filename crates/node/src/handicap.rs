@@ -4,6 +4,7 @@ use std::time::{Duration, Instant};
 
 use base::Now;
 use mesh::{Input, Machine, Output};
+use store::Append;
 
 /// A sleep that overran by up to this much is made up for.
 const SLACK: Duration = Duration::from_millis(3);
@@ -42,8 +43,9 @@ impl Machine for SlowCpu {
     fn handle(&mut self, now: Now, input: Input, out: &mut Vec<Output>) {
         let (frames, before) = (u32::from(matches!(input, Input::Frame { .. })), out.len());
         self.machine.handle(now, input, out);
-        let uses_log =
-            |output: &&Output| matches!(output, Output::Append(_) | Output::Query { .. });
+        let uses_log = |output: &&Output| {
+            matches!(output, Output::Append(Append { copy: false, .. }) | Output::Query { .. })
+        };
         let requests = out[before..].iter().filter(uses_log).count() as u32;
         self.cpu.work(self.part * (frames + requests * (FRAME_PARTS - 1)));
     }

@@ -1,40 +1,32 @@
-//! Measures standing queues. As in CoDel, a wait counts only if it lasted through a whole interval,
-//! so neither a burst nor one slow sync looks like overload.
+//! Tells a standing queue from a burst, or from a pause of the whole process.
 
 use std::time::{Duration, Instant};
 
-use mesh::Load;
-
-const INTERVAL: Duration = Duration::from_millis(150);
-/// Shorter waits are not worth telling the core.
-const BUSY: Duration = Duration::from_millis(2);
+/// A shorter wait is no queue.
+const QUEUE: Duration = Duration::from_millis(4);
+/// A queue stands once it has been there for this much longer than it has been away.
+const STANDING: Duration = Duration::from_millis(100);
+/// The most that the time between two samples counts for, so that a pause counts for little.
+const STEP: Duration = Duration::from_millis(20);
 
 #[derive(Default)]
-pub struct LoadMeter {
-    /// When the interval began, and the least of each wait since.
-    interval: Option<(Instant, Load)>,
-    busy: bool,
+pub struct Meter {
+    sampled: Option<Instant>,
+    queued_for: Duration,
+    reported: Duration,
 }
 
-impl LoadMeter {
-    /// Takes the waits of one turn, and returns a report if one is due.
-    pub fn observe(&mut self, now: Instant, waits: Load) -> Option<Load> {
-        let (start, least) = self.interval.get_or_insert((now, waits));
-        least.cpu = least.cpu.min(waits.cpu);
-        least.uplink = least.uplink.min(waits.uplink);
-        least.disk = least.disk.min(waits.disk);
-        if now - *start < INTERVAL {
-            return None;
-        }
-        let (_, load) = self.interval.take()?;
-        let was_busy =
-            std::mem::replace(&mut self.busy, load.cpu.max(load.uplink).max(load.disk) >= BUSY);
-        if self.busy { Some(load) } else { was_busy.then(Load::default) }
-    }
-
-    /// A node that was reported as busy must not sleep past the report that it no longer is.
-    pub fn next_turn(&self, now: Instant) -> Option<Instant> {
-        self.busy.then(|| self.interval.map_or(now, |(start, _)| start + INTERVAL))
+impl Meter {
+    /// Takes the wait of the work that is next. Returns the delay to report, if there is news.
+    pub fn observe(&mut self, now: Instant, wait: Duration) -> Option<Duration> {
+        let elapsed = now - self.sampled.replace(now).unwrap_or(now);
+        self.queued_for = match wait >= QUEUE {
+            true => (self.queued_for + elapsed.min(STEP)).min(2 * STANDING),
+            false => self.queued_for.saturating_sub(elapsed),
+        };
+        let delay = if self.queued_for >= STANDING { wait } else { Duration::ZERO };
+        let last = std::mem::replace(&mut self.reported, delay);
+        (!delay.is_zero() || !last.is_zero()).then_some(delay)
     }
 }
 
@@ -42,15 +34,22 @@ impl LoadMeter {
 mod tests {
     use super::*;
 
+    /// Samples are the time and the wait, in milliseconds.
+    fn reports(samples: impl Iterator<Item = (u64, u64)>) -> Vec<u128> {
+        let (mut meter, start, ms) = (Meter::default(), Instant::now(), Duration::from_millis);
+        let delays = samples.filter_map(|(at, wait)| meter.observe(start + ms(at), ms(wait)));
+        delays.map(|delay| delay.as_millis()).collect()
+    }
+
     #[test]
-    fn only_a_lasting_wait_is_reported_and_its_end_once() {
-        let (mut meter, start) = (LoadMeter::default(), Instant::now());
-        let waiting = |ms| Load { disk: Duration::from_millis(ms), ..Load::default() };
-        let wait_at = |ms| if ms == 50 || (470..640).contains(&ms) { 80 } else { 0 };
-        let reports: Vec<_> = (0..2000)
-            .step_by(10)
-            .filter_map(|ms| meter.observe(start + Duration::from_millis(ms), waiting(wait_at(ms))))
-            .collect();
-        assert_eq!(reports, [waiting(80), waiting(0)]);
+    fn a_lasting_wait_is_reported_and_its_end_once() {
+        let samples = (0..100).map(|step| (10 * step, if step < 12 { 80 } else { 0 }));
+        assert_eq!(reports(samples), [80, 80, 0]);
+    }
+
+    #[test]
+    fn the_work_that_a_pause_leaves_is_no_standing_queue() {
+        let draining = (0..50).map(|step| (5000 + step, 5000 - 100 * step));
+        assert_eq!(reports([(0, 0)].into_iter().chain(draining)), [0; 0]);
     }
 }

@@ -8,11 +8,11 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use base::{Now, codec};
-use mesh::{Call, Command, Frame, Input, LinkId, Load, Machine, Output, Reply};
+use mesh::{Call, Command, Frame, Input, LinkId, Machine, Output, Reply};
 
 use crate::clock::Clock;
 use crate::disk::Disk;
-use crate::load::LoadMeter;
+use crate::load::Meter;
 use crate::transport::{Event, Traffic, Transport};
 
 pub const SOCKET: mio::Token = mio::Token(0);
@@ -25,6 +25,10 @@ const USER_BYTES: usize = 128 << 10;
 /// The same for users while good neighbours are left waiting. Each command makes more work for
 /// them and then for us, so starting faster than we finish would end with nothing finished in time.
 const USER_BYTES_WHEN_BEHIND: usize = 16 << 10;
+/// A slow CPU ends a turn's reading sooner, since what has just arrived may outrank the rest.
+const PEER_TIME: Duration = Duration::from_millis(3);
+/// After this, a link goes to the back of its rank with what is left of its batch.
+const LINK_TIME: Duration = Duration::from_micros(250);
 /// What an event or a command counts for, besides its bytes.
 const EVENT_COST: usize = 256;
 
@@ -58,7 +62,8 @@ pub struct Shell {
     transport: Transport,
     disk: Disk,
     clock: Clock,
-    meter: LoadMeter,
+    /// Of the queue of commands.
+    meter: Meter,
     /// The time of this turn, on the system's clock and as the core is told it.
     now: (Instant, Now),
     taken: Vec<(Call, Command)>,
@@ -82,7 +87,7 @@ impl Shell {
             api,
             transport,
             disk,
-            meter: LoadMeter::default(),
+            meter: Meter::default(),
             now: (now, clock.read(now)),
             clock,
             taken: Vec::new(),
@@ -113,28 +118,17 @@ impl Shell {
         let now = Instant::now();
         self.now = (now, self.clock.read(now));
         self.transport.receive(now);
-        let read_wait = self.transport.read_wait(now);
         while let Some(input) = self.disk.poll() {
             self.handle(input);
         }
         self.serve_peers();
         self.serve_users();
-        let command_wait = self.commands.front().map_or(Duration::ZERO, |(since, ..)| now - *since);
-        let waits = Load {
-            cpu: read_wait.max(command_wait),
-            uplink: self.transport.uplink_wait(now),
-            disk: self.disk.wait(now),
-        };
-        if let Some(load) = self.meter.observe(now, waits) {
-            tracing::debug!(cpu = ?load.cpu, uplink = ?load.uplink, disk = ?load.disk, "work waits");
-            self.handle(Input::Load(load));
-        }
         // Last, so that nothing times out while its answer is at hand.
         if self.machine.next_wake() <= self.now.1.instant {
             self.handle(Input::Wake);
         }
 
-        self.disk.submit(now);
+        self.disk.submit();
         self.transport.flush(Instant::now());
         if let Some(api) = &self.api {
             if !self.replies.is_empty() {
@@ -151,12 +145,13 @@ impl Shell {
         let now = Instant::now();
         let next =
             self.transport.next_turn(now).min(self.clock.when(now, self.machine.next_wake()));
-        self.meter.next_turn(now).map_or(next, |report| report.min(next)) - now
+        next - now
     }
 
     fn serve_peers(&mut self) {
-        let mut spent = 0;
+        let (mut spent, start) = (0, Instant::now());
         while spent < PEER_BYTES
+            && start.elapsed() < PEER_TIME
             && let Some(event) = self.transport.poll(self.now.0)
         {
             spent += EVENT_COST;
@@ -166,15 +161,21 @@ impl Shell {
                 }
                 Event::Down { link } => self.handle(Input::LinkDown { link }),
                 Event::DialFailed { address } => self.handle(Input::DialFailed { address }),
-                Event::Batch { link, bytes } => {
-                    spent += bytes.len();
-                    self.handle_batch(link, &bytes);
+                Event::Batch { link, bytes, since } => {
+                    if let Some(delay) = self.transport.delay(self.now.0, link, since) {
+                        self.handle(Input::Delay { link: Some(link), delay });
+                    }
+                    let read = self.handle_batch(link, &bytes);
+                    spent += read;
+                    self.transport.put_back(link, bytes.slice(read..), since);
                 }
             }
         }
     }
 
-    fn handle_batch(&mut self, link: LinkId, mut bytes: &[u8]) {
+    /// Returns how many bytes there was time for.
+    fn handle_batch(&mut self, link: LinkId, batch: &[u8]) -> usize {
+        let (mut bytes, start) = (batch, Instant::now());
         while !bytes.is_empty() && self.transport.is_open(link) {
             match codec::decode_prefix::<Frame>(bytes) {
                 Ok((frame, rest)) if bytes.len() - rest.len() <= mesh::MAX_FRAME => {
@@ -183,13 +184,22 @@ impl Shell {
                 }
                 _ => self.transport.abort(self.now.0, link, "those bytes are not a frame"),
             }
+            if start.elapsed() >= LINK_TIME {
+                break;
+            }
         }
+        batch.len() - bytes.len()
     }
 
     fn serve_users(&mut self) {
         let (now, Some(api)) = (self.now.0, &self.api) else { return };
         api.port.take_commands(&mut self.taken);
         self.commands.extend(self.taken.drain(..).map(|(call, command)| (now, call, command)));
+        if let Some(&(since, ..)) = self.commands.front()
+            && let Some(delay) = self.meter.observe(now, now - since)
+        {
+            self.handle(Input::Delay { link: None, delay });
+        }
         let most = if self.transport.is_behind() { USER_BYTES_WHEN_BEHIND } else { USER_BYTES };
         let mut spent = 0;
         while spent < most

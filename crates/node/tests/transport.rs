@@ -70,7 +70,7 @@ impl End {
                 Event::Up { link, peer, .. } => self.up.push((link, peer)),
                 Event::Down { link } => self.down.push(link),
                 Event::DialFailed { .. } => self.failed_dials += 1,
-                Event::Batch { link, bytes } => {
+                Event::Batch { link, bytes, .. } => {
                     assert!(!self.down.contains(&link));
                     let mut bytes = &bytes[..];
                     while !bytes.is_empty() {

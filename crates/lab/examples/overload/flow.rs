@@ -12,6 +12,8 @@ use tokio::time::{Instant, sleep_until, timeout_at};
 
 /// A node answers every request within this.
 const PATIENCE: Duration = Duration::from_secs(10);
+/// The start of a phase, while a flood is being brought under control.
+const ONSET: Duration = Duration::from_secs(2);
 
 #[derive(Clone, Copy)]
 pub enum Work {
@@ -32,8 +34,9 @@ pub struct Flow {
 
 #[derive(Default)]
 pub struct Outcome {
-    pub offered: usize,
-    /// For each request that was served: when it was answered, and how long that took.
+    /// When each request was due.
+    schedule: Vec<Duration>,
+    /// For each request that was served: when it was due, and when it was answered.
     served: Vec<(Duration, Duration)>,
     refused: BTreeMap<String, usize>,
 }
@@ -67,7 +70,7 @@ impl Flow {
             }
             anyhow::Ok(sender.flush().await?)
         };
-        let mut outcome = Outcome { offered: schedule.len(), ..Outcome::default() };
+        let mut outcome = Outcome { schedule: schedule.clone(), ..Outcome::default() };
         let receive = async {
             while outcome.unanswered() > 0
                 && let Ok(batch) = timeout_at(start + span + PATIENCE, receiver.next()).await
@@ -76,7 +79,7 @@ impl Flow {
                 for item in batch?.answers() {
                     match item? {
                         (tag, Answer::Published(_) | Answer::Page(_)) => {
-                            outcome.served.push((now, now - schedule[tag as usize - 1]));
+                            outcome.served.push((schedule[tag as usize - 1], now));
                         }
                         (_, Answer::Refused(refusal)) => outcome.refuse(refusal.code),
                         _ => {}
@@ -92,15 +95,16 @@ impl Flow {
 
 impl Outcome {
     pub fn served_within(&self, span: Duration) -> usize {
-        self.served.iter().filter(|(at, _)| *at <= span).count()
+        self.served.iter().filter(|(_, at)| *at <= span).count()
     }
 
-    /// In milliseconds. A refusal counts as infinitely slow.
-    pub fn percentile(&self, percent: usize) -> f64 {
-        let mut times: Vec<_> = self.served.iter().map(|&(_, took)| took).collect();
+    /// In milliseconds, of the requests due `from` then on. A refusal counts as infinitely slow.
+    fn percentile(&self, percent: usize, from: Duration) -> f64 {
+        let counted = self.served.iter().filter(|(due, _)| *due >= from);
+        let mut times: Vec<_> = counted.map(|&(due, at)| at - due).collect();
         times.sort_unstable();
-        let time = times.get(self.offered * percent / 100);
-        time.map_or(f64::INFINITY, |time| time.as_secs_f64() * 1e3)
+        let offered = self.schedule.iter().filter(|due| **due >= from).count();
+        times.get(offered * percent / 100).map_or(f64::INFINITY, |time| time.as_secs_f64() * 1e3)
     }
 
     fn refuse(&mut self, code: Code) {
@@ -108,19 +112,17 @@ impl Outcome {
     }
 
     fn unanswered(&self) -> usize {
-        self.offered - self.served.len() - self.refused.values().sum::<usize>()
+        self.schedule.len() - self.served.len() - self.refused.values().sum::<usize>()
     }
 }
 
 impl fmt::Display for Outcome {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let share = 100.0 * self.served.len() as f64 / self.offered as f64;
-        let [p50, p99] = [50, 99].map(|percent| self.percentile(percent));
-        write!(
-            f,
-            "{:6} offered {share:6.2}% served  p50 {p50:4.0}  p99 {p99:4.0} ms",
-            self.offered
-        )?;
+        let offered = self.schedule.len();
+        let share = 100.0 * self.served.len() as f64 / offered as f64;
+        let [p50, p99] = [50, 99].map(|percent| self.percentile(percent, Duration::ZERO));
+        write!(f, "{offered:6} offered {share:6.2}% served  p50 {p50:3.0}  p99 {p99:3.0} ms")?;
+        write!(f, " ({:3.0} after the onset)", self.percentile(99, ONSET))?;
         write!(f, "  unanswered {}  refused {:?}", self.unanswered(), self.refused)
     }
 }

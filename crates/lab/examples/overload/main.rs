@@ -21,6 +21,7 @@ const CAPACITY: f64 = 500.0;
 /// The share of it that the user under observation asks for.
 const WATCHED: f64 = 0.25;
 const PHASE: Duration = Duration::from_secs(10);
+const FILLING: Duration = Duration::from_secs(60);
 const REST: Duration = Duration::from_secs(4);
 /// The price of a page that holds one large message.
 const PAGE_UNITS: u64 = 8;
@@ -31,6 +32,8 @@ type Source = (usize, Flow);
 struct Trial {
     rig: Rig,
     work: Work,
+    /// Of each phase.
+    span: Duration,
 }
 
 #[tokio::main(worker_threads = 2)]
@@ -43,18 +46,26 @@ async fn main() -> Result<()> {
         "cpu" => ("impairment.request_time", "2ms", Work::Publish { bytes: 250 }),
         "uplink" => ("uplink", "4MB/s", Work::Read),
         "disk" => ("impairment.disk", "4MB/s", Work::Publish { bytes: LARGE }),
-        "room" => ("store.max_bytes", "60MB", Work::Publish { bytes: LARGE }),
+        "room" => ("store.max_bytes", "40MB", Work::Publish { bytes: LARGE }),
         other => bail!("{other:?} is not cpu, uplink, disk or room"),
     };
-    let rig = Rig::start(Path::new(binary), Path::new(dir), &[Setting::new(key, value)]).await?;
-    let mut trial = Trial { rig, work };
+    let start = async |folder: &str, span| {
+        let (dir, handicap) = (Path::new(dir).join(folder), [Setting::new(key, value)]);
+        anyhow::Ok(Trial { rig: Rig::start(Path::new(binary), &dir, &handicap).await?, work, span })
+    };
     if shortage == "room" {
-        trial.room().await?;
-    } else {
-        trial.creditors().await?;
-        trial.bystanders().await?;
+        let trial = start("topic", FILLING).await?;
+        trial.fill("one flooded topic", trial.one_topic(CONTRIBUTORS[0], 0.25)).await?;
+        let trial = start("peer", FILLING).await?;
+        return trial.fill("one minimal server", trial.source(MINIMAL_SERVER, 0.25)).await;
     }
-    trial.rig.cluster.stop().await;
+    let trial = start(shortage, PHASE).await?;
+    trial.creditors().await?;
+    trial.bystanders().await?;
+    for node in [CREDITOR, CONTRIBUTORS[0], CONTRIBUTORS[1]] {
+        let standing = trial.rig.opinion(node, TARGET).await?.standing;
+        println!("to n{node}, the target is {standing}");
+    }
     Ok(())
 }
 
@@ -91,14 +102,14 @@ impl Trial {
         self.phase("one minimal server", vec![watched(), self.source(MINIMAL_SERVER, 10.0)]).await
     }
 
-    /// Offers the target more than it has room for: first on one topic, then from one node.
-    async fn room(&self) -> Result<()> {
-        let watched = || self.source(CONTRIBUTORS[0], 0.02);
-        let flood = self.one_topic(CONTRIBUTORS[0], 2.0);
-        self.phase("one flooded topic", vec![watched(), flood]).await?;
-        let watched = self.source(CONTRIBUTORS[1], 0.02);
-        self.phase("one minimal server", vec![watched, self.source(MINIMAL_SERVER, 2.0)]).await?;
-        println!("store: {}", self.rig.endpoint(TARGET).status().await?.store.unwrap_or_default());
+    /// Watches a contributor's user while `flood` offers more than the target has room for.
+    async fn fill(&self, name: &str, flood: Source) -> Result<()> {
+        self.phase(name, vec![self.source(CONTRIBUTORS[0], 0.005), flood]).await?;
+        let store = self.rig.endpoint(TARGET).status().await?.store.unwrap_or_default();
+        println!(
+            "{name} left {} of {} bytes used",
+            store["log"]["bytes"], store["log"]["max_bytes"]
+        );
         Ok(())
     }
 
@@ -115,17 +126,18 @@ impl Trial {
     /// Starts all `sources` at once, so the figures include the onset of a flood.
     async fn phase(&self, name: &str, sources: Vec<Source>) -> Result<()> {
         let before = self.rig.work_done().await?;
-        let start = |(seed, (_, flow)): (u64, &Source)| tokio::spawn(flow.clone().run(PHASE, seed));
+        let start =
+            |(seed, (_, flow)): (u64, &Source)| tokio::spawn(flow.clone().run(self.span, seed));
         let runs: Vec<_> = (0..).zip(&sources).map(start).collect();
-        tokio::time::sleep(PHASE).await;
+        tokio::time::sleep(self.span).await;
         let units = self.rig.work_done().await? - before;
         let outcomes = try_join_all(runs).await?.into_iter().collect::<Result<Vec<_>>>()?;
         let useful = match self.work {
-            Work::Publish { .. } => outcomes.iter().map(|it| it.served_within(PHASE)).sum(),
+            Work::Publish { .. } => outcomes.iter().map(|it| it.served_within(self.span)).sum(),
             // The other stores answer the reads that the target refuses.
             Work::Read => (units / PAGE_UNITS) as usize,
         };
-        let share = 100.0 * useful as f64 / (CAPACITY * PHASE.as_secs_f64());
+        let share = 100.0 * useful as f64 / (CAPACITY * self.span.as_secs_f64());
         let machine = std::fs::read_to_string("/proc/loadavg")?;
         let machine = machine.split(' ').next().unwrap_or_default();
         println!("{name}: useful work {share:.1}% of capacity; load average {machine}");

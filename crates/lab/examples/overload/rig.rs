@@ -58,9 +58,13 @@ impl Rig {
 
     /// What the target says of `node`.
     pub async fn account(&self, node: usize) -> Result<Peer> {
+        self.opinion(TARGET, node).await
+    }
+
+    pub async fn opinion(&self, judge: usize, node: usize) -> Result<Peer> {
         let id = self.cluster.nodes()[node].id;
-        let peers = self.endpoint(TARGET).peers().await?;
-        peers.into_iter().find(|peer| peer.id.0 == id.0).context("the target has not met it")
+        let peers = self.endpoint(judge).peers().await?;
+        peers.into_iter().find(|peer| peer.id.0 == id.0).context("they have not met")
     }
 
     /// The units of work that the target has done for others.

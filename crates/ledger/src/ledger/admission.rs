@@ -1,18 +1,17 @@
 //! The path of each request: whether it is served, and what it costs.
 
-use std::iter;
 use std::time::Duration;
 
 use base::{Instant, Refusal};
 
 use super::Ledger;
 use crate::account::Account;
-use crate::{AccountId, Action, Price, Standing};
+use crate::overload::{TOKEN_SERVICE, patience};
+use crate::{AccountId, Action, Lane, Price, Standing};
 
-/// What a request from one of our own users weighs under overload: a small relayed publish.
-const LOCAL_UNITS: u64 = 14;
-/// The share of the disk from which storage is rationed.
+/// The share of the disk from which storage is rationed, and that at which publishes stop.
 const RATION_FROM: f32 = 0.85;
+const FULL: f32 = 0.95;
 
 impl Ledger {
     /// Reserves `price` for a peer's request. Each reserved unit is later earned or released.
@@ -46,7 +45,6 @@ impl Ledger {
         if !account.is_stranger() {
             self.newcomers.on_work(units);
         }
-        self.overload.on_finished(units);
         let state = &mut account.state;
         state.book.earn(units);
         state.check.on_taken(units);
@@ -62,7 +60,6 @@ impl Ledger {
         let account = &mut self.accounts[id];
         account.state.book.release(units, wasted);
         account.state.limits.refund(units);
-        self.overload.on_finished(units);
         if account.state.starter > 0 {
             let spare = account.uncovered(0).min(0).unsigned_abs().min(account.state.starter);
             account.state.starter -= spare;
@@ -83,28 +80,32 @@ impl Ledger {
         self.on_work(now, id, price.total());
     }
 
-    /// Whether to take a request from one of our own users. They rank as one contributor, so they
-    /// cannot crowd out the work that keeps this node's own standing.
-    pub fn admit_local(&mut self, now: Instant) -> Result<(), Refusal> {
-        if self.overload.admit(now, &mut self.local, Standing::Contributor.rank(), LOCAL_UNITS) {
+    /// Whether to do work for `asker` that meets a standing queue of `delay`. `None` is this node's
+    /// own users, who rank as a contributor.
+    pub fn bears(
+        &mut self,
+        now: Instant,
+        asker: Option<AccountId>,
+        lane: Lane,
+        delay: Duration,
+    ) -> Result<(), Refusal> {
+        if delay.is_zero() {
+            return Ok(());
+        }
+        let standing = asker.map_or(Standing::Contributor, |id| self.accounts[id].standing());
+        if delay <= patience(self.config.overload_wait, standing, lane) {
+            return Ok(());
+        }
+        if let Some(account) = asker.map(|id| &mut self.accounts[id])
+            && account.trusted()
+            && !account.is_stranger()
+            && now >= account.next_token
+        {
+            account.next_token = now + TOKEN_SERVICE;
             return Ok(());
         }
         self.counters.shed += 1;
         Err(Refusal::Overloaded)
-    }
-
-    /// A request that [`admit_local`](Self::admit_local) took has been answered, well or badly.
-    pub fn finish_local(&mut self) {
-        self.overload.on_finished(LOCAL_UNITS);
-    }
-
-    /// Reports the longest queueing delay among CPU, uplink and disk. Call it every few tens of
-    /// milliseconds, or more often, while there is work.
-    pub fn set_load(&mut self, now: Instant, wait: Duration) {
-        let connected = self.accounts.iter_mut().filter(|account| account.connected);
-        let peers = connected.map(|account| (account.standing().rank(), &mut account.flow));
-        let local = iter::once((Standing::Contributor.rank(), &mut self.local));
-        self.overload.set_load(now, wait, peers.chain(local));
     }
 
     /// Reports how full the store is. As it fills, the share of all unpaid storage that one peer
@@ -113,7 +114,7 @@ impl Ledger {
         self.storage_cap = u64::MAX;
         if fraction > RATION_FROM {
             let unpaid = |account: &Account| account.state.book.unpaid_storage() as f64;
-            let share = (1.0 - fraction) / (1.0 - RATION_FROM);
+            let share = (FULL - fraction) / (FULL - RATION_FROM);
             let total: f64 = self.accounts.iter().map(unpaid).sum();
             self.storage_cap = (total * f64::from(share)) as u64;
         }
@@ -125,12 +126,6 @@ impl Ledger {
         account.state.limits.admit(now, pressure, units)?;
         if price.store > 0 && account.state.book.unpaid_storage() > self.storage_cap {
             return Err(Refusal::Full);
-        }
-        if !self.overload.is_calm() {
-            let class = account.standing().rank();
-            if !self.overload.admit(now, &mut account.flow, class, units) {
-                return Err(Refusal::Overloaded);
-            }
         }
         if account.is_stranger()
             && let Ok(loan @ 1..) = u64::try_from(account.uncovered(units))

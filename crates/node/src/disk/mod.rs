@@ -3,14 +3,12 @@
 mod state;
 mod workers;
 
-use std::collections::VecDeque;
 use std::fs::{File, TryLockError};
 use std::io;
 use std::path::Path;
 use std::sync::mpsc::{self, Receiver, Sender};
 use std::sync::{Arc, Mutex};
 use std::thread::JoinHandle;
-use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail};
 use mesh::Input;
@@ -47,8 +45,6 @@ struct Log {
     surveyor: Sender<(u64, Query)>,
     _upkeep: Sender<()>,
     appends: Vec<Append>,
-    /// When each unfinished group of appends was submitted, and its size.
-    unfinished: VecDeque<(Instant, usize)>,
 }
 
 #[derive(Default)]
@@ -124,7 +120,6 @@ impl Disk {
             surveyor: pool("survey", 1)?,
             _upkeep: upkeep,
             appends: Vec::new(),
-            unfinished: VecDeque::new(),
         });
         Ok(condition)
     }
@@ -145,9 +140,8 @@ impl Disk {
     }
 
     /// Starts the appends and saves of this turn.
-    pub fn submit(&mut self, now: Instant) {
+    pub fn submit(&mut self) {
         if let Some(log) = self.log.as_mut().filter(|log| !log.appends.is_empty()) {
-            log.unfinished.push_back((now, log.appends.len()));
             log.appender.send(std::mem::take(&mut log.appends)).expect(ALIVE);
         }
         if !self.changes.is_empty() {
@@ -161,19 +155,7 @@ impl Disk {
 
     /// The next piece of finished work.
     pub fn poll(&mut self) -> Option<Input> {
-        let input = self.results.try_recv().ok()?;
-        if let Input::Appended { mut count, .. } = input {
-            while count > 0 {
-                count -= self.log().unfinished.pop_front().expect("groups finish whole").1;
-            }
-        }
-        Some(input)
-    }
-
-    /// How long the oldest unfinished append has waited.
-    pub fn wait(&self, now: Instant) -> Duration {
-        let oldest = self.log.as_ref().and_then(|log| log.unfinished.front());
-        oldest.map_or(Duration::ZERO, |&(since, _)| now - since)
+        self.results.try_recv().ok()
     }
 
     fn log(&mut self) -> &mut Log {

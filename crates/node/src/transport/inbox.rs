@@ -17,6 +17,8 @@ pub struct Inbox {
     /// The start of each batch that is not whole yet.
     partial: Map<StreamId, Vec<u8>>,
     partial_bytes: usize,
+    /// The end of a batch whose start has been handled.
+    rest: Option<(Bytes, Instant)>,
 }
 
 impl Inbox {
@@ -32,16 +34,22 @@ impl Inbox {
         }
     }
 
-    /// When the oldest of what is unread arrived.
-    pub fn since(&self) -> Option<Instant> {
-        self.readable.front().map(|&(_, since)| since)
+    pub fn has_unread(&self) -> bool {
+        self.rest.is_some() || !self.readable.is_empty()
     }
 
-    /// The next whole batch. An error names the rule that the peer broke.
-    pub fn pop(&mut self, quic: &mut Connection) -> Result<Option<Bytes>, &'static str> {
-        while let Some((stream, _)) = self.readable.pop_front() {
+    pub fn put_back(&mut self, rest: Bytes, since: Instant) {
+        self.rest = Some((rest, since));
+    }
+
+    /// The next whole batch, and when it arrived. An error names the rule that the peer broke.
+    pub fn pop(&mut self, quic: &mut Connection) -> Result<Option<(Bytes, Instant)>, &'static str> {
+        if self.rest.is_some() {
+            return Ok(self.rest.take());
+        }
+        while let Some((stream, since)) = self.readable.pop_front() {
             if let Some(batch) = self.read(quic, stream)? {
-                return Ok(Some(batch));
+                return Ok(Some((batch, since)));
             }
         }
         Ok(None)

@@ -11,6 +11,7 @@ use super::outbox::Outbox;
 use super::socket::Socket;
 use super::traffic::Sent;
 use super::window::Window;
+use crate::load::Meter;
 
 /// With the tick's own delay, a dial still ends within three seconds.
 const HANDSHAKE_TIME: Duration = Duration::from_millis(2400);
@@ -54,6 +55,7 @@ pub struct Link {
     pub rank: u8,
     pub inbox: Inbox,
     pub outbox: Outbox,
+    pub meter: Meter,
     /// Since the last tick.
     pub sent: Sent,
     pub heard: Instant,
@@ -81,6 +83,7 @@ impl Link {
             rank: super::NEWCOMER,
             inbox: Inbox::default(),
             outbox: Outbox::default(),
+            meter: Meter::default(),
             sent: Sent::default(),
             heard: now,
             armed: None,

@@ -84,6 +84,8 @@ pub enum Event {
     Batch {
         link: LinkId,
         bytes: Bytes,
+        /// When it arrived.
+        since: Instant,
     },
 }
 
@@ -169,19 +171,17 @@ impl Transport {
             .fold(self.next_tick, Ord::min)
     }
 
-    /// How long what has arrived waits to be read.
-    pub fn read_wait(&self, now: Instant) -> Duration {
-        self.socket_wait.max(self.readers.wait(now))
+    /// News of the standing queue on a link, whose next batch has been unread `since` then: the
+    /// wait to be read, or that of its answers to be sent.
+    pub fn delay(&mut self, now: Instant, id: LinkId, since: Instant) -> Option<Duration> {
+        let link = self.links.get(id)?;
+        let unsent = now - link.outbox.since().unwrap_or(now);
+        link.meter.observe(now, unsent.max(now - since + self.socket_wait))
     }
 
     /// Whether links of a good rank have batches left to read.
     pub fn is_behind(&self) -> bool {
         self.readers.has_neighbours()
-    }
-
-    /// How long what is to be sent waits for the uplink.
-    pub fn uplink_wait(&self, now: Instant) -> Duration {
-        if self.uplink_is_short(now) { self.writers.wait(now) } else { Duration::ZERO }
     }
 
     fn uplink_is_short(&self, now: Instant) -> bool {

@@ -1,7 +1,6 @@
 //! Links that wait for a turn, by rank.
 
 use std::collections::VecDeque;
-use std::time::{Duration, Instant};
 
 use mesh::LinkId;
 
@@ -13,14 +12,13 @@ pub const NEWCOMER: u8 = 2;
 /// peers must still be told that they are refused.
 #[derive(Default)]
 pub struct Ranked {
-    queues: [VecDeque<(LinkId, Instant)>; RANKS],
+    queues: [VecDeque<LinkId>; RANKS],
     turns: u32,
 }
 
 impl Ranked {
-    /// The link's oldest work has waited from `since`.
-    pub fn push(&mut self, link: LinkId, rank: u8, since: Instant) {
-        self.queues[usize::from(rank).min(RANKS - 1)].push_back((link, since));
+    pub fn push(&mut self, link: LinkId, rank: u8) {
+        self.queues[usize::from(rank).min(RANKS - 1)].push_back(link);
     }
 
     pub fn pop(&mut self) -> Option<LinkId> {
@@ -28,7 +26,7 @@ impl Ranked {
         let best = waiting.next()?;
         self.turns = self.turns.wrapping_add(1);
         let skipped = self.turns.trailing_zeros() as usize / 3;
-        waiting.take(skipped).last().unwrap_or(best).pop_front().map(|(link, _)| link)
+        waiting.take(skipped).last().unwrap_or(best).pop_front()
     }
 
     pub fn is_empty(&self) -> bool {
@@ -38,14 +36,6 @@ impl Ranked {
     pub fn has_neighbours(&self) -> bool {
         self.queues[..NEWCOMER.into()].iter().any(|queue| !queue.is_empty())
     }
-
-    /// How long the work next in line has waited. Others count only while no neighbour waits: they
-    /// are held back on purpose, which is no reason to refuse a neighbour.
-    pub fn wait(&self, now: Instant) -> Duration {
-        let counted = if self.has_neighbours() { NEWCOMER.into() } else { RANKS };
-        let since = self.queues[..counted].iter().filter_map(|queue| Some(queue.front()?.1)).min();
-        now - since.unwrap_or(now)
-    }
 }
 
 #[cfg(test)]
@@ -54,13 +44,13 @@ mod tests {
 
     #[test]
     fn better_ranks_get_most_turns_and_none_starves() {
-        let (mut ranked, now) = (Ranked::default(), Instant::now());
-        (0..4).for_each(|rank| ranked.push(LinkId(rank), rank as u8, now));
+        let mut ranked = Ranked::default();
+        (0..4).for_each(|rank| ranked.push(LinkId(rank), rank as u8));
         let mut turns = [0; RANKS];
         for _ in 0..512 {
             let link = ranked.pop().unwrap();
             turns[link.0 as usize] += 1;
-            ranked.push(link, link.0 as u8, now);
+            ranked.push(link, link.0 as u8);
         }
         assert_eq!(turns, [448, 56, 7, 1]);
     }

@@ -2,6 +2,7 @@
 
 use std::time::Instant;
 
+use bytes::Bytes;
 use mesh::LinkId;
 use quinn_proto::{ConnectionError, DatagramEvent, Incoming, StreamEvent, TransportErrorCode};
 
@@ -41,9 +42,9 @@ impl Transport {
                 continue;
             }
             match link.inbox.pop(&mut link.quic) {
-                Ok(Some(bytes)) => {
-                    self.await_reading(now, id);
-                    return Some(Event::Batch { link: id, bytes });
+                Ok(Some((bytes, since))) => {
+                    self.await_reading(id);
+                    return Some(Event::Batch { link: id, bytes, since });
                 }
                 Ok(None) if link.phase == Phase::Ending => self.abort(now, id, "closed"),
                 Ok(None) => {}
@@ -51,6 +52,17 @@ impl Transport {
             }
         }
         self.events.pop_front()
+    }
+
+    /// Takes back the frames of the last batch that there was no time for. They come again first.
+    pub fn put_back(&mut self, id: LinkId, rest: Bytes, since: Instant) {
+        if !rest.is_empty()
+            && self.is_open(id)
+            && let Some(link) = self.links.get(id)
+        {
+            link.inbox.put_back(rest, since);
+            self.await_reading(id);
+        }
     }
 
     fn on_datagram(&mut self, now: Instant, Datagram { from, local_ip, ecn, bytes }: Datagram) {
@@ -110,18 +122,18 @@ impl Transport {
                 ConnectionLost { reason } => self.on_lost(now, id, &reason),
                 Stream(StreamEvent::Opened { .. }) => {
                     link.inbox.accept_streams(now, &mut link.quic);
-                    self.await_reading(now, id);
+                    self.await_reading(id);
                 }
                 Stream(StreamEvent::Readable { id: stream }) => {
                     link.inbox.mark_readable(now, stream);
-                    self.await_reading(now, id);
+                    self.await_reading(id);
                 }
                 Stream(StreamEvent::Finished { id: stream }) => {
                     link.outbox.acknowledged(stream);
-                    self.await_writing(now, id);
+                    self.await_writing(id);
                 }
                 Stream(StreamEvent::Writable { .. } | StreamEvent::Available { .. }) => {
-                    self.await_writing(now, id);
+                    self.await_writing(id);
                 }
                 Stream(StreamEvent::Stopped { .. }) => self.abort(now, id, "a batch was refused"),
                 _ => {}
@@ -160,18 +172,18 @@ impl Transport {
         }
         if link.phase == Phase::Up {
             link.phase = Phase::Ending;
-            self.await_reading(now, id);
+            self.await_reading(id);
         } else {
             self.abort(now, id, "lost");
         }
     }
 
-    fn await_reading(&mut self, now: Instant, id: LinkId) {
+    fn await_reading(&mut self, id: LinkId) {
         if let Some(link) = self.links.get(id)
-            && let Some(since) = link.inbox.since().or((link.phase == Phase::Ending).then_some(now))
+            && (link.inbox.has_unread() || link.phase == Phase::Ending)
             && !std::mem::replace(&mut link.in_readers, true)
         {
-            self.readers.push(id, link.rank, since);
+            self.readers.push(id, link.rank);
         }
     }
 }

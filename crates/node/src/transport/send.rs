@@ -28,7 +28,7 @@ impl Transport {
             tracing::warn!(address = %link.quic.remote_address(), "a peer is too far behind");
             return self.abort(now, id, "too far behind");
         }
-        self.await_writing(now, id);
+        self.await_writing(id);
     }
 
     /// Sends all that the uplink and each link's window allow. Never waits to fill a batch.
@@ -78,7 +78,7 @@ impl Transport {
                 Ok(Some(bytes)) => {
                     total += bytes;
                     self.uplink.iter_mut().for_each(|uplink| uplink.spend(now, bytes));
-                    self.await_writing(now, id);
+                    self.await_writing(id);
                 }
                 Ok(None) => {}
                 Err(reason) => self.abort(now, id, reason),
@@ -87,11 +87,11 @@ impl Transport {
         total
     }
 
-    pub(super) fn await_writing(&mut self, now: Instant, id: LinkId) {
+    pub(super) fn await_writing(&mut self, id: LinkId) {
         if let Some(link) = self.links.get(id).filter(|link| link.can_write())
             && !std::mem::replace(&mut link.in_writers, true)
         {
-            self.writers.push(id, link.rank, link.outbox.since().unwrap_or(now));
+            self.writers.push(id, link.rank);
         }
     }
 }

@@ -1,0 +1,215 @@
+//! Writes that wait for a busy disk, in the order of service.
+//!
+//! The disk works first come, first served, so it is handed only what keeps it busy. The rest waits
+//! here: by class, and within a class in turns of equal bytes for each peer.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::time::Duration;
+
+use base::Instant;
+
+use crate::machine::LinkId;
+
+/// The disk may always have this many bytes.
+const MIN_DEPTH: usize = 16 << 10;
+/// How much longer than on an idle disk a write may take, besides a quarter of that time.
+const QUEUEING: f32 = 0.004;
+/// A line takes nothing more once its first has waited this long.
+const LONG_LINE: Duration = Duration::from_millis(200);
+const MAX_WAIT: Duration = Duration::from_secs(1);
+/// Syncs that must also pass a publish by before it is overdue, so that a stall refuses nobody.
+const PASSED_BY: u64 = 8;
+
+/// Learns how many bytes keep the disk busy without making a queue.
+pub struct Depth {
+    limit: usize,
+    /// The mean seconds of a write with little ahead of it.
+    idle: f32,
+}
+
+impl Default for Depth {
+    fn default() -> Self {
+        Self { limit: MIN_DEPTH, idle: 0.0 }
+    }
+}
+
+impl Depth {
+    pub fn has_room(&self, unsynced: usize) -> bool {
+        unsynced < self.limit
+    }
+
+    /// A write that had `ahead` bytes before it is on disk.
+    pub fn on_synced(&mut self, ahead: usize, took: Duration) {
+        let took = took.as_secs_f32().max(f32::EPSILON);
+        if ahead < MIN_DEPTH {
+            self.idle += (took - self.idle) / 8.0;
+        }
+        let allowed = 1.25 * self.idle + QUEUEING;
+        let fits = (ahead as f32 * allowed / took) as usize;
+        // It rises faster than it falls, so that an erratic disk is not left short of work.
+        let (least, most) = if took > allowed {
+            (self.limit / 4 * 3, self.limit)
+        } else {
+            (self.limit, self.limit * 2)
+        };
+        self.limit = fits.clamp(least, most).max(MIN_DEPTH);
+    }
+}
+
+/// Whose turn a write waits for.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Line {
+    pub class: u8,
+    pub party: Party,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Party {
+    /// Never refused: the replica bounds its own copies.
+    Repair,
+    /// They share one line, however many peers bring them.
+    HotTopics,
+    Peer(LinkId),
+}
+
+struct Waiting<T> {
+    item: T,
+    bytes: usize,
+    since: Instant,
+    syncs: u64,
+}
+
+pub struct Backlog<T> {
+    lines: BTreeMap<Line, VecDeque<Waiting<T>>>,
+    /// Each line's class, and the place in that class's stream of bytes where its turn comes.
+    turns: BTreeSet<(u8, u64, Line)>,
+    bytes: usize,
+    syncs: u64,
+}
+
+impl<T> Backlog<T> {
+    pub fn new() -> Self {
+        Self { lines: BTreeMap::new(), turns: BTreeSet::new(), bytes: 0, syncs: 0 }
+    }
+
+    pub fn bytes(&self) -> usize {
+        self.bytes
+    }
+
+    pub fn on_synced(&mut self) {
+        self.syncs += 1;
+    }
+
+    /// Whether a publish should be refused rather than join `line`.
+    pub fn is_long(&self, now: Instant, line: Line) -> bool {
+        let first = self.lines.get(&line).and_then(VecDeque::front);
+        first.is_some_and(|first| first.is_overdue(now, self.syncs, LONG_LINE))
+    }
+
+    pub fn push(&mut self, now: Instant, line: Line, bytes: usize, item: T) {
+        let queue = self.lines.entry(line).or_default();
+        if queue.is_empty() {
+            let first = (line.class, 0, Line { party: Party::Repair, ..line });
+            let next = self.turns.range(first..).next().filter(|it| it.0 == line.class);
+            self.turns.insert((line.class, next.map_or(0, |it| it.1), line));
+        }
+        queue.push_back(Waiting { item, bytes, since: now, syncs: self.syncs });
+        self.bytes += bytes;
+    }
+
+    pub fn pop(&mut self) -> Option<T> {
+        let (class, place, line) = self.turns.pop_first()?;
+        let queue = self.lines.get_mut(&line).expect("each turn has a line");
+        let Waiting { item, bytes, .. } = queue.pop_front().expect("no line is empty");
+        if queue.is_empty() {
+            self.lines.remove(&line);
+        } else {
+            self.turns.insert((class, place + bytes as u64, line));
+        }
+        self.bytes -= bytes;
+        Some(item)
+    }
+
+    /// Takes out what has waited too long, for the caller to refuse.
+    pub fn expire(&mut self, now: Instant) -> Vec<T> {
+        let mut expired = Vec::new();
+        self.lines.retain(|line, queue| {
+            while line.party != Party::Repair
+                && let Some(old) = queue.pop_front_if(|it| it.is_overdue(now, self.syncs, MAX_WAIT))
+            {
+                self.bytes -= old.bytes;
+                expired.push(old.item);
+            }
+            !queue.is_empty()
+        });
+        self.turns.retain(|(.., line)| self.lines.contains_key(line));
+        expired
+    }
+}
+
+impl<T> Waiting<T> {
+    fn is_overdue(&self, now: Instant, syncs: u64, wait: Duration) -> bool {
+        now - self.since > wait && syncs - self.syncs >= PASSED_BY
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const START: Instant = Instant(0);
+
+    fn line(class: u8, link: u64) -> Line {
+        Line { class, party: Party::Peer(LinkId(link)) }
+    }
+
+    #[test]
+    fn classes_go_in_order_and_peers_take_turns_of_equal_bytes() {
+        let mut backlog = Backlog::new();
+        let arrivals =
+            [(2, 1, 100, "nn"), (1, 2, 200, "AAA"), (1, 3, 100, "bbbb"), (0, 4, 900, "cc")];
+        for (class, link, bytes, names) in arrivals {
+            names.chars().for_each(|name| backlog.push(START, line(class, link), bytes, name));
+        }
+        assert_eq!(std::iter::from_fn(|| backlog.pop()).collect::<String>(), "ccAbbAbbAnn");
+        assert_eq!(backlog.bytes(), 0);
+    }
+
+    #[test]
+    fn a_light_peer_waits_at_most_one_turn_of_a_heavy_one() {
+        let mut backlog = Backlog::new();
+        (0..100).for_each(|_| backlog.push(START, line(1, 1), 100, "heavy"));
+        for _ in 0..20 {
+            backlog.push(START, line(1, 2), 100, "light");
+            assert!([backlog.pop(), backlog.pop()].contains(&Some("light")));
+        }
+    }
+
+    #[test]
+    fn only_a_line_that_the_disk_passes_by_is_refused() {
+        let (mut backlog, later) = (Backlog::new(), START + 2 * MAX_WAIT);
+        backlog.push(START, line(2, 1), 1, "old");
+        backlog.push(START, Line { class: 1, party: Party::Repair }, 1, "copy");
+        backlog.push(later, line(2, 1), 1, "new");
+        assert!(!backlog.is_long(later, line(2, 1)) && backlog.expire(later).is_empty());
+        (0..PASSED_BY).for_each(|_| backlog.on_synced());
+        assert!(backlog.is_long(later, line(2, 1)) && !backlog.is_long(later, line(2, 2)));
+        assert_eq!(backlog.expire(later), ["old"]);
+        assert_eq!([(); 3].map(|()| backlog.pop()), [Some("copy"), Some("new"), None]);
+    }
+
+    #[test]
+    fn depth_follows_the_disk() {
+        // Seconds a sync, bytes a second, and the depths that suit them.
+        for (sync, rate, suits) in
+            [(0.001, 4e6, 16e3..48e3), (0.03, 1e8, 5e5..2e6), (0.001, 1e9, 2e6..8e6)]
+        {
+            let mut depth = Depth::default();
+            for turn in 0..200 {
+                let ahead = if turn < 50 { 0 } else { depth.limit - 300 };
+                depth.on_synced(ahead, Duration::from_secs_f64(sync + ahead as f64 / rate));
+            }
+            assert!(suits.contains(&(depth.limit as f64)), "{}", depth.limit);
+        }
+    }
+}

@@ -1,0 +1,48 @@
+//! Refusing work that meets a standing queue: on the link that it came by, or the one it would take.
+
+use std::time::Duration;
+
+use base::{NodeId, Refusal, TopicId};
+use ledger::Lane;
+
+use crate::backoff::Kind;
+use crate::core::Core;
+use crate::forward::Owner;
+use crate::frame::Work;
+use crate::machine::LinkId;
+
+impl Core {
+    pub(crate) fn on_delay(&mut self, link: Option<LinkId>, delay: Duration) {
+        match link {
+            Some(id) => self.links.open.get_mut(&id).into_iter().for_each(|it| it.delay = delay),
+            None => self.users_delay = delay,
+        }
+    }
+
+    /// Whether to take a user's request. Each user has a rate, so a hot topic needs no haste here.
+    pub(crate) fn admit_local(&mut self, topic: TopicId) -> Result<(), Refusal> {
+        self.heat.note(topic);
+        self.ledger.bears(self.now.instant, None, Lane::Ordinary, self.users_delay)
+    }
+
+    /// Whether `owner`'s work may be passed on over `link`.
+    pub(crate) fn may_join(
+        &mut self,
+        owner: Owner,
+        link: LinkId,
+        lane: Lane,
+    ) -> Result<(), Refusal> {
+        let delay = self.links.open.get(&link).map_or(Duration::ZERO, |link| link.delay);
+        let asker = self.links.open.get(&owner.link()).map(|link| link.account);
+        self.ledger.bears(self.now.instant, asker, lane, delay)
+    }
+
+    pub(crate) fn kind_of(&self, work: &Work) -> Kind {
+        Kind { lane: self.heat.lane(work.topic()), is_read: matches!(work, Work::Read(_)) }
+    }
+
+    /// Why not to ask `keeper`, if it is a neighbour that has all that it will take from us.
+    pub(crate) fn backs_off(&self, keeper: &NodeId, work: &Work) -> Option<Refusal> {
+        self.links.to(keeper)?.1.backoff.forbids(self.kind_of(work))
+    }
+}
