@@ -53,7 +53,8 @@ impl Core {
         if !std::mem::take(&mut self.audits.sampling) {
             return;
         }
-        let Work::Store(record) = &errand.work else { return };
+        let Work::Store(bundle) = &errand.work else { return };
+        let record = &bundle[self.rng.usize(..bundle.len())];
         let homes =
             || errand.keepers[..COPIES].iter().filter(|it| it.proven.is_some()).map(|it| it.id);
         for keeper in homes().filter(|keeper| self.links.ready_to(keeper).is_some()) {

@@ -28,6 +28,7 @@ use crate::machine::{Input, LinkId, Machine, Output, Setup};
 use crate::overlay::Overlay;
 use crate::pace::Pace;
 use crate::proof::KeyCache;
+use crate::publish::Gathered;
 use crate::saved::{Saved, Saving, Shelf};
 use crate::window::Window;
 
@@ -53,6 +54,8 @@ pub struct Core {
     pub(crate) overlay: Overlay,
     pub(crate) dials: Dials,
 
+    /// By group, and whether their topics are hot.
+    pub(crate) gathered: Map<(u64, bool), Gathered>,
     pub(crate) errands: Window<Box<Errand>>,
     pub(crate) keys: KeyCache,
     pub(crate) nonce: u32,
@@ -104,6 +107,9 @@ impl Machine for Core {
     }
 
     fn next_wake(&self) -> Instant {
+        if !self.gathered.is_empty() {
+            return self.now.instant;
+        }
         self.timers.0.peek().map_or(self.next_tick, |timer| self.next_tick.min(timer.0.0))
     }
 }
@@ -157,6 +163,7 @@ impl Core {
             links: Links::default(),
             overlay: Overlay::default(),
             dials: Dials::default(),
+            gathered: Map::default(),
             errands: Window::default(),
             keys: KeyCache::default(),
             pace: Pace::default(),
@@ -305,6 +312,7 @@ impl Core {
     }
 
     fn on_wake(&mut self) {
+        self.send_gathered();
         while let Some(&Reverse((at, timer))) =
             self.timers.0.peek().filter(|it| it.0.0 <= self.now.instant)
         {

@@ -17,7 +17,8 @@ const MAX_REBUFFS: u8 = 6;
 
 /// Who waits for an errand.
 pub enum Purpose {
-    Publish(Call),
+    /// One call for each record.
+    Publish(Vec<Call>),
     History(Box<Paging>),
     /// Tests this neighbour by asking through it first.
     Probe(LinkId),

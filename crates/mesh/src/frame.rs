@@ -9,6 +9,7 @@ use membership::{Credential, View};
 use serde::{Deserialize, Serialize};
 use store::Direction;
 
+use crate::bundle::Bundle;
 use crate::cursor::Marks;
 use crate::grid::Cell;
 use crate::proof::{Lock, Proof};
@@ -179,21 +180,22 @@ pub struct Target {
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Work {
-    Store(Record),
+    Store(Bundle),
     Read(Box<Read>),
 }
 
 impl Work {
+    /// The topic that it is routed by.
     pub fn topic(&self) -> TopicId {
         match self {
-            Self::Store(record) => record.topic(),
+            Self::Store(bundle) => bundle[0].topic(),
             Self::Read(read) => read.topic,
         }
     }
 
     pub fn origin(&self) -> NodeId {
         match self {
-            Self::Store(record) => record.origin(),
+            Self::Store(bundle) => bundle[0].origin(),
             Self::Read(read) => read.origin,
         }
     }

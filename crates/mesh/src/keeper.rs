@@ -12,6 +12,7 @@ use store::{Append, Condition, StoreError};
 use crate::api::MAX_AHEAD;
 use crate::arrival::{ArrivalClock, Came};
 use crate::backlog::{Backlog, Depth, Line, Party};
+use crate::bundle::Bundle;
 use crate::core::Core;
 use crate::feed::Feed;
 use crate::forward::{Leg, Order, Outcome, Owner, Proven};
@@ -40,7 +41,9 @@ pub struct Keeper {
     writes: VecDeque<Write>,
     unsynced_bytes: usize,
     depth: Depth,
-    backlog: Backlog<(Record, Cause)>,
+    backlog: Backlog<Task>,
+    /// The bundles among `writes`, in order, and how each has fared so far.
+    duties: VecDeque<(Duty, Result<(), Refusal>)>,
 }
 
 /// A leg whose lock we could open.
@@ -54,6 +57,18 @@ pub struct Duty {
     since: Instant,
 }
 
+/// Work for the disk.
+enum Task {
+    Publish(Duty, Bundle),
+    /// It had been at its source for `age` at the time `seen`.
+    Copy {
+        record: Record,
+        age: Duration,
+        seen: Instant,
+        stored_at: Stamp,
+    },
+}
+
 /// An append that is not yet on disk.
 struct Write {
     record: Record,
@@ -65,13 +80,11 @@ struct Write {
 }
 
 enum Cause {
-    Publish(Duty),
-    /// It had been at its source for `age` at the time `seen`.
-    Copy {
-        age: Duration,
-        seen: Instant,
-        stored_at: Stamp,
+    /// `last`: it ends its bundle.
+    Publish {
+        last: bool,
     },
+    Copy,
 }
 
 impl Keeper {
@@ -88,29 +101,44 @@ impl Keeper {
             unsynced_bytes: 0,
             depth: Depth::default(),
             backlog: Backlog::new(),
+            duties: VecDeque::new(),
         }
     }
 
-    fn write(&mut self, now: Now, record: Record, cause: Cause) -> Output {
-        let (arrived, stored_at, copy) = match cause {
-            Cause::Publish(_) => (self.arrivals.for_publish(now.instant), now.wall, false),
-            Cause::Copy { age, seen, stored_at } => {
-                let age = age.saturating_add(now.instant - seen);
-                (self.arrivals.for_copy(now.instant, age), stored_at, true)
+    fn begin(&mut self, now: Now, task: Task, out: &mut Vec<Output>) {
+        match task {
+            Task::Publish(duty, bundle) => {
+                self.duties.push_back((duty, Ok(())));
+                for (count, record) in (1..).zip(bundle.iter().cloned()) {
+                    let arrived = self.arrivals.for_publish(now.instant);
+                    let append = Append { record, arrived, stored_at: now.wall, copy: false };
+                    let cause = Cause::Publish { last: count == bundle.len() };
+                    out.push(self.write(now.instant, append, cause));
+                }
             }
-        };
-        let ahead = self.unsynced_bytes;
-        self.unsynced_bytes += record.bytes().len();
-        let since = now.instant;
-        self.writes.push_back(Write { record: record.clone(), arrived, cause, since, ahead });
-        Output::Append(Append { record, arrived, stored_at, copy })
+            Task::Copy { record, age, seen, stored_at } => {
+                let age = age.saturating_add(now.instant - seen);
+                let arrived = self.arrivals.for_copy(now.instant, age);
+                let append = Append { record, arrived, stored_at, copy: true };
+                out.push(self.write(now.instant, append, Cause::Copy));
+            }
+        }
     }
 
-    /// The next write of the backlog, if the disk has room for it.
-    fn release(&mut self, now: Now) -> Option<Output> {
-        let room = self.depth.has_room(self.unsynced_bytes);
-        let (record, cause) = room.then(|| self.backlog.pop())??;
-        Some(self.write(now, record, cause))
+    fn write(&mut self, since: Instant, append: Append, cause: Cause) -> Output {
+        let (record, arrived, ahead) = (append.record.clone(), append.arrived, self.unsynced_bytes);
+        self.unsynced_bytes += record.bytes().len();
+        self.writes.push_back(Write { record, arrived, cause, since, ahead });
+        Output::Append(append)
+    }
+
+    /// Begins as much of the backlog as the disk has room for.
+    fn release(&mut self, now: Now, out: &mut Vec<Output>) {
+        while self.depth.has_room(self.unsynced_bytes)
+            && let Some(task) = self.backlog.pop()
+        {
+            self.begin(now, task, out);
+        }
     }
 
     /// Stores a record from a fellow keeper, where it arrived `age` ago.
@@ -120,11 +148,13 @@ impl Keeper {
         record: Record,
         age: Duration,
         stored_at: Stamp,
-    ) -> Option<Output> {
-        let cause = Cause::Copy { age, seen: now.instant, stored_at };
+        out: &mut Vec<Output>,
+    ) {
+        let bytes = record.bytes().len();
+        let task = Task::Copy { record, age, seen: now.instant, stored_at };
         let line = Line { class: Standing::Contributor.rank(), party: Party::Repair };
-        self.backlog.push(now.instant, line, record.bytes().len(), (record, cause));
-        self.release(now)
+        self.backlog.push(now.instant, line, bytes, task);
+        self.release(now, out);
     }
 }
 
@@ -132,7 +162,7 @@ impl Core {
     /// Does the leg of `order` that names this node.
     pub(crate) fn serve(&mut self, order: Order, leg: Leg) {
         let result = self.accept(order, leg).and_then(|(duty, key)| match order.work {
-            Work::Store(record) => self.store(duty, record),
+            Work::Store(bundle) => self.store(duty, bundle),
             Work::Read(read) => self.look_up(duty, key, read),
         });
         if let Err(reason) = result {
@@ -157,25 +187,28 @@ impl Core {
         self.keeper.as_ref().ok_or(Refusal::StaleView)?.replica.admits(access, topic.prefix(), view)
     }
 
-    fn store(&mut self, duty: Duty, record: &Record) -> Result<(), Refusal> {
+    fn store(&mut self, duty: Duty, bundle: &Bundle) -> Result<(), Refusal> {
         let Now { instant, wall } = self.now;
         let keeper = self.keeper.as_mut().ok_or(Refusal::StaleView)?;
-        if !(wall - MAX_BEHIND..=wall + MAX_AHEAD).contains(&record.sent_at()) {
-            return Err(Refusal::BadClock);
-        }
-        if keeper.condition.crowding == Some(record.topic()) {
-            return Err(Refusal::Full);
+        for record in bundle.iter() {
+            keeper.replica.admits(duty.access, record.topic().prefix(), duty.view)?;
+            if !(wall - MAX_BEHIND..=wall + MAX_AHEAD).contains(&record.sent_at()) {
+                return Err(Refusal::BadClock);
+            }
+            if keeper.condition.crowding == Some(record.topic()) {
+                return Err(Refusal::Full);
+            }
         }
         if keeper.unsynced_bytes + keeper.backlog.bytes() >= MAX_UNSYNCED {
             return Err(Refusal::Overloaded);
         }
         if keeper.depth.has_room(keeper.unsynced_bytes) {
-            self.out.push(keeper.write(self.now, record.clone(), Cause::Publish(duty)));
+            keeper.begin(self.now, Task::Publish(duty, bundle.clone()), &mut self.out);
             return Ok(());
         }
         let link = duty.owner.link();
         let standing = self.links.open.get(&link).map(|link| self.ledger.standing(link.account));
-        let hot = self.heat.lane(record.topic()) == Lane::Hot;
+        let hot = self.heat.lane(bundle[0].topic()) == Lane::Hot;
         let line = Line {
             class: standing.unwrap_or(Standing::Contributor).rank(),
             party: if hot { Party::HotTopics } else { Party::Peer(link) },
@@ -183,15 +216,14 @@ impl Core {
         if keeper.backlog.is_long(instant, line) {
             return Err(Refusal::Overloaded);
         }
-        let write = (record.clone(), Cause::Publish(duty));
-        keeper.backlog.push(instant, line, record.bytes().len(), write);
+        keeper.backlog.push(instant, line, bundle.bytes(), Task::Publish(duty, bundle.clone()));
         Ok(())
     }
 
     pub(crate) fn expire_backlog(&mut self) {
         let Some(keeper) = &mut self.keeper else { return };
-        for (_, cause) in keeper.backlog.expire(self.now.instant) {
-            if let Cause::Publish(Duty { owner, leg, .. }) = cause {
+        for task in keeper.backlog.expire(self.now.instant) {
+            if let Task::Publish(Duty { owner, leg, .. }, _) = task {
                 self.fail(owner, LOCAL, 1 << leg.slot, Refusal::Overloaded);
             }
         }
@@ -218,28 +250,46 @@ impl Core {
                 }
             }
             match cause {
-                Cause::Publish(duty) => {
-                    self.finish(duty, record.topic(), result.clone().map(|()| None))
-                }
-                Cause::Copy { .. } => copies += 1,
+                Cause::Publish { last } => self.on_written(record.topic(), last, &result),
+                Cause::Copy => copies += 1,
             }
         }
         let Some(keeper) = &mut self.keeper else { return };
         if copies > 0 {
             keeper.replica.copied(self.now, copies, result);
         }
-        self.out.extend(std::iter::from_fn(|| keeper.release(self.now)));
+        keeper.release(self.now, &mut self.out);
     }
 
-    /// Gives the proof, unless the view was fenced while the disk worked.
+    /// A bundle is proven only if every one of its records is on disk under the same view.
+    fn on_written(&mut self, topic: TopicId, last: bool, result: &Result<(), StoreError>) {
+        let Some(Keeper { replica, duties, .. }) = self.keeper.as_deref_mut() else { return };
+        let (duty, so_far) = duties.front_mut().expect("each publish has a duty");
+        let this = replica
+            .admits(duty.access, topic.prefix(), duty.view)
+            .and(result.clone().map_err(refusal_for));
+        *so_far = so_far.and(this);
+        if let Some((duty, result)) = duties.pop_front_if(|_| last) {
+            self.prove(duty, result.map(|()| None));
+        }
+    }
+
+    /// Gives the proof of a read, unless the view was fenced while the disk worked.
     pub(crate) fn finish(
         &mut self,
         duty: Duty,
         topic: TopicId,
         result: Result<Option<Box<Reading>>, StoreError>,
     ) {
-        let Duty { owner, leg, proof, view, access, since } = duty;
-        match self.keeps(access, topic, view).and(result.map_err(refusal_for)) {
+        self.prove(
+            duty,
+            self.keeps(duty.access, topic, duty.view).and(result.map_err(refusal_for)),
+        );
+    }
+
+    fn prove(&mut self, duty: Duty, result: Result<Option<Box<Reading>>, Refusal>) {
+        let Duty { owner, leg, proof, since, .. } = duty;
+        match result {
             Ok(reading) => {
                 let proven = Proven { leg, proof, reading, asked: since, relays: 0 };
                 self.outcomes.push_back(Outcome { owner, via: LOCAL, result: Ok(proven) });

@@ -17,6 +17,7 @@ mod arrival;
 mod audit;
 mod backlog;
 mod backoff;
+mod bundle;
 mod channel;
 mod core;
 mod cursor;
@@ -55,6 +56,7 @@ mod tariff;
 mod window;
 
 pub use api::*;
+pub use bundle::Bundle;
 pub use cursor::{Cursor, CursorError, Marks};
 pub use frame::{Frame, MAX_FRAME, Urgency};
 pub use grid::Cell;

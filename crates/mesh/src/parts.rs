@@ -71,11 +71,9 @@ impl Core {
             }
             replica::Action::Query { ticket, query } => self.query(Lookup::Replica(ticket), query),
             replica::Action::Copy { record, age, stored_at } => {
-                self.out.extend(
-                    self.keeper
-                        .as_mut()
-                        .and_then(|keeper| keeper.copy(self.now, record, age, stored_at)),
-                );
+                if let Some(keeper) = &mut self.keeper {
+                    keeper.copy(self.now, record, age, stored_at, &mut self.out);
+                }
             }
             replica::Action::Save(value) => self.save(Shelf::Replica, &[], Some(value)),
             replica::Action::VoteOut(store) => self.gossip.vote_out(now, store),

@@ -35,8 +35,9 @@ impl Core {
             TopicId((u128::from(position) << 64 | u128::from(self.rng.u64(..))).to_be_bytes());
         let mut noise = vec![0; self.rng.usize(DECOY_BYTES)];
         self.rng.fill(&mut noise);
-        let work =
-            Work::Store(Record::decoy(topic, self.id, self.now.wall, self.rng.u32(..), &noise));
+        let work = Work::Store(
+            Record::decoy(topic, self.id, self.now.wall, self.rng.u32(..), &noise).into(),
+        );
         // A failure is held against a peer only if the decoy then succeeds another way. A stranger
         // that never served has nothing to lose, and a flood of them must not cost those copies.
         let patience = if untried { Duration::ZERO } else { PATIENCE };

@@ -1,6 +1,6 @@
 //! Hash-lock proofs: a keeper shows that it did the work, and any relay can check with one hash.
 
-use base::{Identity, Key, Map, NodeId, codec, short_hash};
+use base::{Identity, Key, Map, NodeId, Record, codec, short_hash};
 use serde::{Deserialize, Serialize};
 
 use crate::frame::{Attempt, Reading, Seal, ShortId, Work};
@@ -18,14 +18,14 @@ pub struct Proof(pub [u8; 16]);
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Lock(pub [u8; 16]);
 
-/// The hash of a piece of work. For a record, that is its id.
+/// The hash of a piece of work.
 #[derive(Clone, Copy, Debug)]
 pub struct Subject([u8; 17]);
 
 impl Subject {
     pub fn of(work: &Work) -> Self {
         let (kind, hash) = match work {
-            Work::Store(record) => (0, record.id().0),
+            Work::Store(bundle) => (0, digest(bundle.iter().map(Record::key))),
             Work::Read(read) => (1, short_hash(&codec::encode(read))),
         };
         let mut bytes = [kind; 17];

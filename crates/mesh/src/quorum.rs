@@ -46,6 +46,10 @@ impl Core {
     /// Asks as many more keepers as the errand lacks, and sets its timer.
     pub(crate) fn attempt(&mut self, number: u64) {
         let Some(mut errand) = self.errands.lend(number) else { return };
+        if errand.attempts > 0 && self.is_scattered(&errand.work) {
+            self.errands.restore(number, errand);
+            return self.end(number, Err(Refusal::StaleView));
+        }
         self.follow_view(&mut errand);
         let ranks = self.choose_keepers(&errand);
         let backs_off = |&rank: &usize| self.backs_off(&errand.keepers[rank].id, &errand.work);
@@ -234,7 +238,7 @@ impl Core {
 
     fn conclude(&mut self, errand: Errand, result: Result<(), Refusal>) {
         match errand.purpose {
-            Purpose::Publish(call) => self.on_published(call, &errand, result),
+            Purpose::Publish(ref calls) => self.on_published(calls, &errand, result),
             Purpose::History(paging) => self.on_findings(paging, errand.findings, result),
             Purpose::Audit(audit) => self.on_audited(*audit, errand.findings),
             Purpose::Probe(_) => {}

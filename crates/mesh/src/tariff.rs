@@ -15,14 +15,16 @@ pub struct Tariff {
 
 #[derive(Clone, Copy, Debug)]
 enum Kind {
-    Store { bytes: u32 },
+    Store { bytes: u32, billed: u32 },
     Read { max_bytes: u32, only: Option<ShortId> },
 }
 
 impl Tariff {
     pub fn new(work: &Work, relays: u8) -> Self {
         let kind = match work {
-            Work::Store(record) => Kind::Store { bytes: record.bytes().len() as u32 },
+            Work::Store(bundle) => {
+                Kind::Store { bytes: bundle.bytes() as u32, billed: bundle.billed_bytes() as u32 }
+            }
             Work::Read(read) => {
                 // The keys of late messages may add a quarter.
                 let late = matches!(read.question, Question::Scan { late: Some(_), .. });
@@ -45,7 +47,7 @@ impl Tariff {
     /// About what the request takes in its link's queue.
     pub fn weight(&self) -> usize {
         match self.kind {
-            Kind::Store { bytes } => REQUEST_BYTES + bytes as usize,
+            Kind::Store { bytes, .. } => REQUEST_BYTES + bytes as usize,
             Kind::Read { .. } => REQUEST_BYTES,
         }
     }
@@ -55,8 +57,10 @@ impl Tariff {
     pub fn price(&self, keeper: ShortId, first: bool, body: usize) -> Price {
         let relay = |bytes| Price::relay(bytes, self.relays.into());
         match self.kind {
-            Kind::Store { bytes } if first => Price::store(bytes as usize) + relay(bytes as usize),
-            Kind::Store { bytes } => Price::store(bytes as usize),
+            Kind::Store { billed, .. } if first => {
+                Price::store(billed as usize) + relay(billed as usize)
+            }
+            Kind::Store { billed, .. } => Price::store(billed as usize),
             Kind::Read { max_bytes, only } => {
                 let sends_records = only.is_none_or(|only| only == keeper);
                 let bytes = if sends_records { body.min(max_bytes as usize) } else { 0 };

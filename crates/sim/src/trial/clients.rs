@@ -72,7 +72,13 @@ impl Clients {
         Ok(Self { channels, open: Map::default(), rng })
     }
 
+    /// Now and then several at once, so that faults meet bundles too.
     pub fn publish(&mut self, world: &mut World, node: Node) {
+        let count = if self.rng.u8(..8) == 0 { 4 } else { 1 };
+        (0..count).for_each(|_| self.publish_one(world, node));
+    }
+
+    fn publish_one(&mut self, world: &mut World, node: Node) {
         let channel = self.rng.usize(..self.channels.len());
         let longest = if self.rng.u8(..20) == 0 { 5000 } else { 300 };
         let payload = vec![b'x'; self.rng.usize(..longest)];

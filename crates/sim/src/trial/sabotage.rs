@@ -89,7 +89,8 @@ impl Unfenced {
     fn serve(&mut self, now: Now, link: LinkId, id: u64) -> Option<Append> {
         let Request { attempt, targets, work, .. } =
             self.asked.get(&link).filter(|it| it.id == id)?;
-        let (Work::Store(record), [_]) = (work, &targets[..]) else { return None };
+        let Work::Store(bundle) = work else { return None };
+        let ([record], [_]) = (&bundle[..], &targets[..]) else { return None };
         let key = SharedKey(self.identity.shared_key(&record.origin())?);
         let proof = key.proof(Subject::of(work), ShortId::from(&self.identity.id()), *attempt);
         (proof.lock() == targets[0].lock).then(|| {

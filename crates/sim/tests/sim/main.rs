@@ -2,6 +2,7 @@
 
 mod adversaries;
 mod engine;
+mod load;
 mod pitfalls;
 mod replays;
 mod scenarios;

@@ -5,11 +5,12 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
-use base::Now;
+use base::{Map, Now};
 use lab::adversary::{Filter, Pass, filter};
 use lab::workload::AdversaryKind;
 use ledger::Standing;
-use mesh::{Frame, Input, Reply};
+use mesh::frame::Work;
+use mesh::{Frame, Input, LinkId, Output, Reply};
 use sim::{Build, Node, Role, Settings, World};
 
 use crate::{SECOND, lossy, topic};
@@ -20,14 +21,27 @@ const STEPS: usize = 400;
 const CROWD: usize = 100;
 
 /// Counts the copies that are stored for a node, whether or not they add up to a publish.
-struct Meter(Arc<AtomicUsize>);
+struct Meter {
+    copies: Arc<AtomicUsize>,
+    /// The records in each request.
+    asked: Map<(LinkId, u64), usize>,
+}
 
 impl Filter for Meter {
     fn on_input(&mut self, _: Now, input: Input, pass: &mut Pass) {
-        if let Input::Frame { frame: Frame::Done { .. }, .. } = input {
-            self.0.fetch_add(1, Relaxed);
+        if let Input::Frame { link, frame: Frame::Done { id, .. } } = input {
+            self.copies.fetch_add(self.asked.get(&(link, id)).map_or(0, |&count| count), Relaxed);
         }
         pass.inward(input);
+    }
+
+    fn on_output(&mut self, _: Now, output: Output, pass: &mut Pass) {
+        if let Output::Send { link, frame: Frame::Request(request) } = &output
+            && let Work::Store(bundle) = &request.work
+        {
+            self.asked.insert((*link, request.id), bundle.len());
+        }
+        pass.outward(output);
     }
 }
 
@@ -48,8 +62,9 @@ fn flood(identities: usize) -> (World, Node, Served) {
     let stranger = world.add(Role::Stranger);
     let copies = Arc::new(AtomicUsize::new(0));
     let (meter, build) = (copies.clone(), sim::adversary(AdversaryKind::Sybil));
-    let metered: Build =
-        Arc::new(move |setup, now| filter(build(setup, now), Meter(meter.clone())));
+    let metered: Build = Arc::new(move |setup, now| {
+        filter(build(setup, now), Meter { copies: meter.clone(), asked: Map::default() })
+    });
     let (mut crowd, mut made, mut served) = (VecDeque::new(), 0, Served::default());
     for step in 0..STEPS {
         while made < (identities * (step + 1) / STEPS).max(identities.min(CROWD)) {

@@ -1,0 +1,117 @@
+//! Records for one group of keepers that share a request, and so one lock and proof for each keeper.
+
+use std::ops::Deref;
+use std::sync::Arc;
+
+use arrayvec::ArrayVec;
+use base::Record;
+use serde::{Deserialize, Serialize};
+
+/// Each record is billed as whole blocks of this size, so sharing a request changes no price.
+const BLOCK: usize = 1024;
+/// An origin fills a bundle up to this many blocks, unless one record is longer.
+const MAX_BLOCKS: usize = 32;
+
+/// One to 32 records of one origin. Cheap to clone.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(try_from = "ArrayVec<Record, MAX_BLOCKS>")]
+pub struct Bundle(Arc<[Record]>);
+
+impl Bundle {
+    pub fn billed_bytes(&self) -> usize {
+        self.iter().map(blocks).sum::<usize>() * BLOCK
+    }
+
+    pub fn bytes(&self) -> usize {
+        self.iter().map(|record| record.bytes().len()).sum()
+    }
+}
+
+impl Deref for Bundle {
+    type Target = [Record];
+
+    fn deref(&self) -> &[Record] {
+        &self.0
+    }
+}
+
+impl From<Record> for Bundle {
+    fn from(record: Record) -> Self {
+        Self([record].into())
+    }
+}
+
+impl TryFrom<ArrayVec<Record, MAX_BLOCKS>> for Bundle {
+    type Error = &'static str;
+
+    fn try_from(mut records: ArrayVec<Record, MAX_BLOCKS>) -> Result<Self, Self::Error> {
+        let origin = records.first().ok_or("a bundle is empty")?.origin();
+        if records.iter().any(|record| record.origin() != origin) {
+            return Err("a bundle has several origins");
+        }
+        Ok(Self(records.drain(..).collect()))
+    }
+}
+
+/// A bundle that is being filled.
+pub(crate) struct Filling {
+    records: Vec<Record>,
+    blocks: usize,
+}
+
+impl Filling {
+    pub fn new(first: Record) -> Self {
+        Self { blocks: blocks(&first), records: vec![first] }
+    }
+
+    /// Gives `record` back if it does not fit.
+    pub fn add(&mut self, record: Record) -> Result<(), Record> {
+        if self.blocks + blocks(&record) > MAX_BLOCKS || record.origin() != self.records[0].origin()
+        {
+            return Err(record);
+        }
+        self.blocks += blocks(&record);
+        self.records.push(record);
+        Ok(())
+    }
+
+    pub fn finish(self) -> Bundle {
+        Bundle(self.records.into())
+    }
+}
+
+fn blocks(record: &Record) -> usize {
+    record.bytes().len().div_ceil(BLOCK)
+}
+
+#[cfg(test)]
+mod tests {
+    use base::{NodeId, Stamp, TopicId, codec};
+    use ledger::Price;
+
+    use super::*;
+
+    fn record(origin: u8, noise: usize) -> Record {
+        Record::decoy(TopicId([1; 16]), NodeId([origin; 32]), Stamp(1), 0, &vec![0; noise])
+    }
+
+    #[test]
+    fn a_full_bundle_decodes_and_costs_what_its_records_would() {
+        let mut rng = fastrand::Rng::with_seed(1);
+        for longest in [18, 1000, 5000, 65_536] {
+            let mut filling = Filling::new(record(0, longest));
+            while filling.add(record(0, rng.usize(17..longest))).is_ok() {}
+            let bundle: Bundle = codec::decode(&codec::encode(&filling.finish())).unwrap();
+            let apart = bundle.iter().map(|it| Price::store(it.bytes().len()).total());
+            assert_eq!(Price::store(bundle.billed_bytes()).total(), apart.sum::<u64>());
+        }
+    }
+
+    #[test]
+    fn an_empty_long_or_mixed_bundle_does_not_decode() {
+        let mixed = vec![record(0, 17), record(1, 17)];
+        for records in [Vec::new(), vec![record(0, 17); MAX_BLOCKS + 1], mixed] {
+            assert!(codec::decode::<Bundle>(&codec::encode(&records)).is_err());
+        }
+    }
+}

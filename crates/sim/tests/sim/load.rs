@@ -1,0 +1,52 @@
+//! Many publishes at once: bundles, and the bounds on what is unanswered.
+
+use base::Refusal;
+use mesh::Command;
+use sim::{Node, World};
+
+use crate::{SECOND, ids, lossy, outcomes, topic};
+
+#[test]
+fn publishes_of_one_moment_share_their_requests() {
+    let mut world = World::running(lossy(1, 3, 1));
+    let origin = world.relays()[0];
+    let before = world.traffic(origin).frames;
+    let mut sent: Vec<_> = (0..320).map(|_| world.send(origin, &topic(0), b"hello").1).collect();
+    world.run_for(SECOND);
+    assert_eq!(outcomes(&mut world, origin), [Ok(()); 320]);
+    assert!(world.traffic(origin).frames - before < 100);
+    let mut stored = ids(&world.history(Node(0), &topic(0)).unwrap());
+    sent.sort();
+    stored.sort();
+    assert_eq!(stored, sent);
+}
+
+#[test]
+fn a_bad_record_does_not_fail_the_rest_of_its_bundle() {
+    let mut world = World::running(lossy(2, 5, 1));
+    let origin = world.relays()[0];
+    let early = world.seal(origin, world.now() + 3600 * SECOND, &topic(0), b"from the future");
+    world.send(origin, &topic(0), b"before");
+    world.command(origin, Command::Publish(early));
+    world.send(origin, &topic(0), b"after");
+    world.run_for(3 * SECOND);
+    let mut results = outcomes(&mut world, origin);
+    results.sort_by_key(Result::is_err);
+    assert_eq!(results, [Ok(()), Ok(()), Err(Refusal::BadClock)]);
+    assert_eq!(world.history(origin, &topic(0)).unwrap().len(), 2);
+}
+
+#[test]
+fn a_full_link_refuses_before_any_copy_is_sent_and_then_recovers() {
+    let mut world = World::running(lossy(3, 3, 1));
+    let (origin, payload) = (world.relays()[0], vec![0; 64 << 10]);
+    let before = world.traffic(origin).bytes;
+    for _ in 0..200 {
+        world.send(origin, &topic(0), &payload);
+    }
+    world.run_for(SECOND / 100);
+    assert_eq!(outcomes(&mut world, origin), [Err(Refusal::Overloaded); 72]);
+    assert!(world.traffic(origin).bytes - before < 3 * (9 << 20));
+    world.run_for(10 * SECOND);
+    world.publish(origin, &topic(0), &payload).unwrap();
+}
