@@ -53,6 +53,7 @@ mod saved;
 mod shed;
 mod status;
 mod tariff;
+mod trial;
 mod window;
 
 pub use api::*;
