@@ -267,7 +267,6 @@ pub enum Found {
     Digest([u8; 16]),
     /// Records with their arrivals.
     Fetched(Vec<(Record, Stamp)>),
-    Keys(Vec<Key>),
 }
 
 /// Where a subscription's messages are to come from.

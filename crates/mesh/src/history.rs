@@ -118,7 +118,7 @@ impl Core {
             cursors: Vec::new(),
             bytes: 0,
             budget: (LEAST_BUDGET + expected * USUAL_RECORD).min(MAX_ANSWER),
-            digests: !partial && *crate::trial::READS < 2,
+            digests: !partial,
             rounds: 0,
             complete: true,
             waiting: None,

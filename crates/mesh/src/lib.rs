@@ -53,7 +53,6 @@ mod saved;
 mod shed;
 mod status;
 mod tariff;
-mod trial;
 mod window;
 
 pub use api::*;

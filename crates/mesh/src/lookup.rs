@@ -151,7 +151,6 @@ impl Answering {
             Answer::Records { records, more } => {
                 (Found::Page(records.into_iter().map(|it| it.record).collect()), more)
             }
-            Answer::Keys { keys, more } if *crate::trial::READS == 1 => (Found::Keys(keys), more),
             Answer::Keys { keys, more } => (Found::Digest(proof::digest(keys.into_iter())), more),
             Answer::Arrivals { arrivals, more } => return self.add_late(arrivals, more),
             Answer::Buckets(_) | Answer::Entries { .. } => {

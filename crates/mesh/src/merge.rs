@@ -36,14 +36,6 @@ pub fn merge(
         Found::Page(_) => true,
         Found::Digest(digest) => sent(digest, finding.more),
         Found::Fetched(_) => false,
-        Found::Keys(ref keys) => pages().any(|(page, more)| {
-            let last = page.last().map_or(from, Record::key);
-            let covered = |key: &Key| {
-                (more && order(&last, key).is_lt()) || page.iter().any(|it| it.key() == *key)
-            };
-            let reaches = || more && keys.last().is_some_and(|key| order(&last, key).is_le());
-            keys.iter().all(covered) && (!finding.more || reaches())
-        }),
     };
     if !findings.iter().all(|(_, finding)| accounted_for(finding)) {
         return None;

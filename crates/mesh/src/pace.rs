@@ -32,10 +32,8 @@ struct Estimate {
 impl Pace {
     pub fn hedge_after(&mut self, work: &Work, here: Cell) -> Duration {
         self.estimate(work, here).map_or(FIRST_HEDGE, |Estimate { mean, deviation }| {
-            Duration::from_secs_f32(
-                mean + (4.0 * deviation).max(*crate::trial::HEDGE as f32 / 100.0 * mean),
-            )
-            .clamp(MIN_HEDGE, MAX_HEDGE)
+            Duration::from_secs_f32(mean + (4.0 * deviation).max(0.6 * mean))
+                .clamp(MIN_HEDGE, MAX_HEDGE)
         })
     }
 

@@ -100,9 +100,7 @@ impl Core {
             errand.keepers[rank].state == State::Idle && errand.keepers[rank].proven.is_none()
         };
         let mut ranks: ArrayVec<_, GROUP> = (0..errand.keepers.len()).filter(idle).collect();
-        let first_write = errand.attempts == 0 && matches!(errand.purpose, Purpose::Publish(_));
-        let wanted = if first_write { *crate::trial::WRITE_TO } else { errand.need };
-        let lacking = wanted.saturating_sub(counted);
+        let lacking = errand.need.saturating_sub(counted);
         if ranks.len() > lacking {
             ranks.sort_by_cached_key(|&rank| {
                 let Asked { id, strikes, .. } = &errand.keepers[rank];
