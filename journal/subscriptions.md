@@ -32,5 +32,10 @@ A subscriber that withholds receipts gains nothing: unconfirmed deliveries count
 **Replays.** A node remembers 25 s of each topic. Anything older is a replay or comes from a slow clock. It is
 not paid for and not shown; the subscriber reads from its cursor, and the keepers settle which it was.
 
+**A liar in the tree.** Junk was at first just left out, as it is from pages. In 14 simulated seconds of `cheats.toml` that lost 38
+of 448,520 deliveries: a liar had put junk in their place. Junk or a repeat from a relay now makes the subscriber
+read from its cursor and change relays, and a run of 60 s lost none of 1.4 million. Anyone can store junk under a topic's id, so
+a channel changes relays at most every 2 s, and between times only reads.
+
 **What is left.** A relay that serves requests well and silently drops deliveries is not caught, since quiet and
 withheld look alike. History stays whole.

@@ -166,7 +166,7 @@ fn conduct(account: &Account) -> (&'static str, String) {
         let reason = "As a stranger it has only the shared newcomer pool and what it earns.";
         (reason, "Serving our requests earns it credit; an invitation earns it more.".into())
     } else if check.served {
-        ("It does the work asked of it, so it shares in the gift.", String::new())
+        ("It does the work asked of it, so it shares in any gift.", String::new())
     } else {
         let reason = "It has done no work for this node yet, so it has only its opening limits.";
         (reason, "Serving one request makes it a contributor.".into())

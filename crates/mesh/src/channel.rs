@@ -31,6 +31,8 @@ const QUICK_TRIES: u8 = 3;
 const RETRY_PAUSE: Duration = Duration::from_millis(250);
 /// A stream that is ended for overload or debt twice within this time pauses before it rejoins.
 const REBUFF_MEMORY: Duration = Duration::from_secs(10);
+/// Anyone can store junk under a topic's id, so it must not move a channel more often than this.
+const LEAVE_PAUSE: Duration = Duration::from_secs(2);
 
 pub struct Channel {
     sources: Vec<Source>,
@@ -45,6 +47,7 @@ pub struct Channel {
     rebuffed: Option<Instant>,
     avoid: ArrayVec<LinkId, 2>,
     wake: Instant,
+    may_leave: Instant,
 }
 
 struct Source {
@@ -76,6 +79,7 @@ impl Channel {
             rebuffed: None,
             avoid: ArrayVec::new(),
             wake: Instant::MAX,
+            may_leave: Instant::default(),
         }
     }
 
@@ -87,6 +91,15 @@ impl Channel {
     /// follow look old.
     fn advance(&mut self, wall: Stamp, key: Key) {
         self.cursor.through = self.cursor.through.max(key.min(Key::first_at(wall + MAX_AHEAD)));
+    }
+
+    fn shun(&mut self, link: LinkId) {
+        if !self.avoid.contains(&link) {
+            if self.avoid.is_full() {
+                self.avoid.remove(0);
+            }
+            self.avoid.push(link);
+        }
     }
 
     fn started(&self) -> Item {
@@ -283,13 +296,26 @@ impl Core {
         // A relay that ends a stream which it had started is mending its own branch.
         let at_fault =
             channel.sources.iter().any(|it| it.link == link && (it.keeper || it.next_seq == 0));
-        if at_fault && !channel.avoid.contains(&link) {
-            if channel.avoid.is_full() {
-                channel.avoid.remove(0);
-            }
-            channel.avoid.push(link);
+        if at_fault {
+            channel.shun(link);
         }
         self.break_channel(channel, reason);
+    }
+
+    /// A relay has sent a repeat or junk, perhaps in a real message's place. Subscribers ask the
+    /// keepers what they missed. Returns whether the channel has also left that relay.
+    fn doubt(&mut self, channel: &mut Channel, link: LinkId) -> bool {
+        if self.now.instant < channel.may_leave {
+            channel
+                .followers
+                .iter()
+                .for_each(|&call| self.begin_sweep(call, &channel.cursor.marks));
+            return false;
+        }
+        channel.may_leave = self.now.instant + LEAVE_PAUSE;
+        channel.shun(link);
+        self.break_channel(channel, Refusal::Unreachable);
+        true
     }
 
     fn break_channel(&mut self, channel: &mut Channel, reason: Refusal) {
@@ -351,7 +377,10 @@ impl Core {
                 if next.is_some() {
                     core.weigh_early(link, 0, next.iter());
                 }
-                core.take_item(channel, link, item);
+                let relayed = !source.keeper;
+                if !core.take_item(channel, link, item) && relayed && core.doubt(channel, link) {
+                    break;
+                }
             }
             Some(())
         });
@@ -373,7 +402,8 @@ impl Core {
         link.early
     }
 
-    fn take_item(&mut self, channel: &mut Channel, link: LinkId, item: Item) {
+    /// Returns false for a message that is a repeat, or that our subscribers cannot open.
+    fn take_item(&mut self, channel: &mut Channel, link: LinkId, item: Item) -> bool {
         match item {
             Item::Started { .. } if channel.live => {}
             Item::Started { through, marks, .. } => {
@@ -388,13 +418,11 @@ impl Core {
             }
             Item::Message { record, marks, number } => {
                 channel.cursor.marks.update(&marks);
-                self.take_message(
-                    channel,
-                    &record,
-                    Bill { link, number, bytes: record.bytes().len() as u32 },
-                );
+                let bill = Bill { link, number, bytes: record.bytes().len() as u32 };
+                return self.take_message(channel, &record, bill);
             }
         }
+        true
     }
 
     fn go_live(&mut self, channel: &mut Channel) {
@@ -406,25 +434,29 @@ impl Core {
         channel.followers.iter().for_each(|&call| self.resume_follower(call, &channel.cursor));
     }
 
-    fn take_message(&mut self, channel: &mut Channel, record: &Record, bill: Bill) {
+    fn take_message(&mut self, channel: &mut Channel, record: &Record, bill: Bill) -> bool {
         let key = record.key();
         let new = channel.recent.insert(self.now.wall, &channel.cursor.marks, key, Seen::default());
-        let Some(seen) = channel.recent.get_mut(key) else { return };
+        let Some(seen) = channel.recent.get_mut(key) else { return true };
         let billed =
             seen.bills.iter().all(|it| it.link != bill.link) && seen.bills.try_push(bill).is_ok();
         if billed && seen.confirmed {
             self.pay(bill);
         }
         if !new {
-            return;
+            return false;
         }
         channel.advance(self.now.wall, key);
-        if channel.live {
-            self.deliver(&mut channel.sinks, record, &channel.cursor.marks);
-            if self.offer_to_followers(channel, record, key <= channel.recent.floor) {
-                self.confirm_in(channel, key);
-            }
+        if !channel.live {
+            return true;
         }
+        self.deliver(&mut channel.sinks, record, &channel.cursor.marks);
+        let stale = key <= channel.recent.floor;
+        let opened = self.offer_to_followers(channel, record, stale);
+        if opened && !stale {
+            self.confirm_in(channel, key);
+        }
+        opened || channel.followers.is_empty()
     }
 
     /// Pays for a message that a subscriber further down has opened.

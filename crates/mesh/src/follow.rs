@@ -134,7 +134,7 @@ impl Core {
         });
     }
 
-    /// Gives a live record to the channel's followers, and returns whether it is worth paying for.
+    /// Gives a live record to the channel's followers, and returns whether they could open it.
     /// A `stale` one is a replay or comes from a slow clock, and only the keepers can tell which.
     pub(crate) fn offer_to_followers(
         &mut self,
@@ -158,7 +158,7 @@ impl Core {
                 _ => self.begin_sweep(call, marks),
             }
         }
-        !stale
+        true
     }
 
     fn give_live(&mut self, call: Call, message: Message, marks: &Marks) {
@@ -181,7 +181,7 @@ impl Core {
         }
     }
 
-    fn begin_sweep(&mut self, call: Call, prefer: &Marks) {
+    pub(crate) fn begin_sweep(&mut self, call: Call, prefer: &Marks) {
         let Some(follower) = self.followers.all.get_mut(&call) else { return };
         // One read at a time: a sweep that is under way queues this one when its page comes.
         if !matches!(follower.state, State::Sweeping(_)) {

@@ -89,6 +89,28 @@ fn a_liar_gains_no_credit() {
 }
 
 #[test]
+fn liars_in_a_subscription_tree_hide_no_message() {
+    let mut world = World::running(Settings { cells: Some(4), ..lossy(1, 16, 4) });
+    let users = world.relays();
+    for _ in 0..16 {
+        let liar = world.add(Role::Relay);
+        world.set_build(liar, sim::adversary(AdversaryKind::Liar));
+        world.start(liar);
+    }
+    world.run_for(5 * SECOND);
+    let mut calls = Vec::new();
+    for number in 0..50 {
+        calls
+            .extend(world.stores().iter().map(|&node| world.subscribe(node, &topic(number), None)));
+    }
+    offer(&mut world, &users, 50, 5 * SECOND);
+    world.run_for(10 * SECOND);
+    for call in calls {
+        assert_eq!(world.events(call.unwrap()).len(), 5 * users.len());
+    }
+}
+
+#[test]
 fn a_non_signer_gets_one_window_however_it_reconnects() {
     let (mut world, cheat) = with(AdversaryKind::NonSigner);
     let dials = world.traffic(cheat).dials;
