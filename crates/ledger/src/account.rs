@@ -4,13 +4,12 @@ use base::{Instant, NodeId, codec};
 use serde::{Deserialize, Serialize};
 
 use crate::book::Book;
-use crate::bucket::Bucket;
 use crate::check::Check;
 use crate::dunning::Dunning;
 use crate::exchange::Exchange;
 use crate::gift::Claim;
 use crate::limits::{Limits, Recent};
-use crate::{AccountId, Admission, Checkpoint, Config, Rival, Standing, Tally};
+use crate::{AccountId, Admission, Checkpoint, Config, Standing, Tally};
 
 const FORMAT: u8 = 1;
 const MAX_GROWTH: u64 = 1 << 40;
@@ -44,10 +43,6 @@ pub(crate) struct Account {
     pub exchange: Exchange,
     /// When it is next served whatever the overload.
     pub next_token: Instant,
-    pub rival: Option<Rival>,
-    pub allowance: Bucket,
-    /// Units taken since the last probe that was sent to give it work.
-    pub unearned: u64,
     /// When the link last opened or closed.
     pub since: Instant,
     /// When `tick` next has to look at it.
@@ -72,9 +67,6 @@ impl Account {
             state: State::default(),
             exchange: Exchange::new(own, peer, None),
             next_token: Instant::default(),
-            rival: None,
-            allowance: Bucket::default(),
-            unearned: 0,
             since: Instant::default(),
             wake: Instant::MAX,
             checkpoint_due: Instant::MAX,
@@ -119,28 +111,6 @@ impl Account {
         !(check.convicted() || check.failed_audit() || dunning.defaulted())
     }
 
-    pub fn is_flat(&self) -> bool {
-        matches!(self.rival, Some(Rival::Flat(_)))
-    }
-
-    pub fn refill(&mut self, now: Instant) {
-        if let Some(Rival::Flat(rate)) = self.rival {
-            self.allowance.refill(now, rate as f64, 2.0 * rate as f64);
-        }
-    }
-
-    /// Whether the peer needs a probe to stay under its cap. A probe is worth at least five units.
-    pub fn needs_make_work(&mut self) -> bool {
-        let Some(Rival::CapWithProbes(times)) = self.rival else { return false };
-        let State { book, given, .. } = &self.state;
-        let short = times * book.ours.owed.total() < given + book.pressure() + 4096;
-        let due = short && self.trusted() && !self.is_stranger() && self.unearned >= 4 * times;
-        if due {
-            self.unearned = 0;
-        }
-        due
-    }
-
     pub fn standing(&self) -> Standing {
         let State { book, check, limits, .. } = &self.state;
         let tested = if self.is_stranger() { check.proven() } else { check.served };
@@ -158,16 +128,12 @@ impl Account {
     /// however much it serves.
     fn growth(&self) -> u64 {
         let signs = self.exchange.has_checkpoint();
-        if signs && (self.trusted() || self.is_flat()) {
-            self.state.settled.growth().min(MAX_GROWTH)
-        } else {
-            0
-        }
+        if signs && self.trusted() { self.state.settled.growth().min(MAX_GROWTH) } else { 0 }
     }
 
     /// Brings the limits up to date, and returns the pressure on them.
     pub fn update_limits(&mut self, config: &Config) -> u64 {
-        let full = (self.trusted() || self.is_flat()) && !self.is_stranger();
+        let full = self.trusted() && !self.is_stranger();
         let start = if full { config.opening_limit } else { config.base_limit };
         let (soft, pressure) = (start / 2 + self.growth(), self.state.book.pressure());
         self.state.limits.set(soft, pressure, config.base_limit / 2);
@@ -192,15 +158,12 @@ impl Account {
             given: *given,
             losses: book.losses(),
             debt: book.forgivable(limits.soft / KEPT_DEBT),
-            rival: self.rival,
-            allowance: self.allowance.tokens as u64,
         };
-        ((self.trusted() || self.is_flat()) && claim.due() > 0).then_some(claim)
+        (self.trusted() && claim.due() > 0).then_some(claim)
     }
 
     pub fn give(&mut self, units: u64) {
         self.state.given = self.state.given.saturating_add(units);
-        self.allowance.tokens -= units as f64;
         let forgiven = self.state.book.give(units);
         self.state.settled.add(forgiven);
     }

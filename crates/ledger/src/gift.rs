@@ -6,7 +6,7 @@ use base::{Instant, OperatorId};
 
 use crate::bucket::Bucket;
 use crate::share::fair_level;
-use crate::{AccountId, Admission, Rival};
+use crate::{AccountId, Admission};
 
 /// Seconds of gift that can be saved up.
 const DEPTH: f64 = 2.0;
@@ -23,24 +23,11 @@ pub(crate) struct Claim {
     /// Failed attempts and excused stale work.
     pub losses: u64,
     pub debt: u64,
-    pub rival: Option<Rival>,
-    /// What is left of its flat allowance.
-    pub allowance: u64,
 }
 
 impl Claim {
     /// What it would get from a budget without end.
     pub fn due(&self) -> u64 {
-        match self.rival {
-            None => self.earned(),
-            Some(Rival::Flat(_)) => (self.losses + self.debt).min(self.allowance),
-            Some(Rival::Cap(times) | Rival::CapWithProbes(times)) => {
-                self.earned().min((times * self.worked).saturating_sub(self.given))
-            }
-        }
-    }
-
-    fn earned(&self) -> u64 {
         match self.admission {
             Admission::Slot { .. } if self.served => self.losses + self.debt,
             Admission::Slot { .. } => self.losses,

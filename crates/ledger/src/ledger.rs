@@ -9,7 +9,6 @@ use std::sync::Arc;
 use base::{Identity, Instant, NetworkId, NodeId};
 
 use crate::account::Account;
-use crate::bucket::Bucket;
 use crate::exchange::Signer;
 use crate::gift::Gift;
 use crate::newcomers::Newcomers;
@@ -94,7 +93,6 @@ impl Ledger {
         let id = known.unwrap_or_else(|| self.accounts.insert(Account::new(own, peer)));
         let account = &mut self.accounts[id];
         (account.admission, account.connected, account.since) = (admission, true, now);
-        (account.rival, account.allowance) = (self.config.rival, Bucket::new(now, 0.0));
         if account.is_stranger() {
             // Its first probe is the caller's to send, once the link can carry work.
             account.state.check.delay_probe(now);
@@ -162,7 +160,6 @@ impl Ledger {
             let account = &mut self.accounts[id];
             account.state.check.judge(now);
             account.fade(now);
-            account.refill(now);
             account.update_limits(&self.config);
         }
         let claims: Vec<_> = due.iter().filter_map(|&id| self.accounts[id].claim(id)).collect();
@@ -210,7 +207,6 @@ impl Ledger {
     /// its limits, announces its standing and sets its timer.
     fn review(&mut self, now: Instant, id: AccountId) {
         let account = &mut self.accounts[id];
-        account.refill(now);
         account.update_limits(&self.config);
         if let Some(claim) = account.claim(id) {
             account.give(self.gift.advance(now, &claim));
@@ -220,9 +216,7 @@ impl Ledger {
             account.checkpoint_due =
                 account.checkpoint_due.min(now + self.config.checkpoint_interval);
         }
-        let busy = account.is_flat()
-            || account.needs_fading()
-            || self.config.gift > 0 && account.claim(id).is_some();
+        let busy = account.needs_fading() || self.config.gift > 0 && account.claim(id).is_some();
         let timer = account.checkpoint_due.min(account.state.check.round_ends());
         let current = (account.standing().rank(), account.trusted());
         let announced = std::mem::replace(&mut account.announced, current);

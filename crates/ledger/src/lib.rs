@@ -28,7 +28,7 @@ pub use api::{AccountId, Action, Admission, Counters, Evidence, Lane, Note, Stan
 pub use api::{OpenError, Violation};
 pub use check::false_conviction_rate;
 pub use checkpoint::{Checkpoint, Tally, signed_bytes};
-pub use config::{Config, Rival};
+pub use config::Config;
 pub use ledger::Ledger;
 pub use price::Price;
 pub use report::{CheckpointReport, LiveTotals, PeerReport};

@@ -45,7 +45,6 @@ impl Ledger {
         if !account.is_stranger() {
             self.newcomers.on_work(units);
         }
-        account.unearned += units;
         let state = &mut account.state;
         state.book.earn(units);
         state.check.on_taken(units);
@@ -129,7 +128,6 @@ impl Ledger {
             return Err(Refusal::Full);
         }
         if account.is_stranger()
-            && !account.is_flat()
             && let Ok(loan @ 1..) = u64::try_from(account.uncovered(units))
         {
             if !self.newcomers.lend(now, &self.config, loan, account.state.check.served) {
@@ -169,10 +167,9 @@ impl Ledger {
 
     fn consider_probe(&mut self, now: Instant, id: AccountId, at_limit: bool) {
         let account = &mut self.accounts[id];
-        let make_work = account.needs_make_work();
         let (stranger, check) = (account.is_stranger(), &mut account.state.check);
         let needs_work = at_limit || stranger && !check.proven();
-        if make_work || check.wants_probe(now, needs_work) {
+        if check.wants_probe(now, needs_work) {
             check.delay_probe(now);
             self.counters.probes += 1;
             self.actions.push_back(Action::Probe { account: id });
