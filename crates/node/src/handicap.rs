@@ -4,7 +4,7 @@ use std::time::{Duration, Instant};
 
 use base::Now;
 use mesh::{Input, Machine, Output};
-use store::Append;
+use store::Query;
 
 /// A sleep that overran by up to this much is made up for.
 const SLACK: Duration = Duration::from_millis(3);
@@ -43,14 +43,20 @@ impl Machine for SlowCpu {
     fn handle(&mut self, now: Now, input: Input, out: &mut Vec<Output>) {
         let (frames, before) = (u32::from(matches!(input, Input::Frame { .. })), out.len());
         self.machine.handle(now, input, out);
-        let uses_log = |output: &&Output| {
-            matches!(output, Output::Append(Append { copy: false, .. }) | Output::Query { .. })
-        };
-        let requests = out[before..].iter().filter(uses_log).count() as u32;
+        let requests = out[before..].iter().filter(|output| serves_request(output)).count() as u32;
         self.cpu.work(self.part * (frames + requests * (FRAME_PARTS - 1)));
     }
 
     fn next_wake(&self) -> base::Instant {
         self.machine.next_wake()
+    }
+}
+
+/// Whether it is the log's part of a publish or a page, and not of repair.
+fn serves_request(output: &Output) -> bool {
+    match output {
+        Output::Append(append) => !append.copy,
+        Output::Query { query, .. } => matches!(query, Query::Page(_) | Query::Keys(_)),
+        _ => false,
     }
 }
