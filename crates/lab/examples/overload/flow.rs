@@ -13,7 +13,7 @@ use tokio::time::{Instant, sleep_until, timeout_at};
 /// A node answers every request within this.
 const PATIENCE: Duration = Duration::from_secs(10);
 /// The start of a phase, while a flood is being brought under control.
-const ONSET: Duration = Duration::from_secs(2);
+pub const ONSET: Duration = Duration::from_secs(2);
 
 #[derive(Clone, Copy)]
 pub enum Work {
@@ -94,8 +94,8 @@ impl Flow {
 }
 
 impl Outcome {
-    pub fn served_within(&self, span: Duration) -> usize {
-        self.served.iter().filter(|(_, at)| *at <= span).count()
+    pub fn served_by(&self, time: Duration) -> usize {
+        self.served.iter().filter(|(_, at)| *at <= time).count()
     }
 
     /// In milliseconds, of the requests due `from` then on. A refusal counts as infinitely slow.

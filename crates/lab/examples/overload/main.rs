@@ -13,7 +13,7 @@ use client::{Endpoint, User};
 use futures_util::future::try_join_all;
 use lab::cluster::Setting;
 
-use crate::flow::{Flow, Work};
+use crate::flow::{Flow, ONSET, Work};
 use crate::rig::{CONTRIBUTORS, CREDITOR, LARGE, MINIMAL_SERVER, NEWCOMER, Rig, TARGET};
 
 /// Requests a second that each handicap leaves the target.
@@ -128,19 +128,27 @@ impl Trial {
         let before = self.rig.work_done().await?;
         let start =
             |(seed, (_, flow)): (u64, &Source)| tokio::spawn(flow.clone().run(self.span, seed));
+        let began = tokio::time::Instant::now();
         let runs: Vec<_> = (0..).zip(&sources).map(start).collect();
-        tokio::time::sleep(self.span).await;
+        tokio::time::sleep(ONSET).await;
+        let early_units = self.rig.work_done().await? - before;
+        tokio::time::sleep_until(began + self.span).await;
         let units = self.rig.work_done().await? - before;
         let outcomes = try_join_all(runs).await?.into_iter().collect::<Result<Vec<_>>>()?;
-        let useful = match self.work {
-            Work::Publish { .. } => outcomes.iter().map(|it| it.served_within(self.span)).sum(),
+        let useful = |time, units| match self.work {
+            Work::Publish { .. } => outcomes.iter().map(|it| it.served_by(time)).sum(),
             // The other stores answer the reads that the target refuses.
             Work::Read => (units / PAGE_UNITS) as usize,
         };
-        let share = 100.0 * useful as f64 / (CAPACITY * self.span.as_secs_f64());
+        let percent =
+            |count, span: Duration| 100.0 * count as f64 / (CAPACITY * span.as_secs_f64());
+        let (all, early) = (useful(self.span, units), useful(ONSET, early_units));
+        let (share, later) = (percent(all, self.span), percent(all - early, self.span - ONSET));
         let machine = std::fs::read_to_string("/proc/loadavg")?;
         let machine = machine.split(' ').next().unwrap_or_default();
-        println!("{name}: useful work {share:.1}% of capacity; load average {machine}");
+        println!(
+            "{name}: useful work {share:.1}% ({later:.1}% after the onset); load average {machine}"
+        );
         for ((node, _), outcome) in sources.iter().zip(outcomes) {
             println!("  n{node} {:12}{outcome}", self.rig.account(*node).await?.standing);
         }

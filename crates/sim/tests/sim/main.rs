@@ -3,6 +3,7 @@
 mod adversaries;
 mod engine;
 mod load;
+mod overload;
 mod pitfalls;
 mod replays;
 mod scenarios;
