@@ -229,7 +229,7 @@ impl Core {
         }
     }
 
-    pub(crate) fn on_appended(&mut self, count: usize, result: Result<(), StoreError>) {
+    pub(crate) fn on_appended(&mut self, count: usize, result: Result<Stamp, StoreError>) {
         let Some(keeper) = &mut self.keeper else { return };
         if let Some(last) = keeper.writes.iter().take(count).next_back() {
             keeper.depth.on_synced(last.ahead, self.now.instant - last.since);
@@ -242,8 +242,9 @@ impl Core {
                 break;
             };
             keeper.unsynced_bytes -= record.bytes().len();
-            if result.is_ok() {
-                keeper.arrivals.durable = keeper.arrivals.durable.max(arrived);
+            if let Ok(logged) = result {
+                // A repeat writes nothing, and a restart must not fall behind what we have claimed.
+                keeper.arrivals.durable = keeper.arrivals.durable.max(arrived.min(logged));
                 self.counters.copies_stored += 1;
                 if Came::of(arrived) != Came::Backdated {
                     self.feed(&record, arrived);
@@ -256,18 +257,18 @@ impl Core {
         }
         let Some(keeper) = &mut self.keeper else { return };
         if copies > 0 {
-            keeper.replica.copied(self.now, copies, result);
+            keeper.replica.copied(self.now, copies, result.map(drop));
         }
         keeper.release(self.now, &mut self.out);
     }
 
     /// A bundle is proven only if every one of its records is on disk under the same view.
-    fn on_written(&mut self, topic: TopicId, last: bool, result: &Result<(), StoreError>) {
+    fn on_written(&mut self, topic: TopicId, last: bool, result: &Result<Stamp, StoreError>) {
         let Some(Keeper { replica, duties, .. }) = self.keeper.as_deref_mut() else { return };
         let (duty, so_far) = duties.front_mut().expect("each publish has a duty");
         let this = replica
             .admits(duty.access, topic.prefix(), duty.view)
-            .and(result.clone().map_err(refusal_for));
+            .and(result.clone().map(drop).map_err(refusal_for));
         *so_far = so_far.and(this);
         if let Some((duty, result)) = duties.pop_front_if(|_| last) {
             self.prove(duty, result.map(|()| None));

@@ -3,7 +3,7 @@
 use std::net::SocketAddr;
 use std::sync::Arc;
 
-use base::{Identity, Instant, NodeId, Now};
+use base::{Identity, Instant, NodeId, Now, Stamp};
 use membership::{Charter, Credential, Directory};
 use store::{Answer, Append, Condition, Query, StoreError};
 
@@ -48,10 +48,11 @@ pub enum Input {
         call: Call,
         command: Command,
     },
-    /// The oldest `count` unfinished appends are synced to disk, or have all failed.
+    /// The oldest `count` unfinished appends are synced to disk, or have all failed. The stamp is
+    /// the highest arrival on the disk.
     Appended {
         count: usize,
-        result: Result<(), StoreError>,
+        result: Result<Stamp, StoreError>,
     },
     Answered {
         ticket: u64,

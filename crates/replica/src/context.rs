@@ -31,6 +31,8 @@ pub(crate) struct Context {
     pub earlier: Option<Stamp>,
     /// At some time in this life, every span that we kept was ready.
     pub caught_up: bool,
+    /// When we last had no fellow in reach.
+    pub alone_at: Instant,
 }
 
 impl Context {
@@ -46,9 +48,20 @@ impl Context {
         self.directory.store(id).is_some_and(|store| !store.live)
     }
 
-    /// Whether `id` has been silent for so long that its disk is taken for lost.
+    pub fn check_company(&mut self) {
+        if self.fellows.wanted().all(|id| self.fellows.beat(&id).is_none() || self.is_silent(&id)) {
+            self.alone_at = self.now.instant;
+        }
+    }
+
+    /// The part of its silence since we last heard nobody at all, when the fault was likely ours.
+    pub fn absence(&self, id: &NodeId) -> Duration {
+        self.silence(id).min(self.now.instant - self.alone_at)
+    }
+
+    /// Whether `id` has been absent for so long that its disk is taken for lost.
     pub fn is_written_off(&self, id: &NodeId) -> bool {
-        self.silence(id) >= self.config.vote_out_after
+        self.absence(id) >= self.config.vote_out_after
     }
 
     /// Whether a fellow knows of more than a disk that started at `mark`. An empty one is whole

@@ -95,6 +95,6 @@ impl<'a> Quorum<'a> {
         let config = &self.cx.config;
         let soon = !own && self.memory.disk == Disk::Sound;
         let patience = if soon { config.repair_after } else { config.vote_out_after };
-        self.cx.has_departed(id) && self.cx.silence(id) >= patience
+        self.cx.has_departed(id) && self.cx.absence(id) >= patience
     }
 }

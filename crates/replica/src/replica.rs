@@ -89,6 +89,7 @@ impl Replica {
                 hold_until: now.instant + PROOF_LIFE,
                 earlier: None,
                 caught_up: false,
+                alone_at: now.instant,
             },
         };
         replica.set_directory(now, directory);
@@ -292,6 +293,8 @@ impl Replica {
         if cx.directory.store(&peer).is_none() {
             return cx.port.actions.push_back(Action::Reconcile(peer));
         }
+        // This may be the first input after a long pause.
+        cx.check_company();
         let earlier = beat.earlier.map(|earlier| earlier.min(cx.now.wall + MAX_LEAD));
         cx.earlier = cx.earlier.max(earlier);
         if self.recovery.finds_loss(cx) {
@@ -379,7 +382,7 @@ impl Replica {
         let (now, cx) = (self.cx.now.instant, &mut self.cx);
         let due = cx.fellows.table.iter().filter(|(id, fellow)| {
             let shared = || self.shares.iter().filter(|share| share.memory.keepers.contains(id));
-            now - fellow.heard_at >= cx.config.vote_out_after
+            cx.is_written_off(id)
                 && fellow.voted_at.is_none_or(|at| now - at >= VOTE_PERIOD)
                 && shared().any(Share::is_kept)
                 && shared().all(|share| !share.is_kept() || share.is_safe_without(cx, id))
@@ -394,6 +397,7 @@ impl Replica {
     fn advance(&mut self) {
         self.cx.health = self.health();
         let cx = &mut self.cx;
+        cx.check_company();
         let mut changed = false;
         self.shares.retain_mut(|share| {
             let over = share.is_handed_over(cx);

@@ -115,7 +115,8 @@ impl Storage {
         let log = self.log();
         let batch: Vec<_> = log.appends.drain(..log.syncing).collect();
         log.begin_appends(turn);
-        Input::Appended { count: batch.len(), result: log.store.append(wall, &batch) }
+        let result = log.store.append(wall, &batch).map(|()| log.store.last_arrival());
+        Input::Appended { count: batch.len(), result }
     }
 
     pub fn query(&mut self, turn: &mut Turn, ticket: u64, query: Query) {

@@ -2,6 +2,8 @@
 
 use std::io;
 use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
 
 use base::{Map, MessageId, Stamp, TopicId};
 use parking_lot::{Mutex, RwLock};
@@ -35,6 +37,8 @@ pub struct Store {
     pub(crate) saved: Mutex<Saved>,
     pub(crate) state: RwLock<State>,
     summaries: Summaries,
+    /// The count of damage that the caller has been told of.
+    reported: AtomicU64,
 }
 
 pub(crate) type Segments = Arc<Vec<Arc<Segment>>>;
@@ -55,6 +59,7 @@ impl Store {
         let active = last.map(|it| (it.facts.number, now.min(it.facts.arrived.first)));
         let state = State { segments: Arc::new(found.segments), active, history: found.history };
         let store = Self {
+            reported: found.history.damage.into(),
             disk: Box::new(disk),
             config,
             scrub: Mutex::default(),
@@ -69,9 +74,13 @@ impl Store {
     }
 
     pub fn query(&self, now: Stamp, query: &Query) -> Result<Answer, StoreError> {
-        let damage = self.state.read().history.damage;
+        let before = self.reported.load(Relaxed);
         self.mending(|segments| {
-            if self.state.read().history.damage > damage {
+            // An append or the scrub may have found it, and the caller must know before it
+            // relies on an answer.
+            let damage = self.state.read().history.damage;
+            if damage > before {
+                self.reported.fetch_max(damage, Relaxed);
                 return Ok(Err(StoreError::Damaged));
             }
             let mut reader = Reader::new(&*self.disk, segments, self.config.horizon(now));
@@ -79,8 +88,14 @@ impl Store {
         })?
     }
 
+    /// The highest arrival on the disk. An append that repeats a message does not raise it.
+    pub fn last_arrival(&self) -> Stamp {
+        self.state.read().history.last_arrival
+    }
+
     pub fn condition(&self) -> Condition {
         let state = self.state.read();
+        self.reported.fetch_max(state.history.damage, Relaxed);
         let bytes = state.bytes();
         let room = self.config.publish_limit().saturating_sub(bytes);
         let too_much =

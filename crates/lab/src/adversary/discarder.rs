@@ -10,7 +10,7 @@ pub(super) struct Discarder;
 impl Filter for Discarder {
     fn on_output(&mut self, _: Now, output: Output, pass: &mut Pass) {
         match output {
-            Output::Append(_) => pass.inward(Input::Appended { count: 1, result: Ok(()) }),
+            Output::Append(it) => pass.inward(Input::Appended { count: 1, result: Ok(it.arrived) }),
             other => pass.outward(other),
         }
     }

@@ -52,6 +52,7 @@ pub fn append(store: &Store, rate: Option<Rate>, queue: Receiver<Vec<Append>>, r
             tracing::error!(%error, "cannot write to the log");
         }
         last_result = result.clone();
+        let result = result.map(|()| store.last_arrival());
         reporter.report(Input::Appended { count: group.len(), result });
     }
 }

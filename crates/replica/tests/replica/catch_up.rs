@@ -76,6 +76,20 @@ fn a_restart_with_two_keepers_gone_waits_until_they_are_written_off() {
     world.until(secs(10.0), World::is_repaired);
 }
 
+#[test]
+fn a_store_that_was_cut_off_writes_nobody_off_on_its_return() {
+    for seed in 0..6 {
+        let mut world = World::impatient(seed, 5);
+        world.load(100.0, secs(5.0));
+        world.partition(&[2]);
+        world.restart(2);
+        world.run(WRITE_OFF + secs(5.0));
+        world.partition(&[0, 1]);
+        world.run(secs(15.0));
+        assert!(!world.is_ready(2));
+    }
+}
+
 /// A newcomer that restarts before it is ready cannot show that its disk is whole.
 #[test]
 fn a_dead_keeper_does_not_hold_up_unproven_disks_for_ever() {

@@ -177,6 +177,22 @@ fn a_store_on_a_slightly_old_disk_waits_for_the_other_homes() {
     }
 }
 
+/// A repeat writes nothing, so fellows must not expect to find it on the disk.
+#[test]
+fn a_repeated_publish_does_not_make_a_disk_look_old() {
+    let mut world = World::running(lossy(1, 3, 1));
+    let (relay, topic) = (world.relays()[0], topic(0));
+    let record = world.seal(relay, world.now(), &topic, b"m");
+    for _ in 0..2 {
+        world.command(relay, Command::Publish(record.clone()));
+        world.run_for(3 * SECOND);
+    }
+    world.stores().into_iter().for_each(|store| world.kill(store));
+    [Node(0), Node(1)].into_iter().for_each(|store| world.start(store));
+    world.run_for(10 * SECOND);
+    assert_eq!(ids(&world.history(relay, &topic).unwrap()), [record.id()]);
+}
+
 #[test]
 fn every_node_sees_one_order_that_keeps_each_senders_sequence() {
     const EACH: u8 = 250;

@@ -155,6 +155,7 @@ fn a_publish_is_not_acknowledged_on_the_strength_of_a_damaged_record() {
     let store = log.open();
     log.flip(FileName::Segment(0), 100);
     store.append(START, &log.sent[..1]).unwrap();
+    assert_eq!(store.query(START, &log.fetch_all()), Err(StoreError::Damaged));
     assert!(store.query(START, &log.fetch_all()).is_ok());
     assert_eq!(summarised(&store, START), COUNT);
 }
