@@ -6,7 +6,7 @@ use base::{Instant, Refusal};
 
 use crate::core::Core;
 use crate::forward::{Failed, Leg, Legs, Order, Owner, Proven, Ways, passed_on, slots_of};
-use crate::frame::{Frame, Request, ShortId};
+use crate::frame::{Frame, Request, ShortId, Work};
 use crate::machine::LinkId;
 use crate::overlay::Role;
 use crate::tariff::Tariff;
@@ -50,6 +50,9 @@ impl Core {
             Err(Refusal::Invalid)
         } else if link.role == Role::Visitor {
             // It has yet to hear that it is no longer our neighbour. That is no debt of its own.
+            Err(Refusal::Unreachable)
+        } else if matches!(&work, Work::Read(read) if read.origin == self.id) && !for_us {
+            // It has gone in a circle. A keeper would answer us unsigned, which no hop can pay for.
             Err(Refusal::Unreachable)
         } else if link.jobs.is_full() {
             Err(Refusal::Overloaded)

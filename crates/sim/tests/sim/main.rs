@@ -1,6 +1,7 @@
 //! Whole networks of real cores, in simulated time.
 
 mod adversaries;
+mod circles;
 mod engine;
 mod load;
 mod overload;
