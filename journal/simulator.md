@@ -42,3 +42,15 @@ Once clocks were wrong from the start, about 1 seed in 40 lost a message: see `s
 | a page with a hole | two wiped stores vouched for each other after a second restart | a restart does not make a witness |
 | stores that never leave | three of a group left together, and each waited for the others to take its place | with too few staying, it leaves at once |
 | an honest throttle | a store that had left treated requests already on their way as a stranger's | they are refused without a mark |
+
+## What took ten thousand
+
+Each of these showed in one to three seeds. Those about stuck groups and witnesses are in `when-a-store-may-answer.md`.
+
+| symptom | cause | now |
+|---|---|---|
+| a page with a hole | an append met damage and mended the index, and the core heard only at the next upkeep. A store test even required the read in between to succeed | the next query fails, whoever found the damage |
+| a page with a hole | a store came back from 20 s alone, and at once wrote off two fellows for their silence | its own isolation does not count |
+| a group never ready | a retried publish raised the arrival that a store told its fellows, but wrote nothing. After a restart the intact disk looked old | the log says how far it has come |
+| an honest throttle | a read was relayed back through its origin. The keeper saw the origin on the link and left its answer unsigned, and the origin, as a relay, took that for forgery. The first guess was the ratio check, after a long partition | such a read is refused |
+| a cursor that never ends | each short page from another keeper dropped the old marks and began 13 s earlier, faster than the reader advanced | marks are kept while the boundary stands |
