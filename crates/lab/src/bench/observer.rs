@@ -31,6 +31,8 @@ struct Books {
     readings: BTreeMap<(u32, String), f64>,
     /// What each counter has gained since [`Observer::zero`], over all processes.
     gains: BTreeMap<String, f64>,
+    /// The part of `cpu_s` that each node spent.
+    cpu_s: BTreeMap<usize, f64>,
     peak_rss_mb: f64,
     /// By holder, then peer.
     links: BTreeMap<(usize, usize), Throttles>,
@@ -46,17 +48,20 @@ impl Observer {
     pub fn new(members: &[Member], ledgers: Ledgers) -> Self {
         let honest = members.iter().filter(|member| member.is_honest());
         let members = honest.map(|member| (member.id, member.clone())).collect();
-        let (readings, gains, peak_rss_mb, links) = Default::default();
-        Self { members, books: Books { ledgers, readings, gains, peak_rss_mb, links }.into() }
+        let (readings, gains, cpu_s, peak_rss_mb, links) = Default::default();
+        Self {
+            members,
+            books: Books { ledgers, readings, gains, cpu_s, peak_rss_mb, links }.into(),
+        }
     }
 
     /// Reads the counters of nodes, given with their process ids. A restarted process counts from
     /// zero, so reading each before it is killed loses nothing. One that is down keeps its reading.
     pub async fn meter(&self, nodes: &[(usize, u32)]) {
-        for &(_, pid) in nodes {
+        for &(node, pid) in nodes {
             let Some(usage) = Usage::of(pid) else { continue };
             let books = &mut *self.books.borrow_mut();
-            books.read(pid, "cpu_s".into(), usage.cpu_s);
+            *books.cpu_s.entry(node).or_default() += books.read(pid, "cpu_s".into(), usage.cpu_s);
             books.peak_rss_mb = books.peak_rss_mb.max(usage.peak_rss_mb);
         }
         let ask = async |&(node, pid): &(usize, u32)| {
@@ -70,7 +75,13 @@ impl Observer {
 
     /// Forgets what was spent up to the last [`Observer::meter`].
     pub fn zero(&self) {
-        self.books.borrow_mut().gains.clear();
+        let books = &mut *self.books.borrow_mut();
+        books.gains.clear();
+        books.cpu_s.clear();
+    }
+
+    pub fn busiest_cpu_s(&self) -> f64 {
+        self.books.borrow().cpu_s.values().copied().fold(0.0, f64::max)
     }
 
     /// Reads the ledgers of `nodes`, and describes those that did not answer.
@@ -175,8 +186,10 @@ impl Observer {
 }
 
 impl Books {
-    fn read(&mut self, pid: u32, name: String, value: f64) {
+    /// Returns the gain since the last reading.
+    fn read(&mut self, pid: u32, name: String, value: f64) -> f64 {
         let last = self.readings.insert((pid, name.clone()), value).unwrap_or(0.0);
         *self.gains.entry(name).or_default() += value - last;
+        value - last
     }
 }

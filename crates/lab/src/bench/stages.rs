@@ -110,6 +110,8 @@ impl Bench {
             eprintln!("n{holder} throttled or refused n{peer} {count} times");
         }
         extras.extend(lag.percentile_ms(99.0).map(|ms| ("generator_lag_p99_ms".into(), ms)));
+        extras.insert("slowest_acknowledgement_ms".into(), tally.publishes.slowest_ms());
+        extras.insert("busiest_node_cpu_s".into(), self.observer.busiest_cpu_s());
         extras.insert("messages_read_back".into(), read_back as f64);
         let report = Report::new(&plan.workload, tally, self.observer.costs());
         Ok(Report { extras, counters: self.observer.counters(), ..report })

@@ -44,6 +44,11 @@ impl Latencies {
             .then(|| f64::from(*self.micros.select_nth_unstable(place).1) / 1e3)
     }
 
+    /// Of those that succeeded.
+    pub fn slowest_ms(&self) -> f64 {
+        self.micros.iter().max().map_or(0.0, |&micros| f64::from(micros) / 1e3)
+    }
+
     pub fn merge(&mut self, mut other: Self) {
         self.micros.append(&mut other.micros);
         self.failures += other.failures;
