@@ -63,6 +63,7 @@ impl Core {
                 return Err(Refusal::Overloaded);
             }
             // Subscribing is free, but not for a peer that could not pay for one message.
+            self.ledger.bears(self.now.instant, Some(link.account), Lane::Ordinary, link.delay)?;
             self.ledger.admit(self.now.instant, link.account, Price::send(0))?;
             self.ledger.release(self.now.instant, link.account, Price::send(0).total(), 0);
             link.sinks += 1;

@@ -1,14 +1,15 @@
 //! Promise 5 through the whole core. The simulator has no queues, so a filter reports one.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
-use base::Now;
+use base::{Instant, NodeId, Now};
 use lab::adversary::{Filter, Pass, filter};
-use mesh::{Core, Input};
+use mesh::{Core, Frame, Input, LinkId};
 use sim::{Node, Settings, World};
 
-use crate::{SECOND, lossy, offer};
+use crate::{SECOND, lossy, offer, topic};
 
 /// Says that every link has a standing queue of this length.
 struct Queue(Duration);
@@ -50,4 +51,57 @@ fn an_overloaded_node_is_routed_around_and_never_convicted() {
             assert!(report.trusted && limited == 0, "n{node}, {millis} ms: {report:?}");
         }
     }
+}
+
+/// Says that the link to `peer` has a long queue for a while, and counts what it asks meanwhile.
+struct Jam {
+    peer: NodeId,
+    link: Option<LinkId>,
+    asked: Arc<AtomicUsize>,
+}
+
+const JAM: std::ops::Range<Instant> = Instant(20_000_000)..Instant(50_000_000);
+
+impl Filter for Jam {
+    fn on_input(&mut self, now: Now, input: Input, pass: &mut Pass) {
+        let jammed = self.link.filter(|_| JAM.contains(&now.instant));
+        match &input {
+            Input::LinkUp { link, peer, .. } if *peer == self.peer => self.link = Some(*link),
+            Input::Frame { link, frame: Frame::Subscribe { .. } | Frame::Request(_) } => {
+                self.asked.fetch_add(usize::from(Some(*link) == jammed), Relaxed);
+            }
+            _ => {}
+        }
+        if jammed.is_some() {
+            pass.inward(Input::Delay { link: jammed, delay: SECOND });
+        }
+        pass.inward(input);
+    }
+}
+
+#[test]
+fn a_subscriber_that_is_shed_makes_no_storm_and_misses_nothing() {
+    let mut world = World::running(lossy(1, 3, 2));
+    let (publisher, subscriber, asked) = (Node(3), Node(4), Arc::new(AtomicUsize::new(0)));
+    for store in (0..3).map(Node) {
+        let (peer, asked) = (world.id(subscriber), asked.clone());
+        let jam = move || Jam { peer, link: None, asked: asked.clone() };
+        world.kill(store);
+        world.set_build(
+            store,
+            Arc::new(move |setup, now| filter(Box::new(Core::new(setup, now)), jam())),
+        );
+        world.start(store);
+    }
+    world.run_for(15 * SECOND);
+    let stream = world.subscribe(subscriber, &topic(0), None).unwrap();
+    for _ in 0..2000 {
+        world.send(publisher, &topic(0), b"live");
+        world.run_for(SECOND / 50);
+    }
+    world.run_for(15 * SECOND);
+    assert_eq!(world.events(stream).len(), 2000);
+    let asked = asked.load(Relaxed);
+    println!("{asked} subscriptions and reads in 30 s");
+    assert!((1..=150).contains(&asked));
 }
