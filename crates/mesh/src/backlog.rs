@@ -14,8 +14,9 @@ use crate::machine::LinkId;
 const MIN_DEPTH: usize = 16 << 10;
 /// How much longer than on an idle disk a write may take, besides a quarter of that time.
 const QUEUEING: f32 = 0.004;
-/// A line takes nothing more once its first has waited this long.
+/// A line takes nothing more once its first has waited this long, or it holds this many depths.
 const LONG_LINE: Duration = Duration::from_millis(200);
+const LINE_DEPTHS: usize = 8;
 const MAX_WAIT: Duration = Duration::from_secs(1);
 /// Syncs that must also pass a publish by before it is overdue, so that a stall refuses nobody.
 const PASSED_BY: u64 = 8;
@@ -75,6 +76,8 @@ pub enum Party {
 struct Waiting<T> {
     item: T,
     bytes: usize,
+    /// The bytes that joined its line before it.
+    place: u64,
     since: Instant,
     syncs: u64,
 }
@@ -101,9 +104,11 @@ impl<T> Backlog<T> {
     }
 
     /// Whether a publish should be refused rather than join `line`.
-    pub fn is_long(&self, now: Instant, line: Line) -> bool {
-        let first = self.lines.get(&line).and_then(VecDeque::front);
-        first.is_some_and(|first| first.is_overdue(now, self.syncs, LONG_LINE))
+    pub fn is_long(&self, now: Instant, line: Line, depth: &Depth) -> bool {
+        let Some(queue) = self.lines.get(&line) else { return false };
+        let (first, last) = (&queue[0], &queue[queue.len() - 1]);
+        let large = last.place - first.place > (LINE_DEPTHS * depth.limit) as u64;
+        first.is_overdue(now, self.syncs, if large { Duration::ZERO } else { LONG_LINE })
     }
 
     pub fn push(&mut self, now: Instant, line: Line, bytes: usize, item: T) {
@@ -113,7 +118,8 @@ impl<T> Backlog<T> {
             let next = self.turns.range(first..).next().filter(|it| it.0 == line.class);
             self.turns.insert((line.class, next.map_or(0, |it| it.1), line));
         }
-        queue.push_back(Waiting { item, bytes, since: now, syncs: self.syncs });
+        let place = queue.back().map_or(0, |last| last.place + last.bytes as u64);
+        queue.push_back(Waiting { item, bytes, place, since: now, syncs: self.syncs });
         self.bytes += bytes;
     }
 
@@ -187,13 +193,16 @@ mod tests {
 
     #[test]
     fn only_a_line_that_the_disk_passes_by_is_refused() {
-        let (mut backlog, later) = (Backlog::new(), START + 2 * MAX_WAIT);
+        let (mut backlog, depth, later) = (Backlog::new(), Depth::default(), START + 2 * MAX_WAIT);
         backlog.push(START, line(2, 1), 1, "old");
         backlog.push(START, Line { class: 1, party: Party::Repair }, 1, "copy");
         backlog.push(later, line(2, 1), 1, "new");
-        assert!(!backlog.is_long(later, line(2, 1)) && backlog.expire(later).is_empty());
+        assert!(!backlog.is_long(later, line(2, 1), &depth) && backlog.expire(later).is_empty());
         (0..PASSED_BY).for_each(|_| backlog.on_synced());
-        assert!(backlog.is_long(later, line(2, 1)) && !backlog.is_long(later, line(2, 2)));
+        assert!(
+            backlog.is_long(later, line(2, 1), &depth)
+                && !backlog.is_long(later, line(2, 2), &depth)
+        );
         assert_eq!(backlog.expire(later), ["old"]);
         assert_eq!([(); 3].map(|()| backlog.pop()), [Some("copy"), Some("new"), None]);
     }

@@ -213,7 +213,7 @@ impl Core {
             class: standing.unwrap_or(Standing::Contributor).rank(),
             party: if hot { Party::HotTopics } else { Party::Peer(link) },
         };
-        if keeper.backlog.is_long(instant, line) {
+        if keeper.backlog.is_long(instant, line, &keeper.depth) {
             return Err(Refusal::Overloaded);
         }
         keeper.backlog.push(instant, line, bundle.bytes(), Task::Publish(duty, bundle.clone()));

@@ -3,12 +3,12 @@
 use std::time::{Duration, Instant};
 
 use base::Now;
-use mesh::{Input, Machine, Output};
-use store::Query;
+use mesh::frame::Work;
+use mesh::{Frame, Input, Machine, Output};
 
 /// A sleep that overran by up to this much is made up for.
 const SLACK: Duration = Duration::from_millis(3);
-/// Reading a frame is one part in this many of the cost of a request that reaches the log.
+/// Reading a frame is one part in this many of the cost of serving a request.
 const FRAME_PARTS: u32 = 5;
 
 /// Something that does one piece of work at a time.
@@ -28,7 +28,7 @@ impl Drudge {
     }
 }
 
-/// Makes each request that reaches the log take `request_time`, and any other frame a fifth of it.
+/// Makes each publish or read of a peer take `request_time`, and a refusal or any other frame a fifth.
 pub fn slow_cpu(machine: Box<dyn Machine>, request_time: Duration) -> Box<dyn Machine> {
     Box::new(SlowCpu { machine, part: request_time / FRAME_PARTS, cpu: Drudge::new() })
 }
@@ -41,22 +41,21 @@ struct SlowCpu {
 
 impl Machine for SlowCpu {
     fn handle(&mut self, now: Now, input: Input, out: &mut Vec<Output>) {
+        let requests = match &input {
+            Input::Frame { frame: Frame::Request(request), .. } => match &request.work {
+                Work::Store(bundle) => bundle.len() as u32,
+                Work::Read(_) => 1,
+            },
+            _ => 0,
+        };
         let (frames, before) = (u32::from(matches!(input, Input::Frame { .. })), out.len());
         self.machine.handle(now, input, out);
-        let requests = out[before..].iter().filter(|output| serves_request(output)).count() as u32;
-        self.cpu.work(self.part * (frames + requests * (FRAME_PARTS - 1)));
+        let refusal = |it: &Output| matches!(it, Output::Send { frame: Frame::Refused { .. }, .. });
+        let parts = if out[before..].iter().any(refusal) { 1 } else { FRAME_PARTS };
+        self.cpu.work(self.part * frames.max(requests * parts));
     }
 
     fn next_wake(&self) -> base::Instant {
         self.machine.next_wake()
-    }
-}
-
-/// Whether it is the log's part of a publish or a page, and not of repair.
-fn serves_request(output: &Output) -> bool {
-    match output {
-        Output::Append(append) => !append.copy,
-        Output::Query { query, .. } => matches!(query, Query::Page(_) | Query::Keys(_)),
-        _ => false,
     }
 }

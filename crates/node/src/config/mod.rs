@@ -142,7 +142,7 @@ pub struct Impairment {
     /// `ADDRESS` for both ways, `to ADDRESS` or `from ADDRESS`.
     pub blocked: Option<PathBuf>,
     pub seed: Option<u64>,
-    /// A slow CPU: how long the event loop takes over each request that reaches the log.
+    /// A slow CPU: how long the event loop takes over each publish or read of a peer.
     #[serde(with = "humantime_serde")]
     pub request_time: Duration,
     /// A slow disk: how fast the log takes records.
