@@ -27,7 +27,7 @@ const USER_BYTES: usize = 128 << 10;
 const USER_BYTES_WHEN_BEHIND: usize = 16 << 10;
 /// A slow CPU ends a turn's reading sooner, since what has just arrived may outrank the rest.
 const PEER_TIME: Duration = Duration::from_millis(3);
-/// After this, a link goes to the back of its rank with what is left of its batch.
+/// After this, a link waits for another turn with what is left of its batch.
 const LINK_TIME: Duration = Duration::from_micros(250);
 /// What an event or a command counts for, besides its bytes.
 const EVENT_COST: usize = 256;
@@ -165,16 +165,16 @@ impl Shell {
                     if let Some(delay) = self.transport.delay(self.now.0, link, since) {
                         self.handle(Input::Delay { link: Some(link), delay });
                     }
-                    let read = self.handle_batch(link, &bytes);
+                    let (read, took) = self.handle_batch(link, &bytes);
                     spent += read;
-                    self.transport.put_back(link, bytes.slice(read..), since);
+                    self.transport.end_batch(link, took, bytes.slice(read..), since);
                 }
             }
         }
     }
 
-    /// Returns how many bytes there was time for.
-    fn handle_batch(&mut self, link: LinkId, batch: &[u8]) -> usize {
+    /// Returns how many bytes there was time for, and that time.
+    fn handle_batch(&mut self, link: LinkId, batch: &[u8]) -> (usize, Duration) {
         let (mut bytes, start) = (batch, Instant::now());
         while !bytes.is_empty() && self.transport.is_open(link) {
             match codec::decode_prefix::<Frame>(bytes) {
@@ -188,7 +188,7 @@ impl Shell {
                 break;
             }
         }
-        batch.len() - bytes.len()
+        (batch.len() - bytes.len(), start.elapsed())
     }
 
     fn serve_users(&mut self) {

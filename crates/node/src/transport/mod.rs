@@ -253,6 +253,8 @@ impl Transport {
 
     fn tick(&mut self, now: Instant) {
         self.next_tick = now + TICK;
+        self.readers.prune();
+        self.writers.prune();
         let mut held = Vec::new();
         for id in self.link_ids() {
             let Some(link) = self.links.get(id) else { continue };

@@ -1,40 +1,78 @@
-//! Links that wait for a turn, by rank.
+//! Links that wait for a turn: start-time fair queueing, weighted by rank.
+//!
+//! A turn's cost puts off the link's next one, so a link that asks for little goes first, however
+//! large the others' batches are.
 
-use std::collections::VecDeque;
+use std::cmp::Reverse;
+use std::collections::BinaryHeap;
 
+use base::Map;
 use mesh::LinkId;
 
-const RANKS: usize = 4;
+const LAST_RANK: u8 = 3;
 /// Links of a better rank than this are our good neighbours.
 pub const NEWCOMER: u8 = 2;
 
-/// Each rank gets eight turns for each of the next. The last is never starved outright, because its
+/// Each rank has eight times the share of the next. The last is never starved outright, because its
 /// peers must still be told that they are refused.
 #[derive(Default)]
 pub struct Ranked {
-    queues: [VecDeque<LinkId>; RANKS],
-    turns: u32,
+    queue: BinaryHeap<Reverse<Turn>>,
+    /// The virtual time of the turn that was taken last.
+    clock: u64,
+    /// When the links that have been charged may next go.
+    due: Map<LinkId, u64>,
+    pushed: u64,
+    neighbours: usize,
+}
+
+#[derive(PartialEq, Eq, PartialOrd, Ord)]
+struct Turn {
+    at: u64,
+    rank: u8,
+    number: u64,
+    link: LinkId,
 }
 
 impl Ranked {
     pub fn push(&mut self, link: LinkId, rank: u8) {
-        self.queues[usize::from(rank).min(RANKS - 1)].push_back(link);
+        self.pushed += 1;
+        self.neighbours += usize::from(rank < NEWCOMER);
+        self.queue.push(Reverse(Turn { at: self.clock, rank, number: self.pushed, link }));
     }
 
     pub fn pop(&mut self) -> Option<LinkId> {
-        let mut waiting = self.queues.iter_mut().filter(|queue| !queue.is_empty());
-        let best = waiting.next()?;
-        self.turns = self.turns.wrapping_add(1);
-        let skipped = self.turns.trailing_zeros() as usize / 3;
-        waiting.take(skipped).last().unwrap_or(best).pop_front()
+        while let Some(Reverse(turn)) = self.queue.pop() {
+            if let Some(at) = self.due.swap_remove(&turn.link).filter(|&at| at > turn.at) {
+                self.queue.push(Reverse(Turn { at, ..turn }));
+                continue;
+            }
+            self.clock = turn.at;
+            self.neighbours -= usize::from(turn.rank < NEWCOMER);
+            return Some(turn.link);
+        }
+        // What a link took while nobody waited is not held against it.
+        self.clock = 0;
+        self.due.clear();
+        None
+    }
+
+    /// Says what the turn that was taken last has cost, in any one unit.
+    pub fn charge(&mut self, link: LinkId, rank: u8, cost: u64) {
+        self.due.insert(link, self.clock + (cost << (3 * rank.min(LAST_RANK))));
+    }
+
+    /// Forgets the charges that no longer put anything off.
+    pub fn prune(&mut self) {
+        self.due.retain(|_, at| *at > self.clock);
     }
 
     pub fn is_empty(&self) -> bool {
-        self.queues.iter().all(VecDeque::is_empty)
+        self.queue.is_empty()
     }
 
     pub fn has_neighbours(&self) -> bool {
-        self.queues[..NEWCOMER.into()].iter().any(|queue| !queue.is_empty())
+        self.neighbours > 0
     }
 }
 
@@ -42,16 +80,40 @@ impl Ranked {
 mod tests {
     use super::*;
 
-    #[test]
-    fn better_ranks_get_most_turns_and_none_starves() {
-        let mut ranked = Ranked::default();
-        (0..4).for_each(|rank| ranked.push(LinkId(rank), rank as u8));
-        let mut turns = [0; RANKS];
-        for _ in 0..512 {
+    /// What links that always have work get, given each one's rank and the cost of its turns.
+    fn shares<const N: usize>(links: [(u8, u64); N], total: u64) -> [u64; N] {
+        let (mut ranked, mut shares) = (Ranked::default(), [0; N]);
+        (0..).zip(links).for_each(|(link, (rank, _))| ranked.push(LinkId(link), rank));
+        while shares.iter().sum::<u64>() < total {
             let link = ranked.pop().unwrap();
-            turns[link.0 as usize] += 1;
-            ranked.push(link, link.0 as u8);
+            let (rank, cost) = links[link.0 as usize];
+            shares[link.0 as usize] += cost;
+            ranked.push(link, rank);
+            ranked.charge(link, rank, cost);
         }
-        assert_eq!(turns, [448, 56, 7, 1]);
+        shares
+    }
+
+    #[test]
+    fn better_ranks_get_most_and_none_starves() {
+        assert_eq!(shares([(0, 1), (1, 1), (2, 1), (3, 1)], 585), [512, 64, 8, 1]);
+    }
+
+    #[test]
+    fn large_batches_gain_nothing() {
+        assert_eq!(shares([(1, 1), (1, 32), (0, 1)], 640), [64, 64, 512]);
+    }
+
+    #[test]
+    fn a_quiet_link_goes_before_busy_ones() {
+        let mut ranked = Ranked::default();
+        (1..=9).for_each(|link| ranked.push(LinkId(link), 1));
+        for _ in 0..100 {
+            let busy = ranked.pop().unwrap();
+            ranked.push(busy, 1);
+            ranked.charge(busy, 1, 50);
+            ranked.push(LinkId(0), 0);
+            assert_eq!(ranked.pop(), Some(LinkId(0)));
+        }
     }
 }

@@ -1,6 +1,6 @@
 //! The way in: packets to QUIC, and QUIC's events and batches to the caller.
 
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use mesh::LinkId;
@@ -11,6 +11,8 @@ use super::link::Phase;
 use super::socket::Datagram;
 use super::{Event, Transport, tls};
 
+/// A turn that took longer was interrupted, which is not its link's doing.
+const LONGEST_TURN: Duration = Duration::from_millis(100);
 /// TLS's alert for a peer that shares no protocol name with us.
 const NO_APPLICATION_PROTOCOL: u8 = 120;
 
@@ -54,12 +56,13 @@ impl Transport {
         self.events.pop_front()
     }
 
-    /// Takes back the frames of the last batch that there was no time for. They come again first.
-    pub fn put_back(&mut self, id: LinkId, rest: Bytes, since: Instant) {
-        if !rest.is_empty()
-            && self.is_open(id)
-            && let Some(link) = self.links.get(id)
-        {
+    /// Says how long the last batch `took`, and gives back the frames that there was no time for.
+    /// They come first in the link's next turn.
+    pub fn end_batch(&mut self, id: LinkId, took: Duration, rest: Bytes, since: Instant) {
+        let keep = !rest.is_empty() && self.is_open(id);
+        let Some(link) = self.links.get(id) else { return };
+        self.readers.charge(id, link.rank, took.min(LONGEST_TURN).as_micros() as u64 + 1);
+        if keep {
             link.inbox.put_back(rest, since);
             self.await_reading(id);
         }

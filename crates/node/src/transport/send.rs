@@ -77,6 +77,7 @@ impl Transport {
             match link.write(may_repeat) {
                 Ok(Some(bytes)) => {
                     total += bytes;
+                    self.writers.charge(id, link.rank, bytes as u64);
                     self.uplink.iter_mut().for_each(|uplink| uplink.spend(now, bytes));
                     self.await_writing(id);
                 }
