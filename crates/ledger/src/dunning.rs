@@ -16,6 +16,17 @@ const SHORT_LEASH: u64 = 32;
 const REMINDER_GAP: Duration = Duration::from_secs(1);
 const MAX_REMINDERS: u8 = 12;
 
+/// The reminders that a peer may ignore.
+#[derive(Clone, Copy)]
+pub(crate) enum Patience {
+    /// It has signed before, so it is more likely slow than dishonest.
+    Long = MAX_REMINDERS as isize,
+    Short = 6,
+    /// It has never signed, and another such peer has lately defaulted. They may be touring the
+    /// network for opening limits.
+    Wary = 2,
+}
+
 /// It outlives the link, so hanging up answers no demand.
 #[derive(Default, Serialize, Deserialize)]
 pub(crate) struct Dunning {
@@ -52,12 +63,12 @@ impl Dunning {
     }
 
     /// The peer takes more work. True if a demand is overdue, and has been made again.
-    pub fn remind(&mut self, now: Instant) -> bool {
+    pub fn remind(&mut self, now: Instant, patience: Patience) -> bool {
         let overdue = self.demanded > 0 && now >= self.next_reminder;
         if overdue {
             // Only for recent work: a peer that crashed cannot sign for what it has forgotten.
             self.demanded = mem::take(&mut self.fresh).max(1);
-            self.reminders = self.reminders.saturating_add(1);
+            self.reminders = self.reminders.saturating_add(MAX_REMINDERS / patience as u8);
             self.next_reminder = now + REMINDER_GAP;
         }
         overdue

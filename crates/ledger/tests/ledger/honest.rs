@@ -62,6 +62,15 @@ fn a_debtor_that_crashes_five_times_costs_one_window_and_is_then_excused() {
 }
 
 #[test]
+fn a_debtor_that_crashes_every_second_is_not_throttled() {
+    let mut net = Net::pair(13);
+    for _ in 0..60 {
+        assert_eq!(net.load(&[(1, 0)], 400, ms(1_000)), []);
+        net.restart(1, None);
+    }
+}
+
+#[test]
 fn a_creditor_that_loses_its_disk_does_not_throttle_a_busy_debtor() {
     let mut net = Net::pair(12);
     assert_eq!(net.load(&[(1, 0)], 2_500, ms(20_000)), []);

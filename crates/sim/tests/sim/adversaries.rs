@@ -158,3 +158,19 @@ fn a_store_that_discards_is_caught_and_its_copies_are_made_again() {
         assert!(disks.iter().filter(|held| held.contains(&id)).count() >= 3, "{id:?}");
     }
 }
+
+#[test]
+fn non_signers_gain_little_by_touring_the_network() {
+    let mut world = World::running(Settings { cells: Some(4), ..lossy(1, 12, 24) });
+    let honest: Vec<Node> = world.nodes().collect();
+    let cheats: Vec<Node> = (0..6).map(|_| world.add(Role::Relay)).collect();
+    for &cheat in &cheats {
+        world.set_build(cheat, sim::adversary(AdversaryKind::NonSigner));
+        world.start(cheat);
+    }
+    offer(&mut world, &cheats, 100, 60 * SECOND);
+    let mut taken = Vec::new();
+    world.visit_ledgers(&honest, &world.by_id(&cheats), |_, _, it| taken.push(it.unsigned));
+    // Twelve seconds of one cheat's traffic would be about 16,000 units.
+    assert!(taken.len() > 60 && taken.iter().all(|&units| units < 10_000), "{taken:?}");
+}
