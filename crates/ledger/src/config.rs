@@ -27,7 +27,7 @@ pub struct Config {
     pub newcomer_share: f64,
     /// Units a second that refill it even on an idle node.
     pub newcomer_floor: u64,
-    /// The queueing delay above which the node starts to shed work.
+    /// The standing queue at which a newcomer is shed. The other classes bear multiples of it.
     #[serde(with = "humantime_serde")]
     pub overload_wait: Duration,
 }

@@ -3,6 +3,8 @@
 use base::TopicId;
 use ledger::Lane;
 
+use crate::frame::Work;
+
 /// A topic with under one part in this many of the work is never hot. One with three parts soon is.
 const PARTS: usize = 8;
 /// All counts are halved when their total reaches this.
@@ -32,6 +34,14 @@ impl Heat {
             self.counts.iter_mut().for_each(|count| *count /= 2);
         }
         self.lane(topic)
+    }
+
+    /// Counts each record of a request. Its lane is that of the first.
+    pub fn note_all(&mut self, work: &Work) -> Lane {
+        if let Work::Store(bundle) = work {
+            bundle[1..].iter().for_each(|record| _ = self.note(record.topic()));
+        }
+        self.note(work.topic())
     }
 
     pub fn lane(&self, topic: TopicId) -> Lane {

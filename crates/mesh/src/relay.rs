@@ -44,7 +44,7 @@ impl Core {
             .collect();
         let tariff = Tariff::new(&work, path.paid());
         let ceiling = tariff.ceiling(legs.iter().map(|leg| leg.keeper));
-        let lane = self.heat.note(work.topic());
+        let lane = self.heat.note_all(&work);
         let for_us = legs.iter().all(|leg| leg.keeper == me);
         let admitted = if legs.is_empty() || (path.paid() == 0 && !for_us) {
             Err(Refusal::Invalid)

@@ -23,8 +23,8 @@ const WATCHED: f64 = 0.25;
 const PHASE: Duration = Duration::from_secs(10);
 const FILLING: Duration = Duration::from_secs(60);
 const REST: Duration = Duration::from_secs(4);
-/// The price of a page that holds one large message.
-const PAGE_UNITS: u64 = 8;
+/// The uplink's cap, over its capacity in pages.
+const PAGE_BYTES: u64 = 8000;
 
 /// A flow, and the node that it enters.
 type Source = (usize, Flow);
@@ -125,24 +125,24 @@ impl Trial {
 
     /// Starts all `sources` at once, so the figures include the onset of a flood.
     async fn phase(&self, name: &str, sources: Vec<Source>) -> Result<()> {
-        let before = self.rig.work_done().await?;
+        let before = self.rig.bytes_sent().await?;
         let start =
             |(seed, (_, flow)): (u64, &Source)| tokio::spawn(flow.clone().run(self.span, seed));
         let began = tokio::time::Instant::now();
         let runs: Vec<_> = (0..).zip(&sources).map(start).collect();
         tokio::time::sleep(ONSET).await;
-        let early_units = self.rig.work_done().await? - before;
+        let early_bytes = self.rig.bytes_sent().await? - before;
         tokio::time::sleep_until(began + self.span).await;
-        let units = self.rig.work_done().await? - before;
+        let bytes = self.rig.bytes_sent().await? - before;
         let outcomes = try_join_all(runs).await?.into_iter().collect::<Result<Vec<_>>>()?;
-        let useful = |time, units| match self.work {
+        let useful = |time, bytes| match self.work {
             Work::Publish { .. } => outcomes.iter().map(|it| it.served_by(time)).sum(),
             // The other stores answer the reads that the target refuses.
-            Work::Read => (units / PAGE_UNITS) as usize,
+            Work::Read => (bytes / PAGE_BYTES) as usize,
         };
         let percent =
             |count, span: Duration| 100.0 * count as f64 / (CAPACITY * span.as_secs_f64());
-        let (all, early) = (useful(self.span, units), useful(ONSET, early_units));
+        let (all, early) = (useful(self.span, bytes), useful(ONSET, early_bytes));
         let (share, later) = (percent(all, self.span), percent(all - early, self.span - ONSET));
         let machine = std::fs::read_to_string("/proc/loadavg")?;
         let machine = machine.split(' ').next().unwrap_or_default();

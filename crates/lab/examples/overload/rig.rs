@@ -67,11 +67,8 @@ impl Rig {
         peers.into_iter().find(|peer| peer.id.0 == id.0).context("they have not met")
     }
 
-    /// The units of work that the target has done for others.
-    pub async fn work_done(&self) -> Result<u64> {
-        let signed = |peer: &Peer| peer.checkpoint.as_ref().map_or(0, |it| it.owed[&peer.id]);
-        let peers = self.endpoint(TARGET).peers().await?;
-        Ok(peers.iter().map(|peer| signed(peer) + peer.unsigned).sum())
+    pub async fn bytes_sent(&self) -> Result<u64> {
+        Ok(self.endpoint(TARGET).status().await?.counters["wire_bytes_sent"])
     }
 
     /// Leaves the target one neighbour for a while, and publishes through it.
