@@ -16,8 +16,18 @@ a clock is equally wrong after a restart.
 | also, a starting store takes the clock of those that run | on a harsher mix of faults, with every clock reset at each start: 9 of 500 |
 | **also, if all are starting, they go on from the last arrival** | 5 of 500 on that mix. They had another cause; with it fixed, 0 of 600 |
 
-**Choice.** Only a new network looks at a wall clock. The arrival clock may then be far from the real time,
-and stops while a whole network is down. Nothing else depends on it: expiry and history's order use wall clocks.
+That stopped the clock while a network was down, which was wrong in 2 seeds of 10,000. One keeper ran on, gave
+a cursor a late mark, and lost its disk. The others then went on from an earlier time, and stamped new messages behind the mark.
+
+| option | result |
+|---|---|
+| jump far ahead at each cold start | reasoned only: a large step whenever a running keeper was merely cut off |
+| name a keeper's life in each mark | reasoned only: repeats after every restart, and covers only the 13 s of look-back |
+| add the outage by the wall clock, from the last save | one of the two seeds still failed: its store had adopted a later clock, and died before it saved |
+| **also, save whenever the clock has stepped** | both pass. With wrong wall clocks as well the hole remains, in 1 of 1,500 seeds of clock, power and disk faults |
+
+**Choice.** A wall clock counts only when no running keeper can be heard. The arrival clock may be far from the
+real time. Nothing else depends on it: expiry and history's order use wall clocks.
 
 **What is left.** Parts of a network that start apart, or run apart for long, have different clocks, and the
 slower part steps forward when they meet. A publish in flight at that moment could be missed by a cursor that

@@ -64,10 +64,11 @@ impl Dunning {
 
     /// The peer takes more work. True if a demand is overdue, and has been made again.
     pub fn remind(&mut self, now: Instant, patience: Patience) -> bool {
-        let overdue = self.demanded > 0 && now >= self.next_reminder;
+        // Work that all failed gives the peer nothing to sign for.
+        let overdue = self.demanded > 0 && self.fresh > 0 && now >= self.next_reminder;
         if overdue {
             // Only for recent work: a peer that crashed cannot sign for what it has forgotten.
-            self.demanded = mem::take(&mut self.fresh).max(1);
+            self.demanded = mem::take(&mut self.fresh);
             self.reminders = self.reminders.saturating_add(MAX_REMINDERS / patience as u8);
             self.next_reminder = now + REMINDER_GAP;
         }
@@ -80,6 +81,24 @@ impl Dunning {
         // Half is enough, since a demand may overtake the proofs that it is for.
         if signed >= self.demanded.div_ceil(2) {
             (self.demanded, self.reminders) = (0, 0);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_peer_defaults_only_while_it_gets_work_that_it_could_sign_for() {
+        for (earned, defaults) in [(0, false), (1, true)] {
+            let mut dunning = Dunning { fresh: 100, ..Dunning::default() };
+            dunning.demand(Instant(0));
+            for round in 1..=u32::from(MAX_REMINDERS) {
+                dunning.fresh += earned;
+                dunning.remind(Instant(0) + REMINDER_GAP * round, Patience::Long);
+            }
+            assert_eq!(dunning.defaulted(), defaults);
         }
     }
 }

@@ -3,7 +3,8 @@
 //! A cursor's mark on one keeper must be a safe start for reading another, and a copy is dated by
 //! its age. So fellows keep to the fastest of their clocks. Each step forward could hide a message
 //! from a cursor, so a store that starts takes the clock of those that run. If all are
-//! starting, they go on from the last arrival. Only a new network looks at a wall clock.
+//! starting, they go on from what they saved, by as long as their wall clocks say they were down:
+//! a cursor may hold a mark from a keeper that ran on meanwhile, and then lost its disk.
 
 use std::time::Duration;
 
@@ -12,6 +13,21 @@ use serde::{Deserialize, Serialize};
 
 /// A larger step is passed on at once.
 const NEWS: Duration = Duration::from_secs(1);
+/// The most that a wall clock is believed about an outage.
+const MAX_OUTAGE: Duration = Duration::from_secs(12 * 3600);
+
+/// The shared clock and our wall clock, at one moment when the first was in use.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct Anchor {
+    time: Stamp,
+    wall: Stamp,
+}
+
+impl Anchor {
+    fn project(self, wall: Stamp) -> Stamp {
+        self.time + (wall - self.wall).min(MAX_OUTAGE)
+    }
+}
 
 /// The greater of two readings prevails.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -32,15 +48,33 @@ pub(crate) enum Basis {
 pub(crate) struct Clock {
     reading: Reading,
     at: Instant,
+    /// The last that was saved.
+    anchor: Option<Anchor>,
 }
 
 impl Clock {
-    pub fn new(now: Now, last_arrival: Stamp) -> Self {
-        let reading = match last_arrival {
+    pub fn new(now: Now, last_arrival: Stamp, anchor: Option<Anchor>) -> Self {
+        let resumed = anchor.map(|anchor| anchor.project(now.wall));
+        let reading = match last_arrival.max(resumed.unwrap_or_default()) {
             Stamp(0) => Reading { basis: Basis::Wall, time: now.wall },
             time => Reading { basis: Basis::LastArrival, time },
         };
-        Self { reading, at: now.instant }
+        Self { reading, at: now.instant, anchor }
+    }
+
+    /// Whether a start now would misjudge the clock.
+    pub fn is_adrift(&self, now: Now) -> bool {
+        let Reading { basis, time } = self.read(now.instant);
+        let near = |other: Stamp| (time - other).max(other - time) <= NEWS;
+        basis == Basis::InUse && !self.anchor.is_some_and(|anchor| near(anchor.project(now.wall)))
+    }
+
+    /// Returns what to save for the next start.
+    pub fn anchor(&mut self, now: Now) -> Option<Anchor> {
+        if let Reading { basis: Basis::InUse, time } = self.read(now.instant) {
+            self.anchor = Some(Anchor { time, wall: now.wall });
+        }
+        self.anchor
     }
 
     pub fn read(&self, now: Instant) -> Reading {

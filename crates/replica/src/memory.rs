@@ -5,6 +5,7 @@ use membership::{Directory, Group, View};
 use serde::{Deserialize, Serialize};
 use store::Condition;
 
+use crate::clock::Anchor;
 use crate::fellows::Seen;
 
 const FORMAT: u8 = 1;
@@ -151,6 +152,7 @@ pub(crate) struct Saved {
     pub witness: bool,
     /// The log's damage when we last caught up.
     pub mended: Damage,
+    pub anchor: Option<Anchor>,
 }
 
 impl Saved {

@@ -19,7 +19,7 @@ use crate::share::{self, Share, State};
 use crate::{Access, Action, Arrival, Config, PROOF_LIFE, Report};
 
 /// The least time between saves that only record how far fellows have come.
-const SAVE_PERIOD: Duration = Duration::from_secs(5);
+const SAVE_PERIOD: Duration = Duration::from_secs(1);
 const VOTE_PERIOD: Duration = Duration::from_secs(60);
 /// How long a failed copy makes us say that we can take no more.
 const UNABLE_FOR: Duration = Duration::from_secs(30);
@@ -57,7 +57,7 @@ impl Replica {
     ) -> Self {
         let saved = saved.as_deref().and_then(Saved::decode);
         let recovery = Recovery::new(&condition, saved.as_ref());
-        let Saved { memories, seen, .. } = saved.unwrap_or_default();
+        let Saved { memories, seen, anchor, .. } = saved.unwrap_or_default();
         let shares = memories.into_iter().map(|mut memory| {
             memory.disk = memory.disk.min(recovery.disk());
             Share { memory, state: State::Dormant }
@@ -70,7 +70,7 @@ impl Replica {
             heart: Heart::new(now, condition.last_arrival),
             condition,
             recovery,
-            clock: Clock::new(now, condition.last_arrival),
+            clock: Clock::new(now, condition.last_arrival, anchor),
             saved_at: now.instant,
             unable_until: now.instant,
             retiring: false,
@@ -427,7 +427,7 @@ impl Replica {
         }
         let clock = self.clock.read(cx.now.instant);
         self.heart.advance(cx, &self.shares, clock, self.recovery.witness);
-        if cx.saves.due {
+        if cx.saves.due || self.clock.is_adrift(cx.now) {
             self.save();
         }
     }
@@ -443,6 +443,7 @@ impl Replica {
             seen: fellows.seen.iter().map(|(id, seen)| (*id, *seen)).collect(),
             witness: self.recovery.witness,
             mended: self.recovery.mended,
+            anchor: self.clock.anchor(*now),
         };
         port.actions.push_back(Action::Save(saved.encode()));
         saves.started += 1;
