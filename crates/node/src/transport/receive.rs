@@ -15,6 +15,14 @@ use super::{Event, Transport, tls};
 const LONGEST_TURN: Duration = Duration::from_millis(100);
 /// TLS's alert for a peer that shares no protocol name with us.
 const NO_APPLICATION_PROTOCOL: u8 = 120;
+/// A node that is this far behind starts no handshakes. They would finish too late for the caller,
+/// while starving the links that it has, whose peers would then call too.
+const TOO_BEHIND_TO_GREET: Duration = Duration::from_millis(400);
+
+/// Whether a packet is a QUIC Initial: a long header of type 0 (RFC 9000, 17.2.2).
+fn is_initial(packet: &[u8]) -> bool {
+    packet.first().is_some_and(|first| first & 0b1011_0000 == 0b1000_0000)
+}
 
 impl Transport {
     /// Takes in packets, then runs the timers that those packets have not made needless.
@@ -70,6 +78,9 @@ impl Transport {
 
     fn on_datagram(&mut self, now: Instant, Datagram { from, local_ip, ecn, bytes }: Datagram) {
         self.traffic.wire_bytes_received += bytes.len() as u64;
+        if self.socket_wait > TOO_BEHIND_TO_GREET && is_initial(&bytes) {
+            return;
+        }
         self.buffer.clear();
         let response = match self.endpoint.handle(now, from, local_ip, ecn, bytes, &mut self.buffer)
         {
