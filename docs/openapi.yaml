@@ -347,7 +347,7 @@ components:
 
     Status:
       type: object
-      required: [id, not_ready, member, cell, cells, links, inbound_links, clock_ahead_seconds, stores, subscriptions, store, counters, api]
+      required: [id, not_ready, member, cell, cells, links, neighbours, inbound_links, clock_ahead_seconds, stores, subscriptions, store, counters, api]
       properties:
         id: { $ref: "#/components/schemas/NodeId" }
         not_ready: { type: [string, "null"], description: Why the node is not ready. }
@@ -355,6 +355,7 @@ components:
         cell: { $ref: "#/components/schemas/Count" }
         cells: { $ref: "#/components/schemas/Count" }
         links: { $ref: "#/components/schemas/Count" }
+        neighbours: { $ref: "#/components/schemas/Count", description: The links to members that carry work. }
         inbound_links: { $ref: "#/components/schemas/Count", description: The links that the peer dialed. }
         clock_ahead_seconds: { type: [number, "null"], description: Against the median neighbour's clock. }
         stores: { $ref: "#/components/schemas/Count" }

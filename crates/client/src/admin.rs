@@ -24,6 +24,8 @@ pub struct Status {
     pub cell: u32,
     pub cells: u32,
     pub links: usize,
+    /// The links to members that carry work. The rest are visits and strangers.
+    pub neighbours: usize,
     /// The links that the peer dialed.
     pub inbound_links: usize,
     /// How far the node's clock is ahead of its median neighbour's.

@@ -95,10 +95,10 @@ impl Account {
         self.admission == Admission::Stranger
     }
 
-    /// Whether it is a stranger's and says nothing, as after a visit.
+    /// Whether it is closed, and no different from a new one.
     pub fn is_blank(&self) -> bool {
         let State { book, check, starter, throttled_total, refused_total, .. } = &self.state;
-        self.is_stranger()
+        !self.connected
             && self.trusted()
             && !(self.on_disk || self.exchange.has_checkpoint())
             && check.is_untested()

@@ -118,12 +118,18 @@ impl Ledger {
         if unsaved {
             self.save_standing(id);
         }
-        let blank = Some(id).filter(|&id| self.accounts[id].is_blank());
-        if let Some(surplus) = blank.or_else(|| self.accounts.surplus(stranger)) {
+        if let Some(surplus) = self.accounts.surplus(stranger) {
             let forgotten = self.accounts.remove(surplus);
             if forgotten.on_disk {
                 self.write(forgotten.peer, None);
             }
+        }
+    }
+
+    /// Forgets a closed account if it says nothing, as most do after a visit.
+    pub fn forget_if_blank(&mut self, peer: &NodeId) {
+        if let Some(id) = self.accounts.find(peer).filter(|&id| self.accounts[id].is_blank()) {
+            self.accounts.remove(id);
         }
     }
 

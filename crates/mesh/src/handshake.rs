@@ -10,6 +10,7 @@ use crate::core::Core;
 use crate::frame::{Frame, Hello};
 use crate::link::{Greeting, Link};
 use crate::machine::{LinkId, Output};
+use crate::overlay::Role;
 
 const HELLO_TIMEOUT: Duration = Duration::from_secs(5);
 const MAX_GREETING: usize = 1024;
@@ -128,6 +129,9 @@ impl Core {
             keeper.replica.link_down(self.now, link.peer);
         }
         self.overlay.on_link_down(now, &link);
+        if link.role == Role::Visitor {
+            self.ledger.forget_if_blank(&link.peer);
+        }
     }
 
     pub(crate) fn expire_greetings(&mut self) {

@@ -25,6 +25,7 @@ impl Core {
             cell: self.overlay.cell.index(),
             cells: self.overlay.cell.count(),
             links: self.links.open.len(),
+            neighbours: self.links.all().filter(|it| it.is_ready() && it.member.is_some()).count(),
             inbound_links: self.links.all().filter(|link| !link.dialed).count(),
             clock_ahead_seconds: self.clock_ahead_ms().map(|ms| ms as f64 / 1000.0),
             stores: self.gossip.directory().len(),

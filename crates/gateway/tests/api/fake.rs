@@ -86,6 +86,7 @@ impl Core {
                 cell: 0,
                 cells: 1,
                 links: 3,
+                neighbours: 0,
                 inbound_links: 0,
                 clock_ahead_seconds: None,
                 stores: 3,

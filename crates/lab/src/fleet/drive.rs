@@ -119,14 +119,14 @@ fn endpoints(plan: &Plan, members: &[Member], hosts: &Hosts) -> Result<Vec<Optio
     Ok(endpoints)
 }
 
-/// The most links and memory that a relay and a store have.
+/// The most neighbours and memory that a relay and a store have.
 async fn peaks(members: impl Iterator<Item = &Member>) -> BTreeMap<String, f64> {
     let mut peaks = BTreeMap::<String, f64>::new();
     for member in members {
         let role = if member.is_store() { "store" } else { "relay" };
-        let links = member.endpoint().status().await.map_or(0, |status| status.links);
+        let neighbours = member.endpoint().status().await.map_or(0, |status| status.neighbours);
         let megabytes = Usage::of(member.pid).map_or(0.0, |usage| usage.peak_rss_mb);
-        for (what, figure) in [("links", links as f64), ("mb", megabytes)] {
+        for (what, figure) in [("neighbours", neighbours as f64), ("mb", megabytes)] {
             let peak = peaks.entry(format!("most_{what}_on_a_{role}")).or_default();
             *peak = peak.max(figure);
         }

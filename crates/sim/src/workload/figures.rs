@@ -8,21 +8,21 @@ use lab::plan::Plan;
 use membership::Directory;
 
 use super::STEP;
-use crate::{Node, Role, World};
+use crate::{Role, World};
 
 type Figures = BTreeMap<String, f64>;
 
-/// The links of honest relays and stores. Those to strangers have places of their own.
-pub fn links(world: &World, plan: &Plan) -> Figures {
+/// The neighbours of honest relays and stores, and their links of any kind.
+pub fn links(world: &mut World, plan: &Plan) -> Figures {
     let mut figures = Figures::new();
-    for (role, nodes) in [("relay", world.relays()), ("store", world.stores())] {
-        let is_member = |peer: &&Node| world.setup(**peer).credential.is_some();
-        let honest = nodes.into_iter().filter(|&it| plan.is_honest(it.0) && world.is_running(it));
-        let counts: Vec<_> =
-            honest.map(|node| world.neighbours(node).iter().filter(is_member).count()).collect();
-        let (most, mean) = most_and_mean(&counts);
-        figures.insert(format!("most_links_on_a_{role}"), most);
-        figures.insert(format!("mean_links_on_a_{role}"), mean);
+    for (role, mut nodes) in [("relay", world.relays()), ("store", world.stores())] {
+        nodes.retain(|&node| plan.is_honest(node.0) && world.is_running(node));
+        let (neighbours, links): (Vec<_>, Vec<_>) =
+            world.statuses(&nodes).iter().map(|it| (it.neighbours, it.links)).unzip();
+        let (most, mean) = most_and_mean(&neighbours);
+        figures.insert(format!("most_neighbours_on_a_{role}"), most);
+        figures.insert(format!("mean_neighbours_on_a_{role}"), mean);
+        figures.insert(format!("most_links_on_a_{role}"), most_and_mean(&links).0);
     }
     figures
 }

@@ -66,7 +66,7 @@ pub fn run(workload: Workload, settings: Settings, progress: &dyn Fn(&str)) -> R
     let before = Usage::of(&world, &honest);
     drive(&mut world, &mut users, &plan, &joiners, progress);
     let after = Usage::of(&world, &honest);
-    let mut extras = figures::links(&world, &plan);
+    let mut extras = figures::links(&mut world, &plan);
     extras.insert("ready_after_s".into(), ready_after.0 as f64 / 1e6);
 
     progress("checking");
