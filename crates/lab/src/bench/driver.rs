@@ -95,11 +95,15 @@ impl Driver {
         self.state.lock().expect("no task panics")
     }
 
-    /// Connects to every lasting node. Each connection then makes its subscriptions.
-    pub async fn connect(self: Arc<Self>) {
+    /// Connects to every lasting node, a `pause` apart. Each connection then makes its
+    /// subscriptions.
+    pub async fn connect(self: Arc<Self>, pause: Duration) {
+        let mut at = Instant::now();
         for node in (0..self.target.endpoints.len() as u32).filter(|&node| self.target.drives(node))
         {
             if self.target.plan.gang(node).is_none_or(|gang| gang.kind != AdversaryKind::Sybil) {
+                sleep_until(at.into()).await;
+                at += pause;
                 tokio::spawn(link::maintain(self.clone(), node));
             }
         }

@@ -129,7 +129,7 @@ impl Bench {
     }
 
     async fn subscribe(&self) -> Result<()> {
-        self.each_lane(Driver::connect).await;
+        self.each_lane(|driver| driver.connect(Duration::ZERO)).await;
         let left = || self.sum(|state| state.links.iter().map(Link::unsubscribed).sum());
         let progress = async {
             loop {

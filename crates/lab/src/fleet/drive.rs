@@ -52,7 +52,8 @@ pub async fn drive(
     });
     let driver = Driver::new(target.clone(), Lane::ALL);
     let schedule = driver.rehearse();
-    driver.clone().connect().await;
+    // Subscribing costs far more than the traffic, so it is spread over most of the time left.
+    driver.clone().connect(wait * 3 / 4 / (own.len() as u32 + 1)).await;
 
     tokio::time::sleep_until((start - LEAD).into()).await;
     let late: usize = driver.state().links.iter().map(Link::unsubscribed).sum();

@@ -9,6 +9,7 @@ use quinn_proto::{Connection, VarInt};
 use super::inbox::Inbox;
 use super::outbox::Outbox;
 use super::socket::Socket;
+use super::strain::Strain;
 use super::traffic::Sent;
 use super::window::Window;
 use crate::load::Meter;
@@ -17,9 +18,8 @@ use crate::load::Meter;
 const HANDSHAKE_TIME: Duration = Duration::from_millis(2400);
 /// How long the frames of a closed link get to arrive.
 const LINGER: Duration = Duration::from_secs(1);
-/// Ticks in a row without an acknowledgement that end a link. Ticks are counted, not time, so a
-/// node that was itself paused blames nobody.
-const SILENT_TICKS: u8 = 4;
+/// Repairing a loss takes less than this, so an acknowledgement that takes more was held up.
+const SLOW_ACK: Duration = Duration::from_millis(750);
 /// The side that dialed pings after this much quiet.
 const KEEP_ALIVE: Duration = Duration::from_secs(5);
 /// The other side pings only if that ping does not come.
@@ -153,13 +153,13 @@ impl Link {
 
     /// Looks after the link, and says whether it now has something to send. An error is the reason
     /// to close it.
-    pub fn tick(&mut self, now: Instant) -> Result<bool, &'static str> {
+    pub fn tick(&mut self, now: Instant, strain: &mut Strain) -> Result<bool, &'static str> {
         match self.phase {
             Phase::Handshake { since, .. } if now - since > HANDSHAKE_TIME => Err("no answer"),
             Phase::Lingering { since } if now - since > LINGER => Err("closed"),
             Phase::Up => {
                 self.note_loss();
-                self.check_peer(now)
+                self.check_peer(now, strain)
             }
             _ => Ok(false),
         }
@@ -173,11 +173,16 @@ impl Link {
     }
 
     /// Hearing from the peer is not enough: only an acknowledgement shows that it hears us.
-    fn check_peer(&mut self, now: Instant) -> Result<bool, &'static str> {
-        self.waiting.take_if(|(since, _)| Window::of(&self.quic).last_ack > *since);
+    fn check_peer(&mut self, now: Instant, strain: &mut Strain) -> Result<bool, &'static str> {
+        let last_ack = Window::of(&self.quic).last_ack;
+        if let Some((since, _)) = self.waiting.take_if(|(since, _)| last_ack > *since) {
+            strain.observe(now, (last_ack - since).saturating_sub(SLOW_ACK));
+        }
         let quiet = now - self.heard > if self.dialed() { KEEP_ALIVE } else { KEEP_ALIVE_MISSED };
         let ping = match &mut self.waiting {
-            Some((_, ticks)) if *ticks + 1 == SILENT_TICKS => return Err("the peer fell silent"),
+            Some((_, ticks)) if *ticks + 1 >= strain.silent_ticks(now) => {
+                return Err("the peer fell silent");
+            }
             // QUIC's own probes back off, and stop while the peer's flow control holds us up.
             Some((_, ticks)) => {
                 *ticks += 1;

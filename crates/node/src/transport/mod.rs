@@ -15,6 +15,7 @@ mod ranked;
 mod receive;
 mod send;
 mod socket;
+mod strain;
 mod tls;
 mod traffic;
 mod window;
@@ -32,11 +33,12 @@ use quinn_proto::Endpoint;
 
 use self::admission::Admission;
 use self::budget::Budget;
-use self::link::Phase;
+use self::link::{Link, Phase};
 use self::links::Links;
 use self::quic::Profiles;
 use self::ranked::{NEWCOMER, Ranked};
 use self::socket::{Datagram, Socket};
+use self::strain::Strain;
 pub use self::traffic::{Sent, Traffic};
 use crate::config::{Impairment, Rate};
 
@@ -108,6 +110,7 @@ pub struct Transport {
     next_tick: Instant,
     /// How long the last packets that were read had waited in the socket.
     socket_wait: Duration,
+    strain: Strain,
     traffic: Traffic,
     datagrams: Vec<Datagram>,
     buffer: Vec<u8>,
@@ -138,6 +141,7 @@ impl Transport {
             events: VecDeque::new(),
             next_tick: now + TICK,
             socket_wait: Duration::ZERO,
+            strain: Strain::default(),
             traffic: Traffic::default(),
             datagrams: Vec::new(),
             buffer: Vec::new(),
@@ -191,7 +195,9 @@ impl Transport {
     /// Answered by one [`Event::Up`] or [`Event::DialFailed`] within three seconds.
     pub fn dial(&mut self, now: Instant, address: SocketAddr, peer: Option<NodeId>) {
         let config = self.profiles.towards(address).client.clone();
-        let room = self.endpoint.open_connections() < Links::MAX / 2;
+        let dialing = |link: &&Link| link.dialed() && matches!(link.phase, Phase::Handshake { .. });
+        let room = self.endpoint.open_connections() < Links::MAX / 2
+            && self.strain.may_dial(now, || self.links.iter().filter(dialing).count());
         match room.then(|| self.endpoint.connect(now, config, address, "ledgerpost")) {
             Some(Ok(connection)) => self.links.insert(now, connection, peer),
             _ => self.events.push_back(Event::DialFailed { address }),
@@ -252,6 +258,7 @@ impl Transport {
     }
 
     fn tick(&mut self, now: Instant) {
+        self.strain.observe(now, now - self.next_tick);
         self.next_tick = now + TICK;
         self.readers.prune();
         self.writers.prune();
@@ -260,7 +267,7 @@ impl Transport {
             let Some(link) = self.links.get(id) else { continue };
             self.traffic.add(std::mem::take(&mut link.sent));
             held.push((link.inbox.bytes() + link.outbox.bytes(), id));
-            match link.tick(now) {
+            match link.tick(now, &mut self.strain) {
                 Ok(false) => {}
                 Ok(true) => _ = self.links.touch(id),
                 Err(reason) => self.abort(now, id, reason),

@@ -1,0 +1,57 @@
+//! Whether this node, or the network around it, is too slow for silence to mean death.
+//!
+//! Dropping a slow link costs two handshakes and every subscription on it. If many nodes do that at
+//! once, the repair keeps them slow for good. So a strained node is patient, and dials sparingly.
+
+use std::time::{Duration, Instant};
+
+/// Packets or a tick that waited this long show strain.
+const LATE: Duration = Duration::from_millis(250);
+/// How long one sign counts.
+const LASTS: Duration = Duration::from_secs(10);
+
+#[derive(Default)]
+pub struct Strain {
+    until: Option<Instant>,
+}
+
+impl Strain {
+    /// Takes how long something waited that should not have.
+    pub fn observe(&mut self, now: Instant, wait: Duration) {
+        if wait >= LATE {
+            self.until = Some(now + LASTS);
+        }
+    }
+
+    fn holds(&self, now: Instant) -> bool {
+        self.until.is_some_and(|until| now < until)
+    }
+
+    /// Ticks in a row without an acknowledgement that end a link. Ticks are counted, not time, so
+    /// a node that was itself paused blames nobody.
+    pub fn silent_ticks(&self, now: Instant) -> u8 {
+        if self.holds(now) { 16 } else { 4 }
+    }
+
+    /// Whether to start a dial while so many are `under_way`.
+    pub fn may_dial(&self, now: Instant, under_way: impl FnOnce() -> usize) -> bool {
+        !self.holds(now) || under_way() < 8
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_long_wait_brings_patience_and_few_dials_for_a_while() {
+        let (mut strain, now) = (Strain::default(), Instant::now());
+        let conduct = |strain: &Strain, at| (strain.silent_ticks(at), strain.may_dial(at, || 50));
+        strain.observe(now, LATE / 2);
+        assert_eq!(conduct(&strain, now), (4, true));
+        strain.observe(now, LATE);
+        assert_eq!(conduct(&strain, now + LASTS / 2), (16, false));
+        assert!(strain.may_dial(now, || 0));
+        assert_eq!(conduct(&strain, now + LASTS), (4, true));
+    }
+}
