@@ -129,7 +129,7 @@ impl Core {
             keeper.replica.link_down(self.now, link.peer);
         }
         self.overlay.on_link_down(now, &link);
-        if link.role == Role::Visitor {
+        if link.role == Role::Visitor && link.member.is_some() {
             self.ledger.forget_if_blank(&link.peer);
         }
     }
