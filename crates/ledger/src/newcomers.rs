@@ -5,6 +5,9 @@ use base::Instant;
 use crate::Config;
 use crate::bucket::Bucket;
 
+/// How full the pool starts. What is above half goes at once to any flood, and no work has earned it.
+const OPENING: f64 = 0.75;
+
 pub(crate) struct Newcomers {
     pool: Bucket,
     /// Work proven for members since the pool was last refilled.
@@ -13,7 +16,7 @@ pub(crate) struct Newcomers {
 
 impl Newcomers {
     pub fn new(now: Instant, config: &Config) -> Self {
-        Self { pool: Bucket::new(now, config.newcomer_pool as f64), worked: 0 }
+        Self { pool: Bucket::new(now, OPENING * config.newcomer_pool as f64), worked: 0 }
     }
 
     pub fn on_work(&mut self, units: u64) {
