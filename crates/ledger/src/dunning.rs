@@ -15,17 +15,8 @@ const LEASH: u64 = 4;
 const SHORT_LEASH: u64 = 32;
 const REMINDER_GAP: Duration = Duration::from_secs(1);
 const MAX_REMINDERS: u8 = 12;
-
-/// The reminders that a peer may ignore.
-#[derive(Clone, Copy)]
-pub(crate) enum Patience {
-    /// It has signed before, so it is more likely slow than dishonest.
-    Long = MAX_REMINDERS as isize,
-    Short = 6,
-    /// It has never signed, and another such peer has lately defaulted. They may be touring the
-    /// network for opening limits.
-    Wary = 2,
-}
+/// A peer that has never signed gets fewer, since it may be touring the network for opening limits.
+const FIRST_REMINDERS: u8 = 2;
 
 /// It outlives the link, so hanging up answers no demand.
 #[derive(Default, Serialize, Deserialize)]
@@ -63,13 +54,14 @@ impl Dunning {
     }
 
     /// The peer takes more work. True if a demand is overdue, and has been made again.
-    pub fn remind(&mut self, now: Instant, patience: Patience) -> bool {
+    pub fn remind(&mut self, now: Instant, has_signed: bool) -> bool {
         // Work that all failed gives the peer nothing to sign for.
         let overdue = self.demanded > 0 && self.fresh > 0 && now >= self.next_reminder;
         if overdue {
             // Only for recent work: a peer that crashed cannot sign for what it has forgotten.
             self.demanded = mem::take(&mut self.fresh);
-            self.reminders = self.reminders.saturating_add(MAX_REMINDERS / patience as u8);
+            let weight = if has_signed { 1 } else { MAX_REMINDERS / FIRST_REMINDERS };
+            self.reminders = self.reminders.saturating_add(weight);
             self.next_reminder = now + REMINDER_GAP;
         }
         overdue
@@ -96,7 +88,7 @@ mod tests {
             dunning.demand(Instant(0));
             for round in 1..=u32::from(MAX_REMINDERS) {
                 dunning.fresh += earned;
-                dunning.remind(Instant(0) + REMINDER_GAP * round, Patience::Long);
+                dunning.remind(Instant(0) + REMINDER_GAP * round, true);
             }
             assert_eq!(dunning.defaulted(), defaults);
         }

@@ -26,8 +26,6 @@ pub struct Ledger {
     newcomers: Newcomers,
     /// A peer that has more unpaid storage than this is refused more.
     storage_cap: u64,
-    /// Until then, a peer that has never signed is given little time to.
-    wary_until: Instant,
     actions: VecDeque<Action>,
     /// The peers whose saves are on their way to disk, and how many saves came before them.
     saving: VecDeque<NodeId>,
@@ -58,7 +56,6 @@ impl Ledger {
             gift: Gift::new(now, config.gift),
             newcomers: Newcomers::new(now, &config),
             storage_cap: u64::MAX,
-            wary_until: now,
             actions: VecDeque::new(),
             saving: VecDeque::new(),
             saves_done: 0,

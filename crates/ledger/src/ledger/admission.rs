@@ -6,15 +6,12 @@ use base::{Instant, Refusal};
 
 use super::Ledger;
 use crate::account::Account;
-use crate::dunning::Patience;
 use crate::overload::{TOKEN_SERVICE, patience};
 use crate::{AccountId, Action, Lane, Price, Standing};
 
 /// The share of the disk from which storage is rationed, and that at which publishes stop.
 const RATION_FROM: f32 = 0.85;
 const FULL: f32 = 0.95;
-/// How long one member that never signed makes us wary of the next.
-const WARINESS: Duration = Duration::from_secs(600);
 
 impl Ledger {
     /// Reserves `price` for a peer's request. Each reserved unit is later earned or released.
@@ -160,16 +157,8 @@ impl Ledger {
     /// Asks again for an overdue signature, unless our own disk is what holds it up.
     fn remind(&mut self, now: Instant, id: AccountId) {
         let account = &mut self.accounts[id];
-        let new = !account.exchange.has_checkpoint();
-        let patience = match () {
-            () if !new => Patience::Long,
-            () if now < self.wary_until => Patience::Wary,
-            () => Patience::Short,
-        };
-        if account.saving.is_none() && account.state.dunning.remind(now, patience) {
-            if new && !account.is_stranger() && account.state.dunning.defaulted() {
-                self.wary_until = now + WARINESS;
-            }
+        let has_signed = account.exchange.has_checkpoint();
+        if account.saving.is_none() && account.state.dunning.remind(now, has_signed) {
             account.exchange.want();
             self.advance_exchange(now, id);
             self.save_standing(id);
