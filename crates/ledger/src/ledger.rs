@@ -96,6 +96,9 @@ impl Ledger {
         if account.is_stranger() {
             // Its first probe is the caller's to send, once the link can carry work.
             account.state.check.delay_probe(now);
+            if known.is_none() {
+                self.newcomers.welcome(now, &self.config);
+            }
         }
         self.resume_signing(now, id, theirs);
         self.review(now, id);

@@ -5,8 +5,8 @@ use base::Instant;
 use crate::Config;
 use crate::bucket::Bucket;
 
-/// How full the pool starts. What is above half goes at once to any flood, and no work has earned it.
-const OPENING: f64 = 0.75;
+/// What the handshake and probe of a new identity take from the pool: as much as a small publish.
+const WELCOME: u64 = 14;
 
 pub(crate) struct Newcomers {
     pool: Bucket,
@@ -16,7 +16,7 @@ pub(crate) struct Newcomers {
 
 impl Newcomers {
     pub fn new(now: Instant, config: &Config) -> Self {
-        Self { pool: Bucket::new(now, OPENING * config.newcomer_pool as f64), worked: 0 }
+        Self { pool: Bucket::new(now, config.newcomer_pool as f64), worked: 0 }
     }
 
     pub fn on_work(&mut self, units: u64) {
@@ -34,6 +34,11 @@ impl Newcomers {
             self.pool.tokens -= units as f64;
         }
         lent
+    }
+
+    /// A flood of identities thus spends the open half of the pool on its own arrival.
+    pub fn welcome(&mut self, now: Instant, config: &Config) {
+        self.lend(now, config, WELCOME, false);
     }
 
     pub fn repay(&mut self, units: u64) {

@@ -106,7 +106,7 @@ fn flood(identities: usize) -> (World, Node, Served) {
 fn a_flood_gets_what_ten_identities_do_and_an_honest_stranger_earns_standing_in_it() {
     let (_, _, few) = flood(10);
     let (mut world, stranger, many) = flood(2_000);
-    // By work, since a few identities hold more links, and waste more on single copies.
+    assert!(many.sybils * 10 <= few.sybils * 12, "{few:?} {many:?}");
     assert!(few.sybils > 0 && many.copies * 10 <= few.copies * 12, "{few:?} {many:?}");
     assert!(many.stranger >= 25, "{many:?}");
 
