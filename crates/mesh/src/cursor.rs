@@ -103,6 +103,19 @@ impl Marks {
         self.put(name_of(keeper), mark);
     }
 
+    /// Makes room at the cost of a keeper that has left `group`. Otherwise a reader that works
+    /// through late messages would keep losing its place at the present ones.
+    pub(crate) fn set_within(&mut self, group: &[NodeId], keeper: &NodeId, mark: Stamp) {
+        let former = |(name, _): &(_, Stamp)| group.iter().all(|id| name_of(id) != *name);
+        if self.0.is_full()
+            && self.get(keeper).is_none()
+            && let Some(at) = self.0.iter().position(former)
+        {
+            self.0.remove(at);
+        }
+        self.set(keeper, mark);
+    }
+
     pub(crate) fn update(&mut self, newer: &Self) {
         newer.0.iter().for_each(|&(name, mark)| self.put(name, mark));
     }
@@ -162,6 +175,15 @@ mod tests {
             assert_eq!(Cursor::decode(&text[..at], topic), Err(CursorError));
             assert_eq!(Cursor::decode(&text[at + 1..], topic), Err(CursorError));
         }
+    }
+
+    #[test]
+    fn marks_of_a_former_group_do_not_crowd_out_those_of_the_present_one() {
+        let keeper = |number: usize| NodeId([number as u8; 32]);
+        let mut marks: Marks = (0..COPIES).map(|old| (keeper(old), Stamp(100))).collect();
+        let group: Vec<_> = (COPIES..COPIES + GROUP).map(keeper).collect();
+        group.iter().for_each(|id| marks.set_within(&group, id, Stamp(50)));
+        assert!(group.iter().all(|id| marks.since(id) == Stamp(50)));
     }
 
     #[test]

@@ -193,18 +193,19 @@ impl Core {
         findings: Vec<(NodeId, Finding)>,
         result: Result<(), Refusal>,
     ) {
+        let group = &self.gossip.directory().group(paging.topic.id().prefix()).keepers;
         let has_page = findings.iter().any(|(_, finding)| matches!(finding.found, Found::Page(_)));
         let step = match (paging.waiting.take(), result) {
             (Some(waiting), _) if !waiting.fetching => paging.take_located(*waiting, &findings),
             (Some(waiting), Ok(())) => paging.take_fetched(*waiting, &findings),
-            (None, Ok(())) => paging.take_scanned(&findings),
+            (None, Ok(())) => paging.take_scanned(group, &findings),
             // One of the keepers that listed late messages has failed: start over with others.
             (Some(_), Err(_)) if self.now.instant < paging.deadline => Step::Scan,
             (None, Err(_))
                 if has_page && matches!(paging.reader, Reader::User { partial: true, .. }) =>
             {
                 paging.complete = false;
-                paging.take_scanned(&findings)
+                paging.take_scanned(group, &findings)
             }
             (_, Err(reason)) => return self.give_up(*paging, reason),
         };
@@ -250,7 +251,7 @@ impl Paging {
         }
     }
 
-    fn take_scanned(&mut self, findings: &[(NodeId, Finding)]) -> Step {
+    fn take_scanned(&mut self, group: &[NodeId], findings: &[(NodeId, Finding)]) -> Step {
         let Some(merged) =
             merge(findings, self.topic.id(), self.at.through, self.direction, self.room())
         else {
@@ -266,7 +267,7 @@ impl Paging {
             return self.take_records(merged);
         }
         let merged = Merged { more: merged.more || self.backlog, ..merged };
-        let late = Late::new(&self.at, findings);
+        let late = Late::new(&self.at, group, findings);
         let mut keys = late.unsettled();
         if !keys.is_empty() && !self.messages.is_empty() {
             // Late messages would break this page's order, so they open the next one.

@@ -15,6 +15,8 @@ use crate::frame::{Finding, Found};
 pub struct Late {
     /// The cursor's marks.
     marks: Marks,
+    /// All of the topic's keepers.
+    group: Vec<NodeId>,
     lists: Vec<List>,
     /// The earliest listed arrival of each message.
     listed: BTreeMap<Key, Stamp>,
@@ -32,7 +34,7 @@ struct List {
 }
 
 impl Late {
-    pub fn new(cursor: &Cursor, findings: &[(NodeId, Finding)]) -> Self {
+    pub fn new(cursor: &Cursor, group: &[NodeId], findings: &[(NodeId, Finding)]) -> Self {
         let list = |(keeper, finding): &(NodeId, Finding)| {
             let (since, cut) = (cursor.marks.since(keeper), finding.more_late);
             let end =
@@ -49,6 +51,7 @@ impl Late {
         // A cursor's own key is that of a message already read, or of none.
         Self {
             marks: cursor.marks.clone(),
+            group: group.to_vec(),
             lists,
             listed,
             settled: BTreeSet::from([cursor.through]),
@@ -102,7 +105,7 @@ impl Late {
         for list in &self.lists {
             let own =
                 self.unfinished_from(list).map_or(list.end, |at| Stamp(at.0.saturating_sub(1)));
-            marks.set(&list.keeper, own.min(first).max(list.since));
+            marks.set_within(&self.group, &list.keeper, own.min(first).max(list.since));
         }
         marks
     }
