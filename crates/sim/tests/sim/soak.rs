@@ -149,7 +149,7 @@ fn half_an_hour_of_trouble_throttles_nobody_honest() {
 }
 
 #[test]
-#[ignore = "takes an hour of CPU"]
+#[ignore = "takes three hours of CPU"]
 fn in_300_000_link_hours_nobody_honest_is_throttled_and_debts_level_off() {
     let days: Vec<Totals> =
         (0..32).into_par_iter().map(|seed| soak(seed, 86_400 * SECOND)).collect();
