@@ -1,0 +1,63 @@
+"""Draws the plots of docs/scale.md from its figures: `python docs/plots/scale.py`."""
+
+from pathlib import Path
+
+import matplotlib.pyplot as plt
+from matplotlib.axes import Axes
+
+Series = dict[float, float]
+
+# By the number of nodes.
+SIMULATED_P99_MS: Series = {400: 144, 1265: 176, 4000: 191, 40000: 217}
+REAL_P99_MS: Series = {400: 143, 4000: 298}
+SIMULATED_HOPS: Series = {400: 1.59, 1265: 2.19, 4000: 2.62, 40000: 2.90}
+REAL_HOPS: Series = {400: 1.61, 4000: 2.61}
+SIMULATED_NEIGHBOURS: Series = {400: 35, 1265: 46, 4000: 58, 40000: 62}
+REAL_NEIGHBOURS: Series = {400: 38, 4000: 60}
+
+# On real machines, by the percentage of the load.
+P50_MS: dict[str, Series] = {"400 nodes": {25: 91, 50: 91, 100: 100}, "4,000 nodes": {25: 137, 50: 156, 100: 661}}
+BUSY_PERCENT: dict[str, Series] = {"400 nodes": {25: 35, 50: 39, 100: 63}, "4,000 nodes": {25: 47, 50: 69, 100: 97}}
+
+
+def panel(axes: Axes, title: str, across: str, lines: dict[str, Series], limit: float | None = None) -> None:
+    for label, series in lines.items():
+        axes.plot(list(series), list(series.values()), marker="o", label=label)
+    if limit is not None:
+        axes.axhline(limit, color="grey", linestyle="--", label="limit")
+    ticks = sorted({x for series in lines.values() for x in series})
+    axes.set(title=title, xlabel=across, xscale="log", ylim=(0, None))
+    axes.set_xticks(ticks, [f"{x:,}" for x in ticks])
+    axes.minorticks_off()
+    axes.spines[["top", "right"]].set_visible(False)
+
+
+def save(name: str) -> None:
+    plt.savefig(Path(__file__).with_name(name), metadata={"Date": None})
+
+
+def growth() -> None:
+    _, row = plt.subplots(1, 3, figsize=(10, 3), layout="constrained")
+    panels = [
+        ("publish p99, ms", SIMULATED_P99_MS, REAL_P99_MS, 300),
+        ("mean hops", SIMULATED_HOPS, REAL_HOPS, 3),
+        ("most neighbours of a relay", SIMULATED_NEIGHBOURS, REAL_NEIGHBOURS, 64),
+    ]
+    for axes, (title, simulated, real, limit) in zip(row, panels, strict=True):
+        panel(axes, title, "nodes", {"simulated": simulated, "real machines, quarter load": real}, limit)
+    row[0].legend(frameon=False, loc="lower right")
+    save("growth.svg")
+
+
+def load() -> None:
+    _, row = plt.subplots(1, 2, figsize=(7, 3), layout="constrained")
+    panel(row[0], "publish p50, ms", "% of the load, real machines", P50_MS)
+    panel(row[1], "median core's use, %", "% of the load, real machines", BUSY_PERCENT)
+    row[0].legend(frameon=False)
+    save("load.svg")
+
+
+if __name__ == "__main__":
+    plt.rcParams.update({"svg.fonttype": "none", "svg.hashsalt": "scale"})
+    growth()
+    load()
