@@ -218,6 +218,18 @@ mod tests {
     use super::*;
 
     #[test]
+    fn the_keys_of_every_release_are_read() {
+        let releases = Path::new(env!("CARGO_MANIFEST_DIR")).join("../node/tests/releases");
+        for release in releases.read_dir().unwrap() {
+            let folder = release.unwrap().path().join("0/data/idempotency");
+            let (then, _) = files(&folder).unwrap()[0];
+            let key = KeyId::new("ada", base::Topic::new("general").unwrap().id(), b"k1");
+            let known = load(&folder, then).unwrap().get(key, then).unwrap();
+            assert_eq!(known.digest, digest(b"once"));
+        }
+    }
+
+    #[test]
     fn loading_skips_damage_and_removes_old_files() {
         let folder = tempfile::tempdir().unwrap();
         let now = Stamp(1 << 50);

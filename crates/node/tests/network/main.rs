@@ -1,5 +1,7 @@
 //! Whole nodes in this process, started from their files and used through their API.
 
+mod releases;
+
 use std::net::{Ipv4Addr, SocketAddr, UdpSocket};
 use std::path::Path;
 use std::time::Duration;
@@ -10,10 +12,10 @@ use node::{Config, Launch, Node, StoreConfig, files};
 
 const TOKEN: &str = "0123456789abcdef0123456789abcdef";
 
-/// Writes the files of three stores, and returns their configs.
-fn provision(folder: &Path) -> Vec<Config> {
+/// Writes the files of three stores, and returns their configs. A port of 0 is any free one.
+fn provision(folder: &Path, ports: [u16; 3]) -> Vec<Config> {
     let mut mint = Mint::new("test", 1, 1);
-    let sockets = [(); 3].map(|()| UdpSocket::bind((Ipv4Addr::LOCALHOST, 0)).unwrap());
+    let sockets = ports.map(|port| UdpSocket::bind((Ipv4Addr::LOCALHOST, port)).unwrap());
     let addresses = sockets.map(|socket| socket.local_addr().unwrap());
     let write = |(index, address): (usize, SocketAddr)| {
         let home = folder.join(index.to_string());
@@ -42,30 +44,33 @@ fn start(config: &Config) -> anyhow::Result<Node> {
     Launch::load(config.clone())?.start(|core| Box::new(core))
 }
 
-async fn client(node: &Node) -> Client {
-    let url = format!("http://{}", node.api_address.unwrap());
-    let client = Client::connect(Endpoint::new(&url, TOKEN).unwrap()).await.unwrap();
+fn endpoint(node: &Node, token: &str) -> Endpoint {
+    Endpoint::new(&format!("http://{}", node.api_address.unwrap()), token).unwrap()
+}
+
+async fn client(node: &Node, token: &str) -> Client {
+    let client = Client::connect(endpoint(node, token)).await.unwrap();
     client.retry_for(Duration::from_secs(60))
 }
 
 #[tokio::test]
 async fn a_message_outlives_a_restart_of_every_node() {
     let folder = tempfile::tempdir().unwrap();
-    let configs = provision(folder.path());
+    let configs = provision(folder.path(), [0; 3]);
     let start_all = || configs.iter().map(|config| start(config).unwrap()).collect::<Vec<_>>();
     let nodes = start_all();
-    client(&nodes[1]).await.publish("news", "hello").await.unwrap();
+    client(&nodes[1], TOKEN).await.publish("news", "hello").await.unwrap();
     nodes.into_iter().for_each(|node| node.stop().unwrap());
 
     let nodes = start_all();
-    let page = client(&nodes[2]).await.history("news", Start::Latest, 10).await.unwrap();
+    let page = client(&nodes[2], TOKEN).await.history("news", Start::Latest, 10).await.unwrap();
     assert_eq!(Vec::from_iter(page.messages.iter().map(|it| it.text())), [Some("hello")]);
 }
 
 #[test]
 fn a_start_that_cannot_work_says_why() {
     let folder = tempfile::tempdir().unwrap();
-    let configs = provision(folder.path());
+    let configs = provision(folder.path(), [0; 3]);
     let refusal = |config: Config| format!("{:#}", start(&config).err().unwrap());
     let _running = start(&configs[0]).unwrap();
     let other = || configs[1].clone();
