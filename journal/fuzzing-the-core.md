@@ -13,7 +13,7 @@ and serde refuse bad bytes. The risk is a frame that decodes, and is wrong for t
 Typed changes go through a JSON tree of the frame, so a new field or frame is covered with no new code. A quarter of
 changes are made to the bytes.
 
-**Result.** 2,500 seeds of 24 s each found nothing. To learn whether that meant anything, four guards were
+**Result.** 1,500 seeds of 24 s each found nothing. To learn whether that meant anything, four guards were
 taken out in turn: the check of a slot, of a request number, of a cell, and the cap on a fellow's clock. The usual 12
 seeds caught each.
 

@@ -24,7 +24,7 @@ replaces it. No test cuts the power under these calls.
 
 | subject | what the code relies on |
 |---|---|
-| quinn | Its 30 s idle timeout is far beyond our pings. Its send window (10 MB) is above a link's (2 MiB). A batch is at most 874 packets, and a stream may have 1,024 gaps. A caller that is not validated may always be sent a retry. An ECN mark is reported as a loss of no bytes. A dial allows four tries at an initial round trip of 100 ms. |
+| quinn | Its 30 s idle timeout is far beyond our pings. Its send window (10 MB) is above a link's (2 MiB). A batch is at most about 900 packets, and a stream may have 1,024 gaps. A caller that is not validated may always be sent a retry. An ECN mark is reported as a loss of no bytes. A dial allows four tries at an initial round trip of 100 ms. |
 | the log | A name is synced before its file counts. A failed sync is never tried again, and an unsure tail is written again at a start. |
 | redb | After an IO error it refuses all work until it is opened again, which every failed save does. Without the integrity check a damaged file may panic; it is on. |
 | keys, users, `cluster.json` | Written aside, synced, renamed, and the folder synced. |
