@@ -27,7 +27,7 @@ does not count, or a one-way partition would never end a link.
 **The uplink cap holds batches, not packets.** Holding packets by rank would also hold a low-ranked
 link's acknowledgements, and its peer would close the link instead of hearing its refusals.
 
-**The allocator stays the system's.** Three nodes at 25,000 publishes/s, side by side on a busy machine:
+**The allocator matters only at peak.** Three nodes at 25,000 publishes/s, side by side on a busy machine:
 
 | allocator | publishes per CPU-second | an idle relay's resident memory |
 |---|---|---|
@@ -35,4 +35,4 @@ link's acknowledgements, and its peer would close the link instead of hearing it
 | mimalloc | not measured | 30 MiB, because of huge pages |
 | mimalloc without huge pages | 15,900 and 16,200 | 17.5 MiB |
 
-The comparison at peak rate has not been made.
+At saturation mimalloc finishes a fifth more ([bundles](bundles.md)), so it is used, without huge pages.
