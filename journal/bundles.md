@@ -43,7 +43,12 @@ until the link overran and closed. Every errand then retried, and half the core'
 timer heap. The heap was a symptom: below saturation it is 1%. A link now takes 8 MiB of requests, and an
 errand that cannot reach a quorum is refused before any copy is sent.
 
-**Wrong guess.** The copying was not large enums but record bytes with cold caches, so boxing was dropped.
+**The disk's queue stays at 4 ms.** Side by side, 12 ms did much better past saturation, but it is time that a
+creditor's write waits behind others', and the overload figures were not taken again with it. In later runs
+4 ms held 500,000 a second.
+
+**Wrong guess.** Large enums were to blame for the copying. A call graph showed it spread over a dozen
+places, record bytes first, so boxing was dropped.
 
 **Still open.** A cold start at over 100,000 a second a node often throttles an honest link, and a
 throttled bundle can then take seconds. At 5,000 a second the cost is wakes and syncs, 60% of it in the

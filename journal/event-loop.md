@@ -15,9 +15,9 @@ we timed how long a link waited for its turn, and a link with a long backlog get
 Now each batch and command carries its own time of arrival, and users get an eighth of their share
 while neighbours' frames are left over. The same run then acknowledged all.
 
-**Still open.** A sender does not count the queue for a slow peer as its own load, since one frozen
-neighbour must not make it refuse everything. Unless the core limits what it has outstanding on a link, answers wait
-behind up to 32 MiB of requests, and far past saturation most work is finished too late to count.
+**A slow peer is not load.** A sender does not count the queue for a slow peer as its own load, since one frozen
+neighbour must not make it refuse everything. The core [caps what it has
+unanswered on a link](bundles.md) instead.
 
 **Silence is counted in ticks.** A timeout in seconds makes a node that was paused close every link as
 it wakes. Four ticks without an acknowledgement cannot pass in one pause. The same tick sends all
