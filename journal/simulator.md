@@ -54,5 +54,6 @@ Each of these showed in one to three seeds. Those about stuck groups and witness
 | a group never ready | a retried publish raised the arrival that a store told its fellows, but wrote nothing. After a restart the intact disk looked old | the log says how far it has come |
 | an honest throttle | a read was relayed back through its origin. The keeper saw the origin on the link and left its answer unsigned, and the origin, as a relay, took that for forgery. The first guess was the ratio check, after a long partition | such a read is refused |
 | an honest throttle | a node crashed and forgot some work. For 12 s all its requests failed, and each drew a reminder to sign that it had nothing to answer with | only proven work draws a reminder |
+| a cursor with a hole | marks on three refilled keepers let a fourth be skipped ahead, past a message whose copies were still to be listed. Its arrival there then counted as read | an arrival over 13 s before a listed copy shows nothing |
 | a cursor that never ends | a cursor holds five marks. Three from a former group left room for two of the three keepers being read | former keepers' marks go first. Eight marks cured it too, but made every frame larger in memory |
 | a cursor that never ends | each short page from another keeper dropped the old marks and began 13 s earlier, faster than the reader advanced | marks are kept while the boundary stands |

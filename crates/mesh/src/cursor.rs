@@ -18,7 +18,7 @@ const FORMAT: u8 = 1;
 const CHECK_LEN: usize = 6;
 
 /// How far before a cursor's marks a keeper without one is read, with room for a step in the clock.
-const LOOK_BACK: Duration = ARRIVAL_SPREAD.saturating_add(Duration::from_secs(5));
+pub(crate) const LOOK_BACK: Duration = ARRIVAL_SPREAD.saturating_add(Duration::from_secs(5));
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Cursor {

@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use base::{Key, NodeId, Record, Stamp};
 
 use crate::arrival::{ARRIVAL_SPREAD, Came};
-use crate::cursor::{Cursor, Marks};
+use crate::cursor::{Cursor, LOOK_BACK, Marks};
 use crate::frame::{Finding, Found};
 
 /// What the keepers listed, and how much of it has been dealt with.
@@ -114,8 +114,11 @@ impl Late {
     /// arrival long before a listed publish shows nothing: it may be from a publish that failed,
     /// which no reader needed to see until it was tried again.
     fn was_read(&self, key: Key, keeper: &NodeId, arrived: Stamp) -> bool {
-        let together = |&listed: &Stamp| {
-            Came::of(listed) != Came::Published || listed - arrived <= ARRIVAL_SPREAD
+        let together = |&listed: &Stamp| match Came::of(listed) {
+            Came::Published => listed - arrived <= ARRIVAL_SPREAD,
+            // A mark may have skipped what is older, while its copies were still to be listed.
+            Came::Copied => listed - arrived <= LOOK_BACK,
+            Came::Backdated => true,
         };
         self.marks.get(keeper).is_some_and(|mark| arrived <= mark)
             && Came::of(arrived) != Came::Backdated
@@ -174,5 +177,29 @@ fn copies_in(finding: &Finding) -> &[(Record, Stamp)] {
     match &finding.found {
         Found::Fetched(copies) => copies,
         _ => &[],
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use super::*;
+
+    #[test]
+    fn an_arrival_long_before_a_listed_copy_does_not_show_that_it_was_read() {
+        let (keeper, key, arrived) = (NodeId([1; 32]), Key::first_at(Stamp(1)), Stamp(1 << 40));
+        for (seconds, read) in [(5, true), (16, false)] {
+            let copied = Stamp((arrived + Duration::from_secs(seconds)).0 | 6);
+            assert_eq!(Came::of(copied), Came::Copied);
+            let late = Late {
+                marks: [(keeper, copied)].into_iter().collect(),
+                group: Vec::new(),
+                lists: Vec::new(),
+                listed: [(key, copied)].into(),
+                settled: BTreeSet::new(),
+            };
+            assert_eq!(late.was_read(key, &keeper, arrived), read);
+        }
     }
 }
