@@ -16,9 +16,11 @@ use crate::recent::Recent;
 /// Reads that fill gaps at one time. A lost relay can open thousands of gaps at once.
 const MAX_SWEEPS: usize = 64;
 /// One that has proved large counts as this many, which keeps what they reserve within our credit.
-const LARGE_SWEEP: usize = 16;
+const LARGE_SWEEP: usize = 32;
 /// Live messages held back during a sweep. Beyond that, the sweep starts again.
 const MAX_HELD: usize = 4096;
+/// Saturated relays can hold a hedged request for half a minute, and its message then arrives anew.
+const GIVEN_SECONDS: u64 = 120;
 
 #[derive(Default)]
 pub struct Followers {
@@ -47,7 +49,7 @@ struct Follower {
     /// Why the channel last failed.
     reason: Refusal,
     state: State,
-    given: Recent<()>,
+    given: Recent<(), GIVEN_SECONDS>,
 }
 
 enum State {

@@ -18,6 +18,8 @@ use crate::quorum::read_quorum;
 const MAX_PAGE_BYTES: usize = 4 << 20;
 /// A first round reserves room for messages of this size. Later ones take the most allowed.
 const USUAL_RECORD: usize = 768;
+/// And for no more than this many, since neighbours count what is reserved against our limits.
+const USUAL_PAGE: usize = 50;
 const LEAST_BUDGET: usize = 8 << 10;
 /// How long a read that may be partial waits for a quorum.
 const PARTIAL_PATIENCE: Duration = Duration::from_secs(2);
@@ -102,7 +104,7 @@ impl Core {
             Start::After(cursor) => (Direction::Newer, cursor),
         };
         let (expected, partial) = match reader {
-            Reader::User { partial, .. } => (limit, partial),
+            Reader::User { partial, .. } => (limit.min(USUAL_PAGE), partial),
             Reader::Sweep { large, .. } => (if large { limit } else { 0 }, false),
         };
         let paging = Paging {

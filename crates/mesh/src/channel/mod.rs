@@ -22,6 +22,9 @@ use crate::recent::Recent;
 
 const MAX_CHANNELS: usize = 1 << 18;
 
+/// Covers how far back a keeper without a mark is read, and how late a copy of a message arrives.
+const SEEN_SECONDS: u64 = 25;
+
 pub struct Channel {
     sources: Vec<Source>,
     pub sinks: Vec<Sink>,
@@ -29,7 +32,7 @@ pub struct Channel {
     /// How far the channel has got. Meaningful once it has been live.
     pub cursor: Cursor,
     pub live: bool,
-    recent: Recent<Seen>,
+    recent: Recent<Seen, SEEN_SECONDS>,
     relays: u8,
     tries: u8,
     rebuffed: Option<Instant>,
