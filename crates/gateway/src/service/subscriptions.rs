@@ -23,7 +23,8 @@ use super::topics::topic;
 const BACKLOG_PAGE: usize = 200;
 /// Backlogs of one session that are read at once. The others wait their turn.
 const MAX_READING: usize = 64;
-/// A session remembers at least this many of the last messages of its backlogs, and at most twice.
+/// A session remembers at least this many of the last messages of its backlogs, and at most twice,
+/// for each of up to `MAX_READING` subscriptions.
 const REMEMBERED: usize = 4096;
 
 pub struct Subscriptions {
@@ -51,8 +52,8 @@ impl Given {
     }
 
     /// Returns whether `entry` was absent.
-    fn insert(&mut self, entry: (u64, MessageId)) -> bool {
-        if self.newer.len() == REMEMBERED {
+    fn insert(&mut self, entry: (u64, MessageId), subscriptions: usize) -> bool {
+        if self.newer.len() >= REMEMBERED * subscriptions.min(MAX_READING) {
             self.older = mem::take(&mut self.newer);
         }
         !self.older.contains(&entry) && self.newer.insert(entry)
@@ -178,7 +179,8 @@ impl Session {
         self.subscriptions.reading -= 1;
         self.on_live(number, &from);
         for (message, cursor) in page.messages.into_iter().zip(&page.cursors) {
-            if self.subscriptions.given.insert((number, message.key.id)) {
+            let Subscriptions { given, all, .. } = &mut self.subscriptions;
+            if given.insert((number, message.key.id), all.len()) {
                 self.ready.push_back((tag, Outcome::Event(Delivery::new(&topic, message, cursor))));
             }
         }
