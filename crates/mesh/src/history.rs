@@ -142,8 +142,9 @@ impl Core {
             // in this quorum. Without it, the reader only gets repeats.
             Step::Locate(keys, listing) => {
                 let group = &self.gossip.directory().group(paging.topic.id().prefix()).keepers;
-                let useful =
-                    |id: &NodeId| listing.contains(id) || paging.at.marks.get(id).is_some();
+                let useful = |id: &NodeId| {
+                    listing.contains(id) || (paging.at.marks.get(id).is_some() && !self.doubts(id))
+                };
                 (
                     Question::Locate(keys),
                     Whom::Exactly(group.iter().copied().filter(useful).collect()),
