@@ -15,6 +15,9 @@ use crate::workload::AdversaryKind;
 
 /// A driver that is behind lets its connections run after this many operations.
 const BATCH: usize = 256;
+/// Requests leave at the runtime's ticks of a millisecond. That would show on a network without
+/// delay, so there each leaves when it is due, up to this many a second.
+const MAX_EXACT_RATE: f64 = 10_000.0;
 const POLL: Duration = Duration::from_millis(100);
 /// How long after the last answer a delivery still counts.
 const LAST_DELIVERY: Duration = Duration::from_secs(30);
@@ -48,6 +51,14 @@ impl Target {
 
     pub async fn wait_until(&self, time: Duration) {
         sleep_until((*self.start.get().expect("the start is fixed") + time).into()).await;
+    }
+
+    /// Without the runtime's rounding up to a millisecond, which would count against the nodes.
+    async fn wait_exactly_until(self: &Arc<Self>, time: Duration) {
+        self.wait_until(time.saturating_sub(Duration::from_millis(2))).await;
+        let target = self.clone();
+        let rest = move || std::thread::sleep(time.saturating_sub(target.now()));
+        tokio::task::spawn_blocking(rest).await.expect("sleeping does not panic");
     }
 }
 
@@ -142,9 +153,12 @@ impl Driver {
             }
         }
         let mut schedule = schedule.peekable();
+        let workload = &target.plan.workload;
+        let exact = workload.network.rtt_ms == 0.0 && workload.peak_rate() <= MAX_EXACT_RATE;
         target.wait_until(Duration::ZERO).await;
         while let Some((next, _)) = schedule.peek() {
             match next.due > target.now() {
+                true if exact => target.wait_exactly_until(next.due).await,
                 true => target.wait_until(next.due).await,
                 false => tokio::task::yield_now().await,
             }

@@ -20,6 +20,7 @@ use crate::plan::{Gang, Plan};
 use crate::report::Report;
 use crate::workload::{AdversaryKind, Churn, Network, Workload};
 use stages::Bench;
+pub use usage::Usage;
 
 /// The most processes that one group of sybils shares.
 const SYBIL_HOSTS: usize = 8;

@@ -1,0 +1,205 @@
+//! Publishes through all three nodes, or pages through one, as fast as they are answered.
+
+use std::process::Stdio;
+
+use client::wire::{Answer, Request, Start};
+use client::{Client, connection};
+use futures_util::{SinkExt, StreamExt};
+use lab::cluster::Member;
+use tokio::io::AsyncWriteExt;
+use tokio_tungstenite::tungstenite::{ClientRequestBuilder, Message};
+
+use crate::load::{BINARY, Load, batch, http_client};
+
+const TOPICS: u64 = 10_000;
+/// Pages are read from these many topics.
+const FULL_TOPICS: u64 = 16;
+const PAGE: usize = 50;
+
+/// With the size of a payload.
+#[derive(Clone, Copy)]
+pub enum Ask {
+    Publish(usize),
+    Page(usize),
+}
+
+impl Ask {
+    fn topic(self) -> String {
+        fastrand::u64(..if let Self::Page(_) = self { FULL_TOPICS } else { TOPICS }).to_string()
+    }
+
+    fn payload(self) -> Vec<u8> {
+        let (Self::Publish(size) | Self::Page(size)) = self;
+        vec![b'x'; size]
+    }
+
+    fn at_once(self) -> usize {
+        match self {
+            Self::Publish(size) => batch(size),
+            Self::Page(size) => batch(PAGE * size.max(256)),
+        }
+    }
+
+    /// Whether `text` is long enough to be its answer.
+    fn is_answered_by(self, text: &[u8]) -> bool {
+        match self {
+            Self::Publish(_) => text.len() > 3 * 64,
+            Self::Page(size) => text.len() > PAGE * size,
+        }
+    }
+}
+
+impl Load {
+    /// The nodes to ask, once there is something to read.
+    async fn nodes_for(&self, ask: Ask) -> Vec<Member> {
+        let nodes = self.cluster.nodes();
+        let Ask::Page(_) = ask else { return nodes.to_vec() };
+        let client = Client::connect(nodes[0].endpoint()).await.unwrap();
+        for count in 0..FULL_TOPICS * PAGE as u64 {
+            client.publish(&(count % FULL_TOPICS).to_string(), ask.payload()).await.unwrap();
+        }
+        nodes[..1].to_vec()
+    }
+
+    /// One connection to each node, with two batches in flight.
+    pub async fn binary(&mut self, ask: Ask) {
+        for node in self.nodes_for(ask).await {
+            let (mut sender, mut receiver, _) = connection::open(&node.endpoint()).await.unwrap();
+            let (done, payload) = (self.done.clone(), ask.payload());
+            self.tasks.spawn(async move {
+                let mut in_flight = 0;
+                loop {
+                    for _ in 0..ask.at_once() {
+                        let (topic, start, limit) = (&ask.topic(), Start::Latest, PAGE as u32);
+                        let request = match ask {
+                            Ask::Publish(_) => {
+                                Request::Publish { topic, stamp: None, payload: &payload }
+                            }
+                            Ask::Page(_) => {
+                                Request::History { topic, start, limit, partial: false }
+                            }
+                        };
+                        sender.push(1, &request);
+                    }
+                    sender.flush().await.unwrap();
+                    in_flight += ask.at_once();
+                    while in_flight > ask.at_once() {
+                        let batch = receiver.next().await.unwrap();
+                        let answers = batch.answers().map(|item| item.unwrap().1);
+                        let answered = answers.filter(|it| is_work(it, &payload)).count();
+                        done.add(answered);
+                        in_flight -= answered;
+                    }
+                }
+            });
+        }
+    }
+
+    /// The same in the WebSocket's text form, a batch at a time.
+    pub async fn text(&mut self, size: usize) {
+        for node in self.cluster.nodes() {
+            let address = node.api.trim_start_matches("http://");
+            let request =
+                ClientRequestBuilder::new(format!("ws://{address}/v1/ws").parse().unwrap())
+                    .with_header("authorization", format!("Bearer {}", node.token));
+            let tcp = tokio::net::TcpStream::connect(address).await.unwrap();
+            tcp.set_nodelay(true).unwrap();
+            let (mut socket, _) = tokio_tungstenite::client_async(request, tcp).await.unwrap();
+            socket.next().await;
+            let (done, text) = (self.done.clone(), "x".repeat(size));
+            self.tasks.spawn(async move {
+                loop {
+                    for _ in 0..batch(size) {
+                        let topic = fastrand::u64(..TOPICS);
+                        let frame = format!(
+                            r#"{{"type":"publish","tag":1,"topic":"{topic}","text":"{text}"}}"#
+                        );
+                        socket.feed(Message::text(frame)).await.unwrap();
+                    }
+                    socket.flush().await.unwrap();
+                    for _ in 0..batch(size) {
+                        let answer = socket.next().await.unwrap().unwrap();
+                        assert!(answer.to_text().unwrap().contains("published"), "{answer}");
+                    }
+                    done.add(batch(size));
+                }
+            });
+        }
+    }
+
+    /// One client for each node, shared by a batch of tasks.
+    pub async fn client(&mut self, size: usize) {
+        let ask = Ask::Publish(size);
+        for node in self.cluster.nodes() {
+            let client = Client::connect(node.endpoint()).await.unwrap();
+            for _ in 0..ask.at_once() {
+                let (client, done, payload) = (client.clone(), self.done.clone(), ask.payload());
+                self.tasks.spawn(async move {
+                    loop {
+                        let receipt = client.publish(&ask.topic(), &payload).await.unwrap();
+                        assert_eq!(receipt.copies.len(), 3);
+                        done.add(1);
+                    }
+                });
+            }
+        }
+    }
+
+    /// Up to 64 connections to each node.
+    pub async fn http(&mut self, ask: Ask, keys: bool) {
+        let nodes = self.nodes_for(ask).await;
+        for node in std::iter::repeat_n(nodes, (2 * ask.at_once()).min(64)).flatten() {
+            let (http, done) = (http_client(), self.done.clone());
+            self.tasks.spawn(async move {
+                loop {
+                    let url = format!("{}/v1/topics/{}/messages", node.api, ask.topic());
+                    let mut request = match ask {
+                        Ask::Publish(_) => http.post(url).body(ask.payload()),
+                        Ask::Page(_) => http.get(url),
+                    };
+                    if keys {
+                        request = request.header("idempotency-key", fastrand::u64(..));
+                    }
+                    let response = request.bearer_auth(&node.token).send().await.unwrap();
+                    let body = response.error_for_status().unwrap().bytes().await.unwrap();
+                    assert!(ask.is_answered_by(&body));
+                    done.add(1);
+                }
+            });
+        }
+    }
+
+    /// One process after another.
+    pub async fn command(&mut self, ask: Ask) {
+        let (node, done) = (self.nodes_for(ask).await.swap_remove(0), self.done.clone());
+        let verb = if let Ask::Page(_) = ask { "history" } else { "publish" };
+        self.tasks.spawn(async move {
+            loop {
+                let mut command = tokio::process::Command::new(BINARY);
+                command.args([verb, &ask.topic(), "--json", "--config"]).arg(&node.config);
+                command.stdin(Stdio::piped()).stdout(Stdio::piped()).kill_on_drop(true);
+                let mut child = command.spawn().unwrap();
+                if let (Ask::Publish(_), Some(mut input)) = (ask, child.stdin.take()) {
+                    input.write_all(&ask.payload()).await.unwrap();
+                }
+                let output = child.wait_with_output().await.unwrap();
+                assert!(output.status.success() && ask.is_answered_by(&output.stdout));
+                done.add(1);
+            }
+        });
+    }
+}
+
+/// Checks an answer, and says whether it is more than a heartbeat.
+pub fn is_work(answer: &Answer, payload: &[u8]) -> bool {
+    match answer {
+        Answer::Hello(_) => return false,
+        Answer::Published(receipt) => assert_eq!(receipt.copies.len(), 3),
+        Answer::Page(page) => {
+            assert_eq!(page.messages.iter().filter(|it| it.payload == payload).count(), PAGE);
+        }
+        Answer::Event { message, .. } => assert_eq!(message.payload, payload),
+        other => panic!("{other:?}"),
+    }
+    true
+}
