@@ -376,6 +376,7 @@ components:
         standing: { enum: [cut_off, throttled, in_credit, contributor, newcomer, indebted] }
         reason: { type: string, description: Why the peer has this standing. }
         remedy: { type: string }
+        last_refusal: { type: [string, "null"], description: How the account stood when its latest run of refusals began. }
         balance: { type: integer, description: What the peer owes by the checkpoint. Negative if this node owes. }
         unsigned: { $ref: "#/components/schemas/Count" }
         soft_limit: { $ref: "#/components/schemas/Count" }

@@ -37,6 +37,27 @@ impl Costs {
     }
 }
 
+const THROTTLED_LINKS_SHOWN: usize = 8;
+
+/// How often one honest node throttled or refused another, and what it says of the cause.
+#[derive(Clone, Debug, Default)]
+pub struct Throttles {
+    pub count: u64,
+    pub cause: Option<String>,
+}
+
+impl Throttles {
+    /// Describes the worst of `links`, which are named by holder and peer.
+    pub fn worst(links: impl IntoIterator<Item = ((usize, usize), Self)>) -> Vec<String> {
+        let mut links: Vec<_> = links.into_iter().filter(|(_, it)| it.count > 0).collect();
+        links.sort_by_key(|(_, it)| std::cmp::Reverse(it.count));
+        let describe = |((holder, peer), Self { count, cause })| {
+            format!("n{holder} refused n{peer} {count} times. {}", cause.unwrap_or_default())
+        };
+        links.into_iter().take(THROTTLED_LINKS_SHOWN).map(describe).collect()
+    }
+}
+
 #[derive(Clone, Debug, Serialize)]
 pub struct Report {
     pub workload: String,
@@ -47,6 +68,8 @@ pub struct Report {
     /// Honest requests left out because their own node was down, cut off or recovering.
     pub excused: u64,
     pub honest_throttles: u64,
+    /// The honest links with the most throttles, and why.
+    pub throttled_links: Vec<String>,
     pub link_hours: f64,
     pub adversary_share: f64,
     pub adversaries: BTreeMap<AdversaryKind, Adversaries>,
@@ -143,6 +166,7 @@ impl Report {
             },
             excused: tally.excused,
             honest_throttles: costs.honest_throttles,
+            throttled_links: Vec::new(),
             link_hours: costs.honest_links * workload.duration_s / 3600.0,
             adversary_share: adversaries.values().fold(0.0, |sum, kind| sum + kind.share),
             adversaries,
@@ -243,6 +267,7 @@ impl fmt::Display for Report {
                 write!(f, "\n  {name}: {}", counts.collect::<Vec<_>>().join(", "))?;
             }
         }
+        self.throttled_links.iter().try_for_each(|link| write!(f, "\n  {link}"))?;
         self.violations.iter().try_for_each(|violation| write!(f, "\nVIOLATION: {violation}"))
     }
 }

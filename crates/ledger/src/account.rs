@@ -9,6 +9,7 @@ use crate::dunning::Dunning;
 use crate::exchange::Exchange;
 use crate::gift::Claim;
 use crate::limits::{Limits, Recent};
+use crate::report::Incident;
 use crate::{AccountId, Admission, Checkpoint, Config, Standing, Tally};
 
 const FORMAT: u8 = 1;
@@ -56,6 +57,7 @@ pub(crate) struct Account {
     pub on_disk: bool,
     /// The rank and trust last announced.
     pub announced: (u8, bool),
+    pub incident: Option<Box<Incident>>,
 }
 
 impl Account {
@@ -75,6 +77,7 @@ impl Account {
             saving: None,
             on_disk: false,
             announced: (Standing::Newcomer.rank(), true),
+            incident: None,
         }
     }
 

@@ -41,7 +41,7 @@ pub(crate) struct Book {
 
 impl Book {
     /// What the peer owes by its signed totals and our live ones.
-    fn debt(&self) -> i64 {
+    pub fn debt(&self) -> i64 {
         balance(self.ours, self.theirs)
     }
 

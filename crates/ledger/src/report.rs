@@ -1,14 +1,18 @@
 //! An account as its operator sees it: the figures, why they stand so, and what would change them.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
-use base::{NetworkId, NodeId, Signature};
+use base::{Instant, NetworkId, NodeId, Refusal, Signature};
 use serde::{Deserialize, Serialize};
 
 use crate::account::{Account, State};
 use crate::book::balance;
 use crate::exchange::Signer;
 use crate::{Checkpoint, Price, Standing, Tally, signed_bytes};
+
+/// Refusals this close together are one incident.
+const LULL: Duration = Duration::from_secs(60);
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct PeerReport {
@@ -26,6 +30,8 @@ pub struct PeerReport {
     pub checkpoint: Option<CheckpointReport>,
     pub reason: String,
     pub remedy: String,
+    /// How the account stood when its latest run of refusals began.
+    pub last_refusal: Option<String>,
     /// Whether it holds one of our overlay slots.
     pub member: bool,
     pub trusted: bool,
@@ -110,6 +116,7 @@ impl PeerReport {
                 .map(|it| CheckpointReport::new(signer.network, signer.id, account.peer, &it)),
             reason,
             remedy,
+            last_refusal: account.incident.as_ref().map(|it| it.cause.clone()),
             member: !account.is_stranger(),
             trusted: account.trusted(),
             live: LiveTotals {
@@ -121,6 +128,41 @@ impl PeerReport {
                 exposure: book.exposure(),
             },
         }
+    }
+}
+
+/// A run of refusals of one kind. The account has usually recovered before anyone looks at it.
+pub(crate) struct Incident {
+    refusal: Refusal,
+    latest: Instant,
+    cause: String,
+}
+
+impl Account {
+    /// Notes that a request for `units` was refused.
+    pub(crate) fn on_refused(&mut self, now: Instant, refusal: Refusal, units: u64) {
+        let gravity = |refusal| matches!(refusal, Refusal::Throttled | Refusal::OverQuota);
+        if let Some(incident) = &mut self.incident
+            && now - incident.latest < LULL
+            && gravity(refusal) <= gravity(incident.refusal)
+        {
+            incident.latest = now;
+            return;
+        }
+        let State { book, limits, .. } = &self.state;
+        let cause = format!(
+            "{refusal:?}: {units} units, with a debt of {}, {} in flight, {} unsigned, {} stale and \
+             {} wasted, a soft limit of {}, and the link {:.1?} old. {}",
+            book.debt(),
+            book.reserved,
+            book.unsigned,
+            book.stale,
+            book.wasted,
+            limits.soft,
+            now - self.since,
+            conduct(self).0
+        );
+        self.incident = Some(Box::new(Incident { refusal, latest: now, cause }));
     }
 }
 

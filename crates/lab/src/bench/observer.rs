@@ -13,7 +13,7 @@ use ledger::CheckpointReport;
 use super::usage::Usage;
 use crate::checker::{Ledgers, Newest, Violation, Violations};
 use crate::cluster::Member;
-use crate::report::Costs;
+use crate::report::{Costs, Throttles};
 
 /// Promise 3.
 pub const AGREE_WITHIN: Duration = Duration::from_secs(10);
@@ -35,13 +35,13 @@ struct Books {
     cpu_s: BTreeMap<usize, f64>,
     peak_rss_mb: f64,
     /// By holder, then peer.
-    links: BTreeMap<(usize, usize), Throttles>,
+    links: BTreeMap<(usize, usize), Link>,
 }
 
 #[derive(Default)]
-struct Throttles {
+struct Link {
     last_reading: u64,
-    sum: u64,
+    throttles: Throttles,
 }
 
 impl Observer {
@@ -139,7 +139,7 @@ impl Observer {
         let books = self.books.borrow();
         let gain = |name: &str| books.gains.get(name).copied().unwrap_or(0.0);
         Costs {
-            honest_throttles: books.links.values().map(|link| link.sum).sum(),
+            honest_throttles: books.links.values().map(|link| link.throttles.count).sum(),
             honest_links: books.ledgers.connected_links(),
             wire_bytes: gain("wire_bytes_sent") as u64,
             checkpoint_bytes: gain("checkpoint_bytes_sent") as u64,
@@ -150,13 +150,9 @@ impl Observer {
         }
     }
 
-    /// The links with the most throttles and refusals first, as holder, peer and count.
-    pub fn throttled_links(&self) -> Vec<(usize, usize, u64)> {
-        let books = self.books.borrow();
-        let links = books.links.iter().map(|(&(holder, peer), link)| (holder, peer, link.sum));
-        let mut links: Vec<_> = links.filter(|&(.., sum)| sum > 0).collect();
-        links.sort_by_key(|&(.., sum)| std::cmp::Reverse(sum));
-        links
+    pub fn throttled_links(&self) -> Vec<String> {
+        let links = &self.books.borrow().links;
+        Throttles::worst(links.iter().map(|(&ends, link)| (ends, link.throttles.clone())))
     }
 
     pub fn violations(&self) -> Violations {
@@ -174,7 +170,12 @@ impl Observer {
         let link = links.entry((node, other)).or_default();
         // A reading falls if a crash lost counts that were seen before it.
         let reading = peer.throttled_total + peer.refused_total;
-        link.sum += reading.saturating_sub(std::mem::replace(&mut link.last_reading, reading));
+        if reading > link.last_reading {
+            link.throttles.count += reading - link.last_reading;
+            link.throttles.cause =
+                peer.other.get("last_refusal").and_then(|it| it.as_str()).map(str::to_owned);
+        }
+        link.last_reading = reading;
         let shown = serde_json::to_value(peer.checkpoint);
         match shown.and_then(serde_json::from_value::<Option<CheckpointReport>>) {
             Ok(shown) => ledgers.observe(self.members[node].id, id, peer.connected, shown.as_ref()),

@@ -38,7 +38,6 @@ const SUBSCRIBE_PATIENCE: Duration = Duration::from_secs(30);
 /// Between fixing the start of the traffic and that start, for the lanes to prepare.
 const LEAD: Duration = Duration::from_millis(200);
 const PROGRESS_EVERY: Duration = Duration::from_secs(5);
-const THROTTLED_LINKS_SHOWN: usize = 5;
 
 pub struct Bench {
     /// Each lane's driver, with the one thread that it runs on.
@@ -104,17 +103,14 @@ impl Bench {
         failures
             .into_iter()
             .for_each(|failure| tally.violations.add(Violation::NodeFailed, || failure));
-        for (holder, peer, count) in
-            self.observer.throttled_links().iter().take(THROTTLED_LINKS_SHOWN)
-        {
-            eprintln!("n{holder} throttled or refused n{peer} {count} times");
-        }
         extras.extend(lag.percentile_ms(99.0).map(|ms| ("generator_lag_p99_ms".into(), ms)));
         extras.insert("slowest_acknowledgement_ms".into(), tally.publishes.slowest_ms());
         extras.insert("busiest_node_cpu_s".into(), self.observer.busiest_cpu_s());
         extras.insert("messages_read_back".into(), read_back as f64);
         let report = Report::new(&plan.workload, tally, self.observer.costs());
-        Ok(Report { extras, counters: self.observer.counters(), ..report })
+        let (counters, throttled_links) =
+            (self.observer.counters(), self.observer.throttled_links());
+        Ok(Report { extras, counters, throttled_links, ..report })
     }
 
     pub fn record(&self, file: File) -> Result<()> {

@@ -20,7 +20,10 @@ impl Ledger {
         let outcome = self.reserve(now, id, price);
         match outcome {
             Ok(()) => self.remind(now, id),
-            Err(refusal) => self.count_refusal(id, refusal),
+            Err(refusal) => {
+                self.accounts[id].on_refused(now, refusal, price.total());
+                self.count_refusal(id, refusal);
+            }
         }
         if self.accounts[id].state.limits.cut_off && !was_cut_off {
             self.save_standing(id);

@@ -29,7 +29,8 @@ impl Accounts {
                 let Some(report) = report else { continue };
                 findings.distrust |= !report.trusted;
                 if report.throttled_total + report.refused_total > 0 {
-                    let detail = format!("{node} throttled {peer}: {}", report.reason);
+                    let cause = report.last_refusal.as_ref().unwrap_or(&report.reason);
+                    let detail = format!("{node} throttled {peer}: {cause}");
                     findings.breach(Breach::Throttle, world.now(), detail);
                 }
             }

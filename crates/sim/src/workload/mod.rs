@@ -11,7 +11,7 @@ use anyhow::{Result, ensure};
 use base::{Instant, Map, MessageId};
 use lab::checker::{PATIENCE, Violation};
 use lab::plan::{Lane, Plan, Schedule};
-use lab::report::{Costs, Report};
+use lab::report::{Costs, Report, Throttles};
 use lab::workload::{AdversaryKind, Workload};
 use rayon::prelude::*;
 
@@ -85,11 +85,13 @@ pub fn run(workload: Workload, settings: Settings, progress: &dyn Fn(&str)) -> R
     let held = check_disks(&world, &mut users, &[alive.as_slice(), &joiners].concat());
     extras.extend(figures::balance(&held, &users.hot));
     let most_deliveries = count_work(&mut world, &alive, &mut costs);
+    let throttled_links = count_throttles(&mut world, &alive, &mut costs);
     let fan_out = most_deliveries as f64 / costs.hop_publishes.max(1) as f64;
     extras.insert("busiest_sends_per_publish".into(), fan_out);
     extras.extend(figures::newcomer(&mut world));
 
-    Ok(Report { extras, ..Report::new(&plan.workload, users.checker.tally(), costs) })
+    let report = Report::new(&plan.workload, users.checker.tally(), costs);
+    Ok(Report { extras, throttled_links, ..report })
 }
 
 /// Members start with the network. The script starts each sybil when its turn comes.
@@ -153,11 +155,22 @@ fn count_work(world: &mut World, alive: &[Node], costs: &mut Costs) -> u64 {
         costs.hops += status.counters.publish_hops;
         costs.hop_publishes += status.counters.publishes_acknowledged;
     }
-    world.visit_ledgers(alive, &world.by_id(alive), |_, _, report| {
-        costs.honest_throttles += report.throttled_total + report.refused_total;
-        costs.honest_links += if report.connected { 0.5 } else { 0.0 };
-    });
     most_deliveries
+}
+
+/// Describes the links that were throttled most.
+fn count_throttles(world: &mut World, alive: &[Node], costs: &mut Costs) -> Vec<String> {
+    let mut links = Vec::new();
+    world.visit_ledgers(alive, &world.by_id(alive), |holder, peer, report| {
+        let count = report.throttled_total + report.refused_total;
+        costs.honest_throttles += count;
+        costs.honest_links += if report.connected { 0.5 } else { 0.0 };
+        if count > 0 {
+            let ends = (holder.0 as usize, peer.0 as usize);
+            links.push((ends, Throttles { count, cause: report.last_refusal.clone() }));
+        }
+    });
+    Throttles::worst(links)
 }
 
 /// What some nodes have spent so far.
