@@ -22,4 +22,6 @@ pub enum Refusal {
     BadClock,
     #[error("the request was damaged on its way; retry")]
     Invalid,
+    #[error("a message came so late that this stream may have given it before; resume the stream")]
+    TooLate,
 }

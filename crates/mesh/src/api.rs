@@ -55,7 +55,8 @@ pub enum Start {
 pub enum Reply {
     Published(Result<Published, Refusal>),
     Page(Result<Page, Refusal>),
-    /// The subscription is live from this cursor, or was refused and is over.
+    /// The subscription is live from this cursor, or is over. A live one ends only with
+    /// [`Refusal::TooLate`].
     Subscribed(Result<Cursor, Refusal>),
     Event(Box<Event>),
     Status(Box<Status>),

@@ -10,8 +10,8 @@ use crate::core::Core;
 use crate::cursor::{Cursor, Marks};
 use crate::forward::blames_keeper;
 use crate::frame::MAX_RELAYS;
+use crate::given::{Given, Novelty};
 use crate::history::Reader;
-use crate::recent::Recent;
 
 /// Reads that fill gaps at one time. A lost relay can open thousands of gaps at once.
 const MAX_SWEEPS: usize = 64;
@@ -19,8 +19,6 @@ const MAX_SWEEPS: usize = 64;
 const LARGE_SWEEP: usize = 32;
 /// Live messages held back during a sweep. Beyond that, the sweep starts again.
 const MAX_HELD: usize = 4096;
-/// Saturated relays can hold a hedged request for half a minute, and its message then arrives anew.
-const GIVEN_SECONDS: u64 = 120;
 
 #[derive(Default)]
 pub struct Followers {
@@ -49,7 +47,9 @@ struct Follower {
     /// Why the channel last failed.
     reason: Refusal,
     state: State,
-    given: Recent<(), GIVEN_SECONDS>,
+    given: Given,
+    /// Up to here, messages may have been given elsewhere, so only the keepers can say what is new.
+    resumed_at: Key,
 }
 
 enum State {
@@ -75,16 +75,15 @@ fn weight(large: bool) -> usize {
 impl Core {
     pub(crate) fn subscribe(&mut self, call: Call, topic: Topic, after: Option<Cursor>) {
         self.unsubscribe(call);
-        // Whatever lies behind `after` was given elsewhere, so only the keepers can say what is new.
-        let given = Recent::new(after.as_ref().map_or(Key::MIN, |cursor| cursor.through));
         let id = topic.id();
         let follower = Follower {
             topic,
+            resumed_at: after.as_ref().map_or(Key::MIN, |cursor| cursor.through),
             cursor: after,
             answered: false,
             reason: Refusal::Unreachable,
             state: State::Waiting,
-            given,
+            given: Given::default(),
         };
         self.followers.all.insert(call, Box::new(follower));
         self.followers.starting.push_back((self.now.instant + DEADLINE, call));
@@ -151,7 +150,9 @@ impl Core {
         let marks = &channel.cursor.marks;
         for &call in &channel.followers {
             let Some(follower) = self.followers.all.get_mut(&call) else { continue };
-            let new = !stale && message.key > follower.given.floor;
+            let new = !stale
+                && message.key > follower.resumed_at
+                && follower.given.judge(&message) != Novelty::Unsure;
             match &mut follower.state {
                 State::Live if new => self.give_live(call, message.clone(), marks),
                 State::Sweeping(sweep) if new && sweep.held.len() < MAX_HELD => {
@@ -178,9 +179,16 @@ impl Core {
     fn give(&mut self, call: Call, event: Event) {
         let Some(follower) = self.followers.all.get_mut(&call) else { return };
         follower.cursor = Some(event.cursor.clone());
-        if follower.given.insert(self.now.wall, &event.cursor.marks, event.message.key, ()) {
-            self.reply(call, Reply::Event(Box::new(event)));
+        match follower.given.admit(self.now.instant, &event.message) {
+            Novelty::New => self.reply(call, Reply::Event(Box::new(event))),
+            Novelty::Repeat => {}
+            Novelty::Unsure => self.end_follower(call, Refusal::TooLate),
         }
+    }
+
+    fn end_follower(&mut self, call: Call, reason: Refusal) {
+        self.unsubscribe(call);
+        self.reply(call, Reply::Subscribed(Err(reason)));
     }
 
     pub(crate) fn begin_sweep(&mut self, call: Call, prefer: &Marks) {
@@ -268,8 +276,7 @@ impl Core {
             if let Some(reason) =
                 self.followers.all.get(&call).filter(|it| !it.answered).map(|it| it.reason)
             {
-                self.unsubscribe(call);
-                self.reply(call, Reply::Subscribed(Err(reason)));
+                self.end_follower(call, reason);
             }
         }
         if self.followers.starting.is_empty() {

@@ -28,6 +28,7 @@ mod feed;
 mod follow;
 mod forward;
 pub mod frame;
+mod given;
 mod grid;
 mod handshake;
 mod heat;
@@ -59,6 +60,7 @@ pub use api::*;
 pub use bundle::Bundle;
 pub use cursor::{Cursor, CursorError, Marks};
 pub use frame::{Frame, MAX_FRAME, Urgency};
+pub use given::{Given, Novelty};
 pub use grid::Cell;
 pub use machine::*;
 

@@ -8,17 +8,17 @@ use base::{Key, Stamp};
 use crate::cursor::Marks;
 
 const MAX_KEPT: usize = 1 << 16;
+/// Covers how far back a keeper without a mark is read, and how late a copy of a message arrives.
+const HORIZON: Duration = Duration::from_secs(25);
 
-pub struct Recent<T, const SECONDS: u64> {
+pub struct Recent<T> {
     /// In key order, with the newest mark at the time of adding.
     entries: VecDeque<(Key, Stamp, T)>,
     /// Anything up to here may have been seen and forgotten.
     pub floor: Key,
 }
 
-impl<T, const SECONDS: u64> Recent<T, SECONDS> {
-    const HORIZON: Duration = Duration::from_secs(SECONDS);
-
+impl<T> Recent<T> {
     pub fn new(floor: Key) -> Self {
         Self { entries: VecDeque::new(), floor }
     }
@@ -29,7 +29,7 @@ impl<T, const SECONDS: u64> Recent<T, SECONDS> {
     }
 
     /// Returns whether `key` was absent. Older keys are forgotten once every one of `marks` is
-    /// `SECONDS` past them: however long a stream stalls, a keeper can list nothing older again.
+    /// `HORIZON` past them: however long a stream stalls, a keeper can list nothing older again.
     pub fn insert(&mut self, wall: Stamp, marks: &Marks, key: Key, value: T) -> bool {
         if self.find(key).is_ok() {
             return false;
@@ -37,7 +37,7 @@ impl<T, const SECONDS: u64> Recent<T, SECONDS> {
         // A message from a fast clock stays, or the floor would pass those yet to come.
         while let Some(&(first, added, _)) = self.entries.front()
             && (self.entries.len() >= MAX_KEPT
-                || (marks.oldest() - added > Self::HORIZON && first.sent_at < wall))
+                || (marks.oldest() - added > HORIZON && first.sent_at < wall))
         {
             self.floor = self.floor.max(first);
             self.entries.pop_front();
@@ -67,7 +67,7 @@ mod tests {
     #[test]
     fn a_key_is_kept_until_the_slowest_mark_has_left_it_behind() {
         let second = |n: u64| Stamp(n * 1_000_000);
-        let mut recent = Recent::<(), 10>::new(Key::MIN);
+        let mut recent = Recent::new(Key::MIN);
         let mut insert = |sent, slow, fast| {
             let marks = [(NodeId([1; 32]), second(slow)), (NodeId([2; 32]), second(fast))];
             recent.insert(
@@ -77,8 +77,8 @@ mod tests {
                 (),
             )
         };
-        assert!(insert(1, 1, 2) && insert(50, 12, 50) && !insert(1, 12, 50));
-        assert!(insert(51, 13, 51));
+        assert!(insert(1, 1, 2) && insert(50, 27, 50) && !insert(1, 27, 50));
+        assert!(insert(51, 28, 51));
         assert_eq!(recent.floor, Key::first_at(second(1)));
     }
 }

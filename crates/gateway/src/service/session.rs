@@ -315,7 +315,7 @@ impl Session {
                 Reply::Published(Err(refusal))
                 | Reply::Page(Err(refusal))
                 | Reply::Subscribed(Err(refusal)) => self.fail(number, refused(refusal)),
-                Reply::Event(event) => self.on_event(number, *event),
+                Reply::Event(event) => self.on_event(number, event.message, &event.cursor),
                 reply => self.succeed(number, reply),
             }
         }

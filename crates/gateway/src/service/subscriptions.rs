@@ -8,24 +8,21 @@ use std::mem;
 use std::sync::Arc;
 use std::time::Instant;
 
-use base::{MessageId, Topic};
+use base::{Message, Topic};
 use client::wire::Tag;
 use client::{Code, Refusal};
-use foldhash::{HashMap, HashSet};
-use mesh::{Command, Cursor, Event, Page, Start};
+use foldhash::HashMap;
+use mesh::{Command, Cursor, Given, Novelty, Page, Start};
 
-use super::invalid;
 use super::limits::Lease;
 use super::session::{Outcome, Session, Wait, cursor, page_cost};
 use super::switch::Delivery;
 use super::topics::topic;
+use super::{invalid, refused};
 
 const BACKLOG_PAGE: usize = 200;
 /// Backlogs of one session that are read at once. The others wait their turn.
 const MAX_READING: usize = 64;
-/// A session remembers at least this many of the last messages of its backlogs, and at most twice,
-/// for each of up to `MAX_READING` subscriptions.
-const REMEMBERED: usize = 4096;
 
 pub struct Subscriptions {
     /// By the number that all of a subscription's calls carry.
@@ -34,30 +31,8 @@ pub struct Subscriptions {
     /// Backlogs to read on, and from where.
     waiting: VecDeque<(u64, Cursor)>,
     reading: usize,
-    given: Given,
+    began: Instant,
     lease: Lease,
-}
-
-/// What backlogs have given lately, by subscription. The next page, or the core's first sweep, may
-/// ask other keepers, and those can take a message that the cursor has passed for a late one.
-#[derive(Default)]
-struct Given {
-    newer: HashSet<(u64, MessageId)>,
-    older: HashSet<(u64, MessageId)>,
-}
-
-impl Given {
-    fn contains(&self, entry: &(u64, MessageId)) -> bool {
-        self.newer.contains(entry) || self.older.contains(entry)
-    }
-
-    /// Returns whether `entry` was absent.
-    fn insert(&mut self, entry: (u64, MessageId), subscriptions: usize) -> bool {
-        if self.newer.len() >= REMEMBERED * subscriptions.min(MAX_READING) {
-            self.older = mem::take(&mut self.newer);
-        }
-        !self.older.contains(&entry) && self.newer.insert(entry)
-    }
 }
 
 struct Subscription {
@@ -66,6 +41,9 @@ struct Subscription {
     stage: Stage,
     /// The client has been told [`Outcome::Subscribed`].
     announced: bool,
+    /// Once it has read a backlog. The next page, or the core's first sweep, may ask other keepers,
+    /// and those can take a message that the cursor has passed for a late one.
+    given: Option<Box<Given>>,
 }
 
 enum Stage {
@@ -77,8 +55,8 @@ enum Stage {
 
 impl Subscriptions {
     pub fn new(lease: Lease) -> Self {
-        let (all, numbers, waiting, given) = Default::default();
-        Self { all, numbers, waiting, reading: 0, given, lease }
+        let (all, numbers, waiting) = Default::default();
+        Self { all, numbers, waiting, reading: 0, began: Instant::now(), lease }
     }
 }
 
@@ -113,7 +91,7 @@ impl Session {
                 Stage::Shared
             }
         };
-        let subscription = Subscription { tag, topic, stage, announced: false };
+        let subscription = Subscription { tag, topic, stage, announced: false, given: None };
         self.subscriptions.all.insert(call.number, subscription);
         self.subscriptions.numbers.insert(tag, call.number);
         Ok(())
@@ -175,14 +153,17 @@ impl Session {
         let Stage::Reading(from) = mem::replace(&mut subscription.stage, next) else {
             unreachable!("only a backlog that is being read gets a page")
         };
-        let (tag, topic) = (subscription.tag, subscription.topic.clone());
+        if !page.messages.is_empty() {
+            subscription.given.get_or_insert_default();
+        }
+        let topic = subscription.topic.clone();
         self.subscriptions.reading -= 1;
         self.on_live(number, &from);
         for (message, cursor) in page.messages.into_iter().zip(&page.cursors) {
-            let Subscriptions { given, all, .. } = &mut self.subscriptions;
-            if given.insert((number, message.key.id), all.len()) {
-                self.ready.push_back((tag, Outcome::Event(Delivery::new(&topic, message, cursor))));
-            }
+            self.on_event(number, message, cursor);
+        }
+        if !self.subscriptions.all.contains_key(&number) {
+            return;
         }
         if page.more {
             self.subscriptions.waiting.push_back((number, page.newer));
@@ -198,12 +179,16 @@ impl Session {
         }
     }
 
-    pub(super) fn on_event(&mut self, number: u64, event: Event) {
-        if let Some(Subscription { tag, topic, .. }) = self.subscriptions.all.get(&number)
-            && !self.subscriptions.given.contains(&(number, event.message.key.id))
-        {
-            let delivery = Delivery::new(topic, event.message, &event.cursor);
-            self.ready.push_back((*tag, Outcome::Event(delivery)));
+    pub(super) fn on_event(&mut self, number: u64, message: Message, cursor: &Cursor) {
+        let Subscriptions { all, began, .. } = &mut self.subscriptions;
+        let Some(Subscription { tag, topic, given, .. }) = all.get_mut(&number) else { return };
+        let now = || base::Instant::default() + began.elapsed();
+        match given.as_mut().map_or(Novelty::New, |given| given.admit(now(), &message)) {
+            Novelty::New => {
+                self.ready.push_back((*tag, Outcome::Event(Delivery::new(topic, message, cursor))))
+            }
+            Novelty::Repeat => {}
+            Novelty::Unsure => self.fail(number, refused(base::Refusal::TooLate)),
         }
     }
 

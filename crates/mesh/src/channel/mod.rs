@@ -22,9 +22,6 @@ use crate::recent::Recent;
 
 const MAX_CHANNELS: usize = 1 << 18;
 
-/// Covers how far back a keeper without a mark is read, and how late a copy of a message arrives.
-const SEEN_SECONDS: u64 = 25;
-
 pub struct Channel {
     sources: Vec<Source>,
     pub sinks: Vec<Sink>,
@@ -32,7 +29,7 @@ pub struct Channel {
     /// How far the channel has got. Meaningful once it has been live.
     pub cursor: Cursor,
     pub live: bool,
-    recent: Recent<Seen, SEEN_SECONDS>,
+    recent: Recent<Seen>,
     relays: u8,
     tries: u8,
     rebuffed: Option<Instant>,

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use base::{Instant, Key, Map, MessageId, Set, Topic};
+use base::{Instant, Key, Map, MessageId, Refusal, Set, Topic};
 use lab::checker::PATIENCE;
 use mesh::{Call, Command, Cursor, Page, Published, Reply, Start};
 
@@ -32,9 +32,15 @@ struct Reader {
 
 enum Purpose {
     Publish(Key),
-    Page { before: Key, limit: usize },
+    Page {
+        before: Key,
+        limit: usize,
+    },
     Follow,
-    Stream { live: bool },
+    /// `given` is what it has given since it went live.
+    Stream {
+        given: Option<Set<MessageId>>,
+    },
 }
 
 struct Open {
@@ -105,7 +111,7 @@ impl Clients {
                 let (topic, cursor) = (topic.clone(), readers[kind].cursor.clone());
                 let (purpose, command) = if kind == STREAM {
                     (
-                        Purpose::Stream { live: false },
+                        Purpose::Stream { given: None },
                         Command::Subscribe { topic, after: Some(cursor) },
                     )
                 } else {
@@ -165,14 +171,19 @@ impl Clients {
                         reader.due = if page.more { at } else { reader.due };
                     }
                 }
-                (Purpose::Stream { live: false }, Reply::Subscribed(Err(_))) => {
+                (Purpose::Stream { given: None }, Reply::Subscribed(Err(_)))
+                | (Purpose::Stream { .. }, Reply::Subscribed(Err(Refusal::TooLate))) => {
                     channel.readers[STREAM].due = at + FOLLOWER_PACE;
                 }
-                (Purpose::Stream { live: live @ false }, Reply::Subscribed(Ok(_))) => {
-                    *live = true;
+                (Purpose::Stream { given: given @ None }, Reply::Subscribed(Ok(_))) => {
+                    *given = Some(Set::default());
                     self.open.insert(call, open);
                 }
-                (Purpose::Stream { live: true }, Reply::Event(event)) => {
+                (Purpose::Stream { given: Some(given) }, Reply::Event(event)) => {
+                    if !given.insert(event.message.key.id) {
+                        let detail = format!("{:?} through {node}", event.message.key.id);
+                        findings.breach(Breach::RepeatInStream, at, detail);
+                    }
                     channel.show(STREAM, event.message.key.id, at, findings);
                     channel.readers[STREAM].cursor = event.cursor;
                     self.open.insert(call, open);
@@ -203,7 +214,8 @@ impl Clients {
             }
         }
         let overdue = self.open.values().find(|open| {
-            now - open.sent > PATIENCE && !matches!(open.purpose, Purpose::Stream { live: true })
+            now - open.sent > PATIENCE
+                && !matches!(open.purpose, Purpose::Stream { given: Some(_) })
         });
         let describe = |open: &Open| format!("{} at {} s", open.node, seconds(open.sent));
         outstanding.extend(overdue.map(|open| (Breach::Silence, describe(open))));

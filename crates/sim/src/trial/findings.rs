@@ -17,6 +17,8 @@ pub enum Breach {
     HoleInCursor,
     #[error("a stream missed an acknowledged message")]
     HoleInStream,
+    #[error("one stream gave a message twice")]
+    RepeatInStream,
     #[error("a page or a stream is out of order, or invents a message")]
     WrongAnswer,
     #[error("a request was not answered in time")]

@@ -10,6 +10,7 @@ mod replays;
 mod scenarios;
 mod soak;
 mod strangers;
+mod streams;
 mod trials;
 
 use std::time::Duration;

@@ -1,0 +1,154 @@
+//! What one stream has given, in bounded memory that never takes a repeat for a new message.
+//!
+//! A message can arrive again at any later time, so no memory of fixed length is enough. What is
+//! forgotten therefore leaves a floor behind, and nothing under a floor counts as new. Each origin
+//! has its own, since an origin's stamps rise however wrong its clock is.
+
+use std::cmp::Ordering;
+use std::time::Duration;
+
+use base::{Instant, Key, Message};
+
+/// A generation ends at this size, or at `FEW` messages once it has lasted `LIFE`.
+const MANY: usize = 1 << 16;
+const FEW: usize = 16;
+const LIFE: Duration = Duration::from_secs(120);
+/// Origins with a floor of their own. The lowest floors make way, and become everybody's.
+const MAX_FLOORS: usize = 4096;
+
+/// The start of an origin's id. Two that share it only share a floor.
+type Origin = u32;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Novelty {
+    New,
+    Repeat,
+    /// It may have been given and forgotten. The stream can neither give it nor leave it out.
+    Unsure,
+}
+
+#[derive(Default)]
+pub struct Given {
+    /// In key order.
+    newer: Vec<(Key, Origin)>,
+    began: Instant,
+    past: Option<Box<Past>>,
+}
+
+#[derive(Default)]
+struct Past {
+    /// The generation before `newer`.
+    older: Vec<(Key, Origin)>,
+    /// The highest forgotten key of each origin, in order of origin.
+    floors: Vec<(Origin, Key)>,
+    floor: Option<Key>,
+}
+
+impl Given {
+    pub fn judge(&self, message: &Message) -> Novelty {
+        match &self.past {
+            _ if find(&self.newer, message.key).is_ok() => Novelty::Repeat,
+            Some(past) => past.judge(message),
+            None => Novelty::New,
+        }
+    }
+
+    /// Judges `message`, and remembers it if it is new.
+    pub fn admit(&mut self, now: Instant, message: &Message) -> Novelty {
+        let novelty = self.judge(message);
+        if novelty != Novelty::New {
+            return novelty;
+        }
+        if self.newer.len() >= if now - self.began < LIFE { MANY } else { FEW } {
+            self.past.get_or_insert_default().take(std::mem::take(&mut self.newer));
+        }
+        if self.newer.is_empty() {
+            self.began = now;
+            self.newer.reserve_exact(1); // Most topics are nearly silent.
+        }
+        let (Ok(at) | Err(at)) = find(&self.newer, message.key);
+        self.newer.insert(at, (message.key, origin_of(message)));
+        novelty
+    }
+}
+
+impl Past {
+    fn judge(&self, message: &Message) -> Novelty {
+        if find(&self.older, message.key).is_ok() {
+            return Novelty::Repeat;
+        }
+        let own = self.floors.binary_search_by_key(&origin_of(message), |floor| floor.0);
+        match Some(message.key).cmp(&own.ok().map(|at| self.floors[at].1).max(self.floor)) {
+            Ordering::Greater => Novelty::New,
+            Ordering::Equal => Novelty::Repeat,
+            Ordering::Less => Novelty::Unsure,
+        }
+    }
+
+    /// Forgets the older generation, and keeps this one in its place.
+    fn take(&mut self, generation: Vec<(Key, Origin)>) {
+        let floors = &mut self.floors;
+        let forgotten = std::mem::replace(&mut self.older, generation);
+        floors.extend(forgotten.into_iter().map(|(key, origin)| (origin, key)));
+        floors.sort_unstable_by(|a, b| a.0.cmp(&b.0).then(b.1.cmp(&a.1)));
+        floors.dedup_by_key(|floor| floor.0);
+        if let Some(last) = floors.len().checked_sub(MAX_FLOORS + 1) {
+            let mut keys: Vec<_> = floors.iter().map(|floor| floor.1).collect();
+            self.floor = self.floor.max(Some(*keys.select_nth_unstable(last).1));
+            floors.retain(|floor| Some(floor.1) > self.floor);
+        }
+        floors.shrink_to_fit();
+    }
+}
+
+fn origin_of(message: &Message) -> Origin {
+    (message.origin.prefix() >> 32) as Origin
+}
+
+fn find(generation: &[(Key, Origin)], key: Key) -> Result<usize, usize> {
+    match generation.last() {
+        Some(last) if last.0 >= key => generation.binary_search_by_key(&key, |entry| entry.0),
+        _ => Err(generation.len()),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use base::{NodeId, Stamp};
+
+    use super::*;
+
+    const SECOND: u64 = 1_000_000;
+
+    fn message(origin: u32, sent_at: u64) -> Message {
+        let mut id = [0; 32];
+        id[..4].copy_from_slice(&origin.to_be_bytes());
+        let key = Key::first_at(Stamp(sent_at));
+        Message { key, origin: NodeId(id), sender: String::new(), payload: Default::default() }
+    }
+
+    #[test]
+    fn nothing_given_is_ever_new_again_and_memory_is_bounded() {
+        for (origins, gap) in [(3, 1), (3, SECOND), (50_000, 1), (50_000, SECOND)] {
+            let mut given = Given::default();
+            let all = || (1..=3 * MANY as u64).map(|n| message((n % origins) as u32, n * gap));
+            for message in all() {
+                assert_eq!(given.admit(Instant(message.key.sent_at.0), &message), Novelty::New);
+            }
+            assert!(all().all(|message| given.judge(&message) != Novelty::New));
+            let past = given.past.unwrap();
+            assert!(given.newer.len() + past.older.len() <= 2 * MANY);
+            assert!(past.floors.len() <= MAX_FLOORS);
+        }
+    }
+
+    #[test]
+    fn a_clock_that_is_an_hour_slow_casts_no_doubt() {
+        let mut given = Given::default();
+        for second in 3600..9000 {
+            let (now, slow) = (second * SECOND, (second - 3600) * SECOND + 1);
+            assert_eq!(given.admit(Instant(now), &message(1, now)), Novelty::New);
+            assert_eq!(given.admit(Instant(now), &message(2, slow)), Novelty::New);
+        }
+    }
+}
