@@ -4,12 +4,15 @@ import argparse
 import signal
 import sys
 import time
+from contextlib import suppress
 from pathlib import Path
 
-from .load import Load
+from . import load, local
 from .provision import ROLES, provision
-from .record import NOTES, Journal, Note, Record, parse, read_nodes
+from .record import NOTES, Journal, Note, read_nodes, read_record
 from .report import report
+
+BINARY = Path("target/release/ledgerpost")
 
 
 def host(text: str) -> tuple[str, str]:
@@ -19,6 +22,11 @@ def host(text: str) -> tuple[str, str]:
     return role, name
 
 
+def add_load(command: argparse.ArgumentParser) -> None:
+    command.add_argument("--rate", type=float, default=1000, help="honest publishes a second")
+    command.add_argument("--seed", type=int, default=1)
+
+
 def arguments() -> argparse.Namespace:
     parser = argparse.ArgumentParser(prog="python3 -m tools.check")
     commands = parser.add_subparsers(dest="command", required=True)
@@ -26,7 +34,7 @@ def arguments() -> argparse.Namespace:
     command = commands.add_parser("provision", help="write a folder for each host, and cluster.json")
     command.add_argument("out", type=Path)
     command.add_argument("hosts", type=host, nargs="+", metavar="ROLE=HOST")
-    command.add_argument("--binary", type=Path, default=Path("target/release/ledgerpost"))
+    command.add_argument("--binary", type=Path, default=BINARY)
     command.add_argument("--port", type=int, default=7800, help="the first node's; each next one adds 1")
     command.add_argument("--cells", type=int, help="force a grid, and so relayed paths")
 
@@ -34,8 +42,13 @@ def arguments() -> argparse.Namespace:
     command.add_argument("nodes", type=Path, help="a cluster.json")
     command.add_argument("record", type=Path)
     command.add_argument("--seconds", type=float, default=60)
-    command.add_argument("--rate", type=float, default=200, help="most honest publishes a second")
-    command.add_argument("--seed", type=int, default=1)
+    add_load(command)
+
+    command = commands.add_parser("local", help="do it all on this machine, with every adversary and kind of fault")
+    command.add_argument("out", type=Path)
+    command.add_argument("--binary", type=Path, default=BINARY)
+    command.add_argument("--faults", nargs="*", choices=local.FAULTS, help="only these, in this order")
+    add_load(command)
 
     command = commands.add_parser("note", help="add a fault to the record, on the machine that records")
     command.add_argument("record", type=Path)
@@ -52,21 +65,21 @@ def arguments() -> argparse.Namespace:
 
 def main() -> int:
     args = arguments()
+    signal.signal(signal.SIGTERM, signal.default_int_handler)
     match args.command:
         case "provision":
             provision(args.binary, args.out, args.hosts, args.port, args.cells)
         case "run":
             args.record.touch(exist_ok=False)
-            load = Load(read_nodes(args.nodes), Journal(args.record), args.rate, args.seed)
-            signal.signal(signal.SIGTERM, lambda *_: load.stop_writing.set())
-            load.run(args.seconds)
+            with load.running(read_nodes(args.nodes), args.record, args.rate, args.seed), suppress(KeyboardInterrupt):
+                time.sleep(args.seconds)
+        case "local":
+            disks = local.run(args.binary, args.out, args.faults, args.rate, args.seed)
+            return 0 if report(read_record(args.out / "cluster.json", args.out / local.RECORD, disks), True) else 1
         case "note":
             Journal(args.record).add(Note(time.time(), args.kind, args.node))
         case "judge":
-            disks = {str(path): set(path.read_text().split()) for path in args.disks}
-            with args.record.open() as lines:
-                record = Record(read_nodes(args.nodes), map(parse, lines), disks or None)
-            return 0 if report(record, args.timeline) else 1
+            return 0 if report(read_record(args.nodes, args.record, args.disks), args.timeline) else 1
     return 0
 
 

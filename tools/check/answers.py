@@ -2,54 +2,46 @@
 
 from collections.abc import Iterator
 
-from .record import NO_ANSWER, Call, Publish, Record
+from .faults import calm, outages, overlaps
+from .record import NO_ANSWER, Call, Mistake, Page, Publish, Record
 
 ANSWER_WITHIN = 10.0
 REFUSALS = {429: {"throttled", "over_quota"}, 503: {"overloaded", "unavailable"}}
-# A node that takes longer than this to list its peers is taken to be frozen, or out of the recorder's reach.
-RESPONSIVE = 2.0
-
-
-def outages(record: Record, node: str) -> list[tuple[float, float]]:
-    """When the node may have been down or frozen: from the last good poll before bad ones to the next."""
-    spans, since, down = [], 0.0, False
-    for poll in record.polls[node]:
-        if poll.status == NO_ANSWER or poll.end - poll.start > RESPONSIVE:
-            down = True
-            continue
-        if down:
-            spans.append((since, poll.end))
-        since, down = poll.start, False
-    return [*spans, (since, float("inf"))] if down else spans
+# Of the requests sent in calm times, the share that may fail.
+MAY_FAIL = 0.001
+# A client learns of a node's clock from its greetings, which are 15 s apart.
+GREETED_WITHIN = 20.0
 
 
 def requests_are_answered(record: Record) -> Iterator[str]:
     down = {node: outages(record, node) for node in record.nodes}
     for call in record.all(Call):
         took = call.end - call.start
-        if took > ANSWER_WITHIN and not any(start < call.end and call.start < end for start, end in down[call.node]):
+        if took > ANSWER_WITHIN and not overlaps(call, down[call.node]):
             yield f"{call.node} was up, yet left a {type(call).__name__} of {call.start:.1f} waiting for {took:.1f} s"
 
 
 def refusals_are_explicit(record: Record) -> Iterator[str]:
-    """The clients send only valid requests, so the only excuses are debt, load and missing keepers."""
+    """A valid request is refused only for debt, load or missing keepers. A clock that is set can outdate a stamp."""
     for call in record.all(Call):
-        explicit = call.error in REFUSALS.get(call.status, ()) and call.reason and call.retry_after
-        if call.status not in (NO_ANSWER, 200, 201) and not explicit:
+        if call.status in (NO_ANSWER, 200, 201) or isinstance(call, Mistake):
+            continue
+        explicit = call.error in REFUSALS.get(call.status, ()) and call.reason and (call.retry_after or call.websocket)
+        stamped = isinstance(call, Publish) and call.stamp and call.error == "invalid"
+        if not explicit and not (stamped and record.noted("clock", call.node, call.start - GREETED_WITHIN, call.end)):
             yield f"{call.node} at {call.start:.1f} answered {call.status} {call.error}: {call.reason}"
+
+
+def mistakes_are_named(record: Record) -> Iterator[str]:
+    for call in record.all(Mistake):
+        if call.status != NO_ANSWER and not (call.status == call.expected and call.error and call.reason):
+            yield f"{call.node} at {call.start:.1f} answered {call.what} with {call.status} {call.error}"
 
 
 def honest_users_are_not_throttled(record: Record) -> Iterator[str]:
     for call in record.all(Call):
         if call.status == 429 and record.nodes[call.node].honest:
             yield f"{call.node} at {call.start:.1f} answered {call.error}: {call.reason}"
-
-
-def freeloaders_are_refused(record: Record) -> Iterator[str]:
-    publishes = record.all(Publish)
-    for node in record.nodes.values():
-        if not node.honest and not any(p.node == node.name and p.error == "over_quota" for p in publishes):
-            yield f"{node.name} served nobody, and was never told that it is over its quota"
 
 
 def every_node_serves(record: Record) -> Iterator[str]:
@@ -60,10 +52,22 @@ def every_node_serves(record: Record) -> Iterator[str]:
             yield f"no publish through {node.name} was acknowledged"
 
 
+def service_recovers(record: Record) -> Iterator[str]:
+    """Refusing is never a wrong answer, so this holds the network to its gate whenever no fault is fresh."""
+    is_calm = calm(record)
+    for kind in (Publish, Page):
+        calls = [call for call in record.all(Call) if isinstance(call, kind) and is_calm(call)]
+        failed = [call for call in calls if call.status not in (200, 201)]
+        if len(failed) > MAY_FAIL * len(calls):
+            first = f"through {failed[0].node} at {failed[0].start:.1f}: {failed[0].reason}"
+            yield f"{len(failed)} of {len(calls)} calls to {kind.__name__} failed in calm times, the first {first}"
+
+
 CHECKS = [
     requests_are_answered,
     refusals_are_explicit,
+    mistakes_are_named,
     honest_users_are_not_throttled,
-    freeloaders_are_refused,
     every_node_serves,
+    service_recovers,
 ]

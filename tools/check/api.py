@@ -10,15 +10,16 @@ from http.client import HTTPConnection, HTTPException, HTTPResponse, HTTPSConnec
 from typing import Any
 from urllib.parse import quote, urlsplit
 
-from .record import NO_ANSWER, Call, Message, Node
+from .record import NO_ANSWER, Call, Message, Node, Page, Publish
 
 # Longer than both the 10 s for an answer and the 15 s between a stream's comments.
 TIMEOUT = 17.0
 BROKEN = (OSError, HTTPException)
+SENDER = "admin"
 
 
-def fingerprint(topic: str, origin: str, payload: bytes) -> str:
-    return hashlib.sha256(json.dumps([topic, origin]).encode() + payload).hexdigest()[:16]
+def fingerprint(topic: str, origin: str, payload: bytes, sender: str = SENDER) -> str:
+    return hashlib.sha256(json.dumps([topic, origin, sender]).encode() + payload).hexdigest()[:16]
 
 
 def microseconds(stamp: str) -> int:
@@ -28,8 +29,19 @@ def microseconds(stamp: str) -> int:
 def message(topic: str, body: dict[str, Any]) -> Message:
     """Reads a message that was served for `topic`. One that names another topic matches no publish."""
     payload = body["text"].encode() if "text" in body else base64.b64decode(body["base64"])
-    mark = fingerprint(topic, body["origin"], payload) if body["topic"] == topic else "another topic"
+    mark = fingerprint(topic, body["origin"], payload, body["sender"]) if body["topic"] == topic else "another topic"
     return Message(microseconds(body["sent_at"]), body["id"], mark)
+
+
+def acknowledge(publish: Publish, body: dict[str, Any]) -> None:
+    publish.message = Message(microseconds(body["sent_at"]), body["id"], publish.fingerprint)
+    publish.copies = body["copies"]
+
+
+def fill(page: Page, body: dict[str, Any]) -> None:
+    page.messages = [message(page.topic, each) for each in body["messages"]]
+    page.complete = body["complete"]
+    page.last = not body["more"] if page.forwards else body["older"] is None
 
 
 def topic_path(topic: str, rest: str) -> str:

@@ -1,6 +1,5 @@
 """The guarantees about accounts, from what each node showed at /v1/peers."""
 
-import math
 import struct
 from bisect import bisect_left
 from collections.abc import Iterator
@@ -8,7 +7,7 @@ from itertools import pairwise
 from typing import Any
 
 from . import ed25519
-from .answers import outages
+from .faults import hindrances
 from .record import Node, Peers, Record
 
 AGREE_WITHIN = 10.0
@@ -22,6 +21,7 @@ NOTHING: Totals = (0,) * 8
 
 
 def accounts(record: Record) -> Iterator[tuple[Node, Peers, dict[str, Any]]]:
+    """Each state of each account that an honest node showed."""
     for poll in record.all(Peers):
         if (node := record.nodes[poll.node]).honest:
             for account in poll.peers:
@@ -66,33 +66,28 @@ def balances_are_countersigned(record: Record) -> Iterator[str]:
 
 
 def shown(record: Record, node: Node) -> list[tuple[Peers, dict[str, Totals]]]:
-    return [
-        (poll, {account["id"]: totals(account["checkpoint"]) for account in poll.peers if account["checkpoint"]})
-        for poll in record.polls[node.name]
-        if poll.status == 200
-    ]
+    """Every checkpoint that the node held at each of its answers."""
+    states: list[tuple[Peers, dict[str, Totals]]] = []
+    held: dict[str, Totals] = {}
+    for poll in record.polls[node.name]:
+        if poll.status == 200:
+            held = {peer: old for peer, old in held.items() if peer not in poll.forgotten}
+            held |= {it["id"]: totals(it["checkpoint"]) if it["checkpoint"] else NOTHING for it in poll.peers}
+            states.append((poll, held))
+    return states
 
 
 def checkpoints_never_roll_back(record: Record) -> Iterator[str]:
     """A node that lost its disk starts again from what it has. It must then adopt its neighbours' checkpoints."""
+    members = {node.id for node in record.nodes.values()}
     for node in record.nodes.values():
         states = shown(record, node) if node.honest else []
         for (earlier, before), (poll, after) in pairwise(states):
-            for peer, old in before.items():
-                new = after.get(peer, NOTHING)
-                if not covers(new, old) and not record.noted("disk", node.name, earlier.start, poll.end):
+            # A node remembers only so many strangers.
+            for peer in before.keys() & (after.keys() | members):
+                old, new = before[peer], after.get(peer, NOTHING)
+                if old != new and not covers(new, old) and not record.noted("disk", node.name, earlier.start, poll.end):
                     yield f"at {poll.start:.1f}, {node.name}'s checkpoint with {peer[:8]} fell from {old} to {new}"
-
-
-def hindrances(record: Record, node: str) -> list[tuple[float, float]]:
-    """When the node could not be expected to talk or to sign."""
-    spans = outages(record, node)
-    for note in record.notes:
-        if note.kind == "cut" or (note.kind, note.node) == ("full", node):
-            ends = ("heal", "") if note.kind == "cut" else ("freed", node)
-            later = (end.at for end in record.notes if (end.kind, end.node) == ends and end.at > note.at)
-            spans.append((note.at, min(later, default=math.inf)))
-    return spans
 
 
 def neighbours_agree(record: Record) -> Iterator[str]:

@@ -4,6 +4,7 @@ import math
 from bisect import bisect_left
 from collections import Counter, defaultdict
 from collections.abc import Iterator
+from itertools import accumulate
 
 from .record import Delivery, Message, Page, Publish, Record, Subscribe
 
@@ -37,6 +38,8 @@ def messages_are_unaltered(record: Record) -> Iterator[str]:
     for message in served(record):
         if message.fingerprint not in record.attempts:
             yield f"{message.id} was served, but nobody published it"
+        elif record.attempts[message.fingerprint][0].stamp not in (None, message.sent_at):
+            yield f"{message.id} was served with another time than its stamp"
 
 
 def a_retry_is_the_same_message(record: Record) -> Iterator[str]:
@@ -45,8 +48,10 @@ def a_retry_is_the_same_message(record: Record) -> Iterator[str]:
         versions[message.fingerprint].append(message)
     for fingerprint, attempts in record.attempts.items():
         first, last = attempts[0], attempts[-1]
-        # The keys are on the disk of the node that took the publish.
-        if len(versions[fingerprint]) > 1 and not record.noted("disk", first.node, first.start, last.end):
+        # A key is on the disk of the node that took the publish. A stamp needs no disk.
+        if len(versions[fingerprint]) > 1 and (
+            first.stamp or not record.noted("disk", first.node, first.start, last.end)
+        ):
             yield f"one publish through {first.node} at {first.start:.1f} became {versions[fingerprint]}"
 
 
@@ -69,14 +74,18 @@ def readers(record: Record, forwards: bool) -> list[list[Page]]:
     """The pages that each reader got."""
     pages = defaultdict(list)
     for page in record.all(Page):
-        if page.status == 200 and page.forwards == forwards:
+        if page.status == 200 and page.forwards == forwards and (page.complete or not page.partial):
             pages[page.reader].append(page)
     return list(pages.values())
 
 
 def pages_are_well_formed(record: Record) -> Iterator[str]:
     for page in record.all(Page):
-        if len(page.messages) > page.limit or not page.complete or len(set(page.messages)) < len(page.messages):
+        if (
+            len(page.messages) > page.limit
+            or not (page.complete or page.partial)
+            or len(set(page.messages)) < len(page.messages)
+        ):
             yield f"a page from {page.node} at {page.start:.1f} is too long, partial, or has a message twice"
     for pages in readers(record, forwards=False):
         messages = [message for page in reversed(pages) for message in page.messages]
@@ -87,20 +96,26 @@ def pages_are_well_formed(record: Record) -> Iterator[str]:
 def history_has_no_hole(record: Record) -> Iterator[str]:
     """Paging back shows all that was acknowledged before it began, as far back as it goes."""
     histories = {topic: sorted(messages) for topic, messages in record.acknowledged.items()}
+    # For each message, the earliest acknowledgement of it or of any that sorts after it.
+    earliest = {
+        topic: list(accumulate((record.acknowledged[topic][message] for message in reversed(history)), min))[::-1]
+        for topic, history in histories.items()
+    }
     for pages in readers(record, forwards=False):
         topic, start = pages[0].topic, pages[0].start
         seen = {message for page in pages for message in page.messages}
         if not seen and not pages[-1].last:
             continue
-        history = histories.get(topic, [])
-        for message in history[0 if pages[-1].last else bisect_left(history, min(seen)) :]:
+        history, end = histories.get(topic, []), bisect_left(earliest.get(topic, []), start)
+        for message in history[0 if pages[-1].last else bisect_left(history, min(seen)) : end]:
             if message not in seen and (at := record.acknowledged[topic][message]) < start:
                 nodes = [page.node for page in pages]
                 yield f"{message.id} of {topic}, acknowledged at {at:.1f}, is not in pages of {nodes} at {start:.1f}"
 
 
 def everything_is_readable_at_the_end(record: Record) -> Iterator[str]:
-    whole = {pages[0].topic: pages[0].start for pages in readers(record, forwards=False) if pages[-1].last}
+    reads = sorted((pages[0].start, pages[0].topic) for pages in readers(record, forwards=False) if pages[-1].last)
+    whole = {topic: start for start, topic in reads}
     for topic, messages in record.acknowledged.items():
         if whole.get(topic, -math.inf) < max(messages.values()):
             yield f"{topic} could not be read to its start after its last publish"

@@ -5,7 +5,9 @@ import re
 import subprocess
 from pathlib import Path
 
-ROLES = {"store": ["relay", "store"], "relay": ["relay"], "freeloader": ["freeloader"]}
+from .record import ADVERSARIES
+
+ROLES = {"store": ["relay", "store"], "relay": ["relay"], **{kind: [kind] for kind in ADVERSARIES}}
 FOUNDERS = 3
 
 
@@ -30,7 +32,7 @@ def provision(binary: Path, out: Path, hosts: list[tuple[str, str]], port: int, 
         if cells:
             config = home / "node.toml"
             config.write_text(f"cells = {cells}\n{config.read_text()}")
-        if role == "freeloader":
+        if role in ADVERSARIES:
             (home / "adversary.json").write_text(json.dumps(role))
         token = (home / "admin.token").read_text().strip()
         nodes.append({"name": name, "id": identity, "roles": ROLES[role], "api": f"http://{address}", "token": token})

@@ -3,14 +3,16 @@
 All times are seconds on the clock of the one machine that records.
 """
 
+import gc
 import json
 from collections import defaultdict
 from collections.abc import Iterable
 from dataclasses import dataclass, field
 from pathlib import Path
-from typing import Any, NamedTuple, TypeVar
+from typing import Any, NamedTuple, TypeVar, get_args
 
 NO_ANSWER = 0
+ADVERSARIES = ("freeloader", "liar", "non_signer", "minimal_server", "sybil")
 
 
 @dataclass
@@ -22,8 +24,12 @@ class Node:
     token: str
 
     @property
+    def adversary(self) -> str | None:
+        return next((role for role in self.roles if role in ADVERSARIES), None)
+
+    @property
     def honest(self) -> bool:
-        return "freeloader" not in self.roles
+        return self.adversary is None
 
 
 class Message(NamedTuple):
@@ -32,7 +38,7 @@ class Message(NamedTuple):
     sent_at: int
     id: str
     fingerprint: str
-    """Of the topic, origin and payload. No two publishes share one."""
+    """Of the topic, origin, sender and payload. No two publishes share one."""
 
 
 @dataclass
@@ -44,6 +50,7 @@ class Call:
     error: str = ""
     reason: str = ""
     retry_after: bool = False
+    websocket: bool = False
 
 
 @dataclass(kw_only=True)
@@ -55,6 +62,8 @@ class Publish(Call):
     fingerprint: str
     message: Message | None = None
     copies: list[str] = field(default_factory=list)
+    stamp: int | None = None
+    """The time that the client chose for it, if any."""
 
 
 @dataclass(kw_only=True)
@@ -68,6 +77,8 @@ class Page(Call):
     messages: list[Message] = field(default_factory=list)
     last: bool = False
     """The node said that nothing lies further in the reader's direction."""
+    partial: bool = False
+    """The reader would take a page that is not complete."""
     complete: bool = True
 
 
@@ -77,6 +88,14 @@ class Subscribe(Call):
 
     topic: str
     reader: int
+
+
+@dataclass(kw_only=True)
+class Mistake(Call):
+    """A request that is wrong on purpose."""
+
+    what: str
+    expected: int
 
 
 @dataclass
@@ -93,6 +112,9 @@ class Peers(Call):
     """Each node is polled all the time, so these also show when it was down or frozen."""
 
     peers: list[dict[str, Any]] = field(default_factory=list)
+    """The accounts that differ from the node's last answer."""
+    forgotten: list[str] = field(default_factory=list)
+    """Those that it no longer lists."""
 
 
 @dataclass
@@ -110,11 +132,12 @@ NOTES = {
     "disk": "this stopped node's data was emptied, swapped or damaged",
     "full": "this node's disk is about to fill",
     "freed": "this node's disk has room again",
+    "leave": "this store is about to leave",
     "clock": "this node's clock is about to be set",
 }
 
-Event = Publish | Page | Subscribe | Delivery | Peers | Note
-KINDS = {kind.__name__: kind for kind in (Publish, Page, Subscribe, Delivery, Peers, Note)}
+Event = Publish | Page | Subscribe | Mistake | Delivery | Peers | Note
+KINDS = {kind.__name__: kind for kind in get_args(Event)}
 E = TypeVar("E")
 
 
@@ -150,6 +173,7 @@ class Record:
         self.nodes = {node.name: node for node in nodes}
         self.events = list(events)
         self.disks = disks
+        self.kinds: dict[type, list[Any]] = {}
         self.notes = self.all(Note)
         self.attempts: dict[str, list[Publish]] = defaultdict(list)
         self.acknowledged: dict[str, dict[Message, float]] = defaultdict(dict)
@@ -163,10 +187,20 @@ class Record:
             self.polls[poll.node].append(poll)
 
     def all(self, kind: type[E]) -> list[E]:
-        return [event for event in self.events if isinstance(event, kind)]
+        if kind not in self.kinds:
+            self.kinds[kind] = [event for event in self.events if isinstance(event, kind)]
+        return self.kinds[kind]
 
     def first_sent(self, message: Message) -> float:
         return self.attempts[message.fingerprint][0].start
 
     def noted(self, kind: str, node: str, start: float, end: float) -> int:
         return sum(note.kind == kind and note.node == node and start <= note.at <= end for note in self.notes)
+
+
+def read_record(nodes: Path, record: Path, disks: list[Path]) -> Record:
+    # Millions of events, none of them garbage.
+    gc.disable()
+    with record.open() as lines:
+        held = {str(path): set(path.read_text().split()) for path in disks}
+        return Record(read_nodes(nodes), map(parse, lines), held or None)

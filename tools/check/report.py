@@ -3,10 +3,11 @@
 from collections import Counter, defaultdict
 from collections.abc import Sequence
 
-from . import answers, ledgers, messages
+from . import answers, cheats, ledgers, messages
+from .faults import calm, outages
 from .record import NO_ANSWER, Call, Delivery, Page, Peers, Publish, Record, Subscribe
 
-CHECKS = [*messages.CHECKS, *ledgers.CHECKS, *answers.CHECKS]
+CHECKS = [*messages.CHECKS, *ledgers.CHECKS, *cheats.CHECKS, *answers.CHECKS]
 EXAMPLES = 5
 SLICE = 5
 
@@ -46,7 +47,18 @@ def print_figures(record: Record) -> None:
     for kind in (Publish, Page, Subscribe, Peers):
         calls = [call for call in record.all(Call) if isinstance(call, kind) and record.nodes[call.node].honest]
         print(f"{kind.__name__}: {outcomes(calls)}")
-    print("freeloaders:", outcomes([call for call in record.all(Publish) if not record.nodes[call.node].honest]))
+    is_calm = calm(record)
+    for kind in (Publish, Page):
+        calls = [call for call in record.all(Call) if isinstance(call, kind) and is_calm(call)]
+        print(f"{kind.__name__} in calm times: {outcomes(calls)}")
+    for node in record.nodes.values():
+        if not node.honest:
+            print(
+                f"{node.adversary} {node.name}:", outcomes([it for it in record.all(Publish) if it.node == node.name])
+            )
+    for work, shares in cheats.shares(record).items():
+        print(f"shares of the last third's {work}:", *(f"{kind} {share:.2%}" for kind, share in shares.items()))
+    print("outages:", {node: len(outages(record, node)) for node in record.nodes})
     print("messages acknowledged:", sum(map(len, record.acknowledged.values())))
     delays = [max(arrived - at, 0) for _, _, at, arrived in messages.arrivals(record) if arrived is not None]
     deliveries = [(delivery.reader, delivery.message) for delivery in record.all(Delivery)]

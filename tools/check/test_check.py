@@ -8,7 +8,21 @@ from pathlib import Path
 from typing import Any
 
 from . import ed25519, ledgers
-from .record import Delivery, Event, Journal, Message, Node, Note, Page, Peers, Publish, Record, Subscribe, parse
+from .record import (
+    Delivery,
+    Event,
+    Journal,
+    Message,
+    Mistake,
+    Node,
+    Note,
+    Page,
+    Peers,
+    Publish,
+    Record,
+    Subscribe,
+    parse,
+)
 from .report import violations
 
 # The test vector of docs/ledger.md.
@@ -76,7 +90,15 @@ class Checks(unittest.TestCase):
 
     def b_lacks_the_checkpoint(self, start: int, end: int) -> None:
         for poll in self.b[start:end]:
-            poll.peers = []
+            poll.peers, poll.forgotten = [], [LOW]
+
+    def adversary(self, kind: str) -> Publish:
+        """Adds one, and returns the refusal that it got."""
+        self.nodes.append(Node("f", "ff" * 32, [kind], "", ""))
+        self.more.append(
+            refusal := Publish("f", 1, 2, 429, "over_quota", "why", True, topic="t", writer=9, fingerprint="f")
+        )
+        return refusal
 
     def test_a_faultless_run_passes(self) -> None:
         self.expect()
@@ -105,11 +127,17 @@ class Checks(unittest.TestCase):
         self.more.append(Delivery(0, 5, FIRST._replace(fingerprint="other")))
         self.expect("messages_are_unaltered")
 
+    def test_a_stamp_that_is_not_kept(self) -> None:
+        self.publishes[1].stamp = 7
+        self.expect("messages_are_unaltered")
+
     def test_a_retry_with_another_id(self) -> None:
         self.more += [replace(self.publishes[0], start=4, end=5), Delivery(0, 5, FIRST._replace(id="other"))]
         self.expect("a_retry_is_the_same_message")
         self.more.append(Note(3, "disk", "a"))
         self.expect()
+        self.publishes[0].stamp = FIRST.sent_at
+        self.expect("a_retry_is_the_same_message")
 
     def test_a_writer_out_of_order(self) -> None:
         self.more.append(publish("b", 4, FIRST))
@@ -136,6 +164,12 @@ class Checks(unittest.TestCase):
             self.setUp()
             self.backwards[index].messages.remove(message)
             self.expect("history_has_no_hole")
+
+    def test_a_hole_is_excused_only_in_a_page_marked_as_partial(self) -> None:
+        self.more.append(holed := replace(page(4, 3, False, [FIRST, THIRD], False), partial=True))
+        self.expect("history_has_no_hole")
+        holed.complete = False
+        self.expect()
 
     def test_a_page_need_not_show_a_publish_in_flight(self) -> None:
         self.backwards.insert(0, page(3.05, 3, False, [SECOND], False))
@@ -192,7 +226,7 @@ class Checks(unittest.TestCase):
 
     def test_only_two_lost_disks_lose_an_account(self) -> None:
         for poll in self.a[5:]:
-            poll.peers = []
+            poll.peers, poll.forgotten = [], [HIGH]
         self.b_lacks_the_checkpoint(0, SECONDS)
         self.more.append(Note(4.5, "disk", "a"))
         self.expect("neighbours_agree")
@@ -216,13 +250,13 @@ class Checks(unittest.TestCase):
 
     def test_silence_is_excused_only_while_the_node_is_down(self) -> None:
         self.more.append(replace(self.publishes[0], start=5, end=22, status=0, message=None))
-        self.expect("requests_are_answered")
+        self.expect("requests_are_answered", "service_recovers")
         self.a[8].status = 0
         self.expect()
 
     def test_refusals(self) -> None:
         refusal = replace(self.publishes[0], status=503, error="unavailable", reason="why", message=None)
-        self.more = [refusal]
+        self.more = [refusal, Note(0, "leave", "c")]
         self.expect("refusals_are_explicit")
         refusal.retry_after = True
         self.expect()
@@ -231,11 +265,67 @@ class Checks(unittest.TestCase):
         refusal.status, refusal.error = 429, "throttled"
         self.expect("honest_users_are_not_throttled")
 
-    def test_a_freeloader_that_is_never_refused(self) -> None:
-        self.nodes.append(Node("f", "ff" * 32, ["freeloader"], "", ""))
-        self.expect("freeloaders_are_refused")
-        self.more.append(Publish("f", 1, 2, 429, "over_quota", "why", True, topic="t", writer=9, fingerprint="f"))
+    def test_a_stamp_is_outdated_only_by_a_clock_that_is_set(self) -> None:
+        self.more = [
+            Note(0, "leave", "c"),
+            replace(self.publishes[0], status=400, error="invalid", message=None, stamp=1),
+        ]
+        self.expect("refusals_are_explicit")
+        self.more.append(Note(0.5, "clock", "a"))
         self.expect()
+
+    def test_a_mistake_that_is_taken(self) -> None:
+        self.more.append(mistake := Mistake("a", 1, 2, 200, what="a bad cursor", expected=400))
+        self.expect("mistakes_are_named")
+        mistake.status, mistake.error, mistake.reason = 400, "invalid", "why"
+        self.expect()
+
+    def test_refusals_are_excused_only_near_a_fault(self) -> None:
+        self.more.append(Publish("a", 30, 31, 503, "unavailable", "why", True, topic="t", writer=9, fingerprint="f"))
+        self.b[5].status = 0
+        self.expect("service_recovers")
+        self.b[15].status = 0
+        self.expect()
+
+    def test_a_node_that_is_gone_for_good_excuses_nothing_for_long(self) -> None:
+        self.more.append(Publish("a", 30, 31, 503, "unavailable", "why", True, topic="t", writer=9, fingerprint="f"))
+        for poll in self.b[5:]:
+            poll.status = 0
+        self.expect("service_recovers")
+
+    def test_a_cheat_that_is_never_refused(self) -> None:
+        for kind in ("freeloader", "liar", "non_signer", "sybil"):
+            self.setUp()
+            refusal = self.adversary(kind)
+            self.expect()
+            refusal.status, refusal.error = 503, "overloaded"
+            self.expect("cheats_are_refused")
+
+    def test_a_cheat_whose_limit_grows(self) -> None:
+        self.adversary("non_signer")
+        debt = {"checkpoint": None, "balance": 0, "hard_limit": 100_000}
+        self.a[3].peers.append({**account("ff" * 32), **debt, "unsigned": 64_000})
+        self.expect()
+        self.a[4].peers.append({**account("ee" * 32), **debt, "unsigned": 3_000})
+        self.expect("cheats_get_one_allowance")
+        self.a[4].peers[-1].update(id="ff" * 32, unsigned=65_000)
+        self.expect("cheats_get_one_allowance")
+
+    def test_a_liar_that_is_paid(self) -> None:
+        self.nodes[1].roles = ["liar", "store"]
+        self.assertTrue(violations(Record(self.nodes, self.events()))["lies_earn_nothing"])
+
+    def test_a_cheat_that_is_still_served_at_the_end(self) -> None:
+        self.adversary("freeloader")
+        self.more.append(taken := replace(self.publishes[2], node="f", writer=9, start=1.5))
+        self.expect()
+        taken.start = 3
+        self.expect("cheats_get_little")
+
+    def test_only_a_stranger_may_be_forgotten(self) -> None:
+        self.b_lacks_the_checkpoint(5, SECONDS)
+        self.nodes[0].id = "aa" * 32
+        self.assertFalse(violations(Record(self.nodes, self.events()))["checkpoints_never_roll_back"])
 
     def test_a_node_that_serves_nothing(self) -> None:
         self.nodes.append(Node("d", "dd" * 32, ["relay"], "", ""))

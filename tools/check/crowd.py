@@ -1,0 +1,36 @@
+"""What the clients of one process share."""
+
+import itertools
+import random
+import threading
+
+from .record import Journal, Node
+
+PAUSE = 0.25
+
+
+class Crowd:
+    """The `index`-th of `count` crowds. They draw the same topics, and no number twice."""
+
+    def __init__(
+        self, nodes: list[Node], topics: list[str], journal: Journal, seed: int, index: int, count: int
+    ) -> None:
+        self.honest = [node for node in nodes if node.honest]
+        self.topics, self.journal = topics, journal
+        self.weights = list(itertools.accumulate(1 / rank for rank in range(1, len(topics) + 1)))
+        self.random = random.Random(seed * count + index)
+        self.numbers = itertools.count(index + count, count)
+        self.stop_writing, self.stop_reading, self.stop_polling = (threading.Event() for _ in range(3))
+
+    def topic(self) -> str:
+        return self.random.choices(self.topics, cum_weights=self.weights)[0]
+
+    def payload(self, number: int) -> bytes:
+        """A quarter are not text."""
+        size = min(int(self.random.lognormvariate(5.0, 1.2)), 32_000)
+        filler = self.random.randbytes(size)
+        return f"{number}\n".encode() + (filler if size % 4 == 0 else filler.hex().encode())
+
+    def stay(self) -> float:
+        """How long a subscriber stays with one node."""
+        return self.random.expovariate(1 / 60)

@@ -1,0 +1,256 @@
+"""The whole check on one machine: real processes, every adversary, and each kind of fault in an order drawn from a seed."""
+
+import random
+import resource
+import shutil
+import signal
+import socket
+import subprocess
+import time
+from collections.abc import Callable, Iterable
+from contextlib import ExitStack
+from pathlib import Path
+
+from . import api, load
+from .provision import provision
+from .record import ADVERSARIES, Journal, Node, Note, read_nodes
+
+RECORD = "record.jsonl"
+ROLES = ["store"] * 9 + ["relay"] * 2 + list(ADVERSARIES)
+CELLS = 4
+IMPAIRMENT = '\n[impairment]\nrtt = "40ms"\njitter = "5ms"\nloss_percent = 2.0\nblocked = "blocked"\n'
+# For a node to be ready, or to hand over.
+PATIENCE = 90.0
+# Before the first fault, half way, and after the last.
+CALM = (10.0, 30.0, 35.0)
+
+
+def free_ports(count: int) -> int:
+    """The first of `count` in a row, below those that `cluster up` takes."""
+    while True:
+        first = random.randrange(8000, 10_000 - count)
+        try:
+            with ExitStack() as held:
+                for port in range(first, first + count):
+                    for kind in (socket.SOCK_STREAM, socket.SOCK_DGRAM):
+                        held.enter_context(socket.socket(type=kind)).bind(("", port))
+            return first
+        except OSError:
+            continue
+
+
+class Network:
+    def __init__(self, binary: Path, out: Path, seed: int) -> None:
+        provision(binary, out, [(role, "127.0.0.1") for role in ROLES], free_ports(len(ROLES)), CELLS)
+        self.binary, self.out, self.random = binary, out, random.Random(seed)
+        self.nodes = read_nodes(out / "cluster.json")
+        self.journal = Journal(out / RECORD)
+        self.running: dict[str, subprocess.Popen[bytes]] = {}
+        self.latecomer = [node for node in self.nodes if "store" in node.roles][-1]
+        for node in self.nodes:
+            with (out / node.name / "node.toml").open("a") as config:
+                config.write(IMPAIRMENT)
+
+    def up(self, role: str) -> list[Node]:
+        return [node for node in self.nodes if role in node.roles and node.name in self.running]
+
+    def draw(self, role: str, count: int) -> list[Node]:
+        nodes = self.random.sample(self.up(role), count)
+        print("   ", *(node.name for node in nodes), flush=True)
+        return nodes
+
+    def wait(self, least: float, most: float) -> None:
+        time.sleep(self.random.uniform(least, most))
+        for name, process in self.running.items():
+            if process.poll() is not None:
+                raise RuntimeError(f"{name} stopped by itself; see its node.log")
+
+    def note(self, kind: str, node: Node | None = None) -> None:
+        self.journal.add(Note(time.time(), kind, node.name if node else ""))
+
+    def data(self, node: Node) -> Path:
+        return self.out / node.name / "data"
+
+    def start(self, nodes: Iterable[Node]) -> None:
+        for node in nodes:
+            with (self.out / node.name / "node.log").open("a") as log:
+                command = [self.binary, Path("node"), Path("--config"), self.out / node.name / "node.toml"]
+                # It inherits Python's indifference to SIGXFSZ, so that a write past its limit only fails.
+                self.running[node.name] = subprocess.Popen(command, stdout=log, stderr=log, restore_signals=False)
+
+    def signal(self, nodes: Iterable[Node], number: int) -> None:
+        for node in nodes:
+            self.running[node.name].send_signal(number)
+
+    def kill(self, nodes: list[Node]) -> None:
+        self.signal(nodes, signal.SIGKILL)
+        for node in nodes:
+            self.running.pop(node.name).wait()
+
+    def await_health(self, nodes: Iterable[Node]) -> None:
+        deadline = time.time() + PATIENCE
+        for node in nodes:
+            while (call := api.Connection(node).call("/v1/health")[0]).status != 200:
+                if time.time() > deadline:
+                    raise RuntimeError(f"{node.name} is not ready after {PATIENCE} s: {call.reason}")
+                self.wait(0.1, 0.1)
+
+    def cut(self, side: list[Node], direction: str = "") -> None:
+        self.note("cut")
+        others = "".join(f"{direction}{node.api.removeprefix('http://')}\n" for node in self.nodes if node not in side)
+        for node in side:
+            (self.out / node.name / "blocked").write_text(others)
+
+    def heal(self) -> None:
+        for node in self.nodes:
+            (self.out / node.name / "blocked").unlink(missing_ok=True)
+        self.note("heal")
+
+    def spoil(self, nodes: list[Node], change: Callable[[Path], object], beside: Iterable[Node] = ()) -> None:
+        """Changes the data folders of stopped nodes. The next loss waits until they have caught up."""
+        stopped = [*nodes, *(node for node in beside if node not in nodes)]
+        self.kill(stopped)
+        for node in nodes:
+            change(self.data(node))
+            self.note("disk", node)
+        self.wait(0, 4)
+        self.start(stopped)
+        self.await_health(nodes)
+
+    def scratch(self, file: Path) -> None:
+        with file.open("r+b") as bytes_:
+            for _ in range(5):
+                bytes_.seek(self.random.randrange(file.stat().st_size or 1))
+                bytes_.write(self.random.randbytes(100))
+
+
+def kill(network: Network) -> None:
+    victims = network.draw("relay", 3)
+    network.kill(victims)
+    network.wait(1, 14)
+    network.start(victims)
+
+
+def kill_often(network: Network) -> None:
+    for _ in range(5):
+        victims = network.draw("relay", 1)
+        network.kill(victims)
+        network.start(victims)
+        network.wait(0.2, 2)
+
+
+def pause(network: Network) -> None:
+    victims = network.draw("relay", 2)
+    network.signal(victims, signal.SIGSTOP)
+    network.wait(4, 14)
+    network.signal(victims, signal.SIGCONT)
+
+
+def partition(network: Network) -> None:
+    network.cut(network.draw("relay", 4))
+    network.wait(5, 20)
+    network.heal()
+
+
+def one_way(network: Network) -> None:
+    network.cut(network.draw("relay", 3), network.random.choice(["to ", "from "]))
+    network.wait(5, 14)
+    network.heal()
+
+
+def empty_disks(network: Network) -> None:
+    network.spoil(network.draw("store", 2), shutil.rmtree)
+
+
+def kill_all_and_empty_one(network: Network) -> None:
+    network.spoil(network.draw("store", 1), shutil.rmtree, network.up("relay"))
+
+
+def old_disks(network: Network) -> None:
+    victims = network.draw("store", 2)
+    network.signal(victims, signal.SIGSTOP)
+    time.sleep(0.1)
+    for node in victims:
+        shutil.copytree(network.data(node), network.data(node).with_name("old"))
+    network.signal(victims, signal.SIGCONT)
+    network.wait(4, 10)
+
+    def restore(data: Path) -> None:
+        shutil.rmtree(data)
+        data.with_name("old").rename(data)
+
+    network.spoil(victims, restore)
+
+
+def damaged_disk(network: Network) -> None:
+    def damage(data: Path) -> None:
+        for file in [*sorted(data.glob("log/*.log")), data / "state.redb"]:
+            network.scratch(file)
+
+    network.spoil(network.draw("store", 1), damage)
+
+
+def full_disk(network: Network) -> None:
+    [victim] = network.draw("store", 1)
+    process = network.running[victim.name].pid
+    network.note("full", victim)
+    limits = resource.prlimit(process, resource.RLIMIT_FSIZE, (0, resource.RLIM_INFINITY))
+    network.wait(8, 16)
+    resource.prlimit(process, resource.RLIMIT_FSIZE, limits)
+    network.note("freed", victim)
+
+
+def join_while_cut(network: Network) -> None:
+    network.cut(network.draw("store", 2))
+    network.start([network.latecomer])
+    network.wait(6, 14)
+    network.heal()
+    network.await_health([network.latecomer])
+
+
+def leave(network: Network) -> None:
+    [leaver] = network.draw("store", 1)
+    network.note("leave", leaver)
+    command = [str(network.binary), "leave", f"--config={network.out / leaver.name / 'node.toml'}"]
+    subprocess.run(command, check=True, timeout=PATIENCE, stdout=subprocess.DEVNULL)
+    network.kill([leaver])
+
+
+def destroy(network: Network) -> None:
+    """The wait is for repair."""
+    network.kill(network.draw("store", 1))
+    network.wait(20, 20)
+
+
+KINDS = [kill, kill_often, pause, partition, one_way, empty_disks, kill_all_and_empty_one, old_disks]
+KINDS += [damaged_disk, full_disk, join_while_cut, leave]
+FAULTS = {fault.__name__: fault for fault in [*KINDS, destroy]}
+
+
+def run(binary: Path, out: Path, faults: list[str] | None, rate: float, seed: int) -> list[Path]:
+    """Returns the listings of the disks that remain."""
+    network = Network(binary, out, seed)
+    if faults is None:
+        # A store that never returns comes last: with it gone, one more loss is all that the guarantees allow.
+        faults = [*network.random.sample([fault.__name__ for fault in KINDS], len(KINDS)), "destroy"]
+    try:
+        first = [node for node in network.nodes if node != network.latecomer or "join_while_cut" not in faults]
+        for node in first:
+            network.start([node])
+            network.wait(0.5, 0.5)
+        network.await_health(network.up("relay"))
+        with load.running(network.nodes, out / RECORD, rate, seed):
+            time.sleep(CALM[0])
+            for number, fault in enumerate(faults, 1):
+                print(f"{time.time():.1f} {fault}", flush=True)
+                FAULTS[fault](network)
+                network.wait(*((CALM[1], CALM[1]) if number == len(faults) // 2 else (2, 8)))
+            time.sleep(CALM[2])
+        network.wait(0, 0)
+        stores = network.up("store")
+    finally:
+        network.kill([node for node in network.nodes if node.name in network.running])
+    listings = [out / f"{node.name}.txt" for node in stores]
+    for node, listing in zip(stores, listings, strict=True):
+        listing.write_bytes(subprocess.check_output([binary, "inspect", "messages", network.data(node)]))
+    return listings

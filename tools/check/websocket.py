@@ -1,0 +1,80 @@
+"""As much of a WebSocket client (RFC 6455) as the API's text form needs."""
+
+import base64
+import json
+import secrets
+import select
+import struct
+import time
+from typing import Any
+
+from . import api
+from .record import Node
+
+TEXT, CLOSE, FINAL, MASKED = 0x01, 0x08, 0x80, 0x80
+# Three greetings' time.
+SILENCE = 45.0
+
+
+class WebSocket:
+    """Raises one of `api.BROKEN` when the connection fails."""
+
+    def __init__(self, node: Node) -> None:
+        http = api.Connection(node).http
+        key = base64.b64encode(secrets.token_bytes(16)).decode()
+        upgrade = {"Connection": "Upgrade", "Upgrade": "websocket", "Sec-WebSocket-Version": "13"}
+        http.request(
+            "GET", "/v1/ws", headers={"Authorization": f"Bearer {node.token}", "Sec-WebSocket-Key": key, **upgrade}
+        )
+        self.socket, self.buffer, self.heard = http.sock, bytearray(), time.time()
+        while b"\r\n\r\n" not in self.buffer:
+            self.read()
+        head, _, self.buffer = self.buffer.partition(b"\r\n\r\n")
+        if head.split()[1] != b"101":
+            raise ConnectionRefusedError(head)
+
+    def read(self) -> None:
+        if not (data := self.socket.recv(1 << 18)):
+            raise ConnectionResetError
+        self.buffer += data
+        self.heard = time.time()
+
+    def send(self, request: dict[str, Any]) -> None:
+        body = json.dumps(request).encode()
+        size = len(body)
+        if size < 126:
+            head = struct.pack(">BB", FINAL | TEXT, MASKED | size)
+        elif size < 1 << 16:
+            head = struct.pack(">BBH", FINAL | TEXT, MASKED | 126, size)
+        else:
+            head = struct.pack(">BBQ", FINAL | TEXT, MASKED | 127, size)
+        mask = secrets.token_bytes(4)
+        masked = int.from_bytes(body) ^ int.from_bytes((mask * (size // 4 + 1))[:size])
+        self.socket.sendall(head + mask + masked.to_bytes(size))
+
+    def receive(self, wait: float) -> list[dict[str, Any]]:
+        """The answers that have come, after waiting at most `wait` for one."""
+        if answers := self.parse():
+            return answers
+        if select.select([self.socket], [], [], max(wait, 0))[0]:
+            self.read()
+        elif time.time() - self.heard > SILENCE:
+            raise TimeoutError
+        return self.parse()
+
+    def parse(self) -> list[dict[str, Any]]:
+        answers = []
+        while len(self.buffer) >= 2:
+            kind, size = self.buffer[:2]
+            start = {126: 4, 127: 10}.get(size, 2)
+            end = start + (size if start == 2 else int.from_bytes(self.buffer[2:start]))
+            if len(self.buffer) < end:
+                break
+            if kind == FINAL | CLOSE:
+                self.buffer.clear()
+                break
+            if kind != FINAL | TEXT or size & MASKED:
+                raise ValueError(f"a node sent a frame that starts with {self.buffer[:2].hex()}")
+            answers.append(json.loads(self.buffer[start:end]))
+            del self.buffer[:end]
+        return answers
