@@ -74,6 +74,33 @@ A refuted disk is saved as lossy, since after another restart its copies would m
 One more seed had a hole from two wiped stores of three. The first became ready in one span, which made it a witness, and it
 truthfully said that it had never known the second. A store is now a witness only once it is ready in every span.
 
+## Fellows' word is not enough
+
+Seed 1033 at f691c79 lost a message. The guess from its faults was a leaver that never checked that its data was taken. The
+trace showed something earlier. One holder came back on a disk that was half a second old. Its fellows had not yet heard
+of the missing writes, so they confirmed it as whole. It did not count *itself*, but it told the others that it was whole, and they counted it. With
+the second holder down and the third behind a bad link, three keepers became ready without the message, and the leaver rightly trusted them.
+Seed 17360 at 448cd27, written up as an assumption, was the same rule.
+
+**No test of the disk can mend this.** Take two runs. In one, keepers A, B and C acknowledge a message, C stays down, and A and B
+return on disks from just before it. In the other the power fails just before the message, and C stays down. Every store
+that is up has the same disk and the same memories in both. So whoever answers in the second run gives a hole in the first.
+
+| option | verdict |
+|---|---|
+| fellows hear of writes sooner | On paper: narrows the window from about a second to a round trip. Two of three stores restored from one backup still confirm each other. |
+| a fourth keeper learns of each write before its acknowledgement | On paper: exact for one missing keeper of five, and costs every publish a fourth round trip to wait for. Nothing for groups of three. |
+| a lease on writing, closed when idle or at a clean stop | On paper: a lone message pays a round trip to open it, and a power cut under load proves nothing. |
+| the leaver checks that its data was taken | On paper: saves the message, and leaves the pages with holes. |
+| trust fellows' word after a minute, where two confirm | On paper: a far shorter wait, but the same hole for any outage of over a minute. |
+| **a store that has restarted counts only once it has caught up** | Chosen, as in the recovery protocol of Viewstamped Replication. The rule is now exact: a read is whole if at most two keepers have lost data or been written off. |
+
+The price is the second run. A group that loses power and comes back without one store waits for it, for `vote_out_after`,
+where it used to serve after 3.5 s. Fellows' word still does two jobs: it shows that a store is new, and it marks a disk as lossy, which blocks a write-off.
+
+The same hole was in two more places: a store that had caught up elsewhere counted in a span that it was still handing over, and a
+full store went on without what it could not copy. The seeded test had missed all this since it took care to let fellows see that a snapshot was old. It now restores disks that are 0.3 s old too.
+
 ## Does the checker see anything?
 
 Each rule was removed in turn. "Seed" is the first of the mixed-fault seeds 0 to 99 to show a read that could miss a message.

@@ -8,7 +8,7 @@ use store::StoreError;
 use crate::context::Context;
 use crate::memory::{MAX_HISTORY, Memory, Stage};
 use crate::merge::{Memo, Merge, Source};
-use crate::note::{Integrity, Question, Reply, Role, Standing, Status};
+use crate::note::{Question, Reply, Role, Standing, Status};
 use crate::quorum::Quorum;
 use crate::{Access, Action};
 
@@ -243,11 +243,11 @@ impl CatchUp {
                 ready
             }
             Err(error) => {
-                // A full store cannot copy, but needs nothing if it was ready in this epoch and
-                // its fellows confirm that it has lost nothing since.
-                let intact =
-                    memory.stage == Stage::Settled && cx.integrity(memory) == Integrity::Whole;
-                let ready = error == StoreError::Full && intact && in_time;
+                // A group of full stores cannot even out what failed publishes left on some of
+                // them. Each then goes on if it was ready in this epoch, and shows no loss.
+                let intact = memory.stage == Stage::Settled && cx.is_attested(memory);
+                let needed = self.quorum(cx, memory).is_out_of_room();
+                let ready = error == StoreError::Full && intact && needed && in_time;
                 self.trouble = Some(error);
                 ready
             }

@@ -72,6 +72,8 @@ pub(crate) enum Disk {
     Damaged,
     /// It started with this highest arrival, zero if empty, and has not caught up since.
     Unproven(Stamp),
+    /// The same, in a span that came to us only after we had caught up in all the others.
+    Unused(Stamp),
     Sound,
 }
 

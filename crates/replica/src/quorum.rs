@@ -1,12 +1,12 @@
 //! Which sources are enough. A message was acknowledged by three keepers of some group, so any
 //! set that lacks only two of that group holds it.
 
-use base::{COPIES, NodeId, Stamp};
+use base::{COPIES, NodeId};
 
 use crate::Access;
 use crate::context::Context;
-use crate::memory::{Disk, Memory};
-use crate::note::{Integrity, Standing};
+use crate::memory::{Disk, Memory, Stage};
+use crate::note::{Health, Integrity, Standing};
 
 /// The keepers of a group that a merge can do without.
 const SPARED: usize = COPIES - 1;
@@ -21,8 +21,12 @@ pub(crate) struct Quorum<'a> {
 impl<'a> Quorum<'a> {
     /// The earlier groups that must be merged from, each with whether we saw it ourselves.
     pub fn earlier_groups(&self) -> Vec<(&'a [NodeId], bool)> {
-        // A store that has been ready in this epoch has already merged from them all.
-        if self.sources.iter().any(|(id, standing)| standing.settled && self.counts(id)) {
+        // A store that has been ready in this epoch has already merged from them all. Even an old
+        // disk that says so still has those copies.
+        let settled = self.sources.iter().filter(|(_, standing)| standing.settled);
+        let me = (self.memory.stage == Stage::Settled).then_some(&self.cx.me);
+        let mut settled = settled.map(|(id, _)| id).chain(me);
+        if settled.any(|id| self.integrity(id) != Some(Integrity::Lossy)) {
             return Vec::new();
         }
         let own = self.memory.history.iter().map(|past| (&past.keepers[..], true));
@@ -53,12 +57,21 @@ impl<'a> Quorum<'a> {
         })
     }
 
+    /// Whether reads would stop unless a store that has no room to catch up serves what it has.
+    pub fn is_out_of_room(&self) -> bool {
+        let keepers = &self.memory.keepers;
+        let has_room =
+            |id: &&NodeId| **id != self.cx.me && self.cx.fellows.health(id) != Health::Unable;
+        keepers.iter().all(|id| self.integrity(id).is_some())
+            && keepers.iter().filter(has_room).count() + SPARED < keepers.len()
+    }
+
     /// The last resort, without which a dead store could hold up a group for ever: long silence is
     /// taken for a lost disk, and a disk that shows no loss for a whole one.
     fn can_write_off(&self, group: &[NodeId], awaited: &[NodeId]) -> bool {
         let lossy = group.iter().filter(|id| self.integrity(id) == Some(Integrity::Lossy));
         // A store that is cut off must not write off the rest.
-        self.has_company()
+        2 * (self.sources.len() + 1) > self.memory.keepers.len()
             && awaited.iter().all(|id| self.cx.is_written_off(id))
             && awaited.len() + lossy.count() <= SPARED
     }
@@ -74,19 +87,9 @@ impl<'a> Quorum<'a> {
     }
 
     fn counts(&self, id: &NodeId) -> bool {
-        let whole = self.integrity(id) == Some(Integrity::Whole);
-        match self.memory.disk {
-            // Fellows may not have seen our last writes, so their word is enough only if we can
-            // have made none: in a first life, or in a span that came after we had caught up.
-            Disk::Unproven(mark) if *id == self.cx.me => {
-                whole && self.has_company() && (mark == Stamp(0) || self.cx.caught_up)
-            }
-            _ => whole,
-        }
-    }
-
-    fn has_company(&self) -> bool {
-        self.sources.len() + 1 >= COPIES
+        let on_hearsay = *id == self.cx.me && self.memory.disk != Disk::Sound;
+        self.integrity(id) == Some(Integrity::Whole)
+            && (!on_hearsay || self.sources.len() + 1 >= COPIES)
     }
 
     /// A departed store that stays silent is given up on. That is soon for a group that only

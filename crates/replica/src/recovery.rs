@@ -30,8 +30,12 @@ impl Recovery {
     }
 
     /// The disk of a span that we have no memory of.
-    pub fn disk(&self) -> Disk {
-        if self.lossy { Disk::Damaged } else { Disk::Unproven(self.mark) }
+    pub fn disk(&self, caught_up: bool) -> Disk {
+        match (self.lossy, caught_up) {
+            (true, _) => Disk::Damaged,
+            (false, false) => Disk::Unproven(self.mark),
+            (false, true) => Disk::Unused(self.mark),
+        }
     }
 
     /// Returns whether fellows have just shown that we started on an old or emptied disk.

@@ -59,7 +59,7 @@ impl Replica {
         let recovery = Recovery::new(&condition, saved.as_ref());
         let Saved { memories, seen, anchor, .. } = saved.unwrap_or_default();
         let shares = memories.into_iter().map(|mut memory| {
-            memory.disk = memory.disk.min(recovery.disk());
+            memory.disk = memory.disk.min(recovery.disk(false));
             Share { memory, state: State::Dormant }
         });
         let mut saves = Saves::default();
@@ -132,7 +132,8 @@ impl Replica {
         let before = outline(&self.shares);
         let previous = std::mem::replace(&mut self.cx.directory, directory.clone());
         let old = std::mem::take(&mut self.shares);
-        self.shares = share::follow(&self.cx, &previous, old, self.recovery.disk());
+        let disk = self.recovery.disk(self.cx.caught_up);
+        self.shares = share::follow(&self.cx, &previous, old, disk);
         if outline(&self.shares) != before {
             self.cx.saves.request();
             self.cx.port.actions.push_back(Action::Changed);

@@ -54,8 +54,8 @@ async fn messages(client: &Client, start: Start<'_>) -> Vec<(String, String, Str
     page.messages.iter().map(facts).collect()
 }
 
-/// With the third store away, the two serve history only if both find their disks whole, and its
-/// directory entry and checkpoint can come from nowhere else. The gateway's own tests read the
+/// With the third store away, its directory entry and checkpoint can come from nowhere else, and
+/// the two can write it off only if their disks show no loss. The gateway's own tests read the
 /// idempotency keys, which a running node would drop for their age.
 #[tokio::test]
 async fn the_folders_of_every_release_open_whole() {
@@ -66,7 +66,9 @@ async fn the_folders_of_every_release_open_whole() {
         let _absent = UdpSocket::bind((Ipv4Addr::LOCALHOST, PORTS[2])).unwrap();
         let nodes = ["0", "1"].map(|name| {
             let mut config = Config::load(&folder.path().join(name).join("node.toml")).unwrap();
-            config.store.as_mut().unwrap().retention = Duration::from_secs(100 * 365 * 24 * 3600);
+            let store = config.store.as_mut().unwrap();
+            store.retention = Duration::from_secs(100 * 365 * 24 * 3600);
+            store.vote_out_after = store.repair_after;
             start(&config).unwrap()
         });
 

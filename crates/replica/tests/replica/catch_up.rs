@@ -54,12 +54,91 @@ fn restarts_do_not_fill_the_spares() {
 }
 
 #[test]
-fn a_whole_network_restarts_with_one_store_missing() {
+fn a_whole_network_restarts_at_once() {
     for stores in [3, 4, 5, 9] {
         let mut world = World::new(3, stores);
         world.load(100.0, secs(5.0));
         (0..stores).for_each(|host| world.kill(host));
+        (0..stores).for_each(|host| world.start(host));
+        world.until_ready(secs(5.0));
+    }
+}
+
+/// Nothing tells this from two old disks whose last messages are on the missing store.
+#[test]
+fn a_whole_network_that_restarts_waits_for_a_missing_store_until_it_is_written_off() {
+    for stores in [3, 4, 5, 9] {
+        let mut world = World::impatient(3, stores);
+        world.load(100.0, secs(5.0));
+        (0..stores).for_each(|host| world.kill(host));
         (1..stores).for_each(|host| world.start(host));
+        world.run(WRITE_OFF - secs(1.0));
+        assert!(!(1..stores).all(|host| world.is_ready(host)));
+        world.until_ready(secs(5.0));
+    }
+}
+
+/// Returns the keepers of a span. The first two are stopped, on disks from just before messages
+/// that no fellow has heard of. The third has the only copies.
+fn two_disks_a_moment_old(world: &mut World) -> Vec<usize> {
+    world.hedged = 0.0;
+    world.load(100.0, secs(5.0));
+    world.run(secs(5.0));
+    let (keepers, _) = world.some_group();
+    let snapshots = [0, 1].map(|at| world.hosts[keepers[at]].data.snapshot());
+    let before = world.acknowledged.len();
+    world.rate = 2000.0;
+    world.run(secs(0.25));
+    world.rate = 0.0;
+    keepers.iter().zip(snapshots).for_each(|(host, snapshot)| world.restore(*host, snapshot));
+    assert!(world.acknowledged.len() > before + 100);
+    keepers
+}
+
+#[test]
+fn disks_that_nobody_can_tell_are_old_wait_for_the_last_copy() {
+    for (seed, stores) in (0..12).zip([3, 4, 5, 8].into_iter().cycle()) {
+        let mut world = World::new(seed, stores);
+        let keepers = two_disks_a_moment_old(&mut world);
+        world.kill(keepers[2]);
+        keepers[..2].iter().for_each(|host| world.start(*host));
+        world.run(secs(30.0));
+        assert!(!world.is_ready(keepers[0]) && !world.is_ready(keepers[1]));
+        world.start(keepers[2]);
+        world.until_ready(secs(6.0));
+        world.until(secs(10.0), World::is_repaired);
+    }
+}
+
+#[test]
+fn a_store_that_leaves_with_the_last_copy_is_waited_for() {
+    for seed in 0..6 {
+        let mut world = World::new(seed, 8);
+        let keepers = two_disks_a_moment_old(&mut world);
+        let leaver = keepers[2];
+        world.partition(&[leaver]);
+        world.start(keepers[0]);
+        world.depart(leaver, keepers[3]);
+        world.run(secs(15.0));
+        world.partition(&[]);
+        world.start(keepers[1]);
+        world.until(secs(15.0), |world| world.report(leaver).handed_over);
+        world.wipe(leaver);
+        world.until(secs(10.0), World::is_repaired);
+    }
+}
+
+#[test]
+fn a_full_disk_that_is_a_moment_old_does_not_answer() {
+    for seed in 0..6 {
+        let mut world = World::new(seed, 3);
+        let keepers = two_disks_a_moment_old(&mut world);
+        let disk = &world.hosts[keepers[0]].data.disk;
+        disk.set_capacity(Some(disk.used()));
+        keepers[..2].iter().for_each(|host| world.start(*host));
+        world.run(secs(15.0));
+        assert!(!world.is_ready(keepers[0]) && world.is_ready(keepers[1]));
+        world.hosts[keepers[0]].data.disk.set_capacity(None);
         world.until_ready(secs(5.0));
     }
 }
@@ -176,7 +255,7 @@ fn a_damaged_record_is_copied_again() {
 #[test]
 fn damage_that_was_made_good_does_not_count_at_the_next_start() {
     for seed in 0..8 {
-        let mut world = World::new(seed, 3);
+        let mut world = World::impatient(seed, 3);
         world.load(100.0, secs(5.0));
         for host in 0..2 {
             world.hosts[host].data.disk.corrupt(seed);
@@ -185,7 +264,8 @@ fn damage_that_was_made_good_does_not_count_at_the_next_start() {
         }
         (0..3).for_each(|host| world.kill(host));
         (0..2).for_each(|host| world.start(host));
-        world.until_ready(secs(5.0));
+        // Two disks that were known to be lossy would leave no room to write off the third.
+        world.until_ready(WRITE_OFF + secs(5.0));
     }
 }
 

@@ -14,7 +14,6 @@ fn run(seed: u64) {
     for _ in 0..3 {
         let mut snapshots: Vec<_> =
             world.hosts.iter().map(|host| Some(host.data.snapshot())).collect();
-        // Fellows must have had time to see that a snapshot is out of date.
         world.run(secs(8.0));
         let mut losses = 0;
         for _ in 0..12 {
@@ -30,6 +29,11 @@ fn run(seed: u64) {
                 1 => world.restart(host),
                 2 | 3 if losses < LOSSES && host < snapshots.len() && !leaving.contains(&host) => {
                     losses += 1;
+                    if world.rng.bool() {
+                        // Too little out of date for any fellow to tell.
+                        snapshots[host] = Some(world.hosts[host].data.snapshot());
+                        world.run(secs(0.3));
+                    }
                     match snapshots[host].take().filter(|_| world.rng.bool()) {
                         Some(snapshot) => world.restore(host, snapshot),
                         None => world.wipe(host),
