@@ -34,4 +34,20 @@ replaces it. No test cuts the power under these calls.
 | WebSocket | The token's subprotocol is never echoed. Nothing is read while a write waits, so pongs cannot pile up. |
 | IRCv3 | Limits on tags and lines, SASL's 400-byte pieces, one response to each label, and `CHATHISTORY`'s bounds. |
 
-A broken WebSocket frame closes with the general code 1008, not 1002, 1007 or 1009. The error message before it gives the cause.
+## The protocols
+
+HTTP, server-sent events, WebSocket and IRCv3 were first checked from memory. Later the gateway was read against the texts (RFC 9110
+and 9112, the IRCv3 extensions, and RFC 6455 and the HTML standard in excerpts), and sent some 30 hand-written requests and frames.
+
+| the text says | the gateway did | now |
+|---|---|---|
+| A request has exactly one `Host`. | Took none, or two: hyper leaves this to its user. | `400` |
+| A coding is undone or refused. | Stored a gzip body as the message, with a `201`. | `400` |
+| `Expect: 100-continue` gets the final status if the head decides it. | Invited 2 GB, to refuse it afterwards. | `413` at once |
+| A refused handshake names the versions on offer, and a key is 16 bytes. | Neither: axum checks only that there is a key. | both |
+| `cap-notify` comes with `CAP LS 302`, and must be granted. | Refused it, and with it every other capability in the request. | granted |
+| A label has up to 64 bytes. | Counted its escapes too, and ignored a long one. | 128 on the wire |
+
+Three things stay. Every broken WebSocket closes with the general 1008, since the error before it says more than 1002 or 1009 would.
+A half-closed connection gets no answer, because otherwise a subscriber that left would be noticed only at the next write.
+And a stream that cannot start is a `503`, as the interface requires, though `EventSource` never retries one.

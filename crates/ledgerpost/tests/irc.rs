@@ -141,6 +141,8 @@ async fn only_a_token_logs_in_and_it_decides_the_nick() {
         assert_eq!((&*lines[0].body, &lines[1].body[..3]), ("AUTHENTICATE +", answer));
     }
     assert!(irc.ask("CAP END").await[0].body.starts_with("001 ada "));
+    assert!(irc.ask("CAP REQ :batch cap-notify").await[0].body.starts_with("CAP ada ACK "));
+    assert!(irc.ask("CAP REQ -cap-notify").await[0].body.starts_with("CAP ada NAK "));
     assert!(irc.ask("NICK admin").await[0].body.starts_with("447 ada "));
 
     node.endpoint().revoke_user("ada").await.unwrap();

@@ -24,9 +24,11 @@ pub async fn publish(
 ) -> Result<Response> {
     let payload = &extract::body(body).await?;
     let topic = &extract::path_name(&uri)?;
-    match headers.get("idempotency-key") {
-        Some(key) => session.publish_once(ONLY, topic, key.as_bytes(), payload),
-        None => session.request(ONLY, Request::Publish { topic, stamp: None, payload }),
+    let mut keys = headers.get_all("idempotency-key").iter();
+    match (keys.next(), keys.next()) {
+        (None, _) => session.request(ONLY, Request::Publish { topic, stamp: None, payload }),
+        (Some(key), None) => session.publish_once(ONLY, topic, key.as_bytes(), payload),
+        (Some(_), Some(_)) => return Err(invalid("send one Idempotency-Key").into()),
     }
     answer(session).await
 }

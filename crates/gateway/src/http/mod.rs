@@ -5,6 +5,7 @@ mod binary;
 mod error;
 mod events;
 mod extract;
+mod head;
 mod messages;
 mod metrics;
 mod pages;
@@ -15,6 +16,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use axum::Router;
+use axum::response::IntoResponse;
 use axum::routing::{delete, get, post};
 use client::{Code, Refusal};
 use hyper::service::{Service as _, service_fn};
@@ -57,8 +59,15 @@ pub fn router(service: Arc<Service>) -> Router {
 pub async fn serve(router: Router, stream: Stream) {
     let router = TowerToHyperService::new(router);
     let service = service_fn(move |request: hyper::Request<_>| {
-        let response = tokio::time::timeout(REQUEST_TIMEOUT, router.call(request));
-        async { response.await.unwrap_or_else(|_| Ok(error::timed_out())) }
+        let response = head::check(&request).map(|()| router.call(request));
+        async {
+            match response {
+                Ok(response) => tokio::time::timeout(REQUEST_TIMEOUT, response)
+                    .await
+                    .unwrap_or_else(|_| Ok(error::timed_out())),
+                Err(refusal) => Ok(Failure(refusal).into_response()),
+            }
+        }
     });
     let connection = hyper::server::conn::http1::Builder::new()
         .timer(TokioTimer::new())

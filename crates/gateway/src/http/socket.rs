@@ -5,7 +5,10 @@ use std::mem;
 
 use axum::extract::ws::rejection::WebSocketUpgradeRejection;
 use axum::extract::ws::{CloseFrame, Message, WebSocket, WebSocketUpgrade, close_code};
-use axum::response::Response;
+use axum::http::HeaderMap;
+use axum::http::header::{SEC_WEBSOCKET_KEY, SEC_WEBSOCKET_VERSION};
+use axum::response::{IntoResponse, Response};
+use base64::prelude::{BASE64_STANDARD, Engine};
 use client::Refusal;
 use client::wire::{self, CONNECTION, FULL_FRAME, HEARTBEAT, MAX_FRAME, Tag};
 use futures_util::{FutureExt, SinkExt};
@@ -18,27 +21,41 @@ use crate::service::{Outcome, Session, invalid};
 /// Every connection has one, and it is cleared before each read.
 const READ_BUFFER: usize = 8 << 10;
 const FRAME_HEADER: usize = 6;
+const NONCE: usize = 16;
 
 type Received = Option<Result<Message, axum::Error>>;
 
 pub async fn upgrade(
     session: Session,
+    headers: HeaderMap,
     upgrade: Result<WebSocketUpgrade, WebSocketUpgradeRejection>,
-) -> Result<Response, Failure> {
+) -> Response {
+    let nonce = headers.get(SEC_WEBSOCKET_KEY).and_then(|key| BASE64_STANDARD.decode(key).ok());
+    let problem = match upgrade {
+        Ok(upgrade) if nonce.is_some_and(|it| it.len() == NONCE) => {
+            return accept(session, upgrade);
+        }
+        Ok(_) => format!("`Sec-WebSocket-Key` must be {NONCE} bytes in base64"),
+        Err(error) => error.body_text(),
+    };
+    let failure = Failure(invalid(format!("this path takes a WebSocket: {problem}")));
+    ([(SEC_WEBSOCKET_VERSION, "13")], failure).into_response()
+}
+
+fn accept(session: Session, upgrade: WebSocketUpgrade) -> Response {
     let upgrade = upgrade
-        .map_err(|error| invalid(format!("this path takes a WebSocket: {}", error.body_text())))?
         .protocols([wire::PROTOCOL, text::PROTOCOL])
         .read_buffer_size(READ_BUFFER)
         .write_buffer_size(FULL_FRAME)
         .max_frame_size(MAX_FRAME)
         .max_message_size(MAX_FRAME);
-    Ok(upgrade.on_upgrade(async move |socket| {
+    upgrade.on_upgrade(async move |socket| {
         let is_binary = socket.protocol().is_some_and(|protocol| protocol == wire::PROTOCOL);
         let connection = Connection { socket, session, is_binary, frame: Vec::new() };
         if let Err(error) = connection.run().await {
             tracing::debug!(%error, "a client's WebSocket failed");
         }
-    }))
+    })
 }
 
 struct Connection {
@@ -120,7 +137,7 @@ impl Connection {
     /// Returns roughly how many bytes the message took.
     fn read(&mut self, message: Received) -> Result<usize, End> {
         let message = message.ok_or(End::Closed)?.map_err(|error| {
-            invalid(format!("expected a WebSocket message of at most {MAX_FRAME} bytes: {error}"))
+            invalid(format!("expected a well-formed message of at most {MAX_FRAME} bytes: {error}"))
         })?;
         match &message {
             Message::Binary(frame) if self.is_binary => binary::read(frame, &mut self.session)?,

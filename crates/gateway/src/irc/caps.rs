@@ -6,6 +6,8 @@ use super::output::Output;
 #[derive(Clone, Copy)]
 pub enum Cap {
     Batch,
+    /// Nothing to do, since the offer never changes.
+    Notify,
     ChatHistory,
     EchoMessage,
     LabeledResponse,
@@ -15,8 +17,9 @@ pub enum Cap {
     StandardReplies,
 }
 
-const OFFERED: [(Cap, &str); 8] = [
+const OFFERED: [(Cap, &str); 9] = [
     (Cap::Batch, "batch"),
+    (Cap::Notify, "cap-notify"),
     (Cap::ChatHistory, "draft/chathistory"),
     (Cap::EchoMessage, "echo-message"),
     (Cap::LabeledResponse, "labeled-response"),
@@ -28,11 +31,15 @@ const OFFERED: [(Cap, &str); 8] = [
 
 /// The capabilities that a client has enabled.
 #[derive(Clone, Copy, Default)]
-pub struct Caps(u8);
+pub struct Caps {
+    bits: u16,
+    /// The client has asked for version 302, which turns `cap-notify` on for good.
+    modern: bool,
+}
 
 impl Caps {
     pub fn has(self, cap: Cap) -> bool {
-        self.0 & 1 << cap as u8 != 0
+        self.bits & 1 << cap as u8 != 0 || (self.modern && matches!(cap, Cap::Notify))
     }
 
     /// A client that waits to hear what became of its commands is new enough to know `FAIL`.
@@ -44,10 +51,12 @@ impl Caps {
 
     /// `None` unless all of `request` can be granted.
     fn changed(self, request: &str) -> Option<Self> {
-        request.split_ascii_whitespace().try_fold(self, |Self(bits), word| {
+        request.split_ascii_whitespace().try_fold(self, |Self { bits, modern }, word| {
             let name = word.strip_prefix('-').unwrap_or(word);
-            let bit = 1 << OFFERED.iter().find(|offer| offer.1 == name)?.0 as u8;
-            Some(Self(if name == word { bits | bit } else { bits & !bit }))
+            let &(cap, _) = OFFERED.iter().find(|offer| offer.1 == name)?;
+            let (bit, wanted) = (1 << cap as u8, name == word);
+            let changed = Self { bits: if wanted { bits | bit } else { bits & !bit }, modern };
+            (changed.has(cap) == wanted).then_some(changed)
         })
     }
 }
@@ -59,6 +68,7 @@ pub fn negotiate(out: &mut Output, params: &[&str]) {
     match &*subcommand.to_ascii_uppercase() {
         "LS" => {
             let with_values = argument.parse::<u32>().is_ok_and(|version| version >= 302);
+            out.caps.modern |= with_values;
             let names = OFFERED.map(|(cap, name)| match cap {
                 Cap::Sasl if with_values => "sasl=PLAIN",
                 _ => name,

@@ -8,7 +8,8 @@ use super::MAX_LINE;
 
 /// With the `@` and the closing space.
 const MAX_TAGS: usize = 4096;
-const MAX_LABEL: usize = 64;
+/// 64 bytes, each of which may be escaped.
+const MAX_LABEL: usize = 128;
 const MAX_PARAMS: usize = 15;
 /// The buffer starts small, since most clients say little, and doubles whenever a read fills it.
 const MIN_BUFFER: usize = 512;

@@ -48,7 +48,7 @@ async fn a_stalled_core_or_body_still_gets_an_answer() {
     };
     let unfinished = async {
         let mut tcp = tokio::net::TcpStream::connect(node.config.listen).await.unwrap();
-        let head = "POST /v1/topics/a/messages HTTP/1.1\r\ncontent-length: 9";
+        let head = "POST /v1/topics/a/messages HTTP/1.1\r\nhost: x\r\ncontent-length: 9";
         tcp.write_all(format!("{head}\r\nauthorization: Bearer {TOKEN}\r\n\r\n").as_bytes())
             .await
             .unwrap();
@@ -77,7 +77,10 @@ async fn a_client_that_is_still_sending_hears_why_it_was_refused() {
     let node = Node::start();
 
     let mut tcp = tokio::net::TcpStream::connect(node.config.listen).await.unwrap();
-    let head = format!("POST /v1/topics/a/messages HTTP/1.1\r\ncontent-length: {}", large.len());
+    let head = format!(
+        "POST /v1/topics/a/messages HTTP/1.1\r\nhost: x\r\ncontent-length: {}",
+        large.len()
+    );
     tcp.write_all(&[head.as_bytes(), b"\r\n\r\n", &large].concat()).await.unwrap();
     let mut answer = String::new();
     tcp.read_to_string(&mut answer).await.unwrap();

@@ -5,6 +5,7 @@ mod http;
 mod limits;
 mod rust_client;
 mod socket;
+mod standards;
 mod streams;
 mod support;
 mod users;

@@ -1,0 +1,55 @@
+//! Requests that no client library would send, and what the RFCs require for them.
+
+use tokio::io::{AsyncBufReadExt, AsyncWriteExt, BufReader};
+use tokio::net::TcpStream;
+
+use crate::fake::{Node, TOKEN};
+
+const PUBLISH: &str = "POST /v1/topics/a/messages HTTP/1.1\nHost: x";
+const UPGRADE: &str = "Host: x\nConnection: keep-alive, Upgrade\nUpgrade: WebSocket";
+const KEY: &str = "dGhlIHNhbXBsZSBub25jZQ==";
+
+/// The head of the first response, less the version at its start.
+async fn answer(node: &Node, head: &str, body: &str) -> String {
+    let request = format!("{head}\nAuthorization: Bearer {TOKEN}\n\n{body}").replace('\n', "\r\n");
+    let mut stream = BufReader::new(TcpStream::connect(node.config.listen).await.unwrap());
+    stream.write_all(request.as_bytes()).await.unwrap();
+    let mut response = String::new();
+    while stream.read_line(&mut response).await.unwrap() > "\r\n".len() {}
+    response.split_off("HTTP/1.1 ".len())
+}
+
+#[tokio::test]
+async fn a_head_that_breaks_http_publishes_nothing() {
+    let node = Node::start();
+    let chunked = "2\nab\n0\n\n";
+    for (head, body, status) in [
+        ("POST /v1/topics/a/messages HTTP/1.1".into(), "", "400"),
+        (format!("{PUBLISH}\nHost: y"), "", "400"),
+        (format!("{PUBLISH}\nContent-Encoding: gzip\nContent-Length: 2"), "ab", "400"),
+        (format!("{PUBLISH}\nTransfer-Encoding: gzip, chunked"), chunked, "400"),
+        (format!("{PUBLISH}\nIdempotency-Key: a\nIdempotency-Key: b"), "", "400"),
+        (format!("{PUBLISH}\nExpect: 100-continue\nContent-Length: 65537"), "", "413"),
+        (format!("{PUBLISH}\nExpect: 100-continue\nContent-Length: 65536"), "", "100"),
+    ] {
+        assert_eq!(&answer(&node, &head, body).await[..3], status, "{head}");
+    }
+    assert_eq!(node.core().publishes, 0);
+    let head = format!("{PUBLISH}\nTransfer-Encoding: Chunked\nContent-Encoding: identity");
+    assert!(answer(&node, &head, chunked).await.starts_with("201"));
+    assert!(answer(&node, "GET /v1/health HTTP/1.0", "").await.starts_with("200"));
+}
+
+#[tokio::test]
+async fn a_bad_handshake_is_told_which_version_to_use() {
+    let node = Node::start();
+    let shake = async |http, version, key| {
+        let fields = format!("Sec-WebSocket-Version: {version}\nSec-WebSocket-Key: {key}");
+        answer(&node, &format!("GET /v1/ws HTTP/{http}\n{UPGRADE}\n{fields}"), "").await
+    };
+    for (http, version, key) in [("1.1", 8, KEY), ("1.1", 13, "c2hvcnQ="), ("1.0", 13, KEY)] {
+        let head = shake(http, version, key).await;
+        assert!(head.starts_with("400") && head.contains("sec-websocket-version: 13"), "{head}");
+    }
+    assert!(shake("1.1", 13, KEY).await.starts_with("101"));
+}
