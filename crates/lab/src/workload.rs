@@ -52,6 +52,21 @@ pub struct Network {
     pub jitter_ms: f64,
     #[serde(default)]
     pub loss_percent: f64,
+    #[serde(default)]
+    pub joining: Joining,
+}
+
+/// How the nodes come by the directory. All but the first are for the simulator alone.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Joining {
+    /// The launcher spreads it.
+    #[default]
+    Briefed,
+    /// One store has it, and every other node knows only that store's address.
+    OneAddress,
+    /// The same, but it lists three stores, and the others have yet to join.
+    FromScratch,
 }
 
 #[derive(Clone, Debug, Deserialize)]

@@ -13,7 +13,7 @@ use crate::credential::Seat;
 use crate::record::{Key, Listing};
 use crate::signing::{Remembered, Verifier};
 use crate::table::Table;
-use crate::{Charter, Credential, Error, Group, Member, Record, View, eviction, ring};
+use crate::{Charter, Credential, Error, Group, Member, Record, View, eviction, placement, ring};
 
 static NO_GROUP: Group = Group { span: Span::ALL, keepers: ArrayVec::new_const(), view: View(0) };
 
@@ -28,12 +28,12 @@ pub struct Store {
     /// False once it has left or been voted out.
     pub live: bool,
     pub(crate) slot: u8,
-    serial: u32,
-    operator_serial: u32,
+    pub(crate) serial: u32,
+    pub(crate) operator_serial: u32,
 }
 
 impl Store {
-    fn new(listing: &Listing) -> Self {
+    pub(crate) fn new(listing: &Listing) -> Self {
         let &Listing { id, ref credential, address, slot, incarnation, live } = listing;
         let Member { operator, founder } = credential.member();
         let operator_serial = credential.chain().grant().operators.start;
@@ -172,13 +172,19 @@ impl Directory {
         self.0.kept.get(id).into_iter().flatten().map(|&at| &self.0.groups[at as usize])
     }
 
-    /// The slot that `id` already has, or else the one that best evens out the ring.
-    pub fn choose_slot(&self, id: &NodeId, founder: &OperatorId) -> u8 {
-        if let Some(store) = self.store(id) {
+    /// The slot that the store already has, or else the one that best evens out the ring.
+    pub(crate) fn choose_slot(&self, listing: &Listing) -> u8 {
+        if let Some(store) = self.store(&listing.id) {
             return store.slot;
         }
-        let kin = self.stores().filter(|store| store.founder == *founder);
-        ring::best_slot(id, &self.0.ends, &kin.map(|store| store.position).collect::<Vec<_>>())
+        let (new, all) = (Store::new(listing), self.stores().collect::<Vec<_>>());
+        let kin = all.iter().filter(|store| store.founder == new.founder);
+        placement::best_slot(&new, &all, &kin.map(|store| store.position).collect::<Vec<_>>())
+    }
+
+    /// No records, but the same lineage: nodes of one process that start from it share their work.
+    pub fn emptied(&self) -> Self {
+        self.successor(Table::default())
     }
 
     /// Whether an invitation in the credential's chain has been revoked.

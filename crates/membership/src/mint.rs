@@ -2,13 +2,14 @@
 //!
 //! Whoever knows the seed knows every key, so none of this suits a network that is in real use.
 
+use std::cell::OnceCell;
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
 
 use base::{Identity, NodeId, codec};
 
 use crate::record::Listing;
-use crate::{Allowance, Charter, Credential, Directory, Invitation, Record, ring};
+use crate::{Allowance, Charter, Credential, Directory, Invitation, Record, Store, placement};
 
 /// What each operator of a [`Mint`] may run.
 const ALLOWANCE: Allowance = Allowance { operators: 1, nodes: 64 };
@@ -71,16 +72,18 @@ pub fn provision<'a>(
     stores: impl IntoIterator<Item = (&'a Identity, Credential, SocketAddr)>,
 ) -> Directory {
     let network = charter.network();
+    let stores: Vec<_> = stores.into_iter().collect();
+    // The ring refers to the stores as they are placed.
+    let placed = vec![OnceCell::new(); stores.len()];
     let (mut all, mut by_founder) = (Vec::new(), BTreeMap::<_, Vec<_>>::new());
-    Directory::with(stores.into_iter().map(|(key, credential, address)| {
-        let id = key.id();
+    Directory::with(stores.into_iter().zip(&placed).map(|((key, credential, address), place)| {
         let kin = by_founder.entry(credential.chain().founder()).or_default();
-        let slot = ring::best_slot(&id, &all, kin);
-        let position = ring::position(&id, slot);
-        for taken in [&mut all, kin] {
-            taken.insert(taken.partition_point(|&other| other < position), position);
-        }
-        let listing = Listing { id, credential, address, slot, incarnation: 1, live: true };
+        let mut listing =
+            Listing { id: key.id(), credential, address, slot: 0, incarnation: 1, live: true };
+        listing.slot = placement::best_slot(&Store::new(&listing), &all, kin);
+        let store = place.get_or_init(|| Store::new(&listing));
+        all.insert(all.partition_point(|other| other.position < store.position), store);
+        kin.insert(kin.partition_point(|&other| other < store.position), store.position);
         Record::listing(&network, key, listing)
     }))
 }

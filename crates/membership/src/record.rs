@@ -11,7 +11,7 @@ use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use crate::credential::Seat;
 use crate::signing::{Purpose, Verifier, digest, sign};
-use crate::{Chain, Credential, Error, SLOTS};
+use crate::{Chain, Credential, Error};
 
 /// The most stores that one ballot votes against.
 pub(crate) const MAX_VOTES: usize = 32;
@@ -154,7 +154,6 @@ impl Record {
 
     pub(crate) fn check(&self, verifier: &Verifier) -> Result<(), Error> {
         match self.body() {
-            Body::Listing(listing, _) if listing.slot >= SLOTS => Err(Error::Malformed),
             Body::Listing(listing, signature) => {
                 listing.credential.check(verifier, &listing.id)?;
                 verifier.check(listing.id.0, Purpose::List, listing, signature)

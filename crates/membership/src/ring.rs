@@ -7,9 +7,6 @@ use serde::{Deserialize, Serialize};
 use crate::Store;
 use crate::signing::digest;
 
-/// The positions that a store may choose from.
-pub const SLOTS: u8 = 64;
-
 /// The operators among which a group looks for distinct founders. Without a bound, the only store
 /// under some founder would keep the whole ring.
 pub(crate) const LOOK_AHEAD: usize = 8;
@@ -35,31 +32,24 @@ pub fn position(id: &NodeId, slot: u8) -> u64 {
     u64::from_le_bytes(digest(&bytes))
 }
 
-/// The slot that best splits a gap among all stores and, at once, one among the stores under the
-/// same founder. Both are sorted positions. Founders that alternate on the ring give groups of
-/// distinct founders without any store being skipped, which would shift its load to others.
-pub(crate) fn best_slot(id: &NodeId, all: &[u64], kin: &[u64]) -> u8 {
-    let scores = (0..SLOTS).map(|slot| {
-        let position = position(id, slot);
-        (slot, split(position, all) * split(position, kin))
-    });
-    scores.max_by(|a, b| a.1.total_cmp(&b.1)).expect("there are slots").0
-}
-
-/// In proportion to how much `position` lowers the sum of the squared gaps in `taken`.
-fn split(position: u64, taken: &[u64]) -> f64 {
-    if taken.is_empty() {
-        return 1.0;
-    }
-    let next = taken.partition_point(|&other| other < position);
-    let before = position.wrapping_sub(taken[(next + taken.len() - 1) % taken.len()]);
-    let after = taken[next % taken.len()].wrapping_sub(position);
-    before as f64 * after as f64
-}
-
-/// The groups of `ring`, the live stores in order. Each span ends at the position of a store.
+/// The groups of `ring`, the live stores in order.
 pub(crate) fn groups(ring: &[&Store]) -> Vec<Group> {
     let mut groups = Vec::with_capacity(ring.len());
+    for_each_span(ring, |span, keepers| {
+        let keepers = keepers.iter().map(|&keeper| ring[keeper]);
+        let named: ArrayVec<_, GROUP> = keepers.map(|k| (k.id, k.incarnation)).collect();
+        groups.push(Group {
+            span,
+            keepers: named.iter().map(|(id, _)| *id).collect(),
+            view: View(u32::from_le_bytes(digest(&codec::encode(&named)))),
+        });
+    });
+    groups.reverse();
+    groups
+}
+
+/// Visits each span, the last first, with its keepers' places in `ring`. A span ends at a store.
+pub(crate) fn for_each_span(ring: &[&Store], mut visit: impl FnMut(Span, &[usize])) {
     // Walking backwards, this holds the nearest store of each of the next operators, so a long
     // run of one operator's stores costs nothing extra. The first lap only fills it.
     let mut ahead = Vec::<usize>::new();
@@ -71,17 +61,9 @@ pub(crate) fn groups(ring: &[&Store]) -> Vec<Group> {
         let (previous, last) =
             (ring[(at + ring.len() - 1) % ring.len()].position, ring[at].position);
         if step < ring.len() && (at == 0 || previous != last) {
-            let keepers = keepers(ring, &ahead).into_iter().map(|keeper| ring[keeper]);
-            let named: ArrayVec<_, GROUP> = keepers.map(|k| (k.id, k.incarnation)).collect();
-            groups.push(Group {
-                span: Span { first: previous.wrapping_add(1), last },
-                keepers: named.iter().map(|(id, _)| *id).collect(),
-                view: View(u32::from_le_bytes(digest(&codec::encode(&named)))),
-            });
+            visit(Span { first: previous.wrapping_add(1), last }, &keepers(ring, &ahead));
         }
     }
-    groups.reverse();
-    groups
 }
 
 /// Takes new founders first, then new operators, then any store.

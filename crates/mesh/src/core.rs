@@ -180,7 +180,7 @@ impl Core {
             outcomes: VecDeque::new(),
             to_self: VecDeque::new(),
         };
-        (core.overlay.forced_cells, core.dials.bootstrap) = (setup.cells, setup.bootstrap);
+        (core.overlay.forced_cells, core.dials.joining.bootstrap) = (setup.cells, setup.bootstrap);
         saved
             .neighbours()
             .into_iter()

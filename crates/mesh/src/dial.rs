@@ -3,13 +3,13 @@
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use base::{COPIES, Instant, Map, NodeId};
+use base::{Instant, Map, NodeId};
 
 use crate::core::{Core, Timer};
 use crate::frame::{Contact, ShortId};
 use crate::grid::Cell;
-use crate::link::Link;
 use crate::machine::Output;
+use crate::overlay::Joining;
 
 /// With the three seconds that a dial may take, this keeps a healed link down for under five.
 const REDIAL: Duration = Duration::from_secs(1);
@@ -18,9 +18,12 @@ const SLOW_REDIAL: Duration = Duration::from_secs(30);
 const HOPEFUL: Duration = Duration::from_secs(30 * 60);
 const REMEMBERED: Duration = Duration::from_secs(24 * 3600);
 /// Covers a dial and its hello, so that neither is made twice.
-const DIALING: Duration = Duration::from_secs(4);
+pub const DIALING: Duration = Duration::from_secs(4);
 const SEEK_PAUSE: Duration = Duration::from_millis(600);
 const MAX_SEEK_PAUSE: Duration = Duration::from_secs(60);
+const CALLED_WITHIN: Duration = Duration::from_millis(1800);
+/// With so few cells in line, there is room to link twice.
+const FEW_CELLS: usize = 14;
 /// Introductions kept for a cell where we lack nobody.
 const SPARE_CONTACTS: usize = 2;
 /// Gathers the changes of one burst into one round of dialing.
@@ -28,7 +31,7 @@ const SOON: Duration = Duration::from_millis(20);
 
 #[derive(Default)]
 pub struct Dials {
-    pub bootstrap: Vec<SocketAddr>,
+    pub joining: Joining,
     /// When each address that was dialed lately may be dialed again.
     next: Map<SocketAddr, Instant>,
     /// For each cell where we lack a neighbour: the tries so far, and when to make another.
@@ -76,16 +79,7 @@ impl Core {
         for (id, address, pause) in wanted {
             self.dial(Some(id), address, pause);
         }
-
-        // A node that was given a directory tries that first, and so spares the address that all share.
-        let alone = !self.links.all().any(Link::is_ready);
-        if directory.len() < COPIES || (alone && now - self.started > DIALING) {
-            for address in self.dials.bootstrap.clone() {
-                if !self.links.all().any(|link| link.reached_at == address) {
-                    self.dial(None, address, DIALING);
-                }
-            }
-        }
+        self.join();
         self.seek_cells();
     }
 
@@ -97,12 +91,19 @@ impl Core {
             contacts.truncate(SPARE_CONTACTS);
             contacts.shrink_to_fit();
         }
+        if lacking.is_empty() || self.free_grid_links() == 0 {
+            return;
+        }
         for cell in lacking {
-            let (tries, next) = self.dials.seeking.entry(cell).or_default();
+            // Of two cells that start together one waits to be called, or all would link twice.
+            let waits = !self.overlay.cell.calls(cell) && self.overlay.lines.len() > FEW_CELLS;
+            let first = self.overlay.planned + if waits { CALLED_WITHIN } else { Duration::ZERO };
+            let (tries, next) = self.dials.seeking.entry(cell).or_insert((0, first));
             if *next <= now {
                 *next = now + (SEEK_PAUSE * (1 + *tries * *tries / 16)).min(MAX_SEEK_PAUSE);
                 *tries = (*tries + 1).min(64);
-                if let Some(Contact { id, address }) = self.candidate_in(cell) {
+                let first_try = *tries == 1;
+                if let Some(Contact { id, address }) = self.candidate_in(cell, first_try) {
                     self.dial(Some(id), address, DIALING);
                 }
             }
@@ -110,7 +111,8 @@ impl Core {
     }
 
     /// A node in `cell` that we have no link to: one that we were introduced to, or else a store.
-    fn candidate_in(&mut self, cell: Cell) -> Option<Contact> {
+    /// Our whole cell tries the same store first, which can then give each of us another node.
+    fn candidate_in(&mut self, cell: Cell, first_try: bool) -> Option<Contact> {
         while let Some(contact) = self.overlay.lines.get_mut(&cell).and_then(Vec::pop) {
             if self.links.to(&contact.id).is_none() && self.cell_of(&contact.id) == cell {
                 return Some(contact);
@@ -123,10 +125,12 @@ impl Core {
         let free: Vec<_> = stores
             .filter(|it| cell.span().contains(it.position) && self.links.to(&it.id).is_none())
             .collect();
-        self.rng.choice(free).map(|store| Contact { id: store.id, address: store.address })
+        let shared = fastrand::Rng::with_seed(self.overlay.cell.index().into());
+        let store = if first_try { { shared }.choice(free) } else { self.rng.choice(free) };
+        store.map(|store| Contact { id: store.id, address: store.address })
     }
 
-    fn dial(&mut self, peer: Option<NodeId>, address: SocketAddr, pause: Duration) {
+    pub(crate) fn dial(&mut self, peer: Option<NodeId>, address: SocketAddr, pause: Duration) {
         let linked = |id| {
             id == self.id
                 || self.links.to(&id).is_some()

@@ -110,10 +110,20 @@ pub struct Place {
     /// The highest one counts.
     pub revision: u32,
     pub cell: Cell,
-    pub welcome: bool,
-    /// Other nodes of the sender's cell.
-    pub contacts: ArrayVec<Contact, 6>,
+    pub welcome: Welcome,
+    /// Other nodes of the sender's cell or, for a newcomer that it turns away, any of its links.
+    pub contacts: Contacts,
 }
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Welcome {
+    Neighbour,
+    Visitor,
+    /// The sender closes the link.
+    NoRoom,
+}
+
+pub type Contacts = ArrayVec<Contact, 6>;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Contact {

@@ -49,6 +49,11 @@ impl Cell {
             + u8::from(differing & ((1 << column_bits) - 1) != 0)
     }
 
+    /// True for exactly one of two cells, and for about half of those in line with this one.
+    pub fn calls(self, other: Self) -> bool {
+        (self.index < other.index) == (self.index ^ other.index).count_ones().is_multiple_of(2)
+    }
+
     /// The cells of this grid that `span` touches.
     pub fn covering(self, span: Span) -> impl Iterator<Item = Self> {
         self.all().filter(move |cell| cell.span().overlaps(&span))

@@ -7,10 +7,10 @@ use base::{NodeId, codec};
 use ledger::Admission;
 
 use crate::core::Core;
-use crate::frame::{Frame, Hello};
+use crate::frame::{Contacts, Frame, Hello, Welcome};
 use crate::link::{Greeting, Link};
 use crate::machine::{LinkId, Output};
-use crate::overlay::Role;
+use crate::overlay::{Claim, Role};
 
 const HELLO_TIMEOUT: Duration = Duration::from_secs(5);
 const MAX_GREETING: usize = 1024;
@@ -67,13 +67,29 @@ impl Core {
             }
             self.close(old_id, "replaced by a newer link");
         }
+        let agreed = hello.checkpoint == self.ledger.last_checkpoint(&peer);
+        let needed = !agreed || self.replica_wants(&peer);
+        let newcomer = hello.directory == 0 && !greeting.dialed;
+        if newcomer
+            && !(needed || self.overlay.keepers.contains(&peer) || self.gossip.admits_newcomer(now))
+        {
+            let referrals = self.referrals();
+            return self.turn_away(id, referrals);
+        }
         let directory = self.gossip.directory();
         let listed = directory.store(&peer).is_some();
         let credential = hello.credential.filter(|it| listed || !directory.is_revoked(it));
         let member = credential.and_then(|it| directory.verify(&self.charter, &it, &peer).ok());
         let (role, seat) = (self.role_for(&peer, member.is_some()), self.cell_of(&peer));
-        if !self.make_room(member.is_some(), role) {
-            return self.close(id, "no room");
+        let claim = match member {
+            None => Claim::Stranger,
+            Some(_) if role == Role::Visitor && !needed => Claim::Visitor,
+            Some(_) => Claim::Needed,
+        };
+        if !self.make_room(claim) {
+            self.overlay.former.shift_remove(&peer);
+            let contacts = if newcomer { self.referrals() } else { self.introductions(seat) };
+            return self.turn_away(id, contacts);
         }
         let admission =
             member.map_or(Admission::Stranger, |it| Admission::Slot { operator: it.operator });
@@ -94,6 +110,11 @@ impl Core {
             early = rest;
             self.on_frame(id, frame);
         }
+    }
+
+    fn turn_away(&mut self, id: LinkId, contacts: Contacts) {
+        self.tell_place(id, Welcome::NoRoom, contacts);
+        self.close(id, "no room");
     }
 
     pub(crate) fn close(&mut self, id: LinkId, why: &str) {

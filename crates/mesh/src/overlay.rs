@@ -1,31 +1,22 @@
 //! Who this node's neighbours are: the keepers of its cell, and a node in each cell in line with it.
 
+mod join;
+mod room;
+
 use std::net::SocketAddr;
-use std::time::Duration;
 
 use base::{Instant, Map, NodeId, Set};
 use membership::Directory;
 
+pub use join::Joining;
+pub use room::Claim;
+
 use crate::core::Core;
-use crate::frame::{Contact, Frame, Place, ShortId};
+use crate::frame::{Contact, Contacts, Frame, Place, ShortId, Welcome};
 use crate::grid::Cell;
 use crate::link::Link;
-use crate::machine::LinkId;
+use crate::machine::{LinkId, Output};
 
-/// The most neighbours of a relay and of a store, unless the keepers that it needs are more.
-const RELAY_LINKS: usize = 64;
-const STORE_LINKS: usize = 256;
-const STORE_GRID_LINKS: usize = 44;
-/// A store at the edge of a cell also keeps topics of the next, whose nodes get this many links.
-const FOREIGN_LINKS: usize = 48;
-/// Links to members that are no neighbours, and to strangers.
-const MAX_VISITORS: usize = 64;
-const MAX_STRANGERS: usize = 32;
-/// A visitor or stranger keeps its link at least this long.
-const MIN_STAY: Duration = Duration::from_secs(1);
-/// An idle link between nodes that are no neighbours is closed by its dialer, or else by its host.
-const VISIT: Duration = Duration::from_secs(3);
-const HOSTED_VISIT: Duration = Duration::from_secs(30);
 const MAX_FORMER: usize = 64;
 const MAX_CONTACTS: usize = 12;
 
@@ -57,19 +48,18 @@ pub struct Overlay {
     pub declined: Map<ShortId, Instant>,
     /// Lost neighbours, which may have a checkpoint to settle with us, and when we lost them.
     pub former: Map<NodeId, (SocketAddr, Instant)>,
+    /// For each cell in line, how many of its nodes we have introduced to ours.
+    introduced: Map<Cell, usize>,
     /// The set of neighbours has changed since it was saved.
     pub unsaved: bool,
+    /// When we came to lie in `cell`.
+    pub planned: Instant,
     revision: u32,
 }
 
 impl Overlay {
     pub fn was_declined_by(&self, keeper: ShortId) -> bool {
         self.declined.contains_key(&keeper)
-    }
-
-    /// Links wanted in each cell: two while the grid is small, so that one can fail at no cost.
-    pub fn per_cell(&self) -> usize {
-        if self.lines.len() <= 14 { 2 } else { 1 }
     }
 
     pub fn on_link_down(&mut self, now: Instant, link: &Link) {
@@ -103,6 +93,9 @@ impl Core {
         let cell =
             Cell::new(position_of(directory, &self.id), directory.len(), overlay.forced_cells);
         let moved = std::mem::replace(&mut overlay.cell, cell) != cell;
+        if moved {
+            overlay.planned = self.now.instant;
+        }
         let (lines, bare): (Vec<_>, Vec<_>) =
             cell.lines().partition(|&line| has_store(directory, line));
         let groups = bare.iter().chain([&cell]).flat_map(|cell| directory.groups_in(cell.span()));
@@ -117,6 +110,7 @@ impl Core {
             .map(|line| (line, contacts.swap_remove(&line).unwrap_or_default()))
             .collect();
         overlay.served.clear();
+        overlay.introduced.retain(|cell, _| overlay.lines.contains_key(cell));
         for group in directory.groups_of(&self.id) {
             for kept in cell.covering(group.span) {
                 overlay.served.insert(kept);
@@ -126,6 +120,12 @@ impl Core {
         for id in self.links.open.keys().copied().collect::<Vec<_>>() {
             self.review_role(id, moved);
         }
+        self.shed_links();
+        self.postpone_joining();
+    }
+
+    pub(crate) fn has_neighbours(&self) -> bool {
+        self.links.all().any(Link::is_ready)
     }
 
     /// The cell of our grid that `peer` lies in.
@@ -134,7 +134,7 @@ impl Core {
     }
 
     /// The role that the peer's place gives it, whether or not there is room.
-    fn natural_role(&self, peer: &NodeId, cell: Cell) -> Role {
+    pub(crate) fn natural_role(&self, peer: &NodeId, cell: Cell) -> Role {
         if self.overlay.keepers.contains(peer) {
             Role::Keeper
         } else if self.overlay.served.contains(&cell) {
@@ -144,46 +144,6 @@ impl Core {
         } else {
             Role::Visitor
         }
-    }
-
-    /// The role for a peer that has none yet. Strangers have their own bounded places.
-    pub(crate) fn role_for(&self, peer: &NodeId, member: bool) -> Role {
-        let cell = self.cell_of(peer);
-        let role = self.natural_role(peer, cell);
-        let count = |test: &dyn Fn(&Link) -> bool| {
-            self.links.all().filter(|it| it.member.is_some() && test(it)).count()
-        };
-        let has_room = match role {
-            _ if !member => true,
-            Role::Keeper | Role::Visitor => true,
-            Role::Client { foreign } => {
-                let clients =
-                    STORE_LINKS.saturating_sub(self.grid_links() + self.overlay.keepers.len());
-                count(&|it| matches!(it.role, Role::Client { .. })) < clients
-                    && (!foreign || count(&|it| it.role == role) < FOREIGN_LINKS)
-            }
-            Role::Grid => {
-                let (lacking, taken) = (self.lacking_cells(), count(&|it| it.role == role));
-                if lacking.contains(&cell) {
-                    taken < self.grid_links()
-                } else {
-                    // Some of the spare places wait for neighbours that turn out useless.
-                    let wanted = self.overlay.lines.len() * self.overlay.per_cell();
-                    let reserve = self.grid_links().saturating_sub(wanted).div_ceil(4);
-                    taken + lacking.len() + reserve < self.grid_links()
-                }
-            }
-        };
-        if has_room { role } else { Role::Visitor }
-    }
-
-    /// The most neighbours in the cells of our row and column.
-    fn grid_links(&self) -> usize {
-        let left = match self.keeper {
-            Some(_) => STORE_GRID_LINKS,
-            None => RELAY_LINKS.saturating_sub(self.overlay.keepers.len()),
-        };
-        left.max(self.overlay.lines.len() * self.overlay.per_cell())
     }
 
     /// The cells in line with ours where we have too few good neighbours.
@@ -199,8 +159,8 @@ impl Core {
                 have[at] += 1;
             }
         }
-        let lines = self.overlay.lines.keys().zip(have);
-        lines.filter(|(_, have)| *have < self.overlay.per_cell()).map(|(&cell, _)| cell).collect()
+        let (lines, wanted) = (self.overlay.lines.keys().zip(have), self.per_cell());
+        lines.filter(|(_, have)| *have < wanted).map(|(&cell, _)| cell).collect()
     }
 
     fn review_role(&mut self, id: LinkId, moved: bool) {
@@ -218,20 +178,39 @@ impl Core {
         }
     }
 
-    /// Tells the peer where we are and whether it is welcome. A store knows its whole cell, so it
-    /// can `introduce` a caller from another cell to some of it.
+    /// Tells the peer where we are and whether it is welcome.
     pub(crate) fn send_place(&mut self, id: LinkId, introduce: bool) {
-        let link = &self.links.open[&id];
+        let Link { role, seat, .. } = *self.links.open[&id];
+        let contacts = if introduce { self.introductions(seat) } else { Contacts::new() };
+        let welcome = if role == Role::Visitor { Welcome::Visitor } else { Welcome::Neighbour };
+        self.tell_place(id, welcome, contacts);
+    }
+
+    pub(crate) fn tell_place(&mut self, id: LinkId, welcome: Welcome, contacts: Contacts) {
+        self.overlay.revision += 1;
+        let (revision, cell) = (self.overlay.revision, self.overlay.cell);
+        let frame = Frame::Place(Box::new(Place { revision, cell, welcome, contacts }));
+        self.out.push(Output::Send { link: id, frame });
+    }
+
+    /// Nodes of our cell for a caller from `seat`, which tries the last one first. A store knows its
+    /// whole cell, and names each node there in turn, so that callers do not compete for one.
+    pub(crate) fn introductions(&mut self, seat: Cell) -> Contacts {
+        if !self.overlay.lines.contains_key(&seat) {
+            return Contacts::new();
+        }
         let here = |it: &&Link| {
             it.seat == self.overlay.cell && it.member.is_some() && self.ledger.trusted(it.account)
         };
-        let known = self.links.all().filter(here).filter_map(Link::contact);
-        let wanted = if introduce && link.seat != self.overlay.cell { 6 } else { 0 };
-        let contacts = self.rng.choose_multiple(known, wanted).into_iter().collect();
-        self.overlay.revision += 1;
-        let (revision, cell, welcome) =
-            (self.overlay.revision, self.overlay.cell, link.role != Role::Visitor);
-        self.send(id, Frame::Place(Box::new(Place { revision, cell, welcome, contacts })));
+        let known: Vec<_> = self.links.all().filter(here).filter_map(Link::contact).collect();
+        let mut contacts = Contacts::new();
+        if !known.is_empty() {
+            let turn = self.overlay.introduced.entry(seat).or_default();
+            let others = (1..contacts.capacity()).filter_map(|_| self.rng.choice(&known));
+            contacts.extend(others.chain([&known[*turn % known.len()]]).copied());
+            *turn += 1;
+        }
+        contacts
     }
 
     pub(crate) fn on_place(&mut self, id: LinkId, place: Place) {
@@ -240,74 +219,33 @@ impl Core {
         else {
             return;
         };
-        let greeted = link.welcomed.is_none();
+        let (greeted, welcome) = (link.welcomed.is_none(), place.welcome == Welcome::Neighbour);
         (link.revision_heard, link.cell, link.welcomed) =
-            (place.revision, place.cell, Some(place.welcome));
-        let overlay = &mut self.overlay;
-        overlay.former.shift_remove(&link.peer);
+            (place.revision, place.cell, Some(welcome));
+        let (overlay, stays) = (&mut self.overlay, place.welcome != Welcome::NoRoom);
+        let settles = stays && overlay.former.shift_remove(&link.peer).is_some();
         overlay.unsaved |= link.is_ready() && link.member.is_some();
-        if link.role == Role::Keeper && !place.welcome {
+        if link.role == Role::Keeper && !welcome {
             overlay.declined.insert(ShortId::from(&link.peer), self.now.instant);
         } else {
             overlay.declined.swap_remove(&ShortId::from(&link.peer));
         }
-        if let Some(contacts) =
-            overlay.lines.get_mut(&link.seat).filter(|_| link.dialed && link.member.is_some())
-        {
-            contacts.extend(place.contacts);
-            contacts.drain(..contacts.len().saturating_sub(MAX_CONTACTS));
+        let Link { peer, role, seat, dialed, member, .. } = **link;
+        if greeted && dialed && member.is_some() {
+            self.on_referral(stays, &place.contacts);
+            if let Some(contacts) = self.overlay.lines.get_mut(&seat) {
+                contacts.extend(place.contacts);
+                contacts.drain(..contacts.len().saturating_sub(MAX_CONTACTS));
+            }
         }
-        if greeted && link.member.is_none() {
+        // We came for a neighbour, and the place is needed for the next one that we try.
+        let in_vain = greeted && dialed && role == Role::Grid && !welcome && !settles;
+        if !stays || (in_vain && self.has_neighbours() && !self.replica_wants(&peer)) {
+            self.close(id, "it has no room for us");
+        } else if greeted && member.is_none() {
             // In a flood it has only a second to show that it is worth its place.
             self.probe(id);
         }
         self.dial_soon();
-    }
-
-    /// Frees a place for a new visitor or stranger, at the cost of the one that has given least.
-    pub(crate) fn make_room(&mut self, member: bool, role: Role) -> bool {
-        if member && role != Role::Visitor {
-            return true;
-        }
-        let rivals = || {
-            self.links
-                .open
-                .iter()
-                .filter(|(_, it)| it.member.is_some() == member && !(member && it.is_ready()))
-        };
-        if rivals().count() < if member { MAX_VISITORS } else { MAX_STRANGERS } {
-            return true;
-        }
-        let may_go = |it: &Link| {
-            self.now.instant - it.since >= MIN_STAY
-                && !self.ledger.proven(it.account)
-                && !self.replica_wants(&it.peer)
-        };
-        let leaving =
-            rivals().filter(|(_, it)| may_go(it)).min_by_key(|(_, it)| (it.score.served, it.since));
-        leaving.map(|(&id, _)| id).map(|id| self.close(id, "its place is needed")).is_some()
-    }
-
-    pub(crate) fn end_visits(&mut self) {
-        let over = |link: &Link| {
-            let stay = if link.dialed { VISIT } else { HOSTED_VISIT };
-            !link.is_ready()
-                && self.now.instant - link.last_heard > stay
-                && !self.replica_wants(&link.peer)
-        };
-        // A lone node holds on to whoever it has.
-        let settled = self.links.all().any(Link::is_ready);
-        let ids: Vec<_> = self
-            .links
-            .open
-            .iter()
-            .filter(|(_, it)| over(it) && (settled || !it.dialed))
-            .map(|(&id, _)| id)
-            .collect();
-        ids.into_iter().for_each(|id| self.close(id, "the visit is over"));
-    }
-
-    fn replica_wants(&self, peer: &NodeId) -> bool {
-        self.keeper.as_ref().is_some_and(|keeper| keeper.replica.wanted().any(|id| id == *peer))
     }
 }

@@ -26,7 +26,7 @@ impl Core {
         // A store announces itself once it knows the directory, which may already list it.
         if let (Some(credential), Some(address)) = (&self.credential, self.address)
             && !keeper.leaving
-            && (self.gossip.is_synced() || self.dials.bootstrap.is_empty())
+            && (self.gossip.is_synced() || self.dials.joining.bootstrap.is_empty())
         {
             self.gossip.join(now, credential.clone(), address);
         }

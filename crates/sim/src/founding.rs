@@ -2,7 +2,8 @@
 
 use std::sync::Arc;
 
-use base::Identity;
+use base::{COPIES, Identity};
+use lab::workload::Joining;
 use membership::mint::{self, Mint};
 use membership::{Charter, Credential, Directory};
 use mesh::{Setup, StoreSetup};
@@ -38,7 +39,9 @@ impl Founding {
                 (Node(index as u32), mint.credential(&identity.id()), identity)
             })
             .collect();
-        let stores = members[..settings.stores].iter();
+        let listed =
+            if settings.joining == Joining::FromScratch { COPIES } else { settings.stores };
+        let stores = members[..listed].iter();
         let stores =
             stores.map(|(node, credential, key)| (key, credential.clone(), node.address()));
         let directory = mint::provision(mint.charter(), stores);
@@ -67,13 +70,17 @@ impl Founding {
         stores: bool,
     ) -> Setup {
         let first_stores = (0..settings.stores as u32).map(Node).filter(|&store| store != node);
+        let (bootstrap, briefed) = match settings.joining {
+            Joining::Briefed => (BOOTSTRAP, true),
+            Joining::OneAddress | Joining::FromScratch => (usize::from(node.0 > 0), node.0 == 0),
+        };
         Setup {
             identity: Arc::new(identity),
             charter: self.charter.clone(),
             credential,
             address: Some(node.address()),
-            bootstrap: first_stores.take(BOOTSTRAP).map(Node::address).collect(),
-            directory: self.directory.clone(),
+            bootstrap: first_stores.take(bootstrap).map(Node::address).collect(),
+            directory: if briefed { self.directory.clone() } else { self.directory.emptied() },
             cells: settings.cells,
             ledger: settings.ledger.clone(),
             store: stores.then(|| StoreSetup {

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use base::{Instant, Now, Stamp};
 use lab::workload::AdversaryKind;
-use mesh::{Call, Core, Input, Machine, Output, Reply, Setup};
+use mesh::{Call, Core, Frame, Input, Machine, Output, Reply, Setup};
 use store::StoreError;
 
 use crate::Node;
@@ -167,8 +167,13 @@ impl Host {
                 inputs.push(Input::Wake);
             }
             for input in inputs.drain(..) {
+                let hello = match input {
+                    Input::Frame { link, frame: Frame::Hello(_) } => Some(link),
+                    _ => None,
+                };
                 self.feed(input, &mut outputs);
                 outputs.drain(..).for_each(|output| self.perform(around, output));
+                hello.into_iter().for_each(|link| self.transport.count_links(link));
             }
         }
         self.set_reminder(around);

@@ -60,6 +60,8 @@ struct Log {
 #[derive(Default)]
 pub(crate) struct Storage {
     pub disk: Disk,
+    /// Saves take their time, and are then dropped.
+    pub forgets: bool,
     log: Option<Box<Log>>,
     saves: Vec<(Vec<u8>, Option<Vec<u8>>)>,
     /// How many of `saves` are being synced.
@@ -161,11 +163,13 @@ impl Storage {
         self.syncing = self.saves.len();
         if self.syncing > 0 {
             after(turn, SYNC_MICROS, Event::Saves);
+        } else {
+            self.saves = Vec::new();
         }
     }
 
     fn commit_saves(&mut self) -> usize {
-        for (key, value) in self.saves.drain(..self.syncing) {
+        for (key, value) in self.saves.drain(..self.syncing).filter(|_| !self.forgets) {
             match value {
                 Some(value) => self.disk.saved.insert(key, value),
                 None => self.disk.saved.remove(&key),

@@ -22,6 +22,9 @@ const KEEP_ALIVE: Duration = Duration::from_secs(5);
 const DIAL_TIMEOUT: Duration = Duration::from_secs(3);
 /// How often a blocked packet is tried again.
 const RETRY: Duration = Duration::from_millis(250);
+/// A node answers 500 handshakes a second, and at first a second's worth at once.
+const HANDSHAKE_GAP: Duration = Duration::from_millis(2);
+const HANDSHAKE_BURST: Duration = Duration::from_secs(1);
 
 #[derive(Debug)]
 pub(crate) enum Packet {
@@ -57,6 +60,10 @@ pub struct Traffic {
     pub bytes: u64,
     pub checkpoint_bytes: u64,
     pub dials: u64,
+    /// Handshakes that others began with it, answered or not.
+    pub calls: u64,
+    /// The most links that its core has kept at once, after hearing the peer's hello.
+    pub most_links: usize,
 }
 
 struct Dial {
@@ -70,6 +77,8 @@ struct End {
     peer_boot: u32,
     /// False until the core has been told of the link.
     up: bool,
+    /// The peer's hello has come.
+    greeted: bool,
     /// When the last of what was sent arrives.
     drained: Instant,
     stall: Option<Box<Stall>>,
@@ -84,6 +93,8 @@ struct Stall {
 pub(crate) struct Transport {
     dials: Map<LinkId, Dial>,
     ends: Map<LinkId, End>,
+    /// When the handshakes answered so far have been earned.
+    handshakes_until: Instant,
     /// Whether frames are really encoded and decoded, or only measured.
     pub encodes: bool,
     pub traffic: Traffic,
@@ -92,6 +103,13 @@ pub(crate) struct Transport {
 impl Transport {
     pub fn links(&self) -> impl Iterator<Item = (LinkId, Node)> {
         self.ends.iter().filter(|(_, end)| end.up).map(|(&link, end)| (link, end.peer))
+    }
+
+    /// The core has taken the hello on `link`, and closed whatever it had no room for.
+    pub fn count_links(&mut self, link: LinkId) {
+        self.ends.get_mut(&link).into_iter().for_each(|end| end.greeted = true);
+        let links = self.ends.values().filter(|end| end.greeted).count();
+        self.traffic.most_links = self.traffic.most_links.max(links);
     }
 
     pub fn dial(&mut self, turn: &mut Turn, address: SocketAddr, expected: Option<NodeId>) {
@@ -153,7 +171,11 @@ impl Transport {
         };
         match packet {
             Packet::Hello { boot } => {
-                if turn.network.station(from).boot == boot {
+                self.traffic.calls += 1;
+                if self.handshakes_until > turn.now + HANDSHAKE_BURST {
+                    reset(turn, link, from);
+                } else if turn.network.station(from).boot == boot {
+                    self.handshakes_until = self.handshakes_until.max(turn.now) + HANDSHAKE_GAP;
                     self.ends.insert(link, End::new(from, boot, false));
                     let boot = turn.network.station(turn.node).boot;
                     self.transmit(turn, link, Packet::Welcome { boot });
@@ -185,6 +207,8 @@ impl Transport {
                 }
             }
             Packet::Closed => {
+                let refused = self.dials.swap_remove(&link);
+                inputs.extend(refused.map(|Dial { address, .. }| Input::DialFailed { address }));
                 let was_up = self.ends.swap_remove(&link).is_some_and(|end| end.up);
                 inputs.extend(was_up.then_some(Input::LinkDown { link }));
             }
@@ -287,7 +311,7 @@ impl Dial {
 
 impl End {
     fn new(peer: Node, peer_boot: u32, up: bool) -> Self {
-        Self { peer, peer_boot, up, drained: Instant(0), stall: None }
+        Self { peer, peer_boot, up, greeted: false, drained: Instant(0), stall: None }
     }
 
     /// Whether what is sent now would be acknowledged.

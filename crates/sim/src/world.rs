@@ -6,6 +6,7 @@
 use std::time::Duration;
 
 use base::{Instant, NodeId, Stamp};
+use lab::workload::Joining;
 use mesh::{Input, Setup};
 use rayon::prelude::*;
 
@@ -34,6 +35,9 @@ pub struct Settings {
     pub replica: replica::Config,
     /// Encodes and decodes every frame. Otherwise frames are only measured.
     pub encode: bool,
+    /// Keeps what nodes save for their next start. A large run without restarts cannot afford to.
+    pub keep_saves: bool,
+    pub joining: Joining,
 }
 
 impl Default for Settings {
@@ -48,6 +52,8 @@ impl Default for Settings {
             log: store::Config::default(),
             replica: replica::Config::default(),
             encode: true,
+            keep_saves: true,
+            joining: Joining::Briefed,
         }
     }
 }
@@ -234,6 +240,7 @@ impl World {
         });
         let mut host = Host::new(node, setup, self.settings.log, self.rng.u64(..));
         host.transport.encodes = self.settings.encode;
+        host.storage.forgets = !self.settings.keep_saves;
         self.hosts.push(host);
         self.mailboxes.push(Mailbox::new());
         node

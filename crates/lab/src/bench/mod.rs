@@ -18,7 +18,7 @@ use client::Endpoint;
 use crate::cluster::{Cluster, Member, Setting, Shape, interruption};
 use crate::plan::{Gang, Plan};
 use crate::report::Report;
-use crate::workload::{AdversaryKind, Churn, Network, Workload};
+use crate::workload::{AdversaryKind, Churn, Joining, Network, Workload};
 use stages::Bench;
 pub use usage::Usage;
 
@@ -38,6 +38,7 @@ pub struct Options {
 /// Blocks until the run is over or interrupted. Progress goes to standard error.
 pub fn run(workload: Workload, options: &Options) -> Result<Report> {
     ensure!(workload.churn == Churn::default(), "only `ledgerpost sim` plays [churn]");
+    ensure!(workload.network.joining == Joining::Briefed, "only `ledgerpost sim` plays `joining`");
     let plan = Arc::new(Plan::new(workload)?);
     let fresh = Shape::in_folder(&options.dir)?.is_none();
     ensure!(fresh, "{} holds an earlier run; use a new folder", options.dir.display());

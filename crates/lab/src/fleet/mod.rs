@@ -13,7 +13,7 @@ use std::time::{Duration, Instant, SystemTime};
 use anyhow::{Result, ensure};
 
 use crate::cluster::{Cluster, Setting, Shape};
-use crate::workload::{Adversary, AdversaryKind, Churn, Workload};
+use crate::workload::{Adversary, AdversaryKind, Churn, Joining, Workload};
 pub use drive::drive;
 pub use hosts::Hosts;
 pub use part::{Part, merge};
@@ -32,6 +32,7 @@ pub fn open(
 ) -> Result<Cluster> {
     let calm = workload.faults.is_empty() && workload.churn == Churn::default();
     ensure!(calm, "a fleet plays no faults or churn; break its machines instead");
+    ensure!(workload.network.joining == Joining::Briefed, "only `ledgerpost sim` plays `joining`");
     // Each machine makes its own sybils, in one process.
     let processes = |&Adversary { kind, count, .. }: &Adversary| {
         vec![kind; if kind == AdversaryKind::Sybil { hosts.len() } else { count as usize }]

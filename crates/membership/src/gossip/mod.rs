@@ -29,6 +29,9 @@ const FORMAT: u8 = 1;
 const ROUND: Duration = Duration::from_millis(400);
 const ROUND_BURST: Duration = Duration::from_millis(1200);
 const RECONCILE_EVERY: Duration = Duration::from_secs(2);
+/// Whole directories go to newcomers at about 3.5 MB/s.
+const NEWCOMER_COST_PER_STORE: Duration = Duration::from_micros(100);
+const NEWCOMER_BURST: Duration = Duration::from_secs(2);
 /// Own versions remembered. A neighbour that announces one of them has nothing new.
 const PAST_VERSIONS: usize = 16;
 
@@ -79,6 +82,7 @@ pub struct Gossip {
     pulls: u32,
     pulling: Pace,
     publishing: Pace,
+    newcomers: Pace,
     synced: bool,
     /// Of the credential given to `join`.
     seat: Option<Seat>,
@@ -120,6 +124,7 @@ impl Gossip {
             pulls: 0,
             pulling: Pace::starting(now),
             publishing: Pace::starting(now),
+            newcomers: Pace::starting(now),
             synced: false,
             seat: None,
             left: false,
@@ -134,6 +139,17 @@ impl Gossip {
     /// Whether the directory has matched or absorbed a neighbour's since the start.
     pub fn is_synced(&self) -> bool {
         self.synced
+    }
+
+    /// Whether a linked peer has said that it holds any records.
+    pub fn is_informed(&self, peer: &NodeId) -> bool {
+        self.peers.get(peer).is_some_and(|state| state.version != 0)
+    }
+
+    /// Whether to take on one more node that will pull the whole directory.
+    pub fn admits_newcomer(&mut self, now: Instant) -> bool {
+        let cost = NEWCOMER_COST_PER_STORE * self.directory.len() as u32;
+        self.newcomers.allow(now, cost, cost + NEWCOMER_BURST)
     }
 
     pub fn link_up(&mut self, now: Instant, peer: NodeId, their_version: u64) {

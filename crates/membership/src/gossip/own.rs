@@ -36,8 +36,8 @@ impl Gossip {
         }
         let latest = seated.map(|own| own.incarnation).max(listed.map(|own| own.incarnation));
         let Some(incarnation) = latest.unwrap_or(0).checked_add(1) else { return };
-        let slot = self.directory.choose_slot(&id, &credential.chain().founder());
-        self.list(now, Listing { id, credential, address, slot, incarnation, live: true });
+        let listing = Listing { id, credential, address, slot: 0, incarnation, live: true };
+        self.list(now, Listing { slot: self.directory.choose_slot(&listing), ..listing });
     }
 
     /// Takes this store out of the directory until its process starts again.

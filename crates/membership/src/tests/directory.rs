@@ -135,7 +135,8 @@ fn a_return_changes_only_the_views_of_its_own_groups() {
     let slot = before.store(&id).unwrap().slot;
     let left = plus(&before, [world.listing(4, slot, 1, false)]);
     assert_eq!((left.len(), left.store(&id).unwrap().live), (29, false));
-    assert_eq!(left.choose_slot(&id, &world.charter().founders[0]), slot);
+    let again = world.listing(4, slot.wrapping_add(1), 2, true);
+    assert_eq!(left.choose_slot(again.as_listing().unwrap()), slot);
     let after = plus(&left, [world.listing(4, slot, 2, true)]);
     for (old, new) in before.groups().iter().zip(after.groups()) {
         assert_eq!((old.span, &old.keepers), (new.span, &new.keepers));

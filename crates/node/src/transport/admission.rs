@@ -8,8 +8,9 @@ use base::Set;
 
 use super::budget::Budget;
 
-/// For strangers, and again for neighbours. A handshake costs about 0.2 ms.
-const HANDSHAKES_PER_SECOND: u64 = 250;
+/// For strangers, and again for neighbours. A handshake costs about 0.2 ms, and 40,000 nodes
+/// must get through one bootstrap address in two minutes.
+const HANDSHAKES_PER_SECOND: u64 = 500;
 const BURST: Duration = Duration::from_secs(1);
 /// Handshakes under way at which strangers are refused. Neighbours are at twice this.
 const MAX_HANDSHAKES: usize = 128;

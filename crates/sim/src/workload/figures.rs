@@ -8,17 +8,33 @@ use lab::plan::Plan;
 use membership::Directory;
 
 use super::STEP;
-use crate::{Role, World};
+use crate::{Node, Role, Traffic, World};
 
 type Figures = BTreeMap<String, f64>;
 
-/// The neighbours of honest relays and stores, and their links of any kind.
+/// What the start has cost. Whoever needs an address to join through has the first node's.
+pub fn start(world: &World, nodes: &[Node]) -> Figures {
+    let of = |part: fn(Traffic) -> u64| {
+        most_and_mean(&nodes.iter().map(|&it| part(world.traffic(it)) as usize).collect::<Vec<_>>())
+    };
+    let first = world.traffic(nodes[0]);
+    Figures::from([
+        ("ready_after_s".into(), world.now().0 as f64 / 1e6),
+        ("start_dials_per_node".into(), of(|it| it.dials).1),
+        ("start_most_sent_mb".into(), of(|it| it.bytes).0 / 1e6),
+        ("start_first_node_sent_mb".into(), first.bytes as f64 / 1e6),
+        ("start_first_node_calls".into(), first.calls as f64),
+    ])
+}
+
+/// The neighbours of honest relays and stores now, and the most links of any kind that one has had.
 pub fn links(world: &mut World, plan: &Plan) -> Figures {
     let mut figures = Figures::new();
     for (role, mut nodes) in [("relay", world.relays()), ("store", world.stores())] {
-        nodes.retain(|&node| plan.is_honest(node.0) && world.is_running(node));
-        let (neighbours, links): (Vec<_>, Vec<_>) =
-            world.statuses(&nodes).iter().map(|it| (it.neighbours, it.links)).unzip();
+        nodes.retain(|&node| plan.is_honest(node.0));
+        let links: Vec<_> = nodes.iter().map(|&node| world.traffic(node).most_links).collect();
+        nodes.retain(|&node| world.is_running(node));
+        let neighbours: Vec<_> = world.statuses(&nodes).iter().map(|it| it.neighbours).collect();
         let (most, mean) = most_and_mean(&neighbours);
         figures.insert(format!("most_neighbours_on_a_{role}"), most);
         figures.insert(format!("mean_neighbours_on_a_{role}"), mean);
@@ -27,16 +43,16 @@ pub fn links(world: &mut World, plan: &Plan) -> Figures {
     figures
 }
 
-/// The fullest store against the mean, counting every message and then all but the `hot` ones.
+/// The fullest store against the mean, counting all that it holds and then all but the `hot` ones.
 pub fn balance(held: &[Vec<MessageId>], hot: &Set<MessageId>) -> Figures {
-    let ratio = |left_out: &Set<MessageId>| {
-        let count = |ids: &Vec<MessageId>| ids.iter().filter(|id| !left_out.contains(*id)).count();
+    let ratio = |counts: &dyn Fn(&&MessageId) -> bool| {
+        let count = |ids: &Vec<MessageId>| ids.iter().filter(counts).count();
         let (most, mean) = most_and_mean(&held.iter().map(count).collect::<Vec<_>>());
         if mean > 0.0 { most / mean } else { 0.0 }
     };
     Figures::from([
-        ("fullest_store_over_mean".into(), ratio(&Set::default())),
-        ("fullest_of_ordinary_topics".into(), ratio(hot)),
+        ("fullest_store_over_mean".into(), ratio(&|_| true)),
+        ("fullest_of_ordinary_topics".into(), ratio(&|id| !hot.contains(*id))),
     ])
 }
 

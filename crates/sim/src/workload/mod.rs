@@ -42,6 +42,8 @@ pub fn settings(workload: &Workload) -> Settings {
             loss: network.loss_percent / 100.0,
         },
         encode: network.nodes <= ENCODE_UP_TO,
+        keep_saves: !workload.faults.is_empty(),
+        joining: network.joining,
         ..Settings::default()
     }
 }
@@ -54,11 +56,11 @@ pub fn run(workload: Workload, settings: Settings, progress: &dyn Fn(&str)) -> R
     honest.iter().for_each(|&node| world.start(node));
     add_adversaries(&mut world, &plan);
     let joiners: Vec<_> = (0..plan.workload.churn.joins).map(|_| world.add(Role::Store)).collect();
-    while let Err(late) = world.settle(Duration::from_secs(1)) {
+    while let Err(late) = settle(&mut world, &honest, plan.workload.network.stores as usize) {
         ensure!(world.now() - Instant(0) < START_LIMIT, "the network did not start: {late}");
         progress(&format!("at {} s, {late}", world.now().0 / 1_000_000));
     }
-    let ready_after = world.now();
+    let mut extras = figures::start(&world, &honest);
 
     progress("subscribing");
     let mut users = Users::new(&world, plan.clone());
@@ -66,8 +68,7 @@ pub fn run(workload: Workload, settings: Settings, progress: &dyn Fn(&str)) -> R
     let before = Usage::of(&world, &honest);
     drive(&mut world, &mut users, &plan, &joiners, progress);
     let after = Usage::of(&world, &honest);
-    let mut extras = figures::links(&mut world, &plan);
-    extras.insert("ready_after_s".into(), ready_after.0 as f64 / 1e6);
+    extras.extend(figures::links(&mut world, &plan));
 
     progress("checking");
     let alive: Vec<Node> = honest.into_iter().filter(|&node| world.is_running(node)).collect();
@@ -92,6 +93,18 @@ pub fn run(workload: Workload, settings: Settings, progress: &dyn Fn(&str)) -> R
 
     let report = Report::new(&plan.workload, users.checker.tally(), costs);
     Ok(Report { extras, throttled_links, ..report })
+}
+
+/// Gives the network a second to be ready, with `stores` in the directory of each of `nodes`.
+fn settle(world: &mut World, nodes: &[Node], stores: usize) -> Result<(), String> {
+    let second = Duration::from_secs(1);
+    world.settle(second)?;
+    let behind = world.statuses(nodes).iter().filter(|it| it.stores < stores).count();
+    if behind > 0 {
+        world.run_for(second);
+        return Err(format!("{behind} nodes do not know every store"));
+    }
+    Ok(())
 }
 
 /// Members start with the network. The script starts each sybil when its turn comes.

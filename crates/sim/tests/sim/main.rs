@@ -4,6 +4,7 @@ mod adversaries;
 mod circles;
 mod engine;
 mod load;
+mod overlay;
 mod overload;
 mod pitfalls;
 mod replays;
