@@ -30,6 +30,9 @@ pub enum Command {
         /// When the traffic starts, in seconds since 1970. Subscribing needs the time before it.
         #[arg(long, value_name = "T")]
         at: u32,
+        /// When a partition will heal. The merge then requires ledgers to agree 10 s later.
+        #[arg(long, value_name = "T")]
+        heal_at: Option<u32>,
     },
     /// Makes one report of the machines' parts.
     Merge {
@@ -80,10 +83,11 @@ pub fn run(command: Command) -> Result<()> {
                 Ok(true)
             })
         }
-        Command::Drive { share, at } => {
+        Command::Drive { share, at, heal_at } => {
             let (workload, hosts) = share.load()?;
             let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
-            let part = runtime.block_on(fleet::drive(&share.dir, workload, &hosts, moment(at)))?;
+            let drive = fleet::drive(&share.dir, workload, &hosts, moment(at), heal_at.map(moment));
+            let part = runtime.block_on(drive)?;
             println!("{}", serde_json::to_string(&part)?);
             Ok(())
         }

@@ -107,6 +107,12 @@ impl Observer {
         ledgers.newest(|a, b, connected| matters(self.number(a), self.number(b), connected))
     }
 
+    /// [`Ledgers::heights`], by node number.
+    pub fn heights(&self) -> Vec<(usize, usize, u64)> {
+        let ledgers = &self.books.borrow().ledgers;
+        ledgers.heights().map(|(a, b, height)| (self.number(a), self.number(b), height)).collect()
+    }
+
     /// Requires both ends of each link to show `newest` in time, and returns how long they took.
     pub async fn await_agreement(&self, newest: &Newest, occasion: &str) -> Duration {
         let start = Instant::now();

@@ -76,6 +76,12 @@ impl Ledgers {
         self.held.values().filter(|held| held.connected).count() as f64 / 2.0
     }
 
+    /// Holder, peer and the sum of the totals, for each checkpoint that counts any work.
+    pub fn heights(&self) -> impl Iterator<Item = (NodeId, NodeId, u64)> {
+        let heights = self.held.iter().map(|(&(a, b), held)| (a, b, held.totals.iter().sum()));
+        heights.filter(|&(.., height)| height > 0)
+    }
+
     /// Of the links that `matters` picks, given their ends and whether either calls it connected.
     pub fn newest(&self, matters: impl Fn(NodeId, NodeId, bool) -> bool) -> Newest {
         let mut newest = BTreeMap::<_, Totals>::new();

@@ -27,11 +27,14 @@ pub(crate) struct Site {
     pub irc: Option<u16>,
     /// On this machine, so that it needs a folder.
     pub here: bool,
+    /// Whether its node watches a file for peers to cut off.
+    pub cuttable: bool,
 }
 
 impl Site {
     pub fn loopback(&[port, irc]: &[u16; 2]) -> Self {
-        Self { address: local(port), listen: local(port).ip(), irc: Some(irc), here: true }
+        let address = local(port);
+        Self { address, listen: address.ip(), irc: Some(irc), here: true, cuttable: true }
     }
 }
 
@@ -76,7 +79,9 @@ pub(super) fn create(
             bootstrap: bootstrap.map(address).collect(),
             store: roles.contains(&Role::Store).then(<_>::default),
             irc: irc.map(|listen| gateway::IrcConfig { listen, ..<_>::default() }),
-            impairment: Some(Impairment { blocked: Some(BLOCKED.into()), ..<_>::default() }),
+            impairment: site
+                .cuttable
+                .then(|| Impairment { blocked: Some(BLOCKED.into()), ..<_>::default() }),
             ..Config::default()
         };
         config.api.listen = local(port);

@@ -33,7 +33,8 @@ impl Setting {
     /// The settings that a workload's `[network]` table asks for.
     pub fn of(network: &Network) -> Vec<Self> {
         let &Network { cells, rtt_ms, jitter_ms, loss_percent, .. } = network;
-        Self::network(cells, Some(rtt_ms), Some(jitter_ms), Some(loss_percent))
+        let some = |figure: f64| (figure > 0.0).then_some(figure);
+        Self::network(cells, some(rtt_ms), some(jitter_ms), some(loss_percent))
     }
 
     /// The settings for a forced grid and a bad network, where they are given.

@@ -8,6 +8,7 @@ use std::time::{Duration, Instant, SystemTime};
 use anyhow::{Context, Result, ensure};
 use client::Endpoint;
 
+use super::agreement::Agreement;
 use super::{Hosts, Part, READY_AFTER};
 use crate::bench::driver::{Driver, Target};
 use crate::bench::link::Link;
@@ -25,11 +26,13 @@ const LEAD: Duration = Duration::from_secs(1);
 const READERS: usize = 1;
 
 /// Drives the nodes that run in `dir`, with traffic from `start` on. Subscribes in the time before.
+/// If a partition is to `heal`, the ledgers are read then and 10 s later.
 pub async fn drive(
     dir: &Path,
     workload: Workload,
     hosts: &Hosts,
     start: SystemTime,
+    heal: Option<SystemTime>,
 ) -> Result<Part> {
     let members = Manifest::load(dir)?.nodes;
     let mut plan = Plan::new(workload)?;
@@ -42,6 +45,8 @@ pub async fn drive(
     let run = start.duration_since(SystemTime::UNIX_EPOCH)?.as_secs();
     let name = |topic| format!("{}-{run}", Plan::topic_name(topic));
     let wait = start.duration_since(SystemTime::now()).ok().context("the start has passed")?;
+    let heal = heal.map(|heal| heal.duration_since(start)).transpose();
+    let heal = heal.ok().context("the heal is before the start")?;
     let (start, duration) = (Instant::now() + wait, plan.workload.duration());
     let target = Arc::new(Target {
         endpoints: endpoints(&plan, &members, hosts)?,
@@ -68,7 +73,12 @@ pub async fn drive(
         observer.meter(&pids).await;
         relay_cpu_s
     };
-    let (_, relay_cpu_s) = tokio::join!(driver.clone().offer_these(schedule.into_iter()), measure);
+    let agree = async {
+        let Some(heal) = heal else { return Agreement::default() };
+        Agreement::observe(&observer, own.iter().copied(), start + heal).await
+    };
+    let offer = driver.clone().offer_these(schedule.into_iter());
+    let (_, relay_cpu_s, agreement) = tokio::join!(offer, measure, agree);
 
     let mut peaks = peaks(own.iter().map(|&node| &members[node])).await;
     driver.clone().await_deliveries().await;
@@ -93,6 +103,7 @@ pub async fn drive(
         run,
         tally,
         costs: observer.costs(),
+        agreement,
         counters: observer.counters(),
         sums: sums.into_iter().map(|(name, figure)| (name.to_owned(), figure)).collect(),
         peaks,

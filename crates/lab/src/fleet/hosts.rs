@@ -61,6 +61,7 @@ impl Hosts {
                 listen,
                 irc: None,
                 here: self.runs(node),
+                cuttable: false,
             })
         };
         (0..nodes).map(site).collect()

@@ -3,6 +3,7 @@
 //! Every machine derives all keys and the whole schedule from the workload's seed. It runs its own
 //! share of the nodes, makes their users' requests from an agreed moment, and reports its [`Part`].
 
+mod agreement;
 mod drive;
 mod hosts;
 mod part;
