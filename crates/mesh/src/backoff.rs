@@ -28,6 +28,15 @@ pub struct Kind {
     pub is_read: bool,
 }
 
+impl Kind {
+    pub const ALL: [Self; 4] = [
+        Self { lane: Lane::Ordinary, is_read: false },
+        Self { lane: Lane::Ordinary, is_read: true },
+        Self { lane: Lane::Hot, is_read: false },
+        Self { lane: Lane::Hot, is_read: true },
+    ];
+}
+
 /// One link's windows of requests. Each exists only while the peer refuses some of its kind.
 #[derive(Default)]
 pub struct Backoff(Vec<Window>);

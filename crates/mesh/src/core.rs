@@ -30,6 +30,7 @@ use crate::pace::Pace;
 use crate::proof::KeyCache;
 use crate::publish::Gathered;
 use crate::saved::{Saved, Saving, Shelf};
+use crate::shed::Origin;
 use crate::window::Window;
 
 const TICK: Duration = Duration::from_millis(500);
@@ -60,6 +61,7 @@ pub struct Core {
     pub(crate) keys: KeyCache,
     pub(crate) nonce: u32,
     pub(crate) pace: Pace,
+    pub(crate) origin: Origin,
     pub(crate) heat: Heat,
     /// The standing queue of our own users' commands.
     pub(crate) users_delay: Duration,
@@ -167,6 +169,7 @@ impl Core {
             errands: Window::default(),
             keys: KeyCache::default(),
             pace: Pace::default(),
+            origin: Origin::default(),
             heat: Heat::default(),
             users_delay: Duration::ZERO,
             audits: Audits::default(),
@@ -232,8 +235,8 @@ impl Core {
         }
         match frame {
             Frame::Request(request) => self.on_request(id, request),
-            Frame::Done { id: number, slot, proof, reading } => {
-                self.on_done(id, number, slot, proof, reading)
+            Frame::Done { id: number, slot, queued, proof, reading } => {
+                self.on_done(id, number, slot, queued, proof, reading)
             }
             Frame::Refused { id: number, slots, reason } => {
                 self.on_refused(id, number, slots, reason)
@@ -293,7 +296,7 @@ impl Core {
         } else if let Some(frame) = self.to_self.pop_front() {
             self.on_frame(LOCAL, frame);
         } else {
-            return self.start_sweep() || self.drop_lapsed_timer();
+            return self.start_waiting_errand() || self.start_sweep() || self.drop_lapsed_timer();
         }
         true
     }
@@ -349,6 +352,7 @@ impl Core {
         self.expire_backlog();
         self.errands.shrink();
         self.pace.tick(self.now.instant);
+        self.origin.tick();
         self.tick_parts();
         self.tend_followers();
         self.run_audits();

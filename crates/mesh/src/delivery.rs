@@ -17,6 +17,9 @@ use crate::overlay::Role;
 
 /// A delivery without a receipt by then counts as a failed attempt.
 const RECEIPT_PATIENCE: Duration = Duration::from_secs(10);
+/// A delivery bears this many times the queue that a request does. Shedding one ends its stream,
+/// and reading the gap from history costs far more than delivering would have.
+const DELIVERY_PATIENCE: u32 = 10;
 /// Receipts go out with the next tick, or once this many wait.
 const RECEIPT_BATCH: usize = 128;
 /// The most streams that one member may take from us, and one stranger.
@@ -133,8 +136,8 @@ impl Core {
             .ok_or(Refusal::Overloaded)?;
         let (topic, key, bytes) = (record.topic(), record.key(), record.bytes().len() as u32);
         let delivery = Unconfirmed { topic, key, bytes, since: self.now.instant };
-        // Ending a stream makes its subscribers read history, so even a hot topic's is patient.
-        self.ledger.bears(self.now.instant, Some(link.account), Lane::Ordinary, link.delay)?;
+        let delay = link.delay / DELIVERY_PATIENCE;
+        self.ledger.bears(self.now.instant, Some(link.account), Lane::Ordinary, delay)?;
         self.ledger.admit(self.now.instant, link.account, delivery.price())?;
         self.counters.deliveries_sent += 1;
         Ok(link.unconfirmed.push(delivery))

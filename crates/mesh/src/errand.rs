@@ -6,8 +6,9 @@ use membership::View;
 
 use crate::api::Call;
 use crate::audit::Audit;
+use crate::backoff::Kind;
 use crate::cursor::Marks;
-use crate::frame::{Finding, Work};
+use crate::frame::{Finding, Queued, Work};
 use crate::history::Paging;
 use crate::link::LOCAL;
 use crate::machine::LinkId;
@@ -47,8 +48,12 @@ pub struct Errand {
     pub findings: Vec<(NodeId, Finding)>,
     /// Links crossed by the newest proof.
     pub hops: u8,
+    pub queued: Queued,
+    pub passage: Passage,
     pub need: usize,
     pub attempts: u8,
+    /// Those that the allowance paid for.
+    pub hedges: u8,
     pub rebuffs: u8,
     pub reason: Refusal,
     /// First hops that have let this errand down.
@@ -62,6 +67,15 @@ pub struct Errand {
     pub started: Instant,
     pub deadline: Instant,
     pub wake: Instant,
+}
+
+/// Where an errand stands with the gate that admits new work.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Passage {
+    Exempt,
+    Waiting,
+    Counted(Kind),
+    Uncounted(Kind),
 }
 
 #[derive(Clone, Copy)]
@@ -101,8 +115,11 @@ impl Errand {
             keepers: ArrayVec::new(),
             findings: Vec::new(),
             hops: 0,
+            queued: Queued::default(),
+            passage: Passage::Exempt,
             need: 0,
             attempts: 0,
+            hedges: 0,
             rebuffs: 0,
             reason: Refusal::Unreachable,
             avoid: ArrayVec::new(),

@@ -10,7 +10,7 @@ use membership::View;
 
 use crate::backoff::Kind;
 use crate::core::Core;
-use crate::frame::{Attempt, Frame, Path, Reading, Request, ShortId, Target, Work};
+use crate::frame::{Attempt, Frame, Path, Queued, Reading, Request, ShortId, Target, Work};
 use crate::link::LOCAL;
 use crate::machine::LinkId;
 use crate::proof::{Lock, Proof};
@@ -79,6 +79,7 @@ pub struct Proven {
     pub proof: Proof,
     pub reading: Option<Box<Reading>>,
     pub asked: Instant,
+    pub queued: Queued,
     pub relays: u8,
 }
 
@@ -195,6 +196,7 @@ impl Core {
         id: LinkId,
         number: u64,
         place: u8,
+        queued: Queued,
         proof: Proof,
         reading: Option<Box<Reading>>,
     ) {
@@ -231,7 +233,8 @@ impl Core {
             link.score.succeeded();
             self.ledger.observe(now, link.account, Evidence::Served);
         }
-        let proven = Proven { leg, proof, reading, asked, relays: tariff.relays() };
+        let queued = queued.at_least(link.delay);
+        let proven = Proven { leg, proof, reading, asked, queued, relays: tariff.relays() };
         self.outcomes.push_back(Outcome { owner, via: id, result: Ok(proven) });
     }
 

@@ -1,6 +1,7 @@
 //! What neighbours say to each other. `docs/protocol.md` describes each exchange.
 
 use std::net::SocketAddr;
+use std::time::Duration;
 
 use arrayvec::ArrayVec;
 use base::{GROUP, Key, NodeId, Record, Refusal, Signature, Stamp, TopicId};
@@ -28,6 +29,7 @@ pub enum Frame {
     Done {
         id: u64,
         slot: u8,
+        queued: Queued,
         proof: Proof,
         reading: Option<Box<Reading>>,
     },
@@ -171,6 +173,23 @@ impl Path {
     }
 }
 
+/// The longest standing queue that a request or its proof met, in steps of 4 ms.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Queued(u8);
+
+impl Queued {
+    const STEP_MS: u8 = 4;
+
+    pub fn at_least(self, delay: Duration) -> Self {
+        let steps = delay.as_millis() as u64 / u64::from(Self::STEP_MS);
+        self.max(Self(steps.try_into().unwrap_or(u8::MAX)))
+    }
+
+    pub fn delay(self) -> Duration {
+        Duration::from_millis(u64::from(self.0) * u64::from(Self::STEP_MS))
+    }
+}
+
 /// The first eight bytes of a keeper's id.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct ShortId(pub [u8; 8]);
@@ -201,6 +220,10 @@ impl Work {
             Self::Store(bundle) => bundle[0].topic(),
             Self::Read(read) => read.topic,
         }
+    }
+
+    pub fn is_read(&self) -> bool {
+        matches!(self, Self::Read(_))
     }
 
     pub fn origin(&self) -> NodeId {

@@ -5,7 +5,7 @@ use std::time::Duration;
 use base::{Instant, Refusal};
 
 use crate::core::Core;
-use crate::errand::{Errand, Relay, State};
+use crate::errand::{Errand, Passage, Relay, State};
 use crate::forward::{Failed, blames_keeper};
 use crate::link::LOCAL;
 use crate::machine::LinkId;
@@ -14,6 +14,8 @@ use crate::machine::LinkId;
 pub const QUICK_ATTEMPTS: u8 = 4;
 pub const RETRY_PAUSE: Duration = Duration::from_millis(100);
 pub const MAX_PAUSE: Duration = Duration::from_secs(1);
+/// An errand that has taken this long for each attempt is hedged whatever the allowance.
+const STUCK: Duration = Duration::from_secs(2);
 
 impl Core {
     pub(crate) fn take_refusal(
@@ -49,7 +51,7 @@ impl Core {
         {
             self.gossip.reconcile(self.now.instant, link.peer);
         }
-        errand.rebuffs += u8::from(!blames_keeper(reason));
+        errand.rebuffs += u8::from(!blames_keeper(reason)) << u8::from(self.is_strained());
         // Having run out of ways to try says less than what the ways that we tried said.
         if reason != Refusal::Unreachable || errand.rebuffs == 0 {
             errand.reason = reason;
@@ -98,12 +100,28 @@ impl Core {
         self.errands.get_mut(number).is_some_and(|errand| errand.wake == at)
     }
 
-    /// Hedges: takes another path if the relay has shown nothing, and else turns to spare keepers.
     pub(crate) fn on_errand_timer(&mut self, number: u64) {
+        match self.errands.get_mut(number).map(|errand| errand.passage) {
+            Some(Passage::Waiting) => self.end(number, Err(Refusal::Overloaded)),
+            _ => self.hedge(number),
+        }
+    }
+
+    /// Takes another path if the relay has shown nothing, and else turns to spare keepers.
+    fn hedge(&mut self, number: u64) {
         let Some(mut errand) = self.errands.lend(number) else { return };
-        let (expired, reason) = (self.now.instant >= errand.deadline, errand.reason);
-        self.counters.hedges +=
-            u64::from(errand.count(|keeper| keeper.state == State::Pending) > 0);
+        let (now, reason) = (self.now.instant, errand.reason);
+        let (expired, age) = (now >= errand.deadline, now - errand.started);
+        let slow = errand.count(|keeper| keeper.state == State::Pending) > 0;
+        let stuck = age >= STUCK * u32::from(errand.attempts);
+        if slow && !expired && !stuck && !self.may_hedge(&mut errand) {
+            self.wake_errand(number, &mut errand, age.clamp(RETRY_PAUSE, MAX_PAUSE) / 2);
+            return self.errands.restore(number, errand);
+        }
+        if age >= MAX_PAUSE {
+            self.stop_counting(&mut errand);
+        }
+        self.counters.hedges += u64::from(slow);
         if let Some(relay) = errand.relay.take() {
             for keeper in
                 errand.in_slots(relay.slots).filter(|keeper| keeper.state == State::Pending)
@@ -122,6 +140,7 @@ impl Core {
             // Asking again over the same link would only queue behind the first request.
             let direct = keeper.id == self.id || self.links.ready_to(&keeper.id).is_some();
             if keeper.state == State::Pending {
+                self.pace.miss(now, &keeper.id);
                 keeper.state = if direct { State::Slow } else { State::Idle };
                 keeper.strikes = keeper.strikes.saturating_add(1);
             }

@@ -240,6 +240,11 @@ impl Core {
 }
 
 impl Paging {
+    /// Whether no work has gone into it yet.
+    pub fn is_new(&self) -> bool {
+        self.rounds == 1
+    }
+
     fn room(&self) -> usize {
         self.limit - self.messages.len()
     }

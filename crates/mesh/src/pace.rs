@@ -5,7 +5,7 @@ use std::time::Duration;
 use base::{COPIES, Instant, Map, NodeId};
 
 use crate::core::Core;
-use crate::frame::Work;
+use crate::frame::{ShortId, Work};
 use crate::grid::Cell;
 
 const FIRST_HEDGE: Duration = Duration::from_millis(400);
@@ -20,6 +20,8 @@ pub struct Pace {
     /// For writes and reads, by the topic's distance in the grid.
     estimates: [[Option<Estimate>; 3]; 2],
     doubted: Map<NodeId, Instant>,
+    /// Keepers that kept an errand waiting, and have proven nothing since.
+    overdue: Map<ShortId, Instant>,
 }
 
 /// A running mean and mean deviation, in seconds.
@@ -50,7 +52,7 @@ impl Pace {
 
     fn estimate(&mut self, work: &Work, here: Cell) -> &mut Option<Estimate> {
         let distance = here.distance(work.topic().prefix());
-        &mut self.estimates[usize::from(matches!(work, Work::Read(_)))][usize::from(distance)]
+        &mut self.estimates[usize::from(work.is_read())][usize::from(distance)]
     }
 
     pub fn doubt(&mut self, now: Instant, keeper: NodeId) {
@@ -59,7 +61,18 @@ impl Pace {
         }
     }
 
+    pub fn miss(&mut self, now: Instant, keeper: &NodeId) {
+        if self.overdue.len() < MAX_DOUBTED {
+            self.overdue.insert(keeper.into(), now + DOUBT);
+        }
+    }
+
+    pub fn hear_from(&mut self, keeper: ShortId) {
+        self.overdue.swap_remove(&keeper);
+    }
+
     pub fn tick(&mut self, now: Instant) {
+        self.overdue.retain(|_, until| *until > now);
         self.doubted.retain(|_, until| *until > now);
     }
 }
@@ -68,6 +81,7 @@ impl Core {
     /// Whether `keeper` has failed lately, seems frozen, has all it can take, or has lost our trust.
     pub(crate) fn doubts(&self, keeper: &NodeId) -> bool {
         self.pace.doubted.contains_key(keeper)
+            || self.pace.overdue.contains_key(&ShortId::from(keeper))
             || self.links.to(keeper).is_some_and(|(_, link)| {
                 link.is_full()
                     || link.score.is_silent(self.now.instant)

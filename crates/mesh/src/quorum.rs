@@ -33,7 +33,7 @@ impl Core {
         }
         errand.started = self.now.instant;
         let number = self.errands.push(Box::new(errand));
-        self.attempt(number);
+        self.admit(number);
     }
 
     /// Copies that cannot make a quorum are wasted, so a full link refuses before any is sent.
@@ -174,6 +174,7 @@ impl Core {
         via: LinkId,
         result: Result<Proven, Failed>,
     ) {
+        result.iter().for_each(|proven| self.pace.hear_from(proven.leg.keeper));
         if self.errands.get_mut(number).is_none_or(|errand| errand.view != view) {
             return;
         }
@@ -209,6 +210,7 @@ impl Core {
         let keeper = &mut errand.keepers[rank];
         (keeper.proven, keeper.state) = (keeper.proven.max(Some(proven.asked)), State::Idle);
         errand.hops = errand.hops.max(proven.relays + u8::from(via != LOCAL));
+        errand.queued = errand.queued.max(proven.queued);
         errand.relay.take_if(|relay| relay.link == via);
         errand.suspect.take_if(|relay| relay.link == via);
         if let Work::Store(_) = errand.work {
@@ -222,10 +224,12 @@ impl Core {
 
     pub(crate) fn end(&mut self, number: u64, result: Result<(), Refusal>) {
         let Some(mut errand) = self.errands.remove(number) else { return };
+        self.report(&mut errand, result);
         if result.is_ok() {
             let now = self.now.instant;
             self.pace.record(&errand.work, self.overlay.cell, now - errand.started);
             if let Some(relay) = errand.suspect
+                && !self.is_strained()
                 && errand.in_slots(relay.slots).any(|keeper| keeper.proven.is_some())
                 && let Some(link) = self.links.open.get(&relay.link)
             {

@@ -91,14 +91,15 @@ impl Core {
         let Some(link) = self.links.open.get_mut(&to) else { return };
         let Some(job) = link.jobs.get_mut(number) else { return };
         let frame = match result {
-            Ok(Proven { leg, proof, reading, .. }) => {
+            Ok(Proven { leg, proof, reading, queued, .. }) => {
                 let body = reading.as_ref().map_or(0, |it| it.body.len());
                 let price = job.tariff.price(leg.keeper, !job.proven, body);
                 self.ledger.earn(now, link.account, price);
                 job.reserved -= price.total();
                 job.proven = true;
                 job.open &= !(1 << leg.slot);
-                Frame::Done { id: job.id, slot: leg.slot, proof, reading }
+                let queued = queued.at_least(link.delay);
+                Frame::Done { id: job.id, slot: leg.slot, queued, proof, reading }
             }
             Err(Failed { slots, reason }) => {
                 let slots = slots & job.open;

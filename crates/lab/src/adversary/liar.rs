@@ -33,7 +33,8 @@ impl Liar {
                 // Silence is slower to convict, and delays the asker most.
                 _ => return,
             };
-            let frame = Frame::Done { id: request.id, slot, proof, reading: None };
+            let frame =
+                Frame::Done { id: request.id, slot, queued: <_>::default(), proof, reading: None };
             pass.outward(Output::Send { link, frame });
         }
     }

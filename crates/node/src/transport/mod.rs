@@ -55,6 +55,8 @@ const MAX_LINK_BACKLOG: usize = 32 << 20;
 const MAX_BACKLOG: usize = 256 << 20;
 /// The longest that a packet waits to be acknowledged.
 const ACK_DELAY: Duration = Duration::from_millis(10);
+/// The round trips that a batch takes if one of its packets is lost.
+const TRIPS: u32 = 3;
 /// All links are looked after together, so that an idle node wakes seldom.
 const TICK: Duration = Duration::from_millis(500);
 /// How much unused uplink is saved up.
@@ -179,7 +181,7 @@ impl Transport {
     /// wait to be read, or that of its answers to be sent.
     pub fn delay(&mut self, now: Instant, id: LinkId, since: Instant) -> Option<Duration> {
         let link = self.links.get(id)?;
-        let unsent = now - link.outbox.since().unwrap_or(now);
+        let unsent = link.outbox.wait(now, TRIPS * link.quic.min_rtt() + 2 * ACK_DELAY);
         link.meter.observe(now, unsent.max(now - since + self.socket_wait))
     }
 

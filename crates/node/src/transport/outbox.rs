@@ -1,9 +1,8 @@
 //! The sending half of a link: frames gather into batches, and each batch takes a stream.
 
 use std::collections::VecDeque;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
-use base::Map;
 use bytes::Bytes;
 use mesh::Urgency;
 use quinn_proto::{Connection, Dir, StreamId, WriteError};
@@ -25,9 +24,16 @@ pub struct Outbox {
     usual: usize,
     /// A batch that the peer's flow control stopped part of the way.
     writing: Option<(StreamId, Bytes)>,
-    /// The length of each batch that QUIC has taken and the peer has not acknowledged.
-    unacked: Map<StreamId, usize>,
+    /// The batches that QUIC has taken and the peer has not acknowledged, oldest first.
+    unacked: VecDeque<Unacked>,
     unacked_bytes: usize,
+}
+
+struct Unacked {
+    stream: StreamId,
+    bytes: usize,
+    /// When it began. `None` for bulk, which is meant to wait.
+    since: Option<Instant>,
 }
 
 /// A batch that was handed to QUIC.
@@ -80,14 +86,15 @@ impl Outbox {
             return Ok(None);
         }
         let Some(stream) = quic.streams().open(Dir::Uni) else { return Ok(None) };
-        let (batch, _) = self.queues[class].pop_front().expect("the queue is not empty");
+        let (batch, since) = self.queues[class].pop_front().expect("the queue is not empty");
         let small_and_urgent = class == 0 && bytes <= SMALL_BATCH;
         // Ranks by class, and within the urgent class by size. Equals go in order.
         let priority = i32::from(small_and_urgent) - class as i32;
         quic.send_stream(stream).set_priority(priority).map_err(|_| WriteError::ClosedStream)?;
         self.queued -= bytes;
         self.usual = bytes;
-        self.unacked.insert(stream, bytes);
+        let since = (URGENCIES[class] != Urgency::Bulk).then_some(since);
+        self.unacked.push_back(Unacked { stream, bytes, since });
         self.unacked_bytes += bytes;
         self.writing = Some((stream, batch.into()));
         self.resume(quic)?;
@@ -110,12 +117,16 @@ impl Outbox {
     }
 
     pub fn acknowledged(&mut self, stream: StreamId) {
-        self.unacked_bytes -= self.unacked.swap_remove(&stream).unwrap_or(0);
+        let place = self.unacked.iter().position(|batch| batch.stream == stream);
+        self.unacked_bytes -= place.and_then(|at| self.unacked.remove(at)).map_or(0, |it| it.bytes);
     }
 
-    /// When the batch that is next in line began. Bulk is meant to wait, so it does not count.
-    pub fn since(&self) -> Option<Instant> {
-        self.queues[..2].iter().find_map(VecDeque::front).map(|&(_, since)| since)
+    /// The longest that a batch other than bulk has waited: here, or inside QUIC for longer than
+    /// the `trip` that delivering it may take.
+    pub fn wait(&self, now: Instant, trip: Duration) -> Duration {
+        let unsent = self.queues[..2].iter().filter_map(VecDeque::front).map(|&(_, since)| since);
+        let unacked = self.unacked.iter().find_map(|batch| Some(batch.since? + trip));
+        now - unsent.chain(unacked).min().unwrap_or(now)
     }
 
     pub fn has_unsent(&self) -> bool {

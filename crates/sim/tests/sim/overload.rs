@@ -1,5 +1,7 @@
 //! Promise 5 through the whole core. The simulator has no queues, so a filter reports one.
 
+mod saturation;
+
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;

@@ -41,11 +41,11 @@ impl Filter for Replayer {
             (&mut Frame::Done { id, proof, .. }, Replaying::Nothing) => {
                 tape.proofs.insert(link, (id, proof));
             }
-            (&mut Frame::Done { id, slot, .. }, Replaying::Proofs) => {
+            (&mut Frame::Done { id, slot, queued, .. }, Replaying::Proofs) => {
                 let Some(&(old, proof)) = tape.proofs.get(&link) else { return };
                 tape.replayed += 1;
-                send(Frame::Done { id: old, slot, proof, reading: None });
-                return send(Frame::Done { id, slot, proof, reading: None });
+                send(Frame::Done { id: old, slot, queued, proof, reading: None });
+                return send(Frame::Done { id, slot, queued, proof, reading: None });
             }
             (Frame::Done { .. }, _) => return,
             (Frame::Item { item: Item::Message { record, .. }, .. }, Replaying::Nothing) => {

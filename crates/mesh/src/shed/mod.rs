@@ -1,10 +1,15 @@
 //! Refusing work that meets a standing queue: on the link that it came by, or the one it would take.
 
+mod allowance;
+mod gate;
+mod origin;
+
 use std::time::Duration;
 
 use base::{NodeId, Refusal, TopicId};
 use ledger::Lane;
 
+pub use self::origin::Origin;
 use crate::backoff::Kind;
 use crate::core::Core;
 use crate::forward::Owner;
@@ -38,7 +43,7 @@ impl Core {
     }
 
     pub(crate) fn kind_of(&self, work: &Work) -> Kind {
-        Kind { lane: self.heat.lane(work.topic()), is_read: matches!(work, Work::Read(_)) }
+        Kind { lane: self.heat.lane(work.topic()), is_read: work.is_read() }
     }
 
     /// Why not to ask `keeper`, if it is a neighbour that has all that it will take from us.
