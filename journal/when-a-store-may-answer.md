@@ -101,6 +101,17 @@ where it used to serve after 3.5 s. Fellows' word still does two jobs: it shows 
 The same hole was in two more places: a store that had caught up elsewhere counted in a span that it was still handing over, and a
 full store went on without what it could not copy. The seeded test had missed all this since it took care to let fellows see that a snapshot was old. It now restores disks that are 0.3 s old too.
 
+## New, or emptied?
+
+An empty disk used to be judged by its fellows alone: new if two never knew the store, lossy until then. That was wrong both ways.
+
+- **Unsafe** (seed 105992 at eecf7e0). Of two emptied stores of three, one was refilled while the other was down, and so had never known it.
+- **Stuck for ever** (seed 12385 at 448cd27, which looked like a leaver's fault and a missed message). Late newcomers shared
+  a span with only one keeper that could speak for them. So they stayed lossy, and three lossy disks blocked the write-off of a dead store.
+
+The directory knows better: an emptied store finds its own listing there. Now an empty disk is lossy if the store was listed,
+and otherwise unknown until fellows confirm that it is new. Their word is still needed, since the directory that it read may be old.
+
 ## Does the checker see anything?
 
 Each rule was removed in turn. "Seed" is the first of the mixed-fault seeds 0 to 99 to show a read that could miss a message.

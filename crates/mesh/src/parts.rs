@@ -28,6 +28,9 @@ impl Core {
             && !keeper.leaving
             && (self.gossip.is_synced() || self.dials.joining.bootstrap.is_empty())
         {
+            if self.gossip.directory().store(&self.id).is_none() {
+                keeper.replica.found_unlisted();
+            }
             self.gossip.join(now, credential.clone(), address);
         }
     }

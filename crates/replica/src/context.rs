@@ -76,35 +76,27 @@ impl Context {
         match memory.disk {
             Disk::Sound => Integrity::Whole,
             Disk::Damaged => Integrity::Lossy,
-            Disk::Unproven(Stamp(0)) | Disk::Unused(_) if self.is_attested(memory) => {
-                Integrity::Whole
-            }
-            Disk::Unproven(Stamp(0)) if !self.is_witnessed(memory, Stamp(0)) => Integrity::Lossy,
+            Disk::Unused(_) if self.is_attested(memory) => Integrity::Whole,
             Disk::Unproven(_) | Disk::Unused(_) => Integrity::Unknown,
         }
     }
 
     /// Whether fellows confirm that our disk has come as far as they last saw.
     pub fn is_attested(&self, memory: &Memory) -> bool {
-        match memory.disk {
-            Disk::Sound => true,
-            Disk::Damaged => false,
-            // A mark from before an earlier start is also refuted by what we copied after it.
-            Disk::Unproven(mark) | Disk::Unused(mark) => {
-                self.is_witnessed(memory, mark) && !self.refutes(mark)
-            }
-        }
-    }
-
-    /// Whether enough fellows have said what they know of our earlier lives.
-    fn is_witnessed(&self, memory: &Memory, mark: Stamp) -> bool {
+        let mark = match memory.disk {
+            Disk::Sound => return true,
+            Disk::Damaged => return false,
+            Disk::Unproven(mark) | Disk::Unused(mark) => mark,
+        };
         let witnesses = self.fellows.table.iter().filter_map(|(id, fellow)| {
             let beat = fellow.beat.as_ref()?;
             (beat.news.witness && memory.members().any(|member| member == id)).then_some(beat)
         });
         // Of two witnesses, one may have lost its disk together with us.
         let needed = if memory.keepers.len() > COPIES { 2 } else { 1 };
-        witnesses.filter(|beat| mark == Stamp(0) || beat.earlier.is_some()).count() >= needed
+        let confirming = witnesses.filter(|beat| mark == Stamp(0) || beat.earlier.is_some());
+        // A mark from before an earlier start is also refuted by what we copied after it.
+        confirming.count() >= needed && !self.refutes(mark)
     }
 
     /// Notes that another store shares the epoch. See [`Saves::pledges`].

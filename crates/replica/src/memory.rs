@@ -68,11 +68,11 @@ pub(crate) enum Stage {
 /// Whether this store may have lost messages of a span. The worst comes first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(crate) enum Disk {
-    /// The log has found damage, or a fellow has shown that the disk is old.
+    /// The log has found damage, the disk was emptied, or a fellow has shown that it is old.
     Damaged,
-    /// It started with this highest arrival, zero if empty, and has not caught up since.
+    /// It started with this highest arrival, and has not caught up since.
     Unproven(Stamp),
-    /// The same, in a span that came to us only after we had caught up in all the others.
+    /// The same, but we are new to the network, or came to the span after catching up in the rest.
     Unused(Stamp),
     Sound,
 }

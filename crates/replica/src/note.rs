@@ -103,7 +103,7 @@ pub(crate) struct Status {
 /// What a store can tell of its own disk, in one span.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) enum Integrity {
-    /// It has lost messages, or is empty and may have.
+    /// It has lost messages, or is empty and was listed before.
     Lossy,
     /// Nothing shows a loss, and nothing rules one out.
     Unknown,

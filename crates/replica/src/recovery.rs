@@ -12,6 +12,8 @@ pub(crate) struct Recovery {
     mark: Stamp,
     /// A loss is known, and not yet made good.
     pub lossy: bool,
+    /// We found no listing of ours in the directory, so an empty disk need not be a lost one.
+    pub unlisted: bool,
     /// See [`Saved`] for these two.
     pub witness: bool,
     pub mended: Damage,
@@ -24,6 +26,7 @@ impl Recovery {
             // A spare may never have stored a message, but its disk is not empty.
             mark: saved.map_or(Stamp(0), |_| condition.last_arrival.max(Stamp(1))),
             lossy: condition.damage > 0 && Damage::of(condition) != mended,
+            unlisted: false,
             witness: saved.is_some_and(|saved| saved.witness),
             mended,
         }
@@ -31,10 +34,12 @@ impl Recovery {
 
     /// The disk of a span that we have no memory of.
     pub fn disk(&self, caught_up: bool) -> Disk {
-        match (self.lossy, caught_up) {
-            (true, _) => Disk::Damaged,
-            (false, false) => Disk::Unproven(self.mark),
-            (false, true) => Disk::Unused(self.mark),
+        match self.mark {
+            _ if self.lossy => Disk::Damaged,
+            Stamp(0) if self.unlisted => Disk::Unused(self.mark),
+            mark if caught_up => Disk::Unused(mark),
+            Stamp(0) => Disk::Damaged,
+            mark => Disk::Unproven(mark),
         }
     }
 

@@ -144,6 +144,11 @@ impl Replica {
         self.advance();
     }
 
+    /// Call before the store lists itself in a directory that has never named it.
+    pub fn found_unlisted(&mut self) {
+        self.recovery.unlisted = true;
+    }
+
     /// A rise in damage is taken as [`Replica::damaged`].
     pub fn set_condition(&mut self, now: Now, condition: Condition) {
         self.cx.now = now;
@@ -328,7 +333,8 @@ impl Replica {
         } else if self.server.is_busy_with(&peer) {
             self.server.reply(cx, asker, Reply::Failed);
         } else if question == Question::Standing {
-            let integrity = if self.recovery.lossy { Integrity::Lossy } else { Integrity::Unknown };
+            let lossy = self.recovery.disk(cx.caught_up) == Disk::Damaged;
+            let integrity = if lossy { Integrity::Lossy } else { Integrity::Unknown };
             let blank = Standing { integrity, settled: false, history: Vec::new() };
             let standing = share.map_or(blank, |share| {
                 cx.pledge(&mut share.memory);

@@ -207,6 +207,26 @@ fn a_store_that_is_half_refilled_is_no_witness() {
     }
 }
 
+/// The first has forgotten the second, and so cannot tell it from a newcomer.
+#[test]
+fn a_store_that_was_refilled_does_not_take_an_emptied_one_for_new() {
+    for seed in 0..6 {
+        let mut world = World::new(seed, 3);
+        world.load(100.0, secs(5.0));
+        (0..2).for_each(|host| world.wipe(host));
+        world.start(0);
+        world.until_ready(secs(10.0));
+        world.kill(2);
+        // Its refilled copies are now in doubt too.
+        world.call(0, |replica, now| replica.damaged(now));
+        world.start(1);
+        world.run(secs(15.0));
+        assert!(!world.is_ready(0) && !world.is_ready(1));
+        world.start(2);
+        world.until_ready(secs(6.0));
+    }
+}
+
 /// The third copy is on a store that is down, and the rest must not vouch for one another.
 #[test]
 fn two_lost_disks_wait_for_the_last_copy() {

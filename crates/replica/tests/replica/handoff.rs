@@ -51,6 +51,24 @@ fn stores_join_while_a_keeper_is_dead() {
     }
 }
 
+/// The later newcomers share their spans with few keepers that could say that they are new.
+#[test]
+fn waves_of_newcomers_do_not_look_like_lost_disks() {
+    for seed in 0..10 {
+        let mut world = World::impatient(seed, 4);
+        world.load(100.0, secs(5.0));
+        (0..2).for_each(|host| world.wipe(host));
+        let first = [2, 3].map(|sponsor| world.join(sponsor));
+        world.run(secs(1.0));
+        first.into_iter().for_each(|host| world.restart(host));
+        world.start(1);
+        world.run(secs(5.0));
+        (0..4).for_each(|_| _ = world.join(2));
+        world.until_ready(WRITE_OFF + secs(10.0));
+        world.until(secs(20.0), World::is_repaired);
+    }
+}
+
 #[test]
 fn a_store_joins_while_two_keepers_are_dead() {
     for seed in 0..6 {

@@ -52,6 +52,7 @@ impl World {
         self.hosts[host].side = self.hosts[sponsor].side;
         self.start(host);
         self.learn(host, &directory);
+        self.call(host, |replica, _| replica.found_unlisted());
         self.learn(host, &self.relist(host, directory, true));
         host
     }
