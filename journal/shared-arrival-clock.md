@@ -26,6 +26,19 @@ a cursor a late mark, and lost its disk. The others then went on from an earlier
 | add the outage by the wall clock, from the last save | one of the two seeds still failed: its store had adopted a later clock, and died before it saved |
 | **also, save whenever the clock has stepped** | both pass. With wrong wall clocks as well the hole remains, in 1 of 1,500 seeds of clock, power and disk faults |
 
+That hole was first written up as an assumption, but it can be closed. Nobody can tell how long a lost disk ran on, so the time that it
+*may* run on has to be bounded. The measure is 4,000 seeds of clock, blackout, power, partition and two-disk faults, of which 4 lost a message to a cursor.
+
+| option | result |
+|---|---|
+| jump only if some disk is known to be lost | reasoned only: an old disk need not be known |
+| cap the marks that a lone keeper gives | reasoned only: no refusals, but a reader that works through late messages could not move on |
+| a lease of 8 s, so that the jump stays inside the look-back | reasoned only: beats that are 3 s late would stop writes |
+| wait for the lease to pass, in place of a jump | reasoned only: a minute without writes after every cold start |
+| **each store saves a horizon a minute ahead, and stamps only before those of three keepers** | none of 8,000 seeds. To cursors the jump is just a longer outage. |
+
+A start now often lies a minute ahead of the running clock, so a store must not put its own to use before it has heard its sources and waited 3 s.
+
 **Choice.** A wall clock counts only when no running keeper can be heard. The arrival clock may be far from the
 real time. Nothing else depends on it: expiry and history's order use wall clocks.
 

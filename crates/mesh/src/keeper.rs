@@ -199,6 +199,9 @@ impl Core {
                 return Err(Refusal::Full);
             }
         }
+        if !keeper.replica.may_stamp(bundle[0].topic().prefix(), keeper.arrivals.read(instant)) {
+            return Err(Refusal::CatchingUp);
+        }
         if keeper.unsynced_bytes + keeper.backlog.bytes() >= MAX_UNSYNCED {
             return Err(Refusal::Overloaded);
         }

@@ -219,9 +219,15 @@ impl CatchUp {
         let absent = |id: &NodeId| now >= cx.hold_until && !cx.fellows.linked.contains(id);
         let gathered = now >= cx.hold_until.max(self.since + GRACE)
             || memory.keepers.iter().all(|id| answered(id) || absent(id));
+        // A merge puts our own clock to use, and all others would step up to it.
+        let timed = cx.clock_in_use
+            || (now >= cx.hold_until && self.probes.keys().all(|id| cx.fellows.beat(id).is_some()));
         let for_reads = !self.readable && now >= self.since + GRACE;
         let access = if for_reads { Access::Read } else { Access::Write };
-        now >= self.next_merge && gathered && self.quorum(cx, memory).awaited(access).is_none()
+        now >= self.next_merge
+            && gathered
+            && timed
+            && self.quorum(cx, memory).awaited(access).is_none()
     }
 
     /// Ends the merge, and returns whether it has made us ready.

@@ -3,9 +3,13 @@
 //! A cursor's mark on one keeper must be a safe start for reading another, and a copy is dated by
 //! its age. So fellows keep to the fastest of their clocks. Each step forward could hide a message
 //! from a cursor, so a store that starts takes the clock of those that run. If all are
-//! starting, they go on from what they saved, by as long as their wall clocks say they were down:
-//! a cursor may hold a mark from a keeper that ran on meanwhile, and then lost its disk.
+//! starting, they go on from what they saved, by as long as their wall clocks say they were down.
+//!
+//! A cursor may hold a mark from a keeper that ran on meanwhile, and then lost its disk. So each
+//! store saves a *horizon*, behind which it will never start, and a keeper stamps only what lies
+//! before the horizons of three keepers.
 
+use std::collections::VecDeque;
 use std::time::Duration;
 
 use base::{Instant, Now, Stamp};
@@ -15,6 +19,12 @@ use serde::{Deserialize, Serialize};
 const NEWS: Duration = Duration::from_secs(1);
 /// The most that a wall clock is believed about an outage.
 const MAX_OUTAGE: Duration = Duration::from_secs(12 * 3600);
+/// How far a horizon lies beyond the save that set it.
+const HORIZON: Duration = Duration::from_secs(60);
+/// The most time between saves.
+const RENEWAL: Duration = Duration::from_secs(15);
+/// A publish must lie this far before the horizons, since its copies can be stamped later.
+pub(crate) const COPY_MARGIN: Duration = Duration::from_secs(15);
 
 /// The shared clock and our wall clock, at one moment when the first was in use.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -26,6 +36,10 @@ pub(crate) struct Anchor {
 impl Anchor {
     fn project(self, wall: Stamp) -> Stamp {
         self.time + (wall - self.wall).min(MAX_OUTAGE)
+    }
+
+    fn horizon(self) -> Stamp {
+        self.time + HORIZON
     }
 }
 
@@ -50,23 +64,28 @@ pub(crate) struct Clock {
     at: Instant,
     /// The last that was saved.
     anchor: Option<Anchor>,
+    /// The horizon in each unfinished save.
+    saving: VecDeque<Stamp>,
+    /// The one that is on disk.
+    pub horizon: Stamp,
 }
 
 impl Clock {
     pub fn new(now: Now, last_arrival: Stamp, anchor: Option<Anchor>) -> Self {
-        let resumed = anchor.map(|anchor| anchor.project(now.wall));
+        let resumed = anchor.map(|anchor| anchor.project(now.wall).max(anchor.horizon()));
         let reading = match last_arrival.max(resumed.unwrap_or_default()) {
             Stamp(0) => Reading { basis: Basis::Wall, time: now.wall },
             time => Reading { basis: Basis::LastArrival, time },
         };
-        Self { reading, at: now.instant, anchor }
+        Self { reading, at: now.instant, anchor, saving: VecDeque::new(), horizon: Stamp(0) }
     }
 
-    /// Whether a start now would misjudge the clock.
-    pub fn is_adrift(&self, now: Now) -> bool {
+    /// Whether the horizon draws near, or a start now would misjudge the clock.
+    pub fn needs_saving(&self, now: Now) -> bool {
         let Reading { basis, time } = self.read(now.instant);
         let near = |other: Stamp| (time - other).max(other - time) <= NEWS;
-        basis == Basis::InUse && !self.anchor.is_some_and(|anchor| near(anchor.project(now.wall)))
+        let holds = |anchor: Anchor| time - anchor.time < RENEWAL && near(anchor.project(now.wall));
+        basis == Basis::InUse && !self.anchor.is_some_and(holds)
     }
 
     /// Returns what to save for the next start.
@@ -74,7 +93,18 @@ impl Clock {
         if let Reading { basis: Basis::InUse, time } = self.read(now.instant) {
             self.anchor = Some(Anchor { time, wall: now.wall });
         }
+        self.saving.push_back(self.anchor.map(Anchor::horizon).unwrap_or_default());
         self.anchor
+    }
+
+    /// Takes the end of `count` saves. Returns whether fellows may be waiting for the new horizon.
+    pub fn saved(&mut self, count: usize) -> bool {
+        let Some(horizon) = self.saving.drain(..count).next_back() else { return false };
+        horizon - std::mem::replace(&mut self.horizon, horizon) > RENEWAL + NEWS
+    }
+
+    pub fn is_in_use(&self) -> bool {
+        self.reading.basis == Basis::InUse
     }
 
     pub fn read(&self, now: Instant) -> Reading {

@@ -31,6 +31,8 @@ pub(crate) struct Context {
     pub earlier: Option<Stamp>,
     /// At some time in this life, every span that we kept was ready.
     pub caught_up: bool,
+    /// We have the clock that the keepers share.
+    pub clock_in_use: bool,
     /// When we last had no fellow in reach.
     pub alone_at: Instant,
 }

@@ -23,6 +23,8 @@ pub(crate) struct Fellow {
     /// The latest on the current link.
     pub beat: Option<Beat>,
     pub heard_at: Instant,
+    /// From its latest beat on any link.
+    pub horizon: Stamp,
     /// When its beats last showed new messages.
     pub changed_at: Instant,
     /// When we last sent it a beat. `None` if one is due now.
@@ -48,6 +50,7 @@ impl Fellows {
             wanted: false,
             beat: None,
             heard_at: now,
+            horizon: Stamp(0),
             changed_at: now,
             told_at: None,
             voted_at: None,
@@ -76,6 +79,11 @@ impl Fellows {
         changed
     }
 
+    /// Makes a beat due to every fellow.
+    pub fn tell_all(&mut self) {
+        self.table.values_mut().for_each(|fellow| fellow.told_at = None);
+    }
+
     pub fn link_down(&mut self, peer: &NodeId) {
         self.linked.swap_remove(peer);
         if let Some(fellow) = self.table.get_mut(peer) {
@@ -95,7 +103,7 @@ impl Fellows {
             // It may have missed ours, and ours could not yet say what we saw of it.
             None => (fellow.changed_at, fellow.told_at) = (now, None),
         }
-        (fellow.heard_at, fellow.beat) = (now, Some(beat));
+        (fellow.heard_at, fellow.horizon, fellow.beat) = (now, beat.horizon, Some(beat));
 
         let old = self.seen.get(&peer).copied();
         let latest = old.filter(|_| !caught_up).map_or(arrival, |old| old.latest.max(arrival));

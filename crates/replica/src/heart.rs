@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use base::{Instant, Now, Stamp};
 
-use crate::clock::Reading;
+use crate::clock::Clock;
 use crate::context::Context;
 use crate::note::{Beat, Body, MAX_STATUSES, News};
 use crate::share::Share;
@@ -39,8 +39,9 @@ impl Heart {
         self.arrival = self.arrival.max(arrival);
     }
 
-    pub fn advance(&mut self, cx: &mut Context, shares: &[Share], clock: Reading, witness: bool) {
+    pub fn advance(&mut self, cx: &mut Context, shares: &[Share], clock: &Clock, witness: bool) {
         let now = cx.now.instant;
+        let (clock, horizon) = (clock.read(now), clock.horizon);
         let news = News {
             witness,
             health: cx.health,
@@ -69,10 +70,8 @@ impl Heart {
             // We cannot bear witness to a store before we know which life it is in.
             let news =
                 News { witness: self.news.witness && fellow.beat.is_some(), ..self.news.clone() };
-            cx.port.send(
-                peer,
-                Body::Beat(Beat { number, life, clock, arrival, copies, earlier, wants, news }),
-            );
+            let beat = Beat { number, life, clock, horizon, arrival, copies, earlier, wants, news };
+            cx.port.send(peer, Body::Beat(beat));
         }
     }
 }

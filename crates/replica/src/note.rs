@@ -56,6 +56,8 @@ pub(crate) struct Beat {
     /// Differs at every start.
     pub life: u64,
     pub clock: Reading,
+    /// The sender has saved that its clock will not start again before this.
+    pub horizon: Stamp,
     /// The highest arrival on the sender's disk.
     pub arrival: Stamp,
     /// Copies stored in this life, which need not raise `arrival`.

@@ -6,7 +6,7 @@ use base::{COPIES, Instant, NodeId, Now, Refusal, Set, Stamp};
 use membership::{Directory, View};
 use store::{Answer, Condition, StoreError};
 
-use crate::clock::{Basis, Clock, Reading};
+use crate::clock::{Basis, COPY_MARGIN, Clock, Reading};
 use crate::context::Context;
 use crate::fellows::Fellows;
 use crate::heart::Heart;
@@ -89,6 +89,7 @@ impl Replica {
                 hold_until: now.instant + PROOF_LIFE,
                 earlier: None,
                 caught_up: false,
+                clock_in_use: false,
                 alone_at: now.instant,
             },
         };
@@ -106,6 +107,19 @@ impl Replica {
             Some(State::CatchingUp(_)) => Err(Refusal::CatchingUp),
             _ => Err(Refusal::StaleView),
         }
+    }
+
+    /// Whether a publish at `position` may be stamped `arrival`. It may not once we have heard too
+    /// few fellows for about half a minute.
+    pub fn may_stamp(&self, position: u64, arrival: Stamp) -> bool {
+        let horizon = |id: &NodeId| match self.cx.fellows.table.get(id) {
+            Some(fellow) => fellow.horizon,
+            None if *id == self.cx.me => self.clock.horizon,
+            None => Stamp(0),
+        };
+        let share = self.shares.iter().find(|share| share.memory.epoch.span.contains(position));
+        let keepers = share.iter().flat_map(|share| &share.memory.keepers);
+        keepers.filter(|id| horizon(id) >= arrival + COPY_MARGIN).nth(COPIES - 1).is_some()
     }
 
     /// The stores that we need links to. Some may have departed.
@@ -140,7 +154,7 @@ impl Replica {
         }
         self.cx.wants_changed = true;
         // A fellow may be waiting for us to learn of its epoch, in a span that is not ours.
-        self.cx.fellows.table.values_mut().for_each(|fellow| fellow.told_at = None);
+        self.cx.fellows.tell_all();
         self.advance();
     }
 
@@ -240,6 +254,9 @@ impl Replica {
     /// The oldest `count` unfinished saves are synced to disk.
     pub fn saved(&mut self, count: usize) {
         self.cx.saves.finished += count as u64;
+        if self.clock.saved(count) {
+            self.cx.fellows.tell_all();
+        }
         self.advance();
     }
 
@@ -311,7 +328,7 @@ impl Replica {
         }
         let time = beat.clock.time.min(cx.now.wall + MAX_LEAD);
         if self.clock.follow(cx.now.instant, Reading { time, ..beat.clock }) {
-            cx.fellows.table.values_mut().for_each(|fellow| fellow.told_at = None);
+            cx.fellows.tell_all();
         }
         if cx.fellows.beat(&peer).is_none() {
             cx.port.actions.push_back(Action::Pardon(peer));
@@ -405,6 +422,7 @@ impl Replica {
         self.cx.health = self.health();
         let cx = &mut self.cx;
         cx.check_company();
+        cx.clock_in_use = self.clock.is_in_use();
         let mut changed = false;
         self.shares.retain_mut(|share| {
             let over = share.is_handed_over(cx);
@@ -432,9 +450,8 @@ impl Replica {
         if self.shares.iter_mut().any(|share| share.is_ready() || share.merge().is_some()) {
             self.clock.start_using();
         }
-        let clock = self.clock.read(cx.now.instant);
-        self.heart.advance(cx, &self.shares, clock, self.recovery.witness);
-        if cx.saves.due || self.clock.is_adrift(cx.now) {
+        self.heart.advance(cx, &self.shares, &self.clock, self.recovery.witness);
+        if cx.saves.due || self.clock.needs_saving(cx.now) {
             self.save();
         }
     }
