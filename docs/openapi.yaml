@@ -383,6 +383,7 @@ components:
         hard_limit: { $ref: "#/components/schemas/Count" }
         throttled_total: { $ref: "#/components/schemas/Count" }
         refused_total: { $ref: "#/components/schemas/Count" }
+        deferred_total: { $ref: "#/components/schemas/Count", description: Requests refused as overloaded because the peer had to wait. }
         checkpoint:
           oneOf: [{ $ref: "#/components/schemas/Checkpoint" }, { type: "null" }]
 

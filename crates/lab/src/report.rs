@@ -13,6 +13,8 @@ use crate::workload::{AdversaryKind, Workload};
 pub struct Costs {
     /// Requests that one honest node throttled or refused for another's debt.
     pub honest_throttles: u64,
+    /// Those that it refused as overloaded, because the other had to wait for its account.
+    pub honest_deferrals: u64,
     /// Links between honest nodes, each counted once.
     pub honest_links: f64,
     pub wire_bytes: u64,
@@ -27,6 +29,7 @@ pub struct Costs {
 impl Costs {
     pub fn merge(&mut self, other: Self) {
         self.honest_throttles += other.honest_throttles;
+        self.honest_deferrals += other.honest_deferrals;
         self.honest_links += other.honest_links;
         self.wire_bytes += other.wire_bytes;
         self.checkpoint_bytes += other.checkpoint_bytes;
@@ -43,16 +46,21 @@ const THROTTLED_LINKS_SHOWN: usize = 8;
 #[derive(Clone, Debug, Default)]
 pub struct Throttles {
     pub count: u64,
+    pub deferrals: u64,
     pub cause: Option<String>,
 }
 
 impl Throttles {
     /// Describes the worst of `links`, which are named by holder and peer.
     pub fn worst(links: impl IntoIterator<Item = ((usize, usize), Self)>) -> Vec<String> {
-        let mut links: Vec<_> = links.into_iter().filter(|(_, it)| it.count > 0).collect();
-        links.sort_by_key(|(_, it)| std::cmp::Reverse(it.count));
-        let describe = |((holder, peer), Self { count, cause })| {
-            format!("n{holder} refused n{peer} {count} times. {}", cause.unwrap_or_default())
+        let mut links: Vec<_> =
+            links.into_iter().filter(|(_, it)| it.count + it.deferrals > 0).collect();
+        links.sort_by_key(|(_, it)| std::cmp::Reverse((it.count, it.deferrals)));
+        let describe = |((holder, peer), Self { count, deferrals, cause })| {
+            let cause = cause.unwrap_or_default();
+            format!(
+                "n{holder} throttled n{peer} {count} times and deferred it {deferrals}. {cause}"
+            )
         };
         links.into_iter().take(THROTTLED_LINKS_SHOWN).map(describe).collect()
     }
@@ -68,7 +76,8 @@ pub struct Report {
     /// Honest requests left out because their own node was down, cut off or recovering.
     pub excused: u64,
     pub honest_throttles: u64,
-    /// The honest links with the most throttles, and why.
+    pub honest_deferrals: u64,
+    /// The honest links with the most throttles, or else deferrals, and why.
     pub throttled_links: Vec<String>,
     pub link_hours: f64,
     pub adversary_share: f64,
@@ -166,6 +175,7 @@ impl Report {
             },
             excused: tally.excused,
             honest_throttles: costs.honest_throttles,
+            honest_deferrals: costs.honest_deferrals,
             throttled_links: Vec::new(),
             link_hours: costs.honest_links * workload.duration_s / 3600.0,
             adversary_share: adversaries.values().fold(0.0, |sum, kind| sum + kind.share),
@@ -204,6 +214,7 @@ impl Report {
             Row::part("history pages answered", history.answered, history.offered),
             Row::time("history p99", history.p99_ms, Some(1000.0)),
             Row::new("honest throttles", throttles).gate("0", self.honest_throttles == 0),
+            Row::new("honest requests deferred", self.honest_deferrals),
             Row::share("adversaries' share of work", self.adversary_share),
             Row::share("checkpoints' share of bytes", self.receipt_byte_share),
             Row::new("mean hops", format!("{:.2}", self.mean_hops)),

@@ -17,6 +17,11 @@ const MAX_GROWTH: u64 = 1 << 40;
 /// One part in this many of the soft limit is never forgiven. A peer that gives more than it takes
 /// thus stays in credit, and a quiet link needs no gift.
 const KEPT_DEBT: u64 = 16;
+/// What a peer may have at stake on no evidence at all: a few small requests.
+const TOKEN: u64 = 64;
+/// A busy link has far more in flight and unsigned than its opening limit before anything can have
+/// grown it. So the hard limit also holds what the gift could clear, up to this many opening limits.
+const MAX_ADVANCE: u64 = 6;
 
 /// The part of an account that survives a restart.
 #[derive(Default, Serialize, Deserialize)]
@@ -34,12 +39,37 @@ pub(crate) struct State {
     pub starter: u64,
     pub throttled_total: u64,
     pub refused_total: u64,
+    pub deferred_total: u64,
+}
+
+/// Links are free to make, so an allowance for each new one could be collected from node after node.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Probation {
+    None,
+    /// It has yet to be asked for a signature and for work.
+    Pending,
+    /// It was asked, and has until then to serve. After that, a probe that nobody could finish is
+    /// not held against it.
+    Until(Instant),
+}
+
+/// Why a peer that is not to blame gets no more work for now.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Hold {
+    Failing,
+    Probation,
+    Suspect,
+    Late,
 }
 
 pub(crate) struct Account {
     pub peer: NodeId,
     pub admission: Admission,
     pub connected: bool,
+    /// A member that is new to us, and gets its opening limit only once it has signed and served.
+    pub probation: Probation,
+    /// It failed the first work asked of it, and waits until it has done some.
+    pub suspect: bool,
     pub state: State,
     pub exchange: Exchange,
     /// When it is next served whatever the overload.
@@ -55,8 +85,8 @@ pub(crate) struct Account {
     /// The number of its save that is on its way to disk.
     pub saving: Option<u64>,
     pub on_disk: bool,
-    /// The rank and trust last announced.
-    pub announced: (u8, bool),
+    /// The rank last announced, with whether it was trusted and blamed.
+    pub announced: (u8, (bool, bool)),
     pub incident: Option<Box<Incident>>,
 }
 
@@ -66,6 +96,8 @@ impl Account {
             peer,
             admission: Admission::Stranger,
             connected: false,
+            probation: Probation::None,
+            suspect: false,
             state: State::default(),
             exchange: Exchange::new(own, peer, None),
             next_token: Instant::default(),
@@ -76,7 +108,7 @@ impl Account {
             traffic: 0,
             saving: None,
             on_disk: false,
-            announced: (Standing::Newcomer.rank(), true),
+            announced: (Standing::Newcomer.rank(), (true, false)),
             incident: None,
         }
     }
@@ -109,9 +141,51 @@ impl Account {
             && starter + throttled_total + refused_total == 0
     }
 
-    pub fn trusted(&self) -> bool {
+    /// Whether it has done what slowness and loss do not explain.
+    pub fn blamed(&self) -> bool {
         let State { check, dunning, .. } = &self.state;
-        !(check.convicted() || check.failed_audit() || dunning.defaulted())
+        check.blamed() || check.failed_audit() || dunning.defaulted()
+    }
+
+    pub fn trusted(&self) -> bool {
+        !(self.blamed() || self.state.check.failing())
+    }
+
+    pub fn has_signed_and_served(&self) -> bool {
+        self.exchange.has_checkpoint() && self.state.check.served
+    }
+
+    pub fn hold(&self, now: Instant) -> Option<Hold> {
+        let (State { check, dunning, .. }, signed) = (&self.state, self.exchange.has_checkpoint());
+        let unproven = match self.probation {
+            Probation::None => false,
+            Probation::Until(end) if now >= end && check.is_untested() => !signed,
+            _ => !self.has_signed_and_served(),
+        };
+        match () {
+            () if check.failing() => Some(Hold::Failing),
+            () if unproven => Some(Hold::Probation),
+            () if self.suspect && !check.served => Some(Hold::Suspect),
+            () => dunning.is_late(signed).then_some(Hold::Late),
+        }
+    }
+
+    /// Whether its signed debt, which a gift could have cleared, passes its soft limit.
+    fn is_deep_in_debt(&self) -> bool {
+        self.state.book.debt() > self.state.limits.soft as i64
+    }
+
+    /// Whether it is refused for debt at its limits. If not, it is only waiting for its work to be
+    /// finished, signed or written off, or for its first chance to serve.
+    pub fn is_liable(&self) -> bool {
+        let State { check, limits, .. } = &self.state;
+        let had_its_chance = !check.failing() && (check.served || check.only_refused());
+        self.blamed() || limits.cut_off || self.is_deep_in_debt() && had_its_chance
+    }
+
+    /// The pressure at which a peer that is held gets no more.
+    pub fn held_at(&self, config: &Config) -> u64 {
+        self.least_limit(config) + self.growth()
     }
 
     pub fn standing(&self) -> Standing {
@@ -119,7 +193,7 @@ impl Account {
         let tested = if self.is_stranger() { check.proven() } else { check.served };
         match () {
             () if limits.cut_off => Standing::CutOff,
-            () if book.pressure() > limits.soft => Standing::Throttled,
+            () if book.pressure() > limits.soft && self.is_liable() => Standing::Throttled,
             () if book.net() < 0 => Standing::InCredit,
             () if !self.trusted() => Standing::Indebted,
             () if tested => Standing::Contributor,
@@ -127,19 +201,25 @@ impl Account {
         }
     }
 
-    /// What recent traffic adds to the soft limit. A peer that has never signed gets nothing,
-    /// however much it serves.
+    /// What recent traffic adds to the soft limit.
     fn growth(&self) -> u64 {
-        let signs = self.exchange.has_checkpoint();
-        if signs && self.trusted() { self.state.settled.growth().min(MAX_GROWTH) } else { 0 }
+        if self.blamed() { 0 } else { self.state.settled.growth().min(MAX_GROWTH) }
+    }
+
+    /// The hard limit of a peer that is blamed, and the least at which one is held.
+    fn least_limit(&self, config: &Config) -> u64 {
+        if self.has_signed_and_served() { config.base_limit } else { config.base_limit.min(TOKEN) }
     }
 
     /// Brings the limits up to date, and returns the pressure on them.
     pub fn update_limits(&mut self, config: &Config) -> u64 {
-        let full = self.trusted() && !self.is_stranger();
-        let start = if full { config.opening_limit } else { config.base_limit };
+        let least = if self.blamed() { self.least_limit(config) } else { config.base_limit };
+        let start = if self.blamed() || self.is_stranger() { least } else { config.opening_limit };
         let (soft, pressure) = (start / 2 + self.growth(), self.state.book.pressure());
-        self.state.limits.set(soft, pressure, config.base_limit / 2);
+        let modest = self.blamed() || self.is_stranger() || self.is_deep_in_debt();
+        let advance = if modest { 0 } else { config.most_gift().min(MAX_ADVANCE * start) };
+        let notice = (pressure / 4).clamp(least / 2, config.base_limit / 2);
+        self.state.limits.set(soft, advance, pressure, notice);
         pressure
     }
 

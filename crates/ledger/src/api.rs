@@ -44,6 +44,8 @@ pub enum Evidence {
     Served,
     /// Refused, though the peer could have finished it alone and it succeeded another way.
     Refused,
+    /// The same, but for a reason that passes, such as overload.
+    Busy,
     /// Never answered, though the peer could have finished it alone and it succeeded another way.
     Dropped,
     /// Answered with a false proof or delivery.
@@ -127,6 +129,8 @@ pub struct Counters {
     pub throttled: u64,
     pub refused: u64,
     pub shed: u64,
+    /// Requests refused as overloaded because their peer had to wait.
+    pub deferred: u64,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]

@@ -3,6 +3,9 @@
 //! Evidence is judged in rounds of a second, since one outage fails many requests at once. A
 //! passed round raises a score by one, and a failed round lowers it: a CUSUM test, whose error
 //! rate is [`false_conviction_rate`].
+//!
+//! Failing the check ends a peer's credit, whatever the cause. It is *blamed* too only if slowness
+//! and loss cannot be that cause.
 
 use std::time::Duration;
 
@@ -13,10 +16,14 @@ use crate::Evidence;
 
 const ROUND: Duration = Duration::from_secs(1);
 const FORGER: i8 = -8;
-const CONVICTED: i8 = 0;
+const FAILING: i8 = 0;
 const ACQUITTED: i8 = 4;
 const UNTESTED: i8 = 8;
 const PROVEN: i8 = 12;
+/// Rounds of prompt refusals in a row, on an unbroken link, for which a failing peer is blamed.
+const FLAT_REFUSALS: u8 = 4;
+/// Rounds that it may fail in any other way, and still ask for work.
+const EXCUSES: u8 = 60;
 
 /// A failed audit takes this many passed rounds to live down, or four passed audits.
 const AUDIT_PENALTY: u16 = 128;
@@ -24,35 +31,56 @@ const AUDIT_REWARD: u16 = AUDIT_PENALTY / 4;
 const MAX_AUDIT_PENALTY: u16 = 4 * AUDIT_PENALTY;
 
 /// Units that a peer may take without giving evidence before it is probed.
+const FIRST_PROBE_UNITS: u64 = 48;
 const UNTESTED_PROBE_UNITS: u64 = 256;
 const PROVEN_PROBE_UNITS: u64 = 4096;
+/// A probe stores a decoy, so those that a failing peer leaves undone come up to this far apart.
+const MAX_PROBE_GAP: u8 = 16;
 
 /// Convictions per judged round of a proven peer whose rounds fail independently with chance `p`.
 pub fn false_conviction_rate(p: f64) -> f64 {
     // The mean time to fall one step, given that of the step above: fail now, or climb and fall twice.
-    let falls = (CONVICTED..PROVEN).scan(0.0, |above: &mut f64, _| {
+    let falls = (FAILING..PROVEN).scan(0.0, |above: &mut f64, _| {
         *above = (1.0 + (1.0 - p) * *above) / p;
         Some(*above)
     });
     1.0 / falls.sum::<f64>()
 }
 
+#[derive(Default)]
 struct Round {
     ends: Instant,
-    served: u32,
-    dropped: u32,
+    served: u16,
+    refused: u16,
+    busy: u16,
+    dropped: u16,
+}
+
+impl Round {
+    /// A slow answer counts as dropped and then as served, so slowness alone passes.
+    fn passed(&self) -> bool {
+        self.served > 0 && self.dropped / 2 <= self.served
+    }
+
+    fn flatly_refused(&self) -> bool {
+        self.served == 0 && self.refused > self.busy.saturating_add(self.dropped)
+    }
 }
 
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Check {
     score: i8,
-    convicted: bool,
+    failing: bool,
+    blamed: bool,
     proven: bool,
     failed_last: bool,
+    excuses: u8,
     audit_penalty: u16,
     #[serde(skip)]
+    flat_refusals: u8,
+    #[serde(skip)]
     round: Option<Round>,
-    /// Whether the peer has taken work since a round last counted.
+    /// Whether the peer has sought work since a round last counted.
     #[serde(skip)]
     took: bool,
     /// Units taken since the peer last served or was probed.
@@ -60,6 +88,9 @@ pub(crate) struct Check {
     untested: u64,
     #[serde(skip)]
     next_probe: Instant,
+    /// Probes since the peer last served.
+    #[serde(skip)]
+    probes: u8,
     /// Whether the peer has ever done anything for us.
     pub served: bool,
 }
@@ -68,26 +99,41 @@ impl Default for Check {
     fn default() -> Self {
         Self {
             score: UNTESTED,
-            convicted: false,
+            failing: false,
+            blamed: false,
             proven: false,
             failed_last: false,
+            excuses: 0,
             audit_penalty: 0,
+            flat_refusals: 0,
             round: None,
             took: false,
             untested: 0,
             next_probe: Instant::default(),
+            probes: 0,
             served: false,
         }
     }
 }
 
 impl Check {
-    pub fn convicted(&self) -> bool {
-        self.convicted
+    pub fn failing(&self) -> bool {
+        self.failing
     }
 
+    pub fn blamed(&self) -> bool {
+        self.blamed
+    }
+
+    /// Whether it has been asked for anything, with a known result.
     pub fn is_untested(&self) -> bool {
         self.score == UNTESTED && self.round.is_none() && !(self.served || self.failed_last)
+    }
+
+    /// Whether it has refused what was asked of it, and has done nothing else.
+    pub fn only_refused(&self) -> bool {
+        let now_too = self.round.as_ref().is_some_and(Round::flatly_refused);
+        !self.served && (self.flat_refusals > 0 || now_too)
     }
 
     pub fn failed_audit(&self) -> bool {
@@ -115,63 +161,104 @@ impl Check {
         self.untested = self.untested.saturating_add(units);
     }
 
+    pub fn on_close(&mut self) {
+        (self.flat_refusals, self.probes) = (0, 0);
+    }
+
     pub fn observe(&mut self, now: Instant, evidence: Evidence) {
         self.judge(now);
-        let (served, dropped) = match evidence {
-            Evidence::Served => (1, 0),
-            Evidence::Refused => (0, 0),
-            Evidence::Dropped => (0, 1),
-            Evidence::Forged => return self.set_score(FORGER),
-            Evidence::AuditPassed => {
-                self.audit_penalty = self.audit_penalty.saturating_sub(AUDIT_REWARD);
-                (1, 0)
+        match evidence {
+            Evidence::Forged => {
+                self.set_score(FORGER);
+                return self.blamed = true;
             }
             Evidence::AuditFailed => {
                 self.audit_penalty = (self.audit_penalty + AUDIT_PENALTY).min(MAX_AUDIT_PENALTY);
                 return;
             }
-        };
-        let round = self.round.get_or_insert(Round { ends: now + ROUND, served: 0, dropped: 0 });
-        round.served = round.served.saturating_add(served);
-        round.dropped = round.dropped.saturating_add(dropped);
-        if served > 0 {
-            (self.served, self.untested) = (true, 0);
+            Evidence::AuditPassed => {
+                self.audit_penalty = self.audit_penalty.saturating_sub(AUDIT_REWARD);
+            }
+            _ => {}
         }
+        let round = self.round.get_or_insert(Round { ends: now + ROUND, ..Round::default() });
+        let count = match evidence {
+            Evidence::Refused => &mut round.refused,
+            Evidence::Busy => &mut round.busy,
+            Evidence::Dropped => &mut round.dropped,
+            _ => {
+                (self.served, self.untested, self.probes) = (true, 0, 0);
+                self.next_probe = self.next_probe.min(now + ROUND);
+                &mut round.served
+            }
+        };
+        *count = count.saturating_add(1);
     }
 
     /// Closes the round if its time is up.
     pub fn judge(&mut self, now: Instant) {
         let Some(round) = self.round.take_if(|round| round.ends <= now) else { return };
-        self.failed_last = round.served == 0 || round.dropped > round.served;
-        if !self.failed_last {
+        let took = std::mem::take(&mut self.took);
+        self.failed_last = !round.passed();
+        if round.passed() {
             self.audit_penalty = self.audit_penalty.saturating_sub(1);
+            self.flat_refusals = 0;
             self.set_score((self.score + 1).min(PROVEN));
-        } else if self.took && self.score > CONVICTED {
+        } else if took || self.is_on_trial() {
             // A peer that is down takes nothing, so an outage of any length costs it one round.
-            self.set_score(self.score - 1);
+            let fall = if self.served { 1 } else { 2 };
+            self.set_score((self.score - fall).max(FAILING.min(self.score)));
+            self.flat_refusals =
+                if round.flatly_refused() { self.flat_refusals.saturating_add(1) } else { 0 };
+            self.excuses = self.excuses.saturating_add((took && self.failing).into());
+            self.blamed |=
+                self.failing && (self.flat_refusals >= FLAT_REFUSALS || self.excuses >= EXCUSES);
         }
-        self.took = false;
     }
 
     fn set_score(&mut self, score: i8) {
         self.score = score;
-        self.convicted = score <= CONVICTED || (self.convicted && score < ACQUITTED);
-        self.proven = score == PROVEN || (self.proven && !self.convicted);
+        self.failing = score <= FAILING || (self.failing && score < ACQUITTED);
+        self.proven = score == PROVEN || (self.proven && !self.failing);
+        if !self.failing {
+            (self.blamed, self.excuses) = (false, 0);
+        }
+    }
+
+    /// It has never served, and has taken enough to be probed. It is then judged to the end, or
+    /// taking a little from each of many neighbours would never be noticed by any.
+    pub fn is_on_trial(&self) -> bool {
+        !self.served && self.probes > 0
     }
 
     /// Whether a peer that is asking for work should be probed. One that `needs_work` can better
     /// its standing only if we ask something of it.
     pub fn wants_probe(&self, now: Instant, needs_work: bool) -> bool {
-        let patience = if self.proven { PROVEN_PROBE_UNITS } else { UNTESTED_PROBE_UNITS };
-        let doubted = self.failed_last || self.convicted || self.failed_audit();
-        (needs_work || doubted || self.untested >= patience)
-            && now >= self.next_probe
-            && now >= self.round.as_ref().map_or(now, |round| round.ends)
+        let patience = match () {
+            () if self.proven => PROVEN_PROBE_UNITS,
+            () if self.served => UNTESTED_PROBE_UNITS,
+            () => FIRST_PROBE_UNITS,
+        };
+        let doubted = self.failed_last || self.failing || self.failed_audit();
+        (needs_work || doubted || self.untested >= patience) && now >= self.probe_allowed()
     }
 
-    /// Lets a round pass before the next probe.
-    pub fn delay_probe(&mut self, now: Instant) {
-        (self.untested, self.next_probe) = (0, now + ROUND);
+    /// When to probe a peer whether or not it asks for work: to end its trial, or to find that one
+    /// that failed without blame has recovered.
+    pub fn follow_up(&self) -> Instant {
+        let undecided = self.failing || self.is_on_trial() && !self.is_untested();
+        if undecided && !self.blamed { self.probe_allowed() } else { Instant::MAX }
+    }
+
+    fn probe_allowed(&self) -> Instant {
+        self.round.as_ref().map_or(self.next_probe, |round| round.ends.max(self.next_probe))
+    }
+
+    /// Lets a round pass before the next probe, or more if many have been in vain.
+    pub fn on_probe(&mut self, now: Instant) {
+        self.probes = self.probes.saturating_add(1);
+        let gap = self.probes.saturating_sub(2 * FLAT_REFUSALS).clamp(1, MAX_PROBE_GAP);
+        (self.untested, self.next_probe) = (0, now + ROUND * gap.into());
     }
 }
 
@@ -197,21 +284,31 @@ mod tests {
 
     #[test]
     fn failures_convict_and_passes_acquit() {
-        let check = &mut Check::default();
-        assert_eq!(rounds(check, || Evidence::Refused, Check::convicted), 8);
-        assert_eq!(rounds(check, || Evidence::Served, |it| !it.convicted()), 4);
+        assert_eq!(rounds(&mut Check::default(), || Evidence::Refused, Check::blamed), 4);
+        let check = &mut Check { served: true, ..Check::default() };
+        assert_eq!(rounds(check, || Evidence::Refused, Check::blamed), 8);
+        assert_eq!(rounds(check, || Evidence::Served, |it| !it.failing()), 4);
         assert_eq!(rounds(check, || Evidence::Served, Check::proven), 8);
-        assert_eq!(rounds(check, || Evidence::Dropped, Check::convicted), 12);
+        assert_eq!(rounds(check, || Evidence::Dropped, Check::failing), 12);
         assert!(!check.proven());
         check.observe(Instant(0), Evidence::Forged);
-        assert_eq!(rounds(check, || Evidence::Served, |it| !it.convicted()), 12);
+        assert_eq!(rounds(check, || Evidence::Served, |it| !it.failing()), 12);
         check.observe(Instant(0), Evidence::AuditFailed);
         assert_eq!(rounds(check, || Evidence::AuditPassed, |it| !it.failed_audit()), 4);
     }
 
     #[test]
+    fn slowness_and_overload_end_credit_as_soon_but_bring_blame_only_after_a_minute() {
+        for evidence in [Evidence::Dropped, Evidence::Busy] {
+            let check = &mut Check::default();
+            assert_eq!(rounds(check, || evidence, Check::failing), 4);
+            assert_eq!(rounds(check, || evidence, Check::blamed), 59);
+        }
+    }
+
+    #[test]
     fn an_outage_costs_one_round() {
-        let mut check = Check::default();
+        let mut check = Check { served: true, ..Check::default() };
         check.on_taken(1);
         (0..600).for_each(|second| check.observe(Instant(second * 1_000_000), Evidence::Dropped));
         assert_eq!(check.score, UNTESTED - 1);
@@ -222,9 +319,9 @@ mod tests {
         let (p, runs) = (0.4, 2000);
         let mut rng = fastrand::Rng::with_seed(1);
         let mut evidence = || if rng.f64() < p { Evidence::Dropped } else { Evidence::Served };
-        let proven = || Check { score: PROVEN, ..Check::default() };
+        let proven = || Check { score: PROVEN, served: true, ..Check::default() };
         let total: u64 =
-            (0..runs).map(|_| rounds(&mut proven(), &mut evidence, Check::convicted)).sum();
+            (0..runs).map(|_| rounds(&mut proven(), &mut evidence, Check::failing)).sum();
         let ratio = false_conviction_rate(p) * total as f64 / f64::from(runs);
         assert!((0.93..1.07).contains(&ratio), "{ratio}");
         assert!(false_conviction_rate(0.05) < 5e-16 && false_conviction_rate(0.1) < 3e-12);

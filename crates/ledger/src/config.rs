@@ -48,6 +48,11 @@ impl Default for Config {
 }
 
 impl Config {
+    /// The most gift that can be saved up: two seconds of it.
+    pub(crate) fn most_gift(&self) -> u64 {
+        2 * self.gift
+    }
+
     /// Names the first key whose value cannot work.
     pub fn validate(&self) -> Result<(), String> {
         let ranges = [

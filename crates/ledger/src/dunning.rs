@@ -14,9 +14,13 @@ const FIRST_DEMAND: u64 = 256;
 const LEASH: u64 = 4;
 const SHORT_LEASH: u64 = 32;
 const REMINDER_GAP: Duration = Duration::from_secs(1);
-const MAX_REMINDERS: u8 = 12;
-/// A peer that has never signed gets fewer, since it may be touring the network for opening limits.
-const FIRST_REMINDERS: u8 = 2;
+/// Reminders without any answer after which the peer must wait: if it has signed before, and if not.
+const LATE: u8 = 8;
+const FIRST_LATE: u8 = 1;
+/// Reminders without any answer that no slow disk or lossy link explains.
+const MAX_IGNORED: u8 = 60;
+/// Reminders answered with a checkpoint that leaves out the work.
+const MAX_EVADED: u8 = 12;
 
 /// It outlives the link, so hanging up answers no demand.
 #[derive(Default, Serialize, Deserialize)]
@@ -25,14 +29,21 @@ pub(crate) struct Dunning {
     fresh: u64,
     /// What the open demand is for; zero if there is none.
     demanded: u64,
-    reminders: u8,
+    /// Whether any checkpoint has been made since the last demand or reminder.
+    answered: bool,
+    ignored: u8,
+    evaded: u8,
     #[serde(skip)]
     next_reminder: Instant,
 }
 
 impl Dunning {
     pub fn defaulted(&self) -> bool {
-        self.reminders >= MAX_REMINDERS
+        self.ignored >= MAX_IGNORED || self.evaded >= MAX_EVADED
+    }
+
+    pub fn is_late(&self, has_signed: bool) -> bool {
+        self.ignored >= if has_signed { LATE } else { FIRST_LATE }
     }
 
     /// Counts work for the peer. True if a demand is due.
@@ -46,33 +57,33 @@ impl Dunning {
 
     pub fn demand(&mut self, now: Instant) {
         if self.demanded == 0 {
-            self.next_reminder = now + REMINDER_GAP;
+            (self.next_reminder, self.answered) = (now + REMINDER_GAP, false);
         }
         if self.fresh > 0 {
             self.demanded = mem::take(&mut self.fresh);
         }
     }
 
-    /// The peer takes more work. True if a demand is overdue, and has been made again.
-    pub fn remind(&mut self, now: Instant, has_signed: bool) -> bool {
-        // Work that all failed gives the peer nothing to sign for.
-        let overdue = self.demanded > 0 && self.fresh > 0 && now >= self.next_reminder;
+    /// The peer seeks more work. True if a demand is overdue, and has been made again.
+    pub fn remind(&mut self, now: Instant) -> bool {
+        // A peer that crashed cannot sign for what it has forgotten, so it can evade only recent work.
+        let open = self.demanded > 0 && (self.fresh > 0 || !self.answered) && !self.defaulted();
+        let overdue = open && now >= self.next_reminder;
         if overdue {
-            // Only for recent work: a peer that crashed cannot sign for what it has forgotten.
-            self.demanded = mem::take(&mut self.fresh);
-            let weight = if has_signed { 1 } else { MAX_REMINDERS / FIRST_REMINDERS };
-            self.reminders = self.reminders.saturating_add(weight);
-            self.next_reminder = now + REMINDER_GAP;
+            let count = if self.answered { &mut self.evaded } else { &mut self.ignored };
+            *count += 1;
+            self.demand(now);
+            (self.next_reminder, self.answered) = (now + REMINDER_GAP, false);
         }
         overdue
     }
 
     /// The peer has signed for `signed` more, which leaves `unsigned`.
     pub fn on_signed(&mut self, signed: u64, unsigned: u64) {
-        self.fresh = self.fresh.min(unsigned);
+        (self.fresh, self.answered, self.ignored) = (self.fresh.min(unsigned), true, 0);
         // Half is enough, since a demand may overtake the proofs that it is for.
         if signed >= self.demanded.div_ceil(2) {
-            (self.demanded, self.reminders) = (0, 0);
+            (self.demanded, self.evaded) = (0, 0);
         }
     }
 }
@@ -81,16 +92,23 @@ impl Dunning {
 mod tests {
     use super::*;
 
-    #[test]
-    fn a_peer_defaults_only_while_it_gets_work_that_it_could_sign_for() {
-        for (earned, defaults) in [(0, false), (1, true)] {
-            let mut dunning = Dunning { fresh: 100, ..Dunning::default() };
-            dunning.demand(Instant(0));
-            for round in 1..=u32::from(MAX_REMINDERS) {
-                dunning.fresh += earned;
-                dunning.remind(Instant(0) + REMINDER_GAP * round, true);
+    /// Reminds a peer that has `earned` for it each second, and may answer, until it defaults.
+    fn reminders(earned: u64, answers: bool) -> Option<u32> {
+        let mut dunning = Dunning { fresh: 100, ..Dunning::default() };
+        dunning.demand(Instant(0));
+        (1..1000).find(|&round| {
+            dunning.fresh += earned;
+            if answers {
+                dunning.on_signed(0, u64::MAX);
             }
-            assert_eq!(dunning.defaulted(), defaults);
-        }
+            dunning.remind(Instant(0) + REMINDER_GAP * round);
+            dunning.defaulted()
+        })
+    }
+
+    #[test]
+    fn a_peer_defaults_by_long_silence_or_by_leaving_out_work_that_it_could_sign_for() {
+        assert_eq!([reminders(0, false), reminders(1, false)], [Some(60); 2]);
+        assert_eq!([reminders(0, true), reminders(1, true)], [None, Some(12)]);
     }
 }

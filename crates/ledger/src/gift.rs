@@ -6,10 +6,7 @@ use base::{Instant, OperatorId};
 
 use crate::bucket::Bucket;
 use crate::share::fair_level;
-use crate::{AccountId, Admission};
-
-/// Seconds of gift that can be saved up.
-const DEPTH: f64 = 2.0;
+use crate::{AccountId, Admission, Config};
 
 /// A trusted peer's case for a gift.
 pub(crate) struct Claim {
@@ -48,19 +45,21 @@ impl Claim {
 
 pub(crate) struct Gift {
     rate: f64,
+    depth: f64,
     budget: Bucket,
 }
 
 impl Gift {
-    pub fn new(now: Instant, rate: u64) -> Self {
-        Self { rate: rate as f64, budget: Bucket::new(now, DEPTH * rate as f64) }
+    pub fn new(now: Instant, config: &Config) -> Self {
+        let (rate, depth) = (config.gift as f64, config.most_gift() as f64);
+        Self { rate, depth, budget: Bucket::new(now, depth) }
     }
 
     /// What a claim gets without waiting for [`Gift::share`]. It comes from the top half of the
     /// budget, which fills only while every claim is met.
     pub fn advance(&mut self, now: Instant, claim: &Claim) -> u64 {
-        self.budget.refill(now, self.rate, DEPTH * self.rate);
-        let units = claim.due().min((self.budget.tokens - DEPTH * self.rate / 2.0) as u64);
+        self.budget.refill(now, self.rate, self.depth);
+        let units = claim.due().min((self.budget.tokens - self.depth / 2.0) as u64);
         self.budget.tokens -= units as f64;
         units
     }
@@ -68,7 +67,7 @@ impl Gift {
     /// Shares out the budget: among operators by the root of their proven work, so that more work
     /// earns more but crowds nobody out, and evenly among one operator's nodes.
     pub fn share(&mut self, now: Instant, claims: &[Claim]) -> Vec<(AccountId, u64)> {
-        self.budget.refill(now, self.rate, DEPTH * self.rate);
+        self.budget.refill(now, self.rate, self.depth);
         let mut operators = BTreeMap::<_, Vec<&Claim>>::new();
         for claim in claims {
             operators.entry(claim.operator()).or_default().push(claim);

@@ -5,16 +5,25 @@ mod signing;
 
 use std::collections::VecDeque;
 use std::sync::Arc;
+use std::time::Duration;
 
 use base::{Identity, Instant, NetworkId, NodeId};
 
-use crate::account::Account;
+use crate::account::{Account, Probation};
 use crate::exchange::Signer;
 use crate::gift::Gift;
 use crate::newcomers::Newcomers;
 use crate::roster::Roster;
 use crate::{AccountId, Action, Admission, Checkpoint, Config, Counters, Evidence, OpenError};
 use crate::{PeerReport, Standing};
+
+/// Links that are made this soon after a start need no probation. They fill our bounded slots once,
+/// and most will stay too quiet to be worth a signature and a probe.
+const FOUNDING: Duration = Duration::from_secs(30);
+/// How long a member on probation has for its first work.
+const FIRST_WORK: Duration = Duration::from_secs(2);
+/// With more stores, a taker has so many neighbours that it could live on their patience in turn.
+const SMALL_NETWORK: usize = 32;
 
 /// One node's accounts with all its neighbours. After any call, [`poll`](Self::poll) it until it
 /// has nothing more to do.
@@ -30,6 +39,9 @@ pub struct Ledger {
     /// The peers whose saves are on their way to disk, and how many saves came before them.
     saving: VecDeque<NodeId>,
     saves_done: u64,
+    /// Whether the network is large, so that a member waits from its first failure until it serves.
+    strict: bool,
+    started: Instant,
     /// The time of the last tick.
     ticked: Instant,
     counters: Counters,
@@ -53,16 +65,24 @@ impl Ledger {
         Self {
             signer: Signer { identity, id, network },
             accounts,
-            gift: Gift::new(now, config.gift),
+            gift: Gift::new(now, &config),
             newcomers: Newcomers::new(now, &config),
             storage_cap: u64::MAX,
             actions: VecDeque::new(),
             saving: VecDeque::new(),
             saves_done: 0,
+            strict: false,
+            started: now,
             ticked: now,
             counters: Counters::default(),
             config,
         }
+    }
+
+    /// Reports how many stores the network has.
+    pub fn set_network_size(&mut self, stores: usize) {
+        self.strict = stores > SMALL_NETWORK;
+        self.newcomers.set_scale(stores as f64 / SMALL_NETWORK as f64);
     }
 
     /// The checkpoint to show `peer` when it connects.
@@ -93,9 +113,12 @@ impl Ledger {
         let id = known.unwrap_or_else(|| self.accounts.insert(Account::new(own, peer)));
         let account = &mut self.accounts[id];
         (account.admission, account.connected, account.since) = (admission, true, now);
+        let new = !(account.is_stranger() || account.has_signed_and_served());
+        let late = now - self.started > FOUNDING;
+        account.probation = if new && late { Probation::Pending } else { Probation::None };
         if account.is_stranger() {
             // Its first probe is the caller's to send, once the link can carry work.
-            account.state.check.delay_probe(now);
+            account.state.check.on_probe(now);
             if known.is_none() {
                 self.newcomers.welcome(now, &self.config);
             }
@@ -105,6 +128,22 @@ impl Ledger {
         Ok(id)
     }
 
+    /// The link can carry work. A member on probation is asked at once to sign and to serve, so
+    /// that an honest one has done both before it needs much.
+    pub fn introduce(&mut self, now: Instant, id: AccountId) {
+        let account = &mut self.accounts[id];
+        if account.probation != Probation::Pending {
+            return;
+        }
+        account.probation = Probation::Until(now + FIRST_WORK);
+        if !account.state.check.served && account.state.check.wants_probe(now, true) {
+            self.probe(now, id);
+        }
+        if !self.accounts[id].exchange.has_checkpoint() {
+            self.demand_checkpoint(now, id);
+        }
+    }
+
     /// The link is down. What is reserved is released, and what is unsigned goes stale.
     pub fn close(&mut self, now: Instant, id: AccountId) {
         self.release(now, id, self.accounts[id].state.book.reserved, 0);
@@ -112,6 +151,7 @@ impl Ledger {
         let account = &mut self.accounts[id];
         (account.connected, account.since) = (false, now);
         account.exchange.on_close();
+        account.state.check.on_close();
         let (book, stranger) = (&account.state.book, account.is_stranger());
         let unsaved = !book.settled() || book.wasted > 0;
         account.state.book.on_close();
@@ -137,6 +177,10 @@ impl Ledger {
         let check = &mut self.accounts[account].state.check;
         let before = (check.served, check.round_ends());
         check.observe(now, evidence);
+        if self.strict && check.is_on_trial() {
+            self.accounts[account].suspect = true;
+        }
+        let check = &self.accounts[account].state.check;
         if evidence != Evidence::Served || before != (check.served, check.round_ends()) {
             self.review(now, account);
         }
@@ -179,6 +223,9 @@ impl Ledger {
             if self.accounts[id].checkpoint_due <= now {
                 self.demand_checkpoint(now, id);
             }
+            if self.accounts[id].state.check.follow_up() <= now {
+                self.probe(now, id);
+            }
             self.advance_exchange(now, id);
             self.review(now, id);
         }
@@ -202,7 +249,7 @@ impl Ledger {
 
     /// Every peer that is connected or remembered, by id.
     pub fn reports(&self) -> Vec<PeerReport> {
-        let report = |account| PeerReport::new(&self.signer, account);
+        let report = |account| PeerReport::new(&self.signer, self.ticked, account);
         let mut reports: Vec<_> = self.accounts.iter().map(report).collect();
         reports.sort_by_key(|report| report.id);
         reports
@@ -226,8 +273,9 @@ impl Ledger {
                 account.checkpoint_due.min(now + self.config.checkpoint_interval);
         }
         let busy = account.needs_fading() || self.config.gift > 0 && account.claim(id).is_some();
-        let timer = account.checkpoint_due.min(account.state.check.round_ends());
-        let current = (account.standing().rank(), account.trusted());
+        let check = &account.state.check;
+        let timer = account.checkpoint_due.min(check.round_ends()).min(check.follow_up());
+        let current = (account.standing().rank(), (account.trusted(), account.blamed()));
         let announced = std::mem::replace(&mut account.announced, current);
         self.accounts.wake_by(id, if busy { now } else { timer });
         if announced != current {
@@ -236,6 +284,12 @@ impl Ledger {
         if announced.1 != current.1 {
             self.save_standing(id);
         }
+    }
+
+    fn probe(&mut self, now: Instant, id: AccountId) {
+        self.accounts[id].state.check.on_probe(now);
+        self.counters.probes += 1;
+        self.actions.push_back(Action::Probe { account: id });
     }
 
     /// Saves the account so that a restart clears nothing. A stranger that has no checkpoint is not

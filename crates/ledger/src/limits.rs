@@ -53,16 +53,19 @@ pub(crate) struct Limits {
     pub hard: u64,
     /// Set at the hard limit, and cleared only back under the soft one.
     pub cut_off: bool,
+    /// Units a second for a throttled peer.
+    #[serde(skip)]
+    pace: f64,
     #[serde(skip)]
     throttle: Bucket,
 }
 
 impl Limits {
-    /// Moves the soft limit to `soft` and the hard one to twice that. A hard limit that falls stays
-    /// `notice` above `pressure`, so that the peer is throttled before it is cut off.
-    pub fn set(&mut self, soft: u64, pressure: u64, notice: u64) {
-        self.soft = soft;
-        self.hard = self.hard.min(pressure + notice).max(2 * soft);
+    /// Moves the soft limit to `soft`, and the hard one to `advance` above twice that. A hard limit
+    /// that falls stays `notice` above `pressure`, so the peer is throttled before it is cut off.
+    pub fn set(&mut self, soft: u64, advance: u64, pressure: u64, notice: u64) {
+        (self.soft, self.pace) = (soft, soft.max(notice) as f64 / THROTTLE_SECONDS);
+        self.hard = self.hard.min(pressure + notice).max(2 * soft + advance);
         self.cut_off &= pressure > soft;
     }
 
@@ -73,8 +76,7 @@ impl Limits {
             return Err(Refusal::OverQuota);
         }
         if after > self.soft {
-            let rate = self.soft as f64 / THROTTLE_SECONDS;
-            self.throttle.refill(now, rate, rate);
+            self.throttle.refill(now, self.pace, self.pace);
             if !self.throttle.spend(units) {
                 return Err(Refusal::Throttled);
             }

@@ -6,7 +6,7 @@ use std::time::Duration;
 use base::{Instant, NetworkId, NodeId, Refusal, Signature};
 use serde::{Deserialize, Serialize};
 
-use crate::account::{Account, State};
+use crate::account::{Account, Hold, State};
 use crate::book::balance;
 use crate::exchange::Signer;
 use crate::{Checkpoint, Price, Standing, Tally, signed_bytes};
@@ -27,6 +27,8 @@ pub struct PeerReport {
     pub hard_limit: u64,
     pub throttled_total: u64,
     pub refused_total: u64,
+    /// Requests refused as overloaded, because it had to wait for no fault of its own.
+    pub deferred_total: u64,
     pub checkpoint: Option<CheckpointReport>,
     pub reason: String,
     pub remedy: String,
@@ -35,6 +37,8 @@ pub struct PeerReport {
     /// Whether it holds one of our overlay slots.
     pub member: bool,
     pub trusted: bool,
+    /// Whether it has done what slowness and loss do not explain.
+    pub blamed: bool,
     pub live: LiveTotals,
 }
 
@@ -95,12 +99,12 @@ impl CheckpointReport {
 }
 
 impl PeerReport {
-    pub(crate) fn new(signer: &Signer, account: &Account) -> Self {
+    pub(crate) fn new(signer: &Signer, now: Instant, account: &Account) -> Self {
         let State { book, limits, throttled_total, refused_total, .. } = &account.state;
         let checkpoint = account.exchange.durable();
         let (ours, theirs) = checkpoint.map(|it| account.exchange.sides(&it)).unwrap_or_default();
         let balance = balance(ours, theirs);
-        let (reason, remedy) = explain(account);
+        let (reason, remedy) = explain(now, account);
         Self {
             id: account.peer,
             connected: account.connected,
@@ -112,6 +116,7 @@ impl PeerReport {
             hard_limit: limits.hard.max(balance.max(0) as u64),
             throttled_total: *throttled_total,
             refused_total: *refused_total,
+            deferred_total: account.state.deferred_total,
             checkpoint: checkpoint
                 .map(|it| CheckpointReport::new(signer.network, signer.id, account.peer, &it)),
             reason,
@@ -119,6 +124,7 @@ impl PeerReport {
             last_refusal: account.incident.as_ref().map(|it| it.cause.clone()),
             member: !account.is_stranger(),
             trusted: account.trusted(),
+            blamed: account.blamed(),
             live: LiveTotals {
                 owed: book.ours.owed,
                 forgiven: book.ours.forgiven,
@@ -160,17 +166,17 @@ impl Account {
             book.wasted,
             limits.soft,
             now - self.since,
-            conduct(self).0
+            conduct(now, self).0
         );
         self.incident = Some(Box::new(Incident { refusal, latest: now, cause }));
     }
 }
 
 /// The reason for the account's standing, and its remedy.
-fn explain(account: &Account) -> (String, String) {
+fn explain(now: Instant, account: &Account) -> (String, String) {
     let State { book, limits, .. } = &account.state;
     let (pressure, soft) = (book.pressure(), limits.soft);
-    let (conduct, amends) = conduct(account);
+    let (conduct, amends) = conduct(now, account);
     let settle =
         || format!("It must work off or sign for {} units.", pressure.saturating_sub(soft));
     let (position, settle) = match account.standing() {
@@ -192,18 +198,37 @@ fn explain(account: &Account) -> (String, String) {
 }
 
 /// What the peer's conduct has earned it, and how it can do better.
-fn conduct(account: &Account) -> (&'static str, String) {
+fn conduct(now: Instant, account: &Account) -> (&'static str, String) {
     let State { check, dunning, .. } = &account.state;
     if dunning.defaulted() {
-        let reason = "It keeps taking work without signing for it, so it has the base limits.";
+        let reason = "It keeps asking for work without signing for it, so it has the least limits.";
         (reason, "It must countersign a checkpoint for that work.".into())
-    } else if check.convicted() {
+    } else if check.blamed() {
         let reason =
             "It refused, dropped or forged the work asked of it, so it is forgiven nothing.";
         (reason, format!("It must serve our requests for {} s.", check.rounds_to_acquittal()))
     } else if check.failed_audit() {
         let reason = "It could not produce a message that it had acknowledged.";
         (reason, format!("It must pass {} audits.", check.audits_to_pass()))
+    } else if let Some(hold) = account.hold(now) {
+        match hold {
+            Hold::Failing => (
+                "It has not done the work asked of it, perhaps for overload or loss, so it must wait.",
+                format!("It must serve our requests for {} s.", check.rounds_to_acquittal()),
+            ),
+            Hold::Suspect => (
+                "It has yet to do the first work asked of it, so it must wait.",
+                "It must serve one request.".into(),
+            ),
+            Hold::Late => (
+                "Its signature is overdue, so it must wait.",
+                "It must countersign a checkpoint.".into(),
+            ),
+            Hold::Probation => (
+                "It is a new neighbour, so it may have only a few requests outstanding.",
+                "Signing a checkpoint and serving one request earn it the opening limits.".into(),
+            ),
+        }
     } else if account.is_stranger() {
         let reason = "As a stranger it has only the shared newcomer pool and what it earns.";
         (reason, "Serving our requests earns it credit; an invitation earns it more.".into())

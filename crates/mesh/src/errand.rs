@@ -2,6 +2,7 @@
 
 use arrayvec::ArrayVec;
 use base::{GROUP, Instant, NodeId, Refusal};
+use ledger::Evidence;
 use membership::View;
 
 use crate::api::Call;
@@ -60,8 +61,8 @@ pub struct Errand {
     pub avoid: ArrayVec<LinkId, 4>,
     /// The relay of the latest attempt.
     pub relay: Option<Relay>,
-    /// An earlier relay that proved nothing, though it had only the last hop to make.
-    pub suspect: Option<Relay>,
+    /// An earlier relay that proved nothing, though it had only the last hop to make, and when it failed.
+    pub suspect: Option<(Relay, Instant)>,
     /// Proofs that were asked for before this time no longer count.
     pub floor: Instant,
     pub started: Instant,
@@ -82,7 +83,8 @@ pub enum Passage {
 pub struct Relay {
     pub link: LinkId,
     pub slots: u8,
-    pub refused: bool,
+    /// What it will be known for if the work succeeds another way.
+    pub failure: Evidence,
 }
 
 #[derive(Clone, Copy)]

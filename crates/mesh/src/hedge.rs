@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use base::{Instant, Refusal};
+use ledger::Evidence;
 
 use crate::core::Core;
 use crate::errand::{Errand, Passage, Relay, State};
@@ -43,7 +44,9 @@ impl Core {
         if !any_way_fails || (!direct && errand.attempts > 1) {
             errand.shun(via);
             if let Some(relay) = errand.relay.take_if(|relay| relay.link == via) {
-                self.suspect(&mut errand, Relay { refused: true, ..relay });
+                let flat = reason == Refusal::Unreachable;
+                let failure = if flat { Evidence::Refused } else { Evidence::Busy };
+                self.suspect(&mut errand, Relay { failure, ..relay });
             }
         }
         if reason == Refusal::StaleView
@@ -91,7 +94,7 @@ impl Core {
         let last_hop =
             self.links.open.get(&relay.link).is_some_and(|link| link.cell.distance(position) == 0);
         if last_hop && relay.slots.count_ones() > 1 {
-            errand.suspect.get_or_insert(relay);
+            errand.suspect.get_or_insert((relay, self.now.instant));
         }
     }
 

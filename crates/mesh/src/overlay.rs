@@ -92,6 +92,7 @@ impl Core {
         let (directory, overlay) = (self.gossip.directory(), &mut self.overlay);
         let cell =
             Cell::new(position_of(directory, &self.id), directory.len(), overlay.forced_cells);
+        self.ledger.set_network_size(directory.len());
         let moved = std::mem::replace(&mut overlay.cell, cell) != cell;
         if moved {
             overlay.planned = self.now.instant;
@@ -230,7 +231,7 @@ impl Core {
         } else {
             overlay.declined.swap_remove(&ShortId::from(&link.peer));
         }
-        let Link { peer, role, seat, dialed, member, .. } = **link;
+        let Link { peer, account, role, seat, dialed, member, .. } = **link;
         if greeted && dialed && member.is_some() {
             self.on_referral(stays, &place.contacts);
             if let Some(contacts) = self.overlay.lines.get_mut(&seat) {
@@ -245,6 +246,8 @@ impl Core {
         } else if greeted && member.is_none() {
             // In a flood it has only a second to show that it is worth its place.
             self.probe(id);
+        } else if welcome && role != Role::Visitor {
+            self.ledger.introduce(self.now.instant, account);
         }
         self.dial_soon();
     }

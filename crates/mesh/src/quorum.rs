@@ -19,6 +19,8 @@ use crate::proof::Subject;
 
 /// Bounds the retries of a node whose keepers cannot be reached.
 const MAX_ERRANDS: usize = 1 << 16;
+/// A keeper that was reached only this long after a relay had failed may have been down for both.
+const ALIBI: Duration = Duration::from_millis(500);
 
 /// How many of a group of `keepers` must answer a read, so that it meets every write.
 pub fn read_quorum(keepers: usize) -> usize {
@@ -164,7 +166,7 @@ impl Core {
                 )
             }
         };
-        errand.relay = relay.map(|(link, slots)| Relay { link, slots, refused: false });
+        errand.relay = relay.map(|(link, slots)| Relay { link, slots, failure: Evidence::Dropped });
     }
 
     pub(crate) fn on_errand_outcome(
@@ -212,7 +214,7 @@ impl Core {
         errand.hops = errand.hops.max(proven.relays + u8::from(via != LOCAL));
         errand.queued = errand.queued.max(proven.queued);
         errand.relay.take_if(|relay| relay.link == via);
-        errand.suspect.take_if(|relay| relay.link == via);
+        errand.suspect.take_if(|(relay, _)| relay.link == via);
         if let Work::Store(_) = errand.work {
             errand.floor = now - PROOF_LIFE;
         }
@@ -228,13 +230,14 @@ impl Core {
         if result.is_ok() {
             let now = self.now.instant;
             self.pace.record(&errand.work, self.overlay.cell, now - errand.started);
-            if let Some(relay) = errand.suspect
+            if let Some((relay, failed)) = errand.suspect
                 && !self.is_strained()
-                && errand.in_slots(relay.slots).any(|keeper| keeper.proven.is_some())
+                && errand
+                    .in_slots(relay.slots)
+                    .any(|keeper| keeper.proven.is_some_and(|asked| asked - failed < ALIBI))
                 && let Some(link) = self.links.open.get(&relay.link)
             {
-                let evidence = if relay.refused { Evidence::Refused } else { Evidence::Dropped };
-                self.ledger.observe(now, link.account, evidence);
+                self.ledger.observe(now, link.account, relay.failure);
             }
         }
         self.conclude(*errand, result);

@@ -5,6 +5,7 @@ mod discarder;
 mod liar;
 mod miser;
 mod non_signer;
+mod sybil;
 
 use std::collections::VecDeque;
 
@@ -20,8 +21,9 @@ use crate::workload::AdversaryKind;
 pub fn wrap(kind: AdversaryKind, core: Core) -> Box<dyn Machine> {
     let core = Box::new(core);
     match kind {
-        AdversaryKind::Freeloader | AdversaryKind::Sybil => {
-            filter(core, miser::Miser::freeloader())
+        AdversaryKind::Freeloader => filter(core, miser::Miser::freeloader()),
+        AdversaryKind::Sybil => {
+            filter(filter(core, miser::Miser::freeloader()), sybil::Sybil::default())
         }
         AdversaryKind::MinimalServer => filter(core, miser::Miser::minimal_server()),
         AdversaryKind::Liar => filter(core, liar::Liar::new()),

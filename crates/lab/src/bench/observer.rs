@@ -40,7 +40,8 @@ struct Books {
 
 #[derive(Default)]
 struct Link {
-    last_reading: u64,
+    /// Of throttles, and of deferrals.
+    last_reading: [u64; 2],
     throttles: Throttles,
 }
 
@@ -97,7 +98,10 @@ impl Observer {
     pub fn wiped(&self, node: usize) {
         let books = &mut *self.books.borrow_mut();
         books.ledgers.wiped(self.members[node].id);
-        books.links.range_mut((node, 0)..(node + 1, 0)).for_each(|(_, link)| link.last_reading = 0);
+        books
+            .links
+            .range_mut((node, 0)..(node + 1, 0))
+            .for_each(|(_, link)| link.last_reading = [0; 2]);
     }
 
     /// The newest checkpoints seen on the links that `matters` picks by their ends, and by whether
@@ -146,6 +150,7 @@ impl Observer {
         let gain = |name: &str| books.gains.get(name).copied().unwrap_or(0.0);
         Costs {
             honest_throttles: books.links.values().map(|link| link.throttles.count).sum(),
+            honest_deferrals: books.links.values().map(|link| link.throttles.deferrals).sum(),
             honest_links: books.ledgers.connected_links(),
             wire_bytes: gain("wire_bytes_sent") as u64,
             checkpoint_bytes: gain("checkpoint_bytes_sent") as u64,
@@ -175,9 +180,13 @@ impl Observer {
         let Books { ledgers, links, .. } = &mut *self.books.borrow_mut();
         let link = links.entry((node, other)).or_default();
         // A reading falls if a crash lost counts that were seen before it.
-        let reading = peer.throttled_total + peer.refused_total;
-        if reading > link.last_reading {
-            link.throttles.count += reading - link.last_reading;
+        let deferred = peer.other.get("deferred_total").and_then(|it| it.as_u64()).unwrap_or(0);
+        let reading = [peer.throttled_total + peer.refused_total, deferred];
+        let [throttles, deferrals] =
+            [0, 1].map(|at| reading[at].saturating_sub(link.last_reading[at]));
+        link.throttles.count += throttles;
+        link.throttles.deferrals += deferrals;
+        if throttles > 0 || deferrals > 0 && link.throttles.count == 0 {
             link.throttles.cause =
                 peer.other.get("last_refusal").and_then(|it| it.as_str()).map(str::to_owned);
         }

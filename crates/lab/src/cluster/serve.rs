@@ -15,9 +15,9 @@ use super::manifest::ADVERSARY;
 use crate::adversary::wrap;
 use crate::workload::AdversaryKind;
 
-/// Identities that one process runs at once. Each has threads of its own, so on a machine that
-/// falls behind, more of them would only slow the ones that are trying to stop.
-const MAX_SYBILS: usize = 64;
+/// Identities that one process runs at once. One that no node has room for lasts 11 s, since its
+/// last request waits out the deadline, so this carries about 45 new ones a second.
+const MAX_SYBILS: usize = 512;
 
 /// Runs the node of `config` until SIGINT or SIGTERM. It is honest unless a cluster made it
 /// otherwise, so one command restarts any of a cluster's nodes.

@@ -5,9 +5,10 @@ use std::time::Duration;
 use base::{Instant, Refusal};
 
 use super::Ledger;
-use crate::account::Account;
+use crate::account::{Account, Hold, State};
+use crate::limits::Limits;
 use crate::overload::{TOKEN_SERVICE, patience};
-use crate::{AccountId, Action, Lane, Price, Standing};
+use crate::{AccountId, Lane, Price, Standing};
 
 /// The share of the disk from which storage is rationed, and that at which publishes stop.
 const RATION_FROM: f32 = 0.85;
@@ -16,25 +17,19 @@ const FULL: f32 = 0.95;
 impl Ledger {
     /// Reserves `price` for a peer's request. Each reserved unit is later earned or released.
     pub fn admit(&mut self, now: Instant, id: AccountId, price: Price) -> Result<(), Refusal> {
-        let was_cut_off = self.accounts[id].state.limits.cut_off;
-        let outcome = self.reserve(now, id, price);
-        match outcome {
-            Ok(()) => self.remind(now, id),
-            Err(refusal) => {
-                self.accounts[id].on_refused(now, refusal, price.total());
-                self.count_refusal(id, refusal);
-            }
-        }
-        if self.accounts[id].state.limits.cut_off && !was_cut_off {
-            self.save_standing(id);
-            self.review(now, id);
-        }
-        self.consider_probe(
-            now,
-            id,
-            matches!(outcome, Err(Refusal::Throttled | Refusal::OverQuota)),
-        );
-        outcome
+        self.admit_under(now, id, price, self.accounts[id].hold(now))
+    }
+
+    /// The same for a live message. Refusing one ends its stream, which costs a slow peer more.
+    pub fn admit_delivery(
+        &mut self,
+        now: Instant,
+        id: AccountId,
+        price: Price,
+    ) -> Result<(), Refusal> {
+        let hold =
+            self.accounts[id].hold(now).filter(|it| matches!(it, Hold::Failing | Hold::Probation));
+        self.admit_under(now, id, price, hold)
     }
 
     /// Reserves `price`, whatever the peer's limits, for work of our own that it is passing back.
@@ -123,10 +118,50 @@ impl Ledger {
         }
     }
 
-    fn reserve(&mut self, now: Instant, id: AccountId, price: Price) -> Result<(), Refusal> {
+    fn admit_under(
+        &mut self,
+        now: Instant,
+        id: AccountId,
+        price: Price,
+        hold: Option<Hold>,
+    ) -> Result<(), Refusal> {
+        let was_cut_off = self.accounts[id].state.limits.cut_off;
+        let outcome = self.reserve(now, id, price, hold);
+        if let Err(refusal) = outcome {
+            self.accounts[id].on_refused(now, refusal, price.total());
+            self.count_refusal(id, refusal);
+        }
+        if self.accounts[id].state.limits.cut_off && !was_cut_off {
+            self.save_standing(id);
+            self.review(now, id);
+        }
+        if matches!(outcome, Ok(()) | Err(Refusal::Overloaded)) {
+            self.introduce(now, id);
+            self.remind(now, id);
+        }
+        self.consider_probe(now, id, outcome);
+        outcome
+    }
+
+    fn reserve(
+        &mut self,
+        now: Instant,
+        id: AccountId,
+        price: Price,
+        hold: Option<Hold>,
+    ) -> Result<(), Refusal> {
         let (account, units) = (&mut self.accounts[id], price.total());
         let pressure = account.update_limits(&self.config);
-        account.state.limits.admit(now, pressure, units)?;
+        let Limits { soft, hard, .. } = account.state.limits;
+        if account.is_liable() {
+            account.state.limits.admit(now, pressure, units)?;
+        } else if units > 2 * soft {
+            return Err(Refusal::OverQuota);
+        }
+        let held = hold.is_some() && !account.blamed() && pressure >= account.held_at(&self.config);
+        if held || pressure.saturating_add(units) > hard {
+            return Err(Refusal::Overloaded);
+        }
         if price.store > 0 && account.state.book.unpaid_storage() > self.storage_cap {
             return Err(Refusal::Full);
         }
@@ -153,6 +188,11 @@ impl Ledger {
                 state.refused_total += 1;
                 self.counters.refused += 1;
             }
+            Refusal::Overloaded => {
+                state.deferred_total += 1;
+                state.check.on_taken(0);
+                self.counters.deferred += 1;
+            }
             _ => self.counters.shed += 1,
         }
     }
@@ -160,8 +200,7 @@ impl Ledger {
     /// Asks again for an overdue signature, unless our own disk is what holds it up.
     fn remind(&mut self, now: Instant, id: AccountId) {
         let account = &mut self.accounts[id];
-        let has_signed = account.exchange.has_checkpoint();
-        if account.saving.is_none() && account.state.dunning.remind(now, has_signed) {
+        if account.saving.is_none() && account.state.dunning.remind(now) {
             account.exchange.want();
             self.advance_exchange(now, id);
             self.save_standing(id);
@@ -169,14 +208,17 @@ impl Ledger {
         }
     }
 
-    fn consider_probe(&mut self, now: Instant, id: AccountId, at_limit: bool) {
-        let account = &mut self.accounts[id];
-        let (stranger, check) = (account.is_stranger(), &mut account.state.check);
-        let needs_work = at_limit || stranger && !check.proven();
+    fn consider_probe(&mut self, now: Instant, id: AccountId, outcome: Result<(), Refusal>) {
+        let account = &self.accounts[id];
+        let State { check, dunning, .. } = &account.state;
+        let needs_work = match outcome {
+            // Work would not mend a missing signature.
+            _ if dunning.is_late(account.exchange.has_checkpoint()) => false,
+            Err(Refusal::Throttled | Refusal::OverQuota | Refusal::Overloaded) => true,
+            _ => account.is_stranger() && !check.proven(),
+        };
         if check.wants_probe(now, needs_work) {
-            check.delay_probe(now);
-            self.counters.probes += 1;
-            self.actions.push_back(Action::Probe { account: id });
+            self.probe(now, id);
         }
     }
 

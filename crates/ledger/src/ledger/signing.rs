@@ -30,7 +30,7 @@ impl Ledger {
     ) {
         let adopted = self.accounts[id].exchange.on_open(shown);
         if let Some(checkpoint) = shown {
-            self.apply(now, id, &checkpoint);
+            self.apply(now, id, &checkpoint, adopted);
         }
         if adopted {
             self.save(id);
@@ -79,12 +79,13 @@ impl Ledger {
 
     fn complete(&mut self, now: Instant, id: AccountId, checkpoint: &Checkpoint) {
         self.counters.checkpoints += 1;
-        self.apply(now, id, checkpoint);
+        self.apply(now, id, checkpoint, true);
         self.review(now, id);
         self.save(id);
     }
 
-    fn apply(&mut self, now: Instant, id: AccountId, checkpoint: &Checkpoint) {
+    /// Only a `new` checkpoint answers a demand, or showing the old one again would.
+    fn apply(&mut self, now: Instant, id: AccountId, checkpoint: &Checkpoint, new: bool) {
         let account = &mut self.accounts[id];
         let (ours, theirs) = account.exchange.sides(checkpoint);
         let state = &mut account.state;
@@ -92,7 +93,9 @@ impl Ledger {
         let signed = state.book.on_checkpoint(now, ours, theirs);
         // On an empty disk, this is how we learn that the peer is a contributor.
         state.check.served |= ours.owed.total() > 0;
-        state.dunning.on_signed(signed, state.book.unsigned);
+        if new || signed > 0 {
+            state.dunning.on_signed(signed, state.book.unsigned);
+        }
         account.checkpoint_due = Instant::MAX;
     }
 }

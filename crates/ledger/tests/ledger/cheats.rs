@@ -81,12 +81,28 @@ fn a_non_signer_gets_one_window_however_it_hangs_up() {
 fn our_restart_gives_a_non_signer_no_second_window() {
     let mut net = Net::pair(4);
     net.nodes[1].signs = false;
-    net.load(&[(1, 0)], 20, ms(40_000));
+    net.load(&[(1, 0)], 20, ms(90_000));
     let taken = net.served[1];
+    assert!(taken < 1_000, "{taken}");
     assert_eq!(net.report(0, 1).standing, Standing::CutOff);
     net.restart(0, None);
     net.load(&[(1, 0)], 20, ms(40_000));
     assert_eq!(net.served[1], taken);
+}
+
+#[test]
+fn a_tourist_that_will_not_sign_or_will_not_serve_gets_a_few_requests() {
+    for (signs, serves) in [(false, true), (true, false)] {
+        let mut net = Net::new(9, 2, Config::default());
+        net.run(ms(60_000));
+        (net.nodes[1].signs, net.nodes[1].serves) = (signs, serves);
+        for _ in 0..10 {
+            net.connect(0, 1);
+            net.load(&[(1, 0)], 2_000, ms(3_000));
+            net.disconnect(0, 1);
+        }
+        assert!((1..200).contains(&net.served[1]), "{}", net.served[1]);
+    }
 }
 
 #[test]
@@ -97,7 +113,7 @@ fn a_forgery_or_a_failed_audit_ends_trust_at_once() {
         net.nodes[0].ledger.observe(net.now, account, evidence);
         assert_eq!(net.nodes[0].ledger.poll(), Some(Action::Changed { account }));
         let report = net.report(0, 1);
-        assert_eq!((report.standing, report.soft_limit), (Standing::Indebted, 1_000));
+        assert_eq!((report.standing, report.soft_limit), (Standing::Indebted, 32));
     }
 }
 

@@ -100,7 +100,8 @@ fn random_faults_under_load_end_in_agreement_with_nobody_punished() {
 #[test]
 fn an_empty_or_damaged_disk_adopts_the_neighbours_checkpoint() {
     for node in [0, 1] {
-        let mut net = Net::pair(3);
+        // A gift could add to the adopted checkpoint at once.
+        let mut net = Net::star(3, 1, Config { gift: 0, ..Config::default() });
         net.load(&[(1, 0)], 100, ms(3_000));
         net.run(ms(200_000));
         let before = net.report(node, 1 - node).checkpoint;
@@ -108,7 +109,8 @@ fn an_empty_or_damaged_disk_adopts_the_neighbours_checkpoint() {
             net.restart(node, Some(disk));
             net.run(ms(1_000));
             net.assert_agreed(0, 1);
-            assert!(before.is_some() && net.report(node, 1 - node).checkpoint == before);
+            assert!(before.is_some());
+            assert_eq!(net.report(node, 1 - node).checkpoint, before);
         }
     }
 }
@@ -130,12 +132,12 @@ fn checkpoints_that_do_not_cover_each_other_merge() {
 }
 
 #[test]
-fn a_quiet_link_costs_one_checkpoint_an_interval_and_then_nothing() {
+fn a_quiet_link_costs_one_probe_and_one_checkpoint_an_interval_and_then_nothing() {
     let mut net = Net::pair(5);
     net.load(&[(1, 0)], 1, ms(10_000));
     net.run(ms(3_600_000));
     let counters = net.nodes[0].ledger.counters();
-    assert_eq!((counters.checkpoints, counters.probes), (1, 0));
+    assert_eq!((counters.checkpoints, counters.probes), (1, 1));
 }
 
 #[test]

@@ -32,6 +32,40 @@ fn an_even_link_starts_cold_at_700_000_units_a_second() {
 }
 
 #[test]
+fn an_even_link_starts_cold_at_1_400_000_units_a_second_on_slow_disks() {
+    let mut net = Net::pair(14);
+    (net.latency, net.working) = (ms(40), ms(60));
+    assert_eq!(net.load(&[(0, 1), (1, 0)], 100_000, ms(1_500)), []);
+}
+
+#[test]
+fn slowness_of_any_degree_only_makes_a_peer_wait() {
+    for (latency, working, late) in [(300, 100, 0), (20, 5_000, 0), (4_000, 100, 0), (900, 900, 60)]
+    {
+        let mut net = Net::new(15, 2, Config::default());
+        net.run(ms(1_000 * late));
+        (net.latency, net.working) = (ms(latency), ms(working));
+        net.connect(0, 1);
+        let refusals = net.load(&[(1, 0)], 5_000, ms(40_000));
+        assert!(refusals.iter().all(|it| *it == Refusal::Overloaded), "{:?}", net.report(0, 1));
+        assert!(net.report(0, 1).trusted);
+
+        (net.latency, net.working) = (ms(20), ms(100));
+        net.load(&[(1, 0)], 100, ms(30_000));
+        assert_eq!(net.load(&[(1, 0)], 2_500, ms(3_000)), []);
+    }
+}
+
+#[test]
+fn a_busy_member_that_joins_late_has_its_opening_limits_within_a_second() {
+    let mut net = Net::new(16, 2, Config::default());
+    net.run(ms(60_000));
+    net.connect(0, 1);
+    net.run(ms(1_000));
+    assert_eq!(net.load(&[(1, 0)], 5_000, ms(5_000)), []);
+}
+
+#[test]
 fn a_one_sided_debt_stays_level_for_a_day() {
     let mut net = Net::pair(11);
     for _ in 0..24 {

@@ -125,6 +125,7 @@ impl Net {
             let Node { id, admission, .. } = self.nodes[peer];
             let account = self.nodes[at].ledger.open(self.now, id, admission, shown).unwrap();
             self.nodes[at].links.insert(peer, account);
+            self.nodes[at].ledger.introduce(self.now, account);
         }
         self.drain(a);
         self.drain(b);

@@ -29,15 +29,17 @@ fn a_node_that_sheds_everything_it_may_is_not_convicted() {
     let mut net = Net::star(1, 1, Config::default());
     let (asker, overloaded) = (net.account(0, 1), net.account(1, 0));
     let mut served = 0;
-    for now in (0..6000).map(|step| net.now + ms(10 * step)) {
+    net.nodes[0].serves = false;
+    for _ in 0..6000 {
+        let now = net.now;
         let answer = net.nodes[0].ledger.bears(now, Some(asker), Lane::Ordinary, ms(5000));
         served += u32::from(answer.is_ok());
         // It keeps taking, so every round counts.
+        net.request(0, 1, Price::send(1)).unwrap();
         let judge = &mut net.nodes[1].ledger;
-        judge.admit(now, overloaded, Price::send(1)).unwrap();
-        judge.earn(now, overloaded, Price::send(1));
         judge.observe(now, overloaded, answer.map_or(Evidence::Refused, |()| Evidence::Served));
         assert!(judge.trusted(overloaded));
+        net.run(ms(10));
     }
     assert_eq!(served, 80);
 }

@@ -16,7 +16,7 @@ impl Accounts {
     }
 
     /// Each checkpoint of these running nodes must verify and be no older than the last that they
-    /// showed, and nobody may have been throttled.
+    /// showed, and nobody may have been throttled or blamed.
     pub fn watch(&mut self, world: &mut World, nodes: &[Node], findings: &mut Findings) {
         let everyone: Map<NodeId, Node> = world.by_id(&world.nodes().collect::<Vec<_>>());
         for (&node, reports) in nodes.iter().zip(world.ledgers(nodes)) {
@@ -28,6 +28,10 @@ impl Accounts {
                 self.ledgers.observe(world.id(node), id, connected, checkpoint);
                 let Some(report) = report else { continue };
                 findings.distrust |= !report.trusted;
+                if report.blamed {
+                    let detail = format!("{node} blames {peer}: {}", report.reason);
+                    findings.breach(Breach::Blame, world.now(), detail);
+                }
                 if report.throttled_total + report.refused_total > 0 {
                     let cause = report.last_refusal.as_ref().unwrap_or(&report.reason);
                     let detail = format!("{node} throttled {peer}: {cause}");
@@ -44,12 +48,16 @@ impl Accounts {
     }
 }
 
-/// The reservations of these running nodes. A network at rest has none.
-pub(super) fn reservations(world: &mut World, nodes: &[Node]) -> Vec<(Breach, String)> {
+/// The reservations of these running nodes, and the neighbours that they distrust. A healed network
+/// at rest has neither.
+pub(super) fn unsettled(world: &mut World, nodes: &[Node]) -> Vec<(Breach, String)> {
     let mut left = Vec::new();
     world.visit_ledgers(nodes, &world.by_id(nodes), |node, peer, report| {
         if report.live.reserved > 0 {
             left.push((Breach::Reservation, format!("{node} holds one for {peer}")));
+        }
+        if report.connected && !report.trusted {
+            left.push((Breach::Distrust, format!("{node} distrusts {peer}: {}", report.reason)));
         }
     });
     left

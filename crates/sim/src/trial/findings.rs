@@ -33,6 +33,10 @@ pub enum Breach {
     Disagreement,
     #[error("an honest node was throttled")]
     Throttle,
+    #[error("an honest node was blamed")]
+    Blame,
+    #[error("an honest node is still distrusted once the network is at rest")]
+    Distrust,
     #[error("a reservation was left behind")]
     Reservation,
     #[error("the healed network does not serve")]

@@ -216,7 +216,7 @@ impl Trial {
             let reason = status.not_ready.or(handing_over);
             outstanding.extend(reason.map(|reason| (Breach::Stuck, format!("{node}: {reason}"))));
         }
-        outstanding.extend(accounts::reservations(&mut self.world, &running));
+        outstanding.extend(accounts::unsettled(&mut self.world, &running));
         outstanding
     }
 

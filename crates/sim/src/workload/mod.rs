@@ -175,12 +175,14 @@ fn count_work(world: &mut World, alive: &[Node], costs: &mut Costs) -> u64 {
 fn count_throttles(world: &mut World, alive: &[Node], costs: &mut Costs) -> Vec<String> {
     let mut links = Vec::new();
     world.visit_ledgers(alive, &world.by_id(alive), |holder, peer, report| {
-        let count = report.throttled_total + report.refused_total;
+        let (count, deferrals) =
+            (report.throttled_total + report.refused_total, report.deferred_total);
         costs.honest_throttles += count;
+        costs.honest_deferrals += deferrals;
         costs.honest_links += if report.connected { 0.5 } else { 0.0 };
-        if count > 0 {
+        if count + deferrals > 0 {
             let ends = (holder.0 as usize, peer.0 as usize);
-            links.push((ends, Throttles { count, cause: report.last_refusal.clone() }));
+            links.push((ends, Throttles { count, deferrals, cause: report.last_refusal.clone() }));
         }
     });
     Throttles::worst(links)

@@ -174,3 +174,17 @@ fn non_signers_gain_little_by_touring_the_network() {
     // Twelve seconds of one cheat's traffic would be about 16,000 units.
     assert!(taken.len() > 60 && taken.iter().all(|&units| units < 10_000), "{taken:?}");
 }
+
+#[test]
+fn a_slow_freeloader_cannot_live_on_its_many_links_in_a_large_network() {
+    let mut world = World::running(Settings { encode: false, ..lossy(1, 96, 0) });
+    let cheat = world.add(Role::Relay);
+    world.set_build(cheat, sim::adversary(AdversaryKind::Freeloader));
+    world.start(cheat);
+    world.run_for(5 * SECOND);
+    offer(&mut world, &[cheat], 10, 40 * SECOND);
+    world.run_for(10 * SECOND);
+    let outcomes = outcomes(&mut world, cheat);
+    assert!(world.neighbours(cheat).len() > 25 && outcomes.len() == 400);
+    assert!(served(&outcomes[300..]) < 10, "{} in all", served(&outcomes));
+}
