@@ -14,6 +14,8 @@ pub const DEADLINE: Duration = Duration::from_secs(8);
 pub const MAX_AHEAD: Duration = Duration::from_secs(15 * 60);
 /// The most messages in one page.
 pub const MAX_PAGE: usize = 500;
+/// The same for a reader that is catching up. It reads forwards, and several stretches at once.
+pub const MAX_WIDE_PAGE: usize = 17 * MAX_PAGE;
 
 /// Ties replies to their command. The caller chooses it; both parts mean nothing to the core.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -89,6 +91,14 @@ pub struct Page {
     pub more: bool,
     /// False only if `partial` was asked for and too few keepers answered.
     pub complete: bool,
+}
+
+impl Page {
+    /// One that has yet to be read, from `newer` on.
+    pub(crate) fn empty(newer: Cursor) -> Self {
+        let (messages, cursors) = Default::default();
+        Self { messages, cursors, older: None, newer, more: true, complete: true }
+    }
 }
 
 #[derive(Clone, Debug, Serialize)]

@@ -31,6 +31,7 @@ use crate::proof::KeyCache;
 use crate::publish::Gathered;
 use crate::saved::{Saved, Saving, Shelf};
 use crate::shed::Origin;
+use crate::wide::Wide;
 use crate::window::Window;
 
 const TICK: Duration = Duration::from_millis(500);
@@ -69,8 +70,11 @@ pub struct Core {
 
     pub(crate) channels: Map<TopicId, Box<Channel>>,
     pub(crate) followers: Followers,
+    pub(crate) wides: Window<Wide>,
     /// Streams asked for so far.
     pub(crate) streams: u64,
+    /// The weight of the replays that wait for the disk.
+    pub(crate) replaying: usize,
 
     pub(crate) timers: Timers,
     next_tick: Instant,
@@ -175,7 +179,9 @@ impl Core {
             audits: Audits::default(),
             channels: Map::default(),
             followers: Followers::default(),
+            wides: Window::default(),
             streams: 0,
+            replaying: 0,
             timers: Timers::default(),
             next_tick: now.instant,
             now,
@@ -241,7 +247,10 @@ impl Core {
             Frame::Refused { id: number, slots, reason } => {
                 self.on_refused(id, number, slots, reason)
             }
-            Frame::Subscribe { topic, stream, from } => self.on_subscribe(id, topic, stream, from),
+            Frame::Subscribe { topic, stream, from, since } => {
+                self.on_subscribe(id, topic, stream, from, since)
+            }
+            Frame::Poll { topic, stream } => self.start_sink(id, topic, stream, true),
             Frame::Item { stream, seq, item } => self.on_item(id, stream, seq, item),
             Frame::Ended { topic, stream, reason } => self.on_ended(id, topic, stream, reason),
             Frame::Unsubscribe { topic, stream } => self.on_unsubscribe(id, topic, stream),

@@ -61,26 +61,56 @@ fn check(topic: TopicId, body: &[u8]) -> [u8; CHECK_LEN] {
     *hash.as_bytes().first_chunk().expect("a hash has 32 bytes")
 }
 
-/// For some keepers, each named by the start of its id, the arrival up to which it has been read.
+/// The start of a keeper's id.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Name([u8; 4]);
+
+impl From<&NodeId> for Name {
+    fn from(keeper: &NodeId) -> Self {
+        Self(*keeper.0.first_chunk().expect("an id has 32 bytes"))
+    }
+}
+
+impl From<NodeId> for Name {
+    fn from(keeper: NodeId) -> Self {
+        Self::from(&keeper)
+    }
+}
+
+/// For some keepers, the arrival up to which each has been read.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Marks(ArrayVec<([u8; 4], Stamp), GROUP>);
+pub struct Marks(ArrayVec<(Name, Stamp), GROUP>);
 
 impl Marks {
-    pub(crate) fn get(&self, keeper: &NodeId) -> Option<Stamp> {
-        self.0.iter().find(|(name, _)| *name == name_of(keeper)).map(|&(_, mark)| mark)
+    pub(crate) fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
+    pub(crate) fn get(&self, keeper: impl Into<Name>) -> Option<Stamp> {
+        let keeper = keeper.into();
+        self.0.iter().find(|(name, _)| *name == keeper).map(|&(_, mark)| mark)
     }
 
     /// Where to start reading `keeper`. Any three marks cover what was acknowledged before the
     /// oldest of them, so no keeper need be read from much earlier than that.
-    pub(crate) fn since(&self, keeper: &NodeId) -> Stamp {
+    pub(crate) fn since(&self, keeper: impl Into<Name>) -> Stamp {
         let mut marks: ArrayVec<_, GROUP> = self.0.iter().map(|&(_, mark)| Reverse(mark)).collect();
         marks.sort_unstable();
         let covered = marks.iter().take(COPIES).next_back().map_or(Stamp(0), |mark| mark.0);
         self.get(keeper).unwrap_or_default().max(covered - LOOK_BACK)
     }
 
+    /// Where to start reading all the keepers that `other` names.
+    pub(crate) fn least_since(&self, other: &Self) -> Stamp {
+        other.0.iter().map(|&(name, _)| self.since(name)).min().unwrap_or_default()
+    }
+
+    pub(crate) fn same_keepers(&self, other: &Self) -> bool {
+        self.0.len() == other.0.len() && self.0.iter().all(|it| other.get(it.0).is_some())
+    }
+
     pub(crate) fn are_among(&self, keepers: &[NodeId]) -> bool {
-        self.0.iter().all(|(name, _)| keepers.iter().any(|keeper| name_of(keeper) == *name))
+        self.0.iter().all(|(name, _)| keepers.iter().any(|keeper| Name::from(keeper) == *name))
     }
 
     /// Raises each mark to the same keeper's in `other`.
@@ -99,14 +129,10 @@ impl Marks {
         self.0.iter().map(|&(_, mark)| mark).max().unwrap_or_default()
     }
 
-    pub(crate) fn set(&mut self, keeper: &NodeId, mark: Stamp) {
-        self.put(name_of(keeper), mark);
-    }
-
     /// Makes room at the cost of a keeper that has left `group`. Otherwise a reader that works
     /// through late messages would keep losing its place at the present ones.
     pub(crate) fn set_within(&mut self, group: &[NodeId], keeper: &NodeId, mark: Stamp) {
-        let former = |(name, _): &(_, Stamp)| group.iter().all(|id| name_of(id) != *name);
+        let former = |(name, _): &(_, Stamp)| group.iter().all(|id| Name::from(id) != *name);
         if self.0.is_full()
             && self.get(keeper).is_none()
             && let Some(at) = self.0.iter().position(former)
@@ -116,11 +142,8 @@ impl Marks {
         self.set(keeper, mark);
     }
 
-    pub(crate) fn update(&mut self, newer: &Self) {
-        newer.0.iter().for_each(|&(name, mark)| self.put(name, mark));
-    }
-
-    fn put(&mut self, name: [u8; 4], mark: Stamp) {
+    pub(crate) fn set(&mut self, keeper: impl Into<Name>, mark: Stamp) {
+        let name = keeper.into();
         if let Some(entry) = self.0.iter_mut().find(|entry| entry.0 == name) {
             entry.1 = mark;
             return;
@@ -133,16 +156,12 @@ impl Marks {
     }
 }
 
-impl FromIterator<(NodeId, Stamp)> for Marks {
-    fn from_iter<I: IntoIterator<Item = (NodeId, Stamp)>>(marks: I) -> Self {
+impl<K: Into<Name>> FromIterator<(K, Stamp)> for Marks {
+    fn from_iter<I: IntoIterator<Item = (K, Stamp)>>(marks: I) -> Self {
         let mut all = Self::default();
-        marks.into_iter().for_each(|(keeper, mark)| all.set(&keeper, mark));
+        marks.into_iter().for_each(|(keeper, mark)| all.set(keeper, mark));
         all
     }
-}
-
-fn name_of(keeper: &NodeId) -> [u8; 4] {
-    *keeper.0.first_chunk().expect("an id has 32 bytes")
 }
 
 /// The key just before `key`.

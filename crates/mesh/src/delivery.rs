@@ -9,18 +9,18 @@ use base::{Instant, Key, Record, Refusal, TopicId};
 use ledger::{Lane, Price};
 
 use crate::core::Core;
-use crate::cursor::Marks;
-use crate::frame::{Frame, Item};
+use crate::frame::{Delivery, Frame, Item};
 use crate::link::LOCAL;
 use crate::machine::LinkId;
 use crate::overlay::Role;
 
 /// A delivery without a receipt by then counts as a failed attempt.
-const RECEIPT_PATIENCE: Duration = Duration::from_secs(10);
+const RECEIPT_PATIENCE: Duration = Duration::from_secs(20);
 /// A delivery bears this many times the queue that a request does. Shedding one ends its stream,
 /// and reading the gap from history costs far more than delivering would have.
 const DELIVERY_PATIENCE: u32 = 10;
-/// Receipts go out with the next tick, or once this many wait.
+/// Receipts go out once this many wait, or the first has waited this long.
+const RECEIPT_WAIT: Duration = Duration::from_secs(2);
 const RECEIPT_BATCH: usize = 128;
 /// The most streams that one member may take from us, and one stranger.
 const MAX_SINKS: usize = 1 << 16;
@@ -84,44 +84,29 @@ impl Core {
         }
     }
 
-    /// Removes the sink of `link` from `sinks` if it is no newer than `stream`. Returns false if
-    /// a newer one stays.
-    pub(crate) fn retire_sink(
-        &mut self,
-        topic: TopicId,
-        sinks: &mut Vec<Sink>,
-        link: LinkId,
-        stream: u64,
-    ) -> bool {
-        let Some(at) = sinks.iter().position(|sink| sink.link == link) else { return true };
-        let retired = sinks[at].stream <= stream;
-        if retired {
-            self.close_sink(topic, &sinks.swap_remove(at), None);
-        }
-        retired
-    }
-
     pub(crate) fn send_item(&mut self, sink: &mut Sink, item: Item) {
         self.send(sink.link, Frame::Item { stream: sink.stream, seq: sink.next_seq, item });
         sink.next_seq += 1;
     }
 
-    /// Sends `record` to every sink, and ends the streams of those that cannot pay for it.
-    pub(crate) fn deliver(&mut self, sinks: &mut Vec<Sink>, record: &Record, marks: &Marks) {
-        sinks.retain_mut(|sink| match self.reserve_delivery(sink.link, record) {
+    /// Sends a message to every sink, and drops those whose streams that ends.
+    pub(crate) fn deliver(&mut self, sinks: &mut Vec<Sink>, delivery: &Delivery, billed: bool) {
+        sinks.retain_mut(|sink| self.deliver_to(sink, delivery.clone(), billed));
+    }
+
+    /// Returns false if the sink cannot pay, which ends its stream.
+    pub(crate) fn deliver_to(&mut self, sink: &mut Sink, delivery: Delivery, billed: bool) -> bool {
+        match billed.then(|| self.reserve_delivery(sink.link, &delivery.record)).transpose() {
             Ok(number) => {
-                self.send_item(
-                    sink,
-                    Item::Message { record: record.clone(), marks: marks.clone(), number },
-                );
+                self.send_item(sink, Item::Message(Delivery { number, ..delivery }));
                 true
             }
             Err(reason) => {
                 self.counters.refusals_sent += 1;
-                self.close_sink(record.topic(), sink, Some(reason));
+                self.close_sink(delivery.record.topic(), sink, Some(reason));
                 false
             }
-        });
+        }
     }
 
     fn reserve_delivery(&mut self, id: LinkId, record: &Record) -> Result<u64, Refusal> {
@@ -157,14 +142,17 @@ impl Core {
     pub(crate) fn pay(&mut self, bill: Bill) {
         let Some(link) = self.links.open.get_mut(&bill.link) else { return };
         self.ledger.owe(self.now.instant, link.account, Price::send(bill.bytes as usize));
-        link.receipts.push(bill.number);
-        if link.receipts.len() >= RECEIPT_BATCH {
-            self.send_receipts(bill.link);
+        if link.receipts.is_empty() {
+            link.receipts_due = self.now.instant + RECEIPT_WAIT;
         }
+        link.receipts.push(bill.number);
+        self.send_receipts(bill.link);
     }
 
     pub(crate) fn send_receipts(&mut self, id: LinkId) {
-        if let Some(link) = self.links.open.get_mut(&id).filter(|link| !link.receipts.is_empty()) {
+        if let Some(link) = self.links.open.get_mut(&id).filter(|link| !link.receipts.is_empty())
+            && (link.receipts.len() >= RECEIPT_BATCH || link.receipts_due <= self.now.instant)
+        {
             let frame = Frame::Receipts(std::mem::take(&mut link.receipts));
             self.send(id, frame);
         }
@@ -186,9 +174,6 @@ impl Core {
                 !feed.sinks.is_empty()
             });
         }
-        for topic in self.channels_where(|channel| channel.sinks.iter().any(|sink| sink.link == id))
-        {
-            self.with_channel(topic, |_, channel| channel.sinks.retain(|sink| sink.link != id));
-        }
+        self.drop_channel_sinks_of(id);
     }
 }

@@ -3,16 +3,21 @@
 use base::{Key, Record, Refusal, Stamp, TopicId};
 use membership::View;
 use replica::Access;
+use store::Stored;
 
 use crate::core::Core;
 use crate::cursor::Marks;
 use crate::delivery::Sink;
-use crate::frame::Item;
+use crate::frame::{Delivery, Item, Since, Start};
 use crate::machine::LinkId;
 
 pub struct Feed {
     view: View,
     pub sinks: Vec<Sink>,
+}
+
+fn delivery(record: Record, arrived: Stamp) -> Delivery {
+    Delivery { record, arrived, marks: Marks::default(), number: None }
 }
 
 impl Core {
@@ -22,35 +27,70 @@ impl Core {
         topic: TopicId,
         stream: u64,
         view: View,
+        since: Option<Box<Since>>,
     ) -> Result<(), Refusal> {
         self.keeps(Access::Read, topic, view)?;
-        self.with_feed(topic, view, |core, feed| {
-            if core.retire_sink(topic, &mut feed.sinks, link, stream) {
-                let mut sink = core.open_sink(link, stream)?;
-                let arrivals = &core.keeper.as_ref().ok_or(Refusal::StaleView)?.arrivals;
-                let (through, marks) = (Key::first_at(core.now.wall), core.mark(arrivals.durable));
-                core.send_item(&mut sink, Item::Started { topic, through, marks });
+        let opened = self.with_feed(topic, view, |core, feed| {
+            let newest = core.retire_sink(topic, feed, link, stream);
+            if newest {
                 feed.sinks.reserve_exact(1);
-                feed.sinks.push(sink);
+                feed.sinks.push(core.open_sink(link, stream)?);
             }
-            Ok(())
-        })
+            Ok(newest)
+        })?;
+        match since {
+            _ if !opened => {}
+            Some(since) => self.replay(link, topic, stream, *since),
+            None => self.start_sink(link, topic, stream, true),
+        }
+        Ok(())
+    }
+
+    /// Tells a sink that it has been sent every arrival so far, or else that there is a gap.
+    pub(crate) fn start_sink(&mut self, link: LinkId, topic: TopicId, stream: u64, whole: bool) {
+        let Some(keeper) = &self.keeper else { return };
+        let marks = [(self.id, keeper.arrivals.durable)].into_iter().collect();
+        let start = Start { topic, through: Key::first_at(self.now.wall), marks, depth: 0, whole };
+        self.with_sink(link, topic, stream, |core, sink| {
+            core.send_item(sink, Item::Started(start));
+            true
+        });
+    }
+
+    pub(crate) fn feed_sink(
+        &mut self,
+        link: LinkId,
+        topic: TopicId,
+        stream: u64,
+        records: Vec<Stored>,
+    ) {
+        self.with_sink(link, topic, stream, |core, sink| {
+            let mut records = records.into_iter();
+            records.all(|it| core.deliver_to(sink, delivery(it.record, it.arrived), true))
+        });
     }
 
     pub(crate) fn close_feed(&mut self, link: LinkId, topic: TopicId, stream: u64) {
         if let Some(view) = self.view_of_feed(topic) {
-            self.with_feed(topic, view, |core, feed| {
-                core.retire_sink(topic, &mut feed.sinks, link, stream)
-            });
+            self.with_feed(topic, view, |core, feed| core.retire_sink(topic, feed, link, stream));
         }
+    }
+
+    /// Removes the sink of `link` if it is no newer than `stream`. Returns false if a newer stays.
+    fn retire_sink(&mut self, topic: TopicId, feed: &mut Feed, link: LinkId, stream: u64) -> bool {
+        let Some(at) = feed.sinks.iter().position(|sink| sink.link == link) else { return true };
+        let retired = feed.sinks[at].stream <= stream;
+        if retired {
+            self.close_sink(topic, &feed.sinks.swap_remove(at), None);
+        }
+        retired
     }
 
     /// Tells subscribers of a record that is now on disk.
     pub(crate) fn feed(&mut self, record: &Record, arrived: Stamp) {
         if let Some(view) = self.view_of_feed(record.topic()) {
-            let marks = self.mark(arrived);
             self.with_feed(record.topic(), view, |core, feed| {
-                core.deliver(&mut feed.sinks, record, &marks)
+                core.deliver(&mut feed.sinks, &delivery(record.clone(), arrived), true)
             });
         }
     }
@@ -68,8 +108,21 @@ impl Core {
         }
     }
 
-    fn mark(&self, arrival: Stamp) -> Marks {
-        [(self.id, arrival)].into_iter().collect()
+    /// Works on one sink, if it is still there. It stays if `work` returns true.
+    fn with_sink(
+        &mut self,
+        link: LinkId,
+        topic: TopicId,
+        stream: u64,
+        work: impl FnOnce(&mut Self, &mut Sink) -> bool,
+    ) {
+        let Some(view) = self.view_of_feed(topic) else { return };
+        self.with_feed(topic, view, |core, feed| {
+            let at = feed.sinks.iter().position(|it| it.link == link && it.stream == stream);
+            if let Some(at) = at.filter(|&at| !work(core, &mut feed.sinks[at])) {
+                feed.sinks.swap_remove(at);
+            }
+        });
     }
 
     fn view_of_feed(&self, topic: TopicId) -> Option<View> {

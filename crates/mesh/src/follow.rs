@@ -2,23 +2,28 @@
 
 use std::collections::VecDeque;
 
-use base::{Instant, Key, Map, Message, Record, Refusal, Topic};
+use base::{Instant, Key, Map, Message, Refusal, Topic};
 
-use crate::api::{Call, DEADLINE, Event, MAX_PAGE, Page, Reply, Start};
+use crate::api::{Call, DEADLINE, Event, MAX_PAGE, MAX_WIDE_PAGE, Page, Reply, Start};
 use crate::channel::Channel;
 use crate::core::Core;
 use crate::cursor::{Cursor, Marks};
 use crate::forward::blames_keeper;
-use crate::frame::MAX_RELAYS;
+use crate::frame::{Delivery, MAX_RELAYS};
 use crate::given::{Given, Novelty};
 use crate::history::Reader;
+use crate::wide::Cut;
 
 /// Reads that fill gaps at one time. A lost relay can open thousands of gaps at once.
 const MAX_SWEEPS: usize = 64;
 /// One that has proved large counts as this many, which keeps what they reserve within our credit.
 const LARGE_SWEEP: usize = 32;
-/// Live messages held back during a sweep. Beyond that, the sweep starts again.
-const MAX_HELD: usize = 4096;
+/// Under strain they would add to the queues that make them slow.
+const STRAINED_SWEEPS: usize = 4;
+/// The weight of the live messages held back during sweeps: by one, and by all together. Beyond
+/// either, a sweep drops them and starts again.
+const MAX_HELD: usize = 16 << 20;
+const MAX_ALL_HELD: usize = 64 << 20;
 
 #[derive(Default)]
 pub struct Followers {
@@ -31,6 +36,7 @@ pub struct Followers {
     starting: VecDeque<(Instant, Call)>,
     sweeping: usize,
     sweeps_begun: u64,
+    held: usize,
 }
 
 impl Followers {
@@ -43,7 +49,6 @@ struct Follower {
     topic: Topic,
     /// Everything behind it has been given to the user. `None` until the first start.
     cursor: Option<Cursor>,
-    answered: bool,
     /// Why the channel last failed.
     reason: Refusal,
     state: State,
@@ -53,19 +58,27 @@ struct Follower {
 }
 
 enum State {
-    /// The channel is not live.
+    /// The channel has not been live since it joined, so it has had no answer.
     Waiting,
     Sweeping(Box<Sweep>),
     Live,
 }
 
+#[derive(Default)]
 struct Sweep {
     /// Tells this sweep's pages from those of one that it replaced.
     number: u64,
     large: bool,
-    /// The keepers that feed the channel, which hold whatever it has seen.
-    prefer: Marks,
-    held: Vec<(Message, Marks)>,
+    /// Its marks are late enough, as what follows them is held. So it has only to read on up to them.
+    cut: Option<Cut>,
+    held: Vec<(Message, Option<Marks>)>,
+    held_weight: usize,
+}
+
+impl Follower {
+    fn is_answered(&self) -> bool {
+        !matches!(self.state, State::Waiting)
+    }
 }
 
 fn weight(large: bool) -> usize {
@@ -80,7 +93,6 @@ impl Core {
             topic,
             resumed_at: after.as_ref().map_or(Key::MIN, |cursor| cursor.through),
             cursor: after,
-            answered: false,
             reason: Refusal::Unreachable,
             state: State::Waiting,
             given: Given::default(),
@@ -89,8 +101,8 @@ impl Core {
         self.followers.starting.push_back((self.now.instant + DEADLINE, call));
         let joined = self.join_channel(id, MAX_RELAYS, |core, channel| {
             channel.followers.push(call);
-            if channel.live {
-                core.resume_follower(call, &channel.cursor);
+            if channel.is_live() {
+                core.resume_follower(call, &channel.cursor, false);
             }
             Ok(())
         });
@@ -102,31 +114,34 @@ impl Core {
 
     pub(crate) fn unsubscribe(&mut self, call: Call) {
         if let Some(follower) = self.followers.all.swap_remove(&call) {
+            if let State::Sweeping(sweep) = &follower.state {
+                self.followers.held -= sweep.held_weight;
+            }
             self.with_channel(follower.topic.id(), |_, channel| {
                 channel.followers.retain(|&it| it != call)
             });
         }
     }
 
-    /// The follower's channel is live from `start`.
-    pub(crate) fn resume_follower(&mut self, call: Call, start: &Cursor) {
+    /// The follower's channel is live from `start`, perhaps after a `gap`.
+    pub(crate) fn resume_follower(&mut self, call: Call, start: &Cursor, mut gap: bool) {
         let Some(follower) = self.followers.all.get_mut(&call) else { return };
-        let gap = follower.cursor.is_some();
-        let cursor = follower.cursor.get_or_insert_with(|| start.clone()).clone();
-        follower.state = State::Live;
-        if !std::mem::replace(&mut follower.answered, true) {
+        if !follower.is_answered() {
+            (follower.state, gap) = (State::Live, follower.cursor.is_some());
+            let cursor = follower.cursor.get_or_insert_with(|| start.clone()).clone();
             self.reply(call, Reply::Subscribed(Ok(cursor)));
         }
         if gap {
-            self.begin_sweep(call, &start.marks);
+            self.begin_sweep(call);
         }
     }
 
-    pub(crate) fn interrupt_followers(&mut self, channel: &mut Channel, reason: Refusal) {
+    /// The channel has failed. Followers that have had no answer wait only for the keepers.
+    pub(crate) fn refuse_new_followers(&mut self, channel: &mut Channel, reason: Refusal) {
         channel.followers.retain(|&call| {
             let Some(follower) = self.followers.all.get_mut(&call) else { return false };
-            (follower.state, follower.reason) = (State::Waiting, reason);
-            let refused = !follower.answered && !blames_keeper(reason);
+            follower.reason = reason;
+            let refused = !follower.is_answered() && !blames_keeper(reason);
             if refused {
                 self.followers.all.swap_remove(&call);
                 self.reply(call, Reply::Subscribed(Err(reason)));
@@ -135,19 +150,20 @@ impl Core {
         });
     }
 
-    /// Gives a live record to the channel's followers, and returns whether they could open it.
+    /// Gives a live record to the channel's followers, if any, and returns whether it opens.
     /// A `stale` one is a replay or comes from a slow clock, and only the keepers can tell which.
     pub(crate) fn offer_to_followers(
         &mut self,
         channel: &Channel,
-        record: &Record,
+        delivery: &Delivery,
         stale: bool,
-    ) -> bool {
-        let opener = channel.followers.first().and_then(|call| self.followers.all.get(call));
-        let Some(message) = opener.and_then(|follower| follower.topic.open(record)) else {
-            return false;
-        };
-        let marks = &channel.cursor.marks;
+    ) -> Option<bool> {
+        let Delivery { record, arrived, marks, .. } = delivery;
+        let opener = self.followers.all.get(channel.followers.first()?)?;
+        let Some(message) = opener.topic.open(record) else { return Some(false) };
+        // During an outage the marks stand still, and so must the cursor. If its key went ahead, the
+        // whole gap would be late, and slow to read.
+        let marks = Some(marks).filter(|marks| *arrived <= marks.newest());
         for &call in &channel.followers {
             let Some(follower) = self.followers.all.get_mut(&call) else { continue };
             let new = !stale
@@ -155,24 +171,34 @@ impl Core {
                 && follower.given.judge(&message) != Novelty::Unsure;
             match &mut follower.state {
                 State::Live if new => self.give_live(call, message.clone(), marks),
-                State::Sweeping(sweep) if new && sweep.held.len() < MAX_HELD => {
-                    sweep.held.push((message.clone(), marks.clone()));
+                State::Sweeping(sweep) if new => {
+                    let added = size_of::<(Message, Marks)>() + record.bytes().len();
+                    sweep.held.push((message.clone(), marks.cloned()));
+                    sweep.held_weight += added;
+                    self.followers.held += added;
+                    if sweep.held_weight > MAX_HELD || self.followers.held > MAX_ALL_HELD {
+                        self.followers.held -= std::mem::take(&mut sweep.held_weight);
+                        sweep.held = Vec::new();
+                        self.begin_sweep(call);
+                    }
                 }
-                _ => self.begin_sweep(call, marks),
+                _ => self.begin_sweep(call),
             }
         }
-        true
+        Some(true)
     }
 
-    fn give_live(&mut self, call: Call, message: Message, marks: &Marks) {
+    fn give_live(&mut self, call: Call, message: Message, marks: Option<&Marks>) {
         let Some(cursor) = self.followers.all.get(&call).and_then(|it| it.cursor.as_ref()) else {
             return;
         };
-        // A sweep may have read the same keepers further than the stream has got.
-        let mut marks = marks.clone();
-        marks.raise(&cursor.marks);
-        let cursor =
-            Cursor { topic: cursor.topic, through: cursor.through.max(message.key), marks };
+        let mut cursor = cursor.clone();
+        if let Some(marks) = marks {
+            // A sweep may have read the same keepers further than the stream has got.
+            let swept = std::mem::replace(&mut cursor.marks, marks.clone());
+            cursor.marks.raise(&swept);
+            cursor.through = cursor.through.max(message.key);
+        }
         self.give(call, Event { message, cursor });
     }
 
@@ -191,43 +217,50 @@ impl Core {
         self.reply(call, Reply::Subscribed(Err(reason)));
     }
 
-    pub(crate) fn begin_sweep(&mut self, call: Call, prefer: &Marks) {
-        let Some(follower) = self.followers.all.get_mut(&call) else { return };
-        // One read at a time: a sweep that is under way queues this one when its page comes.
-        if !matches!(follower.state, State::Sweeping(_)) {
-            self.followers.queue.push_back(call);
-        }
-        let held = match &mut follower.state {
-            State::Sweeping(sweep) if sweep.held.len() < MAX_HELD => {
-                std::mem::take(&mut sweep.held)
-            }
-            _ => Vec::new(),
+    pub(crate) fn begin_sweep(&mut self, call: Call) {
+        let Some(follower) = self.followers.all.get_mut(&call).filter(|it| it.is_answered()) else {
+            return;
         };
         self.followers.sweeps_begun += 1;
-        follower.state = State::Sweeping(Box::new(Sweep {
-            number: self.followers.sweeps_begun,
-            large: false,
-            prefer: prefer.clone(),
-            held,
-        }));
+        let number = self.followers.sweeps_begun;
+        if let State::Sweeping(sweep) = &mut follower.state {
+            // One read at a time: the one that is under way queues the next when its page comes.
+            (sweep.number, sweep.cut) = (number, None);
+        } else {
+            follower.state = State::Sweeping(Box::new(Sweep { number, ..Sweep::default() }));
+            self.followers.queue.push_back(call);
+        }
     }
 
     /// Starts the next waiting sweep, if there is room. Returns whether the queue moved.
     pub(crate) fn start_sweep(&mut self) -> bool {
-        let Some(call) =
-            self.followers.queue.pop_front_if(|_| self.followers.sweeping < MAX_SWEEPS)
+        if self.followers.queue.is_empty() {
+            return false;
+        }
+        let room = if self.is_strained() { STRAINED_SWEEPS } else { MAX_SWEEPS };
+        let Some(call) = self.followers.queue.pop_front_if(|_| self.followers.sweeping < room)
         else {
             return false;
         };
         if let Some(follower) = self.followers.all.get(&call)
             && let (State::Sweeping(sweep), Some(cursor)) = (&follower.state, &follower.cursor)
         {
-            let (reader, start) = (
-                Reader::Sweep { call, sweep: sweep.number, large: sweep.large },
-                Start::After(cursor.clone()),
-            );
+            // The keepers that feed the channel hold whatever it has seen.
+            let channel = self.channels.get(&cursor.topic).filter(|channel| channel.is_live());
+            let Some(feeding) = channel.map(|channel| channel.cursor.marks.clone()) else {
+                self.followers.failed.push(call);
+                return true;
+            };
+            let reader = Reader::Sweep { call, sweep: sweep.number, large: sweep.large };
+            let (topic, cursor) = (follower.topic.clone(), cursor.clone());
             self.followers.sweeping += weight(sweep.large);
-            self.read(reader, follower.topic.clone(), start, MAX_PAGE, sweep.prefer.clone());
+            match sweep.cut.filter(|_| cursor.marks.same_keepers(&feeding)) {
+                Some(cut) => self.widen(reader, topic, Page::empty(cursor), cut),
+                None => {
+                    let limit = if sweep.large { MAX_WIDE_PAGE } else { MAX_PAGE };
+                    self.read(reader, topic, Start::After(cursor), limit, feeding)
+                }
+            }
         }
         true
     }
@@ -245,6 +278,15 @@ impl Core {
         };
         // A page asked for before the sweep began is still good, but does not show that it is over.
         let current = sweep.number == number;
+        let from = self.followers.all[&call].cursor.as_ref().map(|cursor| cursor.through);
+        // The key moves on only once nothing is late, and the marks are then the keepers' latest.
+        let onward = |page: &&Page| current && Some(page.newer.through) > from;
+        let cut = page.as_ref().ok().filter(onward).and_then(Cut::after);
+        if let Some(State::Sweeping(sweep)) =
+            self.followers.all.get_mut(&call).map(|it| &mut it.state)
+        {
+            sweep.cut = cut;
+        }
         let Ok(Page { messages, cursors, newer, more, .. }) = page else {
             return self.followers.failed.push(call);
         };
@@ -261,10 +303,11 @@ impl Core {
             return self.followers.queue.push_back(call);
         }
         if let State::Sweeping(sweep) = std::mem::replace(&mut follower.state, State::Live) {
+            self.followers.held -= sweep.held_weight;
             sweep
                 .held
                 .into_iter()
-                .for_each(|(message, marks)| self.give_live(call, message, &marks));
+                .for_each(|(message, marks)| self.give_live(call, message, marks.as_ref()));
         }
     }
 
@@ -274,7 +317,7 @@ impl Core {
             self.followers.starting.pop_front_if(|(at, _)| *at <= self.now.instant)
         {
             if let Some(reason) =
-                self.followers.all.get(&call).filter(|it| !it.answered).map(|it| it.reason)
+                self.followers.all.get(&call).filter(|it| !it.is_answered()).map(|it| it.reason)
             {
                 self.end_follower(call, reason);
             }

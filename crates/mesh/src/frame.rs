@@ -14,6 +14,7 @@ use crate::bundle::Bundle;
 use crate::cursor::Marks;
 use crate::grid::Cell;
 use crate::proof::{Lock, Proof};
+pub use crate::stream::*;
 
 /// No encoded frame is longer.
 pub const MAX_FRAME: usize = 400 << 10;
@@ -44,12 +45,18 @@ pub enum Frame {
         topic: TopicId,
         stream: u64,
         from: Upstream,
+        since: Option<Box<Since>>,
     },
     /// Item number `seq` of a stream, counted from zero.
     Item {
         stream: u64,
         seq: u64,
         item: Item,
+    },
+    /// Asks a keeper to say again how far a stream has got.
+    Poll {
+        topic: TopicId,
+        stream: u64,
     },
     Ended {
         topic: TopicId,
@@ -255,7 +262,8 @@ impl Read {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Question {
     /// A page beyond `from`. With `late`, also what arrived after those marks with a key up to it.
-    Scan { from: Key, direction: Direction, limit: u16, late: Option<Marks> },
+    /// With `as_of`, nothing that arrived after those.
+    Scan { from: Key, direction: Direction, limit: u16, late: Option<Marks>, as_of: Option<Marks> },
     /// Those of these messages that the keeper holds.
     Fetch(Vec<Key>),
     /// The same, with arrivals but no records.
@@ -300,30 +308,4 @@ pub enum Found {
     Digest([u8; 16]),
     /// Records with their arrivals.
     Fetched(Vec<(Record, Stamp)>),
-}
-
-/// Where a subscription's messages are to come from.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub enum Upstream {
-    /// What the receiver stores as a keeper under this view.
-    Keeper(View),
-    /// All of the topic, through at most this many relays, the receiver included.
-    Relay(u8),
-}
-
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub enum Item {
-    /// Everything that arrives after `marks` will follow. Nothing known is newer than `through`.
-    Started { topic: TopicId, through: Key, marks: Marks },
-    /// `number` names this delivery in a receipt. With it, the stream has reached `marks`.
-    Message { record: Record, marks: Marks, number: u64 },
-}
-
-impl Item {
-    pub fn topic(&self) -> TopicId {
-        match self {
-            Self::Started { topic, .. } => *topic,
-            Self::Message { record, .. } => record.topic(),
-        }
-    }
 }

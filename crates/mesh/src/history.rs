@@ -5,7 +5,7 @@ use std::time::Duration;
 use base::{Instant, Key, Message, NodeId, Refusal, Topic};
 use store::Direction;
 
-use crate::api::{Call, DEADLINE, MAX_PAGE, Page, Reply, Start};
+use crate::api::{Call, DEADLINE, MAX_PAGE, MAX_WIDE_PAGE, Page, Reply, Start};
 use crate::core::Core;
 use crate::cursor::{self, Cursor, Marks};
 use crate::errand::{Errand, Purpose, Whom};
@@ -13,6 +13,7 @@ use crate::frame::{Finding, Found, MAX_ANSWER, Question, Read, ShortId, Work};
 use crate::late::Late;
 use crate::merge::{Merged, merge};
 use crate::quorum::read_quorum;
+use crate::wide::Cut;
 
 /// A page stops growing at this many record bytes.
 const MAX_PAGE_BYTES: usize = 4 << 20;
@@ -41,6 +42,11 @@ pub enum Reader {
         sweep: u64,
         large: bool,
     },
+    /// One part of a wide page.
+    Stretch {
+        wide: u64,
+        place: usize,
+    },
 }
 
 pub struct Paging {
@@ -48,6 +54,8 @@ pub struct Paging {
     topic: Topic,
     direction: Direction,
     limit: usize,
+    /// More than a page was asked for.
+    wide: bool,
     deadline: Instant,
     /// The next round reads beyond `at.through`. Reading backwards, the marks are the first round's.
     at: Cursor,
@@ -66,6 +74,8 @@ pub struct Paging {
     waiting: Option<Box<Waiting>>,
     /// More is late than one round lists, so the next asks for no page.
     backlog: bool,
+    /// Nothing is late as of `at.marks`, which are the last scan's.
+    scanned: bool,
 }
 
 struct Waiting {
@@ -96,7 +106,37 @@ impl Core {
         limit: usize,
         prefer: Marks,
     ) {
-        let limit = limit.clamp(1, MAX_PAGE);
+        let paging = self.paging(reader, topic, start, limit, prefer);
+        match self.admit_local(paging.topic.id()) {
+            Ok(()) => self.take_step(paging, Step::Scan),
+            Err(reason) => self.answer(reader, Err(reason)),
+        }
+    }
+
+    /// Reads one round from the keepers that `from` has marks for, and only as far as those.
+    pub(crate) fn read_stretch(
+        &mut self,
+        reader: Reader,
+        topic: Topic,
+        from: Cursor,
+        limit: usize,
+        budget: usize,
+    ) {
+        let marks = from.marks.clone();
+        let mut paging = self.paging(reader, topic, Start::After(from), limit, marks);
+        paging.budget = budget;
+        self.take_step(paging, Step::Scan);
+    }
+
+    fn paging(
+        &self,
+        reader: Reader,
+        topic: Topic,
+        start: Start,
+        limit: usize,
+        prefer: Marks,
+    ) -> Box<Paging> {
+        let (limit, wide) = (limit.clamp(1, MAX_PAGE), limit >= MAX_WIDE_PAGE);
         let back = |through| Cursor { topic: topic.id(), through, marks: Marks::default() };
         let (direction, at) = match start {
             Start::Latest => (Direction::Older, back(Key::MAX)),
@@ -104,14 +144,16 @@ impl Core {
             Start::After(cursor) => (Direction::Newer, cursor),
         };
         let (expected, partial) = match reader {
-            Reader::User { partial, .. } => (limit.min(USUAL_PAGE), partial),
-            Reader::Sweep { large, .. } => (if large { limit } else { 0 }, false),
+            Reader::User { partial, .. } if !wide => (limit.min(USUAL_PAGE), partial),
+            Reader::Sweep { large: false, .. } => (0, false),
+            _ => (limit, false),
         };
-        let paging = Paging {
+        Box::new(Paging {
             reader,
             topic,
             direction,
             limit,
+            wide,
             deadline: self.now.instant + DEADLINE,
             at,
             prefer,
@@ -120,21 +162,27 @@ impl Core {
             cursors: Vec::new(),
             bytes: 0,
             budget: (LEAST_BUDGET + expected * USUAL_RECORD).min(MAX_ANSWER),
-            digests: !partial,
+            // A keeper that sends a digest lists few late messages.
+            digests: !partial && !wide,
             rounds: 0,
             complete: true,
             waiting: None,
             backlog: false,
-        };
-        match self.admit_local(paging.topic.id()) {
-            Ok(()) => self.take_step(Box::new(paging), Step::Scan),
-            Err(reason) => self.answer(reader, Err(reason)),
-        }
+            scanned: false,
+        })
     }
 
     fn take_step(&mut self, mut paging: Box<Paging>, step: Step) {
         paging.rounds += 1;
         let (question, whom) = match step {
+            Step::Finish { more: true } if paging.may_widen() => {
+                let (reader, topic) = (paging.reader, paging.topic.clone());
+                let page = paging.into_page(true);
+                return match Cut::after(&page) {
+                    Some(cut) => self.widen(reader, topic, page, cut),
+                    None => self.answer(reader, Ok(page)),
+                };
+            }
             Step::Finish { more } => return self.answer(paging.reader, Ok(paging.into_page(more))),
             _ if paging.rounds > MAX_ROUNDS => return self.give_up(*paging, Refusal::Overloaded),
             Step::Fetch(keys, keepers) => (Question::Fetch(keys), Whom::Exactly(keepers)),
@@ -152,7 +200,7 @@ impl Core {
             }
             // A message that is not yet acknowledged may be on one feeding keeper alone, and later
             // gain only copies that feed nothing. So a sweep reads exactly those keepers.
-            Step::Scan if matches!(paging.reader, Reader::Sweep { .. }) => {
+            Step::Scan if !matches!(paging.reader, Reader::User { .. }) => {
                 let group = &self.gossip.directory().group(paging.topic.id().prefix()).keepers;
                 let feeding: Vec<_> =
                     group.iter().copied().filter(|id| paging.prefer.get(id).is_some()).collect();
@@ -166,6 +214,8 @@ impl Core {
         };
         let deadline = match (&whom, paging.reader) {
             _ if matches!(question, Question::Locate(_)) => self.now.instant + LOCATE_PATIENCE,
+            // Under strain the keepers are only slow, and giving up would waste what they did.
+            (Whom::Exactly(_), _) if self.is_strained() => Instant::MAX,
             (Whom::Exactly(_), _) | (_, Reader::User { partial: true, .. }) => {
                 self.now.instant + PARTIAL_PATIENCE
             }
@@ -224,9 +274,10 @@ impl Core {
         );
     }
 
-    fn answer(&mut self, reader: Reader, page: Result<Page, Refusal>) {
+    pub(crate) fn answer(&mut self, reader: Reader, page: Result<Page, Refusal>) {
         match reader {
             Reader::Sweep { call, sweep, large } => self.on_swept(call, sweep, large, page),
+            Reader::Stretch { wide, place } => self.on_stretch(wide, place, page),
             Reader::User { call, .. } => {
                 *if page.is_ok() {
                     &mut self.counters.pages_answered
@@ -245,17 +296,27 @@ impl Paging {
         self.rounds == 1
     }
 
+    fn is_stretch(&self) -> bool {
+        matches!(self.reader, Reader::Stretch { .. })
+    }
+
+    fn may_widen(&self) -> bool {
+        self.wide && self.direction == Direction::Newer && self.scanned
+    }
+
     fn room(&self) -> usize {
         self.limit - self.messages.len()
     }
 
     fn scan(&self) -> Question {
-        let late = (self.direction == Direction::Newer).then(|| self.at.marks.clone());
+        let marks = (self.direction == Direction::Newer).then(|| self.at.marks.clone());
+        let (as_of, late) = if self.is_stretch() { (marks, None) } else { (None, marks) };
         Question::Scan {
             from: self.at.through,
             direction: self.direction,
             limit: if self.backlog { 0 } else { self.room() as u16 },
             late,
+            as_of,
         }
     }
 
@@ -274,6 +335,10 @@ impl Paging {
             }
             return self.take_records(merged);
         }
+        if self.is_stretch() {
+            return self.take_records(merged);
+        }
+        self.scanned = false;
         let merged = Merged { more: merged.more || self.backlog, ..merged };
         let late = Late::new(&self.at, group, findings);
         let mut keys = late.unsettled();
@@ -329,6 +394,7 @@ impl Paging {
     }
 
     fn take_records(&mut self, Merged { records, more }: Merged) -> Step {
+        self.scanned = true;
         for record in &records {
             if self.room() == 0 {
                 return Step::Finish { more: true };
@@ -341,7 +407,7 @@ impl Paging {
     }
 
     fn scan_more(&mut self) -> Step {
-        if matches!(self.reader, Reader::Sweep { large: false, .. }) {
+        if matches!(self.reader, Reader::Sweep { large: false, .. } | Reader::Stretch { .. }) {
             return Step::Finish { more: true };
         }
         self.budget = MAX_ANSWER;

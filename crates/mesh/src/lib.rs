@@ -49,11 +49,14 @@ mod publish;
 mod quorum;
 mod recent;
 mod relay;
+mod replay;
 mod route;
 mod saved;
 mod shed;
 mod status;
+mod stream;
 mod tariff;
+mod wide;
 mod window;
 
 pub use api::*;

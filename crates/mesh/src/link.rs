@@ -70,6 +70,7 @@ pub struct Link {
     pub unconfirmed: Window<Unconfirmed>,
     /// The peer's deliveries that we have yet to send a receipt for.
     pub receipts: Vec<u64>,
+    pub receipts_due: Instant,
     /// Streams that we send to the peer.
     pub sinks: usize,
     /// Whether we ever took a stream from the peer.
@@ -105,6 +106,7 @@ impl Link {
             jobs: Window::default(),
             unconfirmed: Window::default(),
             receipts: Vec::new(),
+            receipts_due: now.instant,
             sinks: 0,
             sourced: false,
             early: 0,

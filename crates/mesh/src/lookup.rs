@@ -10,6 +10,7 @@ use crate::frame::{Finding, Found, MAX_ANSWER, Question, Read, Reading, ShortId}
 use crate::keeper::Duty;
 use crate::machine::Output;
 use crate::proof::{self, SharedKey};
+use crate::replay::Replay;
 
 /// Late messages listed beside a digest, which is paid as one KiB.
 const LATE_WITH_DIGEST: usize = 28;
@@ -19,6 +20,7 @@ const MAX_WAITING: usize = 4096;
 /// A query that the disk is working on.
 pub enum Lookup {
     Read(Box<Answering>),
+    Replay(Box<Replay>),
     /// The replica's, with its own ticket.
     Replica(u64),
 }
@@ -43,7 +45,7 @@ impl Core {
         read: &Read,
     ) -> Result<(), Refusal> {
         let keeper = self.keeper.as_ref().ok_or(Refusal::StaleView)?;
-        if keeper.lookups.width() >= MAX_WAITING {
+        if !self.may_query() {
             return Err(Refusal::Overloaded);
         }
         let until = keeper.arrivals.durable;
@@ -81,15 +83,17 @@ impl Core {
             Question::Locate(keys) if keys.len() <= Read::most_keys(max_bytes) => {
                 Ok((Query::Locate { topic, keys: keys.clone() }, None))
             }
-            &Question::Scan { from, direction, limit, ref late }
+            &Question::Scan { from, direction, limit, ref late, ref as_of }
                 if usize::from(limit) <= MAX_PAGE =>
             {
+                let until =
+                    as_of.as_ref().and_then(|it| it.get(self.id)).unwrap_or(until).min(until);
                 let scan = Scan { topic, from, direction, until, limit: limit.into(), max_bytes };
                 let sends_records = read.only.is_none_or(|only| only == ShortId::from(&self.id));
                 let late = late.as_ref().map(|marks| Query::Late {
                     topic,
                     through: from,
-                    since: marks.since(&self.id),
+                    since: marks.since(self.id),
                     until,
                     limit: if sends_records {
                         Read::most_keys(max_bytes)
@@ -101,6 +105,10 @@ impl Core {
             }
             _ => Err(Refusal::Invalid),
         }
+    }
+
+    pub(crate) fn may_query(&self) -> bool {
+        self.keeper.as_ref().is_some_and(|keeper| keeper.lookups.width() < MAX_WAITING)
     }
 
     pub(crate) fn query(&mut self, lookup: Lookup, query: Query) {
@@ -118,6 +126,7 @@ impl Core {
             (Some(Lookup::Replica(ticket)), result) => {
                 keeper.replica.answered(self.now, ticket, result)
             }
+            (Some(Lookup::Replay(replay)), result) => self.on_replay_answered(*replay, result),
             (Some(Lookup::Read(read)), Err(error)) => {
                 self.finish(read.duty, read.topic, Err(error))
             }

@@ -5,49 +5,61 @@ use std::time::Duration;
 
 use base::{Key, Stamp};
 
-use crate::cursor::Marks;
-
 const MAX_KEPT: usize = 1 << 16;
 /// Covers how far back a keeper without a mark is read, and how late a copy of a message arrives.
 const HORIZON: Duration = Duration::from_secs(25);
 
 pub struct Recent<T> {
-    /// In key order, with the newest mark at the time of adding.
+    /// In key order, with the first arrival that we heard of.
     entries: VecDeque<(Key, Stamp, T)>,
-    /// Anything up to here may have been seen and forgotten.
+    /// Anything up to this key may have been seen and forgotten.
     pub floor: Key,
+    /// So may anything that arrived by this time.
+    pub horizon: Stamp,
+}
+
+impl<T> Default for Recent<T> {
+    fn default() -> Self {
+        Self { entries: VecDeque::new(), floor: Key::MIN, horizon: Stamp(0) }
+    }
 }
 
 impl<T> Recent<T> {
-    pub fn new(floor: Key) -> Self {
-        Self { entries: VecDeque::new(), floor }
-    }
-
     pub fn get_mut(&mut self, key: Key) -> Option<&mut T> {
         let at = self.find(key).ok()?;
         Some(&mut self.entries[at].2)
     }
 
-    /// Returns whether `key` was absent. Older keys are forgotten once every one of `marks` is
-    /// `HORIZON` past them: however long a stream stalls, a keeper can list nothing older again.
-    pub fn insert(&mut self, wall: Stamp, marks: &Marks, key: Key, value: T) -> bool {
-        if self.find(key).is_ok() {
-            return false;
-        }
+    /// The value of `key`, which is `new` if the key was absent.
+    pub fn entry(&mut self, key: Key, arrived: Stamp, new: T) -> &mut T {
+        let at = self.find(key).unwrap_or_else(|at| {
+            if self.entries.capacity() == 0 {
+                self.entries.reserve_exact(1); // Most topics are nearly silent.
+            }
+            self.entries.insert(at, (key, arrived, new));
+            at
+        });
+        &mut self.entries[at].2
+    }
+
+    pub fn arrived_after(&self, mark: Stamp) -> impl Iterator<Item = Key> {
+        self.entries.iter().filter(move |entry| entry.1 > mark).map(|entry| entry.0)
+    }
+
+    /// Forgets what the `slowest` mark has left far behind: however long a stream stalls, a keeper
+    /// can list nothing older again.
+    pub fn forget(&mut self, wall: Stamp, slowest: Stamp) {
         // A message from a fast clock stays, or the floor would pass those yet to come.
-        while let Some(&(first, added, _)) = self.entries.front()
+        while let Some(&(first, arrived, _)) = self.entries.front()
             && (self.entries.len() >= MAX_KEPT
-                || (marks.oldest() - added > HORIZON && first.sent_at < wall))
+                || (slowest - arrived > HORIZON && first.sent_at < wall))
         {
-            self.floor = self.floor.max(first);
+            (self.floor, self.horizon) = (self.floor.max(first), self.horizon.max(arrived));
             self.entries.pop_front();
         }
-        if self.entries.capacity() == 0 {
-            self.entries.reserve_exact(1); // Most topics are nearly silent.
+        if self.entries.capacity() > 4 * (self.entries.len() + 1) {
+            self.entries.shrink_to(2 * self.entries.len());
         }
-        let (Ok(at) | Err(at)) = self.find(key);
-        self.entries.insert(at, (key, marks.newest(), value));
-        true
     }
 
     fn find(&self, key: Key) -> Result<usize, usize> {
@@ -60,25 +72,17 @@ impl<T> Recent<T> {
 
 #[cfg(test)]
 mod tests {
-    use base::NodeId;
-
     use super::*;
 
     #[test]
     fn a_key_is_kept_until_the_slowest_mark_has_left_it_behind() {
         let second = |n: u64| Stamp(n * 1_000_000);
-        let mut recent = Recent::new(Key::MIN);
-        let mut insert = |sent, slow, fast| {
-            let marks = [(NodeId([1; 32]), second(slow)), (NodeId([2; 32]), second(fast))];
-            recent.insert(
-                second(fast),
-                &marks.into_iter().collect(),
-                Key::first_at(second(sent)),
-                (),
-            )
-        };
-        assert!(insert(1, 1, 2) && insert(50, 27, 50) && !insert(1, 27, 50));
-        assert!(insert(51, 28, 51));
-        assert_eq!(recent.floor, Key::first_at(second(1)));
+        let (mut recent, key) = (Recent::default(), Key::first_at(second(1)));
+        recent.entry(key, second(2), ());
+        recent.forget(second(50), second(27));
+        assert!(recent.get_mut(key).is_some());
+        recent.forget(second(50), second(28));
+        assert!(recent.get_mut(key).is_none());
+        assert_eq!((recent.floor, recent.horizon), (key, second(2)));
     }
 }

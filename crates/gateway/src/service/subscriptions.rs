@@ -12,7 +12,7 @@ use base::{Message, Topic};
 use client::wire::Tag;
 use client::{Code, Refusal};
 use foldhash::HashMap;
-use mesh::{Command, Cursor, Given, Novelty, Page, Start};
+use mesh::{Command, Cursor, Given, MAX_WIDE_PAGE, Novelty, Page, Start};
 
 use super::limits::Lease;
 use super::session::{Outcome, Session, Wait, cursor, page_cost};
@@ -21,6 +21,8 @@ use super::topics::topic;
 use super::{invalid, refused};
 
 const BACKLOG_PAGE: usize = 200;
+/// A client that has taken this many pages of a backlog gets wide ones.
+const NARROW_PAGES: u8 = 3;
 /// Backlogs of one session that are read at once. The others wait their turn.
 const MAX_READING: usize = 64;
 
@@ -31,6 +33,8 @@ pub struct Subscriptions {
     /// Backlogs to read on, and from where.
     waiting: VecDeque<(u64, Cursor)>,
     reading: usize,
+    /// The one backlog that is being read a wide page at a time, having proved long.
+    wide: Option<u64>,
     began: Instant,
     lease: Lease,
 }
@@ -41,6 +45,7 @@ struct Subscription {
     stage: Stage,
     /// The client has been told [`Outcome::Subscribed`].
     announced: bool,
+    pages: u8,
     /// Once it has read a backlog. The next page, or the core's first sweep, may ask other keepers,
     /// and those can take a message that the cursor has passed for a late one.
     given: Option<Box<Given>>,
@@ -56,7 +61,12 @@ enum Stage {
 impl Subscriptions {
     pub fn new(lease: Lease) -> Self {
         let (all, numbers, waiting) = Default::default();
-        Self { all, numbers, waiting, reading: 0, began: Instant::now(), lease }
+        Self { all, numbers, waiting, reading: 0, wide: None, began: Instant::now(), lease }
+    }
+
+    fn end_read(&mut self, number: u64) {
+        self.reading -= 1;
+        self.wide.take_if(|wide| *wide == number);
     }
 }
 
@@ -91,7 +101,8 @@ impl Session {
                 Stage::Shared
             }
         };
-        let subscription = Subscription { tag, topic, stage, announced: false, given: None };
+        let subscription =
+            Subscription { tag, topic, stage, announced: false, pages: 0, given: None };
         self.subscriptions.all.insert(call.number, subscription);
         self.subscriptions.numbers.insert(tag, call.number);
         Ok(())
@@ -113,7 +124,7 @@ impl Session {
         let call = self.line.call(number);
         match stage {
             Stage::Shared => self.service.hub.leave(&topic, call),
-            Stage::Reading(_) => subscriptions.reading -= 1,
+            Stage::Reading(_) => subscriptions.end_read(number),
             Stage::Own => self.outbox.push((call, Command::Unsubscribe)),
             // Ended ones are skipped in their turn, and cleared out before they can pile up.
             Stage::Waiting if subscriptions.waiting.len() > 2 * subscriptions.all.len() => {
@@ -141,8 +152,16 @@ impl Session {
             subscription.stage = Stage::Reading(Box::new(cursor.clone()));
             self.subscriptions.reading += 1;
             let (topic, start) = (subscription.topic.clone(), Start::After(cursor));
-            let read = Command::History { topic, start, limit: BACKLOG_PAGE, partial: false };
-            self.step(number, page_cost(BACKLOG_PAGE), read);
+            let wide = subscription.pages >= NARROW_PAGES && self.subscriptions.wide.is_none();
+            if wide {
+                self.subscriptions.wide = Some(number);
+            }
+            let limit = if wide { MAX_WIDE_PAGE } else { BACKLOG_PAGE };
+            self.step(
+                number,
+                page_cost(limit),
+                Command::History { topic, start, limit, partial: false },
+            );
         }
         any
     }
@@ -157,7 +176,8 @@ impl Session {
             subscription.given.get_or_insert_default();
         }
         let topic = subscription.topic.clone();
-        self.subscriptions.reading -= 1;
+        subscription.pages = subscription.pages.saturating_add(1);
+        self.subscriptions.end_read(number);
         self.on_live(number, &from);
         for (message, cursor) in page.messages.into_iter().zip(&page.cursors) {
             self.on_event(number, message, cursor);

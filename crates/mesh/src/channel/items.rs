@@ -1,16 +1,34 @@
 //! Taking a source's items in order, and passing each new message on.
 
-use base::{Instant, Key, Record, Refusal, TopicId, codec};
+use std::time::Duration;
 
-use super::{Channel, Seen};
+use arrayvec::ArrayVec;
+use base::{COPIES, Key, Refusal, Stamp, TopicId, codec};
+
+use super::Channel;
 use crate::core::Core;
-use crate::cursor::Marks;
 use crate::delivery::Bill;
-use crate::frame::{Frame, Item};
+use crate::frame::{Delivery, Frame, Item};
 use crate::machine::LinkId;
 
 /// The weight of one link's items that may wait for earlier ones, which are still on their way.
 const MAX_EARLY: usize = 8 << 20;
+/// A keeper that has had none of this many messages, over this time, is asked for its mark. An
+/// old mark would have the next keeper, or a resumed stream, go through all that came since.
+const QUIET_MESSAGES: u8 = 32;
+const QUIET_TIME: Duration = Duration::from_secs(2);
+
+/// What a channel remembers of a message.
+#[derive(Default)]
+pub struct Seen {
+    /// The channel's epoch when it was last passed on.
+    epoch: Option<u8>,
+    /// A subscriber has opened it, so its deliveries to us are paid.
+    confirmed: bool,
+    /// The places in `sources` that it has come from. Each is paid once.
+    billed: u8,
+    unpaid: Option<Box<ArrayVec<Bill, COPIES>>>,
+}
 
 /// About the memory that an item takes while it waits.
 fn weight(item: &Item) -> usize {
@@ -21,9 +39,7 @@ impl Core {
     pub(crate) fn on_item(&mut self, link: LinkId, stream: u64, seq: u64, item: Item) {
         let topic = item.topic();
         let wanted = self.with_channel(topic, |core, channel| {
-            let at =
-                channel.sources.iter().position(|it| it.link == link && it.stream == stream)?;
-            let source = &mut channel.sources[at];
+            let source = channel.source(link, stream)?;
             if seq != source.next_seq {
                 let added = weight(&item);
                 let replaced = source.early.insert(seq, item);
@@ -33,16 +49,17 @@ impl Core {
                 return Some(());
             }
             let mut next = Some(item);
-            while let Some(item) = next {
-                let source = &mut channel.sources[at];
+            while let Some(item) = next
+                && let Some(source) = channel.source(link, stream)
+            {
                 source.next_seq += 1;
                 next = source.early.remove(&source.next_seq);
                 if next.is_some() {
                     core.weigh_early(link, 0, next.iter());
                 }
-                let relayed = !source.keeper;
-                if !core.take_item(channel, link, item) && relayed && core.doubt(channel, link) {
-                    break;
+                match item {
+                    Item::Started(start) => core.take_start(channel, link, start),
+                    Item::Message(delivery) => core.take_message(channel, link, delivery),
                 }
             }
             Some(())
@@ -65,73 +82,73 @@ impl Core {
         link.early
     }
 
-    /// Returns false for a message that is a repeat, or that our subscribers cannot open.
-    fn take_item(&mut self, channel: &mut Channel, link: LinkId, item: Item) -> bool {
-        match item {
-            Item::Started { .. } if channel.live => {}
-            Item::Started { through, marks, .. } => {
-                if channel.sources.iter().filter(|source| source.next_seq > 0).count() == 1 {
-                    channel.cursor.marks = Marks::default();
-                }
-                channel.cursor.marks.update(&marks);
-                channel.advance(self.now.wall, through);
-                if channel.sources.iter().all(|source| source.next_seq > 0) {
-                    self.go_live(channel);
+    fn take_message(&mut self, channel: &mut Channel, link: LinkId, delivery: Delivery) {
+        let Delivery { record, arrived, marks, number } = delivery;
+        let Some(source) = channel.sources.iter_mut().find(|it| it.link == link) else { return };
+        let (key, place, keeper) = (record.key(), 1 << source.place, source.keeper);
+        source.quiet = 0;
+        match (keeper, &mut source.mark) {
+            (Some(keeper), Some(mark)) => {
+                *mark = arrived.max(*mark);
+                if channel.outage.is_none() {
+                    channel.cursor.marks.set(keeper, *mark);
                 }
             }
-            Item::Message { record, marks, number } => {
-                channel.cursor.marks.update(&marks);
-                let bill = Bill { link, number, bytes: record.bytes().len() as u32 };
-                return self.take_message(channel, &record, bill);
-            }
+            (None, Some(_)) => channel.cursor.marks = marks,
+            (_, None) => {}
         }
-        true
-    }
-
-    fn go_live(&mut self, channel: &mut Channel) {
-        (channel.live, channel.tries, channel.wake) = (true, 0, Instant::MAX);
-        channel.avoid.clear();
-        channel.recent.floor = channel.recent.floor.max(channel.cursor.through);
-        let started = channel.started();
-        channel.sinks.iter_mut().for_each(|sink| self.send_item(sink, started.clone()));
-        channel.followers.iter().for_each(|&call| self.resume_follower(call, &channel.cursor));
-    }
-
-    fn take_message(&mut self, channel: &mut Channel, record: &Record, bill: Bill) -> bool {
-        let key = record.key();
-        let new = channel.recent.insert(self.now.wall, &channel.cursor.marks, key, Seen::default());
-        let Some(seen) = channel.recent.get_mut(key) else { return true };
-        let billed =
-            seen.bills.iter().all(|it| it.link != bill.link) && seen.bills.try_push(bill).is_ok();
-        if billed && seen.confirmed {
-            self.pay(bill);
-        }
-        if !new {
-            return false;
-        }
-        channel.advance(self.now.wall, key);
-        if !channel.live {
-            return true;
-        }
-        self.deliver(&mut channel.sinks, record, &channel.cursor.marks);
+        channel.recent.forget(self.now.wall, channel.cursor.marks.oldest());
         let stale = key <= channel.recent.floor;
-        let opened = self.offer_to_followers(channel, record, stale);
-        if opened && !stale {
-            self.confirm_in(channel, key);
+        let seen = channel.recent.entry(key, arrived, Seen::default());
+        let last = seen.epoch.replace(channel.epoch);
+        let bill = number.filter(|_| seen.billed & place == 0).map(|number| {
+            seen.billed |= place;
+            Bill { link, number, bytes: record.bytes().len() as u32 }
+        });
+        // A subscriber that joined since it was last passed on may have read only keepers that
+        // lacked it then. So after a change of source, a repeat is passed on once more, for free.
+        let free = number.is_none() && keeper.is_none();
+        let repeat = last == Some(channel.epoch) && !free;
+        let mut opened = None;
+        if !repeat {
+            channel.advance(self.now.wall, key);
+            let marks = channel.cursor.marks.clone();
+            let delivery = Delivery { record, arrived, marks, number: None };
+            self.deliver(&mut channel.sinks, &delivery, last.is_none() && !free && !stale);
+            opened = self.offer_to_followers(channel, &delivery, stale);
+            self.poll_quiet_keepers(channel, arrived);
         }
-        opened || channel.followers.is_empty()
+        self.settle(channel, key, bill, opened == Some(true) && !stale);
+        if keeper.is_none() && (repeat || opened == Some(false)) {
+            self.doubt(channel, link);
+        }
+    }
+
+    fn poll_quiet_keepers(&mut self, channel: &mut Channel, arrived: Stamp) {
+        let topic = channel.topic();
+        for source in channel.sources.iter_mut().filter(|it| it.keeper.and(it.mark).is_some()) {
+            source.quiet = source.quiet.saturating_add(1);
+            if source.quiet > QUIET_MESSAGES && arrived - source.polled > QUIET_TIME {
+                (source.quiet, source.polled) = (0, arrived);
+                self.send(source.link, Frame::Poll { topic, stream: source.stream });
+            }
+        }
     }
 
     /// Pays for a message that a subscriber further down has opened.
     pub(crate) fn confirm(&mut self, topic: TopicId, key: Key) {
-        self.with_channel(topic, |core, channel| core.confirm_in(channel, key));
+        self.with_channel(topic, |core, channel| core.settle(channel, key, None, true));
     }
 
-    fn confirm_in(&mut self, channel: &mut Channel, key: Key) {
-        if let Some(seen) = channel.recent.get_mut(key)
-            && !std::mem::replace(&mut seen.confirmed, true)
-        {
-            seen.bills.iter().for_each(|&bill| self.pay(bill));
+    /// Pays a message's bills if it is or has been `confirmed`, and else keeps them until it is.
+    fn settle(&mut self, channel: &mut Channel, key: Key, bill: Option<Bill>, confirmed: bool) {
+        let Some(seen) = channel.recent.get_mut(key) else { return };
+        seen.confirmed |= confirmed;
+        if seen.confirmed {
+            let earlier = seen.unpaid.take().into_iter().flat_map(|bills| *bills);
+            earlier.chain(bill).for_each(|bill| self.pay(bill));
+        } else if let Some(bill) = bill {
+            seen.unpaid.get_or_insert_default().push(bill);
         }
     }
 }

@@ -4,56 +4,98 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use arrayvec::ArrayVec;
-use base::{COPIES, GROUP, Instant, NodeId, Refusal, TopicId};
+use base::{COPIES, GROUP, NodeId, Refusal, Stamp, TopicId};
 
-use super::{Channel, Source};
+use super::{Channel, Outage, Source, keep_few};
 use crate::core::{Core, Timer};
+use crate::cursor::Name;
 use crate::forward::{blames_keeper, passed_on};
-use crate::frame::{Frame, Upstream};
+use crate::frame::{Frame, MAX_HAVE, Print, Since, Upstream};
 use crate::link::LOCAL;
 use crate::machine::LinkId;
 use crate::quorum::read_quorum;
-use crate::recent::Recent;
 
 /// How long each relay on the way may take to start a stream.
 const START_PATIENCE: Duration = Duration::from_millis(700);
-/// Tries with other sources before the sinks are told.
+const STRAINED_SLOWNESS: u32 = 6;
+/// Tries with other sources that follow a failure at once.
 const QUICK_TRIES: u8 = 3;
 const RETRY_PAUSE: Duration = Duration::from_millis(250);
+/// Sinks are ended when an outage has lasted this long, as they may have a better way than we do.
+const SINK_PATIENCE: Duration = Duration::from_secs(2);
 /// A stream that is ended for overload or debt twice within this time pauses before it rejoins.
 const REBUFF_MEMORY: Duration = Duration::from_secs(10);
 /// Anyone can store junk under a topic's id, so it must not move a channel more often than this.
 const LEAVE_PAUSE: Duration = Duration::from_secs(2);
+/// The arrivals of one message at its keepers are seldom further apart.
+const USUAL_SPREAD: Duration = Duration::from_secs(1);
+
+type Chosen = ArrayVec<(LinkId, Option<NodeId>), COPIES>;
 
 impl Core {
+    /// Asks for the sources that the channel lacks.
     pub(super) fn connect(&mut self, channel: &mut Channel) {
         let topic = channel.topic();
-        let sources = self.choose_sources(channel);
-        if sources.is_empty() {
+        let view = self.gossip.directory().group(topic.prefix()).view;
+        if std::mem::replace(&mut channel.view, view) != view {
+            self.drop_sources(channel, |_| true);
+        }
+        let mut chosen = self.choose_sources(channel);
+        if chosen.is_empty() {
             channel.tries = channel.tries.max(QUICK_TRIES);
-            return self.break_channel(channel, Refusal::Unreachable);
+            return self.try_again(channel, Refusal::Unreachable);
         }
-        // Sweeps read the new sources, so what only the old ones had must count as new again.
-        channel.recent = Recent::new(channel.recent.floor);
-        channel.sources.reserve_exact(sources.len());
-        for (id, from) in sources {
-            self.streams += 1;
-            let (stream, keeper) = (self.streams, matches!(from, Upstream::Keeper(_)));
-            channel.sources.push(Source {
-                link: id,
-                stream,
-                next_seq: 0,
-                early: BTreeMap::new(),
-                keeper,
-            });
-            self.links.open.get_mut(&id).into_iter().for_each(|link| link.sourced = true);
-            self.send(id, Frame::Subscribe { topic, stream, from });
+        self.drop_sources(channel, |it| chosen.iter().all(|to| to.0 != it.link || to.1.is_none()));
+        chosen.retain(|(link, _)| channel.sources.iter().all(|source| source.link != *link));
+        channel.epoch = channel.epoch.wrapping_add(1);
+        channel.sources.reserve_exact(chosen.len());
+        for (link, keeper) in chosen {
+            self.add_source(channel, link, keeper);
         }
+        channel.lacking = false;
+        channel.outage.iter_mut().for_each(|outage| keep_few(&mut outage.have));
+        // A source that is only slow has done most of the work, and the next would be as slow.
         let hops = u32::from(self.overlay.cell.distance(topic.prefix())) + 2;
-        self.wake_channel(channel, START_PATIENCE * hops);
+        let slowness = 1 + u32::from(channel.tries.saturating_sub(1).min(3));
+        let slowness = if self.is_strained() { STRAINED_SLOWNESS } else { slowness };
+        self.wake_channel(channel, START_PATIENCE * hops * slowness);
     }
 
-    fn choose_sources(&mut self, channel: &Channel) -> ArrayVec<(LinkId, Upstream), COPIES> {
+    fn add_source(&mut self, channel: &mut Channel, link: LinkId, keeper: Option<NodeId>) {
+        self.streams += 1;
+        let (topic, stream) = (channel.topic(), self.streams);
+        let place = (0..).find(|&place| channel.sources.iter().all(|it| it.place != place));
+        channel.sources.push(Source {
+            link,
+            stream,
+            next_seq: 0,
+            early: BTreeMap::new(),
+            keeper: keeper.as_ref().map(Name::from),
+            mark: None,
+            place: place.expect("there are few sources"),
+            quiet: 0,
+            polled: Stamp(0),
+        });
+        self.links.open.get_mut(&link).into_iter().for_each(|link| link.sourced = true);
+        let from =
+            keeper.map_or(Upstream::Relay(channel.relays), |_| Upstream::Keeper(channel.view));
+        let since = self.since(channel, keeper);
+        self.send(link, Frame::Subscribe { topic, stream, from, since });
+    }
+
+    /// Where a new source is to go on from, and which of the messages since then we have.
+    fn since(&self, channel: &mut Channel, keeper: Option<NodeId>) -> Option<Box<Since>> {
+        let marks = &channel.cursor.marks;
+        let outage = channel.outage.as_ref().filter(|_| !marks.is_empty() && !channel.gap)?;
+        let from = keeper.map_or(marks.oldest(), |keeper| marks.since(keeper)) - USUAL_SPREAD;
+        let own = channel.recent.arrived_after(from).map(Print::of);
+        let have: Vec<_> = outage.have.iter().copied().chain(own).take(MAX_HAVE + 1).collect();
+        channel.gap = have.len() > MAX_HAVE;
+        let outage = outage.earlier.saturating_add(self.now.instant - outage.began);
+        (!channel.gap).then(|| Box::new(Since { marks: marks.clone(), have, outage }))
+    }
+
+    fn choose_sources(&mut self, channel: &Channel) -> Chosen {
         let position = channel.topic().prefix();
         let group = self.gossip.directory().group(position);
         let link_to = |keeper: &NodeId| {
@@ -61,30 +103,27 @@ impl Core {
         };
         let linked = group.keepers.iter().enumerate().filter_map(|(rank, keeper)| {
             let link = link_to(keeper)?;
-            Some((
-                (
-                    channel.avoid.contains(&link),
-                    self.doubts(keeper),
-                    self.keeper_order(rank, keeper),
-                ),
-                link,
-            ))
+            let cost = (
+                channel.sources.iter().all(|source| source.link != link),
+                channel.avoid.contains(&link),
+                self.doubts(keeper),
+                channel.cursor.marks.get(keeper).is_none(),
+                self.keeper_order(rank, keeper),
+            );
+            Some((cost, link, *keeper))
         });
         let mut linked: ArrayVec<_, GROUP> = linked.collect();
         let (need, here) =
             (read_quorum(group.keepers.len()), self.overlay.cell.distance(position) == 0);
         if group.keepers.len() >= COPIES && linked.len() >= need {
             linked.sort_unstable();
-            return linked[..need]
-                .iter()
-                .map(|&(_, link)| (link, Upstream::Keeper(group.view)))
-                .collect();
+            return linked[..need].iter().map(|&(_, link, keeper)| (link, Some(keeper))).collect();
         }
         let avoid: Vec<_> =
-            channel.sinks.iter().map(|sink| sink.link).chain(channel.avoid.clone()).collect();
+            channel.all_sinks().map(|sink| sink.link).chain(channel.avoid.clone()).collect();
         let fellow = self.fellow_hop(&group.keepers, &avoid).filter(|_| here && channel.relays > 0);
         let hop = fellow.or_else(|| self.next_hop(position, channel.relays, &avoid));
-        hop.map(|(link, _)| (link, Upstream::Relay(channel.relays))).into_iter().collect()
+        hop.map(|(link, _)| (link, None)).into_iter().collect()
     }
 
     fn wake_channel(&mut self, channel: &mut Channel, wait: Duration) {
@@ -92,23 +131,27 @@ impl Core {
         self.timers.set(channel.wake, Timer::Channel(channel.topic()));
     }
 
-    pub(crate) fn channel_wakes_at(&self, topic: TopicId, at: Instant) -> bool {
+    pub(crate) fn channel_wakes_at(&self, topic: TopicId, at: base::Instant) -> bool {
         self.channels.get(&topic).is_some_and(|channel| channel.wake == at)
     }
 
     /// Either a pause is over, or a source has been too slow to start.
     pub(crate) fn on_channel_timer(&mut self, topic: TopicId) {
         self.with_channel(topic, |core, channel| {
-            match channel.sources.iter().min_by_key(|it| it.next_seq) {
-                Some(slow) => core.lose_source(channel, slow.link, Refusal::Unreachable),
-                None => core.connect(channel),
+            let slow = channel.sources.iter().filter(|source| source.mark.is_none());
+            let slow: ArrayVec<_, COPIES> = slow.map(|source| source.link).collect();
+            if slow.is_empty() {
+                return core.connect(channel);
             }
+            slow.into_iter().for_each(|link| channel.shun(link));
+            core.drop_sources(channel, |source| source.mark.is_none());
+            core.try_again(channel, Refusal::Unreachable);
         });
     }
 
     pub(crate) fn on_ended(&mut self, link: LinkId, topic: TopicId, stream: u64, reason: Refusal) {
         self.with_channel(topic, |core, channel| {
-            if channel.sources.iter().any(|source| source.link == link && source.stream == stream) {
+            if channel.source(link, stream).is_some() {
                 core.lose_source(channel, link, reason);
             }
         });
@@ -126,65 +169,59 @@ impl Core {
     }
 
     pub(super) fn lose_source(&mut self, channel: &mut Channel, link: LinkId, reason: Refusal) {
-        // A relay that ends a stream which it had started is mending its own branch.
-        let at_fault =
-            channel.sources.iter().any(|it| it.link == link && (it.keeper || it.next_seq == 0));
-        if at_fault {
+        let (now, was_live) = (self.now.instant, channel.is_live());
+        // When the group changes, the other feeds are ending too, and no keeper is at fault.
+        let regrouping = was_live && reason == Refusal::StaleView;
+        if !regrouping {
             channel.shun(link);
         }
-        self.break_channel(channel, reason);
+        self.drop_sources(channel, |source| source.link == link || regrouping);
+        channel.outage.get_or_insert_with(|| Outage::new(now));
+        if was_live
+            && !blames_keeper(reason)
+            && channel.rebuffed.replace(now).is_some_and(|last| now - last < REBUFF_MEMORY)
+        {
+            channel.tries = 2 * QUICK_TRIES - 1;
+        }
+        self.try_again(channel, reason);
     }
 
     /// A relay has sent a repeat or junk, perhaps in a real message's place. Subscribers ask the
-    /// keepers what they missed. Returns whether the channel has also left that relay.
-    pub(super) fn doubt(&mut self, channel: &mut Channel, link: LinkId) -> bool {
-        if self.now.instant < channel.may_leave {
-            channel
-                .followers
-                .iter()
-                .for_each(|&call| self.begin_sweep(call, &channel.cursor.marks));
-            return false;
+    /// keepers what they missed, and the channel leaves that relay unless it has just left one.
+    pub(super) fn doubt(&mut self, channel: &mut Channel, link: LinkId) {
+        channel.followers.iter().for_each(|&call| self.begin_sweep(call));
+        if self.now.instant >= channel.may_leave {
+            (channel.may_leave, channel.gap) = (self.now.instant + LEAVE_PAUSE, true);
+            self.lose_source(channel, link, Refusal::Unreachable);
         }
-        channel.may_leave = self.now.instant + LEAVE_PAUSE;
-        channel.shun(link);
-        self.break_channel(channel, Refusal::Unreachable);
-        true
     }
 
-    fn break_channel(&mut self, channel: &mut Channel, reason: Refusal) {
-        self.drop_sources(channel);
+    fn try_again(&mut self, channel: &mut Channel, reason: Refusal) {
         channel.tries = channel.tries.saturating_add(1);
-        // Each new start makes every subscriber below read history, which adds to the overload.
-        if channel.live
-            && !blames_keeper(reason)
-            && let Some(last) = channel.rebuffed.replace(self.now.instant)
-            && self.now.instant - last < REBUFF_MEMORY
-        {
-            channel.tries = 2 * QUICK_TRIES;
-        }
-        let quick = channel.tries < QUICK_TRIES;
-        if std::mem::take(&mut channel.live) || !quick {
-            for sink in std::mem::take(&mut channel.sinks) {
-                self.close_sink(channel.topic(), &sink, Some(passed_on(reason)));
-            }
-            self.interrupt_followers(channel, reason);
-        }
-        if channel.sinks.is_empty() && channel.followers.is_empty() {
-            return;
-        }
-        if quick {
+        if channel.tries < QUICK_TRIES {
             return self.connect(channel);
         }
+        let mut ended: Vec<_> = channel.waiting.drain(..).map(|(sink, _)| sink).collect();
+        let long = |outage: &Outage| self.now.instant - outage.began >= SINK_PATIENCE;
+        if !channel.begun || channel.outage.as_deref().is_some_and(long) {
+            ended.append(&mut channel.sinks);
+        }
+        ended.iter().for_each(|it| self.close_sink(channel.topic(), it, Some(passed_on(reason))));
+        self.refuse_new_followers(channel, reason);
+        // The keepers that still feed us go on doing so, but a source that has yet to start goes.
+        self.drop_sources(channel, |source| source.mark.is_none());
         channel.avoid.clear();
         let pause = RETRY_PAUSE * u32::from(channel.tries - QUICK_TRIES + 1).min(8);
         let pause = pause.mul_f32(0.5 + self.rng.f32());
         self.wake_channel(channel, pause);
     }
 
-    pub(super) fn drop_sources(&mut self, channel: &mut Channel) {
-        for Source { link, stream, early, .. } in std::mem::take(&mut channel.sources) {
+    pub(super) fn drop_sources(&mut self, channel: &mut Channel, test: impl Fn(&Source) -> bool) {
+        let topic = channel.topic();
+        for Source { link, stream, early, .. } in channel.sources.extract_if(.., |it| test(it)) {
+            channel.lacking = true;
             self.weigh_early(link, 0, early.values());
-            self.send(link, Frame::Unsubscribe { topic: channel.topic(), stream });
+            self.send(link, Frame::Unsubscribe { topic, stream });
         }
     }
 }

@@ -2,7 +2,7 @@
 
 use base::{Key, Now, Record, Stamp, TopicId, codec};
 use lab::adversary::{Filter, Pass};
-use mesh::frame::{Finding, Item};
+use mesh::frame::{Delivery, Finding, Item};
 use mesh::{Frame, Output, Start};
 use sim::{Node, Role, Settings, World};
 
@@ -38,7 +38,12 @@ fn growth(run: impl FnOnce()) -> i64 {
 
 fn large_item(topic: TopicId) -> Item {
     let record = Record::decoy(topic, base::NodeId([1; 32]), Stamp(1), 0, &[0; 60_000]);
-    Item::Message { record, marks: mesh::Marks::default(), number: 0 }
+    Item::Message(Delivery {
+        record,
+        arrived: Stamp(1),
+        marks: Default::default(),
+        number: Some(0),
+    })
 }
 
 #[test]
@@ -91,8 +96,8 @@ fn a_keeper_that_says_it_has_only_just_caught_up_blocks_no_read() {
 #[test]
 fn a_stream_that_starts_at_the_end_of_time_does_no_lasting_harm() {
     let (mut world, relay) = with_stores(1, |mut frame| {
-        if let Frame::Item { item: Item::Started { through, .. }, .. } = &mut frame {
-            *through = Key::MAX;
+        if let Frame::Item { item: Item::Started(start), .. } = &mut frame {
+            start.through = Key::MAX;
         }
         vec![frame]
     });

@@ -5,7 +5,7 @@ use std::sync::{Arc, Mutex};
 use base::{Map, Now, Record, TopicId};
 use lab::adversary::{Filter, Pass, filter};
 use ledger::Note;
-use mesh::frame::Item;
+use mesh::frame::{Delivery, Item};
 use mesh::proof::Proof;
 use mesh::{Core, Frame, LinkId, Output};
 use sim::{Node, World};
@@ -48,10 +48,13 @@ impl Filter for Replayer {
                 return send(Frame::Done { id, slot, queued, proof, reading: None });
             }
             (Frame::Done { .. }, _) => return,
-            (Frame::Item { item: Item::Message { record, .. }, .. }, Replaying::Nothing) => {
+            (
+                Frame::Item { item: Item::Message(Delivery { record, .. }), .. },
+                Replaying::Nothing,
+            ) => {
                 tape.deliveries.insert((link, record.topic()), record.clone());
             }
-            (Frame::Item { item: Item::Message { record, .. }, .. }, replaying) => {
+            (Frame::Item { item: Item::Message(Delivery { record, .. }), .. }, replaying) => {
                 let Some(old) = tape.deliveries.get(&(link, record.topic())) else { return };
                 tape.replayed += usize::from(replaying == Replaying::Deliveries);
                 *record = old.clone();

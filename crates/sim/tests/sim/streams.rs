@@ -1,8 +1,13 @@
 //! Live streams, when messages come late and when their trees break.
 
-use base::{MessageId, Refusal, Set};
-use mesh::{Call, Command, Cursor, Reply};
-use sim::{Node, World};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+
+use base::{MessageId, Now, Refusal, Set};
+use lab::adversary::{Filter, Pass, filter};
+use mesh::frame::{Question, Request, Work};
+use mesh::{Call, Command, Core, Cursor, Frame, Output, Reply, Start};
+use sim::{Node, Settings, World};
 
 use crate::{SECOND, lossy, topic};
 
@@ -91,4 +96,75 @@ fn a_slow_clock_does_not_end_a_stream() {
     listener.listen(&mut world);
     assert!(sent.iter().all(|id| listener.heard.contains(id)));
     assert_eq!(listener.endings, 0);
+}
+
+/// Counts the scans of history that a node sends.
+struct Scans(Arc<AtomicUsize>);
+
+impl Filter for Scans {
+    fn on_output(&mut self, _: Now, output: Output, pass: &mut Pass) {
+        if let Output::Send {
+            frame: Frame::Request(Request { work: Work::Read(read), .. }), ..
+        } = &output
+        {
+            self.0.fetch_add(matches!(read.question, Question::Scan { .. }).into(), Relaxed);
+        }
+        pass.outward(output);
+    }
+}
+
+#[test]
+fn a_tree_is_mended_at_the_break_and_its_subscriber_reads_no_history() {
+    const TOPICS: usize = 60;
+    let mut world = World::new(Settings { cells: Some(4), ..lossy(3, 24, 16) });
+    let (relays, scans) = (world.relays(), Arc::new(AtomicUsize::new(0)));
+    let (reader, writer, counter) = (relays[0], relays[1], scans.clone());
+    let build = move |setup, now| filter(Box::new(Core::new(setup, now)), Scans(counter.clone()));
+    world.set_build(reader, Arc::new(build));
+    world.nodes().for_each(|node| world.start(node));
+    world.settle(60 * SECOND).unwrap();
+    world.run_for(10 * SECOND);
+    let streams: Vec<_> =
+        (0..TOPICS).map(|n| world.subscribe(reader, &topic(n), None).unwrap()).collect();
+    let victims: Vec<_> = world.neighbours(reader).into_iter().filter(|&it| it != writer).collect();
+    // Half of the topics are busy throughout, and the others idle.
+    let mut sent = vec![Set::default(); TOPICS];
+    for turn in 0..4 * 10 * victims.len() {
+        match (victims[turn / 40], turn % 40) {
+            (victim, 0) => world.kill(victim),
+            (victim, 20) => world.start(victim),
+            _ => {}
+        }
+        for (number, sent) in sent.iter_mut().enumerate().step_by(2) {
+            sent.insert(world.send(writer, &topic(number), b"chat").1);
+        }
+        world.run_for(SECOND / 4);
+    }
+    world.run_for(10 * SECOND);
+    for (stream, sent) in streams.into_iter().zip(sent) {
+        let heard: Vec<_> = world.events(stream).iter().map(|it| it.message.key.id).collect();
+        assert_eq!(heard.len(), sent.len());
+        assert!(heard.iter().all(|id| sent.contains(id)));
+    }
+    let scans = scans.load(Relaxed);
+    assert!(scans < TOPICS / 4, "{scans} scans for {} failures", victims.len());
+}
+
+#[test]
+fn a_subscriber_catches_up_with_a_topic_that_gains_more_than_a_page_each_round_trip() {
+    let mut world = World::running(lossy(4, 5, 2));
+    let (writer, reader) = (world.relays()[0], world.relays()[1]);
+    let cursor = world.page(reader, &topic(0), Start::Latest, 1).unwrap().newer;
+    let (mut stream, mut heard) = (None, 0);
+    for step in 0..400 {
+        if step == 100 {
+            let subscribe = Command::Subscribe { topic: topic(0), after: Some(cursor.clone()) };
+            stream = Some(world.command(reader, subscribe));
+        }
+        (0..150).for_each(|_| _ = world.send(writer, &topic(0), b"hot"));
+        world.run_for(SECOND / 100);
+        let replies = world.replies().into_iter().filter(|it| Some(it.call) == stream);
+        heard += replies.filter(|it| matches!(it.reply, Reply::Event(_))).count();
+    }
+    assert!(heard > 150 * (400 - 30), "{heard} of {}", 150 * 400);
 }

@@ -1,0 +1,82 @@
+//! Going live, at first or after an outage, and telling those below whether they missed anything.
+
+use std::time::Duration;
+
+use base::{Instant, Key, Refusal, Set};
+
+use super::Channel;
+use crate::core::Core;
+use crate::cursor::Marks;
+use crate::frame::{Item, MAX_RELAYS, Print, Since, Start};
+use crate::machine::LinkId;
+
+/// A channel that mends may join one that hangs below it. Depths then rise until they pass this.
+const MAX_DEPTH: u8 = 2 * MAX_RELAYS;
+/// Messages that were stamped this long before a stream began may still be on their way.
+const IN_FLIGHT: Duration = Duration::from_secs(2);
+
+impl Channel {
+    pub(super) fn start(&self, whole: bool) -> Item {
+        let (topic, through, marks) =
+            (self.topic(), self.cursor.through, self.cursor.marks.clone());
+        Item::Started(Start { topic, through, marks, depth: self.depth, whole })
+    }
+
+    /// Whether a sink that had got to `since` has had all that this channel has already passed on.
+    pub(super) fn covers(&self, since: Option<&Since>) -> bool {
+        let Some(Since { marks, have, .. }) = since else { return true };
+        let from = marks.least_since(&self.cursor.marks);
+        let have: Set<_> = have.iter().collect();
+        self.recent.horizon <= from
+            && self.recent.arrived_after(from).all(|key| have.contains(&Print::of(key)))
+    }
+}
+
+impl Core {
+    pub(super) fn take_start(&mut self, channel: &mut Channel, link: LinkId, start: Start) {
+        let Start { through, marks, depth, whole, .. } = start;
+        let Some(source) = channel.sources.iter_mut().find(|it| it.link == link) else { return };
+        let relayed = source.keeper.is_none();
+        if relayed && depth >= MAX_DEPTH {
+            return self.lose_source(channel, link, Refusal::Unreachable);
+        }
+        source.mark = Some(marks.newest());
+        channel.gap |= !whole;
+        if !channel.begun {
+            channel.advance(self.now.wall, through);
+        }
+        if relayed {
+            return self.go_live(channel, marks, depth + 1);
+        }
+        let marks = channel.sources.iter().map(|source| source.keeper.zip(source.mark));
+        if let Some(marks) = marks.collect::<Option<_>>().filter(|_| !channel.lacking) {
+            self.go_live(channel, marks, 0);
+        }
+    }
+
+    fn go_live(&mut self, channel: &mut Channel, marks: Marks, depth: u8) {
+        let gap = std::mem::take(&mut channel.gap);
+        let moved = !marks.same_keepers(&channel.cursor.marks);
+        let first = !std::mem::replace(&mut channel.begun, true);
+        let news = gap || moved || depth != channel.depth;
+        if first {
+            channel.recent.floor = Key::first_at(channel.cursor.through.sent_at - IN_FLIGHT);
+        }
+        if first || gap || moved {
+            channel.recent.horizon = channel.recent.horizon.max(marks.newest());
+        }
+        (channel.cursor.marks, channel.depth) = (marks, depth);
+        (channel.outage, channel.tries, channel.wake) = (None, 0, Instant::MAX);
+        channel.avoid.clear();
+        if first || news {
+            let start = channel.start(!gap);
+            channel.sinks.iter_mut().for_each(|sink| self.send_item(sink, start.clone()));
+        }
+        for (mut sink, since) in std::mem::take(&mut channel.waiting) {
+            self.send_item(&mut sink, channel.start(channel.covers(since.as_deref())));
+            channel.sinks.reserve_exact(1);
+            channel.sinks.push(sink);
+        }
+        channel.followers.iter().for_each(|&call| self.resume_follower(call, &channel.cursor, gap));
+    }
+}

@@ -1,0 +1,87 @@
+//! A keeper's start of a stream that takes a lost one's place: it first sends what was missed.
+
+use std::time::Duration;
+
+use base::{Key, Set, TopicId};
+use store::{Answer, Entry, Query, StoreError};
+
+use crate::core::Core;
+use crate::frame::{MAX_ANSWER, MAX_HAVE, Print, Since};
+use crate::lookup::Lookup;
+use crate::machine::LinkId;
+
+/// A larger gap is left to the subscribers, who read it at their own pace.
+const MAX_MESSAGES: usize = 4096;
+const MAX_BYTES: usize = 8 * MAX_ANSWER;
+/// The weight of all replays under way: the prints that they hold, or the bytes that they fetch.
+const MAX_WEIGHT: usize = 32 << 20;
+/// Within this time no message can have been repaired, and so hidden from feeds.
+const SHORT_OUTAGE: Duration = Duration::from_secs(4);
+/// Allows for the time that it took to notice the outage, and to ask us.
+const MARGIN: Duration = Duration::from_secs(3);
+/// What one message is expected to take.
+const USUAL_BYTES: usize = 2048;
+
+pub struct Replay {
+    link: LinkId,
+    topic: TopicId,
+    stream: u64,
+    have: Vec<Print>,
+    weight: usize,
+}
+
+impl Core {
+    /// Sends a new sink what arrived after `since`, and then starts it.
+    pub(crate) fn replay(&mut self, link: LinkId, topic: TopicId, stream: u64, since: Since) {
+        let Some(keeper) = &self.keeper else { return };
+        let Since { marks, have, outage } = since;
+        // What we skipped in catching up, the subscriber's other keepers may hold only as repaired
+        // copies, which they do not feed.
+        let ready_for = self.now.instant - keeper.changed;
+        let sure = outage <= SHORT_OUTAGE || ready_for.saturating_sub(MARGIN) > outage;
+        let (since, until) = (marks.since(self.id), keeper.arrivals.durable);
+        if !sure || since >= until {
+            return self.start_sink(link, topic, stream, sure);
+        }
+        let limit = have.len().min(MAX_HAVE) + MAX_MESSAGES;
+        let query = Query::Late { topic, through: Key::MAX, since, until, limit };
+        let weight = size_of_val(&have[..]);
+        self.go_on(Replay { link, topic, stream, have, weight }, query);
+    }
+
+    pub(crate) fn on_replay_answered(
+        &mut self,
+        replay: Replay,
+        answer: Result<Answer, StoreError>,
+    ) {
+        let Replay { link, topic, stream, have, weight } = replay;
+        self.replaying -= weight;
+        let whole = match answer {
+            Ok(Answer::Arrivals { arrivals, more: false }) => {
+                let have: Set<_> = have.into_iter().collect();
+                let missed = arrivals.into_iter().filter(|it| !have.contains(&Print::of(it.0)));
+                let entries: Vec<_> = missed.map(|(key, _)| Entry { topic, key }).collect();
+                if (1..=MAX_MESSAGES).contains(&entries.len()) {
+                    let weight = (MAX_ANSWER / 2 + entries.len() * USUAL_BYTES).min(MAX_BYTES);
+                    let replay = Replay { link, topic, stream, have: Vec::new(), weight };
+                    return self.go_on(replay, Query::Fetch { entries, max_bytes: weight });
+                }
+                entries.is_empty()
+            }
+            Ok(Answer::Records { records, more: false }) => {
+                self.feed_sink(link, topic, stream, records);
+                true
+            }
+            _ => false,
+        };
+        self.start_sink(link, topic, stream, whole);
+    }
+
+    fn go_on(&mut self, replay: Replay, query: Query) {
+        if self.replaying + replay.weight > MAX_WEIGHT || !self.may_query() {
+            return self.start_sink(replay.link, replay.topic, replay.stream, false);
+        }
+        self.replaying += replay.weight;
+        self.query(Lookup::Replay(Box::new(replay)), query);
+    }
+}
