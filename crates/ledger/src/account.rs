@@ -144,7 +144,7 @@ impl Account {
     /// Whether it has done what slowness and loss do not explain.
     pub fn blamed(&self) -> bool {
         let State { check, dunning, .. } = &self.state;
-        check.blamed() || check.failed_audit() || dunning.defaulted()
+        check.blamed() || check.failed_audit() || dunning.defaulted(self.exchange.has_checkpoint())
     }
 
     pub fn trusted(&self) -> bool {

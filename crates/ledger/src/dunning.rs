@@ -17,7 +17,8 @@ const REMINDER_GAP: Duration = Duration::from_secs(1);
 /// Reminders without any answer after which the peer must wait: if it has signed before, and if not.
 const LATE: u8 = 8;
 const FIRST_LATE: u8 = 1;
-/// Reminders without any answer that no slow disk or lossy link explains.
+/// Reminders without any answer after which we stop. Only a peer that has never signed is blamed
+/// for them: another may have a full disk.
 const MAX_IGNORED: u8 = 60;
 /// Reminders answered with a checkpoint that leaves out the work.
 const MAX_EVADED: u8 = 12;
@@ -38,8 +39,8 @@ pub(crate) struct Dunning {
 }
 
 impl Dunning {
-    pub fn defaulted(&self) -> bool {
-        self.ignored >= MAX_IGNORED || self.evaded >= MAX_EVADED
+    pub fn defaulted(&self, has_signed: bool) -> bool {
+        self.ignored >= MAX_IGNORED && !has_signed || self.evaded >= MAX_EVADED
     }
 
     pub fn is_late(&self, has_signed: bool) -> bool {
@@ -67,7 +68,8 @@ impl Dunning {
     /// The peer seeks more work. True if a demand is overdue, and has been made again.
     pub fn remind(&mut self, now: Instant) -> bool {
         // A peer that crashed cannot sign for what it has forgotten, so it can evade only recent work.
-        let open = self.demanded > 0 && (self.fresh > 0 || !self.answered) && !self.defaulted();
+        let open =
+            self.demanded > 0 && (self.fresh > 0 || !self.answered) && !self.defaulted(false);
         let overdue = open && now >= self.next_reminder;
         if overdue {
             let count = if self.answered { &mut self.evaded } else { &mut self.ignored };
@@ -102,7 +104,7 @@ mod tests {
                 dunning.on_signed(0, u64::MAX);
             }
             dunning.remind(Instant(0) + REMINDER_GAP * round);
-            dunning.defaulted()
+            dunning.defaulted(answers)
         })
     }
 

@@ -123,7 +123,7 @@ impl Core {
         let delivery = Unconfirmed { topic, key, bytes, since: self.now.instant };
         let delay = link.delay / DELIVERY_PATIENCE;
         self.ledger.bears(self.now.instant, Some(link.account), Lane::Ordinary, delay)?;
-        self.ledger.admit(self.now.instant, link.account, delivery.price())?;
+        self.ledger.admit_delivery(self.now.instant, link.account, delivery.price())?;
         self.counters.deliveries_sent += 1;
         Ok(link.unconfirmed.push(delivery))
     }

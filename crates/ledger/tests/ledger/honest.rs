@@ -57,6 +57,22 @@ fn slowness_of_any_degree_only_makes_a_peer_wait() {
 }
 
 #[test]
+fn a_peer_whose_disk_is_full_for_ten_minutes_only_waits() {
+    let mut net = Net::pair(17);
+    assert_eq!(net.load(&[(1, 0)], 200, ms(5_000)), []);
+    net.nodes[1].signs = false;
+    let mut refusals = net.load(&[(1, 0)], 200, ms(600_000));
+    refusals.dedup();
+    assert_eq!(refusals, [Refusal::Overloaded]);
+    assert!(net.report(0, 1).unsigned < 64_000);
+
+    net.nodes[1].signs = true;
+    net.restart(1, None);
+    net.run(ms(1_000));
+    assert_eq!(net.load(&[(1, 0)], 200, ms(5_000)), []);
+}
+
+#[test]
 fn a_busy_member_that_joins_late_has_its_opening_limits_within_a_second() {
     let mut net = Net::new(16, 2, Config::default());
     net.run(ms(60_000));
