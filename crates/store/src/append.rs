@@ -15,7 +15,7 @@ use crate::{Append, Disk, Entry, FileName, REARRIVAL, Store, StoreError, frame};
 /// Bounds the memory of a segment of tiny records.
 const MAX_SEGMENT_ROWS: u32 = 1 << 18;
 /// If upkeep falls this many index files behind, appends write them, which bounds memory.
-const MAX_UNSEALED: usize = 8;
+const MAX_UNSEALED: usize = 2;
 /// The most that the frame buffer keeps between batches.
 const KEPT_BUFFER: usize = 4 << 20;
 
