@@ -4,7 +4,7 @@
 //! the invitations bound the size of the set.
 
 use std::net::SocketAddr;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use base::{Identity, NetworkId, NodeId, Signature, codec};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
@@ -96,6 +96,8 @@ struct Parts {
     id: RecordId,
     key: Key,
     body: Body,
+    /// Where it was found good. Nodes in one process share records, and so their checks.
+    good_in: OnceLock<NetworkId>,
 }
 
 impl Record {
@@ -110,7 +112,7 @@ impl Record {
         };
         let mut id: RecordId = digest(&codec::encode(&body));
         id[0] = key.bucket();
-        Self(Arc::new(Parts { id, key, body }))
+        Self(Arc::new(Parts { id, key, body, good_in: OnceLock::new() }))
     }
 
     pub(crate) fn listing(network: &NetworkId, key: &Identity, listing: Listing) -> Self {
@@ -153,6 +155,14 @@ impl Record {
     }
 
     pub(crate) fn check(&self, verifier: &Verifier) -> Result<(), Error> {
+        if self.0.good_in.get() != Some(&verifier.network) {
+            self.check_signatures(verifier)?;
+            self.0.good_in.get_or_init(|| verifier.network);
+        }
+        Ok(())
+    }
+
+    fn check_signatures(&self, verifier: &Verifier) -> Result<(), Error> {
         match self.body() {
             Body::Listing(listing, signature) => {
                 listing.credential.check(verifier, &listing.id)?;

@@ -41,7 +41,7 @@ pub struct Remembered(Mutex<HashSet<[u8; 16]>>);
 
 pub struct Verifier<'a> {
     pub charter: &'a Charter,
-    network: NetworkId,
+    pub network: NetworkId,
     remembered: &'a Remembered,
 }
 

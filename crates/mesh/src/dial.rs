@@ -66,7 +66,7 @@ impl Core {
 
         let directory = self.gossip.directory().clone();
         let asked_lately = |id: &NodeId| {
-            self.overlay.declined.get(&ShortId::from(id)).is_some_and(|&at| now - at < SLOW_REDIAL)
+            self.overlay.declined.get(&ShortId::from(id)).is_some_and(|&again| now < again)
         };
         let keepers = self.overlay.keepers.iter().copied().filter(|id| !asked_lately(id));
         let stores = keepers.chain(self.keeper.iter().flat_map(|keeper| keeper.replica.wanted()));

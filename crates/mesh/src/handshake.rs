@@ -68,6 +68,9 @@ impl Core {
             self.close(old_id, "replaced by a newer link");
         }
         let agreed = hello.checkpoint == self.ledger.last_checkpoint(&peer);
+        if agreed {
+            self.overlay.former.shift_remove(&peer);
+        }
         let needed = !agreed || self.replica_wants(&peer);
         let newcomer = hello.directory == 0 && !greeting.dialed;
         if newcomer
@@ -87,7 +90,6 @@ impl Core {
             Some(_) => Claim::Needed,
         };
         if !self.make_room(claim) {
-            self.overlay.former.shift_remove(&peer);
             let contacts = if newcomer { self.referrals() } else { self.introductions(seat) };
             return self.turn_away(id, contacts);
         }

@@ -4,6 +4,7 @@ mod join;
 mod room;
 
 use std::net::SocketAddr;
+use std::time::Duration;
 
 use base::{Instant, Map, NodeId, Set};
 use membership::Directory;
@@ -17,6 +18,9 @@ use crate::grid::Cell;
 use crate::link::Link;
 use crate::machine::{LinkId, Output};
 
+/// About when a keeper that had no room for us is asked a second time, and after that.
+const ASK_AGAIN: Duration = Duration::from_secs(15);
+const ASK_RARELY: Duration = Duration::from_secs(300);
 const MAX_FORMER: usize = 64;
 const MAX_CONTACTS: usize = 12;
 
@@ -44,7 +48,7 @@ pub struct Overlay {
     pub lines: Map<Cell, Vec<Contact>>,
     /// The cells whose nodes need a link to this store.
     served: Set<Cell>,
-    /// Keepers that had no room for us, and when they said so.
+    /// Keepers that had no room for us, and when to ask again.
     pub declined: Map<ShortId, Instant>,
     /// Lost neighbours, which may have a checkpoint to settle with us, and when we lost them.
     pub former: Map<NodeId, (SocketAddr, Instant)>,
@@ -105,6 +109,7 @@ impl Core {
             .flat_map(|group| group.keepers.iter().copied())
             .filter(|&id| id != self.id)
             .collect();
+        overlay.declined.retain(|id, _| overlay.keepers.iter().any(|it| ShortId::from(it) == *id));
         let mut contacts = std::mem::take(&mut overlay.lines);
         overlay.lines = lines
             .into_iter()
@@ -167,10 +172,8 @@ impl Core {
     fn review_role(&mut self, id: LinkId, moved: bool) {
         let link = &self.links.open[&id];
         let seat = self.cell_of(&link.peer);
-        let role = match link.role {
-            Role::Visitor => self.role_for(&link.peer, link.member.is_some()),
-            _ => self.natural_role(&link.peer, seat),
-        };
+        let stays = link.role == self.natural_role(&link.peer, seat);
+        let role = if stays { link.role } else { self.role_for(&link.peer, link.member.is_some()) };
         let link = &mut self.links.open[&id];
         let changed = (link.role == Role::Visitor) != (role == Role::Visitor);
         (link.role, link.seat) = (role, seat);
@@ -226,8 +229,12 @@ impl Core {
         let (overlay, stays) = (&mut self.overlay, place.welcome != Welcome::NoRoom);
         let settles = stays && overlay.former.shift_remove(&link.peer).is_some();
         overlay.unsaved |= link.is_ready() && link.member.is_some();
-        if link.role == Role::Keeper && !welcome {
-            overlay.declined.insert(ShortId::from(&link.peer), self.now.instant);
+        // A store that has yet to get the directory does not know whom to welcome.
+        let informed = self.gossip.is_informed(&link.peer);
+        if link.role == Role::Keeper && !welcome && informed {
+            let keeper = ShortId::from(&link.peer);
+            let pause = if overlay.was_declined_by(keeper) { ASK_RARELY } else { ASK_AGAIN };
+            overlay.declined.insert(keeper, self.now.instant + pause.mul_f32(0.5 + self.rng.f32()));
         } else {
             overlay.declined.swap_remove(&ShortId::from(&link.peer));
         }
@@ -240,7 +247,7 @@ impl Core {
             }
         }
         // We came for a neighbour, and the place is needed for the next one that we try.
-        let in_vain = greeted && dialed && role == Role::Grid && !welcome && !settles;
+        let in_vain = greeted && dialed && role == Role::Grid && !welcome && informed && !settles;
         if !stays || (in_vain && self.has_neighbours() && !self.replica_wants(&peer)) {
             self.close(id, "it has no room for us");
         } else if greeted && member.is_none() {

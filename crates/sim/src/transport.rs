@@ -93,6 +93,8 @@ struct Stall {
 pub(crate) struct Transport {
     dials: Map<LinkId, Dial>,
     ends: Map<LinkId, End>,
+    /// Closed links, until their last frames have arrived. A reset would overtake those.
+    lingering: Vec<(LinkId, Instant)>,
     /// When the handshakes answered so far have been earned.
     handshakes_until: Instant,
     /// Whether frames are really encoded and decoded, or only measured.
@@ -132,6 +134,8 @@ impl Transport {
         if turn.network.open(turn.node, end.peer) {
             let at = end.drained.max(turn.now) + turn.network.trip(turn.rng);
             turn.post(end.peer, at, link, Packet::Closed);
+            self.lingering.retain(|&(_, until)| until > turn.now);
+            self.lingering.push((link, at));
         } else {
             prompt(turn, link, end.peer);
         }
@@ -193,7 +197,12 @@ impl Transport {
                 }
             },
             Packet::Ping | Packet::Frame(_) => {
-                let Some(end) = self.ends.get_mut(&link) else { return reset(turn, link, from) };
+                let Some(end) = self.ends.get_mut(&link) else {
+                    if !self.lingering.iter().any(|&(id, until)| id == link && until > turn.now) {
+                        reset(turn, link, from);
+                    }
+                    return;
+                };
                 if !end.up {
                     // The station's id may be a later process's.
                     if turn.network.station(from).boot != end.peer_boot {

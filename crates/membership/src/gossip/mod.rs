@@ -72,6 +72,8 @@ pub struct Gossip {
     /// The directory's records and, if `unpublished`, some that came since.
     table: Table,
     unpublished: bool,
+    /// The table holds part of a first directory, which waits for another pull to complete it.
+    partial: bool,
     past_versions: VecDeque<u64>,
     /// Numbers this run's announcements.
     sequence: u64,
@@ -116,6 +118,7 @@ impl Gossip {
             table: directory.table().clone(),
             directory,
             unpublished: false,
+            partial: false,
             past_versions: VecDeque::new(),
             sequence: 1,
             peers: Map::default(),
@@ -212,10 +215,11 @@ impl Gossip {
         if self.pull.is_some() {
             return;
         }
-        if self.unpublished && self.publishing.allow(now, ROUND, ROUND_BURST) {
+        let unpublished = self.unpublished && !self.partial;
+        if unpublished && self.publishing.allow(now, ROUND, ROUND_BURST) {
             self.publish();
         }
-        if self.behind && !self.unpublished {
+        if self.behind && (self.partial || !self.unpublished) {
             self.start_pull(now);
         }
     }
@@ -258,7 +262,7 @@ impl Gossip {
         self.past_versions.push_front(self.directory.version());
         self.directory = self.directory.successor(self.table.clone());
         self.table = self.directory.table().clone();
-        self.unpublished = false;
+        (self.unpublished, self.partial) = (false, false);
         self.sequence += 1;
         self.actions.push_back(Action::Changed);
         let (sequence, version) = (self.sequence, self.directory.version());

@@ -93,6 +93,7 @@ impl Gossip {
                 return self.fail_pull(now);
             }
             self.accept(record);
+            self.partial |= directory.version() == 0;
             news += 1;
         }
         let Some(pull) = &mut self.pull else { return };
@@ -129,7 +130,7 @@ impl Gossip {
         let state = &mut self.peers[&peer];
         (state.strikes, state.rests_until) = (0, now + ROUND);
         // Whoever sees `is_synced` must see the records too, so this snapshot does not wait.
-        if !self.synced && self.unpublished {
+        if (self.partial || !self.synced) && self.unpublished {
             self.publish();
         }
         self.synced = true;

@@ -88,13 +88,14 @@ impl Core {
         if 2 * self.overlay.lines.len() <= self.grid_links().min(28) { 2 } else { 1 }
     }
 
+    fn guest_links(&self) -> usize {
+        if self.keeper.is_some() { STORE_GUESTS } else { RELAY_GUESTS }
+    }
+
     /// It passes the usual limit only where the grid is far too coarse or too large.
     fn most_links(&self) -> usize {
-        let (usual, guests) = match self.keeper {
-            Some(_) => (STORE_LINKS, STORE_GUESTS),
-            None => (RELAY_LINKS, RELAY_GUESTS),
-        };
-        usual.max(self.overlay.keepers.len() + self.grid_links() + guests)
+        let usual = if self.keeper.is_some() { STORE_LINKS } else { RELAY_LINKS };
+        usual.max(self.overlay.keepers.len() + self.grid_links() + self.guest_links())
     }
 
     /// Finds a place for a new link, if need be at the cost of the one that is needed least.
@@ -129,6 +130,12 @@ impl Core {
 
     /// A new directory can make neighbours of more peers than there is room for.
     pub(crate) fn shed_links(&mut self) {
+        let is_neighbour = |it: &Link| it.member.is_some() && it.role != Role::Visitor;
+        while self.members(|it| it != Role::Visitor) + self.guest_links() > self.most_links()
+            && let Some(id) = self.least_needed(is_neighbour)
+        {
+            self.close(id, "its place is needed");
+        }
         while self.links.open.len() > self.most_links()
             && let Some(id) = self.least_needed(|_| true)
         {
