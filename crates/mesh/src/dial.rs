@@ -20,7 +20,11 @@ const REMEMBERED: Duration = Duration::from_secs(24 * 3600);
 /// Covers a dial and its hello, so that neither is made twice.
 pub const DIALING: Duration = Duration::from_secs(4);
 const SEEK_PAUSE: Duration = Duration::from_millis(600);
-const MAX_SEEK_PAUSE: Duration = Duration::from_secs(60);
+/// After these tries the pause doubles, up to 38 s. In a large grid some cells have more
+/// callers than places, and a few missing links cost little, so it then goes on to ten minutes.
+const QUICK_SEEKS: u32 = 4;
+const DOUBLINGS: u32 = 6;
+const DOUBLINGS_FOR_FEW: u32 = 10;
 const CALLED_WITHIN: Duration = Duration::from_millis(1800);
 /// With so few cells in line, there is room to link twice.
 const FEW_CELLS: usize = 14;
@@ -94,13 +98,15 @@ impl Core {
         if lacking.is_empty() || self.free_grid_links() == 0 {
             return;
         }
+        let few = 4 * lacking.len() <= self.overlay.lines.len() && self.overlay.lines.len() > FEW_CELLS;
+        let doublings = if few { DOUBLINGS_FOR_FEW } else { DOUBLINGS };
         for cell in lacking {
             // Of two cells that start together one waits to be called, or all would link twice.
             let waits = !self.overlay.cell.calls(cell) && self.overlay.lines.len() > FEW_CELLS;
             let first = self.overlay.planned + if waits { CALLED_WITHIN } else { Duration::ZERO };
             let (tries, next) = self.dials.seeking.entry(cell).or_insert((0, first));
             if *next <= now {
-                *next = now + (SEEK_PAUSE * (1 + *tries * *tries / 16)).min(MAX_SEEK_PAUSE);
+                *next = now + SEEK_PAUSE * (1 << tries.saturating_sub(QUICK_SEEKS).min(doublings));
                 *tries = (*tries + 1).min(64);
                 let first_try = *tries == 1;
                 if let Some(Contact { id, address }) = self.candidate_in(cell, first_try) {
