@@ -1,5 +1,8 @@
 //! Signing keys, and the secret that any two nodes share.
 
+use std::sync::Arc;
+
+use aws_lc_rs::agreement::{PrivateKey, UnparsedPublicKey, X25519, agree};
 use ed25519_dalek::{Signer, SigningKey, VerifyingKey};
 
 use crate::{NodeId, OperatorId, Signature};
@@ -8,11 +11,15 @@ use crate::{NodeId, OperatorId, Signature};
 #[derive(Clone)]
 pub struct Identity {
     key: SigningKey,
+    /// The same secret, for X25519.
+    exchange: Arc<PrivateKey>,
 }
 
 impl Identity {
     pub fn from_seed(seed: [u8; 32]) -> Self {
-        Self { key: SigningKey::from_bytes(&seed) }
+        let key = SigningKey::from_bytes(&seed);
+        let exchange = PrivateKey::from_private_key(&X25519, &key.to_scalar_bytes());
+        Self { key, exchange: Arc::new(exchange.expect("any 32 bytes are a key")) }
     }
 
     /// The private key.
@@ -36,8 +43,9 @@ impl Identity {
     /// The X25519 secret shared with `peer`, hashed. `None` if `peer` is not a usable key.
     pub fn shared_key(&self, peer: &NodeId) -> Option<[u8; 32]> {
         let public = VerifyingKey::from_bytes(&peer.0).ok().filter(|key| !key.is_weak())?;
-        let point = public.to_montgomery().mul_clamped(self.key.to_scalar_bytes());
-        Some(blake3::derive_key("ledgerpost 1 shared key", point.as_bytes()))
+        let public = UnparsedPublicKey::new(&X25519, public.to_montgomery().to_bytes());
+        let derive = |point: &[u8]| Ok(blake3::derive_key("ledgerpost 1 shared key", point));
+        agree(&self.exchange, public, (), derive).ok()
     }
 }
 

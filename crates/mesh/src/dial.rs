@@ -98,7 +98,8 @@ impl Core {
         if lacking.is_empty() || self.free_grid_links() == 0 {
             return;
         }
-        let few = 4 * lacking.len() <= self.overlay.lines.len() && self.overlay.lines.len() > FEW_CELLS;
+        let few =
+            4 * lacking.len() <= self.overlay.lines.len() && self.overlay.lines.len() > FEW_CELLS;
         let doublings = if few { DOUBLINGS_FOR_FEW } else { DOUBLINGS };
         for cell in lacking {
             // Of two cells that start together one waits to be called, or all would link twice.

@@ -191,7 +191,12 @@ impl File {
     }
 
     fn put(&mut self, at: usize, bytes: &[u8]) {
-        self.bytes.resize(self.bytes.len().max(at + bytes.len()), 0);
+        let (len, end) = (self.bytes.len(), at + bytes.len());
+        if end > self.bytes.capacity() {
+            // Doubling would waste gigabytes in a large simulation.
+            self.bytes.reserve_exact(end + end / 8 - len);
+        }
+        self.bytes.resize(len.max(end), 0);
         self.bytes[at..][..bytes.len()].copy_from_slice(bytes);
     }
 
