@@ -231,7 +231,8 @@ impl Core {
         overlay.unsaved |= link.is_ready() && link.member.is_some();
         // A store that has yet to get the directory does not know whom to welcome.
         let informed = self.gossip.is_informed(&link.peer);
-        if link.role == Role::Keeper && !welcome && informed {
+        // Strangers' places change hands all the time, so a stranger keeps trying.
+        if link.role == Role::Keeper && !welcome && informed && self.credential.is_some() {
             let keeper = ShortId::from(&link.peer);
             let pause = if overlay.was_declined_by(keeper) { ASK_RARELY } else { ASK_AGAIN };
             overlay.declined.insert(keeper, self.now.instant + pause.mul_f32(0.5 + self.rng.f32()));
