@@ -11,13 +11,13 @@ use crate::{Lane, Standing};
 /// A member that is shed is still served this often, which passes its ratio check of us.
 pub(crate) const TOKEN_SERVICE: Duration = Duration::from_millis(750);
 /// Hot topics wait this many times less, so the queue that they make on a link is short.
-const HOT_HASTE: u32 = 25;
+const HOT_HASTE: u32 = 50;
 
 /// The delay that work may meet and still be served. `wait` is that of a newcomer.
 pub(crate) fn patience(wait: Duration, standing: Standing, lane: Lane) -> Duration {
     let patience = match standing.rank() {
-        0 => wait.saturating_mul(8),
-        1 => wait.saturating_mul(4),
+        0 => wait.saturating_mul(16),
+        1 => wait.saturating_mul(8),
         2 => wait,
         _ => wait / 2,
     };

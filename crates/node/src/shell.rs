@@ -23,8 +23,8 @@ pub const WAKER: mio::Token = mio::Token(1);
 const PEER_BYTES: usize = 256 << 10;
 const USER_BYTES: usize = 128 << 10;
 /// The same for users while good neighbours are left waiting. Each command makes more work for
-/// them and then for us, so starting faster than we finish would end with nothing finished in time.
-const USER_BYTES_WHEN_BEHIND: usize = 16 << 10;
+/// them, so users get less; but not so little that they alone are refused when the node falls behind.
+const USER_BYTES_WHEN_BEHIND: usize = 64 << 10;
 /// A slow CPU ends a turn's reading sooner, since what has just arrived may outrank the rest.
 const PEER_TIME: Duration = Duration::from_millis(3);
 /// After this, a link waits for another turn with what is left of its batch.

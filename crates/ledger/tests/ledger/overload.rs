@@ -20,8 +20,8 @@ fn a_growing_delay_sheds_hot_topics_and_then_each_class_in_turn() {
             |asker| (0..1000).rfind(|&wait| ledger.bears(now, asker, lane, ms(wait)).is_ok());
         askers.map(borne).map(Option::unwrap)
     };
-    assert_eq!(longest(Lane::Ordinary), [400, 200, 200, 50]);
-    assert_eq!(longest(Lane::Hot), [16, 8, 8, 2]);
+    assert_eq!(longest(Lane::Ordinary), [800, 400, 400, 50]);
+    assert_eq!(longest(Lane::Hot), [16, 8, 8, 1]);
 }
 
 #[test]

@@ -9,7 +9,7 @@ use std::time::Duration;
 use base::Instant;
 
 /// The queue that the limit aims for, well short of that at which others refuse a contributor.
-pub const TARGET: Duration = Duration::from_millis(50);
+pub const TARGET: Duration = Duration::from_millis(100);
 /// How much of the limit a round trip adds with no queue, or takes with one of twice the target.
 const GAIN: f32 = 0.15;
 /// What a round trip adds besides, which evens out the limits of origins that share a queue.

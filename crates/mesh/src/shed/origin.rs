@@ -12,7 +12,7 @@ use crate::core::Core;
 use crate::errand::{Errand, Passage, Purpose};
 
 /// What a refusal for overload counts as.
-const REFUSED: Duration = Duration::from_millis(200);
+const REFUSED: Duration = Duration::from_millis(400);
 
 #[derive(Default)]
 pub struct Origin {

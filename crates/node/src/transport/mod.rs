@@ -38,7 +38,7 @@ use self::links::Links;
 use self::quic::Profiles;
 use self::ranked::{NEWCOMER, Ranked};
 use self::socket::{Datagram, Socket};
-use self::strain::Strain;
+use self::strain::{Lag, Strain};
 pub use self::traffic::{Sent, Traffic};
 use crate::config::{Impairment, Rate};
 
@@ -112,6 +112,7 @@ pub struct Transport {
     next_tick: Instant,
     /// How long the last packets that were read had waited in the socket.
     socket_wait: Duration,
+    lag: Lag,
     strain: Strain,
     traffic: Traffic,
     datagrams: Vec<Datagram>,
@@ -125,8 +126,9 @@ impl Transport {
         let impaired = impairment.as_ref().is_some_and(Impairment::shapes_packets);
         let mut socket = Socket::bind(listen, impairment)?;
         socket.register(registry, token)?;
+        let lag = Lag::default();
         let (endpoint, profiles) =
-            quic::endpoint(&identity, network, impaired, socket.may_fragment());
+            quic::endpoint(&identity, network, impaired, socket.may_fragment(), &lag);
         let now = Instant::now();
         Ok(Self {
             id: identity.id(),
@@ -143,6 +145,7 @@ impl Transport {
             events: VecDeque::new(),
             next_tick: now + TICK,
             socket_wait: Duration::ZERO,
+            lag,
             strain: Strain::default(),
             traffic: Traffic::default(),
             datagrams: Vec::new(),
@@ -262,6 +265,7 @@ impl Transport {
     fn tick(&mut self, now: Instant) {
         self.strain.observe(now, now - self.next_tick);
         self.next_tick = now + TICK;
+        self.lag.tick();
         self.readers.prune();
         self.writers.prune();
         let mut held = Vec::new();

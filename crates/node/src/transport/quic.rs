@@ -9,6 +9,7 @@ use base::{Identity, NetworkId};
 use quinn_proto::{AckFrequencyConfig, ClientConfig, Endpoint, EndpointConfig, ServerConfig};
 use quinn_proto::{HashedConnectionIdGenerator, MtuDiscoveryConfig, TransportConfig, VarInt};
 
+use super::strain::Lag;
 use super::window::WindowFactory;
 use super::{ACK_DELAY, LINK_WINDOW, MAX_STREAMS, tls};
 
@@ -40,6 +41,7 @@ pub fn endpoint(
     network: NetworkId,
     impaired: bool,
     may_fragment: bool,
+    lag: &Lag,
 ) -> (Endpoint, Profiles) {
     let (client, server) = tls::configs(identity, network);
     let (client, server) = (ClientConfig::new(client), ServerConfig::with_crypto(server));
@@ -51,8 +53,8 @@ pub fn endpoint(
         Profile { client, server: Arc::new(server) }
     };
     let profiles = Profiles {
-        ordinary: profile(transport(1200, ETHERNET_PAYLOAD)),
-        loopback: (!impaired).then(|| profile(transport(LOOPBACK_PAYLOAD, LOOPBACK_PAYLOAD))),
+        ordinary: profile(transport(1200, ETHERNET_PAYLOAD, lag)),
+        loopback: (!impaired).then(|| profile(transport(LOOPBACK_PAYLOAD, LOOPBACK_PAYLOAD, lag))),
     };
 
     // Both keys outlive the process, so a restarted node recognises the packets of its old
@@ -71,7 +73,7 @@ pub fn endpoint(
     (Endpoint::new(Arc::new(config), server, !may_fragment, None), profiles)
 }
 
-fn transport(first_payload: u16, largest_payload: u16) -> TransportConfig {
+fn transport(first_payload: u16, largest_payload: u16, lag: &Lag) -> TransportConfig {
     let mut discovery = MtuDiscoveryConfig::default();
     // A burst of loss looks like a black hole, so do not stay with small packets for long.
     discovery.upper_bound(largest_payload).black_hole_cooldown(Duration::from_secs(5));
@@ -95,6 +97,6 @@ fn transport(first_payload: u16, largest_payload: u16) -> TransportConfig {
         .ack_frequency_config(Some(acks))
         .initial_mtu(first_payload)
         .mtu_discovery_config(Some(discovery))
-        .congestion_controller_factory(Arc::new(WindowFactory));
+        .congestion_controller_factory(Arc::new(WindowFactory(lag.clone())));
     config
 }

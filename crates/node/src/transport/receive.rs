@@ -30,6 +30,7 @@ impl Transport {
         let mut datagrams = std::mem::take(&mut self.datagrams);
         self.socket_wait = self.socket.receive(now, &mut datagrams);
         self.strain.observe(now, self.socket_wait);
+        self.lag.observe(self.socket_wait);
         datagrams.drain(..).for_each(|datagram| self.on_datagram(now, datagram));
         self.datagrams = datagrams;
         while let Some(link) = self.links.pop_expired(now) {

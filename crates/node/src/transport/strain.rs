@@ -3,12 +3,32 @@
 //! Dropping a slow link costs two handshakes and every subscription on it. If many nodes do that at
 //! once, the repair keeps them slow for good. So a strained node is patient, and dials sparingly.
 
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 /// Packets or a tick that waited this long show strain.
 const LATE: Duration = Duration::from_millis(250);
 /// How long one sign counts.
 const LASTS: Duration = Duration::from_secs(10);
+
+/// The longest that packets have lately waited for the CPU. Every link's window reads it.
+#[derive(Clone, Default)]
+pub struct Lag(Arc<AtomicU32>);
+
+impl Lag {
+    pub fn get(&self) -> Duration {
+        Duration::from_millis(self.0.load(Relaxed).into())
+    }
+
+    pub fn observe(&self, wait: Duration) {
+        self.0.store(self.get().max(wait.min(LATE)).as_millis() as u32, Relaxed);
+    }
+
+    pub fn tick(&self) {
+        self.0.store(self.0.load(Relaxed) / 2, Relaxed);
+    }
+}
 
 #[derive(Default)]
 pub struct Strain {

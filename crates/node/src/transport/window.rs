@@ -8,6 +8,7 @@ use std::time::{Duration, Instant};
 use quinn_proto::congestion::{Controller, ControllerFactory};
 use quinn_proto::{Connection, RttEstimator};
 
+use super::strain::Lag;
 use super::{ACK_DELAY, LINK_WINDOW};
 
 /// Lets the largest message leave a quiet link in one flight.
@@ -22,11 +23,11 @@ const FULL_LOSS: u64 = 12;
 /// How long the shortest round trip is remembered: between once and twice this.
 const BASE_RTT_EPOCH: Duration = Duration::from_secs(15);
 
-pub struct WindowFactory;
+pub struct WindowFactory(pub Lag);
 
 impl ControllerFactory for WindowFactory {
     fn build(self: Arc<Self>, now: Instant, mtu: u16) -> Box<dyn Controller> {
-        Box::new(Window::new(now, mtu))
+        Box::new(Window::new(now, mtu, self.0.clone()))
     }
 }
 
@@ -34,6 +35,7 @@ impl ControllerFactory for WindowFactory {
 pub struct Window {
     size: u64,
     mtu: u64,
+    lag: Lag,
     round: Round,
     /// The shortest round trip of this epoch and of the one before.
     base_rtt: [Duration; 2],
@@ -65,10 +67,11 @@ impl Round {
 }
 
 impl Window {
-    fn new(now: Instant, mtu: u16) -> Self {
+    fn new(now: Instant, mtu: u16, lag: Lag) -> Self {
         Self {
             size: INITIAL,
             mtu: mtu.into(),
+            lag,
             round: Round::new(now),
             base_rtt: [Duration::MAX; 2],
             epoch_start: now,
@@ -100,7 +103,9 @@ impl Window {
 
         // Packets sent before a cut still show the queue that caused it.
         let judged = self.last_cut != Some(round.start);
-        let late = round.min_rtt > base_rtt + base_rtt / 4 + ACK_DELAY + QUEUE_ALLOWED;
+        // Waiting for the CPU, here and likely at the peer too, is no queue on the path.
+        let hosts = ACK_DELAY + 2 * self.lag.get();
+        let late = round.min_rtt > base_rtt + base_rtt / 4 + hosts + QUEUE_ALLOWED;
         // One lost acknowledgement makes all of a thin round late, so that takes two to convict.
         let was_late = std::mem::replace(&mut self.was_late, late);
         let queued = late && (was_late || round.acked > self.size / 4);
@@ -182,7 +187,7 @@ mod tests {
     /// more, and returns the window of the last round.
     fn settle(pipe: u64, buffer: u64, loss_percent: u64) -> u64 {
         let mut now = Instant::now();
-        let mut window = Window::new(now, 1200);
+        let mut window = Window::new(now, 1200, Lag::default());
         for _ in 0..200 {
             let carried = window.size.min(pipe + buffer);
             let acked = carried - carried * loss_percent / 100;
@@ -193,6 +198,21 @@ mod tests {
             window.end_round(now);
         }
         window.size
+    }
+
+    #[test]
+    fn a_wait_for_the_cpu_is_no_full_path() {
+        for (lag, shrinks) in [(Duration::ZERO, true), (RTT, false)] {
+            let (mut now, shared) = (Instant::now(), Lag::default());
+            let mut window = Window::new(now, 1200, shared.clone());
+            shared.observe(lag);
+            for min_rtt in [RTT, 3 * RTT, 3 * RTT, 3 * RTT] {
+                window.round = Round { min_rtt, acked: 1200, ..window.round };
+                now += min_rtt;
+                window.end_round(now);
+            }
+            assert_eq!(window.size < INITIAL, shrinks);
+        }
     }
 
     #[test]

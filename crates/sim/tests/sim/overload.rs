@@ -28,7 +28,7 @@ impl Filter for Queue {
 #[test]
 fn an_overloaded_node_is_routed_around_and_never_convicted() {
     // A store and a relay, with a queue that only creditors bear and with one that nobody does.
-    for (node, millis) in [(0, 300), (0, 1000), (8, 300), (8, 1000)] {
+    for (node, millis) in [(0, 600), (0, 1000), (8, 600), (8, 1000)] {
         let mut world = World::running(Settings { cells: Some(4), ..lossy(1, 8, 4) });
         let (nodes, overloaded) = (world.nodes().collect::<Vec<_>>(), Node(node));
         let delay = Duration::from_millis(millis);
