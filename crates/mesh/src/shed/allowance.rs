@@ -3,7 +3,7 @@
 //! A hedge mends a dead path, and only adds to a full one. So hedges are earned by errands that
 //! finish without meeting a queue: there are plenty when one node fails, and few when all are slow.
 
-/// What an errand earns if it met no long queue, and if it did.
+/// What an errand earns if it met no queue, and if it did.
 const SMOOTH: f32 = 0.5;
 const QUEUED: f32 = 0.02;
 /// What is left after each tick, so that the allowance follows the last two seconds of work.

@@ -4,6 +4,7 @@
 //! errands are under way. The rest wait here, briefly, and are then refused.
 
 use std::collections::VecDeque;
+use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use base::Instant;
@@ -15,8 +16,9 @@ const GAIN: f32 = 0.15;
 /// What a round trip adds besides, which evens out the limits of origins that share a queue.
 const STEP: f32 = 0.25;
 const LEAST: f32 = 1.0;
-/// The weight of one errand in the pressure, unless it is the only one for a while.
-const LEARNING: f32 = 1.0 / 32.0;
+/// The weight of one errand in the pressure, which within these bounds follows the last [`MEMORY`].
+const LEARNING: RangeInclusive<f32> = 0.03..=0.3;
+const MEMORY: Duration = Duration::from_millis(300);
 /// The limit is lifted after this long without strain or a wait.
 const CALM: Duration = Duration::from_secs(2);
 /// How long an errand may wait in a passing line, and in one that has stood for [`STANDING`].
@@ -99,7 +101,8 @@ impl<T> Gate<T> {
     /// Takes the longest queue that an errand met.
     pub fn observe(&mut self, now: Instant, queued: Duration) {
         let level = queued.div_duration_f32(TARGET);
-        let weight = (now - self.sampled).div_duration_f32(2 * CALM).clamp(LEARNING, 0.4);
+        let weight = (now - self.sampled).div_duration_f32(MEMORY);
+        let weight = weight.clamp(*LEARNING.start(), *LEARNING.end());
         self.pressure += weight * (level.min(2.0) - self.pressure);
         self.sampled = now;
         // A few long queues must not outweigh many short ones.

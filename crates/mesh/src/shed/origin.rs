@@ -93,7 +93,7 @@ impl Core {
             Err(Refusal::Overloaded) => REFUSED,
             Err(_) => return,
         };
-        self.origin.hedges[usize::from(kind.is_read)].earn(queued > TARGET, errand.hedges);
+        self.origin.hedges[usize::from(kind.is_read)].earn(queued > TARGET / 4, errand.hedges);
         self.origin.gate(kind).observe(self.now.instant, queued);
     }
 
