@@ -21,7 +21,7 @@ reasoned, then checked by the seeded test, whose observer reads every log.
 | fence all but two of the old group, as the starting design had it | Enough for five. Of three or four it leaves enough to answer a stale read, and two rival views can fence different stores. |
 | fence three of the old group, always | A network of three could never replace a dead store. |
 | fence three, or all that have not been silent for 10 s | Built first. The simulator found its stale read as soon as it let a store join in a partition. |
-| a lease: a keeper that hears too few fellows stops answering | Closes the hole for good, but one store of three could no longer serve reads with two dead. |
+| a lease: a keeper that hears too few fellows stops answering | Put off, since one store of three could no longer serve reads with two dead. [Added later](#departed-is-not-dead), with a long term. |
 | fence three, or all that have not been silent for an hour | Chosen. Alone it would make adding a store to a crippled group stop its reads for that hour. But only *writes* make the old view stale, so the new group answers reads without the fence. |
 
 Sources report their own histories, because a view that we never saw may have taken writes. Its keepers fenced
@@ -29,8 +29,8 @@ three of a group that we do know, and we ask three of that group too.
 
 That lets a store that was away for months hold everyone up with a group whose members are gone. Ordering the
 groups would cure it, but directories are only partly ordered, and a counter would need a second round before
-a view may be used. So a departed and silent store is excused: soon if only others name it, after an hour if our
-own history does.
+a view may be used. So a departed and silent store was at first excused: soon if only others named it, after an hour if our
+own history did. [That was unsafe](#departed-is-not-dead).
 
 ## Holes found on the way, all on paper first
 
@@ -111,6 +111,27 @@ An empty disk used to be judged by its fellows alone: new if two never knew the 
 
 The directory knows better: an emptied store finds its own listing there. Now an empty disk is lossy if the store was listed,
 and otherwise unknown until fellows confirm that it is new. Their word is still needed, since the directory that it read may be old.
+
+## Departed is not dead
+
+Seeds 52818 at f691c79 and 313118 at 1970468 gave holes with no disk lost. A partition outlasted `vote_out_after`, with three keepers of one
+span on the far side. In the first, their fellows from *other* spans voted them out; in the second, two had just left. Either way they were
+excused, which did not count towards the two that can be written off, and the near side went on without all three holders.
+
+| option | verdict |
+|---|---|
+| an eviction needs votes from each group of the store | On paper: the directory would have to know past groups, and leavers remain. |
+| a leaver signs a second record once it has handed over | On paper: exact for leavers, nothing for the evicted. |
+| count every departed store as missing | Safe, but a store that returns after months names groups that are all gone, and stops its spans. |
+| also drop a reported group that names a store which departed before we were last ready | First built with any overlapping span as the evidence. The scripted split still found a hole, as spans merge when a store departs. |
+| **the same, if we were ready in the whole span** | Chosen. Ready epochs are ordered by their fences, so such a group is older than ours. It also ends the 10 s wait. |
+
+Three keepers that are really gone now stop their span until their keys return, or its messages would have expired. From outside, that is a partition.
+
+**Networks of three or four.** The side that grows cannot fence the rest, who are enough to answer reads. They now stop after hearing no majority
+for half of `vote_out_after`, before they can be written off. The price is that a lone survivor of three serves history for 30 minutes, and not for ever.
+What is left cannot be detected: a lone store with two newcomers sees the same whether its old fellows are dead or cut off. Refusing would end
+any network of three that loses two machines with their keys, so adding stores there is taken as the operator's word that the others are dead.
 
 ## Does the checker see anything?
 

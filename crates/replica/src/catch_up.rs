@@ -190,7 +190,7 @@ impl CatchUp {
 
     fn probe(&mut self, cx: &mut Context, memory: &Memory) {
         let earlier = self.quorum(cx, memory).earlier_groups();
-        let earlier = earlier.into_iter().flat_map(|(group, _)| group);
+        let earlier = earlier.into_iter().flatten();
         // A former keeper speaks up, in case every keeper is too new to know of it.
         let former = cx.fellows.table.keys();
         let former = former.filter(|id| cx.fellows.role(id, &memory.epoch) == Some(Role::Former));

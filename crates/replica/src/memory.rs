@@ -1,7 +1,7 @@
 //! What a store must remember of each span across restarts, and how it follows the directory.
 
 use base::{COPIES, NodeId, Span, Stamp, codec};
-use membership::{Directory, Group, View};
+use membership::{Directory, Group, Store, View};
 use serde::{Deserialize, Serialize};
 use store::Condition;
 
@@ -77,7 +77,7 @@ pub(crate) enum Disk {
     Sound,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Memory {
     pub epoch: Epoch,
     pub keepers: Vec<NodeId>,
@@ -85,6 +85,10 @@ pub(crate) struct Memory {
     pub history: Vec<Past>,
     pub stage: Stage,
     pub disk: Disk,
+    /// While we are not ready: the directories under which we last were, in each part of the span.
+    /// Empty unless we have been ready in all of it in this life.
+    #[serde(skip)]
+    pub ready_under: Vec<Directory>,
 }
 
 impl Memory {
@@ -120,7 +124,16 @@ impl Memory {
             history: Vec::new(),
             stage: same.map_or(Stage::Unheard, |same| same.stage),
             disk: old().map(|old| old.disk).min().unwrap_or(disk),
+            ready_under: Vec::new(),
         };
+        let was_ready = |before: &Group| {
+            old().any(|old| old.epoch.span == before.span && !old.ready_under.is_empty())
+        };
+        if previous.groups_in(span).all(was_ready) {
+            memory.ready_under = old().flat_map(|old| old.ready_under.clone()).collect();
+            memory.ready_under.sort_by_key(Directory::version);
+            memory.ready_under.dedup_by_key(|directory| directory.version());
+        }
         for past in history {
             let fits = memory.history.len() < MAX_HISTORY;
             if fits && past.span.overlaps(&span) && !memory.history.contains(&past) {
@@ -128,6 +141,12 @@ impl Memory {
             }
         }
         memory
+    }
+
+    /// Whether we have been ready in the whole span since `store` departed.
+    pub fn has_outlived(&self, store: &Store) -> bool {
+        let lists = |directory: &Directory| directory.store(&store.id) == Some(store);
+        !self.ready_under.is_empty() && self.ready_under.iter().all(lists)
     }
 
     /// The keepers of today and of the history, with repeats.

@@ -19,8 +19,8 @@ pub(crate) struct Quorum<'a> {
 }
 
 impl<'a> Quorum<'a> {
-    /// The earlier groups that must be merged from, each with whether we saw it ourselves.
-    pub fn earlier_groups(&self) -> Vec<(&'a [NodeId], bool)> {
+    /// The earlier groups that must be merged from.
+    pub fn earlier_groups(&self) -> Vec<&'a [NodeId]> {
         // A store that has been ready in this epoch has already merged from them all. Even an old
         // disk that says so still has those copies.
         let settled = self.sources.iter().filter(|(_, standing)| standing.settled);
@@ -29,19 +29,19 @@ impl<'a> Quorum<'a> {
         if settled.any(|id| self.integrity(id) != Some(Integrity::Lossy)) {
             return Vec::new();
         }
-        let own = self.memory.history.iter().map(|past| (&past.keepers[..], true));
         let reported = self.sources.iter().flat_map(|(_, standing)| &standing.history);
-        own.chain(reported.map(|past| (&past.keepers[..], false))).collect()
+        let reported = reported.filter(|past| !past.keepers.iter().any(|id| self.is_outlived(id)));
+        self.memory.history.iter().chain(reported).map(|past| &past.keepers[..]).collect()
     }
 
     /// The stores to wait for, of the first group that is short of sources. `None` if none is.
     pub fn awaited(&self, access: Access) -> Option<Vec<NodeId>> {
-        let current = (&self.memory.keepers[..], true, false);
-        let earlier = self.earlier_groups().into_iter().map(|(group, own)| (group, own, true));
-        [current].into_iter().chain(earlier).find_map(|(group, own, replaced)| {
+        let current = (&self.memory.keepers[..], false);
+        let earlier = self.earlier_groups().into_iter().map(|group| (group, true));
+        [current].into_iter().chain(earlier).find_map(|(group, replaced)| {
             let absent = group.iter().filter(|id| self.integrity(id).is_none());
             let answered = group.len() - absent.clone().count();
-            let awaited: Vec<_> = absent.filter(|id| !self.is_excused(id, own)).copied().collect();
+            let awaited: Vec<_> = absent.copied().collect();
             let covered = group.iter().filter(|id| !self.counts(id)).count() <= SPARED
                 || self.can_write_off(group, &awaited);
             // Three fenced keepers leave too few to answer a read under the old view, and meet
@@ -52,7 +52,8 @@ impl<'a> Quorum<'a> {
             };
             let fenced = !replaced || answered >= COPIES || awaited.iter().all(gone);
             // Once everyone has answered, there is nothing more to be had.
-            let enough = (covered && (fenced || access == Access::Read)) || awaited.is_empty();
+            let enough = (covered && (fenced || access == Access::Read))
+                || awaited.iter().all(|id| self.is_given_up(id));
             (!enough).then_some(awaited)
         })
     }
@@ -92,12 +93,16 @@ impl<'a> Quorum<'a> {
             && (!on_hearsay || self.sources.len() + 1 >= COPIES)
     }
 
-    /// A departed store that stays silent is given up on. That is soon for a group that only
-    /// others report: it is most likely from before our own history, and long handed over.
-    fn is_excused(&self, id: &NodeId, own: bool) -> bool {
-        let config = &self.cx.config;
-        let soon = !own && self.memory.disk == Disk::Sound;
-        let patience = if soon { config.repair_after } else { config.vote_out_after };
-        self.cx.has_departed(id) && self.cx.absence(id) >= patience
+    /// Whether `id` departed before we were last ready. A group that names it, and that only others
+    /// report, is from before our own history.
+    fn is_outlived(&self, id: &NodeId) -> bool {
+        self.cx.directory.store(id).is_some_and(|it| !it.live && self.memory.has_outlived(it))
+    }
+
+    /// Whether there is no use in waiting for `id`, however many others are missing too. One that
+    /// left has promised to hand over. One that was voted out may be at work beyond a partition.
+    fn is_given_up(&self, id: &NodeId) -> bool {
+        let left = self.cx.directory.store(id).is_some_and(|it| !it.live && !it.voted_out);
+        (left && self.cx.is_written_off(id)) || self.cx.absence(id) >= self.cx.retention
     }
 }

@@ -101,11 +101,13 @@ impl Replica {
     /// before releasing its result: that second check is what a fence relies on.
     pub fn admits(&self, access: Access, position: u64, view: View) -> Result<(), Refusal> {
         let share = self.shares.iter().find(|share| share.memory.epoch.span.contains(position));
-        match share.filter(|share| share.memory.epoch.view == view).map(|share| &share.state) {
-            Some(State::Ready(_)) => Ok(()),
-            Some(State::CatchingUp(it)) if access == Access::Read && it.is_readable() => Ok(()),
-            Some(State::CatchingUp(_)) => Err(Refusal::CatchingUp),
-            _ => Err(Refusal::StaleView),
+        let share = share.filter(|it| it.memory.epoch.view == view).ok_or(Refusal::StaleView)?;
+        match &share.state {
+            State::Ready(_) if share.is_stranded(&self.cx) => Err(Refusal::CatchingUp),
+            State::Ready(_) => Ok(()),
+            State::CatchingUp(it) if access == Access::Read && it.is_readable() => Ok(()),
+            State::CatchingUp(_) => Err(Refusal::CatchingUp),
+            State::Dormant | State::Former => Err(Refusal::StaleView),
         }
     }
 
@@ -280,6 +282,9 @@ impl Replica {
         let kept = || self.shares.iter().filter(|share| share.is_kept());
         let catching_up = self.shares.iter().find_map(|share| match &share.state {
             State::CatchingUp(catch_up) => Some(catch_up.reason(cx, &share.memory)),
+            State::Ready(_) if share.is_stranded(cx) => {
+                Some("too few of the other stores have been heard from lately".to_owned())
+            }
             _ => None,
         });
         let not_ready = match cx.directory.store(&cx.me) {

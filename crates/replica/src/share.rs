@@ -37,7 +37,14 @@ pub(crate) fn follow(
         old.iter_mut().for_each(|share| share.state = State::Dormant);
         return old;
     }
-    let memories: Vec<_> = old.iter().map(|share| share.memory.clone()).collect();
+    let remember = |share: &Share| {
+        let mut memory = share.memory.clone();
+        if share.is_ready() {
+            memory.ready_under = vec![previous.clone()];
+        }
+        memory
+    };
+    let memories: Vec<_> = old.iter().map(remember).collect();
     let overlapped = memories.iter().flat_map(|memory| directory.groups_in(memory.epoch.span));
     let mut spans = Set::default();
     let groups = directory.groups_of(&cx.me).chain(overlapped);
@@ -48,9 +55,10 @@ pub(crate) fn follow(
             shares.push(old.swap_remove(at));
             continue;
         }
-        let memory = Memory::inherit(group, epoch, &memories, previous, &cx.me, disk);
+        let mut memory = Memory::inherit(group, epoch, &memories, previous, &cx.me, disk);
         let continues = |old: &Share| old.is_ready() && old.memory.epoch.continues_as(&epoch);
         let state = if old.iter().any(continues) {
+            memory.ready_under.clear();
             State::Ready(Repair::default())
         } else if group.keepers.contains(&cx.me) {
             State::CatchingUp(CatchUp::new(cx.now.instant))
@@ -75,6 +83,14 @@ impl Share {
 
     pub fn is_ready(&self) -> bool {
         matches!(self.state, State::Ready(_))
+    }
+
+    /// Whether the rest of a small group may soon write us off, and take writes with newcomers.
+    /// They could not fence us first, and we are enough to answer a read.
+    pub fn is_stranded(&self, cx: &Context) -> bool {
+        let keepers = &self.memory.keepers;
+        let heard = |id: &&NodeId| cx.silence(id) < cx.config.vote_out_after / 2;
+        keepers.len() < GROUP && 2 * keepers.iter().filter(heard).count() <= keepers.len()
     }
 
     pub fn merge(&mut self) -> Option<&mut Merge> {
@@ -153,7 +169,7 @@ impl Share {
             _ => false,
         };
         if caught_up {
-            self.memory.history.clear();
+            (self.memory.history, self.memory.ready_under) = (Vec::new(), Vec::new());
             (self.memory.stage, self.memory.disk) = (Stage::Settled, Disk::Sound);
             self.state = State::Ready(Repair::default());
         }

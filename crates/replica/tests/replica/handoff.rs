@@ -120,6 +120,41 @@ fn a_store_that_left_serves_until_it_is_no_longer_needed() {
 }
 
 #[test]
+fn leavers_count_towards_the_two_keepers_that_can_be_written_off() {
+    for seed in 0..6 {
+        let mut world = World::impatient(seed, 8);
+        world.hedged = 0.0;
+        world.load(100.0, secs(5.0));
+        let (keepers, _) = world.some_group();
+        world.partition(&keepers[..3]);
+        keepers[..2].iter().for_each(|host| world.depart(*host, keepers[3]));
+        world.run(WRITE_OFF + secs(15.0));
+        assert!(!world.is_ready(keepers[3]));
+        world.partition(&[]);
+        world.until_ready(secs(10.0));
+    }
+}
+
+/// It names groups of which most have long handed over and gone.
+#[test]
+fn a_store_that_returns_after_many_departures_holds_nobody_up() {
+    for seed in 0..6 {
+        let mut world = World::new(seed, 10);
+        world.load(100.0, secs(5.0));
+        let (keepers, _) = world.some_group();
+        world.kill(keepers[0]);
+        for &host in &keepers[..4] {
+            world.depart(host, keepers[4]);
+            world.until_ready(secs(15.0));
+            world.run(secs(15.0));
+            world.kill(host);
+        }
+        world.rejoin(keepers[0]);
+        world.until_ready(secs(8.0));
+    }
+}
+
+#[test]
 fn a_retiring_store_is_drained_before_it_leaves() {
     let mut world = World::new(1, 7);
     world.load(500.0, secs(5.0));

@@ -1,5 +1,7 @@
 //! Faults that similar systems have shipped. Each test covers its whole kind, over several seeds.
 
+mod splits;
+
 use std::time::Duration;
 
 use base::{MessageId, Refusal};

@@ -57,6 +57,12 @@ impl World {
         host
     }
 
+    /// Starts a store that has departed, on its old disk, and lists it again.
+    pub fn rejoin(&mut self, host: usize) {
+        self.start(host);
+        self.learn(host, &self.relist(host, self.directory(), true));
+    }
+
     /// Takes `host` out of the directory. `witness` is the first to know: itself, if it is running.
     pub fn depart(&mut self, host: usize, witness: usize) {
         let directory = self.relist(host, self.directory(), false);
