@@ -151,7 +151,9 @@ impl Core {
         if let Some(keeper) = &mut self.keeper {
             keeper.replica.link_down(self.now, link.peer);
         }
-        self.overlay.on_link_down(now, &link);
+        if let Some(contact) = link.contact().filter(|_| self.is_awaited(&link)) {
+            self.overlay.remember(now, contact);
+        }
         if link.role == Role::Visitor && link.member.is_some() {
             self.ledger.forget_if_blank(&link.peer);
         }

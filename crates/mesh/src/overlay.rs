@@ -66,12 +66,6 @@ impl Overlay {
         self.declined.contains_key(&keeper)
     }
 
-    pub fn on_link_down(&mut self, now: Instant, link: &Link) {
-        if let Some(contact) = link.contact().filter(|_| link.is_ready() && link.member.is_some()) {
-            self.remember(now, contact);
-        }
-    }
-
     pub fn remember(&mut self, now: Instant, contact: Contact) {
         if self.former.len() >= MAX_FORMER {
             self.former.shift_remove_index(0);
@@ -182,6 +176,11 @@ impl Core {
         }
     }
 
+    /// Whether the peer is to be dialed if its link is lost.
+    pub(crate) fn is_awaited(&self, link: &Link) -> bool {
+        link.is_ready() && link.member.is_some() || self.is_partner(link)
+    }
+
     /// Tells the peer where we are and whether it is welcome.
     pub(crate) fn send_place(&mut self, id: LinkId, introduce: bool) {
         let Link { role, seat, .. } = *self.links.open[&id];
@@ -226,9 +225,10 @@ impl Core {
         let (greeted, welcome) = (link.welcomed.is_none(), place.welcome == Welcome::Neighbour);
         (link.revision_heard, link.cell, link.welcomed) =
             (place.revision, place.cell, Some(welcome));
+        let link = &self.links.open[&id];
+        self.overlay.unsaved |= self.is_awaited(link);
         let (overlay, stays) = (&mut self.overlay, place.welcome != Welcome::NoRoom);
         let settles = stays && overlay.former.shift_remove(&link.peer).is_some();
-        overlay.unsaved |= link.is_ready() && link.member.is_some();
         // A store that has yet to get the directory does not know whom to welcome.
         let informed = self.gossip.is_informed(&link.peer);
         // Strangers' places change hands all the time, so a stranger keeps trying.
@@ -250,7 +250,7 @@ impl Core {
         // We came for a neighbour, and the place is needed for the next one that we try.
         let in_vain = greeted && dialed && role == Role::Grid && !welcome && informed && !settles;
         if !stays || (in_vain && self.has_neighbours() && !self.replica_wants(&peer)) {
-            self.close(id, "it has no room for us");
+            self.dismiss(id, "it has no room for us");
         } else if greeted && member.is_none() {
             // In a flood it has only a second to show that it is worth its place.
             self.probe(id);

@@ -8,6 +8,7 @@ use crate::core::Core;
 use crate::frame::Contact;
 use crate::link::Link;
 use crate::machine::Output;
+use crate::overlay::Role;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 #[repr(u8)]
@@ -66,9 +67,10 @@ impl Core {
     /// Saves whom to dial after a restart, beside the keepers, so that their ledgers can agree.
     pub(crate) fn save_neighbours(&mut self) {
         if std::mem::take(&mut self.overlay.unsaved) {
-            let grid = self.links.all().filter(|it| {
-                it.is_ready() && it.member.is_some() && it.role == crate::overlay::Role::Grid
-            });
+            let grid = self
+                .links
+                .all()
+                .filter(|it| self.is_awaited(it) && (it.role == Role::Grid || !it.is_ready()));
             let former =
                 self.overlay.former.iter().map(|(&id, &(address, _))| Contact { id, address });
             let contacts: Vec<_> = former.chain(grid.filter_map(Link::contact)).collect();

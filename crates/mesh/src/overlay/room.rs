@@ -7,6 +7,7 @@ use std::time::Duration;
 use base::NodeId;
 
 use crate::core::Core;
+use crate::frame::{Contacts, Welcome};
 use crate::link::Link;
 use crate::machine::LinkId;
 use crate::overlay::Role;
@@ -27,6 +28,9 @@ const BUSY_STAY: Duration = Duration::from_secs(10);
 /// An idle link between nodes that are no neighbours is closed by its dialer, or else by its host.
 const VISIT: Duration = Duration::from_secs(3);
 const HOSTED_VISIT: Duration = Duration::from_secs(30);
+/// Idle links that stay open to former neighbours. One that loses its disk forgets us, and only
+/// the end of the link tells us to bring it our checkpoint.
+const MAX_PARTNERS: usize = 16;
 
 /// A new link's claim to a place.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -125,7 +129,7 @@ impl Core {
             }
             Claim::Stranger => self.least_needed(|it| it.member.is_none() && may_go(it)),
         };
-        leaving.map(|id| self.close(id, "its place is needed")).is_some()
+        leaving.map(|id| self.dismiss(id, "its place is needed")).is_some()
     }
 
     /// A new directory can make neighbours of more peers than there is room for.
@@ -134,7 +138,7 @@ impl Core {
         while self.members(|it| it != Role::Visitor) + self.guest_links() > self.most_links()
             && let Some(id) = self.least_needed(is_neighbour)
         {
-            self.close(id, "its place is needed");
+            self.dismiss(id, "its place is needed");
         }
         while self.links.open.len() > self.most_links()
             && let Some(id) = self.least_needed(|_| true)
@@ -165,14 +169,30 @@ impl Core {
         };
         // A lone node holds on to whoever it has.
         let settled = self.has_neighbours();
-        let ids: Vec<_> = self
-            .links
-            .open
-            .iter()
-            .filter(|(_, it)| over(it) && (settled || !it.dialed))
-            .map(|(&id, _)| id)
-            .collect();
-        ids.into_iter().for_each(|id| self.close(id, "the visit is over"));
+        let idle = self.links.open.iter().filter(|(_, it)| over(it) && (settled || !it.dialed));
+        let mut idle: Vec<_> =
+            idle.map(|(&id, it)| (self.is_partner(it), it.last_heard, id)).collect();
+        idle.sort_unstable();
+        let partners = idle.iter().filter(|it| it.0).count().min(MAX_PARTNERS);
+        for &(.., id) in &idle[..idle.len() - partners] {
+            self.dismiss(id, "the visit is over");
+        }
+    }
+
+    /// Whether the peer is a member that we hold a checkpoint with.
+    pub(crate) fn is_partner(&self, link: &Link) -> bool {
+        link.member.is_some() && self.ledger.last_checkpoint(&link.peer).is_some()
+    }
+
+    /// Closes a link on purpose. A former neighbour is told, or it would dial again.
+    pub(crate) fn dismiss(&mut self, id: LinkId, why: &str) {
+        let link = &self.links.open[&id];
+        let parting = (!link.is_ready() && self.is_partner(link)).then_some(link.peer);
+        if parting.is_some() {
+            self.tell_place(id, Welcome::NoRoom, Contacts::new());
+        }
+        self.close(id, why);
+        parting.map(|peer| self.overlay.former.shift_remove(&peer));
     }
 
     pub(crate) fn replica_wants(&self, peer: &NodeId) -> bool {

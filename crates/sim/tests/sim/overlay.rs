@@ -1,9 +1,9 @@
 //! The limits on links, and crowds that join through one address.
 
 use lab::workload::Joining;
-use sim::{Node, Role, Settings, World};
+use sim::{Disk, Node, Role, Settings, World};
 
-use crate::{SECOND, lossy, topic};
+use crate::{SECOND, lossy, offer, topic};
 
 fn dials(world: &World) -> u64 {
     world.nodes().map(|node| world.traffic(node).dials).sum()
@@ -44,4 +44,34 @@ fn a_network_that_grows_from_three_stores_comes_to_rest() {
     let before = dials(&world);
     world.run_for(10 * SECOND);
     assert!(dials(&world) - before < 470, "{} dials", dials(&world) - before);
+}
+
+#[test]
+fn a_lost_disk_gets_its_checkpoints_back_from_former_neighbours_too() {
+    let mut world = World::running(Settings { cells: Some(16), encode: false, ..lossy(1, 5, 2) });
+    let users = [world.stores()[0], world.relays()[0], world.relays()[1]];
+    offer(&mut world, &users, 10, 5 * SECOND);
+    // New stores take over most topics, so many neighbours part.
+    for _ in 0..40 {
+        let store = world.add(Role::Store);
+        world.start(store);
+        world.run_for(SECOND);
+    }
+    world.run_for(180 * SECOND);
+    let partners = |world: &mut World, node| {
+        let peers = world.peers(node).into_iter().filter(|it| it.checkpoint.is_some());
+        peers.map(|it| it.id).collect::<Vec<_>>()
+    };
+    let mut parted = 0;
+    for node in users {
+        let (before, status) = (partners(&mut world, node), world.status(node));
+        parted += status.links - status.neighbours;
+        world.kill(node);
+        world.swap_disk(node, Disk::default());
+        world.start(node);
+        world.run_for(10 * SECOND);
+        let after = partners(&mut world, node);
+        assert!(before.iter().all(|id| after.contains(id)), "{node}: {before:?} {after:?}");
+    }
+    assert!(parted > 0, "every partner was still a neighbour");
 }
