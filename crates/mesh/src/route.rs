@@ -10,6 +10,8 @@ use crate::machine::LinkId;
 
 /// A link that owes us an answer and has sent nothing for this long may be frozen.
 const SILENCE: Duration = Duration::from_millis(400);
+/// A new neighbour takes little from us until we have signed and served, which takes about this long.
+const INTRODUCTION: Duration = Duration::from_millis(500);
 /// The weight of the newest outcome in a link's failure rate.
 const LEARNING: f32 = 0.2;
 /// What is left of the failure rate after each tick: it halves in about 20 s.
@@ -19,6 +21,7 @@ const FADING: f32 = 0.983;
 const ALWAYS_FAILS: f32 = 5.0;
 const SILENT: f32 = 2.5;
 const NO_CREDIT: f32 = 2.5;
+const JUST_MET: f32 = 1.0;
 const NEVER_SERVED: f32 = 0.25;
 const UNPROVEN_STRANGER: f32 = 10.0;
 const UNTRUSTED: f32 = 20.0;
@@ -94,6 +97,7 @@ impl Core {
         ALWAYS_FAILS * link.score.failure_rate
             + NO_CREDIT * spent * spent
             + flag(link.score.is_silent(self.now.instant), SILENT)
+            + flag(self.now.instant - link.since < INTRODUCTION, JUST_MET)
             + flag(!link.score.served, NEVER_SERVED)
             + flag(link.member.is_none() && !self.ledger.proven(link.account), UNPROVEN_STRANGER)
             + flag(!self.ledger.trusted(link.account), UNTRUSTED)
