@@ -89,6 +89,8 @@ impl News {
 pub(crate) enum Health {
     #[default]
     Able,
+    /// It refuses the topic at this position, which crowds its others out.
+    Crowded(u64),
     /// It keeps what it has, and can take no more: its disk is full or failing.
     Unable,
     /// Its copies should no longer be counted.

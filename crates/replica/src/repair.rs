@@ -138,16 +138,21 @@ impl Repair {
     }
 }
 
-/// The first three keepers that are fit to hold everything.
+/// The first three keepers that are fit to hold everything. Those that a topic of this span crowds
+/// come last, or they would copy from their fellows all that they have refused.
 fn acting_homes<'a>(cx: &'a Context, memory: &'a Memory) -> impl Iterator<Item = &'a NodeId> {
-    let fit = |id: &&NodeId| {
-        if **id == cx.me {
-            return cx.health == Health::Able;
+    let crowded = move |id: &NodeId| {
+        let answers = || {
+            !cx.is_silent(id)
+                && cx.fellows.vouches(id)
+                && cx.fellows.role(id, &memory.epoch) != Some(Role::Stuck)
+        };
+        match if *id == cx.me { cx.health } else { answers().then(|| cx.fellows.health(id))? } {
+            Health::Able => Some(false),
+            Health::Crowded(position) => Some(memory.epoch.span.contains(position)),
+            Health::Unable | Health::Retiring => None,
         }
-        !cx.is_silent(id)
-            && cx.fellows.vouches(id)
-            && cx.fellows.health(id) == Health::Able
-            && cx.fellows.role(id, &memory.epoch) != Some(Role::Stuck)
     };
-    memory.keepers.iter().filter(fit).take(COPIES)
+    let fit = move |last| memory.keepers.iter().filter(move |id| crowded(id) == Some(last));
+    fit(false).chain(fit(true)).take(COPIES)
 }

@@ -402,7 +402,7 @@ impl Replica {
         } else if full || now < self.unable_until || copying_for > self.cx.config.repair_after {
             Health::Unable
         } else {
-            Health::Able
+            self.condition.crowding.map_or(Health::Able, |topic| Health::Crowded(topic.prefix()))
         }
     }
 

@@ -122,6 +122,11 @@ impl World {
         &mut self.hosts[node.index()].setup
     }
 
+    /// Applies from the node's next start.
+    pub fn log_mut(&mut self, node: Node) -> &mut store::Config {
+        &mut self.hosts[node.index()].log
+    }
+
     pub fn setup(&self, node: Node) -> &Setup {
         &self.hosts[node.index()].setup
     }

@@ -11,7 +11,7 @@ use lab::adversary::{Filter, Pass, filter};
 use mesh::{Core, Frame, Input, LinkId};
 use sim::{Node, Settings, World};
 
-use crate::{SECOND, lossy, offer, topic};
+use crate::{SECOND, lossy, offer, outcomes, topic};
 
 /// Says that every link has a standing queue of this length.
 struct Queue(Duration);
@@ -106,4 +106,25 @@ fn a_subscriber_that_is_shed_makes_no_storm_and_misses_nothing() {
     let asked = asked.load(Relaxed);
     println!("{asked} subscriptions and reads in 30 s");
     assert!((1..=150).contains(&asked));
+}
+
+#[test]
+fn repair_does_not_let_one_topic_fill_a_disk() {
+    const ROOM: u64 = 8_000_000;
+    let mut world = World::running(lossy(1, 5, 1));
+    let (user, flooded) = (world.relays()[0], topic(1000));
+    let home = world.setup(Node(0)).directory.group(flooded.id().prefix()).keepers[0];
+    let small = world.node(home).unwrap();
+    world.kill(small);
+    world.log_mut(small).max_bytes = ROOM;
+    world.start(small);
+    world.run_for(10 * SECOND);
+    for _ in 0..1500 {
+        world.send(user, &flooded, &[0; 8000]);
+        world.run_for(SECOND / 25);
+    }
+    world.run_for(30 * SECOND);
+    assert_eq!(outcomes(&mut world, user), [Ok(()); 1500]);
+    let used = world.status(small).store.unwrap().log.bytes;
+    assert!((ROOM / 2..ROOM * 85 / 100).contains(&used), "{used}");
 }
