@@ -229,7 +229,7 @@ impl Core {
             Input::Answered { ticket, result } => self.on_answered(ticket, result),
             Input::Saved { count } => self.on_saved(count),
             Input::Condition(condition) => self.on_condition(condition),
-            Input::Delay { link, delay } => self.on_delay(link, delay),
+            Input::Delay { link, lane, delay } => self.on_delay(link, lane, delay),
         }
     }
 
@@ -350,6 +350,7 @@ impl Core {
             link.backoff.tick(self.now.instant);
             // A link that we shed everything for brings no news that its queue is gone.
             link.delay /= 4;
+            link.hot_delay /= 4;
             link.shrink();
             if link.is_busy() {
                 self.send_receipts(id);

@@ -1,5 +1,7 @@
 //! The state of one piece of this node's own work, across all its attempts.
 
+use std::time::Duration;
+
 use arrayvec::ArrayVec;
 use base::{GROUP, Instant, NodeId, Refusal};
 use ledger::Evidence;
@@ -9,7 +11,7 @@ use crate::api::Call;
 use crate::audit::Audit;
 use crate::backoff::Kind;
 use crate::cursor::Marks;
-use crate::frame::{Finding, Queued, Work};
+use crate::frame::{Finding, Work};
 use crate::history::Paging;
 use crate::link::LOCAL;
 use crate::machine::LinkId;
@@ -49,7 +51,8 @@ pub struct Errand {
     pub findings: Vec<(NodeId, Finding)>,
     /// Links crossed by the newest proof.
     pub hops: u8,
-    pub queued: Queued,
+    /// The longest queue that a proof met.
+    pub queued: Duration,
     pub passage: Passage,
     pub need: usize,
     pub attempts: u8,
@@ -117,7 +120,7 @@ impl Errand {
             keepers: ArrayVec::new(),
             findings: Vec::new(),
             hops: 0,
-            queued: Queued::default(),
+            queued: Duration::ZERO,
             passage: Passage::Exempt,
             need: 0,
             attempts: 0,

@@ -79,7 +79,8 @@ pub struct Proven {
     pub proof: Proof,
     pub reading: Option<Box<Reading>>,
     pub asked: Instant,
-    pub queued: Queued,
+    /// The longest standing queue on its path.
+    pub queued: Duration,
     pub relays: u8,
 }
 
@@ -96,12 +97,16 @@ pub struct Ask {
     open: u8,
     proven: bool,
     tariff: Tariff,
-    /// Set if the neighbour is the keeper itself, so that any overload is its own.
-    direct: Option<Kind>,
+    kind: Kind,
     sent: Instant,
 }
 
 impl Ask {
+    /// Its kind, if the neighbour is the keeper itself, so that any overload is its own.
+    fn direct(&self) -> Option<Kind> {
+        (self.tariff.relays() == 0).then_some(self.kind)
+    }
+
     /// Closes `places`, and returns the owner's slots for those that were open.
     fn close(&mut self, places: u8) -> u8 {
         let closing = self.open & places;
@@ -181,9 +186,10 @@ impl Core {
             open: (1 << legs.len()) - 1,
             proven: false,
             tariff,
-            direct,
+            kind,
             sent: now,
         });
+        let path = path.in_lane(kind.lane);
         let (targets, work) = (legs.iter().map(target).collect(), order.work.clone());
         self.send(
             id,
@@ -207,10 +213,10 @@ impl Core {
         if ask.close(1 << place) == 0 {
             return; // A proof is paid once.
         }
-        if let Some(kind) = ask.direct {
+        if let Some(kind) = ask.direct() {
             link.backoff.on_answer(now, kind, Ok(()));
         }
-        let (owner, asked, tariff) = (ask.owner, ask.sent, ask.tariff);
+        let (owner, asked, tariff, lane) = (ask.owner, ask.sent, ask.tariff, ask.kind.lane);
         let first_hand =
             matches!(owner, Owner::Errand { .. }) && leg.keeper == ShortId::from(&link.peer);
         let valid = proof.lock() == leg.lock
@@ -233,7 +239,7 @@ impl Core {
             link.score.succeeded();
             self.ledger.observe(now, link.account, Evidence::Served);
         }
-        let queued = queued.at_least(link.delay);
+        let queued = queued.delay().max(link.delay_in(lane));
         let proven = Proven { leg, proof, reading, asked, queued, relays: tariff.relays() };
         self.outcomes.push_back(Outcome { owner, via: id, result: Ok(proven) });
     }
@@ -243,7 +249,7 @@ impl Core {
         let Some(ask) = link.asks.get_mut(number) else { return };
         let (owner, slots) = (ask.owner, ask.close(places));
         if ask.open == 0 {
-            if let Some(kind) = ask.direct {
+            if let Some(kind) = ask.direct() {
                 link.backoff.on_answer(self.now.instant, kind, Err(reason));
             }
             // A keeper's own trouble says nothing of it as a relay. A relay's excuse may be false.

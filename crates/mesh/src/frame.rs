@@ -6,6 +6,7 @@ use std::time::Duration;
 use arrayvec::ArrayVec;
 use base::{GROUP, Key, NodeId, Record, Refusal, Signature, Stamp, TopicId};
 use bytes::Bytes;
+use ledger::Lane;
 use membership::{Credential, View};
 use serde::{Deserialize, Serialize};
 use store::Direction;
@@ -81,12 +82,16 @@ pub enum Frame {
 pub enum Urgency {
     Urgent,
     Normal,
+    /// A hot topic's requests and pages, which wait behind all others' at both ends of a link.
+    Hot,
     Bulk,
 }
 
 impl Frame {
     pub fn urgency(&self) -> Urgency {
         match self {
+            Self::Request(request) if request.path.lane() == Lane::Hot => Urgency::Hot,
+            Self::Done { reading: Some(_), queued, .. } if queued.0 & HOT != 0 => Urgency::Hot,
             Self::Request(Request { work: Work::Store(_), .. })
             | Self::Done { reading: None, .. }
             | Self::Refused { .. }
@@ -157,7 +162,7 @@ pub struct Attempt {
     pub nonce: [u8; 4],
 }
 
-/// Two counts of relays, the receiver included, in one byte.
+/// Two counts of relays, the receiver included, and the request's lane, in one byte.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Path(u8);
 
@@ -169,9 +174,17 @@ impl Path {
         Self(paid << 4 | allowed)
     }
 
+    pub fn in_lane(self, lane: Lane) -> Self {
+        Self(in_lane(self.0, lane))
+    }
+
+    pub fn lane(self) -> Lane {
+        if self.0 & HOT == 0 { Lane::Ordinary } else { Lane::Hot }
+    }
+
     /// The relays that the sender pays for.
     pub fn paid(self) -> u8 {
-        (self.0 >> 4).min(MAX_RELAYS)
+        (self.0 >> 4 & 7).min(MAX_RELAYS)
     }
 
     /// The relays that the request may still cross.
@@ -180,21 +193,29 @@ impl Path {
     }
 }
 
-/// The longest standing queue that a request or its proof met, in steps of 4 ms.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+/// The longest standing queue that a request or its proof met, in steps of 8 ms, and the lane that
+/// the request came by.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub struct Queued(u8);
 
 impl Queued {
-    const STEP_MS: u8 = 4;
+    const STEP_MS: u64 = 8;
 
-    pub fn at_least(self, delay: Duration) -> Self {
-        let steps = delay.as_millis() as u64 / u64::from(Self::STEP_MS);
-        self.max(Self(steps.try_into().unwrap_or(u8::MAX)))
+    pub fn new(delay: Duration, lane: Lane) -> Self {
+        let steps = (delay.as_millis() as u64 / Self::STEP_MS).min(u64::from(!HOT));
+        Self(in_lane(steps as u8, lane))
     }
 
     pub fn delay(self) -> Duration {
-        Duration::from_millis(u64::from(self.0) * u64::from(Self::STEP_MS))
+        Duration::from_millis(u64::from(self.0 & !HOT) * Self::STEP_MS)
     }
+}
+
+/// The bit of a [`Path`] or a [`Queued`] that names the hot lane.
+const HOT: u8 = 0x80;
+
+fn in_lane(byte: u8, lane: Lane) -> u8 {
+    if lane == Lane::Hot { byte | HOT } else { byte }
 }
 
 /// The first eight bytes of a keeper's id.

@@ -16,7 +16,7 @@ use crate::bundle::Bundle;
 use crate::core::Core;
 use crate::feed::Feed;
 use crate::forward::{Leg, Order, Outcome, Owner, Proven};
-use crate::frame::{Queued, Reading, Work};
+use crate::frame::{Reading, Work};
 use crate::link::LOCAL;
 use crate::lookup::Lookup;
 use crate::machine::Output;
@@ -295,14 +295,8 @@ impl Core {
         let Duty { owner, leg, proof, since, .. } = duty;
         match result {
             Ok(reading) => {
-                let proven = Proven {
-                    leg,
-                    proof,
-                    reading,
-                    asked: since,
-                    queued: Queued::default(),
-                    relays: 0,
-                };
+                let proven =
+                    Proven { leg, proof, reading, asked: since, queued: Duration::ZERO, relays: 0 };
                 self.outcomes.push_back(Outcome { owner, via: LOCAL, result: Ok(proven) });
             }
             Err(reason) => self.fail(owner, LOCAL, 1 << leg.slot, reason),

@@ -4,7 +4,7 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use base::{Instant, Map, NodeId, Now, Stamp};
-use ledger::AccountId;
+use ledger::{AccountId, Lane};
 use membership::Member;
 
 use crate::backoff::Backoff;
@@ -60,6 +60,8 @@ pub struct Link {
     pub backoff: Backoff,
     /// The standing queue at our end of it.
     pub delay: Duration,
+    /// That of hot topics' work, which waits apart.
+    pub hot_delay: Duration,
     /// Our requests to the peer.
     pub asks: Window<Ask>,
     /// Their weight.
@@ -101,6 +103,7 @@ impl Link {
             score: Score::default(),
             backoff: Backoff::default(),
             delay: Duration::ZERO,
+            hot_delay: Duration::ZERO,
             asks: Window::default(),
             asked: 0,
             jobs: Window::default(),
@@ -129,6 +132,10 @@ impl Link {
     /// Whether further requests must go elsewhere, or be refused.
     pub fn is_full(&self) -> bool {
         self.asked >= MAX_ASKED || self.asks.is_full()
+    }
+
+    pub fn delay_in(&self, lane: Lane) -> Duration {
+        if lane == Lane::Hot { self.hot_delay } else { self.delay }
     }
 
     pub fn shrink(&mut self) {

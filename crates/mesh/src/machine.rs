@@ -4,6 +4,7 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 
 use base::{Identity, Instant, NodeId, Now, Stamp};
+pub use ledger::Lane;
 use membership::{Charter, Credential, Directory};
 use store::{Answer, Append, Condition, Query, StoreError};
 
@@ -68,6 +69,7 @@ pub enum Input {
     /// would wait so long for the uplink. Sent while that queue stands, and as zero when it ends.
     Delay {
         link: Option<LinkId>,
+        lane: Lane,
         delay: std::time::Duration,
     },
 }

@@ -3,10 +3,11 @@
 use std::time::Duration;
 
 use base::{Instant, Refusal};
+use ledger::Lane;
 
 use crate::core::Core;
 use crate::forward::{Failed, Leg, Legs, Order, Owner, Proven, Ways, passed_on, slots_of};
-use crate::frame::{Frame, Request, ShortId, Work};
+use crate::frame::{Frame, Queued, Request, ShortId, Work};
 use crate::machine::LinkId;
 use crate::overlay::Role;
 use crate::tariff::Tariff;
@@ -23,6 +24,7 @@ pub struct Job {
     /// The slots that are still unanswered.
     open: u8,
     proven: bool,
+    lane: Lane,
     tariff: Tariff,
     /// What is left of its reservation.
     pub reserved: u64,
@@ -44,7 +46,9 @@ impl Core {
             .collect();
         let tariff = Tariff::new(&work, path.paid());
         let ceiling = tariff.ceiling(legs.iter().map(|leg| leg.keeper));
-        let lane = self.heat.note_all(&work);
+        // Hot work is shed early only if it came among the ordinary, where it holds up others.
+        let (heat, lane) = (self.heat.note_all(&work), path.lane());
+        let haste = if lane == Lane::Hot { Lane::Ordinary } else { heat };
         let for_us = legs.iter().all(|leg| leg.keeper == me);
         let admitted = if legs.is_empty() || (path.paid() == 0 && !for_us) {
             Err(Refusal::Invalid)
@@ -62,7 +66,7 @@ impl Core {
             Ok(())
         } else {
             self.ledger
-                .bears(now, Some(link.account), lane, link.delay)
+                .bears(now, Some(link.account), haste, link.delay_in(lane))
                 .and_then(|()| self.ledger.admit(now, link.account, ceiling))
         };
         let open = slots_of(&legs);
@@ -70,7 +74,8 @@ impl Core {
             self.counters.refusals_sent += 1;
             return self.send(from, Frame::Refused { id, slots: open, reason });
         }
-        let job = Job { id, open, proven: false, tariff, reserved: ceiling.total(), since: now };
+        let job =
+            Job { id, open, proven: false, lane, tariff, reserved: ceiling.total(), since: now };
         let owner = Owner::Job { link: from, number: link.jobs.push(job) };
         self.counters.requests_relayed += u64::from(path.paid() > 0);
         // Only a probe names its own sender as a keeper, and then the way back is the right one.
@@ -89,6 +94,8 @@ impl Core {
     ) {
         let now = self.now.instant;
         let Some(link) = self.links.open.get_mut(&to) else { return };
+        let Some(lane) = link.jobs.get_mut(number).map(|job| job.lane) else { return };
+        let delay = link.delay_in(lane);
         let Some(job) = link.jobs.get_mut(number) else { return };
         let frame = match result {
             Ok(Proven { leg, proof, reading, queued, .. }) => {
@@ -98,7 +105,7 @@ impl Core {
                 job.reserved -= price.total();
                 job.proven = true;
                 job.open &= !(1 << leg.slot);
-                let queued = queued.at_least(link.delay);
+                let queued = Queued::new(queued.max(delay), lane);
                 Frame::Done { id: job.id, slot: leg.slot, queued, proof, reading }
             }
             Err(Failed { slots, reason }) => {

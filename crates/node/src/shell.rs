@@ -8,7 +8,7 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use base::{Now, codec};
-use mesh::{Call, Command, Frame, Input, LinkId, Machine, Output, Reply};
+use mesh::{Call, Command, Frame, Input, Lane, LinkId, Machine, Output, Reply};
 
 use crate::clock::Clock;
 use crate::disk::Disk;
@@ -26,7 +26,7 @@ const USER_BYTES: usize = 128 << 10;
 /// them, so users get less; but not so little that they alone are refused when the node falls behind.
 const USER_BYTES_WHEN_BEHIND: usize = 64 << 10;
 /// A slow CPU ends a turn's reading sooner, since what has just arrived may outrank the rest.
-const PEER_TIME: Duration = Duration::from_millis(3);
+const PEER_TIME: Duration = Duration::from_micros(1500);
 /// After this, a link waits for another turn with what is left of its batch.
 const LINK_TIME: Duration = Duration::from_micros(250);
 /// What an event or a command counts for, besides its bytes.
@@ -118,10 +118,11 @@ impl Shell {
         let now = Instant::now();
         self.now = (now, self.clock.read(now));
         self.transport.receive(now);
+        self.serve_peers();
+        // After the peers, so that what the disk has finished meanwhile leaves in this turn.
         while let Some(input) = self.disk.poll() {
             self.handle(input);
         }
-        self.serve_peers();
         self.serve_users();
         // Last, so that nothing times out while its answer is at hand.
         if self.machine.next_wake() <= self.now.1.instant {
@@ -162,8 +163,10 @@ impl Shell {
                 Event::Down { link } => self.handle(Input::LinkDown { link }),
                 Event::DialFailed { address } => self.handle(Input::DialFailed { address }),
                 Event::Batch { link, bytes, since } => {
-                    if let Some(delay) = self.transport.delay(self.now.0, link, since) {
-                        self.handle(Input::Delay { link: Some(link), delay });
+                    for (lane, delay) in
+                        self.transport.delays(self.now.0, link, since).into_iter().flatten()
+                    {
+                        self.handle(Input::Delay { link: Some(link), lane, delay });
                     }
                     let (read, took) = self.handle_batch(link, &bytes);
                     spent += read;
@@ -198,7 +201,7 @@ impl Shell {
         if let Some(&(since, ..)) = self.commands.front()
             && let Some(delay) = self.meter.observe(now, now - since)
         {
-            self.handle(Input::Delay { link: None, delay });
+            self.handle(Input::Delay { link: None, lane: Lane::Ordinary, delay });
         }
         let most = if self.transport.is_behind() { USER_BYTES_WHEN_BEHIND } else { USER_BYTES };
         let mut spent = 0;

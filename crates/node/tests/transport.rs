@@ -248,6 +248,22 @@ fn a_short_uplink_goes_to_the_best_rank_and_the_most_urgent() {
 }
 
 #[test]
+fn ordinary_frames_are_read_before_hot_and_bulk_ones_that_came_earlier() {
+    let (mut a, mut b) = (End::plain(1), End::plain(2));
+    let link = link(&mut a, &mut b);
+    b.reading = false;
+    let batches = [Urgency::Hot, Urgency::Bulk].repeat(5).into_iter().chain([Urgency::Normal]);
+    for urgency in batches {
+        let before = b.net.traffic().wire_bytes_received;
+        a.send(link, urgency, u32::from(urgency == Urgency::Normal), 20_000);
+        until(&mut a, &mut b, |_, b| b.net.traffic().wire_bytes_received > before + 20_000);
+    }
+    b.reading = true;
+    until(&mut a, &mut b, |_, b| b.frames.len() == 11);
+    assert!(b.frames[..3].contains(&1), "{:?}", b.frames);
+}
+
+#[test]
 fn a_crowd_of_callers_is_validated_and_each_gets_one_answer() {
     let (mut a, mut b) = (End::plain(1), End::plain(2));
     (0..600).for_each(|_| a.dial(b.net.address(), None));

@@ -296,7 +296,7 @@ impl Transport {
             let bytes = codec::encoded_len(frame);
             self.traffic.count(frame, bytes);
             packets = bytes.div_ceil(PACKET);
-            duplicated = packets == 1 && frame.urgency() == Urgency::Urgent;
+            duplicated = packets == 1 && matches!(frame.urgency(), Urgency::Urgent | Urgency::Hot);
         }
         let mut waited = network.resends(loss, packets, SILENCE, turn.rng);
         if duplicated && !waited.is_zero() && turn.rng.f64() >= loss {

@@ -17,9 +17,11 @@ use crate::frame::Work;
 use crate::machine::LinkId;
 
 impl Core {
-    pub(crate) fn on_delay(&mut self, link: Option<LinkId>, delay: Duration) {
-        match link {
-            Some(id) => self.links.open.get_mut(&id).into_iter().for_each(|it| it.delay = delay),
+    pub(crate) fn on_delay(&mut self, link: Option<LinkId>, lane: Lane, delay: Duration) {
+        match link.map(|id| self.links.open.get_mut(&id)) {
+            Some(Some(link)) if lane == Lane::Hot => link.hot_delay = delay,
+            Some(Some(link)) => link.delay = delay,
+            Some(None) => {}
             None => self.users_delay = delay,
         }
     }
@@ -37,9 +39,9 @@ impl Core {
         link: LinkId,
         lane: Lane,
     ) -> Result<(), Refusal> {
-        let delay = self.links.open.get(&link).map_or(Duration::ZERO, |link| link.delay);
+        let delay = self.links.open.get(&link).map_or(Duration::ZERO, |link| link.delay_in(lane));
         let asker = self.links.open.get(&owner.link()).map(|link| link.account);
-        self.ledger.bears(self.now.instant, asker, lane, delay)
+        self.ledger.bears(self.now.instant, asker, Lane::Ordinary, delay)
     }
 
     pub(crate) fn kind_of(&self, work: &Work) -> Kind {

@@ -89,7 +89,7 @@ impl Core {
         self.stop_counting(errand);
         let Passage::Uncounted(kind) = errand.passage else { return };
         let queued = match result {
-            Ok(()) => errand.queued.delay(),
+            Ok(()) => errand.queued,
             Err(Refusal::Overloaded) => REFUSED,
             Err(_) => return,
         };

@@ -1,14 +1,45 @@
 //! The receiving half of a link. What is not read yet stays with QUIC, whose flow control then
-//! slows the peer.
+//! slows the peer. Whole batches wait in a line for each [`Flow`].
 
 use std::collections::VecDeque;
 use std::time::Instant;
 
 use base::Map;
-use bytes::Bytes;
+use bytes::{Buf, Bytes};
+use mesh::Urgency;
 use quinn_proto::{Connection, Dir, ReadError, StreamId};
 
 use super::{LINK_WINDOW, MAX_BATCH};
+
+/// The most that is taken from QUIC ahead of its turn, and what a batch counts for besides its bytes.
+const READ_AHEAD: usize = LINK_WINDOW / 2;
+const BATCH_COST: usize = 256;
+
+/// A part of a link's traffic that takes turns of its own. It is the first byte of a batch.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub enum Flow {
+    #[default]
+    Ordinary,
+    Hot,
+    Bulk,
+}
+
+impl Flow {
+    pub const ALL: [Self; 3] = [Self::Ordinary, Self::Hot, Self::Bulk];
+
+    pub fn of(urgency: Urgency) -> Self {
+        match urgency {
+            Urgency::Hot => Self::Hot,
+            Urgency::Bulk => Self::Bulk,
+            _ => Self::Ordinary,
+        }
+    }
+
+    /// How many times over its turns are charged. A rank is worth more.
+    pub fn surcharge(self) -> u64 {
+        if self == Self::Ordinary { 1 } else { 4 }
+    }
+}
 
 #[derive(Default)]
 pub struct Inbox {
@@ -17,8 +48,9 @@ pub struct Inbox {
     /// The start of each batch that is not whole yet.
     partial: Map<StreamId, Vec<u8>>,
     partial_bytes: usize,
-    /// The end of a batch whose start has been handled.
-    rest: Option<(Bytes, Instant)>,
+    /// By flow, with when each arrived.
+    whole: [VecDeque<(Bytes, Instant)>; 3],
+    whole_bytes: usize,
 }
 
 impl Inbox {
@@ -34,25 +66,41 @@ impl Inbox {
         }
     }
 
-    pub fn has_unread(&self) -> bool {
-        self.rest.is_some() || !self.readable.is_empty()
+    pub fn can_sort(&self) -> bool {
+        !self.readable.is_empty() && self.whole_bytes < READ_AHEAD
     }
 
-    pub fn put_back(&mut self, rest: Bytes, since: Instant) {
-        self.rest = Some((rest, since));
+    /// Puts the batches that are whole in their lines. An error names the rule that the peer broke.
+    pub fn sort(&mut self, quic: &mut Connection) -> Result<(), &'static str> {
+        while self.whole_bytes < READ_AHEAD
+            && let Some((stream, since)) = self.readable.pop_front()
+        {
+            let Some(mut batch) = self.read(quic, stream)? else { continue };
+            let line = batch.try_get_u8().ok().and_then(|it| self.whole.get_mut(usize::from(it)));
+            self.whole_bytes += batch.len() + BATCH_COST;
+            line.ok_or("a batch has no flow")?.push_back((batch, since));
+        }
+        Ok(())
     }
 
-    /// The next whole batch, and when it arrived. An error names the rule that the peer broke.
-    pub fn pop(&mut self, quic: &mut Connection) -> Result<Option<(Bytes, Instant)>, &'static str> {
-        if self.rest.is_some() {
-            return Ok(self.rest.take());
-        }
-        while let Some((stream, since)) = self.readable.pop_front() {
-            if let Some(batch) = self.read(quic, stream)? {
-                return Ok(Some((batch, since)));
-            }
-        }
-        Ok(None)
+    pub fn is_empty(&self) -> bool {
+        self.whole_bytes == 0 && self.readable.is_empty()
+    }
+
+    /// When the next batch of `flow` arrived.
+    pub fn since(&self, flow: Flow) -> Option<Instant> {
+        self.whole[flow as usize].front().map(|&(_, since)| since)
+    }
+
+    pub fn pop(&mut self, flow: Flow) -> Option<(Bytes, Instant)> {
+        let first = self.whole[flow as usize].pop_front()?;
+        self.whole_bytes -= first.0.len() + BATCH_COST;
+        Some(first)
+    }
+
+    pub fn put_back(&mut self, flow: Flow, rest: Bytes, since: Instant) {
+        self.whole_bytes += rest.len() + BATCH_COST;
+        self.whole[flow as usize].push_front((rest, since));
     }
 
     fn read(&mut self, quic: &mut Connection, id: StreamId) -> Result<Option<Bytes>, &'static str> {
@@ -85,6 +133,6 @@ impl Inbox {
     }
 
     pub fn bytes(&self) -> usize {
-        self.partial_bytes
+        self.partial_bytes + self.whole_bytes
     }
 }

@@ -55,7 +55,8 @@ pub struct Link {
     pub rank: u8,
     pub inbox: Inbox,
     pub outbox: Outbox,
-    pub meter: Meter,
+    /// For the ordinary flow and the hot one.
+    pub meters: [Meter; 2],
     /// Since the last tick.
     pub sent: Sent,
     pub heard: Instant,
@@ -63,7 +64,8 @@ pub struct Link {
     pub armed: Option<Instant>,
     /// Which of the transport's queues hold this link.
     pub in_dirty: bool,
-    pub in_readers: bool,
+    pub in_unsorted: bool,
+    pub in_readers: [bool; 3],
     pub in_writers: bool,
     /// The tick that began to wait for an acknowledgement, and how many have passed.
     waiting: Option<(Instant, u8)>,
@@ -83,12 +85,13 @@ impl Link {
             rank: super::NEWCOMER,
             inbox: Inbox::default(),
             outbox: Outbox::default(),
-            meter: Meter::default(),
+            meters: Default::default(),
             sent: Sent::default(),
             heard: now,
             armed: None,
             in_dirty: false,
-            in_readers: false,
+            in_unsorted: false,
+            in_readers: [false; 3],
             in_writers: false,
             waiting: None,
             lost_packets: 0,

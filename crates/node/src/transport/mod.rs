@@ -33,6 +33,7 @@ use quinn_proto::Endpoint;
 
 use self::admission::Admission;
 use self::budget::Budget;
+use self::inbox::Flow;
 use self::link::{Link, Phase};
 use self::links::Links;
 use self::quic::Profiles;
@@ -55,12 +56,12 @@ const MAX_LINK_BACKLOG: usize = 32 << 20;
 const MAX_BACKLOG: usize = 256 << 20;
 /// The longest that a packet waits to be acknowledged.
 const ACK_DELAY: Duration = Duration::from_millis(10);
-/// The round trips that a batch takes if one of its packets is lost.
-const TRIPS: u32 = 3;
 /// All links are looked after together, so that an idle node wakes seldom.
 const TICK: Duration = Duration::from_millis(500);
 /// How much unused uplink is saved up.
 const UPLINK_BURST: Duration = Duration::from_millis(50);
+/// A capped uplink has at least this many turns a second, if the frames allow.
+const UPLINK_TURNS: u64 = 1000;
 
 pub struct Options {
     pub identity: Arc<Identity>,
@@ -102,9 +103,14 @@ pub struct Transport {
     links: Links,
     /// Inbound handshakes under way.
     handshakes: usize,
-    /// Links that have batches to read, and links that have batches to write.
-    readers: Ranked,
-    writers: Ranked,
+    /// Links that have batches to take from QUIC, to read, and to write.
+    unsorted: Vec<LinkId>,
+    readers: Ranked<(LinkId, Flow)>,
+    writers: Ranked<LinkId>,
+    /// The flow of the last batch that was read.
+    reading: Flow,
+    /// Where batches are cut.
+    batch: usize,
     uplink: Option<Budget>,
     /// Bytes that the uplink was charged for as batches, and that have not left as packets yet.
     prepaid: usize,
@@ -138,8 +144,11 @@ impl Transport {
             admission: Admission::new(now),
             links: Links::default(),
             handshakes: 0,
-            readers: Ranked::default(),
-            writers: Ranked::default(),
+            unsorted: Vec::new(),
+            readers: Ranked::new(),
+            writers: Ranked::new(),
+            reading: Flow::default(),
+            batch: uplink.map_or(BATCH, |rate| BATCH.min((rate.0 / UPLINK_TURNS) as usize)),
             uplink: uplink.map(|rate| Budget::new(rate.0, UPLINK_BURST, now)),
             prepaid: 0,
             events: VecDeque::new(),
@@ -167,7 +176,8 @@ impl Transport {
 
     /// When the next turn is due, if no packet comes first.
     pub fn next_turn(&mut self, now: Instant) -> Instant {
-        let pending = !self.events.is_empty() || !self.readers.is_empty() || self.links.has_dirty();
+        let unread = !self.unsorted.is_empty() || !self.readers.is_empty();
+        let pending = unread || !self.events.is_empty() || self.links.has_dirty();
         if pending || self.socket.readable {
             return now;
         }
@@ -178,14 +188,6 @@ impl Transport {
             .into_iter()
             .flatten()
             .fold(self.next_tick, Ord::min)
-    }
-
-    /// News of the standing queue on a link, whose next batch has been unread `since` then: the
-    /// wait to be read, or that of its answers to be sent.
-    pub fn delay(&mut self, now: Instant, id: LinkId, since: Instant) -> Option<Duration> {
-        let link = self.links.get(id)?;
-        let unsent = link.outbox.wait(now, TRIPS * link.quic.min_rtt() + 2 * ACK_DELAY);
-        link.meter.observe(now, unsent.max(now - since + self.socket_wait))
     }
 
     /// Whether links of a good rank have batches left to read.

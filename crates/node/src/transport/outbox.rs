@@ -7,18 +7,21 @@ use bytes::Bytes;
 use mesh::Urgency;
 use quinn_proto::{Connection, Dir, StreamId, WriteError};
 
+use super::inbox::Flow;
 use super::{BATCH, LINK_WINDOW, MAX_STREAMS};
 
 /// A batch is read only once it is whole, so a lossy link keeps them to about one packet.
 const LOSSY_BATCH: usize = 1100;
 /// Urgent batches up to this size go before all others, and may be sent twice.
 const SMALL_BATCH: usize = 16 << 10;
-const URGENCIES: [Urgency; 3] = [Urgency::Urgent, Urgency::Normal, Urgency::Bulk];
+/// In order, each with how often the link's window is halved for it, to leave room for those before.
+const URGENCIES: [(Urgency, u8); 4] =
+    [(Urgency::Urgent, 0), (Urgency::Normal, 1), (Urgency::Hot, 2), (Urgency::Bulk, 2)];
 
 #[derive(Default)]
 pub struct Outbox {
     /// Batches that QUIC has not taken yet, in the order of [`URGENCIES`], and when each began.
-    queues: [VecDeque<(Vec<u8>, Instant)>; 3],
+    queues: [VecDeque<(Vec<u8>, Instant)>; 4],
     queued: usize,
     /// The length of the last batch, which the next is likely to match.
     usual: usize,
@@ -32,8 +35,9 @@ pub struct Outbox {
 struct Unacked {
     stream: StreamId,
     bytes: usize,
-    /// When it began. `None` for bulk, which is meant to wait.
-    since: Option<Instant>,
+    flow: Flow,
+    /// When it began.
+    since: Instant,
 }
 
 /// A batch that was handed to QUIC.
@@ -43,26 +47,33 @@ pub struct Handed {
 }
 
 impl Outbox {
-    /// Queues the frame that `encode` appends, and returns its length.
+    /// Queues the frame that `encode` appends, in a batch of about `most` bytes. Returns its length.
     pub fn push(
         &mut self,
         now: Instant,
         urgency: Urgency,
+        most: usize,
         lossy: bool,
         encode: impl FnOnce(&mut Vec<u8>),
     ) -> usize {
-        let limit = if lossy && self.queued < BATCH { LOSSY_BATCH } else { BATCH };
-        let class = URGENCIES.iter().position(|&each| each == urgency).expect("all are listed");
+        let limit = if lossy && self.queued < BATCH { LOSSY_BATCH } else { most.max(LOSSY_BATCH) };
+        let class = URGENCIES.iter().position(|each| each.0 == urgency).expect("all are listed");
         let queue = &mut self.queues[class];
+        let mut begin = |capacity| {
+            let mut batch = Vec::with_capacity(capacity);
+            batch.push(Flow::of(urgency) as u8);
+            self.queued += 1;
+            batch
+        };
         if queue.back().is_none_or(|(batch, _)| batch.len() >= limit) {
-            queue.push_back((Vec::with_capacity(self.usual.min(limit) + 512), now));
+            queue.push_back((begin(self.usual.min(limit) + 512), now));
         }
         let (batch, _) = queue.back_mut().expect("one was just added");
         let start = batch.len();
         encode(batch);
         let length = batch.len() - start;
-        if start > 0 && batch.len() > limit {
-            let mut frame = Vec::with_capacity(limit + length);
+        if start > 1 && batch.len() > limit {
+            let mut frame = begin(limit + length);
             frame.extend(batch.drain(start..));
             queue.push_back((frame, now));
         }
@@ -78,23 +89,22 @@ impl Outbox {
         let Some(class) = self.queues.iter().position(|queue| !queue.is_empty()) else {
             return Ok(None);
         };
-        // Each class leaves half of what it could take to the more urgent ones.
-        let bytes = self.queues[class][0].0.len();
-        let fits = self.unacked_bytes + bytes <= LINK_WINDOW >> class
-            && self.unacked.len() < MAX_STREAMS >> class;
+        let (bytes, (urgency, halvings)) = (self.queues[class][0].0.len(), URGENCIES[class]);
+        let fits = self.unacked_bytes + bytes <= LINK_WINDOW >> halvings
+            && self.unacked.len() < MAX_STREAMS >> halvings;
         if !fits && !self.unacked.is_empty() {
             return Ok(None);
         }
         let Some(stream) = quic.streams().open(Dir::Uni) else { return Ok(None) };
         let (batch, since) = self.queues[class].pop_front().expect("the queue is not empty");
-        let small_and_urgent = class == 0 && bytes <= SMALL_BATCH;
+        let small_and_urgent =
+            matches!(urgency, Urgency::Urgent | Urgency::Hot) && bytes <= SMALL_BATCH;
         // Ranks by class, and within the urgent class by size. Equals go in order.
-        let priority = i32::from(small_and_urgent) - class as i32;
+        let priority = i32::from(small_and_urgent && class == 0) - class as i32;
         quic.send_stream(stream).set_priority(priority).map_err(|_| WriteError::ClosedStream)?;
         self.queued -= bytes;
         self.usual = bytes;
-        let since = (URGENCIES[class] != Urgency::Bulk).then_some(since);
-        self.unacked.push_back(Unacked { stream, bytes, since });
+        self.unacked.push_back(Unacked { stream, bytes, flow: Flow::of(urgency), since });
         self.unacked_bytes += bytes;
         self.writing = Some((stream, batch.into()));
         self.resume(quic)?;
@@ -121,11 +131,12 @@ impl Outbox {
         self.unacked_bytes -= place.and_then(|at| self.unacked.remove(at)).map_or(0, |it| it.bytes);
     }
 
-    /// The longest that a batch other than bulk has waited: here, or inside QUIC for longer than
+    /// The longest that a batch of `flow` has waited: here, or inside QUIC for longer than
     /// the `trip` that delivering it may take.
-    pub fn wait(&self, now: Instant, trip: Duration) -> Duration {
-        let unsent = self.queues[..2].iter().filter_map(VecDeque::front).map(|&(_, since)| since);
-        let unacked = self.unacked.iter().find_map(|batch| Some(batch.since? + trip));
+    pub fn wait(&self, now: Instant, flow: Flow, trip: Duration) -> Duration {
+        let queues = self.queues.iter().zip(URGENCIES).filter(|(_, it)| Flow::of(it.0) == flow);
+        let unsent = queues.filter_map(|(queue, _)| Some(queue.front()?.1));
+        let unacked = self.unacked.iter().find(|it| it.flow == flow).map(|it| it.since + trip);
         now - unsent.chain(unacked).min().unwrap_or(now)
     }
 

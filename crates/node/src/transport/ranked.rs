@@ -5,9 +5,9 @@
 
 use std::cmp::Reverse;
 use std::collections::BinaryHeap;
+use std::hash::Hash;
 
 use base::Map;
-use mesh::LinkId;
 
 const LAST_RANK: u8 = 3;
 /// Links of a better rank than this are our good neighbours.
@@ -15,33 +15,36 @@ pub const NEWCOMER: u8 = 2;
 
 /// Each rank has eight times the share of the next. The last is never starved outright, because its
 /// peers must still be told that they are refused.
-#[derive(Default)]
-pub struct Ranked {
-    queue: BinaryHeap<Reverse<Turn>>,
+pub struct Ranked<L> {
+    queue: BinaryHeap<Reverse<Turn<L>>>,
     /// The virtual time of the turn that was taken last.
     clock: u64,
     /// When the links that have been charged may next go.
-    due: Map<LinkId, u64>,
+    due: Map<L, u64>,
     pushed: u64,
     neighbours: usize,
 }
 
 #[derive(PartialEq, Eq, PartialOrd, Ord)]
-struct Turn {
+struct Turn<L> {
     at: u64,
     rank: u8,
     number: u64,
-    link: LinkId,
+    link: L,
 }
 
-impl Ranked {
-    pub fn push(&mut self, link: LinkId, rank: u8) {
+impl<L: Copy + Ord + Hash> Ranked<L> {
+    pub fn new() -> Self {
+        Self { queue: BinaryHeap::new(), clock: 0, due: Map::default(), pushed: 0, neighbours: 0 }
+    }
+
+    pub fn push(&mut self, link: L, rank: u8) {
         self.pushed += 1;
         self.neighbours += usize::from(rank < NEWCOMER);
         self.queue.push(Reverse(Turn { at: self.clock, rank, number: self.pushed, link }));
     }
 
-    pub fn pop(&mut self) -> Option<LinkId> {
+    pub fn pop(&mut self) -> Option<L> {
         while let Some(Reverse(turn)) = self.queue.pop() {
             if let Some(at) = self.due.swap_remove(&turn.link).filter(|&at| at > turn.at) {
                 self.queue.push(Reverse(Turn { at, ..turn }));
@@ -58,7 +61,7 @@ impl Ranked {
     }
 
     /// Says what the turn that was taken last has cost, in any one unit.
-    pub fn charge(&mut self, link: LinkId, rank: u8, cost: u64) {
+    pub fn charge(&mut self, link: L, rank: u8, cost: u64) {
         self.due.insert(link, self.clock + (cost << (3 * rank.min(LAST_RANK))));
     }
 
@@ -78,11 +81,13 @@ impl Ranked {
 
 #[cfg(test)]
 mod tests {
+    use mesh::LinkId;
+
     use super::*;
 
     /// What links that always have work get, given each one's rank and the cost of its turns.
     fn shares<const N: usize>(links: [(u8, u64); N], total: u64) -> [u64; N] {
-        let (mut ranked, mut shares) = (Ranked::default(), [0; N]);
+        let (mut ranked, mut shares) = (Ranked::new(), [0; N]);
         (0..).zip(links).for_each(|(link, (rank, _))| ranked.push(LinkId(link), rank));
         while shares.iter().sum::<u64>() < total {
             let link = ranked.pop().unwrap();
@@ -106,7 +111,7 @@ mod tests {
 
     #[test]
     fn a_quiet_link_goes_before_busy_ones() {
-        let mut ranked = Ranked::default();
+        let mut ranked = Ranked::new();
         (1..=9).for_each(|link| ranked.push(LinkId(link), 1));
         for _ in 0..100 {
             let busy = ranked.pop().unwrap();

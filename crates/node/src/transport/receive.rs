@@ -3,16 +3,19 @@
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use mesh::LinkId;
+use mesh::{Lane, LinkId};
 use quinn_proto::{ConnectionError, DatagramEvent, Incoming, StreamEvent, TransportErrorCode};
 
 use super::admission::Verdict;
+use super::inbox::Flow;
 use super::link::Phase;
 use super::socket::Datagram;
-use super::{Event, Transport, tls};
+use super::{ACK_DELAY, Event, Transport, tls};
 
 /// A turn that took longer was interrupted, which is not its link's doing.
 const LONGEST_TURN: Duration = Duration::from_millis(100);
+/// The round trips that a batch takes if one of its packets is lost.
+const TRIPS: u32 = 3;
 /// TLS's alert for a peer that shares no protocol name with us.
 const NO_APPLICATION_PROTOCOL: u8 = 120;
 /// A node that is this far behind starts no handshakes. They would finish too late for the caller,
@@ -43,39 +46,71 @@ impl Transport {
         }
     }
 
-    /// The next event. Batches come by the rank of their link.
+    /// The next event. Batches come by the rank of their link, and by their flow.
     pub fn poll(&mut self, now: Instant) -> Option<Event> {
+        while let Some(id) = self.unsorted.pop() {
+            self.sort(now, id);
+        }
         while self.events.is_empty() {
-            let id = self.readers.pop()?;
-            // Reading frees flow control, which the peer must hear of.
-            let Some(link) = self.links.touch(id) else { continue };
-            link.in_readers = false;
-            if !matches!(link.phase, Phase::Up | Phase::Ending) {
-                continue;
-            }
-            match link.inbox.pop(&mut link.quic) {
-                Ok(Some((bytes, since))) => {
-                    self.await_reading(id);
-                    return Some(Event::Batch { link: id, bytes, since });
-                }
-                Ok(None) if link.phase == Phase::Ending => self.abort(now, id, "closed"),
-                Ok(None) => {}
-                Err(reason) => self.abort(now, id, reason),
+            let (id, flow) = self.readers.pop()?;
+            let Some(link) = self.links.get(id) else { continue };
+            link.in_readers[flow as usize] = false;
+            if matches!(link.phase, Phase::Up | Phase::Ending)
+                && let Some((bytes, since)) = link.inbox.pop(flow)
+            {
+                self.reading = flow;
+                self.await_reading(id);
+                return Some(Event::Batch { link: id, bytes, since });
             }
         }
         self.events.pop_front()
     }
 
+    fn sort(&mut self, now: Instant, id: LinkId) {
+        // Reading frees flow control, which the peer must hear of.
+        let Some(link) = self.links.touch(id) else { return };
+        link.in_unsorted = false;
+        if !matches!(link.phase, Phase::Up | Phase::Ending) {
+            return;
+        }
+        match link.inbox.sort(&mut link.quic) {
+            Ok(()) if link.phase == Phase::Ending && link.inbox.is_empty() => {
+                self.abort(now, id, "closed");
+            }
+            Ok(()) => self.await_reading(id),
+            Err(reason) => self.abort(now, id, reason),
+        }
+    }
+
     /// Says how long the last batch `took`, and gives back the frames that there was no time for.
-    /// They come first in the link's next turn.
+    /// They come first in their flow's next turn.
     pub fn end_batch(&mut self, id: LinkId, took: Duration, rest: Bytes, since: Instant) {
-        let keep = !rest.is_empty() && self.is_open(id);
+        let (keep, flow) = (!rest.is_empty() && self.is_open(id), self.reading);
         let Some(link) = self.links.get(id) else { return };
-        self.readers.charge(id, link.rank, took.min(LONGEST_TURN).as_micros() as u64 + 1);
+        let cost = took.min(LONGEST_TURN).as_micros() as u64 + 1;
+        self.readers.charge((id, flow), link.rank, cost * flow.surcharge());
         if keep {
-            link.inbox.put_back(rest, since);
+            link.inbox.put_back(flow, rest, since);
             self.await_reading(id);
         }
+    }
+
+    /// News of the standing queues on a link, whose latest batch was unread `since` then: the wait
+    /// to be read, or that of its answers to be sent.
+    pub fn delays(
+        &mut self,
+        now: Instant,
+        id: LinkId,
+        since: Instant,
+    ) -> [Option<(Lane, Duration)>; 2] {
+        let Some(link) = self.links.get(id) else { return [None; 2] };
+        let trip = TRIPS * link.quic.min_rtt() + 2 * ACK_DELAY;
+        [(Lane::Ordinary, Flow::Ordinary), (Lane::Hot, Flow::Hot)].map(|(lane, flow)| {
+            let since = if flow == self.reading { Some(since) } else { link.inbox.since(flow) };
+            let unread = now - since.unwrap_or(now) + self.socket_wait;
+            let wait = unread.max(link.outbox.wait(now, flow, trip));
+            Some((lane, link.meters[flow as usize].observe(now, wait)?))
+        })
     }
 
     fn on_datagram(&mut self, now: Instant, Datagram { from, local_ip, ecn, bytes }: Datagram) {
@@ -195,11 +230,15 @@ impl Transport {
     }
 
     fn await_reading(&mut self, id: LinkId) {
-        if let Some(link) = self.links.get(id)
-            && (link.inbox.has_unread() || link.phase == Phase::Ending)
-            && !std::mem::replace(&mut link.in_readers, true)
-        {
-            self.readers.push(id, link.rank);
+        let Some(link) = self.links.get(id) else { return };
+        let ended = link.phase == Phase::Ending && link.inbox.is_empty();
+        if (ended || link.inbox.can_sort()) && !std::mem::replace(&mut link.in_unsorted, true) {
+            self.unsorted.push(id);
+        }
+        for flow in Flow::ALL.into_iter().filter(|&flow| link.inbox.since(flow).is_some()) {
+            if !std::mem::replace(&mut link.in_readers[flow as usize], true) {
+                self.readers.push((id, flow), link.rank);
+            }
         }
     }
 }

@@ -19,7 +19,7 @@ impl Transport {
         encode: impl FnOnce(&mut Vec<u8>),
     ) {
         let Some(link) = self.links.get(id).filter(|link| link.phase == Phase::Up) else { return };
-        let length = link.outbox.push(now, urgency, link.lossy(), encode);
+        let length = link.outbox.push(now, urgency, self.batch, link.lossy(), encode);
         link.sent.frames += 1;
         if is_checkpoint {
             link.sent.checkpoint_bytes += length as u64;

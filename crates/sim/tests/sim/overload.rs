@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use base::{Instant, NodeId, Now};
 use lab::adversary::{Filter, Pass, filter};
-use mesh::{Core, Frame, Input, LinkId};
+use mesh::{Core, Frame, Input, Lane, LinkId};
 use sim::{Node, Settings, World};
 
 use crate::{SECOND, lossy, offer, outcomes, topic};
@@ -19,7 +19,7 @@ struct Queue(Duration);
 impl Filter for Queue {
     fn on_input(&mut self, _: Now, input: Input, pass: &mut Pass) {
         if let Input::Frame { link, .. } = input {
-            pass.inward(Input::Delay { link: Some(link), delay: self.0 });
+            pass.inward(Input::Delay { link: Some(link), lane: Lane::Ordinary, delay: self.0 });
         }
         pass.inward(input);
     }
@@ -75,7 +75,7 @@ impl Filter for Jam {
             _ => {}
         }
         if jammed.is_some() {
-            pass.inward(Input::Delay { link: jammed, delay: SECOND });
+            pass.inward(Input::Delay { link: jammed, lane: Lane::Ordinary, delay: SECOND });
         }
         pass.inward(input);
     }

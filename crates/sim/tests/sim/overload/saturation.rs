@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use base::{Instant, Map, Now};
-use mesh::{Command, Core, Input, Machine, Output, Reply, Start};
+use mesh::{Command, Core, Input, Lane, Machine, Output, Reply, Start};
 use sim::{Node, Settings, World};
 
 use crate::{SECOND, lossy, topic};
@@ -26,7 +26,9 @@ impl Machine for SlowCpu {
         while let Some((came, _, input)) = self.queue.pop_front_if(|it| it.1 <= now.instant) {
             if let Input::Frame { link, .. } = input {
                 let delay = (now.instant - came).saturating_sub(5 * FRAME_TIME);
-                self.core.handle(now, Input::Delay { link: Some(link), delay }, out);
+                for lane in [Lane::Ordinary, Lane::Hot] {
+                    self.core.handle(now, Input::Delay { link: Some(link), lane, delay }, out);
+                }
             }
             self.core.handle(now, input, out);
         }
