@@ -10,7 +10,7 @@ use ledger::{Lane, Price};
 
 use crate::core::Core;
 use crate::frame::{Delivery, Frame, Item};
-use crate::link::LOCAL;
+use crate::link::{LOCAL, Link};
 use crate::machine::LinkId;
 use crate::overlay::Role;
 
@@ -149,10 +149,18 @@ impl Core {
         self.send_receipts(bill.link);
     }
 
+    /// Sends a link's receipts, if they have waited long enough.
     pub(crate) fn send_receipts(&mut self, id: LinkId) {
-        if let Some(link) = self.links.open.get_mut(&id).filter(|link| !link.receipts.is_empty())
-            && (link.receipts.len() >= RECEIPT_BATCH || link.receipts_due <= self.now.instant)
-        {
+        let due = |link: &Link| {
+            link.receipts.len() >= RECEIPT_BATCH || link.receipts_due <= self.now.instant
+        };
+        if self.links.open.get(&id).is_some_and(|link| due(link)) {
+            self.flush_receipts(id);
+        }
+    }
+
+    pub(crate) fn flush_receipts(&mut self, id: LinkId) {
+        if let Some(link) = self.links.open.get_mut(&id).filter(|link| !link.receipts.is_empty()) {
             let frame = Frame::Receipts(std::mem::take(&mut link.receipts));
             self.send(id, frame);
         }

@@ -99,7 +99,7 @@ impl Core {
             ledger::Action::Send { account, note } => {
                 if let Some(link) = self.links.of_account(account) {
                     // Receipts go first, so that the peer has earned what we are about to sign for.
-                    self.send_receipts(link);
+                    self.flush_receipts(link);
                     self.send(link, Frame::Ledger(Box::new(note)));
                 }
             }

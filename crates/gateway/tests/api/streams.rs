@@ -70,6 +70,22 @@ async fn a_resumed_stream_gives_each_message_once_though_its_reads_overlap() {
 }
 
 #[tokio::test]
+async fn a_long_backlog_is_read_in_wide_pages() {
+    const COUNT: usize = 3000;
+    let node = Node::start();
+    let client = node.client().await;
+    let opening = Events::open(node.get(EVENTS)).await.cursor;
+    for n in 0..COUNT {
+        client.publish("general", n.to_string()).await.unwrap();
+    }
+    let mut events = Events::open(node.get(EVENTS).header("last-event-id", opening)).await;
+    for n in 0..COUNT {
+        assert_eq!(events.next().await.unwrap()["text"], n.to_string());
+    }
+    assert_eq!(node.core().pages, 4);
+}
+
+#[tokio::test]
 async fn a_stalled_reader_delays_nobody_and_is_cut_off_to_resume_with_no_gap() {
     const COUNT: usize = 1000;
     let node = Node::with(|config, _| config.max_backlog = ByteSize::mib(1));
