@@ -1,8 +1,7 @@
 # What the libraries and standards really do
 
 **Problem.** Tests show that the code works with a library as it behaved in those runs. So the code was also read beside
-the source of quinn-proto 0.11.19, quinn-udp 0.6.3, redb 5.0.1 and hyper 1.13.1. The rules of POSIX, HTTP, server-sent events,
-WebSocket and IRCv3 were applied from memory.
+the source of quinn-proto 0.11.19, quinn-udp 0.6.3, redb 5.0.1 and hyper 1.13.1. The rules of POSIX were applied from memory.
 
 ## Three mismatches
 

@@ -12,7 +12,7 @@ from urllib.parse import quote, urlsplit
 
 from .record import NO_ANSWER, Call, Message, Node, Page, Publish
 
-# Longer than both the 10 s for an answer and the 15 s between a stream's comments.
+# Longer than both the 10 s for an answer and the 15 s between a stream's comments or greetings.
 TIMEOUT = 17.0
 BROKEN = (OSError, HTTPException)
 SENDER = "admin"

@@ -16,17 +16,8 @@ POLL = 0.5
 # Well within the 10 minutes for which a key is remembered.
 RETRY_FOR = 120.0
 FINAL_READ_FOR = 60.0
-ACCOUNT = (
-    "id",
-    "standing",
-    "reason",
-    "balance",
-    "unsigned",
-    "hard_limit",
-    "throttled_total",
-    "refused_total",
-    "checkpoint",
-)
+# Left out of each account, to keep the record small.
+UNCHECKED = ("remedy", "live")
 
 local = threading.local()
 
@@ -138,7 +129,7 @@ def watch(crowd: Crowd, node: Node) -> None:
         call, body = connection(node).call("/v1/peers")
         poll = Peers(**vars(call))
         if body and node.honest:
-            shown = {account["id"]: {field: account[field] for field in ACCOUNT} for account in body["peers"]}
+            shown = {it["id"]: {key: it[key] for key in it if key not in UNCHECKED} for it in body["peers"]}
             poll.peers = [account for peer, account in shown.items() if account != known.get(peer)]
             poll.forgotten, known = [peer for peer in known if peer not in shown], shown
         crowd.journal.add(poll)

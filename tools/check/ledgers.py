@@ -7,7 +7,7 @@ from itertools import pairwise
 from typing import Any
 
 from . import ed25519
-from .faults import hindrances
+from .faults import calm, hindrances
 from .record import Node, Peers, Record
 
 AGREE_WITHIN = 10.0
@@ -124,10 +124,29 @@ def honest_nodes_are_not_throttled(record: Record) -> Iterator[str]:
     reported = set()
     for node, poll, account in accounts(record):
         punished = account["standing"] in ("throttled", "cut_off", "indebted")
-        punished = punished or account["throttled_total"] or account["refused_total"]
+        punished = punished or account["blamed"] or account["throttled_total"] or account["refused_total"]
         if punished and account["id"] in honest and (link := (node.name, honest[account["id"]])) not in reported:
             reported.add(link)
             yield f"at {poll.start:.1f}, {link[0]} held back {link[1]}, as {account['standing']}: {account['reason']}"
+
+
+def deferrals(record: Record) -> Iterator[tuple[Peers, str, int]]:
+    """How many requests of an honest peer each poll shows as newly refused for its account, though not as throttled."""
+    honest = {node.id: node.name for node in record.nodes.values() if node.honest}
+    counts: dict[tuple[str, str], int] = {}
+    for node, poll, account in accounts(record):
+        link, count = (node.name, account["id"]), account["deferred_total"]
+        if account["id"] in honest and count > counts.get(link, 0):
+            yield poll, honest[account["id"]], count - counts.get(link, 0)
+        counts[link] = count
+
+
+def honest_nodes_wait_only_near_faults(record: Record) -> Iterator[str]:
+    """Or a throttle could pass under another name."""
+    is_calm = calm(record)
+    for poll, peer, count in deferrals(record):
+        if is_calm(poll):
+            yield f"by {poll.start:.1f}, in a calm time, {poll.node} had deferred {count} more requests of {peer}"
 
 
 CHECKS = [
@@ -136,4 +155,5 @@ CHECKS = [
     neighbours_agree,
     debts_stop_at_the_limit,
     honest_nodes_are_not_throttled,
+    honest_nodes_wait_only_near_faults,
 ]

@@ -60,9 +60,14 @@ def print_figures(record: Record) -> None:
         print(f"shares of the last third's {work}:", *(f"{kind} {share:.2%}" for kind, share in shares.items()))
     print("outages:", {node: len(outages(record, node)) for node in record.nodes})
     print("messages acknowledged:", sum(map(len, record.acknowledged.values())))
-    delays = [max(arrived - at, 0) for _, _, at, arrived in messages.arrivals(record) if arrived is not None]
+    print("requests deferred between honest nodes:", sum(count for _, _, count in ledgers.deferrals(record)))
+    came = [(it, at, arrived) for _, it, at, arrived in messages.arrivals(record) if arrived is not None]
+    delays = [max(arrived - at, 0) for _, at, arrived in came]
+    calm_marks = {publish.fingerprint for publish in record.all(Publish) if publish.message and is_calm(publish)}
+    calm_delays = [max(arrived - at, 0) for message, at, arrived in came if message.fingerprint in calm_marks]
     deliveries = [(delivery.reader, delivery.message) for delivery in record.all(Delivery)]
     print(f"deliveries: {len(delays)}, after the acknowledgement by {spread(delays)}")
+    print(f"deliveries in calm times: {len(calm_delays)}, by {spread(calm_delays)}")
     print("repeated by streams:", len(deliveries) - len(set(deliveries)))
     read = [(page.reader, message) for page in record.all(Page) if page.forwards for message in page.messages]
     print(f"repeated by forward cursors: {len(read) - len(set(read))} of {len(read)}")

@@ -49,6 +49,7 @@ def account(peer: str) -> dict[str, Any]:
         "signatures": dict(SIGNATURES),
     }
     standing = {"standing": "contributor", "reason": "", "throttled_total": 0, "refused_total": 0}
+    standing |= {"deferred_total": 0, "blamed": False}
     amounts = {"balance": 120 if peer == LOW else -120, "unsigned": 0, "hard_limit": 2000}
     return {"id": peer, "checkpoint": checkpoint, **standing, **amounts}
 
@@ -247,6 +248,16 @@ class Checks(unittest.TestCase):
     def test_a_throttle_between_honest_nodes(self) -> None:
         self.b[3].peers[0]["throttled_total"] = 1
         self.expect("honest_nodes_are_not_throttled")
+
+    def test_an_honest_node_that_is_blamed(self) -> None:
+        self.b[3].peers[0]["blamed"] = True
+        self.expect("honest_nodes_are_not_throttled")
+
+    def test_a_deferral_is_excused_only_near_a_fault(self) -> None:
+        self.b[3].peers[0]["deferred_total"] = 1
+        self.expect("honest_nodes_wait_only_near_faults")
+        self.a[2].status = 0
+        self.expect()
 
     def test_silence_is_excused_only_while_the_node_is_down(self) -> None:
         self.more.append(replace(self.publishes[0], start=5, end=22, status=0, message=None))

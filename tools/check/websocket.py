@@ -12,8 +12,6 @@ from . import api
 from .record import Node
 
 TEXT, CLOSE, FINAL, MASKED = 0x01, 0x08, 0x80, 0x80
-# Three greetings' time.
-SILENCE = 45.0
 
 
 class WebSocket:
@@ -58,7 +56,7 @@ class WebSocket:
             return answers
         if select.select([self.socket], [], [], max(wait, 0))[0]:
             self.read()
-        elif time.time() - self.heard > SILENCE:
+        elif time.time() - self.heard > api.TIMEOUT:
             raise TimeoutError
         return self.parse()
 
