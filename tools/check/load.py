@@ -16,6 +16,7 @@ from .crowd import Crowd
 from .record import Journal, Node
 from .socket_users import Pipeline, Subscriber
 
+# Of writers, and as many again of readers, whose bursts would hold up a writer in the same process.
 PROCESSES = 5
 TOPICS = 160
 FOLLOWED = 20
@@ -42,14 +43,13 @@ def writers(crowd: Crowd, node: Node, rate: float) -> list[Client]:
     return [*waiting * WRITERS_A_NODE, Pipeline(crowd, node, (1 - HTTP_SHARE) * own, PAGE_SHARE * own).run]
 
 
-def readers(crowd: Crowd, nodes: list[Node], topics: list[str]) -> list[Client]:
+def readers(crowd: Crowd, topics: list[str]) -> list[Client]:
     return [
         partial(http_users.browse, crowd),
         partial(http_users.blunder, crowd),
         Subscriber(crowd, topics).run,
         *(partial(http_users.subscribe, crowd, topic) for topic in topics[: STREAMED // PROCESSES]),
         *(partial(http_users.follow, crowd, topic) for topic in topics[: FOLLOWED // PROCESSES]),
-        *(partial(http_users.watch, crowd, node) for node in nodes),
     ]
 
 
@@ -59,7 +59,8 @@ def play(crowd: Crowd, nodes: list[Node], topics: list[str], rate: float, ended:
         signal.signal(number, signal.SIG_IGN)
     with ThreadPoolExecutor(1000) as pool:
         try:
-            reading = [pool.submit(reader) for reader in readers(crowd, nodes, topics)]
+            reading = [pool.submit(reader) for reader in (readers(crowd, topics) if topics else [])]
+            reading += [pool.submit(http_users.watch, crowd, node) for node in nodes]
             writing = [pool.submit(writer) for node in nodes for writer in writers(crowd, node, rate)]
             ended.wait()
             crowd.stop_writing.set()
@@ -89,11 +90,12 @@ def running(nodes: list[Node], record: Path, rate: float, seed: int) -> Iterator
     run = secrets.token_hex(4)
     topics = [f"check/{run} é{number}" for number in range(TOPICS)]
     forks = multiprocessing.get_context("fork")
-    ended, together, processes = forks.Event(), forks.Barrier(PROCESSES), []
-    for index in range(PROCESSES):
-        crowd = Crowd(nodes, topics, Journal(record), seed, index, PROCESSES)
-        part = crowd, nodes[index::PROCESSES], topics[index::PROCESSES], rate, ended, together
-        processes.append(forks.Process(target=play, args=part))
+    parts: list[tuple[list[Node], list[str]]] = [(nodes[index::PROCESSES], []) for index in range(PROCESSES)]
+    parts += [([], topics[index::PROCESSES]) for index in range(PROCESSES)]
+    ended, together, processes = forks.Event(), forks.Barrier(len(parts)), []
+    for index, part in enumerate(parts):
+        crowd = Crowd(nodes, topics, Journal(record), seed, index, len(parts))
+        processes.append(forks.Process(target=play, args=(crowd, *part, rate, ended, together)))
         processes[-1].start()
     try:
         yield

@@ -42,7 +42,7 @@ class Session:
     def send(self, call: Publish | Page | Subscribe, request: Json) -> int:
         tag = next(self.crowd.numbers)
         self.waiting[tag] = call
-        self.socket.send({**request, "tag": tag, "topic": call.topic})
+        self.socket.queue({**request, "tag": tag, "topic": call.topic})
         return tag
 
     def receive(self, wait: float) -> list[tuple[Call | None, Json]]:
@@ -59,7 +59,7 @@ class Session:
         return answers
 
     def finish(self, call: Publish | Page | Subscribe, answer: Json) -> None:
-        call.end = time.time()
+        call.end = self.socket.heard
         match call, answer["type"]:
             case Publish() as publish, "published":
                 call.status = 201

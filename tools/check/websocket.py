@@ -24,7 +24,7 @@ class WebSocket:
         http.request(
             "GET", "/v1/ws", headers={"Authorization": f"Bearer {node.token}", "Sec-WebSocket-Key": key, **upgrade}
         )
-        self.socket, self.buffer, self.heard = http.sock, bytearray(), time.time()
+        self.socket, self.unsent, self.buffer, self.heard = http.sock, bytearray(), bytearray(), time.time()
         while b"\r\n\r\n" not in self.buffer:
             self.read()
         head, _, self.buffer = self.buffer.partition(b"\r\n\r\n")
@@ -37,7 +37,7 @@ class WebSocket:
         self.buffer += data
         self.heard = time.time()
 
-    def send(self, request: dict[str, Any]) -> None:
+    def queue(self, request: dict[str, Any]) -> None:
         body = json.dumps(request).encode()
         size = len(body)
         if size < 126:
@@ -48,10 +48,13 @@ class WebSocket:
             head = struct.pack(">BBQ", FINAL | TEXT, MASKED | 127, size)
         mask = secrets.token_bytes(4)
         masked = int.from_bytes(body) ^ int.from_bytes((mask * (size // 4 + 1))[:size])
-        self.socket.sendall(head + mask + masked.to_bytes(size))
+        self.unsent += head + mask + masked.to_bytes(size)
 
     def receive(self, wait: float) -> list[dict[str, Any]]:
-        """The answers that have come, after waiting at most `wait` for one."""
+        """Sends what is queued, and gives the answers that have come, after waiting at most `wait` for one."""
+        if self.unsent:
+            self.socket.sendall(self.unsent)
+            self.unsent.clear()
         if answers := self.parse():
             return answers
         if select.select([self.socket], [], [], max(wait, 0))[0]:
