@@ -19,17 +19,20 @@ pub struct Agreement {
 }
 
 impl Agreement {
+    /// Also describes the nodes that did not answer.
     pub async fn observe(
         observer: &Observer,
         nodes: impl Iterator<Item = usize> + Clone,
         heal: Instant,
-    ) -> Self {
-        let read = async |at: Instant| {
+    ) -> (Self, Vec<String>) {
+        let mut failures = Vec::new();
+        let mut read = async |at: Instant| {
             tokio::time::sleep_until(at.into()).await;
-            observer.audit(nodes.clone()).await;
+            failures.extend(observer.audit(nodes.clone()).await);
             observer.heights()
         };
-        Self { at_heal: read(heal).await, later: read(heal + AGREE_WITHIN).await }
+        let (at_heal, later) = (read(heal).await, read(heal + AGREE_WITHIN).await);
+        (Self { at_heal, later }, failures)
     }
 
     pub fn merge(&mut self, other: Self) {

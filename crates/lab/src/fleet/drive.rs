@@ -74,15 +74,15 @@ pub async fn drive(
         relay_cpu_s
     };
     let agree = async {
-        let Some(heal) = heal else { return Agreement::default() };
+        let Some(heal) = heal else { return Default::default() };
         Agreement::observe(&observer, own.iter().copied(), start + heal).await
     };
     let offer = driver.clone().offer_these(schedule.into_iter());
-    let (_, relay_cpu_s, agreement) = tokio::join!(offer, measure, agree);
+    let (_, relay_cpu_s, (agreement, mut failures)) = tokio::join!(offer, measure, agree);
 
     let mut peaks = peaks(own.iter().map(|&node| &members[node])).await;
     driver.clone().await_deliveries().await;
-    let failures = observer.audit(own.clone()).await;
+    failures.extend(observer.audit(own.clone()).await);
     let read_back = read_back(driver.clone(), own, READERS).await;
 
     let state = &mut *driver.state();
