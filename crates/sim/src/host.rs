@@ -209,6 +209,7 @@ impl Host {
     }
 
     fn perform(&mut self, around: Surroundings, output: Output) {
+        let wall = self.wall(self.timeline.now);
         let turn = &mut self.timeline.turn(around);
         match output {
             Output::Dial { address, peer } => self.transport.dial(turn, address, peer),
@@ -220,7 +221,7 @@ impl Host {
                 self.heard.push(Heard { at: turn.now, node: turn.node, call, reply });
             }
             Output::Append(append) => self.storage.append(turn, append),
-            Output::Query { ticket, query } => self.storage.query(turn, ticket, query),
+            Output::Query { ticket, query } => self.storage.query(turn, wall, ticket, query),
             Output::Save { key, value } => self.storage.save(turn, key, value),
         }
     }

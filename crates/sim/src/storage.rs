@@ -2,18 +2,20 @@
 //!
 //! Both take time to sync, and group what waits meanwhile, as the real node does.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::BTreeMap;
 use std::ops::Range;
 use std::time::Duration;
 
 use base::{MessageId, Stamp};
 use mesh::Input;
-use store::{Append, Condition, MemoryDisk, Query, Store, StoreError};
+use store::{Answer, Append, Condition, MemoryDisk, Query, Store, StoreError};
 
 use crate::agenda::{Event, Turn};
 
 const SYNC_MICROS: Range<u64> = 500..4_000;
 const READ_MICROS: Range<u64> = 50..300;
+/// One query in this many takes as long as a sync.
+const SLOW_READS: u8 = 16;
 const UPKEEP: Duration = Duration::from_secs(1);
 /// A power cut stops an append after fewer than this many writes and syncs.
 const STEPS_IN_APPEND: u64 = 4;
@@ -46,14 +48,19 @@ pub(crate) enum Crash {
     PowerCut,
 }
 
+/// A query sees the log at some moment before its answer comes. These are the two extremes.
+enum Pending {
+    Answered(Result<Answer, StoreError>),
+    Unread(Query),
+}
+
 /// The open log of a running store. Appends and queries do not wait for each other.
 struct Log {
     store: Store,
     appends: Vec<Append>,
     /// How many of `appends` are being synced.
     syncing: usize,
-    /// The one at the front is under way.
-    queries: VecDeque<(u64, Query)>,
+    queries: Vec<(u64, Pending)>,
     reported: Condition,
 }
 
@@ -81,7 +88,7 @@ impl Storage {
             store,
             appends: Vec::new(),
             syncing: 0,
-            queries: VecDeque::new(),
+            queries: Vec::new(),
             reported,
         }));
         turn.schedule(turn.now + UPKEEP, Event::Upkeep);
@@ -121,21 +128,26 @@ impl Storage {
         Input::Appended { count: batch.len(), result }
     }
 
-    pub fn query(&mut self, turn: &mut Turn, ticket: u64, query: Query) {
+    pub fn query(&mut self, turn: &mut Turn, wall: Stamp, ticket: u64, query: Query) {
         let log = self.log();
-        log.queries.push_back((ticket, query));
-        if log.queries.len() == 1 {
-            after(turn, READ_MICROS, Event::Query);
-        }
+        let pending = match turn.rng.bool() {
+            true => Pending::Answered(log.store.query(wall, &query)),
+            false => Pending::Unread(query),
+        };
+        log.queries.push((ticket, pending));
+        let micros = if turn.rng.u8(..SLOW_READS) == 0 { SYNC_MICROS } else { READ_MICROS };
+        after(turn, micros, Event::Query);
     }
 
+    /// Answers any one of the waiting queries, as a node's several reading threads would.
     pub fn finish_query(&mut self, turn: &mut Turn, wall: Stamp) -> Input {
         let log = self.log();
-        let (ticket, query) = log.queries.pop_front().expect("a query was under way");
-        if !log.queries.is_empty() {
-            after(turn, READ_MICROS, Event::Query);
-        }
-        Input::Answered { ticket, result: log.store.query(wall, &query) }
+        let (ticket, pending) = log.queries.swap_remove(turn.rng.usize(..log.queries.len()));
+        let result = match pending {
+            Pending::Answered(result) => result,
+            Pending::Unread(query) => log.store.query(wall, &query),
+        };
+        Input::Answered { ticket, result }
     }
 
     pub fn upkeep(&mut self, turn: &mut Turn, wall: Stamp) -> Option<Input> {
