@@ -184,6 +184,30 @@ fn the_quick_workload_passes_its_gates_and_records_each_operation() {
 }
 
 #[test]
+fn the_bench_finds_no_violation_under_every_kind_of_fault() {
+    let quick = std::fs::read_to_string(format!("{WORKLOADS}/quick.toml")).unwrap();
+    let (calm, _) = quick.split_once("[[adversary]]").unwrap();
+    let kinds = ["Kill", "Wipe", "Pause", "Partition", "Destroy"];
+    let faults = kinds.iter().zip((1..).step_by(4)).map(|(kind, at_s)| {
+        let (kind, for_s) = (kind.to_lowercase(), if *kind == "Destroy" { 0 } else { 3 });
+        format!(
+            "[[fault]]\nkind = '{kind}'\nrole = 'store'\ncount = 1\nat_s = {at_s}\nfor_s = {for_s}\n"
+        )
+    });
+    let workload = tempfile::NamedTempFile::new().unwrap();
+    std::fs::write(&workload, calm.to_owned() + &faults.collect::<String>()).unwrap();
+
+    let Output { status, stdout, stderr } =
+        run(&format!("bench {} --json --rate 50", workload.path().display()));
+    let (report, progress) =
+        (String::from_utf8(stdout).unwrap(), String::from_utf8(stderr).unwrap());
+    assert!(status.success(), "{progress}\n{report}");
+    assert!(kinds.iter().all(|kind| progress.contains(&format!("{kind}: n"))), "{progress}");
+    let report: Value = serde_json::from_str(report.lines().last().unwrap()).unwrap();
+    assert!(report["publishes"]["acknowledged"].as_u64() > Some(500), "{report}");
+}
+
+#[test]
 fn a_bad_workload_is_refused_with_its_cause() {
     assert!(error(&format!("bench {WORKLOADS}/quick.toml --cells 3")).contains("power of two"));
     assert!(error("bench missing.toml").contains("missing.toml"));
