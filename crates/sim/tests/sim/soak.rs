@@ -4,6 +4,7 @@
 
 use std::time::Duration;
 
+use base::Map;
 use lab::workload::AdversaryKind;
 use mesh::{Command, Reply, Start};
 use rayon::prelude::*;
@@ -25,6 +26,7 @@ const FLASH_S: u32 = 3;
 struct Totals {
     link_hours: f64,
     throttles: u64,
+    deferrals: u64,
     acknowledged: u64,
     refused: u64,
     /// Periods that ended with an honest node distrusted, counted for each link.
@@ -38,6 +40,8 @@ struct Soak {
     honest: Vec<Node>,
     rng: fastrand::Rng,
     totals: Totals,
+    /// Each link's count of deferrals when it was last read.
+    deferred: Map<(Node, Node), u64>,
 }
 
 impl Soak {
@@ -54,7 +58,8 @@ impl Soak {
         world.nodes().for_each(|node| world.start(node));
         world.run_for(30 * SECOND);
         let rng = fastrand::Rng::with_seed(seed);
-        let mut soak = Self { world, honest, rng, totals: Totals::default() };
+        let mut soak =
+            Self { world, honest, rng, totals: Totals::default(), deferred: Map::default() };
         soak.honest.clone().into_iter().for_each(|node| soak.subscribe(node));
         soak
     }
@@ -120,6 +125,8 @@ impl Soak {
                 println!("{node} throttled {peer}: {report:?}");
             }
             self.totals.throttles += throttles;
+            let last = self.deferred.insert((node, peer), report.deferred_total).unwrap_or(0);
+            self.totals.deferrals += report.deferred_total.saturating_sub(last);
         });
     }
 
@@ -155,7 +162,8 @@ fn in_300_000_link_hours_nobody_honest_is_throttled_and_debts_level_off() {
         (0..32).into_par_iter().map(|seed| soak(seed, 86_400 * SECOND)).collect();
     let sum = |figure: fn(&Totals) -> u64| days.iter().map(figure).sum::<u64>();
     let (link_hours, throttles) = (sum(|day| day.link_hours as u64), sum(|day| day.throttles));
-    println!("{throttles} throttles in {link_hours} link-hours");
+    let deferrals = sum(|day| day.deferrals);
+    println!("{throttles} throttles and {deferrals} deferrals in {link_hours} link-hours");
     println!("{} publishes, {} refused", sum(|day| day.acknowledged), sum(|day| day.refused));
     println!("{} link-periods ended in distrust", sum(|day| day.distrusted));
     let at = |hour: usize| days.iter().map(move |day| day.debts[hour * 6 - 1]);
