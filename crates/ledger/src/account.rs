@@ -96,7 +96,7 @@ impl Account {
             peer,
             admission: Admission::Stranger,
             connected: false,
-            probation: Probation::None,
+            probation: Probation::Pending,
             suspect: false,
             state: State::default(),
             exchange: Exchange::new(own, peer, None),

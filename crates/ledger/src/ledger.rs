@@ -113,9 +113,10 @@ impl Ledger {
         let id = known.unwrap_or_else(|| self.accounts.insert(Account::new(own, peer)));
         let account = &mut self.accounts[id];
         (account.admission, account.connected, account.since) = (admission, true, now);
-        let new = !(account.is_stranger() || account.has_signed_and_served());
-        let late = now - self.started > FOUNDING;
-        account.probation = if new && late { Probation::Pending } else { Probation::None };
+        // A founding link stays exempt, or each outage would end in a storm of introductions.
+        let founding = now - self.started <= FOUNDING || account.probation == Probation::None;
+        let exempt = founding || account.is_stranger() || account.has_signed_and_served();
+        account.probation = if exempt { Probation::None } else { Probation::Pending };
         if account.is_stranger() {
             // Its first probe is the caller's to send, once the link can carry work.
             account.state.check.on_probe(now);

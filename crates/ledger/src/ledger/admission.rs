@@ -158,7 +158,8 @@ impl Ledger {
         } else if units > 2 * soft {
             return Err(Refusal::OverQuota);
         }
-        let held = hold.is_some() && !account.blamed() && pressure >= account.held_at(&self.config);
+        let taken = pressure.saturating_sub(account.state.book.wasted);
+        let held = hold.is_some() && !account.blamed() && taken >= account.held_at(&self.config);
         if held || pressure.saturating_add(units) > hard {
             return Err(Refusal::Overloaded);
         }

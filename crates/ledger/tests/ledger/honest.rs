@@ -73,6 +73,15 @@ fn a_peer_whose_disk_is_full_for_ten_minutes_only_waits() {
 }
 
 #[test]
+fn a_quiet_neighbour_that_reconnects_is_not_introduced_again() {
+    let mut net = Net::pair(18);
+    net.run(ms(60_000));
+    net.restart(1, None);
+    net.run(ms(60_000));
+    assert_eq!(net.nodes[0].ledger.counters(), Default::default());
+}
+
+#[test]
 fn a_busy_member_that_joins_late_has_its_opening_limits_within_a_second() {
     let mut net = Net::new(16, 2, Config::default());
     net.run(ms(60_000));
