@@ -27,3 +27,9 @@ pub const GROUP: usize = 5;
 pub type Map<K, V> = indexmap::IndexMap<K, V, foldhash::fast::RandomState>;
 /// The set that goes with [`Map`].
 pub type Set<K> = indexmap::IndexSet<K, foldhash::fast::RandomState>;
+
+/// What to `reserve_exact` before adding an entry to one of a node's many small tables. Growing by
+/// a quarter leaves a tenth of them empty, where doubling leaves a third.
+pub fn growth(len: usize, capacity: usize) -> usize {
+    if len < capacity { 0 } else { len / 4 + 1 }
+}

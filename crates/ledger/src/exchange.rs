@@ -58,7 +58,7 @@ enum Phase {
     SavingProposal(Box<Proposal>),
     Proposed(Box<Proposal>),
     // The higher id's.
-    Offered(Tally),
+    Offered(Box<Tally>),
     Received(Box<Proposal>),
     SavingCheckpoint,
 }
@@ -168,9 +168,9 @@ impl Exchange {
                 check(tally)?;
                 self.offer = Some(Box::new(tally));
             }
-            (Note::Propose { totals, signature }, &Phase::Offered(offered)) => {
+            (Note::Propose { totals, signature }, Phase::Offered(offered)) => {
                 check(totals[0])?;
-                if totals[1] != offered {
+                if totals[1] != **offered {
                     return Err(Violation::BadTotals);
                 }
                 signer.check(self.peer, &totals, signature)?;
@@ -212,7 +212,7 @@ impl Exchange {
             }
             (Phase::Idle, None) if self.wanted => {
                 self.wanted = false;
-                self.phase = if self.lower { Phase::Asked } else { Phase::Offered(ours) };
+                self.phase = if self.lower { Phase::Asked } else { Phase::Offered(Box::new(ours)) };
                 Step::Send(if self.lower { Note::Ask } else { Note::Tally(ours) })
             }
             _ => Step::Wait,

@@ -33,6 +33,7 @@ impl Roster {
             self.slots.push(None);
             AccountId(self.slots.len() as u32 - 1)
         });
+        self.by_peer.reserve_exact(base::growth(self.by_peer.len(), self.by_peer.capacity()));
         self.by_peer.insert(account.peer, id);
         self.slots[id.index()] = Some(Box::new(account));
         id

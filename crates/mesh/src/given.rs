@@ -64,8 +64,8 @@ impl Given {
         }
         if self.newer.is_empty() {
             self.began = now;
-            self.newer.reserve_exact(1); // Most topics are nearly silent.
         }
+        self.newer.reserve_exact(base::growth(self.newer.len(), self.newer.capacity()));
         let (Ok(at) | Err(at)) = find(&self.newer, message.key);
         self.newer.insert(at, (message.key, origin_of(message)));
         novelty

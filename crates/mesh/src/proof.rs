@@ -123,6 +123,7 @@ impl KeyCache {
         if self.young.len() >= KEYS_KEPT {
             self.old = std::mem::take(&mut self.young);
         }
+        self.young.reserve_exact(base::growth(self.young.len(), self.young.capacity()));
         self.young.insert(*peer, key);
         Some(key)
     }

@@ -33,9 +33,7 @@ impl<T> Recent<T> {
     /// The value of `key`, which is `new` if the key was absent.
     pub fn entry(&mut self, key: Key, arrived: Stamp, new: T) -> &mut T {
         let at = self.find(key).unwrap_or_else(|at| {
-            if self.entries.capacity() == 0 {
-                self.entries.reserve_exact(1); // Most topics are nearly silent.
-            }
+            self.entries.reserve_exact(base::growth(self.entries.len(), self.entries.capacity()));
             self.entries.insert(at, (key, arrived, new));
             at
         });

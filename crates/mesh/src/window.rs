@@ -77,7 +77,7 @@ impl<T> Window<T> {
 
     /// Gives back the memory that a past burst took.
     pub fn shrink(&mut self) {
-        if self.entries.capacity() > 8 * self.entries.len() {
+        if self.entries.capacity() > 4 * self.entries.len() {
             self.entries.shrink_to(2 * self.entries.len());
         }
     }

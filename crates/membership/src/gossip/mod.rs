@@ -157,6 +157,7 @@ impl Gossip {
 
     pub fn link_up(&mut self, now: Instant, peer: NodeId, their_version: u64) {
         self.link_down(peer);
+        self.peers.reserve_exact(base::growth(self.peers.len(), self.peers.capacity()));
         // It queues behind the others, or peers that keep reconnecting would take every pull.
         self.peers.insert(peer, Peer { rests_until: now, ..Peer::default() });
         if their_version != self.directory.version() {

@@ -2,6 +2,8 @@
 
 use std::time::Duration;
 
+use std::collections::BTreeMap;
+
 use arrayvec::ArrayVec;
 use base::{COPIES, Key, Refusal, Stamp, TopicId, codec};
 
@@ -54,6 +56,9 @@ impl Core {
             {
                 source.next_seq += 1;
                 next = source.early.remove(&source.next_seq);
+                if source.early.is_empty() {
+                    source.early = BTreeMap::new(); // An emptied one keeps a node of 2 KB.
+                }
                 if next.is_some() {
                     core.weigh_early(link, 0, next.iter());
                 }

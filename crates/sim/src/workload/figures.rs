@@ -43,8 +43,8 @@ pub fn links(world: &mut World, plan: &Plan) -> Figures {
     figures
 }
 
-/// The fullest store against the mean, counting all that it holds and then all but the `hot` ones.
-pub fn balance(held: &[Vec<MessageId>], hot: &Set<MessageId>) -> Figures {
+/// The fullest store against the mean, counting all that it holds and then the `ordinary` messages.
+pub fn balance(held: &[Vec<MessageId>], ordinary: &Set<MessageId>) -> Figures {
     let ratio = |counts: &dyn Fn(&&MessageId) -> bool| {
         let count = |ids: &Vec<MessageId>| ids.iter().filter(counts).count();
         let (most, mean) = most_and_mean(&held.iter().map(count).collect::<Vec<_>>());
@@ -52,7 +52,7 @@ pub fn balance(held: &[Vec<MessageId>], hot: &Set<MessageId>) -> Figures {
     };
     Figures::from([
         ("fullest_store_over_mean".into(), ratio(&|_| true)),
-        ("fullest_of_ordinary_topics".into(), ratio(&|id| !hot.contains(*id))),
+        ("fullest_of_ordinary_topics".into(), ratio(&|id| ordinary.contains(*id))),
     ])
 }
 

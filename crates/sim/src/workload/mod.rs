@@ -84,7 +84,7 @@ pub fn run(workload: Workload, settings: Settings, progress: &dyn Fn(&str)) -> R
     users.drain(&mut world, PATIENCE, DRAIN_LIMIT);
     users.read_back(&mut world, &alive);
     let held = check_disks(&world, &mut users, &[alive.as_slice(), &joiners].concat());
-    extras.extend(figures::balance(&held, &users.hot));
+    extras.extend(figures::balance(&held, &users.ordinary));
     let most_deliveries = count_work(&mut world, &alive, &mut costs);
     let throttled_links = count_throttles(&mut world, &alive, &mut costs);
     let fan_out = most_deliveries as f64 / costs.hop_publishes.max(1) as f64;

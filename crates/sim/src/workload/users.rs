@@ -33,8 +33,8 @@ pub(super) struct Users {
     /// When the traffic began.
     start: Instant,
     keys: Vec<Key>,
-    /// The messages of the busiest hundredth of the topics.
-    pub hot: Set<MessageId>,
+    /// The users' messages, but for the busiest hundredth of the topics.
+    pub ordinary: Set<MessageId>,
     /// Where each subscription resumes, on the nodes that the plan will fail.
     cursors: Map<u32, Map<u32, Cursor>>,
     live: usize,
@@ -53,7 +53,7 @@ impl Users {
             topics: (0..plan.workload.traffic.topics).into_par_iter().map(topic).collect(),
             start: Instant::MAX,
             keys: Vec::new(),
-            hot: Set::default(),
+            ordinary: Set::default(),
             cursors: victims.map(|&node| (node, Map::default())).collect(),
             live: 0,
             reading_back: Map::default(),
@@ -103,8 +103,8 @@ impl Users {
                 let topic = &self.topics[op.topic as usize];
                 let record = world.seal(node, at, topic, self.payload.as_bytes());
                 self.keys.push(record.key());
-                self.hot.extend(
-                    (op.topic < self.plan.workload.traffic.topics / 100).then(|| record.id()),
+                self.ordinary.extend(
+                    (op.topic >= self.plan.workload.traffic.topics / 100).then(|| record.id()),
                 );
                 (PUBLISH, id.0, Command::Publish(record))
             }
