@@ -22,7 +22,7 @@ use tokio::signal::unix::{SignalKind, signal};
 use crate::workload::AdversaryKind;
 pub use manifest::{Manifest, Member, Role};
 pub use ports::Claim;
-use process::Process;
+pub use process::Process;
 pub(crate) use provision::{Site, network_in};
 pub use serve::serve;
 pub use setting::Setting;
