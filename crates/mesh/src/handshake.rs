@@ -154,7 +154,7 @@ impl Core {
         if let Some(contact) = link.contact().filter(|_| self.is_awaited(&link)) {
             self.overlay.remember(now, contact);
         }
-        if link.role == Role::Visitor && link.member.is_some() {
+        if !link.is_ready() && link.member.is_some() {
             self.ledger.forget_if_blank(&link.peer);
         }
     }
