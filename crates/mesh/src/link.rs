@@ -165,8 +165,12 @@ impl Links {
     }
 
     pub fn insert(&mut self, id: LinkId, link: Link) {
+        self.by_peer.reserve_exact(base::growth(self.by_peer.len(), self.by_peer.capacity()));
         self.by_peer.insert(ShortId::from(&link.peer), id);
+        self.by_account
+            .reserve_exact(base::growth(self.by_account.len(), self.by_account.capacity()));
         self.by_account.insert(link.account, id);
+        self.open.reserve_exact(base::growth(self.open.len(), self.open.capacity()));
         self.open.insert(id, Box::new(link));
     }
 
