@@ -58,6 +58,8 @@ pub struct Errand {
     pub attempts: u8,
     /// Those that the allowance paid for.
     pub hedges: u8,
+    /// The last attempt's relay has shown nothing of several keepers.
+    pub lost: bool,
     pub rebuffs: u8,
     pub reason: Refusal,
     /// First hops that have let this errand down.
@@ -125,6 +127,7 @@ impl Errand {
             need: 0,
             attempts: 0,
             hedges: 0,
+            lost: false,
             rebuffs: 0,
             reason: Refusal::Unreachable,
             avoid: ArrayVec::new(),

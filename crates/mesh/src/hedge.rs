@@ -133,6 +133,7 @@ impl Core {
                 keeper.strikes =
                     keeper.strikes.saturating_add((relay.slots.count_ones() == 1).into());
             }
+            errand.lost = relay.slots.count_ones() > 1;
             errand.shun(relay.link);
             self.suspect(&mut errand, relay);
             if let Some(link) = self.links.open.get_mut(&relay.link) {

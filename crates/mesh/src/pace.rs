@@ -19,6 +19,8 @@ const MAX_DOUBTED: usize = 256;
 pub struct Pace {
     /// For writes and reads, by the topic's distance in the grid.
     estimates: [[Option<Estimate>; 3]; 2],
+    /// The seconds that any errand takes for each hop, which stand in for a missing estimate.
+    hop: Option<f32>,
     doubted: Map<NodeId, Instant>,
     /// Keepers that kept an errand waiting, and have proven nothing since.
     overdue: Map<ShortId, Instant>,
@@ -33,7 +35,9 @@ struct Estimate {
 
 impl Pace {
     pub fn hedge_after(&mut self, work: &Work, here: Cell) -> Duration {
-        self.estimate(work, here).map_or(FIRST_HEDGE, |Estimate { mean, deviation }| {
+        let hops = f32::from(here.distance(work.topic().prefix()) + 1);
+        let guess = self.hop.map(|hop| Estimate { mean: hops * hop, deviation: 0.0 });
+        self.estimate(work, here).or(guess).map_or(FIRST_HEDGE, |Estimate { mean, deviation }| {
             Duration::from_secs_f32(mean + (4.0 * deviation).max(0.6 * mean))
                 .clamp(MIN_HEDGE, MAX_HEDGE)
         })
@@ -41,9 +45,11 @@ impl Pace {
 
     pub fn record(&mut self, work: &Work, here: Cell, took: Duration) {
         let took = took.min(MAX_HEDGE).as_secs_f32();
+        let each = took / f32::from(here.distance(work.topic().prefix()) + 1);
+        self.hop = Some(self.hop.map_or(each, |hop| hop + (each.min(2.0 * hop) - hop) / 4.0));
         let estimate = self
             .estimate(work, here)
-            .get_or_insert(Estimate { mean: took.min(0.25), deviation: 0.03 });
+            .get_or_insert(Estimate { mean: took.min(0.25), deviation: took.min(0.25) / 6.0 });
         // Errands that waited for a hedge would otherwise push the next hedge later and later.
         let error = (took - estimate.mean).min(estimate.mean / 2.0 + 0.01);
         estimate.mean += error / 16.0;

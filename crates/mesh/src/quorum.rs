@@ -64,8 +64,8 @@ impl Core {
         } else if errand.count(|keeper| keeper.state == State::Pending) == 0 {
             wait = wait.max(RETRY_PAUSE);
         }
-        errand.attempts = errand.attempts.saturating_add(1);
-        let backoff = (wait * u32::from(errand.attempts)).min(wait.max(MAX_PAUSE));
+        let backoff = (wait * u32::from(errand.attempts.max(1))).min(wait.max(MAX_PAUSE));
+        (errand.attempts, errand.lost) = (errand.attempts.saturating_add(1), false);
         self.wake_errand(number, &mut errand, backoff);
         self.errands.restore(number, errand);
     }
@@ -111,7 +111,11 @@ impl Core {
                 let busy = self.backs_off(id, &errand.work).is_some();
                 (busy, *strikes, self.doubts(id), unmarked, self.keeper_order(rank, id))
             });
-            ranks.truncate(lacking);
+            // The relay that swallowed a write may be one of its keepers too, so a spare goes along.
+            let spare = errand.lost
+                && !errand.work.is_read()
+                && self.backs_off(&errand.keepers[ranks[lacking]].id, &errand.work).is_none();
+            ranks.truncate(lacking + usize::from(spare));
         }
         ranks
     }

@@ -1,6 +1,7 @@
 //! Promise 5 through the whole core. The simulator has no queues, so a filter reports one.
 
 mod saturation;
+mod stalls;
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
