@@ -18,6 +18,8 @@ use crate::network::{PACKET, State};
 
 /// A link whose data goes unacknowledged for this long is down.
 const SILENCE: Duration = Duration::from_secs(2);
+/// The packets of an urgent frame up to this size are sent twice.
+const SMALL_FRAME: usize = 16 << 10;
 const KEEP_ALIVE: Duration = Duration::from_secs(5);
 const DIAL_TIMEOUT: Duration = Duration::from_secs(3);
 /// How often a blocked packet is tried again.
@@ -296,12 +298,14 @@ impl Transport {
             let bytes = codec::encoded_len(frame);
             self.traffic.count(frame, bytes);
             packets = bytes.div_ceil(PACKET);
-            duplicated = packets == 1 && matches!(frame.urgency(), Urgency::Urgent | Urgency::Hot);
+            duplicated =
+                bytes <= SMALL_FRAME && matches!(frame.urgency(), Urgency::Urgent | Urgency::Hot);
         }
-        let mut waited = network.resends(loss, packets, SILENCE, turn.rng);
-        if duplicated && !waited.is_zero() && turn.rng.f64() >= loss {
-            waited = Duration::ZERO;
+        if duplicated {
+            // A packet is lost only with its copy, and is then sent again alone.
+            packets = (0..packets).filter(|_| turn.rng.f64() < loss).count();
         }
+        let waited = network.resends(loss, packets, SILENCE, turn.rng);
         if waited == SILENCE {
             return turn.schedule(turn.now + SILENCE, Event::Timer { link, timer: Timer::Silence });
         }
