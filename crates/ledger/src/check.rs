@@ -12,7 +12,7 @@ use std::time::Duration;
 use base::Instant;
 use serde::{Deserialize, Serialize};
 
-use crate::Evidence;
+use crate::{Evidence, Price};
 
 const ROUND: Duration = Duration::from_secs(1);
 const FORGER: i8 = -8;
@@ -31,9 +31,11 @@ const AUDIT_REWARD: u16 = AUDIT_PENALTY / 4;
 const MAX_AUDIT_PENALTY: u16 = 4 * AUDIT_PENALTY;
 
 /// Units that a peer may take without giving evidence before it is probed.
-const FIRST_PROBE_UNITS: u64 = 48;
 const UNTESTED_PROBE_UNITS: u64 = 256;
 const PROVEN_PROBE_UNITS: u64 = 4096;
+/// A taker can spread relaying and storing thinly over all its links. Until it has served, they count
+/// this many times.
+const FIRST_WEIGHT: u64 = 5;
 /// A probe stores a decoy, so those that a failing peer leaves undone come up to this far apart.
 const MAX_PROBE_GAP: u8 = 16;
 
@@ -161,6 +163,11 @@ impl Check {
         self.untested = self.untested.saturating_add(units);
     }
 
+    pub fn on_earned(&mut self, price: Price) {
+        let weight = if price.send < price.total() && !self.served { FIRST_WEIGHT } else { 1 };
+        self.on_taken(price.total().saturating_mul(weight));
+    }
+
     pub fn on_close(&mut self) {
         (self.flat_refusals, self.probes) = (0, 0);
     }
@@ -234,11 +241,7 @@ impl Check {
     /// Whether a peer that is asking for work should be probed. One that `needs_work` can better
     /// its standing only if we ask something of it.
     pub fn wants_probe(&self, now: Instant, needs_work: bool) -> bool {
-        let patience = match () {
-            () if self.proven => PROVEN_PROBE_UNITS,
-            () if self.served => UNTESTED_PROBE_UNITS,
-            () => FIRST_PROBE_UNITS,
-        };
+        let patience = if self.proven { PROVEN_PROBE_UNITS } else { UNTESTED_PROBE_UNITS };
         let doubted = self.failed_last || self.failing || self.failed_audit();
         (needs_work || doubted || self.untested >= patience) && now >= self.probe_allowed()
     }

@@ -45,7 +45,7 @@ impl Ledger {
         }
         let state = &mut account.state;
         state.book.earn(units);
-        state.check.on_taken(units);
+        state.check.on_earned(price);
         state.settled_by_us.add(units);
         if state.dunning.on_earned(units, &state.book, state.limits.soft) {
             self.demand_checkpoint(now, id);
