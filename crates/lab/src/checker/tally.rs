@@ -202,7 +202,9 @@ impl Checker {
                         format!("{id} in t{topic}, sent at {due:.3?}, to n{node}")
                     });
                 }
-                if !self.is_excused(node, request, delay)
+                // An adversary's publish may wait long to be let in, which delays no honest message.
+                if honest
+                    && !self.is_excused(node, request, delay)
                     && !self.is_excused(request.node, request, delay)
                 {
                     tally.deliveries.add(delay);
