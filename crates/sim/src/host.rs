@@ -83,8 +83,6 @@ pub(crate) struct Host {
     pub transport: Transport,
     pub storage: Storage,
     pub heard: Vec<Heard>,
-    /// Real time spent in the machine and its log.
-    pub busy: Duration,
     process: Option<Process>,
 }
 
@@ -100,7 +98,6 @@ impl Host {
             transport: Transport::default(),
             storage: Storage::default(),
             heard: Vec::new(),
-            busy: Duration::ZERO,
             process: None,
         }
     }
@@ -151,7 +148,6 @@ impl Host {
 
     /// Handles everything that is due before `end`.
     pub fn run(&mut self, around: Surroundings, end: Instant) {
-        let began = std::time::Instant::now();
         around.mailboxes[self.timeline.node.index()].empty_into(&mut self.timeline.agenda);
         let (mut inputs, mut outputs) = (Vec::new(), Vec::new());
         while let Some(process) = &self.process {
@@ -177,7 +173,6 @@ impl Host {
             }
         }
         self.set_reminder(around);
-        self.busy += began.elapsed();
     }
 
     fn take_event(&mut self, around: Surroundings, inputs: &mut Vec<Input>) {

@@ -166,11 +166,6 @@ impl World {
         self.hosts[node.index()].transport.traffic
     }
 
-    /// Real time spent on this node so far. The one figure that a seed does not replay.
-    pub fn busy(&self, node: Node) -> Duration {
-        self.hosts[node.index()].busy
-    }
-
     pub fn disk(&self, node: Node) -> &Disk {
         &self.hosts[node.index()].storage.disk
     }

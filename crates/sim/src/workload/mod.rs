@@ -66,8 +66,12 @@ pub fn run(workload: Workload, settings: Settings, progress: &dyn Fn(&str)) -> R
     let mut users = Users::new(&world, plan.clone());
     users.subscribe_all(&mut world, START_LIMIT)?;
     let before = Usage::of(&world, &honest);
-    drive(&mut world, &mut users, &plan, &joiners, progress);
+    let late = drive(&mut world, &mut users, &plan, &honest, &joiners, progress);
     let after = Usage::of(&world, &honest);
+    let node_seconds = honest.len() as f64 * (after.at - late.at).as_secs_f64();
+    let rate = |part: fn(&Usage) -> u64| (part(&after) - part(&late)) as f64 / node_seconds;
+    extras.insert("last_third_bytes_per_node_s".into(), rate(|it| it.traffic.bytes));
+    extras.insert("last_third_dials_per_node_s".into(), rate(|it| it.traffic.dials));
     extras.extend(figures::links(&mut world, &plan));
 
     progress("checking");
@@ -75,7 +79,7 @@ pub fn run(workload: Workload, settings: Settings, progress: &dyn Fn(&str)) -> R
     let mut costs = Costs {
         wire_bytes: after.traffic.bytes - before.traffic.bytes,
         checkpoint_bytes: after.traffic.checkpoint_bytes - before.traffic.checkpoint_bytes,
-        cpu_s: (after.busy - before.busy).as_secs_f64(),
+        cpu_s: after.cpu_s - before.cpu_s,
         ..Costs::default()
     };
     for (a, b) in world.disagreements(&alive) {
@@ -122,18 +126,23 @@ fn add_adversaries(world: &mut World, plan: &Plan) {
     }
 }
 
+/// Returns what the `honest` nodes had spent when the last third began.
 fn drive(
     world: &mut World,
     users: &mut Users,
     plan: &Arc<Plan>,
+    honest: &[Node],
     joiners: &[Node],
     progress: &dyn Fn(&str),
-) {
+) -> Usage {
     let (start, duration) = (users.begin(world), plan.workload.duration());
     let mut script = Script::new(plan, joiners);
     let mut ops = Schedule::new(plan.clone(), Lane::ALL).peekable();
-    let mut at = Duration::ZERO;
+    let (mut at, mut late) = (Duration::ZERO, None);
     while at < duration {
+        if late.is_none() && at + STEP > duration * 2 / 3 {
+            late = Some(Usage::of(world, honest));
+        }
         script.play(world, users, at);
         let until = (at + STEP).min(duration).min(script.next());
         while let Some(op) = ops.next_if(|op| op.due < until) {
@@ -146,6 +155,7 @@ fn drive(
         at = until;
     }
     script.play(world, users, duration);
+    late.expect("the last step ends the last third")
 }
 
 /// Requires three copies of every acknowledged message. Returns what each store holds.
@@ -192,15 +202,18 @@ fn count_throttles(world: &mut World, alive: &[Node], costs: &mut Costs) -> Vec<
 #[derive(Default)]
 struct Usage {
     traffic: Traffic,
-    busy: Duration,
+    at: Instant,
+    /// Of this whole process. The one figure that a seed does not replay.
+    cpu_s: f64,
 }
 
 impl Usage {
     fn of(world: &World, nodes: &[Node]) -> Self {
-        nodes.iter().fold(Self::default(), |mut sum, &node| {
+        let cpu_s = lab::bench::Usage::of(std::process::id()).map_or(0.0, |it| it.cpu_s);
+        nodes.iter().fold(Self { at: world.now(), cpu_s, ..Self::default() }, |mut sum, &node| {
             sum.traffic.bytes += world.traffic(node).bytes;
             sum.traffic.checkpoint_bytes += world.traffic(node).checkpoint_bytes;
-            sum.busy += world.busy(node);
+            sum.traffic.dials += world.traffic(node).dials;
             sum
         })
     }
