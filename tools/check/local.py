@@ -78,14 +78,15 @@ class Network:
                 # It inherits Python's indifference to SIGXFSZ, so that a write past its limit only fails.
                 self.running[node.name] = subprocess.Popen(command, stdout=log, stderr=log, restore_signals=False)
 
-    def signal(self, nodes: Iterable[Node], number: int) -> None:
+    def send(self, nodes: Iterable[Node], number: int) -> None:
         for node in nodes:
             self.running[node.name].send_signal(number)
 
-    def kill(self, nodes: list[Node]) -> None:
-        self.signal(nodes, signal.SIGKILL)
+    def kill(self, nodes: list[Node], number: int = signal.SIGKILL) -> None:
+        self.send(nodes, number)
         for node in nodes:
-            self.running.pop(node.name).wait()
+            self.running[node.name].wait(PATIENCE)
+            del self.running[node.name]
 
     def await_health(self, nodes: Iterable[Node]) -> None:
         deadline = time.time() + PATIENCE
@@ -139,11 +140,18 @@ def kill_often(network: Network) -> None:
         network.wait(0.2, 2)
 
 
+def rolling_restart(network: Network) -> None:
+    for node in network.draw("relay", 3):
+        network.kill([node], signal.SIGTERM)
+        network.start([node])
+        network.await_health([node])
+
+
 def pause(network: Network) -> None:
     victims = network.draw("relay", 2)
-    network.signal(victims, signal.SIGSTOP)
+    network.send(victims, signal.SIGSTOP)
     network.wait(4, 14)
-    network.signal(victims, signal.SIGCONT)
+    network.send(victims, signal.SIGCONT)
 
 
 def partition(network: Network) -> None:
@@ -168,11 +176,11 @@ def kill_all_and_empty_one(network: Network) -> None:
 
 def old_disks(network: Network) -> None:
     victims = network.draw("store", 2)
-    network.signal(victims, signal.SIGSTOP)
+    network.send(victims, signal.SIGSTOP)
     time.sleep(0.1)
     for node in victims:
         shutil.copytree(network.data(node), network.data(node).with_name("old"))
-    network.signal(victims, signal.SIGCONT)
+    network.send(victims, signal.SIGCONT)
     network.wait(4, 10)
 
     def restore(data: Path) -> None:
@@ -222,8 +230,8 @@ def destroy(network: Network) -> None:
     network.wait(20, 20)
 
 
-KINDS = [kill, kill_often, pause, partition, one_way, empty_disks, kill_all_and_empty_one, old_disks]
-KINDS += [damaged_disk, full_disk, join_while_cut, leave]
+KINDS = [kill, kill_often, rolling_restart, pause, partition, one_way, empty_disks, kill_all_and_empty_one]
+KINDS += [old_disks, damaged_disk, full_disk, join_while_cut, leave]
 FAULTS = {fault.__name__: fault for fault in [*KINDS, destroy]}
 
 
