@@ -211,6 +211,9 @@ impl Core {
     }
 
     pub(crate) fn reply(&mut self, call: Call, reply: Reply) {
+        if matches!(reply, Reply::Published(_) | Reply::Page(_)) {
+            self.origin.sessions.on_answer(call.session);
+        }
         self.out.push(Output::Reply { call, reply });
     }
 
@@ -271,6 +274,9 @@ impl Core {
     }
 
     fn on_command(&mut self, call: Call, command: Command) {
+        if matches!(command, Command::Publish(_) | Command::History { .. }) {
+            self.origin.sessions.on_request(self.now.instant, call.session);
+        }
         match command {
             Command::Publish(record) => self.publish(call, record),
             Command::History { topic, start, limit, partial } => {

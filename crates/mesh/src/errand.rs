@@ -14,7 +14,7 @@ use crate::cursor::Marks;
 use crate::frame::{Finding, Work};
 use crate::history::Paging;
 use crate::link::LOCAL;
-use crate::machine::LinkId;
+use crate::machine::{Lane, LinkId};
 
 /// Refusals for debt or overload after which trying again would only add to the trouble.
 const MAX_REBUFFS: u8 = 6;
@@ -27,6 +27,17 @@ pub enum Purpose {
     /// Tests this neighbour by asking through it first.
     Probe(LinkId),
     Audit(Box<Audit>),
+}
+
+impl Purpose {
+    /// The first call that waits, if it is a user's.
+    pub fn call(&self) -> Option<Call> {
+        match self {
+            Self::Publish(calls) => calls.first().copied(),
+            Self::History(paging) => paging.call(),
+            Self::Probe(_) | Self::Audit(_) => None,
+        }
+    }
 }
 
 /// Which keepers to ask.
@@ -44,6 +55,7 @@ pub enum Whom {
 pub struct Errand {
     pub purpose: Purpose,
     pub work: Work,
+    pub lane: Lane,
     pub whom: Whom,
     pub view: View,
     /// The group, in rank order. A keeper's rank is its slot.
@@ -117,6 +129,7 @@ impl Errand {
         Self {
             purpose,
             work,
+            lane: Lane::Ordinary,
             whom,
             view: View(0),
             keepers: ArrayVec::new(),
@@ -138,6 +151,10 @@ impl Errand {
             deadline,
             wake: Instant::default(),
         }
+    }
+
+    pub fn kind(&self) -> Kind {
+        Kind { lane: self.lane, is_read: self.work.is_read() }
     }
 
     pub fn count(&self, test: impl Fn(&Asked) -> bool) -> usize {

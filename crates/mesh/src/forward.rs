@@ -12,7 +12,7 @@ use crate::backoff::Kind;
 use crate::core::Core;
 use crate::frame::{Attempt, Frame, Path, Queued, Reading, Request, ShortId, Target, Work};
 use crate::link::LOCAL;
-use crate::machine::LinkId;
+use crate::machine::{Lane, LinkId};
 use crate::proof::{Lock, Proof};
 use crate::tariff::Tariff;
 
@@ -61,6 +61,7 @@ pub struct Order<'a> {
 /// Which ways an order may take.
 #[derive(Clone, Copy)]
 pub struct Ways<'a> {
+    pub lane: Lane,
     pub relays: u8,
     pub avoid: &'a [LinkId],
     /// Try a relay even for a keeper that we ought to be linked to ourselves.
@@ -132,7 +133,7 @@ impl Core {
                 continue;
             }
             match self.links.ready_to(leg.keeper).filter(|(id, _)| !ways.avoid.contains(id)) {
-                Some((id, _)) => self.ask(id, order, &[leg], Path::DIRECT),
+                Some((id, _)) => self.ask(id, order, &[leg], Path::DIRECT.in_lane(ways.lane)),
                 None => far.push(leg),
             }
         }
@@ -143,7 +144,7 @@ impl Core {
             self.fail(order.owner, LOCAL, slots_of(&far), Refusal::Unreachable);
             return None;
         };
-        self.ask(id, order, &far, Path::new(relays, ways.relays));
+        self.ask(id, order, &far, Path::new(relays, ways.relays).in_lane(ways.lane));
         Some((id, slots_of(&far)))
     }
 
@@ -161,7 +162,8 @@ impl Core {
     }
 
     pub(crate) fn ask(&mut self, id: LinkId, order: Order, legs: &[Leg], path: Path) {
-        let (now, kind) = (self.now.instant, self.kind_of(order.work));
+        let (now, kind) =
+            (self.now.instant, Kind { lane: path.lane(), is_read: order.work.is_read() });
         if let Err(reason) = self.may_join(order.owner, id, kind.lane) {
             return self.fail(order.owner, id, slots_of(legs), reason);
         }
@@ -189,7 +191,6 @@ impl Core {
             kind,
             sent: now,
         });
-        let path = path.in_lane(kind.lane);
         let (targets, work) = (legs.iter().map(target).collect(), order.work.clone());
         self.send(
             id,

@@ -296,6 +296,10 @@ impl Paging {
         self.rounds == 1
     }
 
+    pub fn call(&self) -> Option<Call> {
+        if let Reader::User { call, .. } = self.reader { Some(call) } else { None }
+    }
+
     fn is_stretch(&self) -> bool {
         matches!(self.reader, Reader::Stretch { .. })
     }

@@ -30,8 +30,8 @@ impl Core {
             self.counters.publishes_refused += 1;
             return self.reply(call, Reply::Published(Err(reason)));
         }
-        // A hot topic is shed first, and must not take others with it.
-        let group = (self.group_of(&record), self.heat.lane(record.topic()) == Lane::Hot);
+        // Hot work is shed first, and must not take others with it.
+        let group = (self.group_of(&record), self.lane_of(record.topic(), Some(call)) == Lane::Hot);
         let Some(gathered) = self.gathered.get_mut(&group) else {
             self.gathered.insert(group, Gathered::new(call, record));
             return;

@@ -54,7 +54,7 @@ impl Core {
         }
         self.follow_view(&mut errand);
         let ranks = self.choose_keepers(&errand);
-        let backs_off = |&rank: &usize| self.backs_off(&errand.keepers[rank].id, &errand.work);
+        let backs_off = |&rank: &usize| self.backs_off(&errand.keepers[rank].id, errand.kind());
         if let Some(reason) = ranks.iter().find_map(backs_off) {
             return self.hold_back(number, errand, reason);
         }
@@ -108,13 +108,13 @@ impl Core {
                 let Asked { id, strikes, .. } = &errand.keepers[rank];
                 let unmarked =
                     matches!(&errand.whom, Whom::Prefer(marks) if marks.get(id).is_none());
-                let busy = self.backs_off(id, &errand.work).is_some();
+                let busy = self.backs_off(id, errand.kind()).is_some();
                 (busy, *strikes, self.doubts(id), unmarked, self.keeper_order(rank, id))
             });
             // The relay that swallowed a write may be one of its keepers too, so a spare goes along.
             let spare = errand.lost
                 && !errand.work.is_read()
-                && self.backs_off(&errand.keepers[ranks[lacking]].id, &errand.work).is_none();
+                && self.backs_off(&errand.keepers[ranks[lacking]].id, errand.kind()).is_none();
             ranks.truncate(lacking + usize::from(spare));
         }
         ranks
@@ -166,7 +166,12 @@ impl Core {
                 self.dispatch(
                     order,
                     &legs,
-                    Ways { relays: MAX_RELAYS, avoid, detour: errand.attempts > 0 },
+                    Ways {
+                        lane: errand.lane,
+                        relays: MAX_RELAYS,
+                        avoid,
+                        detour: errand.attempts > 0,
+                    },
                 )
             }
         };

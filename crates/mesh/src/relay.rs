@@ -81,7 +81,8 @@ impl Core {
         // Only a probe names its own sender as a keeper, and then the way back is the right one.
         let back = legs.iter().any(|leg| leg.keeper == ShortId::from(&link.peer));
         let avoid = if back { &[][..] } else { &[from] };
-        let ways = Ways { relays: path.allowed().saturating_sub(1), avoid, detour: false };
+        let ways =
+            Ways { lane: heat, relays: path.allowed().saturating_sub(1), avoid, detour: false };
         self.dispatch(Order { owner, attempt, work: &work }, &legs, ways);
     }
 

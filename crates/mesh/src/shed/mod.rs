@@ -3,6 +3,7 @@
 mod allowance;
 mod gate;
 mod origin;
+mod sessions;
 
 use std::time::Duration;
 
@@ -10,10 +11,10 @@ use base::{NodeId, Refusal, TopicId};
 use ledger::Lane;
 
 pub use self::origin::Origin;
+use crate::api::Call;
 use crate::backoff::Kind;
 use crate::core::Core;
 use crate::forward::Owner;
-use crate::frame::Work;
 use crate::machine::LinkId;
 
 impl Core {
@@ -44,12 +45,14 @@ impl Core {
         self.ledger.bears(self.now.instant, asker, Lane::Ordinary, delay)
     }
 
-    pub(crate) fn kind_of(&self, work: &Work) -> Kind {
-        Kind { lane: self.heat.lane(work.topic()), is_read: work.is_read() }
+    /// The lane of this node's own work, which a user's `call` may be waiting for.
+    pub(crate) fn lane_of(&self, topic: TopicId, call: Option<Call>) -> Lane {
+        let busy = |call: Call| self.origin.sessions.is_busy(self.now.instant, call.session);
+        if call.is_some_and(busy) { Lane::Hot } else { self.heat.lane(topic) }
     }
 
     /// Why not to ask `keeper`, if it is a neighbour that has all that it will take from us.
-    pub(crate) fn backs_off(&self, keeper: &NodeId, work: &Work) -> Option<Refusal> {
-        self.links.to(keeper)?.1.backoff.forbids(self.kind_of(work))
+    pub(crate) fn backs_off(&self, keeper: &NodeId, kind: Kind) -> Option<Refusal> {
+        self.links.to(keeper)?.1.backoff.forbids(kind)
     }
 }

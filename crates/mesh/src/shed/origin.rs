@@ -7,6 +7,7 @@ use ledger::Lane;
 
 use super::allowance::Allowance;
 use super::gate::{Gate, TARGET, Turn};
+use super::sessions::Sessions;
 use crate::backoff::Kind;
 use crate::core::Core;
 use crate::errand::{Errand, Passage, Purpose};
@@ -20,6 +21,7 @@ pub struct Origin {
     gates: [[Gate<u64>; 2]; 2],
     /// For writes, and for reads.
     hedges: [Allowance; 2],
+    pub sessions: Sessions,
 }
 
 impl Origin {
@@ -41,7 +43,8 @@ impl Core {
     /// Makes the first attempt of a new errand, once its gate has room.
     pub(crate) fn admit(&mut self, number: u64) {
         let Some(mut errand) = self.errands.lend(number) else { return };
-        let (now, kind) = (self.now.instant, self.kind_of(&errand.work));
+        errand.lane = self.lane_of(errand.work.topic(), errand.purpose.call());
+        let (now, kind) = (self.now.instant, errand.kind());
         let is_new = match &errand.purpose {
             Purpose::Publish(_) => true,
             Purpose::History(paging) => paging.is_new(),
