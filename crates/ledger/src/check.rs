@@ -36,7 +36,7 @@ const PROVEN_PROBE_UNITS: u64 = 4096;
 /// A taker can spread relaying and storing thinly over all its links. Until it has served, they count
 /// this many times.
 const FIRST_WEIGHT: u64 = 5;
-/// A probe stores a decoy, so those that a failing peer leaves undone come up to this far apart.
+/// Probes that a peer leaves undone come up to this many rounds apart.
 const MAX_PROBE_GAP: u8 = 16;
 
 /// Convictions per judged round of a proven peer whose rounds fail independently with chance `p`.
@@ -257,10 +257,15 @@ impl Check {
         self.round.as_ref().map_or(self.next_probe, |round| round.ends.max(self.next_probe))
     }
 
-    /// Lets a round pass before the next probe, or more if many have been in vain.
-    pub fn on_probe(&mut self, now: Instant) {
+    /// Lets a round pass before the next probe, or more if they have been in vain.
+    pub fn on_probe(&mut self, now: Instant, stranger: bool) {
         self.probes = self.probes.saturating_add(1);
-        let gap = self.probes.saturating_sub(2 * FLAT_REFUSALS).clamp(1, MAX_PROBE_GAP);
+        let gap = match () {
+            () if self.blamed => self.probes.saturating_sub(1).saturating_mul(2),
+            () if stranger && !self.served => self.probes.saturating_mul(3),
+            () => self.probes.saturating_sub(2 * FLAT_REFUSALS),
+        };
+        let gap = gap.clamp(1, MAX_PROBE_GAP);
         (self.untested, self.next_probe) = (0, now + ROUND * gap.into());
     }
 }

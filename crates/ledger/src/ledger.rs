@@ -119,7 +119,7 @@ impl Ledger {
         account.probation = if exempt { Probation::None } else { Probation::Pending };
         if account.is_stranger() {
             // Its first probe is the caller's to send, once the link can carry work.
-            account.state.check.on_probe(now);
+            account.state.check.on_probe(now, true);
             if known.is_none() {
                 self.newcomers.welcome(now, &self.config);
             }
@@ -194,6 +194,11 @@ impl Ledger {
     /// False while the peer fails the ratio check or an audit, has forged, or will not sign.
     pub fn trusted(&self, account: AccountId) -> bool {
         self.accounts[account].trusted()
+    }
+
+    /// Whether the peer has done what slowness and loss do not explain.
+    pub fn blamed(&self, account: AccountId) -> bool {
+        self.accounts[account].blamed()
     }
 
     /// Whether the peer has passed the ratio check, and is still trusted.
@@ -288,7 +293,8 @@ impl Ledger {
     }
 
     fn probe(&mut self, now: Instant, id: AccountId) {
-        self.accounts[id].state.check.on_probe(now);
+        let account = &mut self.accounts[id];
+        account.state.check.on_probe(now, account.is_stranger());
         self.counters.probes += 1;
         self.actions.push_back(Action::Probe { account: id });
     }

@@ -55,6 +55,9 @@ impl Core {
             self.gossip.reconcile(self.now.instant, link.peer);
         }
         errand.rebuffs += u8::from(!blames_keeper(reason)) << u8::from(self.is_strained());
+        // The best relay is tried first, so if that one has long cut us off, the rest have too.
+        let spent = self.links.open.get(&via).is_some_and(|link| link.score.always_fails());
+        errand.rebuffs += 2 * u8::from(reason == Refusal::OverQuota && !direct && spent);
         // Having run out of ways to try says less than what the ways that we tried said.
         if reason != Refusal::Unreachable || errand.rebuffs == 0 {
             errand.reason = reason;

@@ -24,9 +24,14 @@ impl Core {
     pub(crate) fn probe(&mut self, id: LinkId) {
         let Some(link) = self.links.open.get(&id).filter(|link| link.is_ready()) else { return };
         let (cell, untried) = (link.cell.span(), link.member.is_none() && !link.score.served);
+        let strained = self.is_strained();
+        if untried && strained {
+            return;
+        }
         let limited =
             matches!(self.ledger.standing(link.account), Standing::Throttled | Standing::CutOff);
         let lacks_credit = untried || limited || !self.ledger.trusted(link.account);
+        let nothing_to_lose = untried || strained || self.ledger.blamed(link.account);
         let own = if lacks_credit { self.own_position_in(cell) } else { None };
         self.links.open[&id].returns_probe = own.is_some();
 
@@ -38,9 +43,10 @@ impl Core {
         let work = Work::Store(
             Record::decoy(topic, self.id, self.now.wall, self.rng.u32(..), &noise).into(),
         );
-        // A failure is held against a peer only if the decoy then succeeds another way. A stranger
-        // that never served has nothing to lose, and a flood of them must not cost those copies.
-        let patience = if untried { Duration::ZERO } else { PATIENCE };
+        // A failure is held against a peer only if the decoy then succeeds another way. Those copies
+        // are not spent on a flood of strangers, on a peer that is already blamed, or while our own
+        // strain would void the evidence.
+        let patience = if nothing_to_lose { Duration::ZERO } else { PATIENCE };
         self.counters.probes += 1;
         self.start(Errand::new(Purpose::Probe(id), work, Whom::Any, self.now.instant + patience));
     }

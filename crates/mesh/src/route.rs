@@ -47,6 +47,10 @@ impl Score {
         self.failure_rate += (1.0 - self.failure_rate) * LEARNING;
     }
 
+    pub fn always_fails(&self) -> bool {
+        self.failure_rate > 0.8
+    }
+
     pub fn fade(&mut self) {
         self.failure_rate *= FADING;
     }
