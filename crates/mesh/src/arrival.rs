@@ -29,6 +29,11 @@ impl Came {
     }
 }
 
+/// The arrival that a copy was dated by. Copies of copies would otherwise drift later and later.
+pub fn original(arrival: Stamp) -> Stamp {
+    if Came::of(arrival) == Came::Backdated { arrival - ARRIVAL_SPREAD } else { arrival }
+}
+
 /// It keeps up with the clock that the keepers share, and never steps back.
 pub struct ArrivalClock {
     /// A reading, and when it was made.

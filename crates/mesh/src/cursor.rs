@@ -4,17 +4,21 @@
 //! that keeper's mark. One with such a key that arrives afterwards is *late*, and still to be read.
 
 use std::cmp::Reverse;
+use std::num::NonZeroU64;
 use std::time::Duration;
 
 use arrayvec::ArrayVec;
 use base::{COPIES, GROUP, Key, MessageId, NodeId, Stamp, TopicId, codec};
 use base64::Engine;
 use base64::engine::general_purpose::URL_SAFE_NO_PAD;
+use replica::Life;
 use serde::{Deserialize, Serialize};
 
 use crate::arrival::ARRIVAL_SPREAD;
 
-const FORMAT: u8 = 1;
+/// A cursor's text leaves out lives and the floor, unless it is part of the way through late messages.
+const PLAIN: u8 = 1;
+const PARTWAY: u8 = 2;
 const CHECK_LEN: usize = 6;
 
 /// How far before a cursor's marks a keeper without one is read, with room for a step in the clock.
@@ -39,7 +43,11 @@ impl Cursor {
 
     /// The cursor as URL-safe text. Any node of the network accepts it.
     pub fn encode(&self) -> String {
-        let mut bytes = codec::encode(&(FORMAT, self.through, &self.marks));
+        let plain: Plain = self.marks.each.iter().map(|mark| (mark.name, mark.at)).collect();
+        let mut bytes = match self.marks.floor {
+            None => codec::encode(&(PLAIN, self.through, plain)),
+            Some(_) => codec::encode(&(PARTWAY, self.through, &self.marks)),
+        };
         bytes.extend(check(self.topic, &bytes));
         URL_SAFE_NO_PAD.encode(bytes)
     }
@@ -47,14 +55,18 @@ impl Cursor {
     pub fn decode(text: &str, topic: TopicId) -> Result<Self, CursorError> {
         let bytes = URL_SAFE_NO_PAD.decode(text).map_err(|_| CursorError)?;
         let (body, sum) = bytes.split_last_chunk().ok_or(CursorError)?;
-        match codec::decode(body) {
-            Ok((FORMAT, through, marks)) if *sum == check(topic, body) => {
-                Ok(Self { topic, through, marks })
-            }
-            _ => Err(CursorError),
-        }
+        let parts = match body {
+            _ if *sum != check(topic, body) => None,
+            [PLAIN, rest @ ..] => (codec::decode::<(Key, Plain)>(rest).ok())
+                .map(|(through, marks)| (through, marks.into_iter().collect())),
+            [PARTWAY, rest @ ..] => codec::decode(rest).ok(),
+            _ => None,
+        };
+        parts.map(|(through, marks)| Self { topic, through, marks }).ok_or(CursorError)
     }
 }
+
+type Plain = ArrayVec<(Name, Stamp), GROUP>;
 
 fn check(topic: TopicId, body: &[u8]) -> [u8; CHECK_LEN] {
     let hash = blake3::Hasher::new().update(&topic.0).update(body).finalize();
@@ -79,80 +91,110 @@ impl From<NodeId> for Name {
 
 /// For some keepers, the arrival up to which each has been read.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Marks(ArrayVec<(Name, Stamp), GROUP>);
+pub struct Marks {
+    each: ArrayVec<Mark, GROUP>,
+    /// While some are part of the way through late messages: what they covered before.
+    floor: Option<NonZeroU64>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+struct Mark {
+    name: Name,
+    at: Stamp,
+    /// Unread copies lie just beyond it, and a disk that is refilled may date them differently.
+    /// So it holds only in this life of the keeper.
+    only_in: Option<Life>,
+}
 
 impl Marks {
     pub(crate) fn is_empty(&self) -> bool {
-        self.0.is_empty()
+        self.each.is_empty()
+    }
+
+    fn find(&self, keeper: Name) -> Option<&Mark> {
+        self.each.iter().find(|mark| mark.name == keeper)
     }
 
     pub(crate) fn get(&self, keeper: impl Into<Name>) -> Option<Stamp> {
-        let keeper = keeper.into();
-        self.0.iter().find(|(name, _)| *name == keeper).map(|&(_, mark)| mark)
+        self.find(keeper.into()).map(|mark| mark.at)
     }
 
-    /// Where to start reading `keeper`. Any three marks cover what was acknowledged before the
-    /// oldest of them, so no keeper need be read from much earlier than that.
-    pub(crate) fn since(&self, keeper: impl Into<Name>) -> Stamp {
-        let mut marks: ArrayVec<_, GROUP> = self.0.iter().map(|&(_, mark)| Reverse(mark)).collect();
+    /// Any three marks cover what was acknowledged before the oldest of them.
+    fn covered(&self) -> Stamp {
+        let mut marks: ArrayVec<_, GROUP> = self.each.iter().map(|it| Reverse(it.at)).collect();
         marks.sort_unstable();
         let covered = marks.iter().take(COPIES).next_back().map_or(Stamp(0), |mark| mark.0);
-        self.get(keeper).unwrap_or_default().max(covered - LOOK_BACK)
+        self.floor.map_or(covered, |floor| Stamp(floor.get()))
+    }
+
+    /// Where to start reading `keeper`, whichever life it is in.
+    pub(crate) fn since(&self, keeper: impl Into<Name>) -> Stamp {
+        self.since_in(keeper, None)
+    }
+
+    /// Its own mark, but never much earlier than what the marks cover.
+    pub(crate) fn since_in(&self, keeper: impl Into<Name>, life: Option<Life>) -> Stamp {
+        let own = self.find(keeper.into()).filter(|it| it.only_in.is_none() || it.only_in == life);
+        own.map_or(Stamp(0), |mark| mark.at).max(self.covered() - LOOK_BACK)
     }
 
     /// Where to start reading all the keepers that `other` names.
     pub(crate) fn least_since(&self, other: &Self) -> Stamp {
-        other.0.iter().map(|&(name, _)| self.since(name)).min().unwrap_or_default()
+        other.each.iter().map(|mark| self.since(mark.name)).min().unwrap_or_default()
     }
 
     pub(crate) fn same_keepers(&self, other: &Self) -> bool {
-        self.0.len() == other.0.len() && self.0.iter().all(|it| other.get(it.0).is_some())
+        self.each.len() == other.each.len()
+            && self.each.iter().all(|mark| other.find(mark.name).is_some())
     }
 
     pub(crate) fn are_among(&self, keepers: &[NodeId]) -> bool {
-        self.0.iter().all(|(name, _)| keepers.iter().any(|keeper| Name::from(keeper) == *name))
+        self.each.iter().all(|mark| keepers.iter().any(|keeper| Name::from(keeper) == mark.name))
     }
 
     /// Raises each mark to the same keeper's in `other`.
     pub(crate) fn raise(&mut self, other: &Self) {
-        for (name, mark) in &mut self.0 {
-            *mark =
-                other.0.iter().filter(|it| it.0 == *name).fold(*mark, |mark, it| mark.max(it.1));
+        for mark in &mut self.each {
+            mark.at = mark.at.max(other.get(mark.name).unwrap_or_default());
         }
     }
 
     pub(crate) fn oldest(&self) -> Stamp {
-        self.0.iter().map(|&(_, mark)| mark).min().unwrap_or_default()
+        self.each.iter().map(|mark| mark.at).min().unwrap_or_default()
     }
 
     pub(crate) fn newest(&self) -> Stamp {
-        self.0.iter().map(|&(_, mark)| mark).max().unwrap_or_default()
+        self.each.iter().map(|mark| mark.at).max().unwrap_or_default()
     }
 
-    /// Makes room at the cost of a keeper that has left `group`. Otherwise a reader that works
-    /// through late messages would keep losing its place at the present ones.
-    pub(crate) fn set_within(&mut self, group: &[NodeId], keeper: &NodeId, mark: Stamp) {
-        let former = |(name, _): &(_, Stamp)| group.iter().all(|id| Name::from(id) != *name);
-        if self.0.is_full()
+    /// Keeps the place of a reader that is part of the way through late messages. It makes room at
+    /// the cost of a keeper that has left `group`, so as not to lose the present ones' places.
+    pub(crate) fn set_partway(&mut self, group: &[NodeId], keeper: &NodeId, life: Life, at: Stamp) {
+        self.floor = NonZeroU64::new(self.covered().0.max(1));
+        let former = |mark: &Mark| group.iter().all(|id| Name::from(id) != mark.name);
+        if self.each.is_full()
             && self.get(keeper).is_none()
-            && let Some(at) = self.0.iter().position(former)
+            && let Some(at) = self.each.iter().position(former)
         {
-            self.0.remove(at);
+            self.each.remove(at);
         }
-        self.set(keeper, mark);
+        self.put(Mark { name: keeper.into(), at, only_in: Some(life) });
     }
 
-    pub(crate) fn set(&mut self, keeper: impl Into<Name>, mark: Stamp) {
-        let name = keeper.into();
-        if let Some(entry) = self.0.iter_mut().find(|entry| entry.0 == name) {
-            entry.1 = mark;
+    pub(crate) fn set(&mut self, keeper: impl Into<Name>, at: Stamp) {
+        self.put(Mark { name: keeper.into(), at, only_in: None });
+    }
+
+    fn put(&mut self, mark: Mark) {
+        if let Some(old) = self.each.iter_mut().find(|old| old.name == mark.name) {
+            *old = mark;
             return;
         }
-        if self.0.is_full() {
+        if self.each.is_full() {
             let oldest = self.oldest();
-            self.0.retain(|entry| entry.1 != oldest);
+            self.each.retain(|old| old.at != oldest);
         }
-        self.0.push((name, mark));
+        self.each.push(mark);
     }
 }
 
@@ -201,8 +243,10 @@ mod tests {
         let keeper = |number: usize| NodeId([number as u8; 32]);
         let mut marks: Marks = (0..COPIES).map(|old| (keeper(old), Stamp(100))).collect();
         let group: Vec<_> = (COPIES..COPIES + GROUP).map(keeper).collect();
-        group.iter().for_each(|id| marks.set_within(&group, id, Stamp(50)));
-        assert!(group.iter().all(|id| marks.since(id) == Stamp(50)));
+        group.iter().for_each(|id| marks.set_partway(&group, id, Life::MIN, Stamp(50)));
+        assert!(group.iter().all(|id| marks.since_in(id, Some(Life::MIN)) == Stamp(50)));
+        let cursor = Cursor { topic: TopicId([1; 16]), through: Key::MIN, marks };
+        assert_eq!(Cursor::decode(&cursor.encode(), cursor.topic), Ok(cursor));
     }
 
     #[test]

@@ -295,7 +295,7 @@ impl Core {
             .zip(cursors)
             .for_each(|(message, cursor)| self.give(call, Event { message, cursor }));
         let Some(follower) = self.followers.all.get_mut(&call) else { return };
-        follower.cursor = Some(newer);
+        let swept = follower.cursor.insert(newer).marks.clone();
         if let State::Sweeping(sweep) = &mut follower.state {
             sweep.large = more;
         }
@@ -304,10 +304,11 @@ impl Core {
         }
         if let State::Sweeping(sweep) = std::mem::replace(&mut follower.state, State::Live) {
             self.followers.held -= sweep.held_weight;
-            sweep
-                .held
-                .into_iter()
-                .for_each(|(message, marks)| self.give_live(call, message, marks.as_ref()));
+            for (message, marks) in sweep.held {
+                // Other keepers' marks may cover what was left to the sweep, and only they hold.
+                let marks = marks.filter(|marks| marks.same_keepers(&swept));
+                self.give_live(call, message, marks.as_ref());
+            }
         }
     }
 

@@ -281,6 +281,7 @@ impl Read {
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
+#[expect(clippy::large_enum_variant, reason = "a read is boxed as a whole")]
 pub enum Question {
     /// A page beyond `from`. With `late`, also what arrived after those marks with a key up to it.
     /// With `as_of`, nothing that arrived after those.
@@ -315,6 +316,7 @@ pub struct Finding {
     pub position: Stamp,
     /// The keeper has been caught up for at least this many tenths of a second.
     pub ready_for: u8,
+    pub life: replica::Life,
     /// Late messages with their arrivals, in the order of arrival; or those that were located.
     pub late: Vec<(Key, Stamp)>,
     pub more_late: bool,

@@ -6,6 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use base::{Key, NodeId, Record, Stamp};
+use replica::Life;
 
 use crate::arrival::{ARRIVAL_SPREAD, Came};
 use crate::cursor::{Cursor, LOOK_BACK, Marks};
@@ -25,6 +26,7 @@ pub struct Late {
 
 struct List {
     keeper: NodeId,
+    life: Life,
     since: Stamp,
     arrivals: Vec<(Key, Stamp)>,
     /// The arrival up to which the list is whole.
@@ -36,12 +38,13 @@ struct List {
 impl Late {
     pub fn new(cursor: &Cursor, group: &[NodeId], findings: &[(NodeId, Finding)]) -> Self {
         let list = |(keeper, finding): &(NodeId, Finding)| {
-            let (since, cut) = (cursor.marks.since(keeper), finding.more_late);
+            let (life, cut) = (finding.life, finding.more_late);
+            let since = cursor.marks.since_in(keeper, Some(life));
             let end =
                 if cut { finding.late.last().map_or(since, |it| it.1) } else { finding.position };
             let arrivals =
                 finding.late.iter().copied().filter(|it| it.0 <= cursor.through).collect();
-            List { keeper: *keeper, since, arrivals, end, cut }
+            List { keeper: *keeper, life, since, arrivals, end, cut }
         };
         let lists: Vec<_> = findings.iter().map(list).collect();
         let mut listed = BTreeMap::new();
@@ -105,7 +108,7 @@ impl Late {
         for list in &self.lists {
             let own =
                 self.unfinished_from(list).map_or(list.end, |at| Stamp(at.0.saturating_sub(1)));
-            marks.set_within(&self.group, &list.keeper, own.min(first).max(list.since));
+            marks.set_partway(&self.group, &list.keeper, list.life, own.min(first).max(list.since));
         }
         marks
     }

@@ -1,9 +1,11 @@
 //! A keeper's answer to a read, put together from one or two queries of its log.
 
 use base::{Key, Refusal, Stamp, TopicId, codec};
+use replica::Life;
 use store::{Answer, Entry, Query, Scan, StoreError};
 
 use crate::api::MAX_PAGE;
+use crate::arrival;
 use crate::core::Core;
 use crate::forward::Owner;
 use crate::frame::{Finding, Found, MAX_ANSWER, Question, Read, Reading, ShortId};
@@ -48,8 +50,8 @@ impl Core {
         if !self.may_query() {
             return Err(Refusal::Overloaded);
         }
-        let until = keeper.arrivals.durable;
-        let (query, then) = self.queries_for(read, until)?;
+        let (until, life) = (keeper.arrivals.durable, keeper.replica.life());
+        let (query, then) = self.queries_for(read, until, life)?;
         let first_hand = match duty.owner {
             Owner::Job { link, .. } => {
                 self.links.open.get(&link).is_some_and(|it| it.peer == read.origin)
@@ -61,6 +63,7 @@ impl Core {
         let finding = Finding {
             position: until,
             ready_for: u8::try_from(ready_for.as_millis() / 100).unwrap_or(u8::MAX),
+            life,
             late: Vec::new(),
             more_late: false,
             found,
@@ -73,7 +76,12 @@ impl Core {
         Ok(())
     }
 
-    fn queries_for(&self, read: &Read, until: Stamp) -> Result<(Query, Option<Query>), Refusal> {
+    fn queries_for(
+        &self,
+        read: &Read,
+        until: Stamp,
+        life: Life,
+    ) -> Result<(Query, Option<Query>), Refusal> {
         let (topic, max_bytes) = (read.topic, (read.max_bytes as usize).min(MAX_ANSWER));
         match &read.question {
             Question::Fetch(keys) if keys.len() <= MAX_PAGE => {
@@ -93,7 +101,7 @@ impl Core {
                 let late = late.as_ref().map(|marks| Query::Late {
                     topic,
                     through: from,
-                    since: marks.since(self.id),
+                    since: marks.since_in(self.id, Some(life)),
                     until,
                     limit: if sends_records {
                         Read::most_keys(max_bytes)
@@ -123,7 +131,10 @@ impl Core {
             keeper.replica.damaged(self.now);
         }
         match (keeper.lookups.remove(ticket), result) {
-            (Some(Lookup::Replica(ticket)), result) => {
+            (Some(Lookup::Replica(ticket)), mut result) => {
+                if let Ok(Answer::Records { records, .. }) = &mut result {
+                    records.iter_mut().for_each(|it| it.arrived = arrival::original(it.arrived));
+                }
                 keeper.replica.answered(self.now, ticket, result)
             }
             (Some(Lookup::Replay(replay)), result) => self.on_replay_answered(*replay, result),

@@ -68,7 +68,15 @@ mod tests {
         let position = Stamp(0);
         (
             NodeId([0; 32]),
-            Finding { position, ready_for: 0, late: Vec::new(), more_late: false, found, more },
+            Finding {
+                position,
+                ready_for: 0,
+                life: replica::Life::MIN,
+                late: Vec::new(),
+                more_late: false,
+                found,
+                more,
+            },
         )
     }
 

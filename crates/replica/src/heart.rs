@@ -16,7 +16,7 @@ const IDLE_BEATS: u32 = 3;
 
 #[derive(Debug)]
 pub(crate) struct Heart {
-    life: u64,
+    pub life: u64,
     arrival: Stamp,
     news: News,
     /// `arrival` and the count of copies, when they were last announced.

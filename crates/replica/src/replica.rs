@@ -16,7 +16,7 @@ use crate::port::{Port, Saves, Throttle};
 use crate::recovery::Recovery;
 use crate::serve::Server;
 use crate::share::{self, Share, State};
-use crate::{Access, Action, Arrival, Config, PROOF_LIFE, Report};
+use crate::{Access, Action, Arrival, Config, Life, PROOF_LIFE, Report};
 
 /// The least time between saves that only record how far fellows have come.
 const SAVE_PERIOD: Duration = Duration::from_secs(1);
@@ -99,11 +99,17 @@ impl Replica {
 
     /// Whether to take a write or answer a read at `position`. Ask before the work, and again
     /// before releasing its result: that second check is what a fence relies on.
-    pub fn admits(&self, access: Access, position: u64, view: View) -> Result<(), Refusal> {
+    pub fn admits(
+        &self,
+        now: Instant,
+        access: Access,
+        position: u64,
+        view: View,
+    ) -> Result<(), Refusal> {
         let share = self.shares.iter().find(|share| share.memory.epoch.span.contains(position));
         let share = share.filter(|it| it.memory.epoch.view == view).ok_or(Refusal::StaleView)?;
         match &share.state {
-            State::Ready(_) if share.is_stranded(&self.cx) => Err(Refusal::CatchingUp),
+            State::Ready(_) if share.is_stranded(&self.cx, now) => Err(Refusal::CatchingUp),
             State::Ready(_) => Ok(()),
             State::CatchingUp(it) if access == Access::Read && it.is_readable() => Ok(()),
             State::CatchingUp(_) => Err(Refusal::CatchingUp),
@@ -134,6 +140,11 @@ impl Replica {
     pub fn arrival_floor(&self) -> Stamp {
         let clock = self.clock.read(self.cx.now.instant);
         self.cx.earlier.max((clock.basis == Basis::InUse).then_some(clock.time)).unwrap_or_default()
+    }
+
+    pub fn life(&self) -> Life {
+        let folded = self.heart.life.wrapping_add(self.server.losses) % u64::from(u16::MAX);
+        Life::MIN.saturating_add(folded as u16)
     }
 
     pub fn poll(&mut self) -> Option<Action> {
@@ -282,7 +293,7 @@ impl Replica {
         let kept = || self.shares.iter().filter(|share| share.is_kept());
         let catching_up = self.shares.iter().find_map(|share| match &share.state {
             State::CatchingUp(catch_up) => Some(catch_up.reason(cx, &share.memory)),
-            State::Ready(_) if share.is_stranded(cx) => {
+            State::Ready(_) if share.is_stranded(cx, cx.now.instant) => {
                 Some("too few of the other stores have been heard from lately".to_owned())
             }
             _ => None,
@@ -338,7 +349,8 @@ impl Replica {
         if cx.fellows.beat(&peer).is_none() {
             cx.port.actions.push_back(Action::Pardon(peer));
         }
-        if cx.fellows.on_beat(cx.now.instant, peer, beat) {
+        let age = self.clock.read(cx.now.instant).time - time;
+        if cx.fellows.on_beat(cx.now.instant, peer, beat, age) {
             cx.saves.request();
         }
         self.shares.iter_mut().for_each(|share| share.on_beat(cx, &peer));

@@ -1,6 +1,6 @@
 //! One span of the ring that this store keeps, or has yet to hand over.
 
-use base::{COPIES, GROUP, NodeId, Set};
+use base::{COPIES, GROUP, Instant, NodeId, Set};
 
 use crate::catch_up::CatchUp;
 use crate::context::Context;
@@ -87,9 +87,12 @@ impl Share {
 
     /// Whether the rest of a small group may soon write us off, and take writes with newcomers.
     /// They could not fence us first, and we are enough to answer a read.
-    pub fn is_stranded(&self, cx: &Context) -> bool {
+    pub fn is_stranded(&self, cx: &Context, now: Instant) -> bool {
         let keepers = &self.memory.keepers;
-        let heard = |id: &&NodeId| cx.silence(id) < cx.config.vote_out_after / 2;
+        let term = cx.config.vote_out_after / 2;
+        let heard = |id: &&NodeId| {
+            **id == cx.me || cx.fellows.table.get(*id).is_some_and(|it| now - it.spoke_at < term)
+        };
         keepers.len() < GROUP && 2 * keepers.iter().filter(heard).count() <= keepers.len()
     }
 

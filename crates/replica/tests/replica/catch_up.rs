@@ -20,7 +20,10 @@ fn two_stores_admit_nothing() {
     (0..2).for_each(|host| world.start(host));
     world.load(100.0, secs(10.0));
     let view = world.directory().group(0).view;
-    assert!(world.replica(0).admits(Access::Read, 0, view).is_err() && !world.is_ready(0));
+    assert!(
+        world.replica(0).admits(world.instant, Access::Read, 0, view).is_err()
+            && !world.is_ready(0)
+    );
 }
 
 #[test]
@@ -34,7 +37,7 @@ fn a_restart_is_refused_until_old_proofs_have_lapsed() {
         world.run(secs(2.9));
         let view = world.directory().group(position).view;
         assert_eq!(
-            world.replica(keepers[0]).admits(Access::Read, position, view),
+            world.replica(keepers[0]).admits(world.instant, Access::Read, position, view),
             Err(Refusal::CatchingUp)
         );
         world.until_ready(secs(1.5));

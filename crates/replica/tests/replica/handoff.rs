@@ -93,7 +93,7 @@ fn a_small_group_that_grows_in_a_partition_reads_but_does_not_write() {
         assert_eq!(world.acknowledged.len(), before);
         let view = world.directory().group(0).view;
         for host in cut.len()..=new {
-            assert_eq!(world.replica(host).admits(Access::Read, 0, view), Ok(()));
+            assert_eq!(world.replica(host).admits(world.instant, Access::Read, 0, view), Ok(()));
         }
         world.partition(&[]);
         world.until_ready(secs(8.0));
@@ -177,9 +177,13 @@ fn the_old_view_is_fenced_though_two_keepers_never_hear() {
     let directory = world.directory();
     for group in directory.groups_of(&world.hosts[new].id) {
         let (position, view) = (group.span.last, old.group(group.span.last).view);
-        assert_eq!(world.replica(0).admits(Access::Read, position, view), Ok(()));
-        assert!((2..5).all(|host| world.replica(host).admits(Access::Read, position, view)
-            == Err(Refusal::StaleView)));
+        assert_eq!(world.replica(0).admits(world.instant, Access::Read, position, view), Ok(()));
+        assert!((2..5).all(|host| world.replica(host).admits(
+            world.instant,
+            Access::Read,
+            position,
+            view
+        ) == Err(Refusal::StaleView)));
     }
     world.partition(&[]);
     world.until_ready(secs(8.0));

@@ -65,3 +65,19 @@ fn keepers_that_a_small_group_has_replaced_stop_answering() {
         assert_heals(&mut world, &topic, &acknowledged);
     }
 }
+
+/// It wakes to a request, and to beats that were sent before it was written off.
+#[test]
+fn a_keeper_that_was_replaced_while_it_was_paused_does_not_answer() {
+    for seed in 0..4 {
+        let (mut world, topic, paused) = (impatient(seed, 3), topic(0), Node(2));
+        world.pause(paused);
+        let newcomer = world.add(Role::Store);
+        world.start(newcomer);
+        world.run_for(30 * SECOND);
+        let (id, _) = world.publish(Node(0), &topic, b"m").unwrap();
+        world.partition(&[paused], Blocks::Both);
+        world.resume(paused);
+        assert!(world.history(paused, &topic).ok().is_none_or(|it| ids(&it) == [id]));
+    }
+}
