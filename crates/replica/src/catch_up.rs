@@ -91,10 +91,11 @@ impl CatchUp {
     pub fn reason(&self, cx: &Context, memory: &Memory) -> String {
         match (&self.trouble, self.quorum(cx, memory).awaited(Access::Write)) {
             (Some(error), _) => format!("cannot catch up: {error}"),
-            (None, Some(awaited)) if self.readable => {
-                format!("refusing writes while waiting for the stores {awaited:?}")
-            }
-            (None, Some(awaited)) => format!("waiting for the stores {awaited:?}"),
+            (None, Some(awaited)) => format!(
+                "{}waiting for the stores {awaited:?}; if one has lost its disk, start it with its \
+                 key and an empty data folder",
+                if self.readable { "refusing writes while " } else { "" },
+            ),
             (None, None) => "catching up with the other keepers".to_owned(),
         }
     }

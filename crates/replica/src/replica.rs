@@ -293,9 +293,9 @@ impl Replica {
         let kept = || self.shares.iter().filter(|share| share.is_kept());
         let catching_up = self.shares.iter().find_map(|share| match &share.state {
             State::CatchingUp(catch_up) => Some(catch_up.reason(cx, &share.memory)),
-            State::Ready(_) if share.is_stranded(cx, cx.now.instant) => {
-                Some("too few of the other stores have been heard from lately".to_owned())
-            }
+            State::Ready(_) if share.is_stranded(cx, cx.now.instant) => Some(
+                "most of the other stores have long been silent; start them, or add two".to_owned(),
+            ),
             _ => None,
         });
         let not_ready = match cx.directory.store(&cx.me) {
