@@ -93,6 +93,7 @@ impl Core {
                 question,
                 max_bytes: MAX_RECORD as u32,
                 only: None,
+                have: Vec::new(),
             };
             let whom =
                 Whom::Exactly(vec![if audit.confirming { audit.witness } else { audit.keeper }]);

@@ -13,6 +13,7 @@ use replica::Replica;
 
 use crate::api::{Call, Command, Counters, Reply, Start};
 use crate::audit::Audits;
+use crate::cache::Cache;
 use crate::channel::Channel;
 use crate::cursor::Marks;
 use crate::dial::Dials;
@@ -70,6 +71,7 @@ pub struct Core {
 
     pub(crate) channels: Map<TopicId, Box<Channel>>,
     pub(crate) followers: Followers,
+    pub(crate) cache: Cache,
     pub(crate) wides: Window<Wide>,
     /// Streams asked for so far.
     pub(crate) streams: u64,
@@ -179,6 +181,7 @@ impl Core {
             audits: Audits::default(),
             channels: Map::default(),
             followers: Followers::default(),
+            cache: Cache::default(),
             wides: Window::default(),
             streams: 0,
             replaying: 0,
@@ -253,7 +256,7 @@ impl Core {
             Frame::Subscribe { topic, stream, from, since } => {
                 self.on_subscribe(id, topic, stream, from, since)
             }
-            Frame::Poll { topic, stream } => self.start_sink(id, topic, stream, true),
+            Frame::Poll { topic, stream, reached } => self.on_poll(id, topic, stream, reached),
             Frame::Item { stream, seq, item } => self.on_item(id, stream, seq, item),
             Frame::Ended { topic, stream, reason } => self.on_ended(id, topic, stream, reason),
             Frame::Unsubscribe { topic, stream } => self.on_unsubscribe(id, topic, stream),
@@ -371,6 +374,7 @@ impl Core {
         self.origin.tick();
         self.tick_parts();
         self.tend_followers();
+        self.cache.tick(self.now.instant);
         self.run_audits();
         self.expire_greetings();
         self.end_visits();

@@ -48,8 +48,18 @@ impl Core {
 
     /// Tells a sink that it has been sent every arrival so far, or else that there is a gap.
     pub(crate) fn start_sink(&mut self, link: LinkId, topic: TopicId, stream: u64, whole: bool) {
+        if let Some(mark) = self.keeper.as_ref().map(|keeper| keeper.arrivals.durable) {
+            self.send_start(link, topic, stream, mark, whole);
+        }
+    }
+
+    pub(crate) fn on_poll(&mut self, link: LinkId, topic: TopicId, stream: u64, reached: Stamp) {
         let Some(keeper) = &self.keeper else { return };
-        let marks = [(self.id, keeper.arrivals.durable)].into_iter().collect();
+        self.send_start(link, topic, stream, keeper.mark(self.now.instant, reached), true);
+    }
+
+    fn send_start(&mut self, link: LinkId, topic: TopicId, stream: u64, mark: Stamp, whole: bool) {
+        let marks = [(self.id, mark)].into_iter().collect();
         let start = Start { topic, through: Key::first_at(self.now.wall), marks, depth: 0, whole };
         self.with_sink(link, topic, stream, |core, sink| {
             core.send_item(sink, Item::Started(start));

@@ -4,17 +4,15 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use arrayvec::ArrayVec;
-use base::{GROUP, Key, NodeId, Record, Refusal, Signature, Stamp, TopicId};
-use bytes::Bytes;
+use base::{GROUP, NodeId, Refusal, Stamp, TopicId};
 use ledger::Lane;
 use membership::{Credential, View};
 use serde::{Deserialize, Serialize};
-use store::Direction;
 
 use crate::bundle::Bundle;
-use crate::cursor::Marks;
 use crate::grid::Cell;
 use crate::proof::{Lock, Proof};
+pub use crate::reading::*;
 pub use crate::stream::*;
 
 /// No encoded frame is longer.
@@ -54,10 +52,11 @@ pub enum Frame {
         seq: u64,
         item: Item,
     },
-    /// Asks a keeper to say again how far a stream has got.
+    /// Asks a keeper to say again how far a stream has got. One of its fellows has `reached` this.
     Poll {
         topic: TopicId,
         stream: u64,
+        reached: Stamp,
     },
     Ended {
         topic: TopicId,
@@ -260,75 +259,4 @@ impl Work {
             Self::Read(read) => read.origin,
         }
     }
-}
-
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Read {
-    pub origin: NodeId,
-    pub topic: TopicId,
-    pub question: Question,
-    /// The most record bytes wanted from one keeper.
-    pub max_bytes: u32,
-    /// If set, only this keeper sends records, and the others a digest of them.
-    pub only: Option<ShortId>,
-}
-
-impl Read {
-    /// The most keys that may be listed with their arrivals, in an answer of `max_bytes`.
-    pub fn most_keys(max_bytes: usize) -> usize {
-        max_bytes.min(MAX_ANSWER) / 128
-    }
-}
-
-#[derive(Clone, Debug, Serialize, Deserialize)]
-#[expect(clippy::large_enum_variant, reason = "a read is boxed as a whole")]
-pub enum Question {
-    /// A page beyond `from`. With `late`, also what arrived after those marks with a key up to it.
-    /// With `as_of`, nothing that arrived after those.
-    Scan { from: Key, direction: Direction, limit: u16, late: Option<Marks>, as_of: Option<Marks> },
-    /// Those of these messages that the keeper holds.
-    Fetch(Vec<Key>),
-    /// The same, with arrivals but no records.
-    Locate(Vec<Key>),
-}
-
-/// A keeper's answer to a read, as relays see it.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Reading {
-    /// An encoded [`Finding`].
-    pub body: Bytes,
-    pub seal: Seal,
-}
-
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub enum Seal {
-    /// The origin asked the keeper itself, so the link vouches for the body.
-    Link,
-    /// For a short body, which costs the least price whatever it holds. The origin checks it.
-    Mac([u8; 16]),
-    /// For a long body, which each hop checks before it owes.
-    Signed { keeper: NodeId, signature: Signature },
-}
-
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Finding {
-    /// The answer covers every arrival up to this one, and no later one.
-    pub position: Stamp,
-    /// The keeper has been caught up for at least this many tenths of a second.
-    pub ready_for: u8,
-    pub life: replica::Life,
-    /// Late messages with their arrivals, in the order of arrival; or those that were located.
-    pub late: Vec<(Key, Stamp)>,
-    pub more_late: bool,
-    pub found: Found,
-    /// A limit cut `found` short.
-    pub more: bool,
-}
-
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub enum Found {
-    Page(Vec<Record>),
-    Digest([u8; 16]),
-    /// Records with their arrivals.
-    Fetched(Vec<(Record, Stamp)>),
 }

@@ -2,15 +2,16 @@
 
 use std::time::Duration;
 
-use base::{Instant, Key, Message, NodeId, Refusal, Topic};
+use base::{Instant, Key, Message, NodeId, Record, Refusal, Topic};
 use store::Direction;
 
 use crate::api::{Call, DEADLINE, MAX_PAGE, MAX_WIDE_PAGE, Page, Reply, Start};
+use crate::cache::MAX_CACHED;
 use crate::core::Core;
 use crate::cursor::{self, Cursor, Marks};
 use crate::errand::{Errand, Purpose, Whom};
-use crate::frame::{Finding, Found, MAX_ANSWER, Question, Read, ShortId, Work};
-use crate::late::Late;
+use crate::frame::{Finding, Found, MAX_ANSWER, Print, Question, Read, ShortId, Work};
+use crate::late::{Late, copies_in};
 use crate::merge::{Merged, merge};
 use crate::quorum::read_quorum;
 use crate::wide::Cut;
@@ -67,10 +68,17 @@ pub struct Paging {
     cursors: Vec<Cursor>,
     bytes: usize,
     budget: usize,
-    digests: bool,
+    /// Only one keeper is to send records, and none that are in `cached`.
+    thrifty: bool,
+    /// In key order.
+    cached: Vec<Message>,
+    /// It is the latest page, which the cache may keep.
+    latest: bool,
+    /// The last scan was thrifty, and these keepers listed keys without their records.
+    thrifty_scan: bool,
+    listed: Vec<(NodeId, Vec<Key>)>,
     rounds: u32,
     complete: bool,
-    /// The scan that waits while the keepers are asked about its late messages.
     waiting: Option<Box<Waiting>>,
     /// More is late than one round lists, so the next asks for no page.
     backlog: bool,
@@ -78,12 +86,27 @@ pub struct Paging {
     scanned: bool,
 }
 
-struct Waiting {
+/// A scan that waits while the keepers are asked for something more.
+enum Waiting {
+    /// The arrivals of its late messages.
+    Located(Candidates),
+    /// Their records.
+    Late(Candidates),
+    /// Records that were listed, but that the keeper who sent the page lacks.
+    Missing(Merged),
+}
+
+struct Candidates {
     late: Late,
     merged: Merged,
     keys: Vec<Key>,
-    /// Their records were asked for, and not only their arrivals.
-    fetching: bool,
+}
+
+pub fn trial() -> u8 {
+    static T: std::sync::LazyLock<u8> = std::sync::LazyLock::new(|| {
+        std::env::var("TRIAL_CACHE").map_or(2, |it| it.parse().unwrap())
+    });
+    *T
 }
 
 enum Step {
@@ -129,7 +152,7 @@ impl Core {
     }
 
     fn paging(
-        &self,
+        &mut self,
         reader: Reader,
         topic: Topic,
         start: Start,
@@ -137,6 +160,12 @@ impl Core {
         prefer: Marks,
     ) -> Box<Paging> {
         let (limit, wide) = (limit.clamp(1, MAX_PAGE), limit >= MAX_WIDE_PAGE);
+        let latest = matches!(start, Start::Latest);
+        let cached = if latest && trial() > 0 {
+            self.cache.read(self.now.instant, topic.id())
+        } else {
+            Vec::new()
+        };
         let back = |through| Cursor { topic: topic.id(), through, marks: Marks::default() };
         let (direction, at) = match start {
             Start::Latest => (Direction::Older, back(Key::MAX)),
@@ -162,8 +191,12 @@ impl Core {
             cursors: Vec::new(),
             bytes: 0,
             budget: (LEAST_BUDGET + expected * USUAL_RECORD).min(MAX_ANSWER),
-            // A keeper that sends a digest lists few late messages.
-            digests: !partial && !wide,
+            // A keeper that sends no records lists few late messages.
+            thrifty: !partial && !wide,
+            cached,
+            latest,
+            thrifty_scan: false,
+            listed: Vec::new(),
             rounds: 0,
             complete: true,
             waiting: None,
@@ -183,7 +216,11 @@ impl Core {
                     None => self.answer(reader, Ok(page)),
                 };
             }
-            Step::Finish { more } => return self.answer(paging.reader, Ok(paging.into_page(more))),
+            Step::Finish { more } => {
+                let (topic, keep) = (paging.topic.id(), if paging.latest { MAX_CACHED } else { 0 });
+                paging.messages.iter().take(keep).for_each(|it| self.cache.offer(topic, it));
+                return self.answer(paging.reader, Ok(paging.into_page(more)));
+            }
             _ if paging.rounds > MAX_ROUNDS => return self.give_up(*paging, Refusal::Overloaded),
             Step::Fetch(keys, keepers) => (Question::Fetch(keys), Whom::Exactly(keepers)),
             // A keeper that the cursor has read knows what the reader has had, even if it is not
@@ -222,14 +259,16 @@ impl Core {
             _ => Instant::MAX,
         };
         // The errand names the keeper that sends the records once it has chosen whom to ask.
-        let digests = paging.digests && matches!(question, Question::Scan { .. });
-        let only = digests.then(|| ShortId::from(&self.id));
+        let thrifty = paging.thrifty && matches!(question, Question::Scan { .. });
+        let only = thrifty.then(|| ShortId::from(&self.id));
+        let have = paging.cached.iter().filter(|_| thrifty).map(|it| Print::of(it.key)).collect();
         let read = Read {
             origin: self.id,
             topic: paging.topic.id(),
             question,
             max_bytes: paging.budget as u32,
             only,
+            have,
         };
         let deadline = deadline.min(paging.deadline);
         self.start(Errand::new(
@@ -247,10 +286,12 @@ impl Core {
         result: Result<(), Refusal>,
     ) {
         let group = &self.gossip.directory().group(paging.topic.id().prefix()).keepers;
-        let has_page = findings.iter().any(|(_, finding)| matches!(finding.found, Found::Page(_)));
-        let step = match (paging.waiting.take(), result) {
-            (Some(waiting), _) if !waiting.fetching => paging.take_located(*waiting, &findings),
-            (Some(waiting), Ok(())) => paging.take_fetched(*waiting, &findings),
+        let has_page =
+            findings.iter().any(|(_, finding)| matches!(finding.found, Found::Page { .. }));
+        let step = match (paging.waiting.take().map(|it| *it), result) {
+            (Some(Waiting::Located(it)), _) => paging.take_located(it, &findings),
+            (Some(Waiting::Late(it)), Ok(())) => paging.take_fetched(it, &findings),
+            (Some(Waiting::Missing(merged)), _) => paging.take_missing(merged, &findings),
             (None, Ok(())) => paging.take_scanned(group, &findings),
             // One of the keepers that listed late messages has failed: start over with others.
             (Some(_), Err(_)) if self.now.instant < paging.deadline => Step::Scan,
@@ -328,14 +369,22 @@ impl Paging {
         let Some(merged) =
             merge(findings, self.topic.id(), self.at.through, self.direction, self.room())
         else {
-            self.digests = false;
+            self.thrifty = false;
             return Step::Scan;
         };
+        self.thrifty_scan = self.thrifty;
+        self.listed = findings
+            .iter()
+            .filter_map(|(keeper, finding)| match &finding.found {
+                Found::Page { keys, .. } if !keys.is_empty() => Some((*keeper, keys.clone())),
+                _ => None,
+            })
+            .collect();
         if self.direction == Direction::Older {
-            if self.newest.is_none() {
+            if self.messages.is_empty() && self.bytes == 0 {
                 self.at.marks =
                     findings.iter().map(|(keeper, finding)| (*keeper, finding.position)).collect();
-                self.newest = merged.records.first().map(|record| record.key());
+                self.newest = merged.entries.first().map(|entry| entry.0);
             }
             return self.take_records(merged);
         }
@@ -355,12 +404,12 @@ impl Paging {
         }
         keys.truncate(Read::most_keys(self.budget));
         let step = Step::Locate(keys.clone(), late.keepers());
-        self.waiting = Some(Box::new(Waiting { late, merged, keys, fetching: false }));
+        self.waiting = Some(Box::new(Waiting::Located(Candidates { late, merged, keys })));
         step
     }
 
-    fn take_located(&mut self, waiting: Waiting, findings: &[(NodeId, Finding)]) -> Step {
-        let Waiting { mut late, merged, mut keys, .. } = waiting;
+    fn take_located(&mut self, waiting: Candidates, findings: &[(NodeId, Finding)]) -> Step {
+        let Candidates { mut late, merged, mut keys } = waiting;
         late.locate(findings);
         keys.retain(|key| !late.is_settled(key));
         self.fetch_late(late, merged, keys)
@@ -372,16 +421,16 @@ impl Paging {
         }
         keys.truncate(self.room().max(FEW_LATE));
         let step = Step::Fetch(keys.clone(), late.keepers());
-        self.waiting = Some(Box::new(Waiting { late, merged, keys, fetching: true }));
+        self.waiting = Some(Box::new(Waiting::Late(Candidates { late, merged, keys })));
         step
     }
 
-    fn take_fetched(&mut self, waiting: Waiting, findings: &[(NodeId, Finding)]) -> Step {
-        let Waiting { mut late, merged, keys, .. } = waiting;
+    fn take_fetched(&mut self, waiting: Candidates, findings: &[(NodeId, Finding)]) -> Step {
+        let Candidates { mut late, merged, keys } = waiting;
         for record in late.sift(&keys, findings, self.room()) {
             late.settle(record.key());
             self.at.marks = late.marks();
-            self.add(&record);
+            self.add(record.key(), Some(&record));
         }
         self.after_late(&late, merged)
     }
@@ -389,7 +438,7 @@ impl Paging {
     /// Goes on to the scan's own records, if nothing late is left.
     fn after_late(&mut self, late: &Late, merged: Merged) -> Step {
         (self.at.marks, self.backlog) = (late.marks(), !late.is_done());
-        self.digests &= !self.backlog;
+        self.thrifty &= !self.backlog;
         match (self.backlog, self.messages.is_empty()) {
             (false, _) => self.take_records(merged),
             (true, true) if self.rounds < MAX_ROUNDS / 4 => self.scan_more(),
@@ -397,14 +446,54 @@ impl Paging {
         }
     }
 
-    fn take_records(&mut self, Merged { records, more }: Merged) -> Step {
+    fn cached(&self, key: Key) -> Option<&Message> {
+        Some(&self.cached[self.cached.binary_search_by_key(&key, |it| it.key).ok()?])
+    }
+
+    fn missing(&self, merged: &Merged) -> Vec<Key> {
+        let lacking =
+            |(key, record): &&(Key, Option<_>)| record.is_none() && self.cached(*key).is_none();
+        merged.entries.iter().filter(lacking).map(|entry| entry.0).collect()
+    }
+
+    /// Adds a scan's messages to the page, once it has all their records.
+    fn take_records(&mut self, merged: Merged) -> Step {
+        let missing = self.missing(&merged);
+        // Where every keeper was to send records, a bare key is a lie.
+        if missing.is_empty() || !self.thrifty_scan {
+            return self.take_whole(merged);
+        }
+        let lists = |(_, keys): &&(NodeId, Vec<Key>)| missing.iter().all(|key| keys.contains(key));
+        let keepers = match self.listed.iter().find(lists) {
+            Some((keeper, _)) => vec![*keeper],
+            None => self.listed.iter().map(|it| it.0).collect(),
+        };
+        self.waiting = Some(Box::new(Waiting::Missing(merged)));
+        Step::Fetch(missing, keepers)
+    }
+
+    fn take_missing(&mut self, mut merged: Merged, findings: &[(NodeId, Finding)]) -> Step {
+        let fetched = findings.iter().flat_map(|(_, finding)| copies_in(finding));
+        for (record, _) in fetched {
+            if let Some(entry) = merged.entries.iter_mut().find(|entry| entry.0 == record.key()) {
+                entry.1 = Some(record.clone());
+            }
+        }
+        if self.missing(&merged).is_empty() {
+            return self.take_whole(merged);
+        }
+        self.thrifty = false;
+        Step::Scan
+    }
+
+    fn take_whole(&mut self, Merged { entries, more }: Merged) -> Step {
         self.scanned = true;
-        for record in &records {
+        for (key, record) in &entries {
             if self.room() == 0 {
                 return Step::Finish { more: true };
             }
-            self.at.through = record.key();
-            self.add(record);
+            self.at.through = *key;
+            self.add(*key, record.as_ref());
         }
         let full = self.room() == 0 || self.bytes >= MAX_PAGE_BYTES || self.rounds == MAX_ROUNDS;
         if more && !full { self.scan_more() } else { Step::Finish { more } }
@@ -419,9 +508,10 @@ impl Paging {
     }
 
     /// Adds a record to the page, unless it was sealed by somebody who lacks the topic's name.
-    fn add(&mut self, record: &base::Record) {
-        self.bytes += record.bytes().len();
-        if let Some(message) = self.topic.open(record) {
+    fn add(&mut self, key: Key, record: Option<&Record>) {
+        let message = self.cached(key).cloned().or_else(|| self.topic.open(record?));
+        self.bytes += record.map_or(0, |record| record.bytes().len());
+        if let Some(message) = message {
             self.messages.push(message);
             self.cursors.extend((self.direction == Direction::Newer).then(|| self.at.clone()));
         }

@@ -10,7 +10,7 @@ use replica::{Access, Replica};
 use store::{Append, Condition, StoreError};
 
 use crate::api::MAX_AHEAD;
-use crate::arrival::{ArrivalClock, Came};
+use crate::arrival::{ARRIVAL_SPREAD, ArrivalClock, Came};
 use crate::backlog::{Backlog, Depth, Line, Party};
 use crate::bundle::Bundle;
 use crate::core::Core;
@@ -103,6 +103,15 @@ impl Keeper {
             backlog: Backlog::new(),
             duties: VecDeque::new(),
         }
+    }
+
+    /// The latest mark that we can give. It must be on some disk, or the keepers could start again
+    /// behind it. If we have been idle, the one that a fellow has `reached` will do.
+    pub fn mark(&self, now: Instant, reached: Stamp) -> Stamp {
+        let next = self.writes.iter().find(|write| Came::of(write.arrived) != Came::Backdated);
+        let next = next.map_or(self.arrivals.read(now), |write| write.arrived);
+        let settled = reached.min(next - Duration::from_micros(1));
+        self.arrivals.durable.max(if reached - next < ARRIVAL_SPREAD { settled } else { Stamp(0) })
     }
 
     fn begin(&mut self, now: Now, task: Task, out: &mut Vec<Output>) {

@@ -176,7 +176,7 @@ impl Late {
     }
 }
 
-fn copies_in(finding: &Finding) -> &[(Record, Stamp)] {
+pub fn copies_in(finding: &Finding) -> &[(Record, Stamp)] {
     match &finding.found {
         Found::Fetched(copies) => copies,
         _ => &[],

@@ -1,21 +1,24 @@
 //! A keeper's answer to a read, put together from one or two queries of its log.
 
-use base::{Key, Refusal, Stamp, TopicId, codec};
+use base::{Key, Record, Refusal, Stamp, TopicId, codec};
 use replica::Life;
 use store::{Answer, Entry, Query, Scan, StoreError};
 
 use crate::api::MAX_PAGE;
 use crate::arrival;
+use crate::cache::MAX_CACHED;
 use crate::core::Core;
 use crate::forward::Owner;
-use crate::frame::{Finding, Found, MAX_ANSWER, Question, Read, Reading, ShortId};
+use crate::frame::{Finding, Found, MAX_ANSWER, Print, Question, Read, Reading, ShortId};
 use crate::keeper::Duty;
 use crate::machine::Output;
 use crate::proof::{self, SharedKey};
 use crate::replay::Replay;
 
-/// Late messages listed beside a digest, which is paid as one KiB.
-const LATE_WITH_DIGEST: usize = 28;
+/// What a keeper that sends no records lists, for the least price: late messages, and the keys of
+/// its page. A longer page is given as a digest.
+const FEW_LATE: usize = 28;
+const FEW_KEYS: usize = 64;
 /// Queries that may wait for the disk.
 const MAX_WAITING: usize = 4096;
 
@@ -34,6 +37,8 @@ pub struct Answering {
     /// The origin asked us itself.
     first_hand: bool,
     fetch: bool,
+    /// The records that the reader has.
+    have: Vec<Print>,
     finding: Finding,
     /// The query to make after this one.
     then: Option<Query>,
@@ -50,7 +55,14 @@ impl Core {
         if !self.may_query() {
             return Err(Refusal::Overloaded);
         }
-        let (until, life) = (keeper.arrivals.durable, keeper.replica.life());
+        if read.have.len() > MAX_CACHED {
+            return Err(Refusal::Invalid);
+        }
+        let reached = match &read.question {
+            Question::Scan { late: Some(marks), .. } => marks.newest(),
+            _ => Stamp(0),
+        };
+        let (until, life) = (keeper.mark(self.now.instant, reached), keeper.replica.life());
         let (query, then) = self.queries_for(read, until, life)?;
         let first_hand = match duty.owner {
             Owner::Job { link, .. } => {
@@ -59,7 +71,7 @@ impl Core {
             Owner::Errand { .. } => true,
         };
         let ready_for = self.now.instant - keeper.changed;
-        let found = Found::Page(Vec::new());
+        let found = Found::Page { records: Vec::new(), keys: Vec::new() };
         let finding = Finding {
             position: until,
             ready_for: u8::try_from(ready_for.as_millis() / 100).unwrap_or(u8::MAX),
@@ -70,8 +82,9 @@ impl Core {
             more: false,
         };
         let fetch = matches!(read.question, Question::Fetch(_));
+        let have = read.have.clone();
         let answering =
-            Answering { duty, topic: read.topic, key, first_hand, fetch, finding, then };
+            Answering { duty, topic: read.topic, key, first_hand, fetch, have, finding, then };
         self.query(Lookup::Read(Box::new(answering)), query);
         Ok(())
     }
@@ -103,11 +116,7 @@ impl Core {
                     through: from,
                     since: marks.since_in(self.id, Some(life)),
                     until,
-                    limit: if sends_records {
-                        Read::most_keys(max_bytes)
-                    } else {
-                        LATE_WITH_DIGEST
-                    },
+                    limit: if sends_records { Read::most_keys(max_bytes) } else { FEW_LATE },
                 });
                 Ok((if sends_records { Query::Page(scan) } else { Query::Keys(scan) }, late))
             }
@@ -169,7 +178,13 @@ impl Answering {
                 more,
             ),
             Answer::Records { records, more } => {
-                (Found::Page(records.into_iter().map(|it| it.record).collect()), more)
+                let records = records.into_iter().map(|it| it.record);
+                let (known, records): (Vec<_>, _) =
+                    records.partition(|record| self.have.contains(&Print::of(record.key())));
+                (Found::Page { records, keys: known.iter().map(Record::key).collect() }, more)
+            }
+            Answer::Keys { keys, more } if keys.len() <= FEW_KEYS => {
+                (Found::Page { records: Vec::new(), keys }, more)
             }
             Answer::Keys { keys, more } => (Found::Digest(proof::digest(keys.into_iter())), more),
             Answer::Arrivals { arrivals, more } => return self.add_late(arrivals, more),

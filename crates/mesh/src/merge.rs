@@ -7,13 +7,13 @@ use crate::frame::{Finding, Found};
 use crate::proof;
 
 pub struct Merged {
-    /// Nearest first.
-    pub records: Vec<Record>,
+    /// Nearest first, each with its record if some keeper sent that.
+    pub entries: Vec<(Key, Option<Record>)>,
     pub more: bool,
 }
 
-/// The records beyond `from` that no keeper's limit can have hidden. `None` if some keeper sent
-/// the digest of a page that nobody sent.
+/// The messages beyond `from` that no keeper's limit can have hidden. `None` if some keeper sent
+/// the digest of a page that nobody listed.
 pub fn merge(
     findings: &[(NodeId, Finding)],
     topic: TopicId,
@@ -22,36 +22,39 @@ pub fn merge(
     limit: usize,
 ) -> Option<Merged> {
     let order = |a: &Key, b: &Key| if direction == Direction::Newer { a.cmp(b) } else { b.cmp(a) };
-    let pages = || {
-        findings.iter().filter_map(|(_, finding)| match &finding.found {
-            Found::Page(records) => Some((records, finding.more)),
-            _ => None,
-        })
-    };
-    let sent = |digest, more| {
-        pages()
-            .any(|page| page.1 == more && proof::digest(page.0.iter().map(Record::key)) == digest)
-    };
+    let (mut entries, mut cut, mut listed) = (Vec::new(), None, Vec::new());
+    let digests = findings.iter().any(|(_, finding)| matches!(finding.found, Found::Digest(_)));
+    for (_, finding) in findings {
+        let Found::Page { records, keys } = &finding.found else { continue };
+        let records = records.iter().filter(|record| record.topic() == topic);
+        let mut page: Vec<_> = records.map(|it| (it.key(), Some(it.clone()))).collect();
+        page.extend(keys.iter().map(|&key| (key, None)));
+        page.sort_by(|a, b| order(&a.0, &b.0));
+        if digests {
+            listed.push((proof::digest(page.iter().map(|entry| entry.0)), finding.more));
+        }
+        if finding.more {
+            let last = page.last().map_or(from, |entry| entry.0);
+            cut = cut.into_iter().chain([last]).min_by(order);
+        }
+        entries.extend(page);
+    }
     let accounted_for = |finding: &Finding| match finding.found {
-        Found::Page(_) => true,
-        Found::Digest(digest) => sent(digest, finding.more),
+        Found::Page { .. } => true,
+        Found::Digest(digest) => listed.contains(&(digest, finding.more)),
         Found::Fetched(_) => false,
     };
     if !findings.iter().all(|(_, finding)| accounted_for(finding)) {
         return None;
     }
-    let cuts = pages().filter(|page| page.1).map(|page| page.0.last().map_or(from, Record::key));
-    let cut = cuts.min_by(order);
-    let within =
-        |key: Key| order(&from, &key).is_lt() && cut.is_none_or(|cut| order(&key, &cut).is_le());
-    let all = pages().flat_map(|page| page.0);
-    let mut records: Vec<_> =
-        all.filter(|it| it.topic() == topic && within(it.key())).cloned().collect();
-    records.sort_by(|a, b| order(&a.key(), &b.key()));
-    records.dedup_by_key(|record| record.id());
-    let more = cut.is_some() || records.len() > limit;
-    records.truncate(limit);
-    Some(Merged { records, more })
+    entries.retain(|(key, _)| {
+        order(&from, key).is_lt() && cut.is_none_or(|cut| order(key, &cut).is_le())
+    });
+    entries.sort_by(|a, b| order(&a.0, &b.0).then(a.1.is_none().cmp(&b.1.is_none())));
+    entries.dedup_by_key(|entry| entry.0);
+    let more = cut.is_some() || entries.len() > limit;
+    entries.truncate(limit);
+    Some(Merged { entries, more })
 }
 
 #[cfg(test)]
@@ -93,13 +96,13 @@ mod tests {
                 let held: Vec<_> = (1..30).filter(|_| rng.bool()).collect();
                 union.extend(held.iter().copied());
                 let sent = rng.usize(..20).min(held.len());
-                finding(
-                    Found::Page(held[..sent].iter().map(|&at| record(at)).collect()),
-                    sent < held.len(),
-                )
+                let (records, listed): (Vec<_>, _) =
+                    held[..sent].iter().map(|&at| record(at)).partition(|_| rng.bool());
+                let keys = listed.iter().map(Record::key).collect();
+                finding(Found::Page { records, keys }, sent < held.len())
             });
             let merged = merge(&findings, TOPIC, Key::MIN, Direction::Newer, 15).unwrap();
-            let times: Vec<_> = merged.records.iter().map(|record| record.sent_at().0).collect();
+            let times: Vec<_> = merged.entries.iter().map(|entry| entry.0.sent_at.0).collect();
             assert_eq!(times, union.iter().copied().take(times.len()).collect::<Vec<_>>());
             assert!(merged.more || times.len() == union.len());
         }
@@ -109,7 +112,8 @@ mod tests {
     fn a_digest_must_match_a_page_that_was_sent() {
         let digest = |at| Found::Digest(proof::digest([record(at).key()].into_iter()));
         let merged = |other| {
-            let findings = [finding(Found::Page(vec![record(1)]), false), other];
+            let page = Found::Page { records: vec![record(1)], keys: Vec::new() };
+            let findings = [finding(page, false), other];
             merge(&findings, TOPIC, Key::MAX, Direction::Older, 5).is_some()
         };
         assert!(merged(finding(digest(1), false)));

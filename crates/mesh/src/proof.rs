@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 use crate::frame::{Attempt, Reading, Seal, ShortId, Work};
 
 /// Bodies up to this length carry a MAC. Longer ones are worth a signature.
-const SHORT_BODY: usize = 1024;
+pub(crate) const SHORT_BODY: usize = 2048;
 /// Shared keys kept, in each of two generations.
 const KEYS_KEPT: usize = 8192;
 

@@ -3,6 +3,7 @@
 use ledger::Price;
 
 use crate::frame::{MAX_ANSWER, Question, ShortId, Work};
+use crate::proof::SHORT_BODY;
 
 /// About the length of a request without a record.
 const REQUEST_BYTES: usize = 128;
@@ -63,7 +64,8 @@ impl Tariff {
             Kind::Store { billed, .. } => Price::store(billed as usize),
             Kind::Read { max_bytes, only } => {
                 let sends_records = only.is_none_or(|only| only == keeper);
-                let bytes = if sends_records { body.min(max_bytes as usize) } else { 0 };
+                let billed = sends_records && body > SHORT_BODY;
+                let bytes = if billed { body.min(max_bytes as usize) } else { 0 };
                 Price::send(bytes) + relay(bytes)
             }
         }

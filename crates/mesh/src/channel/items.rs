@@ -17,7 +17,7 @@ use crate::machine::LinkId;
 const MAX_EARLY: usize = 8 << 20;
 /// A keeper that has had none of this many messages, over this time, is asked for its mark. An
 /// old mark would have the next keeper, or a resumed stream, go through all that came since.
-const QUIET_MESSAGES: u8 = 32;
+const QUIET_MESSAGES: u8 = 16;
 const QUIET_TIME: Duration = Duration::from_secs(2);
 
 /// What a channel remembers of a message.
@@ -130,12 +130,12 @@ impl Core {
     }
 
     fn poll_quiet_keepers(&mut self, channel: &mut Channel, arrived: Stamp) {
-        let topic = channel.topic();
+        let (topic, reached) = (channel.topic(), arrived);
         for source in channel.sources.iter_mut().filter(|it| it.keeper.and(it.mark).is_some()) {
             source.quiet = source.quiet.saturating_add(1);
             if source.quiet > QUIET_MESSAGES && arrived - source.polled > QUIET_TIME {
                 (source.quiet, source.polled) = (0, arrived);
-                self.send(source.link, Frame::Poll { topic, stream: source.stream });
+                self.send(source.link, Frame::Poll { topic, stream: source.stream, reached });
             }
         }
     }

@@ -7,13 +7,14 @@ use base::{Instant, Key, Refusal, Set};
 use super::Channel;
 use crate::core::Core;
 use crate::cursor::Marks;
-use crate::frame::{Item, MAX_RELAYS, Print, Since, Start};
+use crate::frame::{Frame, Item, MAX_RELAYS, Print, Since, Start};
 use crate::machine::LinkId;
 
 /// A channel that mends may join one that hangs below it. Depths then rise until they pass this.
 const MAX_DEPTH: u8 = 2 * MAX_RELAYS;
 /// Messages that were stamped this long before a stream began may still be on their way.
 const IN_FLIGHT: Duration = Duration::from_secs(2);
+const IDLE: Duration = Duration::from_secs(5);
 
 impl Channel {
     pub(super) fn start(&self, whole: bool) -> Item {
@@ -50,7 +51,20 @@ impl Core {
         }
         let marks = channel.sources.iter().map(|source| source.keeper.zip(source.mark));
         if let Some(marks) = marks.collect::<Option<_>>().filter(|_| !channel.lacking) {
+            if !channel.is_live() {
+                self.poll_idle_keepers(channel, &marks);
+            }
             self.go_live(channel, marks, 0);
+        }
+    }
+
+    /// A keeper that has stored nothing for long starts with an old mark.
+    fn poll_idle_keepers(&mut self, channel: &Channel, marks: &Marks) {
+        let (topic, reached) = (channel.topic(), marks.newest());
+        for source in &channel.sources {
+            if source.mark.is_some_and(|mark| reached - mark > IDLE) {
+                self.send(source.link, Frame::Poll { topic, stream: source.stream, reached });
+            }
         }
     }
 
