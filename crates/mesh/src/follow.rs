@@ -161,9 +161,7 @@ impl Core {
         let Delivery { record, arrived, marks, .. } = delivery;
         let opener = self.followers.all.get(channel.followers.first()?)?;
         let Some(message) = opener.topic.open(record) else { return Some(false) };
-        if crate::history::trial() > 1 {
-            self.cache.offer(record.topic(), &message);
-        }
+        self.cache.offer(record.topic(), &message);
         // During an outage the marks stand still, and so must the cursor. If its key went ahead, the
         // whole gap would be late, and slow to read.
         let marks = Some(marks).filter(|marks| *arrived <= marks.newest());

@@ -7,8 +7,8 @@ use crate::frame::{Finding, Found};
 use crate::proof;
 
 pub struct Merged {
-    /// Nearest first, each with its record if some keeper sent that.
-    pub entries: Vec<(Key, Option<Record>)>,
+    /// Nearest first, each with its record, or else with a keeper that holds it.
+    pub entries: Vec<(Key, Result<Record, NodeId>)>,
     pub more: bool,
 }
 
@@ -24,11 +24,11 @@ pub fn merge(
     let order = |a: &Key, b: &Key| if direction == Direction::Newer { a.cmp(b) } else { b.cmp(a) };
     let (mut entries, mut cut, mut listed) = (Vec::new(), None, Vec::new());
     let digests = findings.iter().any(|(_, finding)| matches!(finding.found, Found::Digest(_)));
-    for (_, finding) in findings {
+    for (keeper, finding) in findings {
         let Found::Page { records, keys } = &finding.found else { continue };
         let records = records.iter().filter(|record| record.topic() == topic);
-        let mut page: Vec<_> = records.map(|it| (it.key(), Some(it.clone()))).collect();
-        page.extend(keys.iter().map(|&key| (key, None)));
+        let mut page: Vec<_> = records.map(|it| (it.key(), Ok(it.clone()))).collect();
+        page.extend(keys.iter().map(|&key| (key, Err(*keeper))));
         page.sort_by(|a, b| order(&a.0, &b.0));
         if digests {
             listed.push((proof::digest(page.iter().map(|entry| entry.0)), finding.more));
@@ -50,7 +50,7 @@ pub fn merge(
     entries.retain(|(key, _)| {
         order(&from, key).is_lt() && cut.is_none_or(|cut| order(key, &cut).is_le())
     });
-    entries.sort_by(|a, b| order(&a.0, &b.0).then(a.1.is_none().cmp(&b.1.is_none())));
+    entries.sort_by(|a, b| order(&a.0, &b.0).then(a.1.is_err().cmp(&b.1.is_err())));
     entries.dedup_by_key(|entry| entry.0);
     let more = cut.is_some() || entries.len() > limit;
     entries.truncate(limit);

@@ -123,13 +123,15 @@ impl Core {
     fn ask_keepers(&mut self, number: u64, errand: &mut Errand, ranks: &[usize]) {
         let first = errand.attempts == 0;
         if let Work::Read(read) = &mut errand.work {
-            // Digests help only where the keepers probably agree: on a first attempt, among homes.
-            let digests = read.only.is_some() && first && ranks.iter().all(|&rank| rank < COPIES);
-            let ids = || ranks.iter().map(|&rank| errand.keepers[rank].id);
-            let sender = ids()
-                .find(|&id| id == self.id)
-                .or_else(|| ids().nth(self.rng.usize(..ranks.len())));
-            read.only = sender.filter(|_| digests).map(|id| ShortId::from(&id));
+            // One sender will do where the keepers probably agree: on a first attempt, and a home.
+            let homes: ArrayVec<_, GROUP> = ranks
+                .iter()
+                .filter(|&&rank| rank < COPIES)
+                .map(|&it| errand.keepers[it].id)
+                .collect();
+            let sender =
+                homes.iter().find(|&&id| id == self.id).or_else(|| self.rng.choice(&homes));
+            read.only = read.only.and(sender.filter(|_| first).map(ShortId::from));
         }
         self.nonce = self.nonce.wrapping_add(1);
         let attempt = Attempt { view: errand.view, nonce: self.nonce.to_le_bytes() };

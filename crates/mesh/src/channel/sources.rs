@@ -32,20 +32,13 @@ const USUAL_SPREAD: Duration = Duration::from_secs(1);
 
 type Chosen = ArrayVec<(LinkId, Option<NodeId>), COPIES>;
 
-pub fn trial_homes() -> usize {
-    static T: std::sync::LazyLock<usize> = std::sync::LazyLock::new(|| {
-        std::env::var("TRIAL_HOMES").map_or(1, |it| it.parse().unwrap())
-    });
-    *T
-}
-
-/// Sorts a group: one home, the spares, and then the other homes. That quorum meets every write
-/// like any other, and sends most messages only once.
-fn feed_order(rank: usize, home: usize) -> usize {
-    match (rank + COPIES - home) % COPIES {
+/// Sorts a group: two homes, the spares, and then the third home. Such a quorum meets every write
+/// like any other, and sends most messages twice: no one keeper can hold a message up or back.
+fn feed_order(rank: usize, first: usize) -> usize {
+    match (rank + COPIES - first) % COPIES {
         _ if rank >= COPIES => rank,
-        turn if turn < trial_homes() => turn,
-        turn => GROUP + turn,
+        turn @ (0 | 1) => turn,
+        _ => GROUP,
     }
 }
 
@@ -119,7 +112,7 @@ impl Core {
             if *keeper == self.id { Some(LOCAL) } else { Some(self.links.ready_to(keeper)?.0) }
         };
         let own = group.keepers.iter().take(COPIES).position(|keeper| *keeper == self.id);
-        let home = own.unwrap_or(usize::from(channel.topic().0[15]) % COPIES);
+        let first = own.unwrap_or(usize::from(channel.topic().0[15]) % COPIES);
         let linked = group.keepers.iter().enumerate().filter_map(|(rank, keeper)| {
             let link = link_to(keeper)?;
             let cost = (
@@ -127,7 +120,7 @@ impl Core {
                 channel.avoid.contains(&link),
                 self.doubts(keeper),
                 channel.cursor.marks.get(keeper).is_none(),
-                feed_order(rank, home),
+                feed_order(rank, first),
             );
             Some((cost, link, *keeper))
         });

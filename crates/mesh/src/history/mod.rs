@@ -1,8 +1,10 @@
 //! Reading history from a quorum of keepers, in as many rounds as one page takes.
 
+mod rounds;
+
 use std::time::Duration;
 
-use base::{Instant, Key, Message, NodeId, Record, Refusal, Topic};
+use base::{Instant, Key, Message, NodeId, Refusal, Topic};
 use store::Direction;
 
 use crate::api::{Call, DEADLINE, MAX_PAGE, MAX_WIDE_PAGE, Page, Reply, Start};
@@ -11,13 +13,11 @@ use crate::core::Core;
 use crate::cursor::{self, Cursor, Marks};
 use crate::errand::{Errand, Purpose, Whom};
 use crate::frame::{Finding, Found, MAX_ANSWER, Print, Question, Read, ShortId, Work};
-use crate::late::{Late, copies_in};
-use crate::merge::{Merged, merge};
+use crate::late::Late;
+use crate::merge::Merged;
 use crate::quorum::read_quorum;
 use crate::wide::Cut;
 
-/// A page stops growing at this many record bytes.
-const MAX_PAGE_BYTES: usize = 4 << 20;
 /// A first round reserves room for messages of this size. Later ones take the most allowed.
 const USUAL_RECORD: usize = 768;
 /// And for no more than this many, since neighbours count what is reserved against our limits.
@@ -27,8 +27,6 @@ const LEAST_BUDGET: usize = 8 << 10;
 const PARTIAL_PATIENCE: Duration = Duration::from_secs(2);
 const LOCATE_PATIENCE: Duration = Duration::from_secs(1);
 const MAX_ROUNDS: u32 = 64;
-/// With more late candidates than this, it pays to weed them out before fetching records.
-const FEW_LATE: usize = 16;
 
 /// Who waits for a page.
 #[derive(Clone, Copy)]
@@ -74,9 +72,6 @@ pub struct Paging {
     cached: Vec<Message>,
     /// It is the latest page, which the cache may keep.
     latest: bool,
-    /// The last scan was thrifty, and these keepers listed keys without their records.
-    thrifty_scan: bool,
-    listed: Vec<(NodeId, Vec<Key>)>,
     rounds: u32,
     complete: bool,
     waiting: Option<Box<Waiting>>,
@@ -100,13 +95,6 @@ struct Candidates {
     late: Late,
     merged: Merged,
     keys: Vec<Key>,
-}
-
-pub fn trial() -> u8 {
-    static T: std::sync::LazyLock<u8> = std::sync::LazyLock::new(|| {
-        std::env::var("TRIAL_CACHE").map_or(2, |it| it.parse().unwrap())
-    });
-    *T
 }
 
 enum Step {
@@ -161,11 +149,8 @@ impl Core {
     ) -> Box<Paging> {
         let (limit, wide) = (limit.clamp(1, MAX_PAGE), limit >= MAX_WIDE_PAGE);
         let latest = matches!(start, Start::Latest);
-        let cached = if latest && trial() > 0 {
-            self.cache.read(self.now.instant, topic.id())
-        } else {
-            Vec::new()
-        };
+        let cached =
+            if latest { self.cache.read(self.now.instant, topic.id()) } else { Vec::new() };
         let back = |through| Cursor { topic: topic.id(), through, marks: Marks::default() };
         let (direction, at) = match start {
             Start::Latest => (Direction::Older, back(Key::MAX)),
@@ -195,8 +180,6 @@ impl Core {
             thrifty: !partial && !wide,
             cached,
             latest,
-            thrifty_scan: false,
-            listed: Vec::new(),
             rounds: 0,
             complete: true,
             waiting: None,
@@ -328,210 +311,5 @@ impl Core {
                 self.reply(call, Reply::Page(page));
             }
         }
-    }
-}
-
-impl Paging {
-    /// Whether no work has gone into it yet.
-    pub fn is_new(&self) -> bool {
-        self.rounds == 1
-    }
-
-    pub fn call(&self) -> Option<Call> {
-        if let Reader::User { call, .. } = self.reader { Some(call) } else { None }
-    }
-
-    fn is_stretch(&self) -> bool {
-        matches!(self.reader, Reader::Stretch { .. })
-    }
-
-    fn may_widen(&self) -> bool {
-        self.wide && self.direction == Direction::Newer && self.scanned
-    }
-
-    fn room(&self) -> usize {
-        self.limit - self.messages.len()
-    }
-
-    fn scan(&self) -> Question {
-        let marks = (self.direction == Direction::Newer).then(|| self.at.marks.clone());
-        let (as_of, late) = if self.is_stretch() { (marks, None) } else { (None, marks) };
-        Question::Scan {
-            from: self.at.through,
-            direction: self.direction,
-            limit: if self.backlog { 0 } else { self.room() as u16 },
-            late,
-            as_of,
-        }
-    }
-
-    fn take_scanned(&mut self, group: &[NodeId], findings: &[(NodeId, Finding)]) -> Step {
-        let Some(merged) =
-            merge(findings, self.topic.id(), self.at.through, self.direction, self.room())
-        else {
-            self.thrifty = false;
-            return Step::Scan;
-        };
-        self.thrifty_scan = self.thrifty;
-        self.listed = findings
-            .iter()
-            .filter_map(|(keeper, finding)| match &finding.found {
-                Found::Page { keys, .. } if !keys.is_empty() => Some((*keeper, keys.clone())),
-                _ => None,
-            })
-            .collect();
-        if self.direction == Direction::Older {
-            if self.messages.is_empty() && self.bytes == 0 {
-                self.at.marks =
-                    findings.iter().map(|(keeper, finding)| (*keeper, finding.position)).collect();
-                self.newest = merged.entries.first().map(|entry| entry.0);
-            }
-            return self.take_records(merged);
-        }
-        if self.is_stretch() {
-            return self.take_records(merged);
-        }
-        self.scanned = false;
-        let merged = Merged { more: merged.more || self.backlog, ..merged };
-        let late = Late::new(&self.at, group, findings);
-        let mut keys = late.unsettled();
-        if !keys.is_empty() && !self.messages.is_empty() {
-            // Late messages would break this page's order, so they open the next one.
-            return Step::Finish { more: true };
-        }
-        if keys.is_empty() || (keys.len() <= FEW_LATE && self.at.marks.are_among(&late.keepers())) {
-            return self.fetch_late(late, merged, keys);
-        }
-        keys.truncate(Read::most_keys(self.budget));
-        let step = Step::Locate(keys.clone(), late.keepers());
-        self.waiting = Some(Box::new(Waiting::Located(Candidates { late, merged, keys })));
-        step
-    }
-
-    fn take_located(&mut self, waiting: Candidates, findings: &[(NodeId, Finding)]) -> Step {
-        let Candidates { mut late, merged, mut keys } = waiting;
-        late.locate(findings);
-        keys.retain(|key| !late.is_settled(key));
-        self.fetch_late(late, merged, keys)
-    }
-
-    fn fetch_late(&mut self, late: Late, merged: Merged, mut keys: Vec<Key>) -> Step {
-        if keys.is_empty() {
-            return self.after_late(&late, merged);
-        }
-        keys.truncate(self.room().max(FEW_LATE));
-        let step = Step::Fetch(keys.clone(), late.keepers());
-        self.waiting = Some(Box::new(Waiting::Late(Candidates { late, merged, keys })));
-        step
-    }
-
-    fn take_fetched(&mut self, waiting: Candidates, findings: &[(NodeId, Finding)]) -> Step {
-        let Candidates { mut late, merged, keys } = waiting;
-        for record in late.sift(&keys, findings, self.room()) {
-            late.settle(record.key());
-            self.at.marks = late.marks();
-            self.add(record.key(), Some(&record));
-        }
-        self.after_late(&late, merged)
-    }
-
-    /// Goes on to the scan's own records, if nothing late is left.
-    fn after_late(&mut self, late: &Late, merged: Merged) -> Step {
-        (self.at.marks, self.backlog) = (late.marks(), !late.is_done());
-        self.thrifty &= !self.backlog;
-        match (self.backlog, self.messages.is_empty()) {
-            (false, _) => self.take_records(merged),
-            (true, true) if self.rounds < MAX_ROUNDS / 4 => self.scan_more(),
-            (true, _) => Step::Finish { more: true },
-        }
-    }
-
-    fn cached(&self, key: Key) -> Option<&Message> {
-        Some(&self.cached[self.cached.binary_search_by_key(&key, |it| it.key).ok()?])
-    }
-
-    fn missing(&self, merged: &Merged) -> Vec<Key> {
-        let lacking =
-            |(key, record): &&(Key, Option<_>)| record.is_none() && self.cached(*key).is_none();
-        merged.entries.iter().filter(lacking).map(|entry| entry.0).collect()
-    }
-
-    /// Adds a scan's messages to the page, once it has all their records.
-    fn take_records(&mut self, merged: Merged) -> Step {
-        let missing = self.missing(&merged);
-        // Where every keeper was to send records, a bare key is a lie.
-        if missing.is_empty() || !self.thrifty_scan {
-            return self.take_whole(merged);
-        }
-        let lists = |(_, keys): &&(NodeId, Vec<Key>)| missing.iter().all(|key| keys.contains(key));
-        let keepers = match self.listed.iter().find(lists) {
-            Some((keeper, _)) => vec![*keeper],
-            None => self.listed.iter().map(|it| it.0).collect(),
-        };
-        self.waiting = Some(Box::new(Waiting::Missing(merged)));
-        Step::Fetch(missing, keepers)
-    }
-
-    fn take_missing(&mut self, mut merged: Merged, findings: &[(NodeId, Finding)]) -> Step {
-        let fetched = findings.iter().flat_map(|(_, finding)| copies_in(finding));
-        for (record, _) in fetched {
-            if let Some(entry) = merged.entries.iter_mut().find(|entry| entry.0 == record.key()) {
-                entry.1 = Some(record.clone());
-            }
-        }
-        if self.missing(&merged).is_empty() {
-            return self.take_whole(merged);
-        }
-        self.thrifty = false;
-        Step::Scan
-    }
-
-    fn take_whole(&mut self, Merged { entries, more }: Merged) -> Step {
-        self.scanned = true;
-        for (key, record) in &entries {
-            if self.room() == 0 {
-                return Step::Finish { more: true };
-            }
-            self.at.through = *key;
-            self.add(*key, record.as_ref());
-        }
-        let full = self.room() == 0 || self.bytes >= MAX_PAGE_BYTES || self.rounds == MAX_ROUNDS;
-        if more && !full { self.scan_more() } else { Step::Finish { more } }
-    }
-
-    fn scan_more(&mut self) -> Step {
-        if matches!(self.reader, Reader::Sweep { large: false, .. } | Reader::Stretch { .. }) {
-            return Step::Finish { more: true };
-        }
-        self.budget = MAX_ANSWER;
-        Step::Scan
-    }
-
-    /// Adds a record to the page, unless it was sealed by somebody who lacks the topic's name.
-    fn add(&mut self, key: Key, record: Option<&Record>) {
-        let message = self.cached(key).cloned().or_else(|| self.topic.open(record?));
-        self.bytes += record.map_or(0, |record| record.bytes().len());
-        if let Some(message) = message {
-            self.messages.push(message);
-            self.cursors.extend((self.direction == Direction::Newer).then(|| self.at.clone()));
-        }
-    }
-
-    fn into_page(self, more: bool) -> Page {
-        let Self { mut messages, cursors, at, complete, .. } = self;
-        let boundary = |through| Cursor { through, ..at.clone() };
-        let (older, newer) = match self.direction {
-            Direction::Older => {
-                messages.reverse();
-                let older = more.then(|| boundary(cursor::previous(at.through)));
-                (older, boundary(self.newest.unwrap_or(Key::MIN)))
-            }
-            Direction::Newer => {
-                let before =
-                    messages.first().map_or(at.through, |first| cursor::previous(first.key));
-                ((before != Key::MIN).then(|| boundary(before)), at)
-            }
-        };
-        Page { messages, cursors, older, newer, more, complete }
     }
 }
