@@ -30,6 +30,7 @@ use crate::overlay::Overlay;
 use crate::pace::Pace;
 use crate::proof::KeyCache;
 use crate::publish::Gathered;
+use crate::replay::Replays;
 use crate::saved::{Saved, Saving, Shelf};
 use crate::shed::Origin;
 use crate::wide::Wide;
@@ -75,8 +76,7 @@ pub struct Core {
     pub(crate) wides: Window<Wide>,
     /// Streams asked for so far.
     pub(crate) streams: u64,
-    /// The weight of the replays that wait for the disk.
-    pub(crate) replaying: usize,
+    pub(crate) replays: Replays,
 
     pub(crate) timers: Timers,
     next_tick: Instant,
@@ -184,7 +184,7 @@ impl Core {
             cache: Cache::default(),
             wides: Window::default(),
             streams: 0,
-            replaying: 0,
+            replays: Replays::default(),
             timers: Timers::default(),
             next_tick: now.instant,
             now,

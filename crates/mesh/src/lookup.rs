@@ -52,7 +52,7 @@ impl Core {
         read: &Read,
     ) -> Result<(), Refusal> {
         let keeper = self.keeper.as_ref().ok_or(Refusal::StaleView)?;
-        if !self.may_query() {
+        if keeper.lookups.width() >= MAX_WAITING {
             return Err(Refusal::Overloaded);
         }
         if read.have.len() > MAX_CACHED {
@@ -122,10 +122,6 @@ impl Core {
             }
             _ => Err(Refusal::Invalid),
         }
-    }
-
-    pub(crate) fn may_query(&self) -> bool {
-        self.keeper.as_ref().is_some_and(|keeper| keeper.lookups.width() < MAX_WAITING)
     }
 
     pub(crate) fn query(&mut self, lookup: Lookup, query: Query) {

@@ -1,5 +1,6 @@
 //! A keeper's start of a stream that takes a lost one's place: it first sends what was missed.
 
+use std::collections::VecDeque;
 use std::time::Duration;
 
 use base::{Key, Set, TopicId};
@@ -15,12 +16,21 @@ const MAX_MESSAGES: usize = 4096;
 const MAX_BYTES: usize = 8 * MAX_ANSWER;
 /// The weight of all replays under way: the prints that they hold, or the bytes that they fetch.
 const MAX_WEIGHT: usize = 32 << 20;
+/// A lost keeper moves thousands of streams at once, which must leave the disk room for reads.
+const MAX_AT_DISK: usize = 64;
 /// Within this time no message can have been repaired, and so hidden from feeds.
 const SHORT_OUTAGE: Duration = Duration::from_secs(4);
 /// Allows for the time that it took to notice the outage, and to ask us.
 const MARGIN: Duration = Duration::from_secs(3);
 /// What one message is expected to take.
 const USUAL_BYTES: usize = 2048;
+
+#[derive(Default)]
+pub struct Replays {
+    waiting: VecDeque<(Replay, Query)>,
+    at_disk: usize,
+    weight: usize,
+}
 
 pub struct Replay {
     link: LinkId,
@@ -45,7 +55,7 @@ impl Core {
         }
         let limit = have.len().min(MAX_HAVE) + MAX_MESSAGES;
         let query = Query::Late { topic, through: Key::MAX, since, until, limit };
-        let weight = size_of_val(&have[..]);
+        let weight = size_of::<(Replay, Query)>() + size_of_val(&have[..]);
         self.go_on(Replay { link, topic, stream, have, weight }, query);
     }
 
@@ -55,7 +65,8 @@ impl Core {
         answer: Result<Answer, StoreError>,
     ) {
         let Replay { link, topic, stream, have, weight } = replay;
-        self.replaying -= weight;
+        self.replays.weight -= weight;
+        self.replays.at_disk -= 1;
         let whole = match answer {
             Ok(Answer::Arrivals { arrivals, more: false }) => {
                 let have: Set<_> = have.into_iter().collect();
@@ -75,13 +86,31 @@ impl Core {
             _ => false,
         };
         self.start_sink(link, topic, stream, whole);
+        self.run_replays();
     }
 
     fn go_on(&mut self, replay: Replay, query: Query) {
-        if self.replaying + replay.weight > MAX_WEIGHT || !self.may_query() {
+        if self.replays.weight + replay.weight > MAX_WEIGHT {
             return self.start_sink(replay.link, replay.topic, replay.stream, false);
         }
-        self.replaying += replay.weight;
-        self.query(Lookup::Replay(Box::new(replay)), query);
+        self.replays.weight += replay.weight;
+        match query {
+            // Records weigh much more than prints, so those that need them go first.
+            Query::Fetch { .. } => self.replays.waiting.push_front((replay, query)),
+            _ => self.replays.waiting.push_back((replay, query)),
+        }
+        self.run_replays();
+    }
+
+    fn run_replays(&mut self) {
+        while self.replays.at_disk < MAX_AT_DISK
+            && let Some((replay, query)) = self.replays.waiting.pop_front()
+        {
+            self.replays.at_disk += 1;
+            self.query(Lookup::Replay(Box::new(replay)), query);
+        }
+        if self.replays.at_disk == 0 {
+            self.replays.waiting.shrink_to_fit();
+        }
     }
 }
