@@ -46,4 +46,4 @@ Applying that second rule to copies too repeated a few messages 31 s later, so a
 whether it was published, copied or dated back.
 
 **What is left.** Repeats remain when the keepers that a cursor names are down or have lost their disks. Clients
-drop them by id, and so does a node within one stream.
+drop them by id; within one stream the node does (`one-stream-once.md`).

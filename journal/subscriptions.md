@@ -14,9 +14,18 @@ were weighed on paper.
 | **merge three feeds at the node next to the keepers** | three copies on the last hop only |
 
 Each delivery carries the marks that its stream has reached, so a subscriber always holds a valid cursor without
-ever reading. When a source fails, the whole branch ends and each subscriber reads from its cursor. Mending the
-branch in place would save those reads, but would need a second gap-filling mechanism in relays, which cannot
-open what they would fetch.
+ever reading. What happens when a source fails is in `mending-trees.md`.
+
+**Which three.** Any three of five meet every write, and the spares hold almost nothing. Simulated, with the commit named in `copies-and-reads.md` and `TRIAL_HOMES`:
+
+| homes in the quorum | items for each delivery: `main.toml`, `harborline-calm.toml` at 4,000 nodes | delivery p99 in the first |
+|---|---|---|
+| three | 2.66, 3.17 | 167 ms |
+| **two** | 2.15, 2.69 | 169 ms |
+| one | 1.67, 2.28 | 188 ms |
+
+One is cheapest, but a single keeper could then withhold a topic from all its subscribers unseen. Its loss would also bring in another home, which must be
+read from 13 s back. With two, a lost home is replaced by a spare that has nothing to send.
 
 **Paying.**
 
@@ -25,7 +34,7 @@ open what they would fetch.
 | owe on arrival | a liar invents records and is paid by an honest relay, which its subscriber then does not pay |
 | a MAC under a key that relays learn | the liar is a relay too |
 | the keeper signs each delivery | 15 µs to sign and 32 µs a hop to check, for each message |
-| **owe on a receipt from below** | about three bytes a delivery, sent twice a second |
+| **owe on a receipt from below** | about three bytes a delivery, sent every 2 s |
 
 A subscriber that withholds receipts gains nothing: unconfirmed deliveries count against its limit as failed attempts.
 
