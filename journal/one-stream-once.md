@@ -3,7 +3,7 @@
 **Problem.** On saturated machines one stream gave 517 messages twice, 26 to 36 s apart. A relay had held a hedged request
 for half a minute, and a publish of a message that a keeper has held for over 5 s is a new arrival (see `cursors.md`). The
 first fix lengthened a stream's memory from 25 s to 2 minutes. That only moved the limit: a client may retry a key for 10
-minutes, and a simulated retry after 150 s repeated at once.
+minutes, and a simulated late retry still repeated.
 
 A stream cannot just drop what is older than its memory, either. A message from a slow clock looks the same, and must be given.
 These options were weighed on paper.

@@ -33,6 +33,9 @@ pub enum Command {
     /// Answered by [`Reply::Subscribed`], then by a [`Reply::Event`] for each message, with no gap
     /// whatever fails. Everything after `after` comes first, as fast as it can be read.
     Subscribe { topic: Topic, after: Option<Cursor> },
+    /// The same, from the `newer` of a page that has just found no more. Of an idle topic, it reads
+    /// nothing.
+    Continue { topic: Topic, after: Cursor },
     /// Ends the subscription that was made with the same [`Call`]. Not answered.
     Unsubscribe,
     /// Answered by [`Reply::Status`].

@@ -290,7 +290,8 @@ impl Core {
                 };
                 self.read(Reader::User { call, partial }, topic, start, limit, prefer);
             }
-            Command::Subscribe { topic, after } => self.subscribe(call, topic, after),
+            Command::Subscribe { topic, after } => self.subscribe(call, topic, after, false),
+            Command::Continue { topic, after } => self.subscribe(call, topic, Some(after), true),
             Command::Unsubscribe => self.unsubscribe(call),
             Command::Status => self.reply(call, Reply::Status(Box::new(self.status()))),
             Command::Peers => self.reply(call, Reply::Peers(self.ledger.reports())),

@@ -1,6 +1,7 @@
 //! The subscriptions of this node's own users: live messages, with any gap filled from history.
 
 use std::collections::VecDeque;
+use std::time::Duration;
 
 use base::{Instant, Key, Map, Message, Refusal, Topic};
 
@@ -9,7 +10,7 @@ use crate::channel::Channel;
 use crate::core::Core;
 use crate::cursor::{Cursor, Marks};
 use crate::forward::blames_keeper;
-use crate::frame::{Delivery, MAX_RELAYS};
+use crate::frame::{Delivery, MAX_RELAYS, Print, Since};
 use crate::given::{Given, Novelty};
 use crate::history::Reader;
 use crate::wide::Cut;
@@ -24,6 +25,8 @@ const STRAINED_SWEEPS: usize = 4;
 /// either, a sweep drops them and starts again.
 const MAX_HELD: usize = 16 << 20;
 const MAX_ALL_HELD: usize = 64 << 20;
+/// A page that a subscription continues from is no older than this.
+const PAGE_AGE: Duration = Duration::from_secs(20);
 
 #[derive(Default)]
 pub struct Followers {
@@ -59,7 +62,9 @@ struct Follower {
 
 enum State {
     /// The channel has not been live since it joined, so it has had no answer.
-    Waiting,
+    Waiting {
+        gap: bool,
+    },
     Sweeping(Box<Sweep>),
     Live,
 }
@@ -77,7 +82,7 @@ struct Sweep {
 
 impl Follower {
     fn is_answered(&self) -> bool {
-        !matches!(self.state, State::Waiting)
+        !matches!(self.state, State::Waiting { .. })
     }
 }
 
@@ -86,20 +91,36 @@ fn weight(large: bool) -> usize {
 }
 
 impl Core {
-    pub(crate) fn subscribe(&mut self, call: Call, topic: Topic, after: Option<Cursor>) {
+    /// `exhausted`: everything that had arrived by the marks of `after` lies behind it.
+    pub(crate) fn subscribe(
+        &mut self,
+        call: Call,
+        topic: Topic,
+        after: Option<Cursor>,
+        exhausted: bool,
+    ) {
         self.unsubscribe(call);
+        let since = after.as_ref().filter(|_| exhausted).map(|cursor| Since {
+            marks: cursor.marks.clone(),
+            have: vec![Print::of(cursor.through)],
+            outage: PAGE_AGE,
+        });
         let id = topic.id();
         let follower = Follower {
             topic,
             resumed_at: after.as_ref().map_or(Key::MIN, |cursor| cursor.through),
-            cursor: after,
             reason: Refusal::Unreachable,
-            state: State::Waiting,
+            state: State::Waiting { gap: after.is_some() },
             given: Given::default(),
+            cursor: after,
         };
         self.followers.all.insert(call, Box::new(follower));
         self.followers.starting.push_back((self.now.instant + DEADLINE, call));
         let joined = self.join_channel(id, MAX_RELAYS, |core, channel| {
+            let seamless = since.is_some_and(|since| channel.takes_up(core.now.instant, since));
+            if seamless && let Some(follower) = core.followers.all.get_mut(&call) {
+                follower.state = State::Waiting { gap: false };
+            }
             channel.followers.push(call);
             if channel.is_live() {
                 core.resume_follower(call, &channel.cursor, false);
@@ -126,8 +147,8 @@ impl Core {
     /// The follower's channel is live from `start`, perhaps after a `gap`.
     pub(crate) fn resume_follower(&mut self, call: Call, start: &Cursor, mut gap: bool) {
         let Some(follower) = self.followers.all.get_mut(&call) else { return };
-        if !follower.is_answered() {
-            (follower.state, gap) = (State::Live, follower.cursor.is_some());
+        if let State::Waiting { gap: own } = follower.state {
+            (follower.state, gap) = (State::Live, follower.cursor.is_some() && (gap || own));
             let cursor = follower.cursor.get_or_insert_with(|| start.clone()).clone();
             self.reply(call, Reply::Subscribed(Ok(cursor)));
         }
@@ -183,6 +204,7 @@ impl Core {
                         self.begin_sweep(call);
                     }
                 }
+                State::Waiting { gap } => *gap = true,
                 _ => self.begin_sweep(call),
             }
         }

@@ -30,14 +30,19 @@ impl<T> Recent<T> {
         Some(&mut self.entries[at].2)
     }
 
-    /// The value of `key`, which is `new` if the key was absent.
-    pub fn entry(&mut self, key: Key, arrived: Stamp, new: T) -> &mut T {
+    pub fn len(&self) -> usize {
+        self.entries.len()
+    }
+
+    /// The arrival and the value of `key`, which are the given ones if the key was absent.
+    pub fn entry(&mut self, key: Key, arrived: Stamp, new: T) -> (&mut Stamp, &mut T) {
         let at = self.find(key).unwrap_or_else(|at| {
             self.entries.reserve_exact(base::growth(self.entries.len(), self.entries.capacity()));
             self.entries.insert(at, (key, arrived, new));
             at
         });
-        &mut self.entries[at].2
+        let (_, arrived, value) = &mut self.entries[at];
+        (arrived, value)
     }
 
     pub fn arrived_after(&self, mark: Stamp) -> impl Iterator<Item = Key> {

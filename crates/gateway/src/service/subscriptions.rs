@@ -188,7 +188,7 @@ impl Session {
         if page.more {
             self.subscriptions.waiting.push_back((number, page.newer));
         } else {
-            self.step(number, 0, Command::Subscribe { topic, after: Some(page.newer) });
+            self.step(number, 0, Command::Continue { topic, after: page.newer });
         }
     }
 

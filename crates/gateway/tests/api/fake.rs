@@ -73,6 +73,9 @@ impl Core {
                 Ok(()) => return self.subscribe(call, topic, after),
                 Err(refusal) => Reply::Subscribed(Err(refusal)),
             },
+            Command::Continue { topic, after } => {
+                return self.handle(call, Command::Subscribe { topic, after: Some(after) });
+            }
             Command::Unsubscribe => {
                 if let Some(topic) = self.subscribed.remove(&call) {
                     self.subscribers.get_mut(&topic).unwrap().1.retain(|other| *other != call);

@@ -1,8 +1,7 @@
 //! Taking a source's items in order, and passing each new message on.
 
-use std::time::Duration;
-
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use arrayvec::ArrayVec;
 use base::{COPIES, Key, Refusal, Stamp, TopicId, codec};
@@ -104,16 +103,21 @@ impl Core {
         }
         channel.recent.forget(self.now.wall, channel.cursor.marks.oldest());
         let stale = key <= channel.recent.floor;
-        let seen = channel.recent.entry(key, arrived, Seen::default());
+        let (first, seen) = channel.recent.entry(key, arrived, Seen::default());
+        let anew = arrived - *first > store::REARRIVAL;
+        if anew {
+            *first = arrived;
+        }
         let last = seen.epoch.replace(channel.epoch);
         let bill = number.filter(|_| seen.billed & place == 0).map(|number| {
             seen.billed |= place;
             Bill { link, number, bytes: record.bytes().len() as u32 }
         });
         // A subscriber that joined since it was last passed on may have read only keepers that
-        // lacked it then. So after a change of source, a repeat is passed on once more, for free.
+        // lacked it then. So a repeat is passed on once more, for free, after a change of source
+        // or if it has arrived anew.
         let free = number.is_none() && keeper.is_none();
-        let repeat = last == Some(channel.epoch) && !free;
+        let repeat = last == Some(channel.epoch) && !free && !(anew && keeper.is_some());
         let mut opened = None;
         if !repeat {
             channel.advance(self.now.wall, key);

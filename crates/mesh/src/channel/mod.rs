@@ -118,6 +118,18 @@ impl Channel {
         self.outage.is_none()
     }
 
+    /// Whether the channel will pass on all that follows `since`, or report a gap. A new one takes
+    /// over that place, so that the keepers send what was missed.
+    pub fn takes_up(&mut self, now: Instant, since: Since) -> bool {
+        if self.begun || !self.is_unused() {
+            return self.is_live() && self.covers(Some(&since));
+        }
+        let Since { marks, have, outage: earlier } = since;
+        self.cursor.marks = marks;
+        self.outage = Some(Box::new(Outage { began: now, earlier, have }));
+        true
+    }
+
     fn topic(&self) -> TopicId {
         self.cursor.topic
     }
@@ -238,10 +250,7 @@ impl Core {
         if channel.is_live() {
             self.send_item(&mut sink, channel.start(channel.covers(since.as_deref())));
         } else if let Some(since) = since.take_if(|_| new) {
-            // The channel takes over the sink's place, so the keepers send what that one missed.
-            let Since { marks, have, outage: earlier } = *since;
-            channel.cursor.marks = marks;
-            channel.outage = Some(Box::new(Outage { began: self.now.instant, earlier, have }));
+            channel.takes_up(self.now.instant, *since);
         } else {
             since.iter_mut().for_each(|since| keep_few(&mut since.have));
             channel.waiting.push((sink, since));

@@ -6,7 +6,7 @@ use std::time::Duration;
 use arrayvec::ArrayVec;
 use base::{COPIES, GROUP, NodeId, Refusal, Stamp, TopicId};
 
-use super::{Channel, Outage, Source, keep_few};
+use super::{Channel, KEPT_PRINTS, Outage, Source, keep_few};
 use crate::core::{Core, Timer};
 use crate::cursor::Name;
 use crate::forward::{blames_keeper, passed_on};
@@ -30,17 +30,21 @@ const LEAVE_PAUSE: Duration = Duration::from_secs(2);
 /// The arrivals of one message at its keepers are seldom further apart.
 const USUAL_SPREAD: Duration = Duration::from_secs(1);
 
-type Chosen = ArrayVec<(LinkId, Option<NodeId>), COPIES>;
+/// Two homes and a spare meet every write like any other quorum. They send most messages twice,
+/// which is the least for which no one keeper can hold a message up or back.
+const HOMES: usize = 2;
+/// A topic with more recent messages than this is busy.
+const BUSY: usize = 4096;
 
-/// Sorts a group: two homes, the spares, and then the third home. Such a quorum meets every write
-/// like any other, and sends most messages twice: no one keeper can hold a message up or back.
-fn feed_order(rank: usize, first: usize) -> usize {
-    match (rank + COPIES - first) % COPIES {
-        _ if rank >= COPIES => rank,
-        turn @ (0 | 1) => turn,
-        _ => GROUP,
-    }
+/// Keepers, in the order in which they are wanted.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Kind {
+    Home,
+    Spare,
+    FurtherHome,
 }
+
+type Chosen = ArrayVec<(LinkId, Option<NodeId>), COPIES>;
 
 impl Core {
     /// Asks for the sources that the channel lacks.
@@ -111,25 +115,30 @@ impl Core {
         let link_to = |keeper: &NodeId| {
             if *keeper == self.id { Some(LOCAL) } else { Some(self.links.ready_to(keeper)?.0) }
         };
-        let own = group.keepers.iter().take(COPIES).position(|keeper| *keeper == self.id);
-        let first = own.unwrap_or(usize::from(channel.topic().0[15]) % COPIES);
+        // A home without a mark is read from 13 s back, which is too much of a busy topic.
+        let inherited = channel.outage.as_ref().map_or(0, |outage| outage.have.len());
+        let busy = channel.recent.len() > BUSY || inherited > KEPT_PRINTS;
         let linked = group.keepers.iter().enumerate().filter_map(|(rank, keeper)| {
-            let link = link_to(keeper)?;
-            let cost = (
-                channel.sources.iter().all(|source| source.link != link),
-                channel.avoid.contains(&link),
-                self.doubts(keeper),
-                channel.cursor.marks.get(keeper).is_none(),
-                feed_order(rank, first),
-            );
-            Some((cost, link, *keeper))
+            let (link, unmarked) = (link_to(keeper)?, channel.cursor.marks.get(keeper).is_none());
+            let new = channel.sources.iter().all(|source| source.link != link);
+            let risk = (new, channel.avoid.contains(&link), self.doubts(keeper));
+            let kind = match rank < COPIES {
+                true if busy && unmarked => Kind::FurtherHome,
+                true => Kind::Home,
+                false => Kind::Spare,
+            };
+            let turn = (rank + usize::from(channel.topic().0[15])) % COPIES;
+            Some((risk, kind, (unmarked, link != LOCAL, turn), link, *keeper))
         });
         let mut linked: ArrayVec<_, GROUP> = linked.collect();
+        linked.sort_unstable();
+        let homes = linked.iter_mut().filter(|it| it.1 == Kind::Home);
+        homes.skip(HOMES).for_each(|it| it.1 = Kind::FurtherHome);
         let (need, here) =
             (read_quorum(group.keepers.len()), self.overlay.cell.distance(position) == 0);
         if group.keepers.len() >= COPIES && linked.len() >= need {
             linked.sort_unstable();
-            return linked[..need].iter().map(|&(_, link, keeper)| (link, Some(keeper))).collect();
+            return linked[..need].iter().map(|&(.., link, keeper)| (link, Some(keeper))).collect();
         }
         let avoid: Vec<_> =
             channel.all_sinks().map(|sink| sink.link).chain(channel.avoid.clone()).collect();

@@ -37,6 +37,8 @@ enum Purpose {
         limit: usize,
     },
     Follow,
+    /// A stream that resumes as the gateway has it do: by pages, until one finds no more.
+    Backlog,
     /// `given` is what it has given since it went live.
     Stream {
         given: Option<Set<MessageId>>,
@@ -109,7 +111,10 @@ impl Clients {
                 let Some(&node) = self.rng.choice(nodes) else { return };
                 readers[kind].due = Instant::MAX;
                 let (topic, cursor) = (topic.clone(), readers[kind].cursor.clone());
-                let (purpose, command) = if kind == STREAM {
+                let (purpose, command) = if kind == STREAM && self.rng.bool() {
+                    let (start, limit) = (Start::After(cursor), mesh::MAX_WIDE_PAGE);
+                    (Purpose::Backlog, Command::History { topic, start, limit, partial: false })
+                } else if kind == STREAM {
                     (
                         Purpose::Stream { given: None },
                         Command::Subscribe { topic, after: Some(cursor) },
@@ -129,7 +134,7 @@ impl Clients {
             let readers = &mut self.channels[open.channel].readers;
             match open.purpose {
                 Purpose::Follow => readers[FOLLOWER].due = now,
-                Purpose::Stream { .. } => readers[STREAM].due = now,
+                Purpose::Backlog | Purpose::Stream { .. } => readers[STREAM].due = now,
                 Purpose::Publish(_) | Purpose::Page { .. } => {}
             }
         }
@@ -171,7 +176,21 @@ impl Clients {
                         reader.due = if page.more { at } else { reader.due };
                     }
                 }
-                (Purpose::Stream { given: None }, Reply::Subscribed(Err(_)))
+                (Purpose::Backlog, Reply::Page(Ok(page))) => {
+                    page.messages
+                        .iter()
+                        .for_each(|it| channel.show(STREAM, it.key.id, at, findings));
+                    channel.readers[STREAM].cursor = page.newer.clone();
+                    if page.more || !world.is_running(node) {
+                        channel.readers[STREAM].due = at;
+                        continue;
+                    }
+                    let command =
+                        Command::Continue { topic: channel.topic.clone(), after: page.newer };
+                    self.ask(world, node, open.channel, Purpose::Stream { given: None }, command);
+                }
+                (Purpose::Backlog, Reply::Page(Err(_)))
+                | (Purpose::Stream { given: None }, Reply::Subscribed(Err(_)))
                 | (Purpose::Stream { .. }, Reply::Subscribed(Err(Refusal::TooLate))) => {
                     channel.readers[STREAM].due = at + FOLLOWER_PACE;
                 }

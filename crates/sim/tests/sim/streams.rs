@@ -5,11 +5,11 @@ use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 use base::{MessageId, Now, Refusal, Set};
 use lab::adversary::{Filter, Pass, filter};
-use mesh::frame::{Question, Request, Work};
+use mesh::frame::{Item, Question, Request, Work};
 use mesh::{Call, Command, Core, Cursor, Frame, Output, Reply, Start};
 use sim::{Node, Settings, World};
 
-use crate::{SECOND, lossy, topic};
+use crate::{SECOND, ids, lossy, topic};
 
 /// A user who resumes a stream that ends, and checks that no one stream repeats a message.
 struct Listener {
@@ -113,17 +113,23 @@ impl Filter for Scans {
     }
 }
 
+/// A network whose first relay counts its scans.
+fn counting_scans(settings: Settings) -> (World, Arc<AtomicUsize>) {
+    let (mut world, scans) = (World::new(settings), Arc::new(AtomicUsize::new(0)));
+    let counter = scans.clone();
+    let build = move |setup, now| filter(Box::new(Core::new(setup, now)), Scans(counter.clone()));
+    world.set_build(world.relays()[0], Arc::new(build));
+    world.nodes().for_each(|node| world.start(node));
+    world.settle(60 * SECOND).unwrap();
+    world.run_for(30 * SECOND);
+    (world, scans)
+}
+
 #[test]
 fn a_tree_is_mended_at_the_break_and_its_subscriber_reads_no_history() {
     const TOPICS: usize = 60;
-    let mut world = World::new(Settings { cells: Some(4), ..lossy(3, 24, 16) });
-    let (relays, scans) = (world.relays(), Arc::new(AtomicUsize::new(0)));
-    let (reader, writer, counter) = (relays[0], relays[1], scans.clone());
-    let build = move |setup, now| filter(Box::new(Core::new(setup, now)), Scans(counter.clone()));
-    world.set_build(reader, Arc::new(build));
-    world.nodes().for_each(|node| world.start(node));
-    world.settle(60 * SECOND).unwrap();
-    world.run_for(10 * SECOND);
+    let (mut world, scans) = counting_scans(Settings { cells: Some(4), ..lossy(3, 24, 16) });
+    let (reader, writer) = (world.relays()[0], world.relays()[1]);
     let streams: Vec<_> =
         (0..TOPICS).map(|n| world.subscribe(reader, &topic(n), None).unwrap()).collect();
     let victims: Vec<_> = world.neighbours(reader).into_iter().filter(|&it| it != writer).collect();
@@ -167,4 +173,65 @@ fn a_subscriber_catches_up_with_a_topic_that_gains_more_than_a_page_each_round_t
         heard += replies.filter(|it| matches!(it.reply, Reply::Event(_))).count();
     }
     assert!(heard > 150 * (400 - 30), "{heard} of {}", 150 * 400);
+}
+
+#[test]
+fn a_stream_that_continues_from_a_page_reads_again_only_if_it_missed_something() {
+    for missed in [0, 2] {
+        let (mut world, scans) = counting_scans(lossy(5, 5, 2));
+        let (reader, writer) = (world.relays()[0], world.relays()[1]);
+        let start = world.page(reader, &topic(0), Start::Latest, 1).unwrap().newer;
+        chat(&mut world, &[writer], 3);
+        let after = world.page(reader, &topic(0), Start::After(start), 10).unwrap().newer;
+        let mut sent = chat(&mut world, &[writer], missed);
+        let before = scans.load(Relaxed);
+        let stream = world.command(reader, Command::Continue { topic: topic(0), after });
+        assert!(matches!(world.wait(stream), Reply::Subscribed(Ok(_))));
+        sent.extend(chat(&mut world, &[writer], 2));
+        let heard: Vec<_> = world.events(stream).iter().map(|it| it.message.key.id).collect();
+        assert_eq!((heard, scans.load(Relaxed) > before), (sent, missed > 0));
+    }
+}
+
+struct Withholder;
+
+impl Filter for Withholder {
+    fn on_output(&mut self, _: Now, output: Output, pass: &mut Pass) {
+        if !matches!(output, Output::Send { frame: Frame::Item { item: Item::Message(_), .. }, .. })
+        {
+            pass.outward(output);
+        }
+    }
+}
+
+#[test]
+fn one_keeper_cannot_withhold_a_message() {
+    let mut world = World::new(lossy(6, 5, 1));
+    let build = |setup, now| filter(Box::new(Core::new(setup, now)), Withholder);
+    world.set_build(Node(0), Arc::new(build));
+    world.nodes().for_each(|node| world.start(node));
+    world.settle(60 * SECOND).unwrap();
+    let user = world.relays()[0];
+    for number in 0..30 {
+        let stream = world.subscribe(user, &topic(number), None).unwrap();
+        world.publish(user, &topic(number), b"live").unwrap();
+        world.run_for(SECOND);
+        assert_eq!(world.events(stream).len(), 1);
+    }
+}
+
+#[test]
+fn a_page_that_is_read_often_is_current_and_its_records_are_not_sent_again() {
+    let mut world = World::running(lossy(7, 5, 2));
+    let (writer, reader) = (world.relays()[0], world.relays()[1]);
+    let sent_by_stores =
+        |world: &World| world.stores().into_iter().map(|it| world.traffic(it).bytes).sum::<u64>();
+    let mut sent = Vec::new();
+    for turn in 0..30 {
+        sent.push(world.publish(writer, &topic(0), &[b'x'; 10_000]).unwrap().0);
+        let before = sent_by_stores(&world);
+        let page = world.page(reader, &topic(0), Start::Latest, 4).unwrap();
+        assert_eq!(ids(&page.messages), sent[sent.len().saturating_sub(4)..]);
+        assert!(turn < 2 || sent_by_stores(&world) - before < 39_000);
+    }
 }
