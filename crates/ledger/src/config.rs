@@ -17,9 +17,9 @@ pub struct Config {
     /// How long any work may stay unsigned.
     #[serde(with = "humantime_serde")]
     pub checkpoint_interval: Duration,
-    /// The hard limit of a trusted member, before traffic grows it. A soft limit is half the hard.
+    /// The most that a member may owe, before traffic grows its limits. It is throttled at half that.
     pub opening_limit: u64,
-    /// The hard limit of a stranger, or of a member that has lost our trust.
+    /// The hard limit of a stranger, or of a member that is blamed.
     pub base_limit: u64,
     /// The most starter credit that is kept ready for all strangers together.
     pub newcomer_pool: u64,

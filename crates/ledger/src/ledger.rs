@@ -9,11 +9,12 @@ use std::time::Duration;
 
 use base::{Identity, Instant, NetworkId, NodeId};
 
-use crate::account::{Account, Probation};
+use crate::account::Account;
 use crate::exchange::Signer;
 use crate::gift::Gift;
 use crate::newcomers::Newcomers;
 use crate::roster::Roster;
+use crate::terms::Probation;
 use crate::{AccountId, Action, Admission, Checkpoint, Config, Counters, Evidence, OpenError};
 use crate::{PeerReport, Standing};
 
@@ -178,11 +179,9 @@ impl Ledger {
         let check = &mut self.accounts[account].state.check;
         let before = (check.served, check.round_ends());
         check.observe(now, evidence);
-        if self.strict && check.is_on_trial() {
-            self.accounts[account].suspect = true;
-        }
-        let check = &self.accounts[account].state.check;
-        if evidence != Evidence::Served || before != (check.served, check.round_ends()) {
+        let (after, on_trial) = ((check.served, check.round_ends()), check.is_on_trial());
+        self.accounts[account].suspect |= self.strict && on_trial;
+        if evidence != Evidence::Served || before != after {
             self.review(now, account);
         }
     }

@@ -23,6 +23,7 @@ mod price;
 mod report;
 mod roster;
 mod share;
+mod terms;
 
 pub use api::{AccountId, Action, Admission, Counters, Evidence, Lane, Note, Standing};
 pub use api::{OpenError, Violation};

@@ -6,9 +6,10 @@ use std::time::Duration;
 use base::{Instant, NetworkId, NodeId, Refusal, Signature};
 use serde::{Deserialize, Serialize};
 
-use crate::account::{Account, Hold, State};
+use crate::account::{Account, State};
 use crate::book::balance;
 use crate::exchange::Signer;
+use crate::terms::Hold;
 use crate::{Checkpoint, Price, Standing, Tally, signed_bytes};
 
 /// Refusals this close together are one incident.

@@ -5,9 +5,10 @@ use std::time::Duration;
 use base::{Instant, Refusal};
 
 use super::Ledger;
-use crate::account::{Account, Hold, State};
+use crate::account::Account;
 use crate::limits::Limits;
 use crate::overload::{TOKEN_SERVICE, patience};
+use crate::terms::Hold;
 use crate::{AccountId, Lane, Price, Standing};
 
 /// The share of the disk from which storage is rationed, and that at which publishes stop.
@@ -71,9 +72,11 @@ impl Ledger {
 
     /// We have checked the peer's proof of work that we asked for.
     pub fn owe(&mut self, now: Instant, id: AccountId, price: Price) {
+        let late = self.accounts[id].is_late();
         let state = &mut self.accounts[id].state;
         state.book.owe(price);
-        state.settled.add(price.total());
+        // Or a peer could go on trading work for work, and never sign.
+        state.settled.add(if late { 0 } else { price.total() });
         state.check.served = true;
         self.on_work(now, id, price.total());
     }
@@ -211,10 +214,10 @@ impl Ledger {
 
     fn consider_probe(&mut self, now: Instant, id: AccountId, outcome: Result<(), Refusal>) {
         let account = &self.accounts[id];
-        let State { check, dunning, .. } = &account.state;
+        let check = &account.state.check;
         let needs_work = match outcome {
             // Work would not mend a missing signature.
-            _ if dunning.is_late(account.exchange.has_checkpoint()) => false,
+            _ if account.is_late() => false,
             Err(Refusal::Throttled | Refusal::OverQuota | Refusal::Overloaded) => true,
             _ => account.is_stranger() && !check.proven(),
         };

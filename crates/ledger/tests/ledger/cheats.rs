@@ -91,6 +91,23 @@ fn our_restart_gives_a_non_signer_no_second_window() {
 }
 
 #[test]
+fn serving_does_not_widen_the_window_of_a_peer_that_has_stopped_signing() {
+    let mut net = Net::pair(10);
+    net.load(&[(0, 1), (1, 0)], 20, ms(5_000));
+    net.nodes[1].signs = false;
+    let mut taken_after = |seconds: u64| {
+        for _ in 0..20 * seconds {
+            net.request(1, 0, PUBLISH).ok();
+            let (now, account) = (net.now, net.account(0, 1));
+            net.nodes[0].ledger.owe(now, account, PUBLISH);
+            net.run(ms(50));
+        }
+        net.served[1]
+    };
+    assert_eq!(taken_after(120), taken_after(120));
+}
+
+#[test]
 fn a_tourist_that_will_not_sign_or_will_not_serve_gets_a_few_requests() {
     for (signs, serves) in [(false, true), (true, false)] {
         let mut net = Net::new(9, 2, Config::default());
