@@ -28,3 +28,13 @@ owe anything is now that evidence.
 with both sides trusted. Sending a signature before its save fails 28 of 36 tests. Ten of those seeds still refuse
 some honest work. In nine, a debtor crashed so often that its unsigned work passed the soft limit, which is the window doing its job. In
 one, the second disk was lost 20 ms after the first, before the adopted checkpoint was synced. Two lost disks lose the history.
+
+**A lost disk and a former neighbour.** The outside check found a store without one checkpoint for 98 s. It had forgotten the relay, and the
+relay, no longer linked to it, saw nothing happen.
+
+| option | outcome |
+|---|---|
+| Visit former neighbours in turn | Reasoned: meeting 10 s costs a handshake for each of them every 10 s, for ever. |
+| Announce a lost disk in the directory | Reasoned: it reaches 40,000 nodes to tell a few, and relays have no listing. |
+| Keep the list of partners beside the key | Reasoned: a lost machine loses that too, unless operators back it up. |
+| Leave the idle link open, and dial when it ends | Chosen, for up to 16 links that yield to any other. A link closed on purpose says so, or the two ends would evict and dial for ever. |

@@ -20,10 +20,11 @@ each way, with 6-12 ms round trips.
 | growth from the first checkpoint, even an empty one; forgive at each checkpoint; 64,000 | clean | clean |
 
 The opening soft limit lasts 46 ms on the even link, so even waiting for a second exchange is too long. The cap was meant to stop a
-non-signer from widening its window by serving. Requiring one checkpoint does that, and any later growth is paid for in work.
+non-signer from widening its window by serving. Requiring one checkpoint does that, and any later growth is paid for in work. A real first checkpoint can take
+half a second, though, so growth now starts at once and [stops while a signature is late](holding-and-blaming.md).
 
 **Forgiving to zero was rejected** by reasoning. It would leave nobody in credit, so overload would have no first class, and every quiet link would
 need a second checkpoint to record the gift. A sixteenth of the soft limit stays owed.
 
 **A falling limit** would take a convicted freeloader from full service to cut off with no warning. The hard limit therefore stops 1,000 units above
-its exposure. A freeloader asking for 126 units/s takes 2,408 in all.
+its exposure. It stops closer for a peer that has taken little.

@@ -19,5 +19,5 @@ An outage then costs one round, and each burst costs one too.
 
 **Audits are kept apart.** A store that acknowledges and discards passes every round, and would be acquitted in seconds on the same score.
 
-**Still open.** Passing half the rounds keeps a peer's standing. And an honest peer that refuses everything for 12 s while it takes is convicted: independence
-does not describe that.
+**Still open.** Passing half the rounds keeps a peer's standing. And an honest peer that refuses everything for 12 s while it takes fails the check: independence
+does not describe that. It is then [held, and as a rule not blamed](holding-and-blaming.md).

@@ -38,4 +38,5 @@ core looks for new ones, and each gives it 12 s. On `cheats.toml` that was 14% o
 | 2, and nothing at all after the default | 260 |
 | 1, and nothing after | 100 |
 
-One reminder was judged too harsh on a slow disk. With two, an honest link whose first checkpoint takes over 2 s has the base limit until it completes.
+One reminder was judged too harsh on a slow disk. With two, an honest link whose first checkpoint takes over 2 s had the base limit until it completed.
+That throttled honest nodes, and [holds](holding-and-blaming.md) and [probation](opening-allowances.md) replaced it.

@@ -1,0 +1,35 @@
+# Hold early, blame late
+
+**Problem.** Honest nodes were throttled, and cheats were not. One limit and one verdict served both ends: every rule that
+caught a cheat sooner also caught a slow peer, and every rule that spared a slow peer fed a cheat.
+
+**Finding the causes.** An account has recovered by the time anyone reads it, so it now remembers how it stood at the first refusal. None was debt.
+
+| run | what the account showed |
+|---|---|
+| `throughput.toml` at 500,000/s | A debt near zero or below, 34,000 units in flight or unsigned, and a link 3.3 s old: the first 0.5 s of traffic. The gift, our first suspect, played no part. |
+| `failures.toml` at 28 nodes on two cores | 40,309 units in flight on a link 317 ms old. Streams that catch up after an outage reserve a full answer for each read. |
+| fault seeds with two thirds of packets lost, and a full disk | Signatures came late or not at all, and the limit fell to 2,000 under work already done. |
+
+The 92 throttles of a full-size `failures.toml` did not recur in one more run, so that they were the second case is an inference.
+
+**Choice.** Two verdicts. A *hold* ends a peer's service, is refused as `overloaded`, and needs no proof of bad faith. *Blame* brings throttles, and
+needs evidence that slowness and loss do not give. A cheat that imitates slowness gains nothing but another error code, so the
+test for blame can be as cautious as we like. A hold is still a refusal, so reports count holds beside throttles.
+
+| option | outcome |
+|---|---|
+| A larger `opening_limit` | Reasoned: it also raises the debt at which a freeloader, or anyone under `gift = 0`, is throttled. |
+| Leave work in flight out of the limits | Reasoned: no stated window then. |
+| Queue requests until the checkpoint comes | Reasoned: megabytes a link, and a live message cannot wait. |
+| Add two seconds of gift to the hard limit, while signed debt is small | Chosen. At 500,000/s, 2,099 throttles became none, with no hold. It is what the gift would have cleared anyway. |
+| An honest relay apologises for each refusal, and is then not blamed | Rejected: a cheat would too, so it tests only naivety. |
+
+**Wrong on the way.**
+- A failure was evidence if the errand *ever* succeeded another way. After a blackout, errands finished seconds later, when the keepers returned, and one seed in 2,000 blamed
+  the relay that had truthfully said they were down. The other way must now be tried within 500 ms.
+- Silence was blamed after a minute. A full disk lasts longer, so now only a peer that has never signed is.
+- That, with limits that grow by work returned, let a peer sign once and trade for ever: 68,558 units unsigned in four minutes. Growth now stops while a signature is late.
+
+**Result.** In 1,500 seeds of loss, power cuts and full disks, an honest node failed the ratio check in 1, against 8 before, and none was blamed or throttled.
+On two cores, 215 throttles became 61 holds, all beginning in a new link's first 100 ms.
