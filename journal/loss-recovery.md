@@ -39,6 +39,17 @@ shorter than it is. Against longer outages only another path can help, which is 
 **What it costs.** About 80% more bytes for urgent traffic on lossy links. The window does not count
 the second copy, so copies are sent only while twice what is in flight fits in it.
 
+**On `main.toml`,** 15 s on one machine, with the core's hedging on in every run:
+
+| loss of 2% | second copies | publish p99 | p99.9 | hedges | bytes a publish |
+|---|---|---|---|---|---|
+| scattered | yes | **144 ms** | 213 | 1,545 | 77,800 |
+| scattered | no | 256 | 332 | 2,837 | 74,200 |
+| outages of 20 ms | yes | 260 | 338 | 2,848 | 79,700 |
+| outages of 20 ms | no | 257 | 336 | 2,857 | 75,500 |
+
+So copies buy 110 ms for 5% of the bytes, and the CPU did not differ measurably. Hedging alone meets 300 ms under either loss.
+
 **Wrong guesses.**
 - Repeating hides the loss that switched it on: 2% becomes 0.04%. So only unrepeated packets, mostly
   bare acknowledgements, count as evidence that a link is clean. A new link is presumed lossy, since

@@ -32,6 +32,8 @@ pub enum Frame {
         queued: Queued,
         proof: Proof,
         reading: Option<Box<Reading>>,
+        /// Other keepers of the request have yet to answer.
+        more: bool,
     },
     /// The keepers whose places are set in `slots` will not do it.
     Refused {
@@ -86,7 +88,33 @@ pub enum Urgency {
     Bulk,
 }
 
+/// Whether a transport may keep a frame back, so that it shares a packet.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Wait {
+    No,
+    /// Briefly, for the rest of an answer, without which it is of little use.
+    ForRest,
+    /// On a busy link, for whatever is sent next.
+    ForCompany,
+}
+
 impl Frame {
+    pub fn wait(&self) -> Wait {
+        match self {
+            Self::Done { more: true, .. } => Wait::ForRest,
+            Self::Item { .. }
+            | Self::Receipts(_)
+            | Self::Subscribe { .. }
+            | Self::Unsubscribe { .. } => Wait::ForCompany,
+            _ => Wait::No,
+        }
+    }
+
+    /// Whether the receiver answers it without asking another node.
+    pub fn is_answered_at_once(&self) -> bool {
+        matches!(self, Self::Request(request) if request.path.paid() == 0)
+    }
+
     pub fn urgency(&self) -> Urgency {
         match self {
             Self::Request(request) if request.path.lane() == Lane::Hot => Urgency::Hot,

@@ -64,7 +64,7 @@ mod window;
 pub use api::*;
 pub use bundle::Bundle;
 pub use cursor::{Cursor, CursorError, Marks};
-pub use frame::{Frame, MAX_FRAME, Urgency};
+pub use frame::{Frame, MAX_FRAME, Urgency, Wait};
 pub use given::{Given, Novelty};
 pub use grid::Cell;
 pub use machine::*;

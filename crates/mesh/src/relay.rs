@@ -107,7 +107,14 @@ impl Core {
                 job.proven = true;
                 job.open &= !(1 << leg.slot);
                 let queued = Queued::new(queued.max(delay), lane);
-                Frame::Done { id: job.id, slot: leg.slot, queued, proof, reading }
+                Frame::Done {
+                    id: job.id,
+                    slot: leg.slot,
+                    queued,
+                    proof,
+                    reading,
+                    more: job.open != 0,
+                }
             }
             Err(Failed { slots, reason }) => {
                 let slots = slots & job.open;

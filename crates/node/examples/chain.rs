@@ -55,7 +55,7 @@ struct Frame {
 impl Frame {
     fn send(self, transport: &mut Transport, now: Instant, link: LinkId) {
         let urgency = if self.bulk { Urgency::Bulk } else { Urgency::Urgent };
-        transport.send(now, link, urgency, false, |batch| {
+        transport.send(now, link, urgency.into(), |batch| {
             batch.extend((self.length as u32).to_le_bytes());
             batch.push(self.bulk.into());
             batch.extend((self.lane as u16).to_le_bytes());

@@ -13,7 +13,7 @@ use mesh::{Call, Command, Frame, Input, Lane, LinkId, Machine, Output, Reply};
 use crate::clock::Clock;
 use crate::disk::Disk;
 use crate::load::Meter;
-use crate::transport::{Event, Traffic, Transport};
+use crate::transport::{Event, Handling, Traffic, Transport};
 
 pub const SOCKET: mio::Token = mio::Token(0);
 pub const WAKER: mio::Token = mio::Token(1);
@@ -102,6 +102,10 @@ impl Shell {
         let mut events = mio::Events::with_capacity(2);
         while !stop.load(Relaxed) {
             self.turn();
+            let rest = self.transport.rest(Instant::now());
+            if !rest.is_zero() && !self.time_to_sleep().is_zero() {
+                std::thread::sleep(rest);
+            }
             match poll.poll(&mut events, Some(self.time_to_sleep())) {
                 Err(error) if error.kind() == io::ErrorKind::Interrupted => {}
                 result => result?,
@@ -183,6 +187,9 @@ impl Shell {
             match codec::decode_prefix::<Frame>(bytes) {
                 Ok((frame, rest)) if bytes.len() - rest.len() <= mesh::MAX_FRAME => {
                     bytes = rest;
+                    if frame.is_answered_at_once() {
+                        self.transport.expect_answer(link);
+                    }
                     self.handle(Input::Frame { link, frame });
                 }
                 _ => self.transport.abort(self.now.0, link, "those bytes are not a frame"),
@@ -226,7 +233,7 @@ impl Shell {
                 Output::Close { link } => self.transport.close(now, link),
                 Output::Send { link, frame } => {
                     let encode = |batch: &mut _| codec::encode_into(&frame, batch);
-                    self.transport.send(now, link, frame.urgency(), frame.is_checkpoint(), encode);
+                    self.transport.send(now, link, Handling::of(&frame), encode);
                 }
                 Output::Rank { link, rank } => self.transport.rank(link, rank),
                 Output::Reply { call, reply } if self.api.is_some() => {

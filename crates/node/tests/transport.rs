@@ -5,8 +5,8 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use base::{Identity, NetworkId, NodeId, codec};
-use mesh::{LinkId, Urgency};
-use node::transport::{Event, Options, Transport};
+use mesh::{LinkId, Urgency, Wait};
+use node::transport::{Event, Handling, Options, Transport};
 use node::{Impairment, Rate};
 
 const PATIENCE: Duration = Duration::from_secs(30);
@@ -53,10 +53,10 @@ impl End {
         self.net.dial(Instant::now(), address, peer);
     }
 
-    fn send(&mut self, link: LinkId, urgency: Urgency, number: u32, length: usize) {
+    fn send(&mut self, link: LinkId, handling: impl Into<Handling>, number: u32, length: usize) {
         let frame = (number, bytes::Bytes::from(filler(number, length)));
         self.net
-            .send(Instant::now(), link, urgency, false, |batch| codec::encode_into(&frame, batch));
+            .send(Instant::now(), link, handling.into(), |batch| codec::encode_into(&frame, batch));
     }
 
     fn turn(&mut self) {
@@ -128,7 +128,8 @@ fn every_frame_arrives_once_through_loss_and_reordering() {
         for _ in 0..rng.u32(..8).min(3000 - sent) {
             let urgency = [Urgency::Urgent, Urgency::Normal, Urgency::Bulk][rng.usize(..3)];
             let length = if sent % 500 == 499 { mesh::MAX_FRAME } else { rng.usize(..2000) };
-            a.send(link, urgency, sent, length);
+            let wait = [Wait::No, Wait::ForRest, Wait::ForCompany][sent as usize % 3];
+            a.send(link, Handling { wait, ..urgency.into() }, sent, length);
             sent += 1;
         }
         b.frames.len() >= 3000
@@ -137,6 +138,36 @@ fn every_frame_arrives_once_through_loss_and_reordering() {
     b.frames.sort_unstable();
     assert_eq!(b.frames, Vec::from_iter(0..3000));
     assert!(a.net.traffic().all.repeated_bytes > 0);
+}
+
+#[test]
+fn frames_that_wait_leave_by_themselves_and_before_a_close() {
+    let far = Impairment { rtt: Duration::from_millis(40), ..Impairment::default() };
+    let [mut a, mut b] = [1, 2].map(|key| End::new(key, |it| it.impairment = Some(far.clone())));
+    let link = link(&mut a, &mut b);
+    let patient = Handling { wait: Wait::ForRest, ..Urgency::Normal.into() };
+    a.send(link, patient, 0, 10);
+    until(&mut a, &mut b, |_, b| b.frames == [0]);
+    a.send(link, patient, 1, 10);
+    a.net.close(Instant::now(), link);
+    until(&mut a, &mut b, |_, b| !b.down.is_empty());
+    assert_eq!(b.frames, [0, 1]);
+}
+
+#[test]
+fn a_quiet_link_acknowledges_in_the_same_turn() {
+    let (mut a, mut b) = (End::plain(1), End::plain(2));
+    let link = link(&mut a, &mut b);
+    pass(&mut a, &mut b, 1.0);
+    a.send(link, Urgency::Normal, 0, 10);
+    a.turn();
+    let heard = a.net.traffic().wire_bytes_received;
+    while b.frames.is_empty() {
+        b.turn();
+    }
+    // The other end gets no later turn in which a timer could run out.
+    let mut bystander = End::plain(3);
+    until(&mut a, &mut bystander, |a, _| a.net.traffic().wire_bytes_received > heard);
 }
 
 #[test]
@@ -153,6 +184,20 @@ fn a_dial_fails_for_another_key_another_network_oneself_or_nobody() {
         a.failed_dials == 4
     });
     assert!(a.up.is_empty() && foreign.up.is_empty());
+}
+
+#[test]
+fn a_dial_outlasts_the_loss_of_its_first_packet() {
+    let mut a = End::plain(1);
+    let deaf = std::net::UdpSocket::bind((Ipv4Addr::LOCALHOST, 0)).unwrap();
+    let address = deaf.local_addr().unwrap();
+    a.dial(address, None);
+    a.turn();
+    deaf.recv(&mut [0; 1 << 16]).unwrap();
+    drop(deaf);
+    let mut b = End::new(2, |options| options.listen = address);
+    until(&mut a, &mut b, |a, _| a.up.len() + a.failed_dials > 0);
+    assert_eq!(a.up.len(), 1);
 }
 
 #[test]

@@ -33,8 +33,14 @@ impl Liar {
                 // Silence is slower to convict, and delays the asker most.
                 _ => return,
             };
-            let frame =
-                Frame::Done { id: request.id, slot, queued: <_>::default(), proof, reading: None };
+            let frame = Frame::Done {
+                id: request.id,
+                slot,
+                queued: <_>::default(),
+                proof,
+                reading: None,
+                more: false,
+            };
             pass.outward(Output::Send { link, frame });
         }
     }

@@ -6,6 +6,8 @@ use base::NodeId;
 use mesh::LinkId;
 use quinn_proto::{Connection, VarInt};
 
+use super::ACK_DELAY;
+use super::cadence::Cadence;
 use super::inbox::Inbox;
 use super::outbox::Outbox;
 use super::socket::Socket;
@@ -55,6 +57,7 @@ pub struct Link {
     pub rank: u8,
     pub inbox: Inbox,
     pub outbox: Outbox,
+    pub cadence: Cadence,
     /// For the ordinary flow and the hot one.
     pub meters: [Meter; 2],
     /// Since the last tick.
@@ -85,6 +88,7 @@ impl Link {
             rank: super::NEWCOMER,
             inbox: Inbox::default(),
             outbox: Outbox::default(),
+            cadence: Cadence::new(now),
             meters: Default::default(),
             sent: Sent::default(),
             heard: now,
@@ -104,8 +108,31 @@ impl Link {
         self.quic.side().is_client()
     }
 
+    fn is_unanswered_dial(&self) -> bool {
+        self.dialed() && matches!(self.phase, Phase::Handshake { since, .. } if since == self.heard)
+    }
+
     pub fn can_write(&self) -> bool {
-        matches!(self.phase, Phase::Up | Phase::Lingering { .. }) && self.outbox.has_unsent()
+        matches!(self.phase, Phase::Up | Phase::Lingering { .. })
+            && self.outbox.has_unsent()
+            && self.cadence.held_until().is_none()
+    }
+
+    /// When the link next needs a turn of its own.
+    pub fn next_timeout(&mut self) -> Option<Instant> {
+        self.quic.poll_timeout().into_iter().chain(self.cadence.held_until()).min()
+    }
+
+    /// An acknowledgement that nothing will carry leaves now, which saves waking up for it.
+    fn hasten_ack(&mut self, now: Instant) {
+        let due = self.heard + ACK_DELAY;
+        // QUIC does not say which timer is next, but only that one runs out at this very instant.
+        if self.cadence.is_quiet(now)
+            && self.inbox.bytes() == 0
+            && self.quic.poll_timeout() == Some(due)
+        {
+            self.quic.handle_timeout(due);
+        }
     }
 
     /// Whether a loss is both likely and slow to repair.
@@ -114,9 +141,10 @@ impl Link {
     }
 
     /// Hands QUIC one batch and returns its length, unless the link has none or no room.
-    pub fn write(&mut self, may_repeat: bool) -> Result<Option<usize>, &'static str> {
+    pub fn write(&mut self, now: Instant, may_repeat: bool) -> Result<Option<usize>, &'static str> {
         let handed = self.outbox.hand_over(&mut self.quic).map_err(|_| "a batch was refused")?;
         let Some(handed) = handed else { return Ok(None) };
+        self.cadence.sent_batch(now);
         if may_repeat
             && handed.small_and_urgent
             && self.lossy()
@@ -129,21 +157,29 @@ impl Link {
 
     /// Sends every packet that QUIC has ready, and returns the bytes.
     pub fn transmit(&mut self, now: Instant, socket: &mut Socket, buffer: &mut Vec<u8>) -> usize {
+        self.hasten_ack(now);
         let mtu = usize::from(self.quic.current_mtu());
         let mut total = 0;
         loop {
             let repeat = self.to_repeat > 0;
-            let most = if repeat { 1 } else { socket.max_segments(mtu) };
+            let wanted =
+                if repeat { self.to_repeat.div_ceil(mtu - PACKET_OVERHEAD) } else { usize::MAX };
+            let most = wanted.min(socket.max_segments(mtu));
             buffer.clear();
             let Some(transmit) = self.quic.poll_transmit(now, most, buffer) else { break };
+            // QUIC probes in pairs, but a dial that has heard nothing is more likely calling the dead.
+            if total > 0 && self.is_unanswered_dial() {
+                continue;
+            }
             let size = transmit.size;
             total += size;
+            self.cadence.sent_packet(now);
             if repeat {
                 // The peer's QUIC drops whichever copy comes second.
                 socket.send_twice(now, transmit, buffer);
                 total += size;
                 self.sent.repeated_bytes += size as u64;
-                let carried = size.saturating_sub(PACKET_OVERHEAD);
+                let carried = size.saturating_sub(size.div_ceil(mtu) * PACKET_OVERHEAD);
                 self.to_repeat = self.to_repeat.saturating_sub(carried);
             } else {
                 socket.send(now, &transmit, buffer);

@@ -87,7 +87,7 @@ impl Links {
     /// Makes sure that the link is woken no later than its QUIC asks.
     pub fn arm(&mut self, id: LinkId) {
         let Some(link) = Self::find(&mut self.slots, id) else { return };
-        if let Some(at) = link.quic.poll_timeout()
+        if let Some(at) = link.next_timeout()
             && link.armed.is_none_or(|armed| at < armed)
         {
             link.armed = Some(at);
@@ -101,7 +101,7 @@ impl Links {
         loop {
             let Reverse((at, id)) = *self.timers.peek()?;
             if let Some(link) = self.get(id).filter(|link| link.armed == Some(at)) {
-                if link.quic.poll_timeout().is_some_and(|wanted| wanted <= at) {
+                if link.next_timeout().is_some_and(|wanted| wanted <= at) {
                     return Some((at, id));
                 }
                 link.armed = None;

@@ -5,6 +5,7 @@
 
 mod admission;
 mod budget;
+mod cadence;
 mod impairment;
 mod inbox;
 mod link;
@@ -13,6 +14,7 @@ mod outbox;
 mod quic;
 mod ranked;
 mod receive;
+mod rest;
 mod send;
 mod socket;
 mod strain;
@@ -38,6 +40,8 @@ use self::link::{Link, Phase};
 use self::links::Links;
 use self::quic::Profiles;
 use self::ranked::{NEWCOMER, Ranked};
+use self::rest::Rest;
+pub use self::send::Handling;
 use self::socket::{Datagram, Socket};
 use self::strain::{Lag, Strain};
 pub use self::traffic::{Sent, Traffic};
@@ -55,7 +59,9 @@ const MAX_LINK_BACKLOG: usize = 32 << 20;
 /// While all links together hold more than this, those that hold the most are closed.
 const MAX_BACKLOG: usize = 256 << 20;
 /// The longest that a packet waits to be acknowledged.
-const ACK_DELAY: Duration = Duration::from_millis(10);
+const ACK_DELAY: Duration = Duration::from_millis(25);
+/// So many packets are acknowledged at once.
+const ACK_EVERY: u32 = 10;
 /// All links are looked after together, so that an idle node wakes seldom.
 const TICK: Duration = Duration::from_millis(500);
 /// How much unused uplink is saved up.
@@ -120,6 +126,7 @@ pub struct Transport {
     socket_wait: Duration,
     lag: Lag,
     strain: Strain,
+    rest: Rest,
     traffic: Traffic,
     datagrams: Vec<Datagram>,
     buffer: Vec<u8>,
@@ -155,6 +162,7 @@ impl Transport {
             next_tick: now + TICK,
             socket_wait: Duration::ZERO,
             lag,
+            rest: Rest::new(now),
             strain: Strain::default(),
             traffic: Traffic::default(),
             datagrams: Vec::new(),
@@ -188,6 +196,11 @@ impl Transport {
             .into_iter()
             .flatten()
             .fold(self.next_tick, Ord::min)
+    }
+
+    /// How long to let work gather before looking for more, unless some is left over.
+    pub fn rest(&self, now: Instant) -> Duration {
+        self.rest.until() - now
     }
 
     /// Whether links of a good rank have batches left to read.
@@ -271,6 +284,8 @@ impl Transport {
         self.readers.prune();
         self.writers.prune();
         let mut held = Vec::new();
+        let up = self.links.iter().filter(|link| link.phase == Phase::Up);
+        self.rest.adapt(up.map(|link| link.quic.min_rtt()).collect());
         for id in self.link_ids() {
             let Some(link) = self.links.get(id) else { continue };
             self.traffic.add(std::mem::take(&mut link.sent));

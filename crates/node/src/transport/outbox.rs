@@ -140,6 +140,10 @@ impl Outbox {
         now - unsent.chain(unacked).min().unwrap_or(now)
     }
 
+    pub fn unsent_bytes(&self) -> usize {
+        self.queued
+    }
+
     pub fn has_unsent(&self) -> bool {
         self.queued > 0 || self.writing.is_some()
     }

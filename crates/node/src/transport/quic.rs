@@ -11,7 +11,7 @@ use quinn_proto::{HashedConnectionIdGenerator, MtuDiscoveryConfig, TransportConf
 
 use super::strain::Lag;
 use super::window::WindowFactory;
-use super::{ACK_DELAY, LINK_WINDOW, MAX_STREAMS, tls};
+use super::{ACK_DELAY, ACK_EVERY, LINK_WINDOW, MAX_STREAMS, tls};
 
 /// The largest UDP payload in a 1,500-byte packet, under IPv4 or IPv6.
 const ETHERNET_PAYLOAD: u16 = 1452;
@@ -79,7 +79,7 @@ fn transport(first_payload: u16, largest_payload: u16, lag: &Lag) -> TransportCo
     discovery.upper_bound(largest_payload).black_hole_cooldown(Duration::from_secs(5));
     // Most acknowledgements then ride on the answer instead of taking a packet of their own.
     let mut acks = AckFrequencyConfig::default();
-    acks.ack_eliciting_threshold(VarInt::from_u32(9)).max_ack_delay(Some(ACK_DELAY));
+    acks.ack_eliciting_threshold(VarInt::from_u32(ACK_EVERY - 1)).max_ack_delay(Some(ACK_DELAY));
     let window = VarInt::from_u32(LINK_WINDOW as u32);
     let mut config = TransportConfig::default();
     config

@@ -31,15 +31,19 @@ impl Transport {
     /// Takes in packets, then runs the timers that those packets have not made needless.
     pub fn receive(&mut self, now: Instant) {
         let mut datagrams = std::mem::take(&mut self.datagrams);
-        self.socket_wait = self.socket.receive(now, &mut datagrams);
+        let rested = self.rest.turn(now);
+        self.socket_wait = self.socket.receive(now, &mut datagrams).saturating_sub(rested);
         self.strain.observe(now, self.socket_wait);
         self.lag.observe(self.socket_wait);
         datagrams.drain(..).for_each(|datagram| self.on_datagram(now, datagram));
         self.datagrams = datagrams;
         while let Some(link) = self.links.pop_expired(now) {
             link.quic.handle_timeout(now);
+            // Whichever timer it was, a packet is likely to leave.
+            link.cadence.release();
             let id = link.id;
             self.take_events(now, id);
+            self.await_writing(id);
         }
         if now >= self.next_tick {
             self.tick(now);
@@ -93,6 +97,11 @@ impl Transport {
             link.inbox.put_back(flow, rest, since);
             self.await_reading(id);
         }
+    }
+
+    /// Says that the peer will soon get a frame, which can carry our acknowledgement.
+    pub fn expect_answer(&mut self, id: LinkId) {
+        self.links.get(id).into_iter().for_each(|link| link.cadence.expect_answer());
     }
 
     /// News of the standing queues on a link, whose latest batch was unread `since` then: the wait

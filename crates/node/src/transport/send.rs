@@ -2,11 +2,34 @@
 
 use std::time::Instant;
 
-use mesh::{LinkId, Urgency};
+use mesh::{Frame, LinkId, Urgency, Wait};
 
 use super::link::Phase;
 use super::links::handle_of;
 use super::{MAX_LINK_BACKLOG, Transport};
+
+/// So much is worth a system call, and waits for nothing more.
+const ENOUGH: usize = 12 << 10;
+
+/// What the transport needs to know of a frame.
+#[derive(Clone, Copy)]
+pub struct Handling {
+    pub urgency: Urgency,
+    pub wait: Wait,
+    pub is_checkpoint: bool,
+}
+
+impl Handling {
+    pub fn of(frame: &Frame) -> Self {
+        Self { urgency: frame.urgency(), wait: frame.wait(), is_checkpoint: frame.is_checkpoint() }
+    }
+}
+
+impl From<Urgency> for Handling {
+    fn from(urgency: Urgency) -> Self {
+        Self { urgency, wait: Wait::No, is_checkpoint: false }
+    }
+}
 
 impl Transport {
     /// Queues the frame that `encode` appends to its argument. The frame arrives, or the link ends.
@@ -14,12 +37,19 @@ impl Transport {
         &mut self,
         now: Instant,
         id: LinkId,
-        urgency: Urgency,
-        is_checkpoint: bool,
+        Handling { urgency, wait, is_checkpoint }: Handling,
         encode: impl FnOnce(&mut Vec<u8>),
     ) {
         let Some(link) = self.links.get(id).filter(|link| link.phase == Phase::Up) else { return };
-        let length = link.outbox.push(now, urgency, self.batch, link.lossy(), encode);
+        if !link.can_write() {
+            link.cadence.hold(now, wait, link.quic.min_rtt(), self.lag.get());
+        }
+        // A wait that we chose is no queue.
+        let since = link.cadence.held_until().unwrap_or(now);
+        let length = link.outbox.push(since, urgency, self.batch, link.lossy(), encode);
+        if link.outbox.unsent_bytes() >= ENOUGH {
+            link.cadence.release();
+        }
         link.sent.frames += 1;
         if is_checkpoint {
             link.sent.checkpoint_bytes += length as u64;
@@ -28,10 +58,13 @@ impl Transport {
             tracing::warn!(address = %link.quic.remote_address(), "a peer is too far behind");
             return self.abort(now, id, "too far behind");
         }
+        if link.cadence.held_until().is_some() {
+            self.links.arm(id);
+        }
         self.await_writing(id);
     }
 
-    /// Sends all that the uplink and each link's window allow. Never waits to fill a batch.
+    /// Sends all that the uplink and each link's window and cadence allow.
     pub fn flush(&mut self, now: Instant) {
         let prepaid = self.write_batches(now);
         let mut sent = 0;
@@ -74,7 +107,7 @@ impl Transport {
             let may_repeat = !self.uplink_is_short(now);
             let Some(link) = self.links.touch(id) else { continue };
             link.in_writers = false;
-            match link.write(may_repeat) {
+            match link.write(now, may_repeat) {
                 Ok(Some(bytes)) => {
                     total += bytes;
                     self.writers.charge(id, link.rank, bytes as u64);

@@ -152,9 +152,9 @@ impl Socket {
         });
     }
 
-    /// Sends one packet twice, in one system call where the kernel can.
+    /// Sends packets twice. A lone one takes one system call where the kernel can.
     pub fn send_twice(&mut self, now: Instant, packet: Transmit, buffer: &mut Vec<u8>) {
-        if self.max_segments(packet.size) < 2 {
+        if packet.segment_size.is_some() || self.max_segments(packet.size) < 2 {
             return (0..2).for_each(|_| self.send(now, &packet, buffer));
         }
         buffer.extend_from_within(..packet.size);

@@ -9,13 +9,15 @@ use quinn_proto::congestion::{Controller, ControllerFactory};
 use quinn_proto::{Connection, RttEstimator};
 
 use super::strain::Lag;
-use super::{ACK_DELAY, LINK_WINDOW};
+use super::{ACK_DELAY, ACK_EVERY, LINK_WINDOW};
 
 /// Lets the largest message leave a quiet link in one flight.
 const INITIAL: u64 = 128 << 10;
 const MIN_PACKETS: u64 = 4;
 /// The queue that a path may hold, besides a quarter of its round trip.
-const QUEUE_ALLOWED: Duration = Duration::from_millis(5);
+const QUEUE_ALLOWED: Duration = Duration::from_millis(15);
+/// Of so many packets, some are acknowledged without delay.
+const THICK_ROUND: u64 = 2 * ACK_EVERY as u64;
 /// Lost packets that never count against a round.
 const STRAY_PACKETS: u64 = 3;
 /// Beyond those, a round that loses one byte in this many has met a full path.
@@ -104,7 +106,8 @@ impl Window {
         // Packets sent before a cut still show the queue that caused it.
         let judged = self.last_cut != Some(round.start);
         // Waiting for the CPU, here and likely at the peer too, is no queue on the path.
-        let hosts = ACK_DELAY + 2 * self.lag.get();
+        let thin = round.acked < THICK_ROUND * self.mtu;
+        let hosts = 2 * self.lag.get() + if thin { ACK_DELAY } else { Duration::ZERO };
         let late = round.min_rtt > base_rtt + base_rtt / 4 + hosts + QUEUE_ALLOWED;
         // One lost acknowledgement makes all of a thin round late, so that takes two to convict.
         let was_late = std::mem::replace(&mut self.was_late, late);

@@ -94,7 +94,14 @@ impl Unfenced {
         let key = SharedKey(self.identity.shared_key(&record.origin())?);
         let proof = key.proof(Subject::of(work), ShortId::from(&self.identity.id()), *attempt);
         (proof.lock() == targets[0].lock).then(|| {
-            let frame = Frame::Done { id, slot: 0, queued: <_>::default(), proof, reading: None };
+            let frame = Frame::Done {
+                id,
+                slot: 0,
+                queued: <_>::default(),
+                proof,
+                reading: None,
+                more: false,
+            };
             self.appends.push_back(Some(Output::Send { link, frame }));
             Append {
                 record: record.clone(),
