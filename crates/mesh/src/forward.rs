@@ -119,7 +119,8 @@ impl Ask {
 
 impl Core {
     /// Starts each leg: on our own disk, over a link to its keeper, or with the rest through a
-    /// relay. Returns that relay and its slots. Every leg later gets one [`Outcome`].
+    /// relay or two. Returns the relay that has most, and its slots.
+    /// Every leg later gets one [`Outcome`].
     pub(crate) fn dispatch(
         &mut self,
         order: Order,
@@ -137,15 +138,53 @@ impl Core {
                 None => far.push(leg),
             }
         }
-        if far.is_empty() {
+        let position = order.work.topic().prefix();
+        let Some((beyond, seat)) = self.beyond_the_cell(position, &far) else {
+            return self.pass_on(order, &far, position, ways);
+        };
+        far.retain(|leg| slots_of(&beyond) >> leg.slot & 1 == 0);
+        let relays =
+            [self.pass_on(order, &beyond, seat, ways), self.pass_on(order, &far, position, ways)];
+        relays.into_iter().flatten().max_by_key(|(_, slots)| slots.count_ones())
+    }
+
+    /// Sends `legs` towards `position` through one relay.
+    fn pass_on(
+        &mut self,
+        order: Order,
+        legs: &[Leg],
+        position: u64,
+        ways: Ways,
+    ) -> Option<(LinkId, u8)> {
+        if legs.is_empty() {
             return None;
         }
-        let Some((id, relays)) = self.relay_for(order.work.topic().prefix(), &far, ways) else {
-            self.fail(order.owner, LOCAL, slots_of(&far), Refusal::Unreachable);
+        let Some((id, relays)) = self.relay_for(position, legs, ways) else {
+            self.fail(order.owner, LOCAL, slots_of(legs), Refusal::Unreachable);
             return None;
         };
-        self.ask(id, order, &far, Path::new(relays, ways.relays).in_lane(ways.lane));
-        Some((id, slots_of(&far)))
+        self.ask(id, order, legs, Path::new(relays, ways.relays).in_lane(ways.lane));
+        Some((id, slots_of(legs)))
+    }
+
+    /// The legs whose keepers sit in the cell after the topic's, and a position there. Such a keeper
+    /// has room for few nodes of the topic's cell, so the way through its own is a hop shorter.
+    fn beyond_the_cell(&self, position: u64, legs: &[Leg]) -> Option<(Legs, u64)> {
+        let (directory, cell) = (self.gossip.directory(), self.overlay.cell.at(position));
+        if legs.is_empty() || cell == self.overlay.cell || !cell.suits(directory.len()) {
+            return None;
+        }
+        let (mut beyond, mut seat) = (Legs::new(), None);
+        for keeper in &directory.group(position).keepers {
+            if let Some(&leg) = legs.iter().find(|leg| leg.keeper == ShortId::from(keeper))
+                && let Some(store) = directory.store(keeper)
+                && cell.distance(store.position) > 0
+                && cell.at(*seat.get_or_insert(store.position)).distance(store.position) == 0
+            {
+                beyond.push(leg);
+            }
+        }
+        Some((beyond, seat?))
     }
 
     fn relay_for(&mut self, position: u64, legs: &[Leg], ways: Ways) -> Option<(LinkId, u8)> {

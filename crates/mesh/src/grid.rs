@@ -36,6 +36,11 @@ impl Cell {
         1 << self.bits
     }
 
+    /// False for a grid that was forced to be finer than `stores` call for.
+    pub fn suits(self, stores: usize) -> bool {
+        self.bits <= Self::new(0, stores, None).bits
+    }
+
     pub fn span(self) -> Span {
         let first = u64::from(self.index).unbounded_shl(64 - u32::from(self.bits));
         Span { first, last: first | u64::MAX >> self.bits }

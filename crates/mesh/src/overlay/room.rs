@@ -55,8 +55,10 @@ impl Core {
             Role::Keeper | Role::Visitor => true,
             Role::Client { foreign } => {
                 let others = STORE_GUESTS + self.grid_links() + self.overlay.keepers.len();
-                self.members(|it| matches!(it, Role::Client { .. })) + others < STORE_LINKS
-                    && (!foreign || self.members(|it| it == role) < FOREIGN_LINKS)
+                let own = self.members(|it| it == Role::Client { foreign: false });
+                // Nodes of our own cell take the places of foreign ones.
+                let foreigners = if foreign { self.members(|it| it == role) } else { 0 };
+                own + foreigners + others < STORE_LINKS && foreigners < FOREIGN_LINKS
             }
             Role::Grid => {
                 let (lacking, free) = (self.lacking_cells(), self.free_grid_links());
@@ -73,11 +75,16 @@ impl Core {
         self.links.all().filter(|it| it.member.is_some() && test(it.role)).count()
     }
 
+    /// The keepers that need a place. One that changes its mind takes another neighbour's.
+    fn keeper_links(&self) -> usize {
+        self.overlay.keepers.len().saturating_sub(self.overlay.declined.len())
+    }
+
     /// The most neighbours in the cells of our row and column.
     fn grid_links(&self) -> usize {
         let left = match self.keeper {
             Some(_) => STORE_GRID_LINKS,
-            None => RELAY_LINKS.saturating_sub(RELAY_GUESTS + self.overlay.keepers.len()),
+            None => RELAY_LINKS.saturating_sub(RELAY_GUESTS + self.keeper_links()),
         };
         let lines = self.overlay.lines.len();
         left.max(lines - lines / 4)
@@ -99,7 +106,7 @@ impl Core {
     /// It passes the usual limit only where the grid is far too coarse or too large.
     fn most_links(&self) -> usize {
         let usual = if self.keeper.is_some() { STORE_LINKS } else { RELAY_LINKS };
-        usual.max(self.overlay.keepers.len() + self.grid_links() + self.guest_links())
+        usual.max(self.keeper_links() + self.grid_links() + self.guest_links())
     }
 
     /// Finds a place for a new link, if need be at the cost of the one that is needed least.
@@ -132,7 +139,7 @@ impl Core {
         leaving.map(|id| self.dismiss(id, "its place is needed")).is_some()
     }
 
-    /// A new directory can make neighbours of more peers than there is room for.
+    /// A new directory, or a keeper that finds room, can make too many neighbours.
     pub(crate) fn shed_links(&mut self) {
         let is_neighbour = |it: &Link| it.member.is_some() && it.role != Role::Visitor;
         while self.members(|it| it != Role::Visitor) + self.guest_links() > self.most_links()
@@ -161,6 +168,7 @@ impl Core {
     }
 
     pub(crate) fn end_visits(&mut self) {
+        self.shed_links();
         let over = |link: &Link| {
             let stay = if link.dialed { VISIT } else { HOSTED_VISIT };
             !link.is_ready()
