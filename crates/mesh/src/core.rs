@@ -263,6 +263,7 @@ impl Core {
             Frame::Receipts(numbers) => self.on_receipts(id, numbers),
             Frame::Hello(_) => self.close(id, "a second hello"),
             Frame::Place(place) => self.on_place(id, *place),
+            Frame::Gaps(gaps) => self.on_gaps(id, gaps),
             Frame::Ledger(note) => self.on_ledger_note(id, *note),
             Frame::Gossip(note) => {
                 self.gossip.on_note(self.now.instant, self.links.open[&id].peer, *note)

@@ -85,6 +85,7 @@ impl Core {
         }
         self.join();
         self.seek_cells();
+        self.tell_gaps();
     }
 
     fn seek_cells(&mut self) {

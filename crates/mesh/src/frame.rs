@@ -11,6 +11,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::bundle::Bundle;
 use crate::grid::Cell;
+use crate::overlay::Gaps;
 use crate::proof::{Lock, Proof};
 pub use crate::reading::*;
 pub use crate::stream::*;
@@ -73,6 +74,8 @@ pub enum Frame {
     Receipts(Vec<u64>),
     Hello(Box<Hello>),
     Place(Box<Place>),
+    /// The cells in line with the sender's where it has no neighbour.
+    Gaps(Gaps),
     Ledger(Box<ledger::Note>),
     Gossip(Box<membership::Note>),
     Replica(Box<replica::Note>),

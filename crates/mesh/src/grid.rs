@@ -54,6 +54,15 @@ impl Cell {
             + u8::from(differing & ((1 << column_bits) - 1) != 0)
     }
 
+    /// A number below 64 for a cell in line with this one. No two share one, up to 1,024 cells.
+    pub fn line_number(self, line: Self) -> u32 {
+        let column_bits = self.bits / 2;
+        match line.index >> column_bits {
+            row if row != self.index >> column_bits => 32 + row % 32,
+            row => (line.index - (row << column_bits)) % 32,
+        }
+    }
+
     /// True for exactly one of two cells, and for about half of those in line with this one.
     pub fn calls(self, other: Self) -> bool {
         (self.index < other.index) == (self.index ^ other.index).count_ones().is_multiple_of(2)

@@ -13,7 +13,7 @@ use crate::forward::Ask;
 use crate::frame::{Contact, ShortId};
 use crate::grid::Cell;
 use crate::machine::LinkId;
-use crate::overlay::Role;
+use crate::overlay::{Gaps, Role};
 use crate::relay::Job;
 use crate::route::Score;
 use crate::window::Window;
@@ -56,6 +56,9 @@ pub struct Link {
     /// Whether the peer takes us as a neighbour. `None` until it says.
     pub welcomed: Option<bool>,
     pub revision_heard: u32,
+    /// The peer's gaps, and ours as it last heard them.
+    pub gaps: Gaps,
+    pub told: Gaps,
     pub score: Score,
     pub backoff: Backoff,
     /// The standing queue at our end of it.
@@ -100,6 +103,8 @@ impl Link {
             cell: Cell::default(),
             welcomed: None,
             revision_heard: 0,
+            gaps: Gaps::default(),
+            told: Gaps::default(),
             score: Score::default(),
             backoff: Backoff::default(),
             delay: Duration::ZERO,

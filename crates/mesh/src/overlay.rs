@@ -1,5 +1,6 @@
 //! Who this node's neighbours are: the keepers of its cell, and a node in each cell in line with it.
 
+mod gaps;
 mod join;
 mod room;
 
@@ -9,6 +10,7 @@ use std::time::Duration;
 use base::{Instant, Map, NodeId, Set};
 use membership::Directory;
 
+pub use gaps::Gaps;
 pub use join::Joining;
 pub use room::Claim;
 
@@ -58,6 +60,8 @@ pub struct Overlay {
     pub unsaved: bool,
     /// When we came to lie in `cell`.
     pub planned: Instant,
+    /// When neighbours may next be told of our gaps.
+    gaps_due: Instant,
     revision: u32,
 }
 
@@ -94,6 +98,7 @@ impl Core {
         let moved = std::mem::replace(&mut overlay.cell, cell) != cell;
         if moved {
             overlay.planned = self.now.instant;
+            overlay.gaps_due = self.now.instant + Duration::from_secs(1);
         }
         let (lines, bare): (Vec<_>, Vec<_>) =
             cell.lines().partition(|&line| has_store(directory, line));
@@ -148,6 +153,10 @@ impl Core {
 
     /// The cells in line with ours where we have too few good neighbours.
     pub(crate) fn lacking_cells(&self) -> Vec<Cell> {
+        self.cells_with_fewer(self.per_cell())
+    }
+
+    fn cells_with_fewer(&self, wanted: usize) -> Vec<Cell> {
         let mut have = vec![0; self.overlay.lines.len()];
         for link in
             self.links.all().filter(|it| it.role != Role::Visitor && it.welcomed != Some(false))
@@ -159,7 +168,7 @@ impl Core {
                 have[at] += 1;
             }
         }
-        let (lines, wanted) = (self.overlay.lines.keys().zip(have), self.per_cell());
+        let lines = self.overlay.lines.keys().zip(have);
         lines.filter(|(_, have)| *have < wanted).map(|(&cell, _)| cell).collect()
     }
 
@@ -197,7 +206,7 @@ impl Core {
     }
 
     /// Nodes of our cell for a caller from `seat`, which tries the last one first. A store knows its
-    /// whole cell, and names each node there in turn, so that callers do not compete for one.
+    /// whole cell, and names in turn those that lack the caller's, so that callers do not compete.
     pub(crate) fn introductions(&mut self, seat: Cell) -> Contacts {
         if !self.overlay.lines.contains_key(&seat) {
             return Contacts::new();
@@ -205,7 +214,10 @@ impl Core {
         let here = |it: &&Link| {
             it.seat == self.overlay.cell && it.member.is_some() && self.ledger.trusted(it.account)
         };
-        let known: Vec<_> = self.links.all().filter(here).filter_map(Link::contact).collect();
+        let lacks = |it: &&Link| it.gaps.has(self.overlay.cell, seat);
+        let any_lacks = self.links.all().filter(here).any(|it| lacks(&it));
+        let known = self.links.all().filter(here).filter(|it| lacks(it) == any_lacks);
+        let known: Vec<_> = known.filter_map(Link::contact).collect();
         let mut contacts = Contacts::new();
         if !known.is_empty() {
             let turn = self.overlay.introduced.entry(seat).or_default();

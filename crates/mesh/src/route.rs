@@ -79,7 +79,10 @@ impl Core {
                 && !link.is_full()
                 && !avoid.contains(&id)
             {
-                let cost = f32::from(needed) + self.penalty(link) + NOISE * self.rng.f32();
+                let detour = needed == 2 && link.gaps.has(link.cell, link.cell.at(position));
+                let cost = f32::from(needed + u8::from(detour))
+                    + self.penalty(link)
+                    + NOISE * self.rng.f32();
                 if cost < least {
                     (best, least) = (Some((id, needed)), cost);
                 }
