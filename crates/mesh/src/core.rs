@@ -247,8 +247,8 @@ impl Core {
         }
         match frame {
             Frame::Request(request) => self.on_request(id, request),
-            Frame::Done { id: number, slot, queued, proof, reading, .. } => {
-                self.on_done(id, number, slot, queued, proof, reading)
+            Frame::Done { id: number, slot, relays, queued, proof, reading, .. } => {
+                self.on_done(id, number, slot, (relays, queued), proof, reading)
             }
             Frame::Refused { id: number, slots, reason } => {
                 self.on_refused(id, number, slots, reason)

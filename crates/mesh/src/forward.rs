@@ -10,7 +10,9 @@ use membership::View;
 
 use crate::backoff::Kind;
 use crate::core::Core;
-use crate::frame::{Attempt, Frame, Path, Queued, Reading, Request, ShortId, Target, Work};
+use crate::frame::{
+    Attempt, Frame, MAX_RELAYS, Path, Queued, Reading, Request, ShortId, Target, Work,
+};
 use crate::link::LOCAL;
 use crate::machine::{Lane, LinkId};
 use crate::proof::{Lock, Proof};
@@ -242,7 +244,7 @@ impl Core {
         id: LinkId,
         number: u64,
         place: u8,
-        queued: Queued,
+        (relays, queued): (u8, Queued),
         proof: Proof,
         reading: Option<Box<Reading>>,
     ) {
@@ -280,7 +282,8 @@ impl Core {
             self.ledger.observe(now, link.account, Evidence::Served);
         }
         let queued = queued.delay().max(link.delay_in(lane));
-        let proven = Proven { leg, proof, reading, asked, queued, relays: tariff.relays() };
+        let relays = relays.min(MAX_RELAYS) + u8::from(leg.keeper != ShortId::from(&link.peer));
+        let proven = Proven { leg, proof, reading, asked, queued, relays };
         self.outcomes.push_back(Outcome { owner, via: id, result: Ok(proven) });
     }
 

@@ -30,6 +30,8 @@ pub enum Frame {
     Done {
         id: u64,
         slot: u8,
+        /// The relays that the work crossed beyond the sender. It only serves to count hops.
+        relays: u8,
         queued: Queued,
         proof: Proof,
         reading: Option<Box<Reading>>,

@@ -99,7 +99,7 @@ impl Core {
         let delay = link.delay_in(lane);
         let Some(job) = link.jobs.get_mut(number) else { return };
         let frame = match result {
-            Ok(Proven { leg, proof, reading, queued, .. }) => {
+            Ok(Proven { leg, proof, reading, queued, relays, .. }) => {
                 let body = reading.as_ref().map_or(0, |it| it.body.len());
                 let price = job.tariff.price(leg.keeper, !job.proven, body);
                 self.ledger.earn(now, link.account, price);
@@ -110,6 +110,7 @@ impl Core {
                 Frame::Done {
                     id: job.id,
                     slot: leg.slot,
+                    relays,
                     queued,
                     proof,
                     reading,

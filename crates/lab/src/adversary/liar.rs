@@ -36,6 +36,7 @@ impl Liar {
             let frame = Frame::Done {
                 id: request.id,
                 slot,
+                relays: 0,
                 queued: <_>::default(),
                 proof,
                 reading: None,

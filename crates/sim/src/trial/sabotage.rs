@@ -97,6 +97,7 @@ impl Unfenced {
             let frame = Frame::Done {
                 id,
                 slot: 0,
+                relays: 0,
                 queued: <_>::default(),
                 proof,
                 reading: None,

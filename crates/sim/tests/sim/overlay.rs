@@ -75,3 +75,22 @@ fn a_lost_disk_gets_its_checkpoints_back_from_former_neighbours_too() {
     }
     assert!(parted > 0, "every partner was still a neighbour");
 }
+
+#[test]
+fn no_publish_takes_a_fourth_hop_where_keepers_past_a_cells_edge_are_full() {
+    let wires = sim::Wires { jitter: std::time::Duration::ZERO, ..<_>::default() };
+    let settings = Settings { stores: 96, relays: 544, wires, encode: false, ..<_>::default() };
+    let mut world = World::running(settings);
+    world.run_for(4 * SECOND);
+    let (nodes, began) = (world.relays(), world.now());
+    for (number, &node) in nodes.iter().enumerate() {
+        world.send(node, &topic(number), b"hello");
+    }
+    world.run_for(SECOND);
+    let taken =
+        |heard: &sim::Heard| ((heard.at - began).as_millis() / wires.rtt.as_millis()) as u64;
+    let taken: Vec<_> = world.replies().iter().map(taken).collect();
+    assert_eq!((taken.len(), taken.iter().max()), (nodes.len(), Some(&3)));
+    let counted: u64 = world.statuses(&nodes).iter().map(|it| it.counters.publish_hops).sum();
+    assert_eq!(counted, taken.iter().sum::<u64>());
+}

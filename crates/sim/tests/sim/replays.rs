@@ -44,8 +44,24 @@ impl Filter for Replayer {
             (&mut Frame::Done { id, slot, queued, .. }, Replaying::Proofs) => {
                 let Some(&(old, proof)) = tape.proofs.get(&link) else { return };
                 tape.replayed += 1;
-                send(Frame::Done { id: old, slot, queued, proof, reading: None, more: false });
-                return send(Frame::Done { id, slot, queued, proof, reading: None, more: false });
+                send(Frame::Done {
+                    id: old,
+                    slot,
+                    relays: 0,
+                    queued,
+                    proof,
+                    reading: None,
+                    more: false,
+                });
+                return send(Frame::Done {
+                    id,
+                    slot,
+                    relays: 0,
+                    queued,
+                    proof,
+                    reading: None,
+                    more: false,
+                });
             }
             (Frame::Done { .. }, _) => return,
             (
