@@ -41,10 +41,13 @@ impl Filter for NonSigner {
                     place.welcome = Welcome::Visitor;
                 }
             }
-            &mut Input::Frame {
+            Input::Frame {
                 link,
-                frame: Frame::Refused { reason: Throttled | OverQuota | Overloaded, .. },
+                frame: Frame::Refused { reason: reason @ (Throttled | OverQuota | Overloaded), .. },
             } => {
+                // Its core would ask for less if it believed in an overload.
+                let link = *link;
+                *reason = OverQuota;
                 if let Some(&(peer, _)) = self.opened.get(&link).filter(|it| now - it.1 >= TRIAL) {
                     self.opened.swap_remove(&link);
                     self.spent.insert(peer, (now, self.spent.contains_key(&peer)));

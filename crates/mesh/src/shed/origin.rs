@@ -94,6 +94,8 @@ impl Core {
         let queued = match result {
             Ok(()) => errand.queued,
             Err(Refusal::Overloaded) => REFUSED,
+            // Or a gate that has closed would stay so, and hide the debt from our users.
+            Err(Refusal::Throttled | Refusal::OverQuota) => Duration::ZERO,
             Err(_) => return,
         };
         self.origin.hedges[usize::from(kind.is_read)].earn(queued > TARGET / 4, errand.hedges);

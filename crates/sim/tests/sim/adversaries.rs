@@ -176,6 +176,20 @@ fn non_signers_gain_little_by_touring_the_network() {
 }
 
 #[test]
+fn a_freeloader_that_was_held_at_first_ends_up_told_of_its_debt() {
+    let mut world = World::running(Settings { encode: false, ..lossy(1, 40, 0) });
+    let cheat = world.add(Role::Relay);
+    world.set_build(cheat, sim::adversary(AdversaryKind::Freeloader));
+    world.start(cheat);
+    world.run_for(5 * SECOND);
+    offer(&mut world, &[cheat], 200, 40 * SECOND);
+    world.run_for(10 * SECOND);
+    let outcomes = outcomes(&mut world, cheat);
+    assert!(outcomes.contains(&Err(Refusal::Overloaded)));
+    assert!(!outcomes[7_000..].contains(&Err(Refusal::Overloaded)));
+}
+
+#[test]
 fn a_slow_freeloader_cannot_live_on_its_many_links_in_a_large_network() {
     let mut world = World::running(Settings { encode: false, ..lossy(1, 96, 0) });
     let cheat = world.add(Role::Relay);
