@@ -20,7 +20,7 @@ const RECEIPT_PATIENCE: Duration = Duration::from_secs(20);
 /// and reading the gap from history costs far more than delivering would have.
 const DELIVERY_PATIENCE: u32 = 10;
 /// Receipts go out once this many wait, or the first has waited this long.
-const RECEIPT_WAIT: Duration = Duration::from_secs(2);
+const RECEIPT_WAIT: Duration = Duration::from_secs(3);
 const RECEIPT_BATCH: usize = 128;
 /// The most streams that one member may take from us, and one stranger.
 const MAX_SINKS: usize = 1 << 16;

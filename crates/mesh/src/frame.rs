@@ -124,6 +124,7 @@ impl Frame {
         match self {
             Self::Request(request) if request.path.lane() == Lane::Hot => Urgency::Hot,
             Self::Done { reading: Some(_), queued, .. } if queued.0 & HOT != 0 => Urgency::Hot,
+            Self::Refused { reason: Refusal::OverQuota, .. } => Urgency::Normal,
             Self::Request(Request { work: Work::Store(_), .. })
             | Self::Done { reading: None, .. }
             | Self::Refused { .. }

@@ -30,14 +30,14 @@ impl Cadence {
         self.held_until
     }
 
-    /// Takes a frame for a link on which nothing else is about to leave. A node whose packets `lag`
-    /// for want of CPU waits longer, by up to a half.
+    /// Takes a frame for a link on which nothing else is about to leave. If its packets `lag`, as
+    /// when either end is short of CPU, it waits up to twice as long.
     pub fn hold(&mut self, now: Instant, wait: Wait, rtt: Duration, lag: Duration) {
         let gap = rtt.min(FAR) * 5 / 2;
         let until = match wait {
             Wait::No => now,
             Wait::ForRest => now + gap / 10,
-            Wait::ForCompany => self.last_batch + gap + lag.min(gap / 2),
+            Wait::ForCompany => self.last_batch + gap + lag.min(gap),
         };
         let until = self.held_until.map_or(until, |held| held.min(until));
         self.held_until = (until >= now + SHORTEST_WAIT).then_some(until);
@@ -84,7 +84,7 @@ mod tests {
         let company = &[Wait::ForCompany];
         assert_eq!(leave(10, 20, 0, company), 50);
         assert_eq!(leave(10, 300, 0, company), 100);
-        assert_eq!(leave(10, 40, 500, company), 150);
+        assert_eq!(leave(10, 40, 500, company), 200);
         assert_eq!((leave(105, 40, 0, company), leave(1, 1, 0, company)), (105, 1));
     }
 

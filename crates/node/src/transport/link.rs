@@ -148,6 +148,7 @@ impl Link {
         if may_repeat
             && handed.small_and_urgent
             && self.lossy()
+            && self.rank <= super::NEWCOMER
             && Window::of(&self.quic).has_room_to_repeat((self.to_repeat + handed.bytes) as u64)
         {
             self.to_repeat += handed.bytes;

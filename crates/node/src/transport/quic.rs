@@ -13,6 +13,8 @@ use super::strain::Lag;
 use super::window::WindowFactory;
 use super::{ACK_DELAY, ACK_EVERY, LINK_WINDOW, MAX_STREAMS, tls};
 
+/// What QUIC requires of every path.
+const SAFE_PAYLOAD: u16 = 1200;
 /// The largest UDP payload in a 1,500-byte packet, under IPv4 or IPv6.
 const ETHERNET_PAYLOAD: u16 = 1452;
 /// Two of these fill one segmented send.
@@ -53,7 +55,7 @@ pub fn endpoint(
         Profile { client, server: Arc::new(server) }
     };
     let profiles = Profiles {
-        ordinary: profile(transport(1200, ETHERNET_PAYLOAD, lag)),
+        ordinary: profile(transport(SAFE_PAYLOAD, ETHERNET_PAYLOAD, lag)),
         loopback: (!impaired).then(|| profile(transport(LOOPBACK_PAYLOAD, LOOPBACK_PAYLOAD, lag))),
     };
 
@@ -77,6 +79,8 @@ fn transport(first_payload: u16, largest_payload: u16, lag: &Lag) -> TransportCo
     let mut discovery = MtuDiscoveryConfig::default();
     // A burst of loss looks like a black hole, so do not stay with small packets for long.
     discovery.upper_bound(largest_payload).black_hole_cooldown(Duration::from_secs(5));
+    // Skips the search, so a new link costs one probe, of the largest size.
+    discovery.minimum_change(ETHERNET_PAYLOAD - SAFE_PAYLOAD);
     // Most acknowledgements then ride on the answer instead of taking a packet of their own.
     let mut acks = AckFrequencyConfig::default();
     acks.ack_eliciting_threshold(VarInt::from_u32(ACK_EVERY - 1)).max_ack_delay(Some(ACK_DELAY));

@@ -42,7 +42,10 @@ impl Transport {
     ) {
         let Some(link) = self.links.get(id).filter(|link| link.phase == Phase::Up) else { return };
         if !link.can_write() {
-            link.cadence.hold(now, wait, link.quic.min_rtt(), self.lag.get());
+            // A peer that is short of CPU shows in the round trip.
+            let rtt = link.quic.min_rtt();
+            let lag = self.lag.get().max(2 * link.quic.rtt().saturating_sub(rtt));
+            link.cadence.hold(now, wait, rtt, lag);
         }
         // A wait that we chose is no queue.
         let since = link.cadence.held_until().unwrap_or(now);
