@@ -71,6 +71,8 @@ pub enum Party {
     /// They share one line, however many peers bring them.
     HotTopics,
     Peer(LinkId),
+    /// What a peer has sent as hot, though it is not so here.
+    Burst(LinkId),
 }
 
 struct Waiting<T> {

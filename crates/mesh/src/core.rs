@@ -214,9 +214,6 @@ impl Core {
     }
 
     pub(crate) fn reply(&mut self, call: Call, reply: Reply) {
-        if matches!(reply, Reply::Published(_) | Reply::Page(_)) {
-            self.origin.sessions.on_answer(call.session);
-        }
         self.out.push(Output::Reply { call, reply });
     }
 

@@ -230,11 +230,17 @@ impl Core {
         }
         let link = duty.owner.link();
         let standing = self.links.open.get(&link).map(|link| self.ledger.standing(link.account));
-        let hot = self.heat.lane(bundle[0].topic()) == Lane::Hot;
-        let line = Line {
-            class: standing.unwrap_or(Standing::Contributor).rank(),
-            party: if hot { Party::HotTopics } else { Party::Peer(link) },
+        let came_by = match duty.owner {
+            Owner::Job { number, .. } => (self.links.open.get_mut(&link))
+                .and_then(|link| Some(link.jobs.get_mut(number)?.lane)),
+            Owner::Errand { .. } => None,
         };
+        let party = match (self.heat.lane(bundle[0].topic()), came_by) {
+            (Lane::Hot, _) => Party::HotTopics,
+            (_, Some(Lane::Hot)) => Party::Burst(link),
+            _ => Party::Peer(link),
+        };
+        let line = Line { class: standing.unwrap_or(Standing::Contributor).rank(), party };
         if keeper.backlog.is_long(instant, line, &keeper.depth) {
             return Err(Refusal::Overloaded);
         }

@@ -24,7 +24,7 @@ pub struct Job {
     /// The slots that are still unanswered.
     open: u8,
     proven: bool,
-    lane: Lane,
+    pub lane: Lane,
     tariff: Tariff,
     /// What is left of its reservation.
     pub reserved: u64,

@@ -1,43 +1,46 @@
 //! Finds the session whose burst would hold up this node's other users. Its work goes as hot.
+//!
+//! Only the pace of requests counts. Counting the unanswered would also catch a steady user whose
+//! keepers are slow, and make it slower.
 
 use std::time::Duration;
 
-use base::{Instant, Map};
+use base::Instant;
 
-/// So many unanswered requests are no burst.
-const FEW: usize = 12;
+/// A session's lead grows by this with each of its requests, and shrinks with time.
+const REQUEST: Duration = Duration::from_millis(2);
+/// The lead of a burst, and the most that is remembered.
+const BURST: Duration = Duration::from_millis(16);
+const LONGEST: Duration = Duration::from_millis(100);
 /// A session holds up nobody if it has been the only one for this long.
-const ALONE: Duration = Duration::from_secs(10);
+const ALONE: Duration = Duration::from_secs(2);
 
 #[derive(Default)]
 pub struct Sessions {
-    unanswered: Map<u64, usize>,
-    total: usize,
+    leader: u64,
+    /// When its lead runs out.
+    leads_until: Instant,
     latest: Option<(u64, Instant)>,
     shared_until: Instant,
 }
 
 impl Sessions {
+    /// Others' requests shorten the lead twice as fast, so only one with two thirds of all keeps it.
     pub fn on_request(&mut self, now: Instant, session: u64) {
-        *self.unanswered.entry(session).or_default() += 1;
-        self.total += 1;
+        if self.leads_until <= now {
+            (self.leader, self.leads_until) = (session, now);
+        }
+        self.leads_until = match session == self.leader {
+            true => (self.leads_until + REQUEST).min(now + LONGEST),
+            false => self.leads_until - 2 * REQUEST,
+        };
         if let Some((_, at)) = self.latest.replace((session, now)).filter(|it| it.0 != session) {
             self.shared_until = at + ALONE;
         }
     }
 
-    pub fn on_answer(&mut self, session: u64) {
-        let Some(count) = self.unanswered.get_mut(&session) else { return };
-        (*count, self.total) = (*count - 1, self.total - 1);
-        if *count == 0 {
-            self.unanswered.swap_remove(&session);
-        }
-    }
-
-    /// Whether it has over two thirds of what is unanswered, on a node that others use too.
     pub fn is_busy(&self, now: Instant, session: u64) -> bool {
-        let most = |&count: &usize| count > FEW && 3 * count > 2 * self.total;
-        now < self.shared_until && self.unanswered.get(&session).is_some_and(most)
+        session == self.leader && self.leads_until - now > BURST && now < self.shared_until
     }
 }
 
@@ -46,14 +49,15 @@ mod tests {
     use super::*;
 
     #[test]
-    fn a_burst_is_busy_only_beside_others_and_until_it_is_answered() {
+    fn a_burst_is_busy_only_beside_others_and_only_while_it_lasts() {
         let (mut sessions, now) = (Sessions::default(), Instant(1));
         (0..50).for_each(|_| sessions.on_request(now, 1));
         assert!(!sessions.is_busy(now, 1));
         sessions.on_request(now, 2);
         assert_eq!([1, 2].map(|session| sessions.is_busy(now, session)), [true, false]);
-        assert!(!sessions.is_busy(now + ALONE, 1));
-        (0..45).for_each(|_| sessions.on_answer(1));
-        assert!(!sessions.is_busy(now, 1));
+        for later in (1..100).map(|step| now + LONGEST + step * 2 * REQUEST) {
+            sessions.on_request(later, 1);
+            assert!(!sessions.is_busy(later, 1));
+        }
     }
 }

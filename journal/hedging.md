@@ -1,0 +1,39 @@
+# What one dead node costs a publish
+
+## At peak: the refusals were not about the dead store
+
+`stalls.toml` refused 0.4%. A timeline for each node put all of it on one live store, 3 s after the kill, and a trace named the rule: its own
+users' commands had waited too long. Its core was at 95% for a second, and a profile showed repair comparing logs. A node that was behind
+gave its users 16 KiB a turn against its peers' 256 KiB, so users alone were refused, though peers had spares to turn to.
+
+| users' share when behind | refused at 300,000 a second | slowest |
+|---|---|---|
+| 16 KiB | 1.4% | 606 ms |
+| 64 KiB | none, twice | 300 and 166 ms |
+
+The small share had kept a node from [starting more than it finished](event-loop.md). The [gate](admission-at-the-origin.md) now does that.
+
+## On relayed paths: one dead node cost three hedges
+
+The slowest publish after one fault, in the simulator: 80 nodes in 16 cells, no loss, 137 ms before the fault.
+
+| fault | before | after |
+|---|---|---|
+| a relay killed or frozen | 325 to 360 ms | 320 to 342 ms |
+| a store killed or frozen, 10 publishes a second a node | 348 ms to over 1 s | 341 to 479 ms |
+| the same at one a second | 367 ms to over 1 s | 306 to 502 ms |
+
+Three changes made the difference, and were not measured apart:
+
+- A store relays too, often to its own groups. The hedge took another path and asked the same dead store, as a keeper. It now takes a spare along.
+- The second hedge waited twice as long as the first.
+- A quiet node waited 400 ms for each kind of errand that it had not yet timed. It now scales any errand's time by the hops.
+
+What is left is two first hops that lead to the same dead relay. Choosing the second in the other dimension of the grid would end that, and was not built.
+
+## The tail without faults is not a matter of hedging
+
+`harborline-calm.toml` at 4,000 nodes had a p99 of 191 ms, and the changes above left it there. 15 ms of it was the simulator's: it repeated only
+frames of one packet, where the transport repeats up to 16 KiB. The remaining 176 ms is four round trips. A count of routing
+decisions showed that 13% of publishes took a fourth hop through a fellow keeper, because the last relay had no link to a keeper in
+the next cell. No hedge can beat that, as it needs a whole new path.
