@@ -9,10 +9,11 @@
 //! | 32 | origin |
 //! | rest | AES-256-GCM-SIV of (sender's length, sender, payload), over the fields above |
 
-use std::sync::Arc;
+use std::sync::{Arc, LazyLock};
 
 use aws_lc_rs::aead::{AES_256_GCM_SIV, Aad, LessSafeKey, Nonce, UnboundKey};
-use bytes::Bytes;
+use blake3::hazmat::{ContextKey, HasherExt, hash_derive_key_context};
+use bytes::{Bytes, BytesMut};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use crate::{MessageId, NodeId, Stamp, TopicId, short_hash};
@@ -25,6 +26,7 @@ pub const MAX_RECORD: usize = MIN_RECORD + MAX_SENDER + MAX_PAYLOAD;
 const FORMAT: u8 = 1;
 const TOPIC_AT: usize = 1;
 const SENT_AT: usize = 17;
+const SALT_AT: usize = 25;
 const ORIGIN_AT: usize = 29;
 const HEADER: usize = 61;
 const TAG: usize = 16;
@@ -95,7 +97,10 @@ impl Topic {
         if name.is_empty() || name.len() > MAX_TOPIC {
             return Err(RecordError::Topic);
         }
-        let secret = blake3::derive_key("ledgerpost 1 topic key", name.as_bytes());
+        static CONTEXT: LazyLock<ContextKey> =
+            LazyLock::new(|| hash_derive_key_context("ledgerpost 1 topic key"));
+        let mut hasher = blake3::Hasher::new_from_context_key(&CONTEXT);
+        let secret: [u8; 32] = hasher.update(name.as_bytes()).finalize().into();
         let key = UnboundKey::new(&AES_256_GCM_SIV, &secret).expect("the key has 32 bytes");
         let id = TopicId(short_hash(&secret));
         Ok(Self(Arc::new(TopicParts { name: name.to_owned(), id, key: LessSafeKey::new(key) })))
@@ -110,21 +115,27 @@ impl Topic {
     }
 
     pub fn seal(&self, draft: Draft<'_>) -> Result<Record, RecordError> {
+        self.seal_in(&mut BytesMut::new(), draft)
+    }
+
+    /// Takes the record's bytes from the spare capacity of `room`, which must be empty. Records that
+    /// lie end to end are much cheaper for another core to read.
+    pub fn seal_in(&self, room: &mut BytesMut, draft: Draft<'_>) -> Result<Record, RecordError> {
         if draft.sender.len() > MAX_SENDER {
             return Err(RecordError::Sender);
         }
         if draft.payload.len() > MAX_PAYLOAD {
             return Err(RecordError::Payload);
         }
-        let body = draft.sender.len() + draft.payload.len();
-        let mut bytes = header(self.0.id, draft.origin, draft.sent_at, draft.salt, body);
-        bytes.push(draft.sender.len() as u8);
-        bytes.extend_from_slice(draft.sender.as_bytes());
-        bytes.extend_from_slice(draft.payload);
-        let (header, body) = bytes.split_at_mut(HEADER);
+        room.reserve(MIN_RECORD + draft.sender.len() + draft.payload.len());
+        room.extend_from_slice(&header(self.0.id, draft.origin, draft.sent_at, draft.salt));
+        room.extend_from_slice(&[draft.sender.len() as u8]);
+        room.extend_from_slice(draft.sender.as_bytes());
+        room.extend_from_slice(draft.payload);
+        let (header, body) = room.split_at_mut(HEADER);
         let tag = self.0.key.seal_in_place_separate_tag(nonce(header), Aad::from(&*header), body);
-        bytes.extend_from_slice(tag.expect("the body is short enough to seal").as_ref());
-        Record::parse(bytes.into())
+        room.extend_from_slice(tag.expect("the body is short enough to seal").as_ref());
+        Record::parse(room.split().freeze())
     }
 
     /// `None` if the record was not sealed for this topic.
@@ -162,8 +173,7 @@ impl Record {
 
     /// A record that nobody can open, or tell from a real one. `noise` is 17 to 65,536 random bytes.
     pub fn decoy(topic: TopicId, origin: NodeId, sent_at: Stamp, salt: u32, noise: &[u8]) -> Self {
-        let mut bytes = header(topic, origin, sent_at, salt, noise.len());
-        bytes.extend_from_slice(noise);
+        let bytes = [&header(topic, origin, sent_at, salt), noise].concat();
         Self::parse(bytes.into()).expect("the noise is as long as a sealed body")
     }
 
@@ -210,14 +220,13 @@ impl<'de> Deserialize<'de> for Record {
     }
 }
 
-/// The fields before the sealed part, with room for a body of `body` bytes.
-fn header(topic: TopicId, origin: NodeId, sent_at: Stamp, salt: u32, body: usize) -> Vec<u8> {
-    let mut bytes = Vec::with_capacity(MIN_RECORD + body);
-    bytes.push(FORMAT);
-    bytes.extend_from_slice(&topic.0);
-    bytes.extend_from_slice(&sent_at.0.to_be_bytes());
-    bytes.extend_from_slice(&salt.to_be_bytes());
-    bytes.extend_from_slice(&origin.0);
+/// The fields before the sealed part.
+fn header(topic: TopicId, origin: NodeId, sent_at: Stamp, salt: u32) -> [u8; HEADER] {
+    let mut bytes = [FORMAT; HEADER];
+    bytes[TOPIC_AT..SENT_AT].copy_from_slice(&topic.0);
+    bytes[SENT_AT..SALT_AT].copy_from_slice(&sent_at.0.to_be_bytes());
+    bytes[SALT_AT..ORIGIN_AT].copy_from_slice(&salt.to_be_bytes());
+    bytes[ORIGIN_AT..].copy_from_slice(&origin.0);
     bytes
 }
 

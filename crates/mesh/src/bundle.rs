@@ -5,7 +5,9 @@ use std::sync::Arc;
 
 use arrayvec::ArrayVec;
 use base::Record;
-use serde::{Deserialize, Serialize};
+use bytes::Bytes;
+use serde::de::Error;
+use serde::{Deserialize, Deserializer, Serialize};
 
 /// Each record is billed as whole blocks of this size, so sharing a request changes no price.
 const BLOCK: usize = 1024;
@@ -13,8 +15,7 @@ const BLOCK: usize = 1024;
 const MAX_BLOCKS: usize = 32;
 
 /// One to 32 records of one origin. Cheap to clone.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-#[serde(try_from = "ArrayVec<Record, MAX_BLOCKS>")]
+#[derive(Clone, Debug, Serialize)]
 pub struct Bundle(Arc<[Record]>);
 
 impl Bundle {
@@ -41,13 +42,17 @@ impl From<Record> for Bundle {
     }
 }
 
-impl TryFrom<ArrayVec<Record, MAX_BLOCKS>> for Bundle {
-    type Error = &'static str;
-
-    fn try_from(mut records: ArrayVec<Record, MAX_BLOCKS>) -> Result<Self, Self::Error> {
-        let origin = records.first().ok_or("a bundle is empty")?.origin();
+impl<'de> Deserialize<'de> for Bundle {
+    /// The records share one allocation.
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        let parts = ArrayVec::<&[u8], MAX_BLOCKS>::deserialize(deserializer)?;
+        let mut rest = Bytes::from(parts.concat());
+        let records = parts.iter().map(|part| Record::parse(rest.split_to(part.len())));
+        let mut records: ArrayVec<_, MAX_BLOCKS> =
+            records.collect::<Result<_, _>>().map_err(D::Error::custom)?;
+        let origin = records.first().ok_or_else(|| D::Error::custom("a bundle is empty"))?.origin();
         if records.iter().any(|record| record.origin() != origin) {
-            return Err("a bundle has several origins");
+            return Err(D::Error::custom("a bundle has several origins"));
         }
         Ok(Self(records.drain(..).collect()))
     }

@@ -102,10 +102,7 @@ impl Shell {
         let mut events = mio::Events::with_capacity(2);
         while !stop.load(Relaxed) {
             self.turn();
-            let rest = self.transport.rest(Instant::now());
-            if !rest.is_zero() && !self.time_to_sleep().is_zero() {
-                std::thread::sleep(rest);
-            }
+            self.rest();
             match poll.poll(&mut events, Some(self.time_to_sleep())) {
                 Err(error) if error.kind() == io::ErrorKind::Interrupted => {}
                 result => result?,
@@ -119,20 +116,46 @@ impl Shell {
     }
 
     fn turn(&mut self) {
-        let now = Instant::now();
-        self.now = (now, self.clock.read(now));
-        self.transport.receive(now);
+        self.read_clock();
+        self.transport.receive(self.now.0);
         self.serve_peers();
         // After the peers, so that what the disk has finished meanwhile leaves in this turn.
-        while let Some(input) = self.disk.poll() {
-            self.handle(input);
-        }
+        self.serve_disk();
         self.serve_users();
         // Last, so that nothing times out while its answer is at hand.
         if self.machine.next_wake() <= self.now.1.instant {
             self.handle(Input::Wake);
         }
+        self.send_all();
+    }
 
+    /// While the node is busy and has caught up, lets work gather for a moment. What the disk
+    /// finishes meanwhile is still answered at once.
+    fn rest(&mut self) {
+        let until = self.transport.rest.until();
+        if until <= self.now.0 || self.time_to_sleep().is_zero() {
+            return;
+        }
+        while let Some(input) = self.disk.wait(until) {
+            self.read_clock();
+            self.handle(input);
+            self.serve_disk();
+            self.send_all();
+        }
+    }
+
+    fn read_clock(&mut self) {
+        let now = Instant::now();
+        self.now = (now, self.clock.read(now));
+    }
+
+    fn serve_disk(&mut self) {
+        while let Some(input) = self.disk.poll() {
+            self.handle(input);
+        }
+    }
+
+    fn send_all(&mut self) {
         self.disk.submit();
         self.transport.flush(Instant::now());
         if let Some(api) = &self.api {
@@ -226,6 +249,8 @@ impl Shell {
     /// Gives the core one input, and carries out what it asks.
     fn handle(&mut self, input: Input) {
         let (now, core_now) = self.now;
+        let pieces = if let Input::Appended { count, .. } = input { count } else { 1 };
+        self.transport.rest.count(pieces);
         self.machine.handle(core_now, input, &mut self.outputs);
         for output in self.outputs.drain(..) {
             match output {

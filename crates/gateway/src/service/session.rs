@@ -3,7 +3,7 @@
 //! Requests go in with [`Session::request`] and leave together at [`Session::flush`]. Each is
 //! answered through [`Session::next`]. No request has a task, a channel or a timer of its own.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::pin::Pin;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
@@ -12,7 +12,6 @@ use std::time::{Duration, Instant};
 use base::{Draft, Key, MAX_PAYLOAD, NodeId, Record, Stamp, Topic};
 use client::wire::{self, Hello, Receipt, Request, Tag};
 use client::{Code, Id, Refusal};
-use foldhash::HashMap;
 use mesh::{Call, Command, Cursor, MAX_PAGE, Reply, Start};
 use tokio::time::Sleep;
 
@@ -20,7 +19,7 @@ use super::key_table::KeyId;
 use super::limits::Lease;
 use super::subscriptions::Subscriptions;
 use super::switch::{Delivery, Line, Mail, fell_behind};
-use super::topics::topic;
+use super::topics::{self, topic};
 use super::{DEADLINE, Service, User, clock, invalid, refused, too_large, too_late};
 
 /// The memory that a request takes in the gateway and the core, beside its payload, roughly.
@@ -46,8 +45,8 @@ pub struct Session {
     user: Arc<User>,
     pub(super) line: Line,
     pub(super) subscriptions: Subscriptions,
-    /// By the number of their calls.
-    pending: HashMap<u64, Pending>,
+    /// By the number of their calls, which mostly begin and end in order.
+    pending: BTreeMap<u64, Pending>,
     next_number: u64,
     pub(super) outbox: Vec<(Call, Command)>,
     pub(super) ready: VecDeque<(Tag, Outcome)>,
@@ -88,7 +87,7 @@ impl Session {
         user.enrol(&line.mailbox)?;
         Ok(Self {
             subscriptions: Subscriptions::new(user.subscriptions.lease()),
-            pending: HashMap::default(),
+            pending: BTreeMap::new(),
             next_number: 0,
             outbox: Vec::new(),
             ready: VecDeque::new(),
@@ -232,7 +231,7 @@ impl Session {
         payload: &[u8],
     ) -> Result<Record, Refusal> {
         let (origin, sender) = (self.service.id, &*self.user.name);
-        topic.seal(Draft { origin, sent_at, salt, sender, payload }).map_err(invalid)
+        topics::seal(topic, Draft { origin, sent_at, salt, sender, payload })
     }
 
     fn history(
@@ -365,7 +364,6 @@ impl Session {
         let earliest = self.pending.values().map(|pending| pending.deadline).min();
         let next = earliest.unwrap_or(now + DEADLINE).max(now + SWEEP_INTERVAL);
         self.sweep.as_mut().reset(next.into());
-        self.pending.shrink_to(2 * self.pending.len());
     }
 }
 

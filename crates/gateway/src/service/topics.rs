@@ -1,30 +1,25 @@
-//! Topics by name, remembered so that a publish seldom derives a key.
+//! Naming topics, and sealing messages for them.
 
 use std::cell::RefCell;
 
-use base::Topic;
+use base::{Draft, Record, Topic};
+use bytes::BytesMut;
 use client::Refusal;
-use foldhash::HashMap;
 
 use super::invalid;
 
-/// For each thread, which then needs no lock.
-const MAX_CACHED: usize = 14_336;
+/// A thread seals its records end to end in blocks of this size.
+const BLOCK: usize = 32 << 10;
 
 thread_local! {
-    static CACHE: RefCell<HashMap<Box<str>, Topic>> = RefCell::default();
+    static ROOM: RefCell<BytesMut> = RefCell::new(BytesMut::with_capacity(BLOCK));
 }
 
+/// Deriving the key costs less than finding it among thousands, so none is remembered.
 pub fn topic(name: &str) -> Result<Topic, Refusal> {
-    CACHE.with_borrow_mut(|cache| {
-        if let Some(topic) = cache.get(name) {
-            return Ok(topic.clone());
-        }
-        let topic = Topic::new(name).map_err(invalid)?;
-        if cache.len() == MAX_CACHED {
-            cache.clear();
-        }
-        cache.insert(name.into(), topic.clone());
-        Ok(topic)
-    })
+    Topic::new(name).map_err(invalid)
+}
+
+pub fn seal(topic: &Topic, draft: Draft<'_>) -> Result<Record, Refusal> {
+    ROOM.with_borrow_mut(|room| topic.seal_in(room, draft)).map_err(invalid)
 }

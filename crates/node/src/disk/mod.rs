@@ -9,6 +9,7 @@ use std::path::Path;
 use std::sync::mpsc::{self, Receiver, Sender};
 use std::sync::{Arc, Mutex};
 use std::thread::JoinHandle;
+use std::time::Instant;
 
 use anyhow::{Context, Result, bail};
 use mesh::Input;
@@ -156,6 +157,11 @@ impl Disk {
     /// The next piece of finished work.
     pub fn poll(&mut self) -> Option<Input> {
         self.results.try_recv().ok()
+    }
+
+    /// The same, but waits for it. `None` from `until` on.
+    pub fn wait(&mut self, until: Instant) -> Option<Input> {
+        self.results.recv_timeout(until.checked_duration_since(Instant::now())?).ok()
     }
 
     fn log(&mut self) -> &mut Log {

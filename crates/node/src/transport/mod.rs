@@ -126,7 +126,7 @@ pub struct Transport {
     socket_wait: Duration,
     lag: Lag,
     strain: Strain,
-    rest: Rest,
+    pub rest: Rest,
     traffic: Traffic,
     datagrams: Vec<Datagram>,
     buffer: Vec<u8>,
@@ -196,11 +196,6 @@ impl Transport {
             .into_iter()
             .flatten()
             .fold(self.next_tick, Ord::min)
-    }
-
-    /// How long to let work gather before looking for more, unless some is left over.
-    pub fn rest(&self, now: Instant) -> Duration {
-        self.rest.until() - now
     }
 
     /// Whether links of a good rank have batches left to read.
