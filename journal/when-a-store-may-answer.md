@@ -126,6 +126,8 @@ excused, which did not count towards the two that can be written off, and the ne
 | also drop a reported group that names a store which departed before we were last ready | First built with any overlapping span as the evidence. The scripted split still found a hole, as spans merge when a store departs. |
 | **the same, if we were ready in the whole span** | Chosen. Ready epochs are ordered by their fences, so such a group is older than ours. It also ends the 10 s wait. |
 
+At first, leavers were still given up after `vote_out_after` if nobody else was missing, since they promise to hand over. Seed 807463 at f3cbbd2 cut two off beside two emptied disks, and that exception went too.
+
 Three keepers that are really gone now stop their span until their keys return, or its messages would have expired. From outside, that is a partition.
 
 **Networks of three or four.** The side that grows cannot fence the rest, who are enough to answer reads. They now stop after hearing no majority

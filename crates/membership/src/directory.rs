@@ -27,8 +27,6 @@ pub struct Store {
     pub incarnation: u32,
     /// False once it has left or been voted out.
     pub live: bool,
-    /// It did not choose to depart, and may only be cut off.
-    pub voted_out: bool,
     pub(crate) slot: u8,
     pub(crate) serial: u32,
     pub(crate) operator_serial: u32,
@@ -49,7 +47,6 @@ impl Store {
             position,
             incarnation,
             live,
-            voted_out: false,
             slot,
             serial,
             operator_serial,

@@ -35,7 +35,7 @@ pub fn apply<'a>(stores: &mut [Store], ballots: impl Iterator<Item = &'a Ballot>
         if out.is_empty() {
             return;
         }
-        out.into_iter().for_each(|at| (stores[at].live, stores[at].voted_out) = (false, true));
+        out.into_iter().for_each(|at| stores[at].live = false);
     }
 }
 

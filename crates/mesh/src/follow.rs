@@ -58,6 +58,9 @@ struct Follower {
     given: Given,
     /// Up to here, messages may have been given elsewhere, so only the keepers can say what is new.
     resumed_at: Key,
+    /// It has left something to a sweep since the channel last changed keepers. If a relay was just
+    /// changing them, that may be on the new ones alone.
+    has_swept: bool,
 }
 
 enum State {
@@ -112,6 +115,7 @@ impl Core {
             reason: Refusal::Unreachable,
             state: State::Waiting { gap: after.is_some() },
             given: Given::default(),
+            has_swept: false,
             cursor: after,
         };
         self.followers.all.insert(call, Box::new(follower));
@@ -123,7 +127,7 @@ impl Core {
             }
             channel.followers.push(call);
             if channel.is_live() {
-                core.resume_follower(call, &channel.cursor, false);
+                core.resume_follower(call, &channel.cursor, false, false);
             }
             Ok(())
         });
@@ -144,16 +148,23 @@ impl Core {
         }
     }
 
-    /// The follower's channel is live from `start`, perhaps after a `gap`.
-    pub(crate) fn resume_follower(&mut self, call: Call, start: &Cursor, mut gap: bool) {
+    /// The follower's channel is live from `start`, perhaps after a `gap`, or `moved` to other keepers.
+    pub(crate) fn resume_follower(
+        &mut self,
+        call: Call,
+        start: &Cursor,
+        mut gap: bool,
+        moved: bool,
+    ) {
         let Some(follower) = self.followers.all.get_mut(&call) else { return };
         if let State::Waiting { gap: own } = follower.state {
             (follower.state, gap) = (State::Live, follower.cursor.is_some() && (gap || own));
             let cursor = follower.cursor.get_or_insert_with(|| start.clone()).clone();
             self.reply(call, Reply::Subscribed(Ok(cursor)));
         }
-        if gap {
+        if gap || (moved && self.followers.all[&call].has_swept) {
             self.begin_sweep(call);
+            self.followers.all[&call].has_swept = !moved;
         }
     }
 
@@ -244,6 +255,7 @@ impl Core {
         let Some(follower) = self.followers.all.get_mut(&call).filter(|it| it.is_answered()) else {
             return;
         };
+        follower.has_swept = true;
         self.followers.sweeps_begun += 1;
         let number = self.followers.sweeps_begun;
         if let State::Sweeping(sweep) = &mut follower.state {

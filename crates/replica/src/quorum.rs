@@ -51,9 +51,10 @@ impl<'a> Quorum<'a> {
                 self.cx.is_written_off(id) || (self.cx.has_departed(id) && self.cx.is_silent(id))
             };
             let fenced = !replaced || answered >= COPIES || awaited.iter().all(gone);
-            // Once everyone has answered, there is nothing more to be had.
+            // Once everyone has answered, there is nothing more to be had. Nor is there from a
+            // store whose messages have all expired.
             let enough = (covered && (fenced || access == Access::Read))
-                || awaited.iter().all(|id| self.is_given_up(id));
+                || awaited.iter().all(|id| self.cx.absence(id) >= self.cx.retention);
             (!enough).then_some(awaited)
         })
     }
@@ -97,12 +98,5 @@ impl<'a> Quorum<'a> {
     /// report, is from before our own history.
     fn is_outlived(&self, id: &NodeId) -> bool {
         self.cx.directory.store(id).is_some_and(|it| !it.live && self.memory.has_outlived(it))
-    }
-
-    /// Whether there is no use in waiting for `id`, however many others are missing too. One that
-    /// left has promised to hand over. One that was voted out may be at work beyond a partition.
-    fn is_given_up(&self, id: &NodeId) -> bool {
-        let left = self.cx.directory.store(id).is_some_and(|it| !it.live && !it.voted_out);
-        (left && self.cx.is_written_off(id)) || self.cx.absence(id) >= self.cx.retention
     }
 }

@@ -91,6 +91,8 @@ impl Core {
             channel.sinks.reserve_exact(1);
             channel.sinks.push(sink);
         }
-        channel.followers.iter().for_each(|&call| self.resume_follower(call, &channel.cursor, gap));
+        for &call in &channel.followers {
+            self.resume_follower(call, &channel.cursor, gap, moved && !first);
+        }
     }
 }

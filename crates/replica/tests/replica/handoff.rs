@@ -121,13 +121,13 @@ fn a_store_that_left_serves_until_it_is_no_longer_needed() {
 
 #[test]
 fn leavers_count_towards_the_two_keepers_that_can_be_written_off() {
-    for seed in 0..6 {
+    for (seed, leavers) in (0..6).zip([2, 3].into_iter().cycle()) {
         let mut world = World::impatient(seed, 8);
         world.hedged = 0.0;
         world.load(100.0, secs(5.0));
         let (keepers, _) = world.some_group();
         world.partition(&keepers[..3]);
-        keepers[..2].iter().for_each(|host| world.depart(*host, keepers[3]));
+        keepers[..leavers].iter().for_each(|host| world.depart(*host, keepers[3]));
         world.run(WRITE_OFF + secs(15.0));
         assert!(!world.is_ready(keepers[3]));
         world.partition(&[]);

@@ -1,8 +1,12 @@
 //! A cursor's mark on a keeper must never cover a message that its reader has not had.
 
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
-use mesh::{Reply, Start};
+use base::{Now, Refusal};
+use lab::adversary::{Filter, Pass, filter};
+use mesh::{Command, Core, Frame, Output, Reply, Start};
 use sim::{Blocks, Disk, Node, Settings, World};
 
 use crate::{SECOND, ids, topic};
@@ -80,5 +84,68 @@ fn a_reader_part_of_the_way_through_late_copies_survives_their_refill() {
         refill(&mut world, Node(1), Node(0));
         read_from_one(&mut world, cursor, 50);
         assert_eq!(unread, [], "seed {seed}");
+    }
+}
+
+/// Ends the feeds of a keeper that goes on answering reads, once it is told to.
+struct EndsFeeds(Arc<AtomicBool>);
+
+impl Filter for EndsFeeds {
+    fn on_output(&mut self, _: Now, mut output: Output, pass: &mut Pass) {
+        if let Output::Send { frame, .. } = &mut output
+            && let Frame::Item { stream, item, .. } = frame
+            && self.0.load(Relaxed)
+        {
+            let (topic, stream) = (item.topic(), *stream);
+            *frame = Frame::Ended { topic, stream, reason: Refusal::Unreachable };
+        }
+        pass.outward(output);
+    }
+}
+
+/// A relay loses a keeper and is given the late message by another. Its subscribers sweep for that
+/// before they hear of the change, and so at the old keepers, which lack it.
+#[test]
+fn a_stream_whose_relay_changes_keepers_sweeps_the_new_ones() {
+    for (seed, (holder, lost)) in (0..12).zip([(0, 1), (1, 2), (2, 0)].into_iter().cycle()) {
+        let mut settings =
+            Settings { seed, stores: 24, relays: 6, cells: Some(4), ..Settings::default() };
+        settings.wires.jitter = Duration::from_millis(30);
+        let mut world = World::running(settings);
+        let (relays, topic) = (world.relays(), topic(0));
+        let (_, published) = world.publish(relays[0], &topic, b"first").unwrap();
+        let [holder, lost] = [holder, lost].map(|at| world.node(published.copies[at]).unwrap());
+        let ending = Arc::new(AtomicBool::new(false));
+        let switch = ending.clone();
+        let build =
+            move |setup, now| filter(Box::new(Core::new(setup, now)), EndsFeeds(switch.clone()));
+        world.set_build(lost, Arc::new(build));
+        world.kill(lost);
+        world.start(lost);
+        world.settle(30 * SECOND).unwrap();
+        let streams: Vec<_> =
+            relays.iter().map(|&it| world.subscribe(it, &topic, None).unwrap()).collect();
+
+        world.set_clock(relays[0], -60_000);
+        let late = world.seal(relays[0], world.now(), &topic, b"late");
+        let others: Vec<_> = world.stores().into_iter().filter(|&it| it != holder).collect();
+        others.iter().for_each(|&it| world.disk(it).log.set_capacity(Some(0)));
+        let call = world.command(relays[0], Command::Publish(late.clone()));
+        assert!(matches!(world.wait(call), Reply::Published(Err(_))));
+        others.iter().for_each(|&it| world.disk(it).log.set_capacity(None));
+        ending.store(true, Relaxed);
+        world.publish(relays[1], &topic, b"ends the feed").unwrap();
+        world.run_for(SECOND);
+        ending.store(false, Relaxed);
+
+        let call = world.command(relays[0], Command::Publish(late.clone()));
+        assert!(matches!(world.wait(call), Reply::Published(Ok(_))));
+        world.run_for(20 * SECOND);
+        for stream in streams {
+            assert!(
+                world.events(stream).iter().any(|event| event.message.key == late.key()),
+                "seed {seed}"
+            );
+        }
     }
 }
