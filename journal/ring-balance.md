@@ -27,10 +27,33 @@ weight. Founders then tend to alternate, and few stores are skipped. Fullest hom
 | 20 | 2.36 | 1.73 | 1.65 | 1.75 |
 | 3: groups whose homes share one founder | 11.8% | 0.5% | 0.2% | 0.0% |
 
-**Choice.** Weight 1, the only one under 2 everywhere, and the simplest. Applying the founder rule to
-spares alone would have kept 1.49, but the three copies that are normally written would then ignore
-founders; that was reasoned about and not run.
+Weight 1 was the only one under 2 everywhere. Applying the founder rule to spares alone would have kept 1.49,
+but the three copies that are normally written would then ignore founders; that was reasoned about and not run.
 
-**Still open.** The margin at 5 founders is thin, and founders of unequal size were not measured. The
-choice needs a view of the ring: stores that all join blind get the random 4.5, and keep their
+**It was not enough.** `harborline.toml` still put 2.7 times the mean of ordinary messages on one store. Three things
+were in that figure:
+
+| part | size |
+|---|---|
+| the store's share of the ring | up to 1.9 |
+| luck: a store is home to 150 topics of unequal weight, and gets 190 of their messages in the minute | a deviation of 15%, worked out; so even a perfect ring would show about 1.55 |
+| probes, which were counted too, and which a keeper often aims at itself | 2.58 with them and 1.76 without, on the new ring |
+
+**Third attempt.** Gaps only stand in for load. So a store shortlists the best splitters, applies the keeper rule to the 15
+stores on either side of each, and takes the one that most lowers the sum of the shares' fourth powers. From a model
+of the ring, one seed; in brackets, the groups whose homes share a founder:
+
+| positions, shortlist | 3 founders | 5 | 5, of sizes 50, 25, 13, 8 and 4% | 20 |
+|---|---|---|---|---|
+| 64, by gaps alone | 1.55 (0%) | 1.78 | **2.51** (1%) | 1.77 |
+| 256, by gaps alone | 1.54 (0%) | 1.68 | 1.95 (1%) | 1.55 |
+| 64, all worked out | 1.40 (11%) | 1.53 | 1.42 (12%) | 1.39 |
+| 256, all worked out | 1.35 (11%) | 1.37 | 1.34 (14%) | 1.34 |
+| **256, the best 32** | 1.36 (0.4%) | 1.39 | 1.48 (3%) | 1.34 |
+| 1,024, the best 64 | 1.32 (0.2%) | 1.36 | 1.55 (2%) | 1.31 |
+
+The shortlist is what keeps founders apart: load alone does not care. Squares and eighth powers did as well as fourth
+powers, within 0.1. The keeper rule is unchanged.
+
+**Still open.** The choice needs a view of the ring: stores that all join blind get the random 4.5, and keep their
 places, since moving means copying their data.

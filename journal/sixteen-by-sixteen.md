@@ -15,8 +15,22 @@ store counted its grid links as one a cell while it accepted 40.
 | a fixed reserve of 16 below the cap | Reasoned only: the full grid leaves 3 spare places, not 16. |
 | **reserve a quarter of the spare places** | 62 neighbours on a relay and 252 on a store, at most. Mean hops went from 2.88 to 2.90. |
 
-The count still read 85 and 292 at first, because it included visits. A node that seeks a neighbour holds a link
-for 3 s to each one that turns it away. The status now tells neighbours from links.
+The count still read 92 and 292, because visitors and strangers had places of their own, 96 in all.
+
+**One limit for all links.** Guests now share what the neighbours leave, and two places on a relay and four on a store
+are theirs alone. That works only if visits are short or needless:
+
+- A full node answers a hello with introductions and closes. A seeker that is not welcome hangs up at once, where it
+  stayed 3 s.
+- Two former neighbours whose hellos show the same checkpoint have nothing to settle. If they differ, the visit takes any
+  guest's place. Otherwise 27 former neighbours would queue for two places after a partition, and miss the 10 s.
+- Of two cells, only one calls for the first 1.8 s. All its nodes ask the same store of the other, which names its own
+  cell's nodes in turn. `fourth-hop.md` has what that still left unmatched.
+
+The simulator counts each node's links after every hello, so the figure is the most at any moment: 64 and 256.
+
+**Seeking never ended.** Some cells have more callers than places. A minute after a start each node still dialed 0.4 times a
+second, and a full keeper was asked again every 30 s. Both now back off, to ten and five minutes.
 
 **Memory.** We suspected subscriptions. A heap profile at 2,500 nodes (672 MB) put them third:
 

@@ -1,0 +1,43 @@
+# A tenth of the stores down: what refuses, and why groups stay at five
+
+**Problem.** `harborline-churn.toml` kills a tenth of the nodes at once, and 10 s later brings them back and kills
+another tenth. 98.6% of publishes were acknowledged, against 99.9%. Groups with three of five keepers down
+explained only 0.9 points.
+
+**Wrong guess.** The rest was taken for routing: dead relays, full stores, slow redials. To check, each refusal was
+logged with the fate of its topic's keepers (10,000 nodes, uniform topics, 826 refusals in 42,908 publishes):
+
+| the five keepers | refusals |
+|---|---|
+| three or more killed in the same wave | 30% |
+| three or more killed over the two waves, so that some are back but not caught up | 65% |
+| fewer than three touched | 4.5%; probably groups that a join or a leave had changed, which the log did not follow |
+
+So routing loses next to nothing. A restarted store counts only once it has merged from three others that count,
+or from all four (`when-a-store-may-answer.md`). With one keeper down and two back, or two down and one back, it
+waits for the missing ones, and the group has only two ready keepers.
+
+**Options.** `models/churn.py` gives the share of groups that refuse. The first pair is the workload's first half,
+and the second its second half until the dead return. Retries within the 8 s deadline make a run look somewhat better.
+
+| keepers, copies | a tenth down: writes, reads | and a tenth just back: writes, reads | cost |
+|---|---|---|---|
+| **5, 3** | 0.86%, 0.86% | 5.1%, 5.1% | |
+| 6, 3 | 0.13%, 1.6% | 1.6%, 8.8% | a read asks 4 |
+| 7, 3 | 0.02%, 2.6% | 0.45%, 13% | a read asks 5 |
+| 9, 3 | 0.00%, 5.3% | 0.03%, 24% | a read asks 7 |
+| 7, 4 | 0.27%, 0.27% | 3.1%, 3.1% | 4/3 of the disk, and of each request |
+| 9, 5 | 0.09%, 0.09% | 1.9%, 1.9% | 5/3: 150 TB for 90 |
+
+A read must meet every write, so with three copies it can spare two keepers however large the group is. Larger
+groups move refusals from writes to reads and subscriptions, and multiply them. Only nine keepers meet the gate for
+publishes, by refusing up to a quarter of all history. These were worked out, not run.
+
+| also reasoned about | why not |
+|---|---|
+| Replace a silent keeper in seconds, not an hour. | A new group must fence three old keepers and merge from them. A group that refuses has no three, and the others need no help. Against failures that come one by one it would help, but each replacement copies 15 GB, for 15 minutes. |
+| Put the third copy on a store outside the group. | The three that seem dead may be across a partition, answering reads without that message. |
+| Let a restarted store take copies before it has caught up. | The best of these: writes would refuse 0.86% in both halves. But its proof would be a vote by a disk that may be old, under a view and an arrival clock that it may have forgotten. It still misses the gate. |
+
+**Choice.** Five keepers and three copies stay, and the gate is missed under this churn. By the same model, 99.9%
+holds while under 4.7% of stores are down and restarts do not pile up in one group.
