@@ -27,9 +27,12 @@ our minimal server lost out only because it waits to be throttled before it work
 honest busy node does, and get as much; that is reasoned, not run. The rule sets a price in useless work, and tells nobody apart.
 
 **Choice.** The budget. Among the rules that throttled nobody and wasted nothing, none gave any adversary clearly less, and it
-alone bounds what a node gives in all. The default is eight times the least that passed here, because this network spreads the busy node over 16
-stores. In the smallest network three stores carry all of it: 5,000 publishes and 5,000 pages a second come to about 60,000 units/s
-at each, by calculation, and a threefold burst to 180,000.
+alone bounds what a node gives in all. This network spreads the busy node over 16 stores, and 25,000 units/s passed. In the smallest network three stores
+carry all of it, so the default was first 200,000, for a threefold burst of that node.
+
+**The default was too small.** Even links need no gift, which hid this on `throughput.toml`. With all users on one of its three nodes, 100,000 publishes/s
+were throttled 176,580 times, from the eleventh second on. At 4,000,000 units/s, 250,000 publishes/s were not throttled at all. So the default is now above what a node can do, and
+binds nobody. Little was lost: at 25,000 the minimal server already got all that it asked for. What protects others from it is their priority under overload, and the rationing of a filling disk.
 
 **A wrong start.** In the first runs the minimal server asked for 1,000 requests/s, and got them under every rule, barter included. It
 never left its opening limits. Those runs did show a real fault: it refused one keeper at a time and blamed the keeper, was

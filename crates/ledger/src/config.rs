@@ -35,7 +35,7 @@ pub struct Config {
 impl Default for Config {
     fn default() -> Self {
         Self {
-            gift: 200_000,
+            gift: 4_000_000,
             checkpoint_interval: Duration::from_secs(60),
             opening_limit: 64_000,
             base_limit: 2_000,

@@ -39,6 +39,16 @@ fn an_even_link_starts_cold_at_1_400_000_units_a_second_on_slow_disks() {
 }
 
 #[test]
+fn one_node_may_send_a_store_400_000_copies_a_second() {
+    let mut net = Net::pair(19);
+    (net.latency, net.working) = (ms(5), ms(10));
+    for _ in 0..30_000 {
+        assert_eq!(net.request(1, 0, Price::store(400 << 10)), Ok(()));
+        net.run(ms(1));
+    }
+}
+
+#[test]
 fn slowness_of_any_degree_only_makes_a_peer_wait() {
     for (latency, working, late) in [(300, 100, 0), (20, 5_000, 0), (4_000, 100, 0), (900, 900, 60)]
     {
