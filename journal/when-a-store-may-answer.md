@@ -124,7 +124,8 @@ excused, which did not count towards the two that can be written off, and the ne
 | a leaver signs a second record once it has handed over | On paper: exact for leavers, nothing for the evicted. |
 | count every departed store as missing | Safe, but a store that returns after months names groups that are all gone, and stops its spans. |
 | also drop a reported group that names a store which departed before we were last ready | First built with any overlapping span as the evidence. The scripted split still found a hole, as spans merge when a store departs. |
-| **the same, if we were ready in the whole span** | Chosen. Ready epochs are ordered by their fences, so such a group is older than ours. It also ends the 10 s wait. |
+| the same, if we were ready in the whole span, in this life (23e2f6c) | Ready epochs are ordered by their fences, so such a group is older than ours. But a power cut lost the evidence, and a span then waited for ever for a store that had handed over (1 of 3,000 seeds of leaves, blackouts and old disks). |
+| **each store saves the 32 nearest departures whenever it becomes ready, and sources report them** | Chosen. It also ends the 10 s wait. |
 
 At first, leavers were still given up after `vote_out_after` if nobody else was missing, since they promise to hand over. Seed 807463 at f3cbbd2 cut two off beside two emptied disks, and that exception went too.
 

@@ -6,7 +6,7 @@ use base::{GROUP, Instant, Map, NodeId, Set, Stamp};
 use store::StoreError;
 
 use crate::context::Context;
-use crate::memory::{MAX_HISTORY, Memory, Stage};
+use crate::memory::{MAX_HISTORY, MAX_OUTLIVED, Memory, Stage};
 use crate::merge::{Memo, Merge, Source};
 use crate::note::{Question, Reply, Role, Standing, Status};
 use crate::quorum::Quorum;
@@ -123,6 +123,7 @@ impl CatchUp {
         (probe.pending, probe.standing) = (None, None);
         if let Reply::Standing(standing) = reply
             && standing.history.len() <= MAX_HISTORY
+            && standing.outlived.len() <= MAX_OUTLIVED
             && standing.history.iter().all(|past| past.keepers.len() <= GROUP)
         {
             let mut named = standing.history.iter().flat_map(|past| &past.keepers);

@@ -12,6 +12,17 @@ const FORMAT: u8 = 1;
 
 /// Groups that a span may pass through while a store is never ready in it.
 pub(crate) const MAX_HISTORY: usize = 1024;
+pub(crate) const MAX_OUTLIVED: usize = 32;
+
+/// Stands for the end of one incarnation of one store.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Departure(u64);
+
+impl Departure {
+    pub fn of(store: &Store) -> Self {
+        Self(store.position.wrapping_add(store.incarnation.into()))
+    }
+}
 
 /// One group's time in charge of one span. Stores work together only if they agree on it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -33,7 +44,7 @@ impl Epoch {
         let departures = directory
             .departed()
             .filter(|store| whole_ring || distance(store.position) <= reach)
-            .map(|store| store.position.wrapping_add(store.incarnation.into()))
+            .map(|store| Departure::of(store).0)
             .fold(0, u64::wrapping_add);
         Self { span, view, departures }
     }
@@ -77,7 +88,7 @@ pub(crate) enum Disk {
     Sound,
 }
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Memory {
     pub epoch: Epoch,
     pub keepers: Vec<NodeId>,
@@ -85,10 +96,8 @@ pub(crate) struct Memory {
     pub history: Vec<Past>,
     pub stage: Stage,
     pub disk: Disk,
-    /// While we are not ready: the directories under which we last were, in each part of the span.
-    /// Empty unless we have been ready in all of it in this life.
-    #[serde(skip)]
-    pub ready_under: Vec<Directory>,
+    /// Stores nearby that had departed when we were last ready in the whole span.
+    pub outlived: Vec<Departure>,
 }
 
 impl Memory {
@@ -124,15 +133,16 @@ impl Memory {
             history: Vec::new(),
             stage: same.map_or(Stage::Unheard, |same| same.stage),
             disk: old().map(|old| old.disk).min().unwrap_or(disk),
-            ready_under: Vec::new(),
+            outlived: Vec::new(),
         };
-        let was_ready = |before: &Group| {
-            old().any(|old| old.epoch.span == before.span && !old.ready_under.is_empty())
-        };
-        if previous.groups_in(span).all(was_ready) {
-            memory.ready_under = old().flat_map(|old| old.ready_under.clone()).collect();
-            memory.ready_under.sort_by_key(Directory::version);
-            memory.ready_under.dedup_by_key(|directory| directory.version());
+        let is_kept = |position: u64| old().any(|old| old.epoch.span.contains(position));
+        let mut beyond = old().map(|old| old.epoch.span.last).filter(|last| *last != span.last);
+        if is_kept(span.first)
+            && beyond.all(|last| !span.contains(last) || is_kept(last.wrapping_add(1)))
+        {
+            let first = old().take(1).flat_map(|old| &old.outlived);
+            memory.outlived =
+                first.filter(|it| old().all(|old| old.outlived.contains(it))).copied().collect();
         }
         for past in history {
             let fits = memory.history.len() < MAX_HISTORY;
@@ -143,10 +153,13 @@ impl Memory {
         memory
     }
 
-    /// Whether we have been ready in the whole span since `store` departed.
-    pub fn has_outlived(&self, store: &Store) -> bool {
-        let lists = |directory: &Directory| directory.store(&store.id) == Some(store);
-        !self.ready_under.is_empty() && self.ready_under.iter().all(lists)
+    /// We are now ready, under `directory`.
+    pub fn settle(&mut self, directory: &Directory) {
+        let mut departed: Vec<_> = directory.departed().collect();
+        departed.sort_by_key(|store| store.position.wrapping_sub(self.epoch.span.first));
+        self.outlived = departed.into_iter().take(MAX_OUTLIVED).map(Departure::of).collect();
+        self.history.clear();
+        (self.stage, self.disk) = (Stage::Settled, Disk::Sound);
     }
 
     /// The keepers of today and of the history, with repeats.

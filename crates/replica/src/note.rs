@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use store::{Bucket, Entry};
 
 use crate::clock::Reading;
-use crate::memory::{Epoch, Past};
+use crate::memory::{Departure, Epoch, Past};
 
 /// These limits keep a note under 300 KB.
 pub(crate) const MAX_BUCKETS: usize = 4096;
@@ -175,6 +175,7 @@ pub(crate) struct Standing {
     /// It has been ready in this epoch.
     pub settled: bool,
     pub history: Vec<Past>,
+    pub outlived: Vec<Departure>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

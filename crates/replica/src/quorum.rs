@@ -5,7 +5,7 @@ use base::{COPIES, NodeId};
 
 use crate::Access;
 use crate::context::Context;
-use crate::memory::{Disk, Memory, Stage};
+use crate::memory::{Departure, Disk, Memory, Stage};
 use crate::note::{Health, Integrity, Standing};
 
 /// The keepers of a group that a merge can do without.
@@ -94,9 +94,15 @@ impl<'a> Quorum<'a> {
             && (!on_hearsay || self.sources.len() + 1 >= COPIES)
     }
 
-    /// Whether `id` departed before we were last ready. A group that names it, and that only others
-    /// report, is from before our own history.
+    /// Whether we or a source have been ready since `id` departed, and so merged from its groups.
     fn is_outlived(&self, id: &NodeId) -> bool {
-        self.cx.directory.store(id).is_some_and(|it| !it.live && self.memory.has_outlived(it))
+        let Some(store) = self.cx.directory.store(id).filter(|store| !store.live) else {
+            return false;
+        };
+        let theirs = self.sources.iter().map(|(id, standing)| (id, &standing.outlived));
+        theirs.chain([(&self.cx.me, &self.memory.outlived)]).any(|(witness, outlived)| {
+            outlived.contains(&Departure::of(store))
+                && self.integrity(witness) != Some(Integrity::Lossy)
+        })
     }
 }

@@ -369,7 +369,8 @@ impl Replica {
         } else if question == Question::Standing {
             let lossy = self.recovery.disk(cx.caught_up) == Disk::Damaged;
             let integrity = if lossy { Integrity::Lossy } else { Integrity::Unknown };
-            let blank = Standing { integrity, settled: false, history: Vec::new() };
+            let blank =
+                Standing { integrity, settled: false, history: Vec::new(), outlived: Vec::new() };
             let standing = share.map_or(blank, |share| {
                 cx.pledge(&mut share.memory);
                 share.standing(cx)

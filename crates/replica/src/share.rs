@@ -37,14 +37,7 @@ pub(crate) fn follow(
         old.iter_mut().for_each(|share| share.state = State::Dormant);
         return old;
     }
-    let remember = |share: &Share| {
-        let mut memory = share.memory.clone();
-        if share.is_ready() {
-            memory.ready_under = vec![previous.clone()];
-        }
-        memory
-    };
-    let memories: Vec<_> = old.iter().map(remember).collect();
+    let memories: Vec<_> = old.iter().map(|share| share.memory.clone()).collect();
     let overlapped = memories.iter().flat_map(|memory| directory.groups_in(memory.epoch.span));
     let mut spans = Set::default();
     let groups = directory.groups_of(&cx.me).chain(overlapped);
@@ -55,10 +48,9 @@ pub(crate) fn follow(
             shares.push(old.swap_remove(at));
             continue;
         }
-        let mut memory = Memory::inherit(group, epoch, &memories, previous, &cx.me, disk);
+        let memory = Memory::inherit(group, epoch, &memories, previous, &cx.me, disk);
         let continues = |old: &Share| old.is_ready() && old.memory.epoch.continues_as(&epoch);
         let state = if old.iter().any(continues) {
-            memory.ready_under.clear();
             State::Ready(Repair::default())
         } else if group.keepers.contains(&cx.me) {
             State::CatchingUp(CatchUp::new(cx.now.instant))
@@ -131,6 +123,7 @@ impl Share {
             integrity: cx.integrity(&self.memory),
             settled: self.memory.stage == Stage::Settled,
             history: self.memory.history.clone(),
+            outlived: self.memory.outlived.clone(),
         }
     }
 
@@ -172,8 +165,7 @@ impl Share {
             _ => false,
         };
         if caught_up {
-            (self.memory.history, self.memory.ready_under) = (Vec::new(), Vec::new());
-            (self.memory.stage, self.memory.disk) = (Stage::Settled, Disk::Sound);
+            self.memory.settle(&cx.directory);
             self.state = State::Ready(Repair::default());
         }
         if let State::Ready(repair) = &mut self.state {

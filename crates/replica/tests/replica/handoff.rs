@@ -138,7 +138,7 @@ fn leavers_count_towards_the_two_keepers_that_can_be_written_off() {
 /// It names groups of which most have long handed over and gone.
 #[test]
 fn a_store_that_returns_after_many_departures_holds_nobody_up() {
-    for seed in 0..6 {
+    for (seed, blackout) in (0..8).zip([false, true].into_iter().cycle()) {
         let mut world = World::new(seed, 10);
         world.load(100.0, secs(5.0));
         let (keepers, _) = world.some_group();
@@ -148,6 +148,9 @@ fn a_store_that_returns_after_many_departures_holds_nobody_up() {
             world.until_ready(secs(15.0));
             world.run(secs(15.0));
             world.kill(host);
+        }
+        if blackout {
+            world.running().into_iter().for_each(|host| world.restart(host));
         }
         world.rejoin(keepers[0]);
         world.until_ready(secs(8.0));
