@@ -12,9 +12,11 @@ use tokio::task::JoinSet;
 pub const BINARY: &str = env!("CARGO_BIN_EXE_ledgerpost");
 
 pub struct Load {
-    /// Each runs until it gets a wrong answer or a refusal.
+    /// Each runs until it gets a wrong answer.
     pub tasks: JoinSet<()>,
     pub done: Count,
+    /// As overloaded. The Rust client and the command line retry instead.
+    pub refused: Count,
     pub cluster: Cluster,
     _dir: TempDir,
 }
@@ -25,7 +27,8 @@ impl Load {
         let shape = Shape::new(3, 3);
         let mut cluster = Cluster::open(Path::new(BINARY), dir.path(), &shape, &[]).unwrap();
         cluster.start().await.unwrap();
-        Self { tasks: JoinSet::new(), done: Count::default(), cluster, _dir: dir }
+        let (tasks, done, refused) = Default::default();
+        Self { tasks, done, refused, cluster, _dir: dir }
     }
 
     pub fn usage(&self) -> impl Iterator<Item = Usage> {

@@ -16,7 +16,10 @@ const RUN: Duration = Duration::from_secs(3);
 
 #[tokio::main(worker_threads = 6)]
 async fn main() {
-    println!("{:<40}{:>12}{:>16}{:>20}", "", "a second", "nodes' µs each", "largest node's MB");
+    println!(
+        "{:<40}{:>12}{:>16}{:>10}{:>10}",
+        "", "a second", "nodes' µs each", "most MB", "refused"
+    );
     for size in [16, 256, 65_536] {
         let (name, publish) = (|what| format!("{what}, {size} B"), Ask::Publish(size));
         run(name("publish, binary"), async |load| load.binary(publish).await).await;
@@ -51,8 +54,9 @@ async fn run(name: String, start: impl AsyncFnOnce(&mut Load)) {
     let rate = done / started.elapsed().as_secs_f64();
     let each = 1e6 * (cpu_s(&load) - cpu_before) / done;
     let memory = load.usage().map(|it| it.peak_rss_mb).fold(0.0, f64::max);
+    let refused = load.refused.get();
     match load.tasks.try_join_next() {
-        None => println!("{name:<40}{rate:>12.0}{each:>16.2}{memory:>20.0}"),
+        None => println!("{name:<40}{rate:>12.0}{each:>16.2}{memory:>10.0}{refused:>10}"),
         Some(_) => println!("{name:<40}{:>12}", "failed"),
     }
     load.tasks.shutdown().await;

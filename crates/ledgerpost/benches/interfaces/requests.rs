@@ -3,7 +3,7 @@
 use std::process::Stdio;
 
 use client::wire::{Answer, Request, Start};
-use client::{Client, connection};
+use client::{Client, Code, connection};
 use futures_util::{SinkExt, StreamExt};
 use lab::cluster::Member;
 use tokio::io::AsyncWriteExt;
@@ -65,7 +65,7 @@ impl Load {
     pub async fn binary(&mut self, ask: Ask) {
         for node in self.nodes_for(ask).await {
             let (mut sender, mut receiver, _) = connection::open(&node.endpoint()).await.unwrap();
-            let (done, payload) = (self.done.clone(), ask.payload());
+            let (done, refused, payload) = (self.done.clone(), self.refused.clone(), ask.payload());
             self.tasks.spawn(async move {
                 let mut in_flight = 0;
                 loop {
@@ -84,11 +84,16 @@ impl Load {
                     sender.flush().await.unwrap();
                     in_flight += ask.at_once();
                     while in_flight > ask.at_once() {
-                        let batch = receiver.next().await.unwrap();
-                        let answers = batch.answers().map(|item| item.unwrap().1);
-                        let answered = answers.filter(|it| is_work(it, &payload)).count();
-                        done.add(answered);
-                        in_flight -= answered;
+                        let (mut served, mut shed) = (0, 0);
+                        for item in receiver.next().await.unwrap().answers() {
+                            match item.unwrap().1 {
+                                Answer::Refused(why) if why.code == Code::Overloaded => shed += 1,
+                                answer => served += usize::from(is_work(&answer, &payload)),
+                            }
+                        }
+                        done.add(served);
+                        refused.add(shed);
+                        in_flight -= served + shed;
                     }
                 }
             });
@@ -106,7 +111,7 @@ impl Load {
             tcp.set_nodelay(true).unwrap();
             let (mut socket, _) = tokio_tungstenite::client_async(request, tcp).await.unwrap();
             socket.next().await;
-            let (done, text) = (self.done.clone(), "x".repeat(size));
+            let (done, refused, text) = (self.done.clone(), self.refused.clone(), "x".repeat(size));
             self.tasks.spawn(async move {
                 loop {
                     for _ in 0..batch(size) {
@@ -119,9 +124,12 @@ impl Load {
                     socket.flush().await.unwrap();
                     for _ in 0..batch(size) {
                         let answer = socket.next().await.unwrap().unwrap();
-                        assert!(answer.to_text().unwrap().contains("published"), "{answer}");
+                        match answer.to_text().unwrap() {
+                            text if text.contains("published") => done.add(1),
+                            text if text.contains("overloaded") => refused.add(1),
+                            text => panic!("{text}"),
+                        }
                     }
-                    done.add(batch(size));
                 }
             });
         }
@@ -149,7 +157,7 @@ impl Load {
     pub async fn http(&mut self, ask: Ask, keys: bool) {
         let nodes = self.nodes_for(ask).await;
         for node in std::iter::repeat_n(nodes, (2 * ask.at_once()).min(64)).flatten() {
-            let (http, done) = (http_client(), self.done.clone());
+            let (http, done, refused) = (http_client(), self.done.clone(), self.refused.clone());
             self.tasks.spawn(async move {
                 loop {
                     let url = format!("{}/v1/topics/{}/messages", node.api, ask.topic());
@@ -161,9 +169,13 @@ impl Load {
                         request = request.header("idempotency-key", fastrand::u64(..));
                     }
                     let response = request.bearer_auth(&node.token).send().await.unwrap();
-                    let body = response.error_for_status().unwrap().bytes().await.unwrap();
-                    assert!(ask.is_answered_by(&body));
-                    done.add(1);
+                    let (status, body) = (response.status(), response.text().await.unwrap());
+                    if status.is_success() && ask.is_answered_by(body.as_bytes()) {
+                        done.add(1);
+                    } else {
+                        assert!(body.contains("overloaded"), "{body}");
+                        refused.add(1);
+                    }
                 }
             });
         }
