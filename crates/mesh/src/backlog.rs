@@ -39,14 +39,14 @@ impl Depth {
         unsynced < self.limit
     }
 
-    /// A write that had `ahead` bytes before it is on disk.
-    pub fn on_synced(&mut self, ahead: usize, took: Duration) {
+    /// A write of `own` bytes, which had `ahead` bytes before it, is on disk.
+    pub fn on_synced(&mut self, ahead: usize, own: usize, took: Duration) {
         let took = took.as_secs_f32().max(f32::EPSILON);
         if ahead < MIN_DEPTH {
             self.idle += (took - self.idle) / 8.0;
         }
         let allowed = 1.25 * self.idle + QUEUEING;
-        let fits = (ahead as f32 * allowed / took) as usize;
+        let fits = (((ahead + own) as f32 * allowed / took) as usize).saturating_sub(own);
         // It rises faster than it falls, so that an erratic disk is not left short of work.
         let (least, most) = if took > allowed {
             (self.limit / 4 * 3, self.limit)
@@ -210,6 +210,16 @@ mod tests {
     }
 
     #[test]
+    fn a_fast_disk_gets_several_large_writes_at_once_and_a_slow_one_does_not() {
+        const LARGE: usize = 64 << 10;
+        for (took_us, several) in [(400, true), (17_000, false)] {
+            let mut depth = Depth::default();
+            (0..50).for_each(|_| depth.on_synced(0, LARGE, Duration::from_micros(took_us)));
+            assert_eq!(depth.has_room(LARGE), several);
+        }
+    }
+
+    #[test]
     fn depth_follows_the_disk() {
         // Seconds a sync, bytes a second, and the depths that suit them.
         for (sync, rate, suits) in
@@ -218,7 +228,7 @@ mod tests {
             let mut depth = Depth::default();
             for turn in 0..200 {
                 let ahead = if turn < 50 { 0 } else { depth.limit - 300 };
-                depth.on_synced(ahead, Duration::from_secs_f64(sync + ahead as f64 / rate));
+                depth.on_synced(ahead, 300, Duration::from_secs_f64(sync + ahead as f64 / rate));
             }
             assert!(suits.contains(&(depth.limit as f64)), "{}", depth.limit);
         }

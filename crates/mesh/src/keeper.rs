@@ -260,7 +260,8 @@ impl Core {
     pub(crate) fn on_appended(&mut self, count: usize, result: Result<Stamp, StoreError>) {
         let Some(keeper) = &mut self.keeper else { return };
         if let Some(last) = keeper.writes.iter().take(count).next_back() {
-            keeper.depth.on_synced(last.ahead, self.now.instant - last.since);
+            let (own, took) = (last.record.bytes().len(), self.now.instant - last.since);
+            keeper.depth.on_synced(last.ahead, own, took);
             keeper.backlog.on_synced();
         }
         let mut copies = 0;
