@@ -62,7 +62,7 @@ impl Core {
             if link.role == Role::Visitor {
                 return Err(Refusal::Unreachable);
             }
-            if link.sinks >= if link.member.is_some() { MAX_SINKS } else { MAX_STRANGER_SINKS } {
+            if link.sinks >= if link.member { MAX_SINKS } else { MAX_STRANGER_SINKS } {
                 return Err(Refusal::Overloaded);
             }
             // Subscribing is free, but not for a peer that could not pay for one message.

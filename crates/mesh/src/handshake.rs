@@ -100,7 +100,10 @@ impl Core {
             Err(error) => return self.close(id, &error.to_string()),
         };
         let link = Link { clock: hello.clock, ..Link::new(self.now, &greeting, account) };
-        self.links.insert(id, Link { member, address: hello.address, role, seat, ..link });
+        self.links.insert(
+            id,
+            Link { member: member.is_some(), address: hello.address, role, seat, ..link },
+        );
         self.out.push(Output::Rank { link: id, rank: self.ledger.standing(account).rank() });
         self.send_place(id, !greeting.dialed);
         self.gossip.link_up(now, peer, hello.directory);
@@ -154,7 +157,7 @@ impl Core {
         if let Some(contact) = link.contact().filter(|_| self.is_awaited(&link)) {
             self.overlay.remember(now, contact);
         }
-        if !link.is_ready() && link.member.is_some() {
+        if !link.is_ready() && link.member {
             self.ledger.forget_if_blank(&link.peer);
         }
     }

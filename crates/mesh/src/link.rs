@@ -5,7 +5,6 @@ use std::time::Duration;
 
 use base::{Instant, Map, NodeId, Now, Stamp};
 use ledger::{AccountId, Lane};
-use membership::Member;
 
 use crate::backoff::Backoff;
 use crate::delivery::Unconfirmed;
@@ -37,7 +36,7 @@ pub struct Greeting {
 pub struct Link {
     pub peer: NodeId,
     pub account: AccountId,
-    pub member: Option<Member>,
+    pub member: bool,
     /// Where the peer says that it can be reached.
     pub address: Option<SocketAddr>,
     /// Where its packets come from.
@@ -91,7 +90,7 @@ impl Link {
         Self {
             peer: greeting.peer,
             account,
-            member: None,
+            member: false,
             address: None,
             reached_at: greeting.reached_at,
             dialed: greeting.dialed,

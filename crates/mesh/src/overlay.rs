@@ -162,7 +162,7 @@ impl Core {
             self.links.all().filter(|it| it.role != Role::Visitor && it.welcomed != Some(false))
         {
             if let Some(at) = self.overlay.lines.get_index_of(&link.seat)
-                && link.member.is_some()
+                && link.member
                 && self.ledger.trusted(link.account)
             {
                 have[at] += 1;
@@ -176,7 +176,7 @@ impl Core {
         let link = &self.links.open[&id];
         let seat = self.cell_of(&link.peer);
         let stays = link.role == self.natural_role(&link.peer, seat);
-        let role = if stays { link.role } else { self.role_for(&link.peer, link.member.is_some()) };
+        let role = if stays { link.role } else { self.role_for(&link.peer, link.member) };
         let link = &mut self.links.open[&id];
         let changed = (link.role == Role::Visitor) != (role == Role::Visitor);
         (link.role, link.seat) = (role, seat);
@@ -187,7 +187,7 @@ impl Core {
 
     /// Whether the peer is to be dialed if its link is lost.
     pub(crate) fn is_awaited(&self, link: &Link) -> bool {
-        link.is_ready() && link.member.is_some() || self.is_partner(link)
+        link.is_ready() && link.member || self.is_partner(link)
     }
 
     /// Tells the peer where we are and whether it is welcome.
@@ -212,7 +212,7 @@ impl Core {
             return Contacts::new();
         }
         let here = |it: &&Link| {
-            it.seat == self.overlay.cell && it.member.is_some() && self.ledger.trusted(it.account)
+            it.seat == self.overlay.cell && it.member && self.ledger.trusted(it.account)
         };
         let lacks = |it: &&Link| it.gaps.has(self.overlay.cell, seat);
         let any_lacks = self.links.all().filter(here).any(|it| lacks(&it));
@@ -252,7 +252,7 @@ impl Core {
             overlay.declined.swap_remove(&ShortId::from(&link.peer));
         }
         let Link { peer, account, role, seat, dialed, member, .. } = **link;
-        if greeted && dialed && member.is_some() {
+        if greeted && dialed && member {
             self.on_referral(stays, &place.contacts);
             if let Some(contacts) = self.overlay.lines.get_mut(&seat) {
                 contacts.extend(place.contacts);
@@ -263,7 +263,7 @@ impl Core {
         let in_vain = greeted && dialed && role == Role::Grid && !welcome && informed && !settles;
         if !stays || (in_vain && self.has_neighbours() && !self.replica_wants(&peer)) {
             self.dismiss(id, "it has no room for us");
-        } else if greeted && member.is_none() {
+        } else if greeted && !member {
             // In a flood it has only a second to show that it is worth its place.
             self.probe(id);
         } else if welcome && role != Role::Visitor {

@@ -23,7 +23,7 @@ impl Core {
     /// Publishes a decoy through `id`, to keepers that it should be linked to.
     pub(crate) fn probe(&mut self, id: LinkId) {
         let Some(link) = self.links.open.get(&id).filter(|link| link.is_ready()) else { return };
-        let (cell, untried) = (link.cell.span(), link.member.is_none() && !link.score.served);
+        let (cell, untried) = (link.cell.span(), !link.member && !link.score.served);
         let strained = self.is_strained();
         if untried && strained {
             return;

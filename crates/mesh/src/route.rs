@@ -106,7 +106,7 @@ impl Core {
             + flag(link.score.is_silent(self.now.instant), SILENT)
             + flag(self.now.instant - link.since < INTRODUCTION, JUST_MET)
             + flag(!link.score.served, NEVER_SERVED)
-            + flag(link.member.is_none() && !self.ledger.proven(link.account), UNPROVEN_STRANGER)
+            + flag(!link.member && !self.ledger.proven(link.account), UNPROVEN_STRANGER)
             + flag(!self.ledger.trusted(link.account), UNTRUSTED)
     }
 }

@@ -25,7 +25,7 @@ impl Core {
             cell: self.overlay.cell.index(),
             cells: self.overlay.cell.count(),
             links: self.links.open.len(),
-            neighbours: self.links.all().filter(|it| it.is_ready() && it.member.is_some()).count(),
+            neighbours: self.links.all().filter(|it| it.is_ready() && it.member).count(),
             inbound_links: self.links.all().filter(|link| !link.dialed).count(),
             clock_ahead_seconds: self.clock_ahead_ms().map(|ms| ms as f64 / 1000.0),
             stores: self.gossip.directory().len(),
@@ -37,13 +37,13 @@ impl Core {
 
     fn clock_ahead_ms(&self) -> Option<i64> {
         let links = || self.links.all();
-        let any_member = links().any(|link| link.member.is_some());
+        let any_member = links().any(|link| link.member);
         let ahead = |link: &Link| {
             let theirs = link.clock + (self.now.instant - link.since);
             (self.now.wall.0 / 1000) as i64 - (theirs.0 / 1000) as i64
         };
         let mut offsets: Vec<_> =
-            links().filter(|link| link.member.is_some() == any_member).map(ahead).collect();
+            links().filter(|link| link.member == any_member).map(ahead).collect();
         offsets.sort_unstable();
         offsets.get(offsets.len() / 2).copied()
     }

@@ -79,7 +79,7 @@ impl Core {
 
     /// Members that a newcomer could get the directory from.
     pub(crate) fn referrals(&mut self) -> Contacts {
-        let informed = |it: &&Link| it.member.is_some() && self.gossip.is_informed(&it.peer);
+        let informed = |it: &&Link| it.member && self.gossip.is_informed(&it.peer);
         let known = self.links.all().filter(informed).filter_map(Link::contact);
         let mut contacts = self.rng.choose_multiple(known, Contacts::new().capacity());
         self.rng.shuffle(&mut contacts);

@@ -42,7 +42,7 @@ pub enum Claim {
 }
 
 fn is_visitor(link: &Link) -> bool {
-    link.member.is_some() && (link.role == Role::Visitor || link.welcomed == Some(false))
+    link.member && (link.role == Role::Visitor || link.welcomed == Some(false))
 }
 
 impl Core {
@@ -72,7 +72,7 @@ impl Core {
     }
 
     fn members(&self, test: impl Fn(Role) -> bool) -> usize {
-        self.links.all().filter(|it| it.member.is_some() && test(it.role)).count()
+        self.links.all().filter(|it| it.member && test(it.role)).count()
     }
 
     /// The keepers that need a place. One that changes its mind takes another neighbour's.
@@ -115,10 +115,10 @@ impl Core {
             (self.now.instant, self.most_links().saturating_sub(self.links.open.len()));
         let count = |test: fn(&Link) -> bool| self.links.all().filter(|it| test(it)).count();
         let may_go = |it: &Link| {
-            let quiet = it.member.is_none() || now - it.last_heard >= MIN_STAY / 2;
+            let quiet = !it.member || now - it.last_heard >= MIN_STAY / 2;
             now - it.since >= if quiet { MIN_STAY } else { BUSY_STAY }
                 && !self.replica_wants(&it.peer)
-                && (it.member.is_some() || !self.ledger.proven(it.account))
+                && (it.member || !self.ledger.proven(it.account))
         };
         let leaving = match claim {
             Claim::Needed if free > 0 => return true,
@@ -127,21 +127,19 @@ impl Core {
                 self.least_needed(|it| is_visitor(it) && may_go(it))
             }
             Claim::Visitor if free > 0 => return true,
-            Claim::Visitor => {
-                self.least_needed(|it| (is_visitor(it) || it.member.is_none()) && may_go(it))
-            }
+            Claim::Visitor => self.least_needed(|it| (is_visitor(it) || !it.member) && may_go(it)),
             // A proven stranger stays for good, so the last place is left to visitors.
-            Claim::Stranger if free > 1 && count(|it| it.member.is_none()) < MAX_STRANGERS => {
+            Claim::Stranger if free > 1 && count(|it| !it.member) < MAX_STRANGERS => {
                 return true;
             }
-            Claim::Stranger => self.least_needed(|it| it.member.is_none() && may_go(it)),
+            Claim::Stranger => self.least_needed(|it| !it.member && may_go(it)),
         };
         leaving.map(|id| self.dismiss(id, "its place is needed")).is_some()
     }
 
     /// A new directory, or a keeper that finds room, can make too many neighbours.
     pub(crate) fn shed_links(&mut self) {
-        let is_neighbour = |it: &Link| it.member.is_some() && it.role != Role::Visitor;
+        let is_neighbour = |it: &Link| it.member && it.role != Role::Visitor;
         while self.members(|it| it != Role::Visitor) + self.guest_links() > self.most_links()
             && let Some(id) = self.least_needed(is_neighbour)
         {
@@ -157,7 +155,7 @@ impl Core {
     fn least_needed(&self, among: impl Fn(&Link) -> bool) -> Option<LinkId> {
         let need = |it: &Link| match it.role {
             _ if self.replica_wants(&it.peer) => 5,
-            _ if it.member.is_none() => u8::from(self.ledger.proven(it.account)),
+            _ if !it.member => u8::from(self.ledger.proven(it.account)),
             _ if is_visitor(it) => 0,
             Role::Client { foreign } => 3 - u8::from(foreign),
             Role::Grid | Role::Visitor => 4,
@@ -189,7 +187,7 @@ impl Core {
 
     /// Whether the peer is a member that we hold a checkpoint with.
     pub(crate) fn is_partner(&self, link: &Link) -> bool {
-        link.member.is_some() && self.ledger.last_checkpoint(&link.peer).is_some()
+        link.member && self.ledger.last_checkpoint(&link.peer).is_some()
     }
 
     /// Closes a link on purpose. A former neighbour is told, or it would dial again.
