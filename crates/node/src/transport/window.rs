@@ -48,6 +48,8 @@ pub struct Window {
     was_late: bool,
     in_flight: u64,
     pub last_ack: Instant,
+    /// Of the newest packet that was acknowledged then.
+    pub last_rtt: Duration,
 }
 
 /// Lasts until a packet sent after its start is acknowledged.
@@ -81,6 +83,7 @@ impl Window {
             was_late: false,
             in_flight: 0,
             last_ack: now,
+            last_rtt: Duration::ZERO,
         }
     }
 
@@ -135,7 +138,7 @@ impl Window {
 
 impl Controller for Window {
     fn on_ack(&mut self, now: Instant, sent: Instant, bytes: u64, _: bool, _: &RttEstimator) {
-        self.last_ack = now;
+        (self.last_ack, self.last_rtt) = (now, now - sent);
         self.round.acked += bytes;
         self.round.min_rtt = self.round.min_rtt.min(now - sent);
         self.round.over |= sent >= self.round.start;
