@@ -135,13 +135,6 @@ impl Link {
         }
     }
 
-    /// How much longer than need be a round trip took, if one has just ended.
-    pub fn lateness(&self, now: Instant) -> Option<Duration> {
-        let window = Window::of(&self.quic);
-        (now - window.last_ack < 2 * super::TICK)
-            .then(|| window.last_rtt.saturating_sub(self.quic.min_rtt() + ACK_DELAY))
-    }
-
     /// Whether a loss is both likely and slow to repair.
     pub fn lossy(&self) -> bool {
         self.clean_packets < CLEAN_PACKETS && self.quic.min_rtt() > REPEAT_ABOVE_RTT

@@ -6,7 +6,6 @@
 mod admission;
 mod budget;
 mod cadence;
-mod crowding;
 mod impairment;
 mod inbox;
 mod link;
@@ -125,8 +124,6 @@ pub struct Transport {
     next_tick: Instant,
     /// How long the last packets that were read had waited in the socket.
     socket_wait: Duration,
-    /// How long all links' packets wait outside this process, as of the last tick.
-    shared_wait: Duration,
     lag: Lag,
     strain: Strain,
     pub rest: Rest,
@@ -164,7 +161,6 @@ impl Transport {
             events: VecDeque::new(),
             next_tick: now + TICK,
             socket_wait: Duration::ZERO,
-            shared_wait: Duration::ZERO,
             lag,
             rest: Rest::new(now),
             strain: Strain::default(),
@@ -284,11 +280,7 @@ impl Transport {
         self.writers.prune();
         let mut held = Vec::new();
         let up = self.links.iter().filter(|link| link.phase == Phase::Up);
-        let up: Vec<_> = up.collect();
-        self.rest.adapt(up.iter().map(|link| link.quic.min_rtt()).collect());
-        // Newcomers could be slow on purpose.
-        let known = up.iter().filter(|link| link.rank < NEWCOMER);
-        self.shared_wait = crowding::shared_wait(known.filter_map(|it| it.lateness(now)).collect());
+        self.rest.adapt(up.map(|link| link.quic.min_rtt()).collect());
         for id in self.link_ids() {
             let Some(link) = self.links.get(id) else { continue };
             self.traffic.add(std::mem::take(&mut link.sent));

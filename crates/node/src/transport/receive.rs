@@ -118,8 +118,7 @@ impl Transport {
             let since = if flow == self.reading { Some(since) } else { link.inbox.since(flow) };
             let unread = now - since.unwrap_or(now) + self.socket_wait;
             let wait = unread.max(link.outbox.wait(now, flow, trip));
-            let shared = Some(self.shared_wait).filter(|wait| !wait.is_zero());
-            Some((lane, link.meters[flow as usize].observe(now, wait).max(shared)?))
+            Some((lane, link.meters[flow as usize].observe(now, wait)?))
         })
     }
 

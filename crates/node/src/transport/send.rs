@@ -107,7 +107,7 @@ impl Transport {
         while self.uplink.as_ref().is_none_or(|uplink| uplink.wait(now).is_zero())
             && let Some(id) = self.writers.pop()
         {
-            let may_repeat = !self.uplink_is_short(now) && self.shared_wait.is_zero();
+            let may_repeat = !self.uplink_is_short(now);
             let Some(link) = self.links.touch(id) else { continue };
             link.in_writers = false;
             match link.write(now, may_repeat) {

@@ -48,8 +48,6 @@ pub struct Window {
     was_late: bool,
     in_flight: u64,
     pub last_ack: Instant,
-    /// Of the newest packet that was acknowledged then.
-    pub last_rtt: Duration,
 }
 
 /// Lasts until a packet sent after its start is acknowledged.
@@ -83,7 +81,6 @@ impl Window {
             was_late: false,
             in_flight: 0,
             last_ack: now,
-            last_rtt: Duration::ZERO,
         }
     }
 
@@ -138,7 +135,7 @@ impl Window {
 
 impl Controller for Window {
     fn on_ack(&mut self, now: Instant, sent: Instant, bytes: u64, _: bool, _: &RttEstimator) {
-        (self.last_ack, self.last_rtt) = (now, now - sent);
+        self.last_ack = now;
         self.round.acked += bytes;
         self.round.min_rtt = self.round.min_rtt.min(now - sent);
         self.round.over |= sent >= self.round.start;
