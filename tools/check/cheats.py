@@ -14,10 +14,13 @@ UNBOUNDED = "minimal_server"
 
 
 def cheats_are_refused(record: Record) -> Iterator[str]:
-    """A sybil may meet an empty pool before its own limit."""
+    """A cheat may reword what it hears, so a neighbour must count the refusal too. A sybil may meet an empty pool."""
+    counted = {account["id"] for _, _, account in accounts(record) if account["refused_total"]}
     told = {(publish.node, publish.error) for publish in record.all(Publish)}
     for node in record.nodes.values():
-        refused = (node.name, "over_quota") in told or (node.adversary == "sybil" and (node.name, "throttled") in told)
+        refused = (node.name, "over_quota") in told and node.id in counted
+        if node.adversary == "sybil":
+            refused = (node.name, "over_quota") in told or (node.name, "throttled") in told
         if node.adversary not in (None, UNBOUNDED) and not refused:
             yield f"{node.name}, a {node.adversary}, was never told that it is over its quota"
 

@@ -96,6 +96,7 @@ class Checks(unittest.TestCase):
     def adversary(self, kind: str) -> Publish:
         """Adds one, and returns the refusal that it got."""
         self.nodes.append(Node("f", "ff" * 32, [kind], "", ""))
+        self.a[1].peers.append({**account("ff" * 32), "checkpoint": None, "balance": 0, "refused_total": 1})
         self.more.append(
             refusal := Publish("f", 1, 2, 429, "over_quota", "why", True, topic="t", writer=9, fingerprint="f")
         )
@@ -311,6 +312,11 @@ class Checks(unittest.TestCase):
             self.expect()
             refusal.status, refusal.error = 503, "overloaded"
             self.expect("cheats_are_refused")
+
+    def test_a_refusal_that_only_the_cheat_reports(self) -> None:
+        self.adversary("non_signer")
+        self.a[1].peers[-1]["refused_total"] = 0
+        self.expect("cheats_are_refused")
 
     def test_a_cheat_whose_limit_grows(self) -> None:
         self.adversary("non_signer")
