@@ -134,6 +134,7 @@ Three keepers that are really gone now stop their span until their keys return, 
 **Networks of three or four.** The side that grows cannot fence the rest, who are enough to answer reads. They now stop after hearing no majority
 for half of `vote_out_after`, before they can be written off. The price is that a lone survivor of three serves history for 30 minutes, and not for ever.
 The first version counted from when a beat was *taken*, and a store that woke from a pause took old beats and answered (seed 502586 at 22f6f6c). Beats are now dated by the shared clock.
+And one keeper's own count of silence said nothing of whom the silent one still heard (seed 324550 of a mix of partitions and joins), so the whole group must now have written it off.
 What is left cannot be detected: a lone store with two newcomers sees the same whether its old fellows are dead or cut off. Refusing would end
 any network of three that loses two machines with their keys, so adding stores there is taken as the operator's word that the others are dead.
 

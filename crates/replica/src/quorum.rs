@@ -48,7 +48,8 @@ impl<'a> Quorum<'a> {
             // the three that any rival view has fenced. Until then we must add nothing that such
             // a read would miss.
             let gone = |id| {
-                self.cx.is_written_off(id) || (self.cx.has_departed(id) && self.cx.is_silent(id))
+                self.is_lost_to_all(group, id)
+                    || (self.cx.has_departed(id) && self.cx.is_silent(id))
             };
             let fenced = !replaced || answered >= COPIES || awaited.iter().all(gone);
             // Once everyone has answered, there is nothing more to be had. Nor is there from a
@@ -76,6 +77,15 @@ impl<'a> Quorum<'a> {
         2 * (self.sources.len() + 1) > self.memory.keepers.len()
             && awaited.iter().all(|id| self.cx.is_written_off(id))
             && awaited.len() + lossy.count() <= SPARED
+    }
+
+    /// Whether we and the rest of `group` have all written `id` off. Only then is it sure to have
+    /// stopped answering reads, for lack of company.
+    fn is_lost_to_all(&self, group: &[NodeId], id: &NodeId) -> bool {
+        let fellows = &self.cx.fellows;
+        let present = group.iter().filter(|it| fellows.role(it, &self.memory.epoch).is_some());
+        self.cx.is_written_off(id)
+            && present.filter_map(|it| fellows.beat(it)).all(|beat| beat.news.lost.contains(id))
     }
 
     /// `None` for a store that has not answered.

@@ -132,7 +132,8 @@ impl Share {
         match &self.state {
             State::Dormant => {}
             State::CatchingUp(catch_up) => wanted.extend(catch_up.candidates()),
-            State::Former | State::Ready(_) => wanted.extend(&self.memory.keepers),
+            State::Former => wanted.extend(self.memory.members()),
+            State::Ready(_) => wanted.extend(&self.memory.keepers),
         }
     }
 

@@ -81,3 +81,19 @@ fn a_keeper_that_was_replaced_while_it_was_paused_does_not_answer() {
         assert!(world.history(paused, &topic).ok().is_none_or(|it| ids(&it) == [id]));
     }
 }
+
+/// Two stores are voted out, and return as a third is cut off. To them it has long been silent.
+#[test]
+fn a_keeper_is_not_written_off_by_those_alone_who_were_cut_off_from_it() {
+    for seed in 0..4 {
+        let (mut world, topic) = (impatient(seed, 5), topic(0));
+        let first_cut = world.partition(&[Node(3), Node(4)], Blocks::Both);
+        world.run_for(25 * SECOND);
+        assert_eq!(world.status(Node(0)).stores, 3);
+        let cut = world.partition(&[Node(2)], Blocks::Both);
+        world.heal(first_cut);
+        let acknowledged = write_and_read(&mut world, [Node(0), Node(2)], &topic);
+        world.heal(cut);
+        assert_heals(&mut world, &topic, &acknowledged);
+    }
+}
