@@ -45,5 +45,20 @@ cursor passed. And not one long before a listed *publish*, which is a failed att
 Applying that second rule to copies too repeated a few messages 31 s later, so an arrival's last bits now say
 whether it was published, copied or dated back.
 
+**A mark among copies.** Seed 200691 of a mix of clock, power and disk faults lost a message to a reader that had stopped part of the
+way through late copies. Their keeper was refilled a second time, from another source, and dated them 8 s earlier: behind its own old mark.
+
+| option | verdict |
+|---|---|
+| a copy of a copy keeps its date, where it used to gain 8 s | Built. It leaves the milliseconds between two sources, and such a mark sits just before an unread message. |
+| date each refill later than the last | On paper: sources differ by seconds, and the date must stay within the look-back. |
+| void a keeper's marks whenever it stores an old copy | On paper: no reader could get through a backlog during a long repair. |
+| **a mark that is part of the way holds only in that life of its keeper, and does not raise the start for other keepers** | Chosen. Other cursors keep their text. A restart in the middle of a backlog repeats that backlog. |
+
+**Marks of keepers that a stream did not sweep.** A stream leaves a message that it cannot judge to a sweep, and a sweep reads the channel's keepers.
+A message that is not yet acknowledged may be on one keeper alone. Two seeds changed keepers at that moment: one swept the new keeper and then
+took the old one's mark from a held message; the other swept the old keepers while its relay was already replaying from a new one. Held marks now count only for
+the keepers swept, and a stream that has swept does so once more at the next change. The second showed only in trials of 110 s with outages of up to 80 s.
+
 **What is left.** Repeats remain when the keepers that a cursor names are down or have lost their disks. Clients
 drop them by id; within one stream the node does (`one-stream-once.md`).

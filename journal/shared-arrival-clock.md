@@ -44,4 +44,4 @@ real time. Nothing else depends on it: expiry and history's order use wall clock
 
 **What is left.** Parts of a network that start apart, or run apart for long, have different clocks, and the
 slower part steps forward when they meet. A publish in flight at that moment could be missed by a cursor that
-changes keepers. A store that lies about its clock can cause such a step, up to a day ahead.
+changes keepers. The jump to the horizon makes that likelier after a short, staggered blackout. Refusing writes for 3 s after each step would close it, but lets one lying store stop the whole network again and again. A store that lies about its clock can cause such a step, up to a day ahead.

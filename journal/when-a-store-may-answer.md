@@ -95,7 +95,7 @@ that is up has the same disk and the same memories in both. So whoever answers i
 | trust fellows' word after a minute, where two confirm | On paper: a far shorter wait, but the same hole for any outage of over a minute. |
 | **a store that has restarted counts only once it has caught up** | Chosen, as in the recovery protocol of Viewstamped Replication. The rule is now exact: a read is whole if at most two keepers have lost data or been written off. |
 
-The price is the second run. A group that loses power and comes back without one store waits for it, for `vote_out_after`,
+The price is the second run, and it is easy to meet: the first bench with every kind of fault destroyed one store, and killed a third while a second was refilling. A group that loses power and comes back without one store waits for it, for `vote_out_after`,
 where it used to serve after 3.5 s. Fellows' word still does two jobs: it shows that a store is new, and it marks a disk as lossy, which blocks a write-off.
 
 The same hole was in two more places: a store that had caught up elsewhere counted in a span that it was still handing over, and a
@@ -153,5 +153,5 @@ Each rule was removed in turn. "Seed" is the first of the mixed-fault seeds 0 to
 | the saved doubt | none | yes |
 | departures in the epoch | none | yes |
 
-With every rule in place, seeds 0 to 999 show no such read, and every run heals. Each has 36 random steps
+That table is from before restarted stores stopped counting. With the rules of 23e2f6c, seeds 1,000 to 2,499 show no such read, and every run heals. Each has 36 random steps
 on 3 to 12 stores. Clocks in this test agree, and its partitions cut both ways.
