@@ -14,6 +14,10 @@ use crate::machine::LinkId;
 const MIN_DEPTH: usize = 16 << 10;
 /// How much longer than on an idle disk a write may take, besides a quarter of that time.
 const QUEUEING: f32 = 0.004;
+/// The same for a disk that has shown it can take this many bytes. It needs long groups to reach its
+/// rate, and work enough to outlast a turn of a busy core.
+const FAST_QUEUEING: f32 = 0.012;
+const FAST_DEPTH: usize = 256 << 10;
 /// A line takes nothing more once its first has waited this long, or it holds this many depths.
 const LONG_LINE: Duration = Duration::from_millis(200);
 const LINE_DEPTHS: usize = 8;
@@ -45,7 +49,8 @@ impl Depth {
         if ahead < MIN_DEPTH {
             self.idle += (took - self.idle) / 8.0;
         }
-        let allowed = 1.25 * self.idle + QUEUEING;
+        let queueing = if self.limit < FAST_DEPTH { QUEUEING } else { FAST_QUEUEING };
+        let allowed = 1.25 * self.idle + queueing;
         let fits = (((ahead + own) as f32 * allowed / took) as usize).saturating_sub(own);
         // It rises faster than it falls, so that an erratic disk is not left short of work.
         let (least, most) = if took > allowed {
@@ -223,7 +228,7 @@ mod tests {
     fn depth_follows_the_disk() {
         // Seconds a sync, bytes a second, and the depths that suit them.
         for (sync, rate, suits) in
-            [(0.001, 4e6, 16e3..48e3), (0.03, 1e8, 5e5..2e6), (0.001, 1e9, 2e6..8e6)]
+            [(0.001, 4e6, 16e3..48e3), (0.03, 1e8, 5e5..2e6), (0.001, 1e9, 10e6..14e6)]
         {
             let mut depth = Depth::default();
             for turn in 0..200 {
