@@ -48,6 +48,17 @@ The 100 machines, for each machine and second:
 
 The last two rows also have [admission at the origin](shedding-load.md), and so far fewer hedges.
 
+**With adversaries it was not enough.** `harborline.toml` on the same machines, 60 s (the first, 30 s):
+
+| step | publish p99 | median core | probes for each publish |
+|---|---|---|---|
+| all of the above | 2,364 ms | 76% | 4.6 |
+| fewer probes of peers that do not serve, feeds from two homes, the read cache | 442, 381 | 64% | 1.4 |
+| one probe for the packet size instead of four, no second copies for debtors, receipts after 3 s, longer gaps towards a slow peer | 433 | 60% | 1.4 |
+
+The last step saved 5% of the packets, and the p99 did not notice: it depends on whether a busy origin lands on a slow machine.
+Running the nodes as batch tasks, or above the tunnel's priority, changed neither the CPU nor the context switches.
+
 **Choice.** Deliveries every 100 ms: they have 600 ms to spend, and the publishes on the same core have 300. A rest of
 2 ms, which costs the p99 4 ms. Reads do not wait, as that saved 2% of the packets for 60 ms. Every wait is in proportion
 to the round trip, so a local network has none.
@@ -55,6 +66,9 @@ to the round trip, so a local network has none.
 **Wrong guesses.**
 - Stream credit and second copies were the suspects. Together they were 3% of the packets on real machines.
 - Fewer packets alone did not lower the CPU of `main.toml`. The rest did.
+- At twice what the machines can carry, goodput falls to a third, because the queue is in the tunnel and each link is too quiet to
+  measure it. Commit 6a8c1f1 took the median lateness of all links and reported it as a queue. It acknowledged 16% against 17%, and was
+  removed. Probably the news comes too late: it needs acknowledgements, which wait in the same queue.
 - The first plan was one acknowledgement for several lone frames. QUIC's sender probes after about a round trip, and
   quinn will not ask for a longer delay than that. A slower repair would also show: one delivery in twelve loses a packet.
   So a lone frame still costs two packets, and a design below that needs its own loss recovery.

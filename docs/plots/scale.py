@@ -9,15 +9,15 @@ Series = dict[float, float]
 
 # By the number of nodes.
 SIMULATED_P99_MS: Series = {400: 144, 1265: 176, 4000: 191, 40000: 217}
-REAL_P99_MS: Series = {400: 143, 4000: 298}
+REAL_P99_MS: Series = {400: 138, 4000: 284}
 SIMULATED_HOPS: Series = {400: 1.59, 1265: 2.19, 4000: 2.62, 40000: 2.90}
-REAL_HOPS: Series = {400: 1.61, 4000: 2.61}
+REAL_HOPS: Series = {400: 1.61, 4000: 2.63}
 SIMULATED_NEIGHBOURS: Series = {400: 35, 1265: 46, 4000: 58, 40000: 62}
-REAL_NEIGHBOURS: Series = {400: 38, 4000: 60}
+REAL_NEIGHBOURS: Series = {400: 38, 4000: 58}
 
-# On real machines, by the percentage of the load.
-P50_MS: dict[str, Series] = {"400 nodes": {25: 91, 50: 91, 100: 100}, "4,000 nodes": {25: 137, 50: 156, 100: 661}}
-BUSY_PERCENT: dict[str, Series] = {"400 nodes": {25: 35, 50: 39, 100: 63}, "4,000 nodes": {25: 47, 50: 69, 100: 97}}
+# 4,000 nodes on real machines, by the percentage of the stress load.
+ACKNOWLEDGED: dict[str, Series] = {"4,000 nodes": {25: 5021, 50: 9981, 100: 3441}}
+BUSY_PERCENT: dict[str, Series] = {"median": {25: 39, 50: 70, 100: 86}, "busiest": {25: 70, 50: 88, 100: 89}}
 
 
 def panel(axes: Axes, title: str, across: str, lines: dict[str, Series], limit: float | None = None) -> None:
@@ -44,16 +44,16 @@ def growth() -> None:
         ("most neighbours of a relay", SIMULATED_NEIGHBOURS, REAL_NEIGHBOURS, 64),
     ]
     for axes, (title, simulated, real, limit) in zip(row, panels, strict=True):
-        panel(axes, title, "nodes", {"simulated": simulated, "real machines, quarter load": real}, limit)
+        panel(axes, title, "nodes", {"simulated": simulated, "real machines": real}, limit)
     row[0].legend(frameon=False, loc="lower right")
     save("growth.svg")
 
 
 def load() -> None:
     _, row = plt.subplots(1, 2, figsize=(7, 3), layout="constrained")
-    panel(row[0], "publish p50, ms", "% of the load, real machines", P50_MS)
-    panel(row[1], "median core's use, %", "% of the load, real machines", BUSY_PERCENT)
-    row[0].legend(frameon=False)
+    panel(row[0], "publishes acknowledged a second", "% of the stress load, real machines", ACKNOWLEDGED)
+    panel(row[1], "a core's use, %", "% of the stress load, real machines", BUSY_PERCENT)
+    row[1].legend(frameon=False)
     save("load.svg")
 
 
