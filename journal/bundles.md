@@ -36,7 +36,8 @@ the load, as the transport's batches do, and a lone publish is a bundle of one t
 the node, not to a topic, so shards would share them under locks or pay a wake for each crossing. That
 raises the cost of the lone message, which is most of real traffic, and the simulator would no longer run
 the same interleavings. After bundles the core threads are about a third of the nodes' CPU at peak, level with
-the gateway and the log's one writer, so sharding the core alone could not double the rate.
+the gateway and the log's one writer, so sharding the core alone could not double the rate. Its
+upper bound was [measured later](peak-rate.md#sharding-the-core).
 
 **Collapse past saturation.** Nothing capped a link's unanswered requests, so proofs queued behind them
 until the link overran and closed. Every errand then retried, and half the core's samples were in the
@@ -45,11 +46,11 @@ errand that cannot reach a quorum is refused before any copy is sent.
 
 **The disk's queue stays at 4 ms.** Side by side, 12 ms did much better past saturation, but it is time that a
 creditor's write waits behind others', and the overload figures were not taken again with it. In later runs
-4 ms held 500,000 a second.
+4 ms held 500,000 a second. Fast disks [got 12 ms later](peak-rate.md#the-disks-queue).
 
 **Wrong guess.** Large enums were to blame for the copying. A call graph showed it spread over a dozen
 places, record bytes first, so boxing was dropped.
 
-**Still open.** A cold start at over 100,000 a second a node often throttles an honest link, and a
+**Left open then.** A cold start at over 100,000 a second a node often throttles an honest link, and a
 throttled bundle can then take seconds. At 5,000 a second the cost is wakes and syncs, 60% of it in the
 kernel, and only waiting to fill batches would cut it.

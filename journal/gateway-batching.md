@@ -6,13 +6,13 @@ one core. So the gateway has to be nearly free both at rest and flat out, and mu
 **Sessions, not futures.** The usual design gives each request a task, a one-shot channel and a timer. Here a
 connection has one mailbox, one table of pending calls and one timer, and both directions move whole vectors under a lock.
 HTTP opens a session for each request, so it stands in for the usual design, with a system call each way on top. At 256 B it
-costs 48 µs of gateway CPU, against 3.5 µs on the binary WebSocket (method in [api.md](../docs/api.md)). Text frames cost 5.1 µs,
+costs 48 µs of gateway CPU, against 3.5 µs on the binary WebSocket, in front of a fake core. Text frames cost 5.1 µs,
 so nearly all of the gain comes from batching, and little from the binary form. That form pays for pages: 23 µs, against
 115 µs for JSON over HTTP.
 
 The aim was 1.5 µs a publish, and it was missed, though on an oversubscribed machine. In a profile, sealing and hashing took about 37%,
 copying 11%, allocating 9%, and the table of pending calls 6%. The surprise was 16% for finding the topic among 10,000 cached ones,
-presumably in cache misses; whether the cache beats deriving the key each time was not measured.
+presumably in cache misses; deriving the key each time [turned out to cost the same](peak-rate.md).
 
 **Threads.** Only reasoned about:
 

@@ -1,9 +1,12 @@
 #!/usr/bin/env bash
-# Takes Ledgerpost's figures in docs/performance.md. Needs Linux, 32 idle cores and about 25 minutes.
-# Each report is kept as JSON in the folder given, with the plot if Python has matplotlib.
+# Takes the figures in docs/performance.md. Needs Linux, 32 idle cores and about 25 minutes.
+#
+#   scripts/performance.sh [throughput|relayed|longer|interfaces]...    # by default, all four
+#
+# Reports are kept in $REPORTS. $PEER is a command that measures another broker before each round of throughput.
 set -uo pipefail
 cd "$(dirname "$0")/.." || exit
-out=${1:-target/performance}
+out=${REPORTS:-target/performance}
 mkdir -p "$out" && cargo build --release -p ledgerpost || exit
 status=0
 
@@ -14,21 +17,40 @@ bench() {
   target/release/ledgerpost bench "workloads/$workload.toml" --json "$@" >"$out/$name.json" || status=1
 }
 
-for run in 1 2 3; do
-  for rate in 5000 100000 200000 300000 400000 500000; do
-    bench "throughput-$rate-$run" throughput --rate "$rate" --duration-s 5
+throughput() {
+  for run in 1 2 3; do
+    [ -z "${PEER:-}" ] || bash -c "$PEER" >"$out/peer-$run.txt" || status=1
+    for rate in 5000 200000 400000 600000 800000 1000000; do
+      bench "throughput-$rate-$run" throughput --rate "$rate" --duration-s 5
+    done
   done
-  bench "main-short-$run" main --duration-s 20
-done
-for workload in main failures cheats stalls; do
-  bench "$workload" "$workload"
-done
-bench main-honest main --no-adversaries
-bench busy-node busy-node --duration-s 20
-for seconds in 5 50; do
-  bench "history-$seconds" history --duration-s "$seconds"
-  bench "length-$seconds" throughput --rate 200000 --duration-s "$seconds"
-done
+}
 
-python3 scripts/plot_latency.py "$out" || status=1
+relayed() {
+  for workload in main failures cheats stalls busy-node; do
+    bench "$workload" "$workload"
+  done
+  bench main-honest main --no-adversaries
+}
+
+longer() {
+  for seconds in 5 50; do
+    bench "history-$seconds" history --duration-s "$seconds"
+    bench "length-$seconds" throughput --rate 200000 --duration-s "$seconds"
+  done
+  bench topics many-topics --rate 200000 --duration-s 5
+}
+
+interfaces() {
+  cargo bench -p ledgerpost --bench interfaces | tee "$out/interfaces.txt" || status=1
+}
+
+[ $# -gt 0 ] || set -- throughput relayed longer interfaces
+for part in "$@"; do
+  case $part in
+    throughput | relayed | longer | interfaces) "$part" ;;
+    *) echo "no part is named $part" >&2 && exit 2 ;;
+  esac
+done
+echo "to draw the plot: python3 scripts/plot_latency.py $out" >&2
 exit "$status"
