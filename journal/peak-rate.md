@@ -1,8 +1,8 @@
 # At the peak, wakes and cache misses cost more than the work
 
 **Problem.** After [bundles](bundles.md), three nodes held 400,000 publishes a second at 13 µs each, against a target of
-about 5. A profile at 300,000 showed 49,000 context switches a second. The kernel's switching and waking was a fifth of all samples, and
-no function of ours had more than 6%. A fast disk made it worse: each store synced about 2,500 times a second.
+about 5. A profile at 300,000 showed 49,000 context switches a second. The kernel's switching and waking was a quarter of all samples, and
+no function of ours had more than 6%. A fast disk made it worse: each store synced thousands of times a second.
 
 "Idle" below is a 32-core AMD EPYC (Zen 3) that ran nothing else, with old and new runs alternating. "Busy" is a Zen 5 under other load,
 with the logs in memory. Its runs are single, and only show the direction.
@@ -11,7 +11,7 @@ with the logs in memory. Its runs are single, and only show the direction.
 |---|---|---|---|
 | rests of up to 2.5 ms under load; records end to end in memory | busy, 400,000 | 131,000 | 153,000 |
 | no cache of topic keys; pending calls in a B-tree | busy, 400,000 | 148,000 | 148,000 |
-| both (05fa698) | idle, 500,000 | 48,000, 66,000 and 67,000, with 17% to 41% refused | 94,000, 95,000 and 90,000, with none, none and 0.07% |
+| both (landed as 05fa698, with rests of up to 2 ms) | idle, 500,000 | 48,000, 66,000 and 67,000, with 17% to 41% refused | 94,000, 95,000 and 90,000, with none, none and 0.07% |
 
 **Rests.** The design says never to wait to fill a batch. That holds for the lone message: below 20,000 pieces of work a second,
 a node on short links does not rest. Starting at 10,000 was tried, so that 5,000 publishes a second would gain. It saved 14% of the CPU and
@@ -49,8 +49,8 @@ upper bound without building it. Same idle machine and runs, with the 4 ms queue
 | 600,000 | 5%, none, none | 70,000, 79,000, 73,000 | none, 0.2%, none | 95,000, 94,000, 93,000 |
 | 750,000 | 9%, none, 3% | 69,000, 84,000, 78,000 | 56%, 21%, 7% | 43,000, 80,000, 93,000 |
 
-Ideal shards add at most a quarter to the rate, and cost a fifth more CPU for each publish, since their batches are half the size. The three logs then write
-1 GB a second to a disk that takes 1.1 to 1.4. One core thread stays. Shards inside one process were not built.
+Ideal shards came near a quarter more rate, and cost a fifth more CPU for each publish, since their batches are half the size. A longer queue could not add
+much: the logs then write 1 GB a second to a disk that takes 1.1 to 1.4. One core thread stays. Shards inside one process were not built.
 
 ## Not done
 

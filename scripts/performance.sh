@@ -38,6 +38,7 @@ longer() {
     bench "history-$seconds" history --duration-s "$seconds"
     bench "length-$seconds" throughput --rate 200000 --duration-s "$seconds"
   done
+  bench length-25 throughput --rate 200000 --duration-s 25
   bench topics many-topics --rate 200000 --duration-s 5
 }
 
