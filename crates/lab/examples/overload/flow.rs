@@ -20,7 +20,7 @@ pub enum Work {
     Publish {
         bytes: usize,
     },
-    /// Reads a topic's latest message.
+    /// Reads a topic's latest message, as a partial page, which the cache cannot shorten.
     Read,
 }
 
@@ -63,7 +63,7 @@ impl Flow {
                         Request::Publish { topic, stamp: None, payload: &payload[..bytes] }
                     }
                     Work::Read => {
-                        Request::History { topic, start: Start::Latest, limit: 1, partial: false }
+                        Request::History { topic, start: Start::Latest, limit: 1, partial: true }
                     }
                 };
                 sender.push(index as u64 + 1, &request);
