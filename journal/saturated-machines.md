@@ -17,10 +17,8 @@ The second step changed the node and the driver together, so their shares of the
 cold start. Two options were only reasoned about. Allowing 8 s always would slow every failover. Backing off failed
 dials cannot go past about 4 s without breaking promise 3, which would only halve the storm.
 
-**Still open.** When a tenth of the machines lost power at a quarter of the load, the network saturated and stayed so
-until the subscribers left: 535,000 hedges for 29,000 requests. [Scale](../docs/scale.md) has that run, and the same one
-without subscribers. Moving subscriptions, their reads of history and hedges all need a budget for each node that
-shrinks under strain.
+**That was not the whole cause.** When a tenth of the machines lost power at a quarter of the load, the network still saturated and stayed so
+until the subscribers left: 535,000 hedges for 29,000 requests. [Admission at the origin](admission-at-the-origin.md) is the answer to that.
 
 ## Checking a run that no machine sees whole
 

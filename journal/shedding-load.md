@@ -60,6 +60,8 @@ floor to 16 KiB took a creditor's median from 70 to 61 ms.
 served, but misses 1.25x: a queue must stand for 100 ms before anything is shed, and at 10x that is a second of work. The
 price is that a topic which is alone on a busy node is refused early.
 
+[Flows of their own](hot-lanes.md) have since replaced that for all work that its sender knows to be hot.
+
 **Streams.** A subscriber whose deliveries were all shed made 697 subscriptions and reads in 30 simulated seconds. Refusing the
 subscription too made it 371, a pause after the second loss 91, and both 89.
 

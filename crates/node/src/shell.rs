@@ -25,6 +25,8 @@ const USER_BYTES: usize = 128 << 10;
 /// The same for users while good neighbours are left waiting. Each command makes more work for
 /// them, so users get less; but not so little that they alone are refused when the node falls behind.
 const USER_BYTES_WHEN_BEHIND: usize = 64 << 10;
+/// Users get their share for each millisecond that the turn has taken, up to this many times.
+const LONG_TURN_SHARES: usize = 8;
 /// A slow CPU ends a turn's reading sooner, since what has just arrived may outrank the rest.
 const PEER_TIME: Duration = Duration::from_micros(1500);
 /// After this, a link waits for another turn with what is left of its batch.
@@ -234,6 +236,8 @@ impl Shell {
             self.handle(Input::Delay { link: None, lane: Lane::Ordinary, delay });
         }
         let most = if self.transport.is_behind() { USER_BYTES_WHEN_BEHIND } else { USER_BYTES };
+        // Repair can make a turn long, and must not thereby starve the users.
+        let most = most * (now.elapsed().as_millis() as usize).clamp(1, LONG_TURN_SHARES);
         let mut spent = 0;
         while spent < most
             && let Some((_, call, command)) = self.commands.pop_front()

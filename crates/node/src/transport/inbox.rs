@@ -35,9 +35,13 @@ impl Flow {
         }
     }
 
-    /// How many times over its turns are charged. A rank is worth more.
+    /// How many times over its turns are charged. Hot work stays ahead of the next rank's.
     pub fn surcharge(self) -> u64 {
-        if self == Self::Ordinary { 1 } else { 4 }
+        match self {
+            Self::Ordinary => 1,
+            Self::Hot => 4,
+            Self::Bulk => 16,
+        }
     }
 }
 
