@@ -35,7 +35,7 @@ struct Estimate {
 
 impl Pace {
     pub fn hedge_after(&mut self, work: &Work, here: Cell) -> Duration {
-        let hops = f32::from(here.distance(work.topic().prefix()) + 1);
+        let hops = longest_path(work, here);
         let guess = self.hop.map(|hop| Estimate { mean: hops * hop, deviation: 0.0 });
         self.estimate(work, here).or(guess).map_or(FIRST_HEDGE, |Estimate { mean, deviation }| {
             Duration::from_secs_f32(mean + (4.0 * deviation).max(0.6 * mean))
@@ -43,13 +43,16 @@ impl Pace {
         })
     }
 
-    pub fn record(&mut self, work: &Work, here: Cell, took: Duration) {
+    /// An errand `took` so long to cross so many `links`.
+    pub fn record(&mut self, work: &Work, here: Cell, took: Duration, links: u8) {
         let took = took.min(MAX_HEDGE).as_secs_f32();
-        let each = took / f32::from(here.distance(work.topic().prefix()) + 1);
+        let each = took / f32::from(links.max(1));
+        // The first may have had a short cut, which the next must not be expected to have.
+        let first = took.max(each * longest_path(work, here)).min(0.25);
         self.hop = Some(self.hop.map_or(each, |hop| hop + (each.min(2.0 * hop) - hop) / 4.0));
         let estimate = self
             .estimate(work, here)
-            .get_or_insert(Estimate { mean: took.min(0.25), deviation: took.min(0.25) / 6.0 });
+            .get_or_insert(Estimate { mean: first, deviation: first / 6.0 });
         // Errands that waited for a hedge would otherwise push the next hedge later and later.
         let error = (took - estimate.mean).min(estimate.mean / 2.0 + 0.01);
         estimate.mean += error / 16.0;
@@ -81,6 +84,11 @@ impl Pace {
         self.overdue.retain(|_, until| *until > now);
         self.doubted.retain(|_, until| *until > now);
     }
+}
+
+/// The links of a straight path that has no short cut.
+fn longest_path(work: &Work, here: Cell) -> f32 {
+    f32::from(here.distance(work.topic().prefix()) + 1)
 }
 
 impl Core {

@@ -240,7 +240,7 @@ impl Core {
         self.report(&mut errand, result);
         if result.is_ok() {
             let now = self.now.instant;
-            self.pace.record(&errand.work, self.overlay.cell, now - errand.started);
+            self.pace.record(&errand.work, self.overlay.cell, now - errand.started, errand.hops);
             if let Some((relay, failed)) = errand.suspect
                 && !self.is_strained()
                 && errand
