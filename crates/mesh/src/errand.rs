@@ -78,6 +78,8 @@ pub struct Errand {
     pub avoid: ArrayVec<LinkId, 4>,
     /// The relay of the latest attempt.
     pub relay: Option<Relay>,
+    /// That relay, once it has brought a proof.
+    pub half_way: Option<Relay>,
     /// An earlier relay that proved nothing, though it had only the last hop to make, and when it failed.
     pub suspect: Option<(Relay, Instant)>,
     /// Proofs that were asked for before this time no longer count.
@@ -145,6 +147,7 @@ impl Errand {
             reason: Refusal::Unreachable,
             avoid: ArrayVec::new(),
             relay: None,
+            half_way: None,
             suspect: None,
             floor: Instant::default(),
             started: Instant::default(),

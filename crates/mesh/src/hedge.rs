@@ -128,6 +128,12 @@ impl Core {
             self.stop_counting(&mut errand);
         }
         self.counters.hedges += u64::from(slow);
+        // Several silent keepers point to a relay beyond the first, so that way is left too.
+        if let Some(relay) = errand.half_way.take()
+            && errand.in_slots(relay.slots).filter(|it| it.state == State::Pending).count() > 1
+        {
+            errand.shun(relay.link);
+        }
         if let Some(relay) = errand.relay.take() {
             for keeper in
                 errand.in_slots(relay.slots).filter(|keeper| keeper.state == State::Pending)

@@ -224,7 +224,7 @@ impl Core {
         (keeper.proven, keeper.state) = (keeper.proven.max(Some(proven.asked)), State::Idle);
         errand.hops = errand.hops.max(proven.relays + u8::from(via != LOCAL));
         errand.queued = errand.queued.max(proven.queued);
-        errand.relay.take_if(|relay| relay.link == via);
+        errand.half_way = errand.relay.take_if(|relay| relay.link == via).or(errand.half_way);
         errand.suspect.take_if(|(relay, _)| relay.link == via);
         if let Work::Store(_) = errand.work {
             errand.floor = now - PROOF_LIFE;
