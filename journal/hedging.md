@@ -11,6 +11,9 @@ gave its users 16 KiB a turn against its peers' 256 KiB, so users alone were ref
 | 16 KiB | 1.4% | 606 ms |
 | 64 KiB | none, twice | 300 and 166 ms |
 
+At 500,000 a second, 0.9% and 0.2% were still refused: one of repair's frames can take milliseconds, and users got one share for that whole turn.
+With a share for each millisecond, and bulk read at a sixteenth of a link's share in place of a quarter, two runs refused none.
+
 The small share had kept a node from [starting more than it finished](event-loop.md). The [gate](admission-at-the-origin.md) now does that.
 
 ## On relayed paths: one dead node cost three hedges
@@ -29,11 +32,15 @@ Three changes made the difference, and were not measured apart:
 - The second hedge waited twice as long as the first.
 - A quiet node waited 400 ms for each kind of errand that it had not yet timed. It now scales any errand's time by the hops.
 
-What is left is two first hops that lead to the same dead relay. Choosing the second in the other dimension of the grid would end that, and was not built.
+**Two later mistakes.** Seeding the estimate from a first errand that had a short cut hedged 11% of a cold network's requests; counting the links that it
+really crossed made that 2%. And a trace of a 990 ms publish showed the hedge taking the same first hop, since that had brought one proof of three. It now leaves such a path.
+
+What is left is different first hops that lead to the same dead relay, which small cells make likely: 2 of 24 faults cost three hedges.
+Ending that needs the request to name the relay to avoid, which the origin does not know.
 
 ## The tail without faults is not a matter of hedging
 
 `harborline-calm.toml` at 4,000 nodes had a p99 of 191 ms, and the changes above left it there. 15 ms of it was the simulator's: it repeated only
 frames of one packet, where the transport repeats up to 16 KiB. The remaining 176 ms is four round trips. A count of routing
 decisions showed that 13% of publishes took a fourth hop through a fellow keeper, because the last relay had no link to a keeper in
-the next cell. No hedge can beat that, as it needs a whole new path.
+the next cell. No hedge can beat that, as it needs a whole new path. With those detours gone, the p99 at 2,000 nodes is 135 ms: three round trips.
