@@ -17,5 +17,19 @@ wastes bytes and leaves no hole. They ask the same keepers as of the same marks,
 
 The outside check, at 1,500 publishes a second with a partition, a kill and a pause, then saw no delivery later than 16 s.
 
-**What is left.** Messages that are really late are still read 500 in three rounds. A subscriber that holds over 16 MiB of live messages starts again, so far above
-15,000 a second it can stay behind.
+## At 20,000 messages a second
+
+Real processes on a loaded machine: `hot-topic.toml`, with all eight nodes subscribed and one paused for 4 s. Each row was found by logging every page of a gap.
+
+| what went wrong | change |
+|---|---|
+| With no fault and two subscribers, at 40,000/s, delivery p99 was 14 to 18 s. A channel remembers 65,536 messages, there 1.6 s. Each publish slower than that looked like a replay, and started a read. | A stream's own memory judges it. p99 466 ms. |
+| Reading gave 5,000 to 13,000 a second beside the live messages, which share its link. It could never win. | The option first turned down: once the marks are fixed and 8 MiB are held, later messages go out of turn. The memory of what was given is split at that key, so it has one front on each side. |
+| One keeper's stream carried the cursor's key 2.5 s ahead of the others' marks. The 50,000 messages between were late, at 500 in three rounds. | When a page is mostly late messages, the key goes back to them. |
+| Stretches took as long after the load as during it. My guess was that a few half-stored messages spoilt their digests. | Keepers list keys for pages of any length. That removed the digests, but a wide page still took 0.2 to 0.4 s, so the guess was at most part of it. |
+| A resumed stream chased the topic in the gateway. | If eight pages do not shorten its lag, the core takes over. |
+
+With only the first two and the last, the paused subscriber lacked 75,000 messages 30 s after the load. After them none was missing, and delivery p99 was 528 ms.
+
+**What is left.** That run refused 7% of publishes, nearly all while the gap was being read. With a store killed as well, p99 was 19 s. A second gap while messages go out
+of turn can outlast the stream's memory: it then ends aloud, and the resumed stream repeats much (390,000 of 5 million deliveries in that run).

@@ -33,10 +33,23 @@ mends the old one in about 100. Two paths from the start might help, and were on
 The tail is the second round, on busy topics whose keepers differ by the messages in flight. Keys avoid it when
 the sender of the page is the one ahead. Pages always avoid it, for a fifth more bytes.
 
-**Choice: digests, though keys measured better.** All three are far inside the 1 s target. A list of 50 keys is
-over 1 KiB, so it needs a signature and a price of its own, and the trial charged it as a digest: a reader could
-draw 12 KB for one unit. Keys are the next step once they are priced and the ledger's figures are taken again.
+Digests were kept at first, because keys were not yet priced. Keys were then built properly, with a second round that fetches only
+what is lacking, and so was a cache. Both are in commit 11908db, chosen by `TRIAL_CACHE`. Simulated: 40 s of `main.toml`, adversaries included.
 
-**A cache that a subscription keeps current was only reasoned about.** It would answer the busiest topics with no
-round trip. But a page must hold every message acknowledged before the read began, and a delivery can trail its
-acknowledgement, so the cache would still have to ask a quorum whether it is current.
+| | history p99 ms | bytes |
+|---|---|---|
+| digests (61cfc51) | 454 | 54,500 |
+| keys | 327 | 39,600 |
+| the same, with live messages from two homes, as in all that follow | 329 | 35,800 |
+| keys, and a cache of the pages that a node has read | 314 | 32,300 |
+| **the same, and a subscription adds to the cache** | 314 | 31,700 |
+
+On real processes, in one 30 s run each on a loaded machine, the first row gave 471 ms and 62,500 bytes, and the last 324 ms and 37,700.
+
+**Choice: keys and the cache.** A cache cannot answer alone: a page must hold every message acknowledged before the read began, and a delivery can trail
+its acknowledgement. So the quorum still lists the page, and the cache only saves the records. It cannot be stale, and needs no subscription.
+
+**Wrong guesses.** That the cache would be the large gain: most of it came from not asking three keepers for whole pages when they differ by one message. A subscription
+adds little here, as this workload's readers are chosen apart from its subscribers; it stays because it is one line, and in chat they are the same people. And that fewer
+bytes would save CPU: it was 300 s before and 295 s after. A profile of 96 such nodes is flat, with a third in the kernel, a fifth in QUIC and the shell, and about 5% each in the core and in
+curve arithmetic. Task switches are the largest single item, so keepers' signatures were left alone.

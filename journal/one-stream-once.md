@@ -16,7 +16,7 @@ These options were weighed on paper.
 | one floor, the highest key forgotten; end the stream below it | sound, but one user with a slow clock would end a busy topic's streams with every message |
 | **a floor for each origin** | an origin's stamps rise however wrong its clock is, so only a message that is late among its own is in doubt |
 
-**Choice.** Two generations of keys, each up to 2 minutes or 65,536 messages. Forgetting one raises its origins' floors. With over
+**Choice.** Two generations of keys, each up to 2 minutes or 262,144 messages. Forgetting one raises its origins' floors. With over
 4,096 origins the lowest floors merge into a common one, which is safe. So forgetting can cost a stream its life, never a wrong
 answer. A live message in doubt first makes the subscriber read from its cursor, so a relay that replays an old message cannot end a
 stream. The gateway uses the same memory for a resumed stream's backlog.

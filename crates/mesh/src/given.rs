@@ -10,7 +10,7 @@ use std::time::Duration;
 use base::{Instant, Key, Message};
 
 /// A generation ends at this size, or at `FEW` messages once it has lasted `LIFE`.
-const MANY: usize = 1 << 16;
+const MANY: usize = 1 << 18;
 const FEW: usize = 16;
 const LIFE: Duration = Duration::from_secs(120);
 /// Origins with a floor of their own. The lowest floors make way, and become everybody's.
@@ -33,6 +33,8 @@ pub struct Given {
     newer: Vec<(Key, Origin)>,
     began: Instant,
     past: Option<Box<Past>>,
+    /// While a stream gives old and new messages side by side: the memory of those up to this key.
+    behind: Option<Box<(Key, Given)>>,
 }
 
 #[derive(Default)]
@@ -46,6 +48,12 @@ struct Past {
 
 impl Given {
     pub fn judge(&self, message: &Message) -> Novelty {
+        if let Some((through, behind)) = self.behind.as_deref() {
+            let novelty = behind.judge(message);
+            if message.key <= *through || novelty != Novelty::New {
+                return novelty;
+            }
+        }
         match &self.past {
             _ if find(&self.newer, message.key).is_ok() => Novelty::Repeat,
             Some(past) => past.judge(message),
@@ -53,8 +61,18 @@ impl Given {
         }
     }
 
+    /// Whether `key` is remembered as given.
+    pub(crate) fn has(&self, key: Key) -> bool {
+        find(&self.newer, key).is_ok()
+            || self.past.as_ref().is_some_and(|past| find(&past.older, key).is_ok())
+            || self.behind.as_ref().is_some_and(|behind| behind.1.has(key))
+    }
+
     /// Judges `message`, and remembers it if it is new.
     pub fn admit(&mut self, now: Instant, message: &Message) -> Novelty {
+        if let Some((_, behind)) = self.behind.as_deref_mut().filter(|it| message.key <= it.0) {
+            return behind.admit(now, message);
+        }
         let novelty = self.judge(message);
         if novelty != Novelty::New {
             return novelty;
@@ -69,6 +87,37 @@ impl Given {
         let (Ok(at) | Err(at)) = find(&self.newer, message.key);
         self.newer.insert(at, (message.key, origin_of(message)));
         novelty
+    }
+
+    /// For a memory that is no longer added to: keeps only the floors, once it is old.
+    pub fn age(&mut self, now: Instant) {
+        if !self.newer.is_empty() && now - self.began > 2 * LIFE {
+            self.forget_all();
+        }
+    }
+
+    /// Remembers the messages up to `through` apart, so that forgetting later ones casts no doubt
+    /// on them.
+    pub(crate) fn split(&mut self, through: Key) {
+        self.behind = Some(Box::new((through, std::mem::take(self))));
+    }
+
+    pub(crate) fn split_at(&self) -> Option<Key> {
+        self.behind.as_ref().map(|behind| behind.0)
+    }
+
+    pub(crate) fn join(&mut self) {
+        let Some((_, mut behind)) = self.behind.take().map(|it| *it) else { return };
+        let (theirs, ours) = (behind.forget_all(), self.past.get_or_insert_default());
+        ours.floor = ours.floor.max(theirs.floor);
+        ours.raise(theirs.floors.iter().copied());
+    }
+
+    fn forget_all(&mut self) -> &Past {
+        let past = self.past.get_or_insert_default();
+        past.take(std::mem::take(&mut self.newer));
+        past.take(Vec::new());
+        past
     }
 }
 
@@ -87,9 +136,13 @@ impl Past {
 
     /// Forgets the older generation, and keeps this one in its place.
     fn take(&mut self, generation: Vec<(Key, Origin)>) {
-        let floors = &mut self.floors;
         let forgotten = std::mem::replace(&mut self.older, generation);
-        floors.extend(forgotten.into_iter().map(|(key, origin)| (origin, key)));
+        self.raise(forgotten.into_iter().map(|(key, origin)| (origin, key)));
+    }
+
+    fn raise(&mut self, forgotten: impl Iterator<Item = (Origin, Key)>) {
+        let floors = &mut self.floors;
+        floors.extend(forgotten);
         floors.sort_unstable_by(|a, b| a.0.cmp(&b.0).then(b.1.cmp(&a.1)));
         floors.dedup_by_key(|floor| floor.0);
         if let Some(last) = floors.len().checked_sub(MAX_FLOORS + 1) {
@@ -140,6 +193,20 @@ mod tests {
             assert!(given.newer.len() + past.older.len() <= 2 * MANY);
             assert!(past.floors.len() <= MAX_FLOORS);
         }
+    }
+
+    #[test]
+    fn old_messages_can_be_given_beside_new_ones_and_neither_twice() {
+        let (mut given, far) = (Given::default(), 1 << 40);
+        let both = || (1..=1000).flat_map(|n| [message(1, far + n), message(1, n)]);
+        given.split(Key::first_at(Stamp(far)));
+        for (turn, message) in (0..).zip(both()) {
+            assert_eq!(given.admit(Instant(turn * SECOND), &message), Novelty::New);
+        }
+        assert!(both().all(|message| given.judge(&message) != Novelty::New));
+        given.join();
+        assert!(both().all(|message| given.judge(&message) != Novelty::New));
+        assert_eq!(given.judge(&message(1, 2 * far)), Novelty::New);
     }
 
     #[test]

@@ -12,13 +12,11 @@ use crate::forward::Owner;
 use crate::frame::{Finding, Found, MAX_ANSWER, Print, Question, Read, Reading, ShortId};
 use crate::keeper::Duty;
 use crate::machine::Output;
-use crate::proof::{self, SharedKey};
+use crate::proof::SharedKey;
 use crate::replay::Replay;
 
-/// What a keeper that sends no records lists, for the least price: late messages, and the keys of
-/// its page. A longer page is given as a digest.
+/// Late messages listed by a keeper that sends no records.
 const FEW_LATE: usize = 28;
-const FEW_KEYS: usize = 64;
 /// Queries that may wait for the disk.
 const MAX_WAITING: usize = 4096;
 
@@ -179,10 +177,7 @@ impl Answering {
                     records.partition(|record| self.have.contains(&Print::of(record.key())));
                 (Found::Page { records, keys: known.iter().map(Record::key).collect() }, more)
             }
-            Answer::Keys { keys, more } if keys.len() <= FEW_KEYS => {
-                (Found::Page { records: Vec::new(), keys }, more)
-            }
-            Answer::Keys { keys, more } => (Found::Digest(proof::digest(keys.into_iter())), more),
+            Answer::Keys { keys, more } => (Found::Page { records: Vec::new(), keys }, more),
             Answer::Arrivals { arrivals, more } => return self.add_late(arrivals, more),
             Answer::Buckets(_) | Answer::Entries { .. } => {
                 unreachable!("only the replica asks for these")

@@ -4,7 +4,6 @@ use base::{Key, NodeId, Record, TopicId};
 use store::Direction;
 
 use crate::frame::{Finding, Found};
-use crate::proof;
 
 pub struct Merged {
     /// Nearest first, each with its record, or else with a keeper that holds it.
@@ -13,7 +12,7 @@ pub struct Merged {
 }
 
 /// The messages beyond `from` that no keeper's limit can have hidden. `None` if some keeper sent
-/// the digest of a page that nobody listed.
+/// no page.
 pub fn merge(
     findings: &[(NodeId, Finding)],
     topic: TopicId,
@@ -22,30 +21,18 @@ pub fn merge(
     limit: usize,
 ) -> Option<Merged> {
     let order = |a: &Key, b: &Key| if direction == Direction::Newer { a.cmp(b) } else { b.cmp(a) };
-    let (mut entries, mut cut, mut listed) = (Vec::new(), None, Vec::new());
-    let digests = findings.iter().any(|(_, finding)| matches!(finding.found, Found::Digest(_)));
+    let (mut entries, mut cut) = (Vec::new(), None);
     for (keeper, finding) in findings {
-        let Found::Page { records, keys } = &finding.found else { continue };
+        let Found::Page { records, keys } = &finding.found else { return None };
         let records = records.iter().filter(|record| record.topic() == topic);
         let mut page: Vec<_> = records.map(|it| (it.key(), Ok(it.clone()))).collect();
         page.extend(keys.iter().map(|&key| (key, Err(*keeper))));
         page.sort_by(|a, b| order(&a.0, &b.0));
-        if digests {
-            listed.push((proof::digest(page.iter().map(|entry| entry.0)), finding.more));
-        }
         if finding.more {
             let last = page.last().map_or(from, |entry| entry.0);
             cut = cut.into_iter().chain([last]).min_by(order);
         }
         entries.extend(page);
-    }
-    let accounted_for = |finding: &Finding| match finding.found {
-        Found::Page { .. } => true,
-        Found::Digest(digest) => listed.contains(&(digest, finding.more)),
-        Found::Fetched(_) => false,
-    };
-    if !findings.iter().all(|(_, finding)| accounted_for(finding)) {
-        return None;
     }
     entries.retain(|(key, _)| {
         order(&from, key).is_lt() && cut.is_none_or(|cut| order(key, &cut).is_le())
@@ -106,17 +93,5 @@ mod tests {
             assert_eq!(times, union.iter().copied().take(times.len()).collect::<Vec<_>>());
             assert!(merged.more || times.len() == union.len());
         }
-    }
-
-    #[test]
-    fn a_digest_must_match_a_page_that_was_sent() {
-        let digest = |at| Found::Digest(proof::digest([record(at).key()].into_iter()));
-        let merged = |other| {
-            let page = Found::Page { records: vec![record(1)], keys: Vec::new() };
-            let findings = [finding(page, false), other];
-            merge(&findings, TOPIC, Key::MAX, Direction::Older, 5).is_some()
-        };
-        assert!(merged(finding(digest(1), false)));
-        assert!(!merged(finding(digest(2), false)) && !merged(finding(digest(1), true)));
     }
 }

@@ -15,7 +15,7 @@ pub struct Read {
     pub question: Question,
     /// The most record bytes wanted from one keeper.
     pub max_bytes: u32,
-    /// If set, only this keeper sends records, and the others their keys or a digest of those.
+    /// If set, only this keeper sends records, and the others their keys.
     pub only: Option<ShortId>,
     /// Messages whose keys will do.
     pub have: Vec<Print>,
@@ -76,11 +76,7 @@ pub struct Finding {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Found {
     /// Some messages whole, and the keys of the rest.
-    Page {
-        records: Vec<Record>,
-        keys: Vec<Key>,
-    },
-    Digest([u8; 16]),
+    Page { records: Vec<Record>, keys: Vec<Key> },
     /// Records with their arrivals.
     Fetched(Vec<(Record, Stamp)>),
 }

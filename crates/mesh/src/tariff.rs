@@ -7,6 +7,7 @@ use crate::proof::SHORT_BODY;
 
 /// About the length of a request without a record.
 const REQUEST_BYTES: usize = 128;
+const KEY_BYTES: u32 = 24;
 
 #[derive(Clone, Copy, Debug)]
 pub struct Tariff {
@@ -17,7 +18,7 @@ pub struct Tariff {
 #[derive(Clone, Copy, Debug)]
 enum Kind {
     Store { bytes: u32, billed: u32 },
-    Read { max_bytes: u32, only: Option<ShortId> },
+    Read { max_bytes: u32, list_bytes: u32, only: Option<ShortId> },
 }
 
 impl Tariff {
@@ -31,7 +32,11 @@ impl Tariff {
                 let late = matches!(read.question, Question::Scan { late: Some(_), .. });
                 let records = (read.max_bytes as usize).min(MAX_ANSWER);
                 let max_bytes = if late { records + records / 4 } else { records };
-                Kind::Read { max_bytes: max_bytes as u32, only: read.only }
+                let list_bytes = match read.question {
+                    Question::Scan { limit, .. } => u32::from(limit) * KEY_BYTES,
+                    _ => 0,
+                };
+                Kind::Read { max_bytes: max_bytes as u32, list_bytes, only: read.only }
             }
         };
         Self { relays, kind }
@@ -62,10 +67,10 @@ impl Tariff {
                 Price::store(billed as usize) + relay(billed as usize)
             }
             Kind::Store { billed, .. } => Price::store(billed as usize),
-            Kind::Read { max_bytes, only } => {
+            Kind::Read { max_bytes, list_bytes, only } => {
                 let sends_records = only.is_none_or(|only| only == keeper);
-                let billed = sends_records && body > SHORT_BODY;
-                let bytes = if billed { body.min(max_bytes as usize) } else { 0 };
+                let bytes = body.min(if sends_records { max_bytes } else { list_bytes } as usize);
+                let bytes = if bytes > SHORT_BODY { bytes } else { 0 };
                 Price::send(bytes) + relay(bytes)
             }
         }

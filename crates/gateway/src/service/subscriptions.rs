@@ -6,7 +6,7 @@
 use std::collections::VecDeque;
 use std::mem;
 use std::sync::Arc;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use base::{Message, Topic};
 use client::wire::Tag;
@@ -18,11 +18,13 @@ use super::limits::Lease;
 use super::session::{Outcome, Session, Wait, cursor, page_cost};
 use super::switch::Delivery;
 use super::topics::topic;
-use super::{invalid, refused};
+use super::{clock, invalid, refused};
 
 const BACKLOG_PAGE: usize = 200;
 /// A client that has taken this many pages of a backlog gets wide ones.
-const NARROW_PAGES: u8 = 3;
+const NARROW_PAGES: u32 = 3;
+/// A backlog must get shorter over this many pages.
+const TRIAL_PAGES: u32 = 8;
 /// Backlogs of one session that are read at once. The others wait their turn.
 const MAX_READING: usize = 64;
 
@@ -45,7 +47,9 @@ struct Subscription {
     stage: Stage,
     /// The client has been told [`Outcome::Subscribed`].
     announced: bool,
-    pages: u8,
+    pages: u32,
+    /// How far behind its backlog was, when that was last looked at.
+    lag: Duration,
     /// Once it has read a backlog. The next page, or the core's first sweep, may ask other keepers,
     /// and those can take a message that the cursor has passed for a late one.
     given: Option<Box<Given>>,
@@ -56,6 +60,18 @@ enum Stage {
     Waiting,
     Reading(Box<Cursor>),
     Own,
+}
+
+impl Subscription {
+    /// Counts a page of the backlog, and returns whether the topic grows faster than it is read.
+    fn note_page(&mut self, page: &Page) -> bool {
+        self.pages += 1;
+        let last = page.messages.last().filter(|_| self.pages.is_multiple_of(TRIAL_PAGES));
+        let Some(lag) = last.map(|message| clock::wall_clock() - message.key.sent_at) else {
+            return false;
+        };
+        lag >= mem::replace(&mut self.lag, lag)
+    }
 }
 
 impl Subscriptions {
@@ -101,8 +117,15 @@ impl Session {
                 Stage::Shared
             }
         };
-        let subscription =
-            Subscription { tag, topic, stage, announced: false, pages: 0, given: None };
+        let subscription = Subscription {
+            tag,
+            topic,
+            stage,
+            announced: false,
+            pages: 0,
+            lag: Duration::MAX,
+            given: None,
+        };
         self.subscriptions.all.insert(call.number, subscription);
         self.subscriptions.numbers.insert(tag, call.number);
         Ok(())
@@ -168,28 +191,28 @@ impl Session {
 
     pub(super) fn on_backlog(&mut self, number: u64, page: Page) {
         let subscription = self.subscriptions.all.get_mut(&number).expect("it was pending");
-        let next = if page.more { Stage::Waiting } else { Stage::Own };
-        let Stage::Reading(from) = mem::replace(&mut subscription.stage, next) else {
+        let Stage::Reading(from) = mem::replace(&mut subscription.stage, Stage::Waiting) else {
             unreachable!("only a backlog that is being read gets a page")
         };
         if !page.messages.is_empty() {
             subscription.given.get_or_insert_default();
         }
         let topic = subscription.topic.clone();
-        subscription.pages = subscription.pages.saturating_add(1);
+        let outrun = subscription.note_page(&page);
         self.subscriptions.end_read(number);
         self.on_live(number, &from);
         for (message, cursor) in page.messages.into_iter().zip(&page.cursors) {
             self.on_event(number, message, cursor);
         }
-        if !self.subscriptions.all.contains_key(&number) {
-            return;
-        }
-        if page.more {
-            self.subscriptions.waiting.push_back((number, page.newer));
-        } else {
-            self.step(number, 0, Command::Continue { topic, after: page.newer });
-        }
+        let Some(subscription) = self.subscriptions.all.get_mut(&number) else { return };
+        let command = match (page.more, outrun) {
+            (true, false) => return self.subscriptions.waiting.push_back((number, page.newer)),
+            // The core can give live messages while it reads the rest.
+            (true, true) => Command::Subscribe { topic, after: Some(page.newer) },
+            (false, _) => Command::Continue { topic, after: page.newer },
+        };
+        subscription.stage = Stage::Own;
+        self.step(number, 0, command);
     }
 
     pub(super) fn on_live(&mut self, number: u64, cursor: &Cursor) {
@@ -201,9 +224,20 @@ impl Session {
 
     pub(super) fn on_event(&mut self, number: u64, message: Message, cursor: &Cursor) {
         let Subscriptions { all, began, .. } = &mut self.subscriptions;
-        let Some(Subscription { tag, topic, given, .. }) = all.get_mut(&number) else { return };
+        let Some(Subscription { tag, topic, given, stage, .. }) = all.get_mut(&number) else {
+            return;
+        };
         let now = || base::Instant::default() + began.elapsed();
-        match given.as_mut().map_or(Novelty::New, |given| given.admit(now(), &message)) {
+        let novelty = match given {
+            None => Novelty::New,
+            // The core remembers what it gives itself.
+            Some(given) if matches!(stage, Stage::Own) => {
+                given.age(now());
+                given.judge(&message)
+            }
+            Some(given) => given.admit(now(), &message),
+        };
+        match novelty {
             Novelty::New => {
                 self.ready.push_back((*tag, Outcome::Event(Delivery::new(topic, message, cursor))))
             }

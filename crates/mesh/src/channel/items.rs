@@ -9,6 +9,7 @@ use base::{COPIES, Key, Refusal, Stamp, TopicId, codec};
 use super::Channel;
 use crate::core::Core;
 use crate::delivery::Bill;
+use crate::follow::Age;
 use crate::frame::{Delivery, Frame, Item};
 use crate::machine::LinkId;
 
@@ -124,7 +125,9 @@ impl Core {
             let marks = channel.cursor.marks.clone();
             let delivery = Delivery { record, arrived, marks, number: None };
             self.deliver(&mut channel.sinks, &delivery, last.is_none() && !free && !stale);
-            opened = self.offer_to_followers(channel, &delivery, stale);
+            let age =
+                if stale && keeper.is_none() { Age::Old { billed: !free } } else { Age::Current };
+            opened = self.offer_to_followers(channel, &delivery, age);
             self.poll_quiet_keepers(channel, arrived);
         }
         self.settle(channel, key, bill, opened == Some(true) && !stale);

@@ -269,20 +269,24 @@ impl Core {
         result: Result<(), Refusal>,
     ) {
         let group = &self.gossip.directory().group(paging.topic.id().prefix()).keepers;
+        let given = match paging.reader {
+            Reader::Sweep { call, .. } => self.followers.given(call),
+            _ => None,
+        };
         let has_page =
             findings.iter().any(|(_, finding)| matches!(finding.found, Found::Page { .. }));
         let step = match (paging.waiting.take().map(|it| *it), result) {
             (Some(Waiting::Located(it)), _) => paging.take_located(it, &findings),
             (Some(Waiting::Late(it)), Ok(())) => paging.take_fetched(it, &findings),
             (Some(Waiting::Missing(merged)), _) => paging.take_missing(merged, &findings),
-            (None, Ok(())) => paging.take_scanned(group, &findings),
+            (None, Ok(())) => paging.take_scanned(group, &findings, given),
             // One of the keepers that listed late messages has failed: start over with others.
             (Some(_), Err(_)) if self.now.instant < paging.deadline => Step::Scan,
             (None, Err(_))
                 if has_page && matches!(paging.reader, Reader::User { partial: true, .. }) =>
             {
                 paging.complete = false;
-                paging.take_scanned(group, &findings)
+                paging.take_scanned(group, &findings, given)
             }
             (_, Err(reason)) => return self.give_up(*paging, reason),
         };

@@ -7,6 +7,7 @@ use super::{Candidates, MAX_ROUNDS, Paging, Reader, Step, Waiting};
 use crate::api::{Call, Page};
 use crate::cursor::{self, Cursor};
 use crate::frame::{Finding, MAX_ANSWER, Question, Read};
+use crate::given::Given;
 use crate::late::{Late, copies_in};
 use crate::merge::{Merged, merge};
 
@@ -53,6 +54,7 @@ impl Paging {
         &mut self,
         group: &[NodeId],
         findings: &[(NodeId, Finding)],
+        given: Option<&Given>,
     ) -> Step {
         let Some(mut merged) =
             merge(findings, self.topic.id(), self.at.through, self.direction, self.room())
@@ -75,7 +77,10 @@ impl Paging {
         }
         self.scanned = false;
         let merged = Merged { more: merged.more || self.backlog, ..merged };
-        let late = Late::new(&self.at, group, findings);
+        let mut late = Late::new(&self.at, group, findings);
+        // A stream knows what it has given, which saves asking the keepers.
+        let listed = findings.iter().flat_map(|(_, finding)| &finding.late).map(|it| it.0);
+        listed.filter(|&key| given.is_some_and(|it| it.has(key))).for_each(|key| late.settle(key));
         let mut keys = late.unsettled();
         if !keys.is_empty() && !self.messages.is_empty() {
             // Late messages would break this page's order, so they open the next one.
@@ -190,7 +195,9 @@ impl Paging {
     }
 
     fn scan_more(&mut self) -> Step {
-        if matches!(self.reader, Reader::Sweep { large: false, .. } | Reader::Stretch { .. }) {
+        let brief =
+            matches!(self.reader, Reader::Sweep { large: false, .. } | Reader::Stretch { .. });
+        if brief || (self.may_widen() && !self.messages.is_empty()) {
             return Step::Finish { more: true };
         }
         self.budget = MAX_ANSWER;

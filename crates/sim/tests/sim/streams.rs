@@ -7,7 +7,7 @@ use base::{MessageId, Now, Refusal, Set};
 use lab::adversary::{Filter, Pass, filter};
 use mesh::frame::{Item, Question, Request, Work};
 use mesh::{Call, Command, Core, Cursor, Frame, Output, Reply, Start};
-use sim::{Node, Settings, World};
+use sim::{Node, Settings, Wires, World};
 
 use crate::{SECOND, ids, lossy, topic};
 
@@ -234,4 +234,31 @@ fn a_page_that_is_read_often_is_current_and_its_records_are_not_sent_again() {
         assert_eq!(ids(&page.messages), sent[sent.len().saturating_sub(4)..]);
         assert!(turn < 2 || sent_by_stores(&world) - before < 39_000);
     }
+}
+
+#[test]
+fn a_subscriber_keeps_up_with_a_topic_that_is_faster_than_any_reading() {
+    let wires = Wires { rtt: SECOND / 2, ..Wires::default() };
+    let mut world = World::running(Settings { stores: 3, relays: 2, wires, ..Settings::default() });
+    let (writer, reader) = (world.relays()[0], world.relays()[1]);
+    let after = Some(world.page(reader, &topic(0), Start::Latest, 1).unwrap().newer);
+    let (mut stream, mut sent) = (None, Vec::new());
+    for step in 0..900 {
+        if step == 200 {
+            let after = after.clone();
+            stream = Some(world.command(reader, Command::Subscribe { topic: topic(0), after }));
+        }
+        sent.push(world.send(writer, &topic(0), &[b'x'; 50_000]).1);
+        world.run_for(SECOND / 100);
+    }
+    let stream = stream.unwrap();
+    assert!(matches!(world.wait(stream), Reply::Subscribed(Ok(_))));
+    let take = |world: &mut World| world.events(stream).into_iter().map(|it| it.message.key.id);
+    let mut heard: Vec<_> = take(&mut world).collect();
+    assert!(heard.contains(&sent[800]), "{} of 900", heard.len());
+    world.run_for(30 * SECOND);
+    heard.extend(take(&mut world));
+    heard.sort();
+    sent.sort();
+    assert!(heard == sent, "{} of 900", heard.len());
 }

@@ -1,30 +1,21 @@
 //! The subscriptions of this node's own users: live messages, with any gap filled from history.
 
+mod sweep;
+
 use std::collections::VecDeque;
 use std::time::Duration;
 
 use base::{Instant, Key, Map, Message, Refusal, Topic};
 
-use crate::api::{Call, DEADLINE, Event, MAX_PAGE, MAX_WIDE_PAGE, Page, Reply, Start};
+use self::sweep::Sweep;
+use crate::api::{Call, DEADLINE, Event, Reply};
 use crate::channel::Channel;
 use crate::core::Core;
 use crate::cursor::{Cursor, Marks};
 use crate::forward::blames_keeper;
 use crate::frame::{Delivery, MAX_RELAYS, Print, Since};
 use crate::given::{Given, Novelty};
-use crate::history::Reader;
-use crate::wide::Cut;
 
-/// Reads that fill gaps at one time. A lost relay can open thousands of gaps at once.
-const MAX_SWEEPS: usize = 64;
-/// One that has proved large counts as this many, which keeps what they reserve within our credit.
-const LARGE_SWEEP: usize = 32;
-/// Under strain they would add to the queues that make them slow.
-const STRAINED_SWEEPS: usize = 4;
-/// The weight of the live messages held back during sweeps: by one, and by all together. Beyond
-/// either, a sweep drops them and starts again.
-const MAX_HELD: usize = 16 << 20;
-const MAX_ALL_HELD: usize = 64 << 20;
 /// A page that a subscription continues from is no older than this.
 const PAGE_AGE: Duration = Duration::from_secs(20);
 
@@ -46,6 +37,10 @@ impl Followers {
     pub fn len(&self) -> usize {
         self.all.len()
     }
+
+    pub fn given(&self, call: Call) -> Option<&Given> {
+        Some(&self.all.get(&call)?.given)
+    }
 }
 
 struct Follower {
@@ -58,6 +53,8 @@ struct Follower {
     given: Given,
     /// Up to here, messages may have been given elsewhere, so only the keepers can say what is new.
     resumed_at: Key,
+    /// Where it went live.
+    began_at: Key,
     /// It has left something to a sweep since the channel last changed keepers. If a relay was just
     /// changing them, that may be on the new ones alone.
     has_swept: bool,
@@ -72,25 +69,31 @@ enum State {
     Live,
 }
 
-#[derive(Default)]
-struct Sweep {
-    /// Tells this sweep's pages from those of one that it replaced.
-    number: u64,
-    large: bool,
-    /// Its marks are late enough, as what follows them is held. So it has only to read on up to them.
-    cut: Option<Cut>,
-    held: Vec<(Message, Option<Marks>)>,
-    held_weight: usize,
+/// What a channel knows of a message that it passes on.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Age {
+    /// It is recent, or a keeper has just sent it.
+    Current,
+    /// It is older than the channel remembers, so a relay may be replaying it.
+    Old { billed: bool },
 }
 
 impl Follower {
+    /// Whether a live message can be given or dropped. If not, only the keepers can tell.
+    fn may_take(&self, message: &Message, age: Age) -> bool {
+        message.key > self.resumed_at
+            && match (self.given.judge(message), age) {
+                (Novelty::Unsure, _) => false,
+                (_, Age::Current) => true,
+                (Novelty::New, Age::Old { .. }) => message.key > self.began_at,
+                // One that a relay charges for may stand in a real message's place.
+                (Novelty::Repeat, Age::Old { billed }) => !billed,
+            }
+    }
+
     fn is_answered(&self) -> bool {
         !matches!(self.state, State::Waiting { .. })
     }
-}
-
-fn weight(large: bool) -> usize {
-    if large { LARGE_SWEEP } else { 1 }
 }
 
 impl Core {
@@ -114,6 +117,7 @@ impl Core {
             resumed_at: after.as_ref().map_or(Key::MIN, |cursor| cursor.through),
             reason: Refusal::Unreachable,
             state: State::Waiting { gap: after.is_some() },
+            began_at: Key::MAX,
             given: Given::default(),
             has_swept: false,
             cursor: after,
@@ -160,6 +164,7 @@ impl Core {
         if let State::Waiting { gap: own } = follower.state {
             (follower.state, gap) = (State::Live, follower.cursor.is_some() && (gap || own));
             let cursor = follower.cursor.get_or_insert_with(|| start.clone()).clone();
+            follower.began_at = cursor.through;
             self.reply(call, Reply::Subscribed(Ok(cursor)));
         }
         if gap || (moved && self.followers.all[&call].has_swept) {
@@ -183,12 +188,11 @@ impl Core {
     }
 
     /// Gives a live record to the channel's followers, if any, and returns whether it opens.
-    /// A `stale` one is a replay or comes from a slow clock, and only the keepers can tell which.
     pub(crate) fn offer_to_followers(
         &mut self,
         channel: &Channel,
         delivery: &Delivery,
-        stale: bool,
+        age: Age,
     ) -> Option<bool> {
         let Delivery { record, arrived, marks, .. } = delivery;
         let opener = self.followers.all.get(channel.followers.first()?)?;
@@ -199,22 +203,12 @@ impl Core {
         let marks = Some(marks).filter(|marks| *arrived <= marks.newest());
         for &call in &channel.followers {
             let Some(follower) = self.followers.all.get_mut(&call) else { continue };
-            let new = !stale
-                && message.key > follower.resumed_at
-                && follower.given.judge(&message) != Novelty::Unsure;
+            let new = follower.may_take(&message, age);
+            let ahead = follower.given.split_at().is_some_and(|through| message.key > through);
             match &mut follower.state {
                 State::Live if new => self.give_live(call, message.clone(), marks),
-                State::Sweeping(sweep) if new => {
-                    let added = size_of::<(Message, Marks)>() + record.bytes().len();
-                    sweep.held.push((message.clone(), marks.cloned()));
-                    sweep.held_weight += added;
-                    self.followers.held += added;
-                    if sweep.held_weight > MAX_HELD || self.followers.held > MAX_ALL_HELD {
-                        self.followers.held -= std::mem::take(&mut sweep.held_weight);
-                        sweep.held = Vec::new();
-                        self.begin_sweep(call);
-                    }
-                }
+                State::Sweeping(_) if new && ahead => self.give_live(call, message.clone(), None),
+                State::Sweeping(_) if new => self.hold(call, message.clone(), marks.cloned()),
                 State::Waiting { gap } => *gap = true,
                 _ => self.begin_sweep(call),
             }
@@ -249,102 +243,6 @@ impl Core {
     fn end_follower(&mut self, call: Call, reason: Refusal) {
         self.unsubscribe(call);
         self.reply(call, Reply::Subscribed(Err(reason)));
-    }
-
-    pub(crate) fn begin_sweep(&mut self, call: Call) {
-        let Some(follower) = self.followers.all.get_mut(&call).filter(|it| it.is_answered()) else {
-            return;
-        };
-        follower.has_swept = true;
-        self.followers.sweeps_begun += 1;
-        let number = self.followers.sweeps_begun;
-        if let State::Sweeping(sweep) = &mut follower.state {
-            // One read at a time: the one that is under way queues the next when its page comes.
-            (sweep.number, sweep.cut) = (number, None);
-        } else {
-            follower.state = State::Sweeping(Box::new(Sweep { number, ..Sweep::default() }));
-            self.followers.queue.push_back(call);
-        }
-    }
-
-    /// Starts the next waiting sweep, if there is room. Returns whether the queue moved.
-    pub(crate) fn start_sweep(&mut self) -> bool {
-        if self.followers.queue.is_empty() {
-            return false;
-        }
-        let room = if self.is_strained() { STRAINED_SWEEPS } else { MAX_SWEEPS };
-        let Some(call) = self.followers.queue.pop_front_if(|_| self.followers.sweeping < room)
-        else {
-            return false;
-        };
-        if let Some(follower) = self.followers.all.get(&call)
-            && let (State::Sweeping(sweep), Some(cursor)) = (&follower.state, &follower.cursor)
-        {
-            // The keepers that feed the channel hold whatever it has seen.
-            let channel = self.channels.get(&cursor.topic).filter(|channel| channel.is_live());
-            let Some(feeding) = channel.map(|channel| channel.cursor.marks.clone()) else {
-                self.followers.failed.push(call);
-                return true;
-            };
-            let reader = Reader::Sweep { call, sweep: sweep.number, large: sweep.large };
-            let (topic, cursor) = (follower.topic.clone(), cursor.clone());
-            self.followers.sweeping += weight(sweep.large);
-            match sweep.cut.filter(|_| cursor.marks.same_keepers(&feeding)) {
-                Some(cut) => self.widen(reader, topic, Page::empty(cursor), cut),
-                None => {
-                    let limit = if sweep.large { MAX_WIDE_PAGE } else { MAX_PAGE };
-                    self.read(reader, topic, Start::After(cursor), limit, feeding)
-                }
-            }
-        }
-        true
-    }
-
-    pub(crate) fn on_swept(
-        &mut self,
-        call: Call,
-        number: u64,
-        large: bool,
-        page: Result<Page, Refusal>,
-    ) {
-        self.followers.sweeping -= weight(large);
-        let Some(State::Sweeping(sweep)) = self.followers.all.get(&call).map(|it| &it.state) else {
-            return;
-        };
-        // A page asked for before the sweep began is still good, but does not show that it is over.
-        let current = sweep.number == number;
-        let from = self.followers.all[&call].cursor.as_ref().map(|cursor| cursor.through);
-        // The key moves on only once nothing is late, and the marks are then the keepers' latest.
-        let onward = |page: &&Page| current && Some(page.newer.through) > from;
-        let cut = page.as_ref().ok().filter(onward).and_then(Cut::after);
-        if let Some(State::Sweeping(sweep)) =
-            self.followers.all.get_mut(&call).map(|it| &mut it.state)
-        {
-            sweep.cut = cut;
-        }
-        let Ok(Page { messages, cursors, newer, more, .. }) = page else {
-            return self.followers.failed.push(call);
-        };
-        messages
-            .into_iter()
-            .zip(cursors)
-            .for_each(|(message, cursor)| self.give(call, Event { message, cursor }));
-        let Some(follower) = self.followers.all.get_mut(&call) else { return };
-        let swept = follower.cursor.insert(newer).marks.clone();
-        if let State::Sweeping(sweep) = &mut follower.state {
-            sweep.large = more;
-        }
-        if more || !current {
-            return self.followers.queue.push_back(call);
-        }
-        if let State::Sweeping(sweep) = std::mem::replace(&mut follower.state, State::Live) {
-            self.followers.held -= sweep.held_weight;
-            for (message, marks) in sweep.held {
-                // Other keepers' marks may cover what was left to the sweep, and only they hold.
-                let marks = marks.filter(|marks| marks.same_keepers(&swept));
-                self.give_live(call, message, marks.as_ref());
-            }
-        }
     }
 
     pub(crate) fn tend_followers(&mut self) {
