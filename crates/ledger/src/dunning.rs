@@ -20,6 +20,9 @@ const FIRST_LATE: u8 = 1;
 /// Reminders without any answer after which we stop. Only a peer that has never signed is blamed
 /// for them: another may have a full disk.
 const MAX_IGNORED: u8 = 60;
+/// For such a peer a reminder counts for each second since the last, up to this many. Or a tourist
+/// that stays a moment at each call would never be blamed.
+const MAX_ABSENCE: u64 = 20;
 /// Reminders answered with a checkpoint that leaves out the work.
 const MAX_EVADED: u8 = 12;
 
@@ -30,8 +33,8 @@ pub(crate) struct Dunning {
     fresh: u64,
     /// What the open demand is for; zero if there is none.
     demanded: u64,
-    /// Whether any checkpoint has been made since the last demand or reminder.
-    answered: bool,
+    /// No checkpoint has been made since the last demand or reminder.
+    awaited: bool,
     ignored: u8,
     evaded: u8,
     #[serde(skip)]
@@ -57,8 +60,8 @@ impl Dunning {
     }
 
     pub fn demand(&mut self, now: Instant) {
-        if self.demanded == 0 {
-            (self.next_reminder, self.answered) = (now + REMINDER_GAP, false);
+        if self.demanded == 0 && !self.awaited {
+            (self.next_reminder, self.awaited) = (now + REMINDER_GAP, true);
         }
         if self.fresh > 0 {
             self.demanded = mem::take(&mut self.fresh);
@@ -66,23 +69,26 @@ impl Dunning {
     }
 
     /// The peer seeks more work. True if a demand is overdue, and has been made again.
-    pub fn remind(&mut self, now: Instant) -> bool {
+    pub fn remind(&mut self, now: Instant, has_signed: bool) -> bool {
         // A peer that crashed cannot sign for what it has forgotten, so it can evade only recent work.
-        let open =
-            self.demanded > 0 && (self.fresh > 0 || !self.answered) && !self.defaulted(false);
-        let overdue = open && now >= self.next_reminder;
-        if overdue {
-            let count = if self.answered { &mut self.evaded } else { &mut self.ignored };
-            *count += 1;
-            self.demand(now);
-            (self.next_reminder, self.answered) = (now + REMINDER_GAP, false);
+        let open = self.awaited || self.demanded > 0 && self.fresh > 0;
+        if !open || now < self.next_reminder || self.defaulted(false) {
+            return false;
         }
-        overdue
+        if self.awaited {
+            let absence = if has_signed { 0 } else { (now - self.next_reminder).as_secs() };
+            self.ignored += (1 + absence).min(MAX_ABSENCE) as u8;
+        } else {
+            self.evaded += 1;
+        }
+        self.demand(now);
+        (self.next_reminder, self.awaited) = (now + REMINDER_GAP, true);
+        true
     }
 
     /// The peer has signed for `signed` more, which leaves `unsigned`.
     pub fn on_signed(&mut self, signed: u64, unsigned: u64) {
-        (self.fresh, self.answered, self.ignored) = (self.fresh.min(unsigned), true, 0);
+        (self.fresh, self.awaited, self.ignored) = (self.fresh.min(unsigned), false, 0);
         // Half is enough, since a demand may overtake the proofs that it is for.
         if signed >= self.demanded.div_ceil(2) {
             (self.demanded, self.evaded) = (0, 0);
@@ -103,7 +109,7 @@ mod tests {
             if answers {
                 dunning.on_signed(0, u64::MAX);
             }
-            dunning.remind(Instant(0) + REMINDER_GAP * round);
+            dunning.remind(Instant(0) + REMINDER_GAP * round, answers);
             dunning.defaulted(answers)
         })
     }

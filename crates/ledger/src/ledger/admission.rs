@@ -204,7 +204,8 @@ impl Ledger {
     /// Asks again for an overdue signature, unless our own disk is what holds it up.
     fn remind(&mut self, now: Instant, id: AccountId) {
         let account = &mut self.accounts[id];
-        if account.saving.is_none() && account.state.dunning.remind(now) {
+        let has_signed = account.exchange.has_checkpoint();
+        if account.saving.is_none() && account.state.dunning.remind(now, has_signed) {
             account.exchange.want();
             self.advance_exchange(now, id);
             self.save_standing(id);

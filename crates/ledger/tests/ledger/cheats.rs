@@ -123,6 +123,23 @@ fn a_tourist_that_will_not_sign_or_will_not_serve_gets_a_few_requests() {
 }
 
 #[test]
+fn a_non_signer_that_calls_now_and_then_is_cut_off_too() {
+    let mut net = Net::new(11, 2, Config::default());
+    net.run(ms(60_000));
+    net.nodes[1].signs = false;
+    let mut refusals = Vec::new();
+    for _ in 0..5 {
+        net.connect(0, 1);
+        refusals = net.load(&[(1, 0)], 100, ms(2_000));
+        net.disconnect(0, 1);
+        net.run(ms(20_000));
+    }
+    assert!(net.report(0, 1).blamed && !refusals.contains(&Refusal::Overloaded));
+    net.connect(0, 1);
+    assert_eq!(net.load(&[(1, 0)], 100, ms(30_000)).last(), Some(&Refusal::OverQuota));
+}
+
+#[test]
 fn a_forgery_or_a_failed_audit_ends_trust_at_once() {
     for evidence in [Evidence::Forged, Evidence::AuditFailed] {
         let mut net = Net::pair(5);
