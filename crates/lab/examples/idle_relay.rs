@@ -38,8 +38,9 @@ impl Network {
     }
 
     fn config(&self, address: SocketAddr) -> Config {
+        // Each end adds half, and the relay itself adds nothing.
         let impairment =
-            Impairment { rtt: Duration::from_millis(40), loss_percent: 2.0, ..<_>::default() };
+            Impairment { rtt: Duration::from_millis(80), loss_percent: 2.0, ..<_>::default() };
         Config {
             home: self.dir.join(address.port().to_string()),
             listen: address,
@@ -158,6 +159,7 @@ fn spawn(
     let mut config = Config {
         credential: Some("credential.json".into()),
         bootstrap: vec![bootstrap],
+        impairment: None,
         ..network.config(address)
     };
     (config.api.listen, config.api.token) = (address, Some(gateway::Token(TOKEN.into())));
