@@ -8,7 +8,7 @@ use ledger::PeerReport;
 use crate::{Node, World};
 
 /// Nodes asked at once. Their reports are large, and a large network has millions.
-const BATCH: usize = 1024;
+const BATCH: usize = 128;
 /// Two sides agree within this time of a heal.
 pub const AGREEMENT: Duration = Duration::from_secs(10);
 const RECHECK: Duration = Duration::from_millis(250);

@@ -182,7 +182,7 @@ impl Transport {
                     reset(turn, link, from);
                 } else if turn.network.station(from).boot == boot {
                     self.handshakes_until = self.handshakes_until.max(turn.now) + HANDSHAKE_GAP;
-                    self.ends.insert(link, End::new(from, boot, false));
+                    self.add(link, End::new(from, boot, false));
                     let boot = turn.network.station(turn.node).boot;
                     self.transmit(turn, link, Packet::Welcome { boot });
                 }
@@ -190,7 +190,7 @@ impl Transport {
             Packet::Welcome { boot } => match self.dials.swap_remove(&link) {
                 Some(dial) if dial.accepts(turn, from, boot) => {
                     inputs.push(up(true));
-                    self.ends.insert(link, End::new(from, boot, true));
+                    self.add(link, End::new(from, boot, true));
                     self.transmit(turn, link, Packet::Ping);
                 }
                 dial => {
@@ -255,6 +255,11 @@ impl Transport {
             }
         }
         None
+    }
+
+    fn add(&mut self, link: LinkId, end: End) {
+        self.ends.reserve_exact(base::growth(self.ends.len(), self.ends.capacity()));
+        self.ends.insert(link, end);
     }
 
     fn give_up(&mut self, turn: &mut Turn, link: LinkId) -> Option<Input> {
