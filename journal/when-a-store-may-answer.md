@@ -137,6 +137,8 @@ The first version counted from when a beat was *taken*, and a store that woke fr
 And one keeper's own count of silence said nothing of whom the silent one still heard (seed 324550 of a mix of partitions and joins), so the whole group must now have written it off.
 What is left cannot be detected: a lone store with two newcomers sees the same whether its old fellows are dead or cut off. Refusing would end
 any network of three that loses two machines with their keys, so adding stores there is taken as the operator's word that the others are dead.
+It need not be an operator, though. In 1 of 6,000 trials of 110 s, five stores shrank to four, split two against two, and each side got back a store that had been
+voted out. Letting only the half with the first keeper go on would close that, and end half of the networks of four that lose two machines. It was not built.
 
 ## Does the checker see anything?
 
