@@ -39,5 +39,6 @@ publishes, by refusing up to a quarter of all history. These were worked out, no
 | Put the third copy on a store outside the group. | The three that seem dead may be across a partition, answering reads without that message. |
 | Let a restarted store take copies before it has caught up. | The best of these: writes would refuse 0.86% in both halves. But its proof would be a vote by a disk that may be old, under a view and an arrival clock that it may have forgotten. It still misses the gate. |
 
-**Choice.** Five keepers and three copies stay, and the gate is missed under this churn. By the same model, 99.9%
+**Choice.** Five keepers and three copies stay, and the gate is missed under this churn: 98.1% now, since a restarted
+store no longer counts as a source on its fellows' word. By the same model, 99.9%
 holds while under 4.7% of stores are down and restarts do not pile up in one group.

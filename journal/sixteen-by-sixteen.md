@@ -41,5 +41,19 @@ second, and a full keeper was asked again every 30 s. Both now back off, to ten 
 | channels, followers and their sinks | about 150 | None. |
 | tables sized by the first seconds: greetings, dials, introductions | 42 | They shrink. |
 
-That was not enough: `harborline.toml` reaches 25 GiB as its minute goes on. The growth was not profiled. The likely
-parts are the logs and each channel's recent messages. Boxing the checkpoint helps only until a link has one.
+That was not enough: `harborline.toml` reached 25 GiB as its minute went on. A second profile, of the end of the run,
+found recent messages first (30%), then the logs, accounts and links. Full runs, each with the steps above it:
+
+| after | GiB |
+|---|---|
+| a channel's entry for a message is 48 bytes, not 120; but receipts wait longer | 24.1 |
+| a visit in search of a neighbour leaves no account, where only other visits had left none. Small tables grow by a quarter. An account fits 640 bytes, a size class of the allocator | 20.6 |
+| fewer probes, a link of 448 bytes, and fewer ledger reports at once at the end; but a read cache | 19.6 |
+
+**What did not help.** A quarter of the resident memory is the allocator's: rounding, and pages that are partly free. At 3,000 to
+4,000 nodes, other growth factors changed the peak by 2%, a staggered start by 3%, and one thread in place of ten by 6%, which
+looks like a fixed cost. Keying shared secrets by half of an id would save 1%, and was written and taken back: a keeper looks up
+whatever origin a record names, so anyone could have planted a wrong key under another's half.
+
+**Time.** The 47 minutes were mostly a busy machine. The key exchange was a sixth of the CPU time, since nearly every request meets
+a keeper for the first time; aws-lc does it in 22 µs. The rest is spread thin, over cache misses.

@@ -8,11 +8,11 @@ from matplotlib.axes import Axes
 Series = dict[float, float]
 
 # By the number of nodes.
-SIMULATED_P99_MS: Series = {400: 144, 1265: 176, 4000: 191, 40000: 217}
+SIMULATED_P99_MS: Series = {400: 92, 1265: 135, 4000: 135, 40000: 176}
 REAL_P99_MS: Series = {400: 138, 4000: 284}
-SIMULATED_HOPS: Series = {400: 1.59, 1265: 2.19, 4000: 2.62, 40000: 2.90}
+SIMULATED_HOPS: Series = {400: 1.55, 1265: 2.21, 4000: 2.64, 40000: 2.92}
 REAL_HOPS: Series = {400: 1.61, 4000: 2.63}
-SIMULATED_NEIGHBOURS: Series = {400: 35, 1265: 46, 4000: 58, 40000: 62}
+SIMULATED_NEIGHBOURS: Series = {400: 39, 1265: 54, 4000: 61, 40000: 61}
 REAL_NEIGHBOURS: Series = {400: 38, 4000: 58}
 
 # 4,000 nodes on real machines, by the percentage of the stress load.
