@@ -43,3 +43,6 @@ stands still too.
 
 **A second find.** A spare in a quorum stores nothing of the topic, so its mark stayed where it began. The next change of keeper then read the topic from there,
 minutes back. Such a keeper is now polled. An idle one answers with a mark that a fellow has reached, as a mark must be on some disk.
+
+**Starved of CPU.** 32 real processes and their driver on one core, with 2,000 publishes a second, 30,000 topics, and three nodes down for 15 s. Delivery p99 was 72 s
+before this work and 7.6 s after it (2a7ffe7), with none missing or repeated. Admission at the origin and a cheaper transport came in between, so the gain is not mending's alone.
