@@ -30,6 +30,9 @@ test for blame can be as cautious as we like. A hold is still a refusal, so repo
   the relay that had truthfully said they were down. The other way must now be tried within 500 ms.
 - Silence was blamed after a minute. A full disk lasts longer, so now only a peer that has never signed is.
 - That, with limits that grow by work returned, let a peer sign once and trade for ever: 68,558 units unsigned in four minutes. Growth now stops while a signature is late.
+- Reminders began at 256 units and needed a minute at one node, so a tourist on probation was told `overloaded` for ever. The outside check caught that. The demand made at an
+  introduction now counts, and so does up to 20 s of each absence.
+- A hold closed the asker's own overload gate, which refusals for debt never opened again: 44% of freeloaders' requests on `main.toml` ended as 503. Now 5% do.
 
 **Result.** In 1,500 seeds of loss, power cuts and full disks, an honest node failed the ratio check in 1, against 8 before, and none was blamed or throttled.
 On two cores, 215 throttles became 61 holds, all beginning in a new link's first 100 ms.
