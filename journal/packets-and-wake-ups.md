@@ -57,6 +57,7 @@ The last two rows also have [admission at the origin](shedding-load.md), and so 
 | one probe for the packet size instead of four, no second copies for debtors, receipts after 3 s, longer gaps towards a slow peer | 433 | 60% | 1.4 |
 
 The last step saved 5% of the packets, and the p99 did not notice: it depends on whether a busy origin lands on a slow machine.
+With two cores a machine, 2,000 nodes had a p99 of 149 ms with adversaries and 141 without, so what is missing is CPU.
 Running the nodes as batch tasks, or above the tunnel's priority, changed neither the CPU nor the context switches.
 
 **Choice.** Deliveries every 100 ms: they have 600 ms to spend, and the publishes on the same core have 300. A rest of

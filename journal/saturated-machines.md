@@ -26,3 +26,8 @@ Shipping every answer to one checker would be tens of millions of lines at the t
 the whole schedule, so it knows every message on sight. What it cannot know is whether another machine's publish was
 acknowledged. So it lists the deliveries that it missed and its own refused publishes, and the merge sets one against
 the other. A clean part is about 3 kB. The price is that pages are checked only against a machine's own publishes.
+
+Promise 3 is checked the same way: each machine notes its checkpoints at the heal and 10 s later, and the merge compares the two ends.
+
+No machine knows when the others have finished, so stop the nodes only once every part is in. Two runs whose machines each restarted as soon as
+their own part was written reported messages that could not be read back. Repeated without the restart, both were clean.

@@ -9,11 +9,11 @@ Series = dict[float, float]
 
 # By the number of nodes.
 SIMULATED_P99_MS: Series = {400: 92, 1265: 135, 4000: 135, 40000: 176}
-REAL_P99_MS: Series = {400: 138, 4000: 284}
+REAL_P99_MS: Series = {400: 173, 4000: 284}
 SIMULATED_HOPS: Series = {400: 1.55, 1265: 2.21, 4000: 2.64, 40000: 2.92}
-REAL_HOPS: Series = {400: 1.61, 4000: 2.63}
+REAL_HOPS: Series = {400: 1.52, 4000: 2.63}
 SIMULATED_NEIGHBOURS: Series = {400: 39, 1265: 54, 4000: 61, 40000: 61}
-REAL_NEIGHBOURS: Series = {400: 38, 4000: 58}
+REAL_NEIGHBOURS: Series = {400: 39, 4000: 58}
 
 # 4,000 nodes on real machines, by the percentage of the stress load.
 ACKNOWLEDGED: dict[str, Series] = {"4,000 nodes": {25: 5021, 50: 9981, 100: 3441}}
