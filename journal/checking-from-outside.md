@@ -23,5 +23,38 @@ real power cuts or a real network. `tools/check` was written from the documents,
 node keeps its stamps rising until it restarts. And it expected an account to survive when both ends lost their disks
 in the same power cut. Each now has an excuse exactly that wide, with a test.
 
-**What it cannot see.** Priority under overload, expiry, and any speed. Its writers retry until they succeed, so in an
-even split they all end up waiting on topics that their side cannot serve, and the load nearly stops.
+## More load, and every adversary
+
+**Problem.** Those runs had one freeloader and 220 publishes a second. Each writer retried until it succeeded, so in an even
+split all of them ended up waiting on topics that their side could not serve, and the load stopped just when it mattered.
+Setting the documents beside the verdicts showed more gaps:
+
+| gap | now |
+|---|---|
+| A network that refused nearly everything would have passed. | 99.9% must be served whenever the last fault is over 20 s old. |
+| A node shows `hard_limit` as at least the signed balance, so no signed debt could ever be seen to pass it. | Cheats are held to the documented allowances, whatever the node says. |
+| Nothing used the WebSocket, stamps, `partial` or `sender`, or made a mistake on purpose. | All are checked. One stamp in a hundred is up to two minutes old. |
+| The ledger began to refuse slow peers as `overloaded`, which no count of throttles includes. | Such deferrals are counted, and fail the check in calm times. |
+
+Most of the load now comes from one WebSocket on each node that waits for no answer. A sybil is one such connection for 3 s.
+Listing every sybil's account twice a second would have filled the record, so a poll records only what changed.
+
+**Does it notice?** With six of nine real stores emptied at once, it reported 2,178 lost messages, 5,630 holes and 21 skips by cursors.
+
+| finding | cause | outcome |
+|---|---|---|
+| On real machines, 21,947 messages never reached one subscriber, and others came 253 s late. | A resumed stream read 150 to 300 messages a second, and its topic gained 265. At the old load no topic was that fast. | Long gaps are [read in parallel](subscriptions.md). |
+| An honest store was throttled 119 times. | Its disk was full for 12 s, so it could not sign, and passed for a non-signer. | A late signer waits, and is not blamed. |
+| A node cut off by a partition told 97% of its users `overloaded`. | Its admission counted every failure as load. | It now names the missing keepers. |
+| A non-signer asked for three minutes, and was only ever told `overloaded`. | Its short visits never added up to the reminders that end in blame. | They add up. Its filter now rewords every refusal as `over_quota`, which would have passed the verdict with nothing mended, so a neighbour must count the refusal too. |
+| Two forward readers never caught up, and seven honest requests ended as `over_quota`. | See [the last result](../docs/guarantees.md#last-result). | Open. |
+
+**Where it was wrong again.** It reported 294 answers later than 10 s, from two nodes. Both were driven by the process that also
+read the busiest topic, and their HTTP calls of the same seconds took 0.1 s. The pipelines were short of Python's one lock, and read late.
+No excuse was added. Writers got processes of their own, and with the same build and seed the slowest answer took 8.1 s.
+That second run failed for another reason: other work left the nodes short of CPU, and they refused a sixth of the load. So the check needs about six cores to itself.
+Another run refused 95 of 78,767 calm publishes in its first seconds, which was first put down to a cold start. It did not happen again, and the record
+showed every group slow in the same four seconds, so the likelier cause is the one disk that they all shared.
+
+**What it cannot see.** Priority under overload, expiry, and any speed. It takes a node whose polls fail to be down, so it
+cannot tell a hang from a pause; it prints each node's outages, to be compared with the faults that were caused.
