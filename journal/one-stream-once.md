@@ -25,5 +25,6 @@ stream. The gateway uses the same memory for a resumed stream's backlog.
 A clock that is an hour slow ends none. The fault trials used to count repeats within a stream, and now fail on them.
 
 **What is left.** Whoever knows a topic's name can claim any origin, and so end its streams every few minutes. Clients resume
-by themselves, but an IRC user is kicked and must join again. Real processes on one starved core did not show the repeat before the
+by themselves. An IRC client has no cursor, so the gateway resumes for it, with the same kind of memory: one for each topic, since one for each
+user would cost up to 14 MB a head on a busy channel. There a message in doubt is shown. Real processes on one starved core did not show the repeat before the
 fix either: they lagged by 72 s, but held no request for long enough.

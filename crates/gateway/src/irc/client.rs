@@ -29,7 +29,8 @@ pub struct Client {
 }
 
 impl Client {
-    pub fn new(session: Session) -> Self {
+    pub fn new(mut session: Session) -> Self {
+        session.resume_for_client();
         let (channels, publishes, queries, last_tag) = Default::default();
         Self { session, channels, publishes, queries, last_tag }
     }

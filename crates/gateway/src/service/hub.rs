@@ -1,23 +1,38 @@
 //! Lets all fresh subscribers of a topic share one subscription in the core.
+//!
+//! When that ends, they are told so, and resume from their cursors. For those that cannot, the hub
+//! resumes it once for all, and drops what comes again.
 
 use std::sync::Arc;
+use std::time::{Duration, Instant};
 
 use base::{Map, Topic, TopicId};
 use client::Refusal;
 use foldhash::HashMap;
-use mesh::{Call, Command, Cursor, Reply};
+use mesh::{Call, Command, Cursor, Given, Novelty, Reply};
 use parking_lot::Mutex;
+use tokio::time::{MissedTickBehavior, interval};
 
 use super::refused;
 use super::switch::{Delivery, Line, Mailbox, Switch};
 
 /// If the hub itself falls this far behind, its subscribers are told to resume.
 const MAX_BACKLOG: usize = 128 << 20;
+/// Ended subscriptions are resumed at most this often.
+const RESUME_PAUSE: Duration = Duration::from_millis(500);
 
 pub struct Hub {
     switch: Arc<Switch>,
     line: Line,
+    began: Instant,
     state: Mutex<State>,
+}
+
+/// What a listener wants when its subscription ends in the core.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum AtEnd {
+    Tell,
+    Resume,
 }
 
 #[derive(Default)]
@@ -26,25 +41,30 @@ struct State {
     feeds: HashMap<u64, Feed>,
     numbers: HashMap<TopicId, u64>,
     next_number: u64,
+    /// Feeds that have yet to subscribe again.
+    ended: Vec<u64>,
 }
 
 struct Feed {
     topic: Topic,
     /// Where a listener who joins now starts. `None` until the subscription is live.
     cursor: Option<Cursor>,
-    listeners: Map<Call, Arc<Mailbox>>,
+    listeners: Map<Call, (Arc<Mailbox>, AtEnd)>,
+    /// Kept from when a listener first wants it resumed.
+    given: Option<Box<Given>>,
     /// Gathered from one batch of replies, so that each listener's mailbox is locked once.
     unsent: Vec<Arc<Delivery>>,
 }
 
 impl Hub {
     pub fn new(switch: Arc<Switch>) -> Self {
-        Self { line: switch.connect(MAX_BACKLOG), switch, state: Mutex::default() }
+        let line = switch.connect(MAX_BACKLOG);
+        Self { line, switch, began: Instant::now(), state: Mutex::default() }
     }
 
     /// `mailbox` gets [`Reply::Subscribed`] and then deliveries, or a refusal.
-    pub fn join(&self, topic: &Topic, listener: Call, mailbox: &Arc<Mailbox>) {
-        let State { feeds, numbers, next_number } = &mut *self.state.lock();
+    pub fn join(&self, topic: &Topic, listener: Call, mailbox: &Arc<Mailbox>, at_end: AtEnd) {
+        let State { feeds, numbers, next_number, .. } = &mut *self.state.lock();
         let number = *numbers.entry(topic.id()).or_insert_with(|| {
             *next_number += 1;
             *next_number
@@ -52,13 +72,16 @@ impl Hub {
         let feed = feeds.entry(number).or_insert_with(|| {
             let subscribe = Command::Subscribe { topic: topic.clone(), after: None };
             self.switch.submit([(self.line.call(number), subscribe)]);
-            let topic = topic.clone();
-            Feed { topic, cursor: None, listeners: Map::default(), unsent: Vec::new() }
+            let (cursor, listeners, given, unsent) = Default::default();
+            Feed { topic: topic.clone(), cursor, listeners, given, unsent }
         });
         if let Some(cursor) = &feed.cursor {
             mailbox.reply(listener.number, Reply::Subscribed(Ok(cursor.clone())));
         }
-        feed.listeners.insert(listener, mailbox.clone());
+        if at_end == AtEnd::Resume {
+            feed.given.get_or_insert_default();
+        }
+        feed.listeners.insert(listener, (mailbox.clone(), at_end));
     }
 
     pub fn leave(&self, topic: &Topic, listener: Call) {
@@ -73,10 +96,19 @@ impl Hub {
     }
 
     pub async fn run(&self) {
+        let mut pause = interval(RESUME_PAUSE);
+        pause.set_missed_tick_behavior(MissedTickBehavior::Delay);
         loop {
-            match self.line.mailbox.take().await {
-                Ok(mail) => self.state.lock().spread(mail.replies),
-                Err(reason) => self.end_all(&reason),
+            let any_ended = !self.state.lock().ended.is_empty();
+            tokio::select! {
+                mail = self.line.mailbox.take() => match mail {
+                    Ok(mail) => {
+                        let now = base::Instant::default() + self.began.elapsed();
+                        self.state.lock().spread(now, mail.replies)
+                    }
+                    Err(reason) => self.end_all(&reason),
+                },
+                _ = pause.tick(), if any_ended => self.resume(),
             }
             // This thread's connections must get to write what they were just given.
             tokio::task::yield_now().await;
@@ -85,16 +117,25 @@ impl Hub {
 
     fn end_all(&self, reason: &Refusal) {
         let mut state = self.state.lock();
-        state.numbers.clear();
-        for (number, feed) in state.feeds.drain() {
+        state.ended.clear();
+        for number in state.feeds.keys().copied().collect::<Vec<_>>() {
             self.switch.submit([(self.line.call(number), Command::Unsubscribe)]);
-            feed.end(reason);
+            state.end(number, reason);
         }
+    }
+
+    fn resume(&self) {
+        let State { feeds, ended, .. } = &mut *self.state.lock();
+        self.switch.submit(ended.drain(..).filter_map(|number| {
+            let Feed { topic, cursor, .. } = feeds.get(&number)?;
+            let subscribe = Command::Subscribe { topic: topic.clone(), after: cursor.clone() };
+            Some((self.line.call(number), subscribe))
+        }));
     }
 }
 
 impl State {
-    fn spread(&mut self, replies: Vec<(u64, Reply)>) {
+    fn spread(&mut self, now: base::Instant, replies: Vec<(u64, Reply)>) {
         let mut touched = Vec::new();
         for (number, reply) in replies {
             let Some(feed) = self.feeds.get_mut(&number) else { continue };
@@ -103,25 +144,44 @@ impl State {
                     if feed.unsent.is_empty() {
                         touched.push(number);
                     }
-                    feed.unsent.push(Delivery::new(&feed.topic, event.message, &event.cursor));
+                    // One that may have been given and forgotten is better repeated than lost.
+                    let novelty = feed.given.as_mut().map(|it| it.admit(now, &event.message));
+                    if novelty != Some(Novelty::Repeat) {
+                        feed.unsent.push(Delivery::new(&feed.topic, event.message, &event.cursor));
+                    }
                     feed.cursor = Some(event.cursor);
                 }
                 Reply::Subscribed(Ok(cursor)) => {
-                    for (listener, mailbox) in &feed.listeners {
+                    for (listener, (mailbox, _)) in &feed.listeners {
                         mailbox.reply(listener.number, Reply::Subscribed(Ok(cursor.clone())));
                     }
                     feed.cursor = Some(cursor);
                 }
-                Reply::Subscribed(Err(refusal)) => self.remove(number).end(&refused(refusal)),
+                Reply::Subscribed(Err(refusal)) => self.end(number, &refused(refusal)),
                 other => unreachable!("the core answered Subscribe with {other:?}"),
             }
         }
         for number in touched {
-            let Some(feed) = self.feeds.get_mut(&number) else { continue };
-            let deliveries = std::mem::take(&mut feed.unsent);
-            for (listener, mailbox) in &feed.listeners {
-                mailbox.deliver(listener.number, &deliveries);
+            self.feeds.get_mut(&number).into_iter().for_each(Feed::send);
+        }
+    }
+
+    /// A feed that goes on does so under a new number, as the old call's replies may have a gap.
+    fn end(&mut self, number: u64, reason: &Refusal) {
+        let mut feed = self.remove(number);
+        feed.send();
+        feed.listeners.retain(|listener, (mailbox, at_end)| {
+            let stays = *at_end == AtEnd::Resume && feed.cursor.is_some();
+            if !stays {
+                mailbox.refuse(listener.number, reason.clone());
             }
+            stays
+        });
+        if !feed.listeners.is_empty() {
+            self.next_number += 1;
+            self.numbers.insert(feed.topic.id(), self.next_number);
+            self.feeds.insert(self.next_number, feed);
+            self.ended.push(self.next_number);
         }
     }
 
@@ -133,9 +193,10 @@ impl State {
 }
 
 impl Feed {
-    fn end(self, reason: &Refusal) {
-        for (listener, mailbox) in self.listeners {
-            mailbox.refuse(listener.number, reason.clone());
+    fn send(&mut self) {
+        let deliveries = std::mem::take(&mut self.unsent);
+        for (listener, (mailbox, _)) in &self.listeners {
+            mailbox.deliver(listener.number, &deliveries);
         }
     }
 }

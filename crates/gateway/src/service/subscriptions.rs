@@ -14,6 +14,7 @@ use client::{Code, Refusal};
 use foldhash::HashMap;
 use mesh::{Command, Cursor, Given, MAX_WIDE_PAGE, Novelty, Page, Start};
 
+use super::hub::AtEnd;
 use super::limits::Lease;
 use super::session::{Outcome, Session, Wait, cursor, page_cost};
 use super::switch::Delivery;
@@ -39,6 +40,7 @@ pub struct Subscriptions {
     wide: Option<u64>,
     began: Instant,
     lease: Lease,
+    at_end: AtEnd,
 }
 
 struct Subscription {
@@ -77,7 +79,8 @@ impl Subscription {
 impl Subscriptions {
     pub fn new(lease: Lease) -> Self {
         let (all, numbers, waiting) = Default::default();
-        Self { all, numbers, waiting, reading: 0, wide: None, began: Instant::now(), lease }
+        let (began, at_end) = (Instant::now(), AtEnd::Tell);
+        Self { all, numbers, waiting, reading: 0, wide: None, began, lease, at_end }
     }
 
     fn end_read(&mut self, number: u64) {
@@ -87,6 +90,11 @@ impl Subscriptions {
 }
 
 impl Session {
+    /// For a client that has no cursors: its fresh subscriptions, once live, never end by themselves.
+    pub fn resume_for_client(&mut self) {
+        self.subscriptions.at_end = AtEnd::Resume;
+    }
+
     pub(super) fn subscribe(
         &mut self,
         tag: Tag,
@@ -113,7 +121,7 @@ impl Session {
             }
             None => {
                 self.expect(call.number, now, 0, Wait::Subscription)?;
-                self.service.hub.join(&topic, call, &self.line.mailbox);
+                self.service.hub.join(&topic, call, &self.line.mailbox, self.subscriptions.at_end);
                 Stage::Shared
             }
         };

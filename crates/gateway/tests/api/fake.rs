@@ -6,7 +6,7 @@ use std::thread::{self, JoinHandle};
 
 use base::{Key, NodeId, Record, Refusal, Stamp, Topic, TopicId, codec};
 use base64::prelude::{BASE64_URL_SAFE_NO_PAD, Engine};
-use gateway::{Config, Host, Port, Token};
+use gateway::{Config, Host, IrcConfig, Port, Token};
 use mesh::{Call, Command, Cursor, Event, Page, Published, Reply, Start, Status};
 use parking_lot::{Mutex, MutexGuard};
 use tempfile::TempDir;
@@ -24,8 +24,11 @@ pub struct Core {
     pub forgetful: bool,
     /// A read from a cursor starts one message early, as it may when other keepers answer it.
     pub repetitive: bool,
+    /// The next publish is delivered, and then every stream ends.
+    pub ending: bool,
     pub publishes: usize,
     pub pages: usize,
+    pub subscribes: usize,
     subscribers: HashMap<TopicId, (Topic, Vec<Call>)>,
     subscribed: HashMap<Call, TopicId>,
     logs: HashMap<TopicId, Log>,
@@ -46,6 +49,12 @@ impl Core {
         self.subscribed.len()
     }
 
+    fn end_streams(&mut self) {
+        self.subscribers.clear();
+        let ended = |(call, _)| (call, Reply::Subscribed(Err(Refusal::TooLate)));
+        self.replies.extend(self.subscribed.drain().map(ended));
+    }
+
     fn log(&mut self, topic: TopicId) -> &mut Log {
         let empty = || Log { cursors: vec![cursor(topic, 0)], ..Log::default() };
         let log = self.logs.entry(topic).or_insert_with(empty);
@@ -54,6 +63,7 @@ impl Core {
     }
 
     fn handle(&mut self, call: Call, command: Command) {
+        self.subscribes += usize::from(matches!(command, Command::Subscribe { .. }));
         let verdict = self.refusal.map_or(Ok(()), Err);
         let reply = match command {
             Command::Publish(record) => {
@@ -62,6 +72,9 @@ impl Core {
                     return;
                 }
                 self.store(record);
+                if std::mem::take(&mut self.ending) {
+                    self.end_streams();
+                }
                 let copies = [1, 2, 3].map(|n| NodeId([n; 32])).into_iter().collect();
                 Reply::Published(verdict.map(|()| Published { copies }))
             }
@@ -166,6 +179,7 @@ fn cursor(topic: TopicId, place: usize) -> Cursor {
 
 pub struct Node {
     pub config: Config,
+    pub irc: IrcConfig,
     pub home: TempDir,
     core: Arc<Mutex<Core>>,
     /// Wakes the core's thread, or with `false` ends it.
@@ -182,7 +196,8 @@ impl Node {
         let mut config = Config { listen, token, ..Config::default() };
         let home = tempfile::tempdir().unwrap();
         configure(&mut config, home.path());
-        let mut node = Self { config, home, core: Arc::default(), running: None };
+        let irc = IrcConfig { listen, ..IrcConfig::default() };
+        let mut node = Self { config, irc, home, core: Arc::default(), running: None };
         node.restart();
         node
     }
@@ -214,6 +229,8 @@ impl Node {
         };
         let (port, core) = (gateway::start(&self.config, host).unwrap(), self.core.clone());
         self.config.listen = port.address();
+        self.irc.listen.set_port(0);
+        self.irc.listen = port.open_irc(&self.irc, &self.config, self.home.path()).unwrap();
         let run = move || serve(&port, &core, &signals);
         self.running =
             Some((signal, thread::Builder::new().name("core".into()).spawn(run).unwrap()));

@@ -2,6 +2,7 @@
 
 mod fake;
 mod http;
+mod irc;
 mod limits;
 mod rust_client;
 mod socket;
