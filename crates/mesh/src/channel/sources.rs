@@ -136,15 +136,19 @@ impl Core {
         homes.skip(HOMES).for_each(|it| it.1 = Kind::FurtherHome);
         let (need, here) =
             (read_quorum(group.keepers.len()), self.overlay.cell.distance(position) == 0);
-        if group.keepers.len() >= COPIES && linked.len() >= need {
-            linked.sort_unstable();
-            return linked[..need].iter().map(|&(.., link, keeper)| (link, Some(keeper))).collect();
+        linked.sort_unstable();
+        let quorum = linked.get(..need).filter(|_| group.keepers.len() >= COPIES).unwrap_or(&[]);
+        let direct: Chosen =
+            quorum.iter().map(|&(.., link, keeper)| (link, Some(keeper))).collect();
+        // A keeper that has just failed us is asked again only if no relay can be.
+        if !direct.is_empty() && quorum.iter().all(|&((new, failed, _), ..)| !(new && failed)) {
+            return direct;
         }
         let avoid: Vec<_> =
             channel.all_sinks().map(|sink| sink.link).chain(channel.avoid.clone()).collect();
         let fellow = self.fellow_hop(&group.keepers, &avoid).filter(|_| here && channel.relays > 0);
         let hop = fellow.or_else(|| self.next_hop(position, channel.relays, &avoid));
-        hop.map(|(link, _)| (link, None)).into_iter().collect()
+        hop.map_or(direct, |(link, _)| [(link, None)].into_iter().collect())
     }
 
     fn wake_channel(&mut self, channel: &mut Channel, wait: Duration) {
@@ -231,7 +235,10 @@ impl Core {
         self.refuse_new_followers(channel, reason);
         // The keepers that still feed us go on doing so, but a source that has yet to start goes.
         self.drop_sources(channel, |source| source.mark.is_none());
-        channel.avoid.clear();
+        // Ways that failed get another turn, but not every turn, or the others would get none.
+        if self.rng.bool() {
+            channel.avoid.clear();
+        }
         let pause = RETRY_PAUSE * u32::from(channel.tries - QUICK_TRIES + 1).min(8);
         let pause = pause.mul_f32(0.5 + self.rng.f32());
         self.wake_channel(channel, pause);

@@ -4,9 +4,10 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
-use base::{Now, Refusal};
+use base::{NodeId, Now, Refusal};
 use lab::adversary::{Filter, Pass, filter};
-use mesh::{Command, Core, Frame, Output, Reply, Start};
+use mesh::frame::Upstream;
+use mesh::{Command, Core, Frame, Input, Output, Reply, Start};
 use sim::{Blocks, Disk, Node, Settings, World};
 
 use crate::{SECOND, ids, topic};
@@ -103,6 +104,88 @@ impl Filter for EndsFeeds {
     }
 }
 
+/// Restarts `keeper` with [`EndsFeeds`], and returns its switch.
+fn may_end_feeds(world: &mut World, keeper: Node) -> Arc<AtomicBool> {
+    let ending = Arc::new(AtomicBool::new(false));
+    let switch = ending.clone();
+    let build =
+        move |setup, now| filter(Box::new(Core::new(setup, now)), EndsFeeds(switch.clone()));
+    world.set_build(keeper, Arc::new(build));
+    world.kill(keeper);
+    world.start(keeper);
+    world.settle(30 * SECOND).unwrap();
+    ending
+}
+
+/// The reader is linked to three keepers, or to four of which two fail. Its other ways may be
+/// down too when it first tries them.
+#[test]
+fn a_stream_leaves_its_keepers_for_a_relay_when_too_few_of_them_serve_it() {
+    for (seed, (failing, outage)) in (0..12).zip([(1, 0), (2, 0), (1, 5)].into_iter().cycle()) {
+        let settings = Settings { seed, stores: 5, relays: 2, ..Settings::default() };
+        let (mut world, topic) = (World::running(settings), topic(0));
+        let ([reader, writer], stores) = (world.relays().try_into().unwrap(), world.stores());
+        let switches: Vec<_> =
+            stores[..failing].iter().map(|&it| may_end_feeds(&mut world, it)).collect();
+        let linked: Vec<_> = stores[..2 + failing].iter().map(|&it| world.id(it)).collect();
+        let deaf = Arc::new(AtomicBool::new(false));
+        let switch = deaf.clone();
+        let build = move |setup, now| {
+            let few = FewLinks { linked: linked.clone(), deaf: switch.clone() };
+            filter(Box::new(Core::new(setup, now)), few)
+        };
+        world.set_build(reader, Arc::new(build));
+        world.kill(reader);
+        world.start(reader);
+        world.run_for(10 * SECOND);
+        let stream = world.subscribe(reader, &topic, None).unwrap();
+
+        switches.iter().for_each(|it| it.store(true, Relaxed));
+        let mut sent = Vec::new();
+        for second in 0..outage + 30 {
+            deaf.store(second < outage, Relaxed);
+            sent.push(world.publish(writer, &topic, b"chat").unwrap().0);
+            world.run_for(SECOND);
+        }
+        let events = world.events(stream);
+        assert_eq!(events.len(), sent.len(), "seed {seed}");
+        // Marks stand still for as long as the stream lacks a source.
+        let after = Start::After(events.last().unwrap().cursor.clone());
+        assert_eq!(ids(&world.page(writer, &topic, after, 50).unwrap().messages), [], "{seed}");
+    }
+}
+
+/// Links only to some nodes, and while `deaf` is refused by any that it asks to relay a stream.
+struct FewLinks {
+    linked: Vec<NodeId>,
+    deaf: Arc<AtomicBool>,
+}
+
+impl Filter for FewLinks {
+    fn on_input(&mut self, _: Now, input: Input, pass: &mut Pass) {
+        match input {
+            Input::LinkUp { link, peer, address, .. } if !self.linked.contains(&peer) => {
+                pass.outward(Output::Close { link });
+                pass.inward(Input::DialFailed { address });
+            }
+            input => pass.inward(input),
+        }
+    }
+
+    fn on_output(&mut self, _: Now, output: Output, pass: &mut Pass) {
+        match output {
+            Output::Send {
+                link,
+                frame: Frame::Subscribe { topic, stream, from: Upstream::Relay(_), .. },
+            } if self.deaf.load(Relaxed) => {
+                let frame = Frame::Ended { topic, stream, reason: Refusal::Unreachable };
+                pass.inward(Input::Frame { link, frame });
+            }
+            output => pass.outward(output),
+        }
+    }
+}
+
 /// A relay loses a keeper and is given the late message by another. Its subscribers sweep for that
 /// before they hear of the change, and so at the old keepers, which lack it.
 #[test]
@@ -115,14 +198,7 @@ fn a_stream_whose_relay_changes_keepers_sweeps_the_new_ones() {
         let (relays, topic) = (world.relays(), topic(0));
         let (_, published) = world.publish(relays[0], &topic, b"first").unwrap();
         let [holder, lost] = [holder, lost].map(|at| world.node(published.copies[at]).unwrap());
-        let ending = Arc::new(AtomicBool::new(false));
-        let switch = ending.clone();
-        let build =
-            move |setup, now| filter(Box::new(Core::new(setup, now)), EndsFeeds(switch.clone()));
-        world.set_build(lost, Arc::new(build));
-        world.kill(lost);
-        world.start(lost);
-        world.settle(30 * SECOND).unwrap();
+        let ending = may_end_feeds(&mut world, lost);
         let streams: Vec<_> =
             relays.iter().map(|&it| world.subscribe(it, &topic, None).unwrap()).collect();
 
@@ -136,7 +212,6 @@ fn a_stream_whose_relay_changes_keepers_sweeps_the_new_ones() {
         ending.store(true, Relaxed);
         world.publish(relays[1], &topic, b"ends the feed").unwrap();
         world.run_for(SECOND);
-        ending.store(false, Relaxed);
 
         let call = world.command(relays[0], Command::Publish(late.clone()));
         assert!(matches!(world.wait(call), Reply::Published(Ok(_))));
