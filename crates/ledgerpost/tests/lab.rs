@@ -187,7 +187,7 @@ fn the_quick_workload_passes_its_gates_and_records_each_operation() {
 fn the_bench_finds_no_violation_under_every_kind_of_fault() {
     let quick = std::fs::read_to_string(format!("{WORKLOADS}/quick.toml")).unwrap();
     let (calm, _) = quick.split_once("[[adversary]]").unwrap();
-    let kinds = ["Kill", "Wipe", "Pause", "Partition", "Destroy"];
+    let kinds = ["Kill", "Destroy", "Wipe", "Pause", "Partition"];
     let faults = kinds.iter().zip((1..).step_by(4)).map(|(kind, at_s)| {
         let (kind, for_s) = (kind.to_lowercase(), if *kind == "Destroy" { 0 } else { 3 });
         format!(

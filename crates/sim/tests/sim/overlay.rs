@@ -11,17 +11,23 @@ fn dials(world: &World) -> u64 {
 
 #[test]
 fn visitors_and_strangers_count_against_the_limit_on_links() {
-    let mut world = World::running(Settings { cells: Some(2), ..lossy(1, 48, 10) });
-    let relay = world.relays()[0];
-    for role in [Role::Relay, Role::Stranger].into_iter().cycle().take(120) {
-        let guest = world.add(role);
-        let setup = world.setup_mut(guest);
-        (setup.bootstrap, setup.directory) = (vec![relay.address()], setup.directory.emptied());
-        world.start(guest);
+    // The relay's neighbours leave room for every kind of guest. The store's leave little.
+    for (host, relays, guests, limit) in [(Role::Relay, 10, 120, 64), (Role::Store, 340, 160, 256)]
+    {
+        let settings = Settings { cells: Some(2), encode: false, ..lossy(1, 48, relays) };
+        let mut world = World::running(settings);
+        let host = if host == Role::Relay { world.relays()[0] } else { world.stores()[0] };
+        for role in [Role::Relay, Role::Stranger].into_iter().cycle().take(guests) {
+            let guest = world.add(role);
+            let setup = world.setup_mut(guest);
+            (setup.bootstrap, setup.directory) = (vec![host.address()], setup.directory.emptied());
+            world.start(guest);
+        }
+        world.settle(30 * SECOND).unwrap();
+        assert_eq!(world.traffic(host).most_links, limit);
+        assert!(world.stores().into_iter().all(|store| world.traffic(store).most_links <= 256));
+        world.publish(host, &topic(0), b"hello").unwrap();
     }
-    world.run_for(5 * SECOND);
-    assert_eq!(world.traffic(relay).most_links, 64);
-    world.publish(relay, &topic(0), b"hello").unwrap();
 }
 
 #[test]

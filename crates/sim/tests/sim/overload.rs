@@ -28,8 +28,8 @@ impl Filter for Queue {
 
 #[test]
 fn an_overloaded_node_is_routed_around_and_never_convicted() {
-    // A store and a relay, with a queue that only creditors bear and with one that nobody does.
-    for (node, millis) in [(0, 600), (0, 1000), (8, 600), (8, 1000)] {
+    // A store and a relay, with a queue that contributors bear, or only creditors, or nobody.
+    for (node, millis) in [0, 8].into_iter().flat_map(|it| [300, 600, 1000].map(|ms| (it, ms))) {
         let mut world = World::running(Settings { cells: Some(4), ..lossy(1, 8, 4) });
         let (nodes, overloaded) = (world.nodes().collect::<Vec<_>>(), Node(node));
         let delay = Duration::from_millis(millis);
@@ -47,7 +47,7 @@ fn an_overloaded_node_is_routed_around_and_never_convicted() {
         assert_eq!(replies.len(), nodes.len() * 20 * 40, "a publish was dropped silently");
         let (own, others): (Vec<_>, Vec<_>) = replies.iter().partition(|it| it.node == overloaded);
         let refused = |heard: &&sim::Heard| matches!(heard.reply, mesh::Reply::Published(Err(_)));
-        assert!(own.iter().any(refused), "n{node} was not overloaded");
+        assert!(millis == 300 || own.iter().any(refused), "n{node} was not overloaded");
         assert_eq!(others.into_iter().filter(refused).count(), 0, "n{node}, {millis} ms");
         for report in world.ledgers(&nodes).into_iter().flatten() {
             let limited = report.throttled_total + report.refused_total;

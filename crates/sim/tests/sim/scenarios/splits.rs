@@ -39,7 +39,7 @@ fn assert_heals(world: &mut World, topic: &Topic, acknowledged: &[MessageId]) {
 #[test]
 fn a_span_does_not_go_on_without_three_keepers_though_some_were_voted_out() {
     let mut voted_out = 0;
-    for seed in 0..6 {
+    for seed in 0..40 {
         let (mut world, topic) = (impatient(seed, 9), topic(0));
         let (_, published) = world.publish(Node(0), &topic, b"first").unwrap();
         let homes: Vec<Node> = published.copies.iter().filter_map(|&id| world.node(id)).collect();
@@ -50,7 +50,7 @@ fn a_span_does_not_go_on_without_three_keepers_though_some_were_voted_out() {
         world.heal(cut);
         assert_heals(&mut world, &topic, &acknowledged);
     }
-    assert!(voted_out >= 2);
+    assert_eq!(voted_out, 3);
 }
 
 #[test]
