@@ -1,6 +1,8 @@
 import assert from "node:assert/strict";
 import { spawn } from "node:child_process";
 import { once } from "node:events";
+import { createServer } from "node:http";
+import type { AddressInfo } from "node:net";
 import { test } from "node:test";
 import { Admin, Client, type Message } from "ledgerpost-web";
 import { eventually, numbered, startCluster } from "./cluster.ts";
@@ -36,6 +38,16 @@ test("each lasting refusal has its code, and spares the connection", async () =>
   const user = await cluster.addUser(relay, { name: "plain" });
   await assert.rejects(new Admin(user).peers(), { code: "forbidden" });
   await near.publish("half a pair \ud800", "x".repeat(64 << 10));
+});
+
+test("a proxy's own error is no lasting refusal", async (t) => {
+  const proxy = createServer((_, response) => {
+    response.writeHead(502, { connection: "close" }).end('{"error":"Bad Gateway"}');
+  });
+  await once(proxy.listen(0, "127.0.0.1"), "listening");
+  t.after(() => proxy.close());
+  const url = `http://127.0.0.1:${(proxy.address() as AddressInfo).port}`;
+  await assert.rejects(Client.connect({ url, token: "t" }), { code: "disconnected" });
 });
 
 test("a throttled publish is retried", async () => {

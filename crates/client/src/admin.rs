@@ -156,9 +156,9 @@ impl Endpoint {
                 hyper::client::conn::http1::handshake(stream).await.map_err(Error::connection)?;
             tokio::spawn(connection);
             let response = sender.send_request(request).await.map_err(Error::connection)?;
-            let succeeded = response.status().is_success();
+            let status = response.status();
             let body = response.into_body().collect().await.map_err(Error::connection)?.to_bytes();
-            if succeeded { Ok(body) } else { Err(Error::from_body(&body)) }
+            if status.is_success() { Ok(body) } else { Err(Error::from_response(status, &body)) }
         })
         .await
     }

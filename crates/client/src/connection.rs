@@ -124,7 +124,7 @@ impl Batch {
 fn failure(error: tungstenite::Error) -> Error {
     match error {
         tungstenite::Error::Http(response) => {
-            Error::from_body(response.body().as_deref().unwrap_or_default())
+            Error::from_response(response.status(), response.body().as_deref().unwrap_or_default())
         }
         other => Error::connection(other),
     }

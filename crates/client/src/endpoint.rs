@@ -40,18 +40,26 @@ impl Endpoint {
     pub fn new(url: &str, token: &str) -> Result<Self, Error> {
         let bad = || Error::Endpoint(format!("{url:?} is not like http://HOST:PORT"));
         let uri: Uri = url.parse().map_err(|_| bad())?;
-        let authority = uri.authority().filter(|_| uri.path() == "/").ok_or_else(bad)?;
+        let authority = uri
+            .authority()
+            .filter(|_| uri.path() == "/" && uri.query().is_none())
+            .ok_or_else(bad)?;
         let (tls, usual_port) = match uri.scheme_str() {
             Some("http") => (None, 80),
             Some("https") => (Some(SYSTEM_TRUST.clone()), 443),
             _ => return Err(bad()),
+        };
+        // A user's name or a bad port is refused, or the token could go to another service.
+        let port = match authority.as_str().strip_prefix(authority.host()).ok_or_else(bad)? {
+            "" => usual_port,
+            rest => rest.strip_prefix(':').and_then(|port| port.parse().ok()).ok_or_else(bad)?,
         };
         let mut authorization = HeaderValue::try_from(format!("Bearer {token}"))
             .map_err(|_| Error::Endpoint("the token holds a control character".into()))?;
         authorization.set_sensitive(true);
         Ok(Self {
             host: authority.host().trim_matches(['[', ']']).to_owned(),
-            port: authority.port_u16().unwrap_or(usual_port),
+            port,
             tls,
             authority: authority.to_string(),
             authorization,

@@ -3,6 +3,7 @@
 use std::borrow::Cow;
 use std::fmt;
 
+use hyper::StatusCode;
 use serde::{Deserialize, Serialize};
 
 /// The kinds of refusal. The binary form numbers them in this order.
@@ -79,8 +80,13 @@ impl Error {
         Self::Protocol(cause.to_string())
     }
 
-    /// Reads the body of an HTTP error.
-    pub(crate) fn from_body(body: &[u8]) -> Self {
-        serde_json::from_slice(body).map_or_else(Self::protocol, Self::Refused)
+    /// Reads an HTTP error. Its status decides if the body is a proxy's, or is cut short, as that
+    /// of a refused WebSocket may be.
+    pub(crate) fn from_response(status: StatusCode, body: &[u8]) -> Self {
+        serde_json::from_slice(body).map(Self::Refused).unwrap_or_else(|_| match status.as_u16() {
+            401 => Refusal::new(Code::Unauthorized, "the token was not accepted").into(),
+            408 | 429 | 500.. => Self::connection(status),
+            _ => Self::protocol(status),
+        })
     }
 }

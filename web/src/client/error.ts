@@ -1,8 +1,8 @@
 const TEMPORARY = ["throttled", "over_quota", "overloaded", "unavailable", "disconnected"] as const;
+const LASTING = ["invalid", "unauthorized", "forbidden", "not_found", "too_large"] as const;
 
 /** The API's codes, and `disconnected` when the node gave no answer. */
-export type ErrorCode =
-  (typeof TEMPORARY)[number] | "invalid" | "unauthorized" | "forbidden" | "not_found" | "too_large";
+export type ErrorCode = (typeof TEMPORARY)[number] | (typeof LASTING)[number];
 
 /** A refusal as the node sends it. */
 export interface Refusal {
@@ -25,6 +25,10 @@ export class LedgerpostError extends Error {
     return TEMPORARY.some((code) => code === this.code);
   }
 }
+
+/** A proxy's error may be JSON too. */
+export const isRefusal = (body: unknown): body is Refusal =>
+  [...TEMPORARY, ...LASTING].some((code) => code === (body as Refusal | null)?.error);
 
 export const refused = ({ error, message }: Refusal) => new LedgerpostError(error, message);
 

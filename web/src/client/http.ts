@@ -1,4 +1,4 @@
-import { disconnected, LedgerpostError, refused, type Refusal } from "./error.ts";
+import { disconnected, isRefusal, LedgerpostError, refused } from "./error.ts";
 import type { Endpoint } from "./types.ts";
 
 /** A node answers every request within 10 s. */
@@ -24,6 +24,6 @@ export async function get<T>(endpoint: Endpoint, path: string): Promise<T> {
   })
     .then(async (response) => [response.ok, (await response.json()) as unknown] as const)
     .catch(() => Promise.reject(disconnected()));
-  if (!ok) throw refused(body as Refusal);
+  if (!ok) throw isRefusal(body) ? refused(body) : disconnected();
   return body as T;
 }

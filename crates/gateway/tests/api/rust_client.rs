@@ -1,7 +1,9 @@
 //! The client crate's retries and resumption.
 
 use base::Refusal;
-use client::{Client, Code, Error, Start};
+use client::{Client, Code, Endpoint, Error, Start};
+use tokio::io::{AsyncBufReadExt, AsyncWriteExt, BufReader};
+use tokio::net::TcpListener;
 
 use crate::fake::Node;
 use crate::support::eventually;
@@ -72,4 +74,42 @@ async fn lasting_failures_are_not_retried() {
     assert_eq!(code(Client::connect(node.endpoint("wrong")).await.err()), Code::Unauthorized);
     assert_eq!(code(client.publish("a", vec![0; 2 << 20]).await.err()), Code::TooLarge);
     assert_eq!(code(client.history("a", Start::After("x"), 1).await.err()), Code::Invalid);
+}
+
+/// A proxy writes its own bodies, and a handshake's body may come after its head.
+#[tokio::test]
+async fn a_failure_without_the_nodes_words_is_judged_by_its_status() {
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let endpoint =
+        Endpoint::new(&format!("http://{}", listener.local_addr().unwrap()), "t").unwrap();
+    for (status, temporary) in [(429, true), (502, true), (503, true), (401, false), (404, false)] {
+        let proxy = async {
+            for _ in 0..2 {
+                let mut stream = BufReader::new(listener.accept().await.unwrap().0);
+                while stream.read_line(&mut String::new()).await.unwrap() > "\r\n".len() {}
+                let response = format!("HTTP/1.1 {status} No\r\ncontent-length: 4\r\n\r\nnope");
+                stream.write_all(response.as_bytes()).await.unwrap();
+            }
+        };
+        let ask = async {
+            [Client::connect(endpoint.clone()).await.err(), endpoint.health().await.err()]
+        };
+        for error in tokio::join!(proxy, ask).1.map(Option::unwrap) {
+            assert_eq!(error.is_temporary(), temporary, "{status}: {error}");
+            assert_eq!(
+                status == 401,
+                matches!(error, Error::Refused(it) if it.code == Code::Unauthorized)
+            );
+        }
+    }
+}
+
+#[test]
+fn an_address_is_taken_whole_or_refused() {
+    for rest in [":77000", ":x", "/v1", "/?a=b", "@b"] {
+        assert!(Endpoint::new(&format!("http://a{rest}"), "t").is_err(), "{rest}");
+    }
+    for url in ["http://a", "http://a:7700/", "http://[::1]", "http://[::1]:7700"] {
+        assert!(Endpoint::new(url, "t").is_ok(), "{url}");
+    }
 }
