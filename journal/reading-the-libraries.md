@@ -24,6 +24,7 @@ replaces it. No test cuts the power under these calls.
 | subject | what the code relies on |
 |---|---|
 | quinn | Its 30 s idle timeout is far beyond our pings. Its send window (10 MB) is above a link's (2 MiB). A batch is at most about 900 packets, and a stream may have 1,024 gaps. A caller that is not validated may always be sent a retry. An ECN mark is reported as a loss of no bytes. A dial allows four tries at an initial round trip of 100 ms. |
+| quinn's timers | The delay that we ask for, 25 ms, is also the least that quinn lowers it to, so an acknowledgement's timer is known to the instant. `handle_timeout` runs only the timers that are due, so running that one early runs no other. Our greeting has one key share and fits one packet, so a dial may drop the second of a pair. With our `minimum_change`, discovery tries 1,452 bytes and nothing smaller. |
 | the log | A name is synced before its file counts. A failed sync is never tried again, and an unsure tail is written again at a start. |
 | redb | After an IO error it refuses all work until it is opened again, which every failed save does. Without the integrity check a damaged file may panic; it is on. |
 | keys, users, `cluster.json` | Written aside, synced, renamed, and the folder synced. |
@@ -35,18 +36,41 @@ replaces it. No test cuts the power under these calls.
 
 ## The protocols
 
-HTTP, server-sent events, WebSocket and IRCv3 were first checked from memory. Later the gateway was read against the texts (RFC 9110
-and 9112, the IRCv3 extensions, and RFC 6455 and the HTML standard in excerpts), and sent some 30 hand-written requests and frames.
+HTTP, server-sent events, WebSocket and IRC were first checked from memory, which missed everything below. The gateway and both clients were
+then read against the texts:
 
-| the text says | the gateway did | now |
+| text | how much |
+|---|---|
+| RFC 9110 and 9112, in the working group's last drafts | the sentences with a MUST, less those on proxies, caches, ranges and validators |
+| RFC 6455 | the handshake, fragments, control frames and data |
+| the HTML standard on event streams | parsing, dispatch and reconnecting, as quoted step by step in an implementation |
+| IRCv3 | `chathistory` and `labeled-response` whole; each MUST and SHOULD of ten more |
+| Modern IRC | each MUST, and the pages on registration, `NAMES`, `PART`, `TOPIC`, `MODE` and `NOTICE` |
+
+| the text says | the code did | now |
 |---|---|---|
-| A request has exactly one `Host`. | Took none, or two: hyper leaves this to its user. | `400` |
-| A coding is undone or refused. | Stored a gzip body as the message, with a `201`. | `400` |
+| A refused handshake is an ordinary response, whose body may come later or be a proxy's. | The Rust client parsed what had come with the head. Anything but the node's JSON was a lasting error, so one `502` ended a subscription for good. The TypeScript client did the same if the body was other JSON. | The status decides; in TypeScript it is `disconnected`. |
+| A port is digits, and `Host` has no user's name. | The Rust client took a bad port for 80, and would have sent its token there. | refused |
+| A request has exactly one valid `Host`. | Took none, two or any text: hyper leaves this to its user. | `400` |
+| A coding is undone or refused. | Stored a gzip body, or one chunked twice, as the message. | `400` |
 | `Expect: 100-continue` gets the final status if the head decides it. | Invited 2 GB, to refuse it afterwards. | `413` at once |
+| A cache may keep a `200` that says nothing of its life. | Said nothing, on history and health. | `no-store` |
 | A refused handshake names the versions on offer, and a key is 16 bytes. | Neither: axum checks only that there is a key. | both |
+| A close frame is answered. | Not if another answer was waiting: writing that failed first. | answered |
+| TLS ends with a closure alert. | Not after a WebSocket, whose library just drops the stream. | The lingering socket holds the TLS session too. |
 | `cap-notify` comes with `CAP LS 302`, and must be granted. | Refused it, and with it every other capability in the request. | granted |
 | A label has up to 64 bytes. | Counted its escapes too, and ignored a long one. | 128 on the wire |
+| A line with too many tags is always refused. | Obeyed such a `USER`. | `417` |
+| `NAMES` and `LIST` take lists; `MODE` on another nick is `502`; a bare `NICK` is `431`; a login ends with the user's modes. | None of these. | all |
+| A timestamp has any four-digit year. | Refused those before 1970. | They mean the start. |
 
-Three things stay. Every broken WebSocket closes with the general 1008, since the error before it says more than 1002 or 1009 would.
-A half-closed connection gets no answer, because otherwise a subscriber that left would be noticed only at the next write.
-And a stream that cannot start is a `503`, as the interface requires, though `EventSource` never retries one.
+What stays, and why:
+
+- Every broken WebSocket closes with the general 1008, since the error before it says more than 1002 or 1009 would.
+- A dropped Rust client sends no close frame, because `Drop` cannot wait. The node treats both endings alike.
+- A half-closed connection gets no answer, because otherwise a subscriber that left would be noticed only at the next write.
+- A stream that cannot start is a `503`, as the interface requires, though `EventSource` never retries one.
+- `If-Match` and its kin are ignored. The node gives out no validator that a client could send back.
+- A `NOTICE` that the network refuses gets an error, against IRC's rule. A silent drop would break a promise.
+- `CHATHISTORY` counts a payload once against its limit, however many lines show it.
+- `LUSERS`, `VERSION`, `TIME` and the like are `421`.

@@ -11,10 +11,10 @@ use anyhow::Context;
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio_io_timeout::TimeoutWriter;
+use tokio_rustls::TlsAcceptor;
 use tokio_rustls::rustls::pki_types::pem::PemObject;
 use tokio_rustls::rustls::pki_types::{CertificateDer, PrivateKeyDer};
 use tokio_rustls::rustls::{ServerConfig, crypto};
-use tokio_rustls::{TlsAcceptor, server::TlsStream};
 use tokio_util::either::Either;
 
 use crate::tcp::Socket;
@@ -28,7 +28,7 @@ const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
 const PAUSE_AFTER_ERROR: Duration = Duration::from_millis(100);
 
 /// A write fails once the client has read nothing for [`Config::write_timeout`].
-pub type Stream = Pin<Box<TimeoutWriter<Either<Socket, Box<TlsStream<Socket>>>>>>;
+pub type Stream = Pin<Box<TimeoutWriter<Socket>>>;
 
 pub struct Listener {
     socket: TcpSocket,
@@ -109,15 +109,15 @@ impl Transport {
     ) -> io::Result<Stream> {
         let tcp = TcpStream::from_std(tcp)?;
         tcp.set_nodelay(true)?;
-        let tcp = Socket::new(tcp, placement, seat);
-        let mut stream = TimeoutWriter::new(match self.tls {
+        let tcp = match self.tls {
             None => Either::Left(tcp),
             Some(tls) => {
                 // Boxed, or the handshake's state would enlarge every connection's task.
                 let handshake = Box::pin(tokio::time::timeout(HANDSHAKE_TIMEOUT, tls.accept(tcp)));
                 Either::Right(Box::new(handshake.await??))
             }
-        });
+        };
+        let mut stream = TimeoutWriter::new(Socket::new(tcp, placement, seat));
         stream.set_timeout(Some(self.write_timeout));
         Ok(Box::pin(stream))
     }

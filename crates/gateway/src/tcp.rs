@@ -1,4 +1,4 @@
-//! A client's TCP connection, which closes in stages (RFC 9112, section 9.6).
+//! A client's connection, which closes in stages (RFC 9112, sections 9.6 and 9.8).
 //!
 //! Closing a socket with input unread resets it. A client that is still sending would then see
 //! that reset instead of the refusal which says what it did wrong.
@@ -11,28 +11,32 @@ use std::time::Duration;
 use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt, ReadBuf};
 use tokio::net::TcpStream;
 use tokio::sync::OwnedSemaphorePermit;
+use tokio_rustls::server::TlsStream;
+use tokio_util::either::Either;
 
 use crate::workers::Placement;
 
 /// How long a client has to finish sending and close its own end.
 const LINGER: Duration = Duration::from_secs(2);
 
+pub type Tcp = Either<TcpStream, Box<TlsStream<TcpStream>>>;
+
 /// `None` only while it is dropped.
 pub struct Socket(Option<Open>);
 
 struct Open {
-    tcp: TcpStream,
+    tcp: Tcp,
     placement: Placement,
     _seat: OwnedSemaphorePermit,
 }
 
 impl Socket {
     /// The connection keeps its `seat` until it is fully closed.
-    pub fn new(tcp: TcpStream, placement: Placement, seat: OwnedSemaphorePermit) -> Self {
+    pub fn new(tcp: Tcp, placement: Placement, seat: OwnedSemaphorePermit) -> Self {
         Self(Some(Open { tcp, placement, _seat: seat }))
     }
 
-    fn tcp(&mut self) -> Pin<&mut TcpStream> {
+    fn tcp(&mut self) -> Pin<&mut Tcp> {
         Pin::new(&mut self.0.as_mut().expect("it is not being dropped").tcp)
     }
 }
@@ -49,6 +53,7 @@ impl Drop for Socket {
 }
 
 impl Open {
+    /// Under TLS, the shutdown sends the closure alert.
     async fn close(mut self) -> io::Result<u64> {
         self.tcp.shutdown().await?;
         tokio::io::copy(&mut self.tcp, &mut tokio::io::sink()).await

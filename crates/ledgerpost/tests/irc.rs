@@ -327,3 +327,29 @@ async fn tls_carries_a_session_until_the_client_goes_silent() {
     irc.expect("PING").await;
     irc.expect("ERROR :Ping timeout").await;
 }
+
+#[tokio::test]
+async fn queries_get_the_numerics_that_the_standard_names() {
+    let (cluster, _dir) = network(&[]).await;
+    let node = &cluster.nodes()[3];
+    let mut irc = Irc::connect(node).await;
+    let mut codes = async |commands: &str| {
+        let lines = irc.ask(commands).await;
+        let codes = lines.iter().map(|line| line.body.split(' ').next().unwrap());
+        codes.collect::<Vec<_>>().join(" ")
+    };
+    let login = format!("PASS {}\nNICK x\n@{} USER x 0 * :x", node.token, "t".repeat(5000));
+    assert_eq!(codes(&login).await, "417");
+    assert_eq!(codes("USER x 0 * :x").await, "001 002 003 004 005 375 372 372 372 376 221");
+    codes("JOIN #a,#b\nPRIVMSG #a :hello").await;
+    for (command, expected) in [
+        ("NAMES #a,#c,#b", "353 366 366 353 366"),
+        ("LIST #B,#c", "322 323"),
+        ("MODE ADMIN", "221"),
+        ("MODE other", "502"),
+        ("NICK", "431"),
+        ("CHATHISTORY AFTER #a timestamp=0001-01-01T00:00:00.000Z 9", "PRIVMSG"),
+    ] {
+        assert_eq!(codes(command).await, expected, "{command}");
+    }
+}

@@ -12,10 +12,13 @@ mod pages;
 mod socket;
 mod text;
 
+use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
 
 use axum::Router;
+use axum::http::HeaderValue;
+use axum::http::header::CACHE_CONTROL;
 use axum::response::IntoResponse;
 use axum::routing::{delete, get, post};
 use client::{Code, Refusal};
@@ -59,14 +62,22 @@ pub fn router(service: Arc<Service>) -> Router {
 pub async fn serve(router: Router, stream: Stream) {
     let router = TowerToHyperService::new(router);
     let service = service_fn(move |request: hyper::Request<_>| {
-        let response = head::check(&request).map(|()| router.call(request));
-        async {
-            match response {
-                Ok(response) => tokio::time::timeout(REQUEST_TIMEOUT, response)
-                    .await
-                    .unwrap_or_else(|_| Ok(error::timed_out())),
-                Err(refusal) => Ok(Failure(refusal).into_response()),
+        let is_cacheable = request.method().is_safe();
+        let work = head::check(&request).map(|()| router.call(request));
+        async move {
+            let mut response = match work {
+                Ok(work) => match tokio::time::timeout(REQUEST_TIMEOUT, work).await {
+                    Ok(Ok(response)) => response,
+                    Err(_) => error::timed_out(),
+                },
+                Err(refusal) => Failure(refusal).into_response(),
+            };
+            // Left to itself, a cache may guess how long a page of history stays true.
+            if is_cacheable {
+                let never = HeaderValue::from_static("no-store");
+                response.headers_mut().entry(CACHE_CONTROL).or_insert(never);
             }
+            Ok::<_, Infallible>(response)
         }
     });
     let connection = hyper::server::conn::http1::Builder::new()

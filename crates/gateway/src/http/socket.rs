@@ -89,7 +89,8 @@ impl Connection {
     async fn run(mut self) -> Result<(), axum::Error> {
         let Err(end) = self.converse().await;
         let refusal = match end {
-            End::Closed => return Ok(()),
+            // This sends the answer to its close.
+            End::Closed => return self.socket.close().await,
             End::Broken(error) => return Err(error),
             End::Refused(refusal) => refusal,
         };
@@ -146,8 +147,9 @@ impl Connection {
                 let message = format!("{} takes binary messages, all else text", wire::PROTOCOL);
                 return Err(invalid(message).into());
             }
-            // The library answers these.
-            Message::Ping(_) | Message::Pong(_) | Message::Close(_) => {}
+            Message::Close(_) => return Err(End::Closed),
+            // The library answers pings.
+            Message::Ping(_) | Message::Pong(_) => {}
         }
         Ok(FRAME_HEADER + message.into_data().len())
     }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use base64::prelude::{BASE64_STANDARD, Engine};
 
 use super::caps::{self, Cap};
-use super::input::Command;
+use super::input::{Command, Flaw};
 use super::output::Output;
 use super::{Goodbye, info, numeric};
 use crate::service::{Service, Session, User};
@@ -58,7 +58,7 @@ impl Guest {
         }
         match (&*command.verb, &command.params[..]) {
             // An old client's real name may be in any encoding, and is not used.
-            ("USER", [_, _, _, ..]) if command.flaw.is_some() => self.sent_user = true,
+            ("USER", [_, _, _, ..]) if command.flaw == Some(Flaw::NotUtf8) => self.sent_user = true,
             (verb, _) if let Some(flaw) = command.flaw => out.reject(verb, flaw),
             ("CAP", params) => {
                 let is = |name| params.first().is_some_and(|it| it.eq_ignore_ascii_case(name));

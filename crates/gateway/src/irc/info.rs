@@ -28,6 +28,7 @@ pub fn welcome(out: &mut Output) {
     let tokens: Vec<_> = support.split(' ').chain(["are supported by this server"]).collect();
     out.reply(numeric::I_SUPPORT, &tokens);
     motd(out);
+    out.reply(numeric::USER_MODE_IS, &["+i"]);
 }
 
 pub fn pong(out: &mut Output, params: &[&str]) {
@@ -44,6 +45,7 @@ pub fn answer(verb: &str, params: &[&str], channels: &Channels, out: &mut Output
         ("PONG" | "TAGMSG", _) => {}
         ("CAP", _) => caps::negotiate(out, params),
         ("MOTD", _) => motd(out),
+        ("NICK", [] | [""]) => out.reply(numeric::NO_NICKNAME_GIVEN, &["No nickname given"]),
         ("NICK", [wanted, ..]) if *wanted == nick => {}
         ("NICK", _) => out.reply(numeric::NO_NICK_CHANGE, &["Your nick is your user's name"]),
         ("PASS" | "USER", _) => out.reply(numeric::ALREADY_REGISTERED, &["You are logged in"]),
@@ -51,11 +53,10 @@ pub fn answer(verb: &str, params: &[&str], channels: &Channels, out: &mut Output
         ("AWAY", [] | [""]) => out.reply(numeric::UNAWAY, &["You are back"]),
         ("AWAY", _) => out.reply(numeric::NOW_AWAY, &["You are away, though nobody is told"]),
         ("NAMES", []) => channels::names("*", false, out),
-        ("NAMES", [name, ..]) => channels::names(name, channels.find(name).is_some(), out),
-        ("LIST", _) => {
-            channels.joined().for_each(|it| out.reply(numeric::LIST, &[it.name(), "1", ""]));
-            out.reply(numeric::LIST_END, &["Only channels that you are in can be listed"]);
+        ("NAMES", [list, ..]) => {
+            list.split(',').for_each(|it| channels::names(it, channels.find(it).is_some(), out));
         }
+        ("LIST", _) => list(params.first().copied(), channels, out),
         ("WHO", [mask, ..]) => who(mask, channels, out),
         ("WHOIS", [.., target]) => whois(target, out),
         ("MODE", [target, modes @ ..]) => mode(target, modes, out),
@@ -72,6 +73,15 @@ fn motd(out: &mut Output) {
     out.reply(numeric::MOTD_START, &["- Message of the day -"]);
     MOTD.iter().for_each(|line| out.reply(numeric::MOTD, &[&format!("- {line}")]));
     out.reply(numeric::END_OF_MOTD, &["End of MOTD"]);
+}
+
+fn list(wanted: Option<&str>, channels: &Channels, out: &mut Output) {
+    for name in channels.joined().map(|channel| channel.name()) {
+        if wanted.is_none_or(|list| list.split(',').any(|it| it.eq_ignore_ascii_case(name))) {
+            out.reply(numeric::LIST, &[name, "1", ""]);
+        }
+    }
+    out.reply(numeric::LIST_END, &["Only channels that you are in can be listed"]);
 }
 
 fn who(mask: &str, channels: &Channels, out: &mut Output) {
@@ -100,6 +110,9 @@ fn mode(target: &str, modes: &[&str], out: &mut Output) {
         (true, []) => out.reply(numeric::CHANNEL_MODE_IS, &[target, "+t"]),
         (true, ["b" | "+b"]) => out.reply(numeric::END_OF_BAN_LIST, &[target, "End of ban list"]),
         (true, _) => no_operators(target, out),
+        (false, _) if !target.eq_ignore_ascii_case(&out.nick) => {
+            out.reply(numeric::USERS_DONT_MATCH, &["Other users cannot be looked up"]);
+        }
         (false, [] | ["+i"]) => out.reply(numeric::USER_MODE_IS, &["+i"]),
         (false, _) => out.reply(numeric::UNKNOWN_USER_MODE, &["Modes cannot be changed"]),
     }

@@ -68,7 +68,11 @@ pub fn time(at: Stamp) -> String {
     humantime::format_rfc3339_millis(crate::json::calendar_time(at.0)).to_string()
 }
 
+/// A time before 1970, which clients use for "the start", counts as 1970.
 pub fn parse_time(text: &str) -> Option<Stamp> {
+    if text.get(..4)?.parse::<u16>().ok()? < 1970 {
+        return Some(Stamp(0));
+    }
     Some(Stamp(0) + humantime::parse_rfc3339(text).ok()?.duration_since(UNIX_EPOCH).ok()?)
 }
 

@@ -43,6 +43,7 @@ pub const ALREADY_REGISTERED: &str = "462";
 pub const PASSWORD_MISMATCH: &str = "464";
 pub const OPERATOR_NEEDED: &str = "482";
 pub const UNKNOWN_USER_MODE: &str = "501";
+pub const USERS_DONT_MATCH: &str = "502";
 pub const LOGGED_IN: &str = "900";
 pub const SASL_SUCCESS: &str = "903";
 pub const SASL_FAIL: &str = "904";

@@ -1,9 +1,13 @@
 //! Requests that no client library would send, and what the RFCs require for them.
 
+use client::wire::FULL_FRAME;
+use futures_util::{SinkExt, StreamExt};
 use tokio::io::{AsyncBufReadExt, AsyncWriteExt, BufReader};
 use tokio::net::TcpStream;
+use tokio_tungstenite::tungstenite::Message;
 
 use crate::fake::{Node, TOKEN};
+use crate::support::Socket;
 
 const PUBLISH: &str = "POST /v1/topics/a/messages HTTP/1.1\nHost: x";
 const UPGRADE: &str = "Host: x\nConnection: keep-alive, Upgrade\nUpgrade: WebSocket";
@@ -26,6 +30,13 @@ async fn a_head_that_breaks_http_publishes_nothing() {
     for (head, body, status) in [
         ("POST /v1/topics/a/messages HTTP/1.1".into(), "", "400"),
         (format!("{PUBLISH}\nHost: y"), "", "400"),
+        (format!("{PUBLISH} y"), "", "400"),
+        (format!("{PUBLISH}@y"), "", "400"),
+        (format!("{PUBLISH}:y"), "", "400"),
+        (format!("{PUBLISH}\nTransfer-Encoding: chunked, chunked"), chunked, "400"),
+        (format!("{PUBLISH}\nContent-Length: 2\nContent-Length: 3"), "abc", "400"),
+        (format!("{PUBLISH}\nName : value"), "", "400"),
+        (format!("{PUBLISH}\nName: folded\n value"), "", "400"),
         (format!("{PUBLISH}\nContent-Encoding: gzip\nContent-Length: 2"), "ab", "400"),
         (format!("{PUBLISH}\nTransfer-Encoding: gzip, chunked"), chunked, "400"),
         (format!("{PUBLISH}\nIdempotency-Key: a\nIdempotency-Key: b"), "", "400"),
@@ -37,7 +48,32 @@ async fn a_head_that_breaks_http_publishes_nothing() {
     assert_eq!(node.core().publishes, 0);
     let head = format!("{PUBLISH}\nTransfer-Encoding: Chunked\nContent-Encoding: identity");
     assert!(answer(&node, &head, chunked).await.starts_with("201"));
-    assert!(answer(&node, "GET /v1/health HTTP/1.0", "").await.starts_with("200"));
+    let head = format!("{PUBLISH}:80\nContent-Length: 1\nTransfer-Encoding: chunked");
+    assert!(answer(&node, &head, chunked).await.contains("connection: close"));
+    for host in ["1.0", "1.1\nHost:", "1.1\nHost: [::1]", "1.1\nHost: [::1]:7700"] {
+        assert!(answer(&node, &format!("GET /v1/health HTTP/{host}"), "").await.starts_with("200"));
+    }
+}
+
+#[tokio::test]
+async fn no_cache_may_answer_for_the_node() {
+    let node = Node::start();
+    for path in ["health", "topics/a/messages", "topics/a/events", "peers", "nothing"] {
+        let head = answer(&node, &format!("GET /v1/{path} HTTP/1.1\nHost: x"), "").await;
+        assert!(head.contains("cache-control: no-store"), "{path}: {head}");
+    }
+}
+
+#[tokio::test]
+async fn a_close_is_answered_though_other_answers_wait() {
+    let node = Node::start();
+    // Some of these lengths put the close last in what the node reads at once.
+    for length in FULL_FRAME - 16..FULL_FRAME {
+        let mut socket = Socket::open(&node, "ledgerpost.v1.json").await.0;
+        socket.feed(Message::text("x".repeat(length))).await.unwrap();
+        socket.close(None).await.unwrap();
+        while !socket.next().await.unwrap().unwrap().is_close() {}
+    }
 }
 
 #[tokio::test]

@@ -2,10 +2,17 @@
 
 use std::fs;
 use std::os::unix::fs::PermissionsExt;
+use std::sync::Arc;
 
 use client::{Client, Code, Error};
+use futures_util::SinkExt;
 use reqwest::Method;
-use tokio_rustls::rustls::RootCertStore;
+use tokio::io::AsyncReadExt;
+use tokio::net::TcpStream;
+use tokio_rustls::TlsConnector;
+use tokio_rustls::rustls::{ClientConfig, RootCertStore, crypto};
+use tokio_tungstenite::client_async;
+use tokio_tungstenite::tungstenite::{ClientRequestBuilder, Message};
 
 use crate::fake::{Node, TOKEN};
 use crate::support::{Events, failure, send};
@@ -97,6 +104,20 @@ async fn tls_serves_those_who_trust_its_certificate() {
     assert!(node.endpoint(TOKEN).health().await.is_err());
     assert!(node.endpoint(TOKEN).with_roots(roots.clone()).health().await.is_err());
     roots.add(certified.cert.der().clone()).unwrap();
-    let client = Client::connect(node.endpoint(TOKEN).with_roots(roots)).await.unwrap();
+    let client = Client::connect(node.endpoint(TOKEN).with_roots(roots.clone())).await.unwrap();
     assert_eq!(client.publish("a", "hi").await.unwrap().copies.len(), 3);
+
+    // A WebSocket that the node ends has a closure alert after it, or reading would fail.
+    let trust = ClientConfig::builder_with_provider(crypto::aws_lc_rs::default_provider().into())
+        .with_safe_default_protocol_versions()
+        .unwrap()
+        .with_root_certificates(roots)
+        .with_no_client_auth();
+    let tcp = TcpStream::connect(node.config.listen).await.unwrap();
+    let tls = TlsConnector::from(Arc::new(trust)).connect("127.0.0.1".try_into().unwrap(), tcp);
+    let request = ClientRequestBuilder::new("ws://localhost/v1/ws".parse().unwrap())
+        .with_header("authorization", format!("Bearer {TOKEN}"));
+    let (mut socket, _) = client_async(request, tls.await.unwrap()).await.unwrap();
+    socket.send(Message::binary("not text")).await.unwrap();
+    socket.get_mut().read_to_end(&mut Vec::new()).await.unwrap();
 }
