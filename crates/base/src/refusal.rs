@@ -24,4 +24,15 @@ pub enum Refusal {
     Invalid,
     #[error("a message came so late that this stream may have given it before; resume the stream")]
     TooLate,
+    /// Between neighbours only, as is the next. Users hear of both as overload.
+    #[error("this node's signature is overdue")]
+    NotSigning,
+    #[error("this node has not done the work asked of it")]
+    NotServing,
+}
+
+impl Refusal {
+    pub fn is_for_debt(self) -> bool {
+        matches!(self, Self::Throttled | Self::OverQuota)
+    }
 }

@@ -11,7 +11,7 @@ use crate::gift::Claim;
 use crate::limits::{Limits, Recent};
 use crate::report::Incident;
 use crate::terms::Probation;
-use crate::{AccountId, Admission, Checkpoint, Config, Standing, Tally};
+use crate::{AccountId, Admission, Checkpoint, Config, Debt, Standing, Tally};
 
 const FORMAT: u8 = 1;
 /// One part in this many of the soft limit is never forgiven. A peer that gives more than it takes
@@ -162,7 +162,19 @@ impl Account {
 
     /// Our guess at how much of our soft limit with the peer is left, if it has our settings.
     pub fn headroom(&self, config: &Config) -> f32 {
-        let limit = (config.opening_limit / 2).saturating_add(self.state.settled_by_us.growth());
-        (1.0 + self.state.book.net() as f32 / limit as f32).clamp(0.0, 1.0)
+        (1.0 + self.state.book.net() as f32 / self.our_limit(config) as f32).clamp(0.0, 1.0)
+    }
+
+    pub fn our_debt(&self, config: &Config) -> Debt {
+        let book = &self.state.book;
+        match () {
+            () if book.ours.owed.total() == 0 => Debt::Never,
+            () if -book.signed_balance() > (self.our_limit(config) / 2) as i64 => Debt::Deep,
+            () => Debt::Slight,
+        }
+    }
+
+    fn our_limit(&self, config: &Config) -> u64 {
+        (config.opening_limit / 2).saturating_add(self.state.settled_by_us.growth())
     }
 }

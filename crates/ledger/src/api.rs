@@ -79,6 +79,16 @@ impl Standing {
     }
 }
 
+/// What this node owes a peer, by its own books.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Debt {
+    /// The peer has never worked for us.
+    Never,
+    Slight,
+    /// Both have signed for so much that we might throttle a peer for it.
+    Deep,
+}
+
 /// Whether work is for a topic that takes a large share of the node's work, and so is shed first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Lane {

@@ -45,6 +45,11 @@ impl Book {
         balance(self.ours, self.theirs)
     }
 
+    /// What the peer owes by the checkpoint alone.
+    pub fn signed_balance(&self) -> i64 {
+        balance(self.ours_signed, self.theirs)
+    }
+
     /// What the peer would owe if it signed for everything. Negative if it is in credit.
     pub fn net(&self) -> i64 {
         self.debt().saturating_add_unsigned(self.unsigned + self.stale + self.wasted)

@@ -12,6 +12,7 @@ use std::time::Duration;
 use base::Instant;
 use serde::{Deserialize, Serialize};
 
+use crate::insistence::Insistence;
 use crate::{Evidence, Price};
 
 const ROUND: Duration = Duration::from_secs(1);
@@ -93,6 +94,9 @@ pub(crate) struct Check {
     /// Probes since the peer last served.
     #[serde(skip)]
     probes: u8,
+    /// Since the peer last served.
+    #[serde(skip)]
+    pub insistence: Insistence,
     /// Whether the peer has ever done anything for us.
     pub served: bool,
 }
@@ -113,6 +117,7 @@ impl Default for Check {
             untested: 0,
             next_probe: Instant::default(),
             probes: 0,
+            insistence: Insistence::default(),
             served: false,
         }
     }
@@ -195,6 +200,7 @@ impl Check {
             Evidence::Dropped => &mut round.dropped,
             _ => {
                 (self.served, self.untested, self.probes) = (true, 0, 0);
+                self.insistence = Insistence::default();
                 self.next_probe = self.next_probe.min(now + ROUND);
                 &mut round.served
             }
@@ -218,8 +224,10 @@ impl Check {
             self.flat_refusals =
                 if round.flatly_refused() { self.flat_refusals.saturating_add(1) } else { 0 };
             self.excuses = self.excuses.saturating_add((took && self.failing).into());
-            self.blamed |=
-                self.failing && (self.flat_refusals >= FLAT_REFUSALS || self.excuses >= EXCUSES);
+            let inexcusable = self.flat_refusals >= FLAT_REFUSALS
+                || self.excuses >= EXCUSES
+                || self.insistence.is_defiant();
+            self.blamed |= self.failing && inexcusable;
         }
     }
 

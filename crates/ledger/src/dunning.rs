@@ -7,6 +7,7 @@ use base::Instant;
 use serde::{Deserialize, Serialize};
 
 use crate::book::Book;
+use crate::insistence::Insistence;
 
 /// The first checkpoint comes early, so that a peer that will not sign is found out early.
 const FIRST_DEMAND: u64 = 256;
@@ -20,6 +21,8 @@ const FIRST_LATE: u8 = 1;
 /// Reminders without any answer after which we stop. Only a peer that has never signed is blamed
 /// for them: another may have a full disk.
 const MAX_IGNORED: u8 = 60;
+/// What `ignored` becomes once any peer has insisted for too long, which no full disk explains.
+const DEFIED: u8 = u8::MAX;
 /// For such a peer a reminder counts for each second since the last, up to this many. Or a tourist
 /// that stays a moment at each call would never be blamed.
 const MAX_ABSENCE: u64 = 20;
@@ -39,11 +42,14 @@ pub(crate) struct Dunning {
     evaded: u8,
     #[serde(skip)]
     next_reminder: Instant,
+    /// Since the last checkpoint.
+    #[serde(skip)]
+    insistence: Insistence,
 }
 
 impl Dunning {
     pub fn defaulted(&self, has_signed: bool) -> bool {
-        self.ignored >= MAX_IGNORED && !has_signed || self.evaded >= MAX_EVADED
+        self.ignored >= if has_signed { DEFIED } else { MAX_IGNORED } || self.evaded >= MAX_EVADED
     }
 
     pub fn is_late(&self, has_signed: bool) -> bool {
@@ -86,9 +92,19 @@ impl Dunning {
         true
     }
 
+    /// The peer was refused for its overdue signature. True if it has now defaulted.
+    pub fn on_refused(&mut self, now: Instant) -> bool {
+        self.insistence.on_refused(now);
+        if self.insistence.is_defiant() {
+            self.ignored = DEFIED;
+        }
+        self.ignored == DEFIED
+    }
+
     /// The peer has signed for `signed` more, which leaves `unsigned`.
     pub fn on_signed(&mut self, signed: u64, unsigned: u64) {
         (self.fresh, self.awaited, self.ignored) = (self.fresh.min(unsigned), false, 0);
+        self.insistence = Insistence::default();
         // Half is enough, since a demand may overtake the proofs that it is for.
         if signed >= self.demanded.div_ceil(2) {
             (self.demanded, self.evaded) = (0, 0);

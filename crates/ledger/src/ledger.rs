@@ -16,7 +16,7 @@ use crate::newcomers::Newcomers;
 use crate::roster::Roster;
 use crate::terms::Probation;
 use crate::{AccountId, Action, Admission, Checkpoint, Config, Counters, Evidence, OpenError};
-use crate::{PeerReport, Standing};
+use crate::{Debt, PeerReport, Standing};
 
 /// Links that are made this soon after a start need no probation. They fill our bounded slots once,
 /// and most will stay too quiet to be worth a signature and a probe.
@@ -208,6 +208,15 @@ impl Ledger {
     /// Our estimate, from 0 to 1, of how much of our credit with the peer is left.
     pub fn headroom(&self, account: AccountId) -> f32 {
         self.accounts[account].headroom(&self.config)
+    }
+
+    /// Whether the account is on its way to disk, which a signature may be waiting for.
+    pub fn is_saving(&self, account: AccountId) -> bool {
+        self.accounts[account].saving.is_some()
+    }
+
+    pub fn our_debt(&self, account: AccountId) -> Debt {
+        self.accounts[account].our_debt(&self.config)
     }
 
     /// Call about twice a second. It touches only the accounts that have something due.

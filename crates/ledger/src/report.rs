@@ -148,10 +148,9 @@ pub(crate) struct Incident {
 impl Account {
     /// Notes that a request for `units` was refused.
     pub(crate) fn on_refused(&mut self, now: Instant, refusal: Refusal, units: u64) {
-        let gravity = |refusal| matches!(refusal, Refusal::Throttled | Refusal::OverQuota);
         if let Some(incident) = &mut self.incident
             && now - incident.latest < LULL
-            && gravity(refusal) <= gravity(incident.refusal)
+            && refusal.is_for_debt() <= incident.refusal.is_for_debt()
         {
             incident.latest = now;
             return;

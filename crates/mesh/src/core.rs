@@ -31,6 +31,7 @@ use crate::pace::Pace;
 use crate::proof::KeyCache;
 use crate::publish::Gathered;
 use crate::replay::Replays;
+use crate::repute::Repute;
 use crate::saved::{Saved, Saving, Shelf};
 use crate::shed::Origin;
 use crate::wide::Wide;
@@ -50,6 +51,7 @@ pub struct Core {
     pub(crate) counters: Counters,
 
     pub(crate) ledger: Ledger,
+    pub(crate) repute: Repute,
     pub(crate) gossip: Gossip,
     pub(crate) keeper: Option<Box<Keeper>>,
     pub(crate) saving: Saving,
@@ -165,6 +167,7 @@ impl Core {
             rng,
             counters: Counters::default(),
             ledger,
+            repute: Repute::default(),
             gossip,
             keeper,
             saving: Saving::new(),
@@ -255,7 +258,10 @@ impl Core {
             }
             Frame::Poll { topic, stream, reached } => self.on_poll(id, topic, stream, reached),
             Frame::Item { stream, seq, item } => self.on_item(id, stream, seq, item),
-            Frame::Ended { topic, stream, reason } => self.on_ended(id, topic, stream, reason),
+            Frame::Ended { topic, stream, reason } => {
+                let reason = self.believed(id, reason);
+                self.on_ended(id, topic, stream, reason)
+            }
             Frame::Unsubscribe { topic, stream } => self.on_unsubscribe(id, topic, stream),
             Frame::Receipts(numbers) => self.on_receipts(id, numbers),
             Frame::Hello(_) => self.close(id, "a second hello"),

@@ -161,6 +161,9 @@ impl Core {
 
     pub(crate) fn flush_receipts(&mut self, id: LinkId) {
         if let Some(link) = self.links.open.get_mut(&id).filter(|link| !link.receipts.is_empty()) {
+            if link.member {
+                self.repute.on_admitted(self.now.instant, (&link.peer).into());
+            }
             let frame = Frame::Receipts(std::mem::take(&mut link.receipts));
             self.send(id, frame);
         }

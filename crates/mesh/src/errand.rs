@@ -73,7 +73,10 @@ pub struct Errand {
     /// The last attempt's relay has shown nothing of several keepers.
     pub lost: bool,
     pub rebuffs: u8,
+    /// The most telling refusal so far, other than for debt.
     pub reason: Refusal,
+    /// The latest for a debt that we believe in.
+    debt: Option<Refusal>,
     /// First hops that have let this errand down.
     pub avoid: ArrayVec<LinkId, 4>,
     /// The relay of the latest attempt.
@@ -114,6 +117,16 @@ pub struct Asked {
     pub state: State,
     /// How often it has failed this errand.
     pub strikes: u8,
+    /// What first stood in the way to it.
+    pub obstacle: Option<Obstacle>,
+    /// It is said to have no room, or to refuse our clock.
+    pub denied: bool,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Obstacle {
+    Debt,
+    NoLink,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -145,6 +158,7 @@ impl Errand {
             lost: false,
             rebuffs: 0,
             reason: Refusal::Unreachable,
+            debt: None,
             avoid: ArrayVec::new(),
             relay: None,
             half_way: None,
@@ -179,6 +193,25 @@ impl Errand {
             }
             self.avoid.push(link);
         }
+    }
+
+    pub fn bar(&mut self, slots: u8, debt: Refusal) {
+        self.debt = Some(debt);
+        self.meet(slots, Obstacle::Debt);
+    }
+
+    pub fn meet(&mut self, slots: u8, obstacle: Obstacle) {
+        self.in_slots(slots).for_each(|it| it.obstacle = it.obstacle.or(Some(obstacle)));
+    }
+
+    /// Why it failed. Debt is the cause only if a quorum was to be had without it.
+    pub fn cause(&self) -> Refusal {
+        let willing = self.count(|it| {
+            let barred = it.obstacle == Some(Obstacle::Debt) && it.state != State::Out;
+            let expected = it.state == State::Pending && it.obstacle.is_none();
+            it.proven.is_some() || barred || expected
+        });
+        self.debt.filter(|_| willing >= self.need).unwrap_or(self.reason)
     }
 
     pub fn is_hopeless(&self) -> bool {

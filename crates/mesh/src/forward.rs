@@ -211,6 +211,13 @@ impl Core {
         let Some(link) = self.links.open.get_mut(&id).filter(|link| !link.is_full()) else {
             return self.fail(order.owner, id, slots_of(legs), Refusal::Overloaded);
         };
+        // A probe that goes back the way it came is work for the neighbour, and not for us.
+        if order.owner.link() != id
+            && !link.arrears.may_ask(now, || self.ledger.is_saving(link.account))
+        {
+            link.score.failed();
+            return self.fail(order.owner, id, slots_of(legs), Refusal::Overloaded);
+        }
         let direct = (path.paid() == 0).then_some(kind);
         if let Some(Err(reason)) = direct.map(|kind| link.backoff.ask(kind)) {
             return self.fail(order.owner, id, slots_of(legs), reason);
@@ -279,6 +286,10 @@ impl Core {
         self.ledger.owe(now, link.account, tariff.price(leg.keeper, first, body));
         if first {
             link.score.succeeded();
+            link.arrears.on_proof();
+            if link.member {
+                self.repute.on_admitted(now, ShortId::from(&link.peer));
+            }
             self.ledger.observe(now, link.account, Evidence::Served);
         }
         let queued = queued.delay().max(link.delay_in(lane));
@@ -291,6 +302,7 @@ impl Core {
         let Some(link) = self.links.open.get_mut(&id) else { return };
         let Some(ask) = link.asks.get_mut(number) else { return };
         let (owner, slots) = (ask.owner, ask.close(places));
+        let reason = link.arrears.on_refused(self.now.instant, reason);
         if ask.open == 0 {
             if let Some(kind) = ask.direct() {
                 link.backoff.on_answer(self.now.instant, kind, Err(reason));
@@ -301,6 +313,12 @@ impl Core {
             }
             link.asked -= ask.tariff.weight();
             link.asks.remove(number);
+        }
+        if self.hear_refusal(id, reason)
+            && let Owner::Errand { number, view } = owner
+            && let Some(errand) = self.errands.get_mut(number).filter(|it| it.view == view)
+        {
+            errand.bar(slots, reason);
         }
         self.fail(owner, id, slots, reason);
     }
@@ -340,7 +358,9 @@ pub fn blames_keeper(reason: Refusal) -> bool {
 /// A downstream refusal as we pass it on: our own debts are not the asker's.
 pub fn passed_on(reason: Refusal) -> Refusal {
     match reason {
-        Refusal::Throttled | Refusal::OverQuota => Refusal::Overloaded,
+        Refusal::Throttled | Refusal::OverQuota | Refusal::NotSigning | Refusal::NotServing => {
+            Refusal::Overloaded
+        }
         other => other,
     }
 }

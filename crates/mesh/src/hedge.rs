@@ -6,7 +6,7 @@ use base::{Instant, Refusal};
 use ledger::Evidence;
 
 use crate::core::Core;
-use crate::errand::{Errand, Passage, Relay, State};
+use crate::errand::{Errand, Obstacle, Passage, Relay, State};
 use crate::forward::{Failed, blames_keeper};
 use crate::link::LOCAL;
 use crate::machine::LinkId;
@@ -30,9 +30,17 @@ impl Core {
         let alone = slots.count_ones() == 1 || via == LOCAL;
         let keeper_at_fault = blames_keeper(reason) && alone;
         let direct = errand.relay.is_none_or(|relay| relay.link != via);
+        if via == LOCAL && reason == Refusal::Unreachable {
+            errand.meet(slots, Obstacle::NoLink);
+        }
+        let lasting = matches!(reason, Refusal::Full | Refusal::BadClock);
+        let speaker = self.links.open.get(&via).map(|link| link.peer);
+        let mut hearsay = false;
         for keeper in errand.in_slots(slots).filter(|keeper| keeper.state != State::Out) {
-            let lasting = matches!(reason, Refusal::Full | Refusal::BadClock);
-            keeper.state = if lasting { State::Out } else { State::Idle };
+            // One relay's word does not rule a keeper out.
+            let sure = keeper.denied || speaker.is_none_or(|peer| peer == keeper.id);
+            (keeper.denied, hearsay) = (keeper.denied || lasting, hearsay || lasting && !sure);
+            keeper.state = if lasting && sure { State::Out } else { State::Idle };
             keeper.strikes = keeper.strikes.saturating_add((alone || direct).into());
             if keeper_at_fault {
                 self.pace.doubt(self.now.instant, keeper.id);
@@ -40,6 +48,9 @@ impl Core {
         }
         // A detour to an overloaded keeper would only spend the relay's standing with it.
         let any_way_fails = keeper_at_fault || (direct && reason == Refusal::Overloaded);
+        if hearsay {
+            errand.shun(via);
+        }
         // A relay may be blaming one keeper after another for its own idleness.
         if !any_way_fails || (!direct && errand.attempts > 1) {
             errand.shun(via);
@@ -59,11 +70,11 @@ impl Core {
         let spent = self.links.open.get(&via).is_some_and(|link| link.score.always_fails());
         errand.rebuffs += 2 * u8::from(reason == Refusal::OverQuota && !direct && spent);
         // Having run out of ways to try says less than what the ways that we tried said.
-        if reason != Refusal::Unreachable || errand.rebuffs == 0 {
+        if !reason.is_for_debt() && (reason != Refusal::Unreachable || errand.rebuffs == 0) {
             errand.reason = reason;
         }
         let (hopeless, quick, reason) =
-            (errand.is_hopeless(), errand.attempts < QUICK_ATTEMPTS, errand.reason);
+            (errand.is_hopeless(), errand.attempts < QUICK_ATTEMPTS, errand.cause());
         if !hopeless && !quick {
             let pause =
                 (RETRY_PAUSE * u32::from(errand.attempts - QUICK_ATTEMPTS + 1)).min(MAX_PAUSE);
@@ -83,7 +94,7 @@ impl Core {
     /// others meanwhile would make them store what is likely to be refused.
     pub(crate) fn hold_back(&mut self, number: u64, mut errand: Box<Errand>, reason: Refusal) {
         (errand.rebuffs, errand.reason) = (errand.rebuffs + 2, reason);
-        let hopeless = errand.is_hopeless();
+        let (hopeless, reason) = (errand.is_hopeless(), errand.cause());
         self.wake_errand(number, &mut errand, RETRY_PAUSE);
         self.errands.restore(number, errand);
         if hopeless {
@@ -116,7 +127,7 @@ impl Core {
     /// Takes another path if the relay has shown nothing, and else turns to spare keepers.
     fn hedge(&mut self, number: u64) {
         let Some(mut errand) = self.errands.lend(number) else { return };
-        let (now, reason) = (self.now.instant, errand.reason);
+        let now = self.now.instant;
         let (expired, age) = (now >= errand.deadline, now - errand.started);
         let slow = errand.count(|keeper| keeper.state == State::Pending) > 0;
         let stuck = age >= STUCK * u32::from(errand.attempts);
@@ -158,6 +169,7 @@ impl Core {
                 keeper.strikes = keeper.strikes.saturating_add(1);
             }
         }
+        let reason = errand.cause();
         self.errands.restore(number, errand);
         if expired { self.end(number, Err(reason)) } else { self.attempt(number) }
     }

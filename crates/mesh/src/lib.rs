@@ -13,6 +13,7 @@
 //! `shed`, `backlog`, `backoff` and `heat` decide who waits under overload.
 
 mod api;
+mod arrears;
 mod arrival;
 mod audit;
 mod backlog;
@@ -52,6 +53,7 @@ mod reading;
 mod recent;
 mod relay;
 mod replay;
+mod repute;
 mod route;
 mod saved;
 mod shed;

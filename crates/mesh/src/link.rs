@@ -6,6 +6,7 @@ use std::time::Duration;
 use base::{Instant, Map, NodeId, Now, Stamp};
 use ledger::{AccountId, Lane};
 
+use crate::arrears::Arrears;
 use crate::backoff::Backoff;
 use crate::delivery::Unconfirmed;
 use crate::forward::Ask;
@@ -60,6 +61,7 @@ pub struct Link {
     pub told: Gaps,
     pub score: Score,
     pub backoff: Backoff,
+    pub arrears: Arrears,
     /// The standing queue at our end of it.
     pub delay: Duration,
     /// That of hot topics' work, which waits apart.
@@ -106,6 +108,7 @@ impl Link {
             told: Gaps::default(),
             score: Score::default(),
             backoff: Backoff::default(),
+            arrears: Arrears::default(),
             delay: Duration::ZERO,
             hot_delay: Duration::ZERO,
             asks: Window::default(),

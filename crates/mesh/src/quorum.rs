@@ -84,7 +84,14 @@ impl Core {
         }
         let wanted = |id: &NodeId| !matches!(&errand.whom, Whom::Exactly(ids) if !ids.contains(id));
         let state = |id: &NodeId| if wanted(id) { State::Idle } else { State::Out };
-        let asked = |id: &NodeId| Asked { id: *id, proven: None, state: state(id), strikes: 0 };
+        let asked = |id: &NodeId| Asked {
+            id: *id,
+            proven: None,
+            state: state(id),
+            strikes: 0,
+            obstacle: None,
+            denied: false,
+        };
         errand.keepers = group.keepers.iter().map(asked).collect();
         errand.need = match (&errand.whom, &errand.work) {
             (Whom::Exactly(ids), _) => ids.len(),

@@ -72,6 +72,7 @@ impl Core {
         let open = slots_of(&legs);
         if let Err(reason) = admitted {
             self.counters.refusals_sent += 1;
+            link.arrears.on_answered(false);
             return self.send(from, Frame::Refused { id, slots: open, reason });
         }
         let job =
@@ -128,6 +129,7 @@ impl Core {
             if job.reserved > 0 {
                 self.ledger.release(now, link.account, job.reserved, wasted);
             }
+            link.arrears.on_answered(job.proven);
             link.jobs.remove(number);
         }
         self.send(to, frame);

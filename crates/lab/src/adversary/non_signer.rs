@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use base::Refusal::{OverQuota, Overloaded, Throttled};
+use base::Refusal::{NotSigning, OverQuota, Overloaded, Throttled};
 use base::{Instant, Map, NodeId, Now};
 use mesh::frame::Welcome;
 use mesh::{Frame, Input, LinkId, Output};
@@ -43,7 +43,11 @@ impl Filter for NonSigner {
             }
             Input::Frame {
                 link,
-                frame: Frame::Refused { reason: reason @ (Throttled | OverQuota | Overloaded), .. },
+                frame:
+                    Frame::Refused {
+                        reason: reason @ (Throttled | OverQuota | Overloaded | NotSigning),
+                        ..
+                    },
             } => {
                 // Its core would ask for less if it believed in an overload.
                 let link = *link;

@@ -18,7 +18,11 @@ const FULL: f32 = 0.95;
 impl Ledger {
     /// Reserves `price` for a peer's request. Each reserved unit is later earned or released.
     pub fn admit(&mut self, now: Instant, id: AccountId, price: Price) -> Result<(), Refusal> {
-        self.admit_under(now, id, price, self.accounts[id].hold(now))
+        let (hold, saving) = (self.accounts[id].hold(now), self.is_saving(id));
+        match self.admit_under(now, id, price, hold) {
+            Err(Refusal::Overloaded) if hold.is_some() => Err(self.name_arrears(now, id, saving)),
+            outcome => outcome,
+        }
     }
 
     /// The same for a live message. Refusing one ends its stream, which costs a slow peer more.
@@ -179,6 +183,25 @@ impl Ledger {
         }
         account.state.book.reserved += units;
         Ok(())
+    }
+
+    /// Tells a peer that is held what it has left undone, and holds further asking against it.
+    /// While we are `saving`, our own disk may be what holds a checkpoint up.
+    fn name_arrears(&mut self, now: Instant, id: AccountId, saving: bool) -> Refusal {
+        let account = &mut self.accounts[id];
+        if account.state.check.failing() {
+            account.state.check.insistence.on_refused(now);
+            return Refusal::NotServing;
+        }
+        if !account.is_late() {
+            return Refusal::Overloaded;
+        }
+        if !saving && !account.blamed() && account.state.dunning.on_refused(now) {
+            // It has had its notice.
+            account.state.limits.cut_off = true;
+            self.review(now, id);
+        }
+        Refusal::NotSigning
     }
 
     fn count_refusal(&mut self, id: AccountId, refusal: Refusal) {

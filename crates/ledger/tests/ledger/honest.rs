@@ -57,7 +57,8 @@ fn slowness_of_any_degree_only_makes_a_peer_wait() {
         (net.latency, net.working) = (ms(latency), ms(working));
         net.connect(0, 1);
         let refusals = net.load(&[(1, 0)], 5_000, ms(40_000));
-        assert!(refusals.iter().all(|it| *it == Refusal::Overloaded), "{:?}", net.report(0, 1));
+        let waits = |it: &Refusal| matches!(it, Refusal::Overloaded | Refusal::NotSigning);
+        assert!(refusals.iter().all(waits), "{:?}", net.report(0, 1));
         assert!(net.report(0, 1).trusted);
 
         (net.latency, net.working) = (ms(20), ms(100));
@@ -71,9 +72,14 @@ fn a_peer_whose_disk_is_full_for_ten_minutes_only_waits() {
     let mut net = Net::pair(17);
     assert_eq!(net.load(&[(1, 0)], 200, ms(5_000)), []);
     net.nodes[1].signs = false;
-    let mut refusals = net.load(&[(1, 0)], 200, ms(600_000));
+    let mut refusals = net.load(&[(1, 0)], 200, ms(40_000));
+    // Having heard why, it asks only on each new link, and until it hears again.
+    for _ in 0..20 {
+        net.run(ms(28_000));
+        refusals.extend(net.load(&[(1, 0)], 200, ms(1_000)));
+    }
     refusals.dedup();
-    assert_eq!(refusals, [Refusal::Overloaded]);
+    assert_eq!(refusals, [Refusal::NotSigning]);
     assert!(net.report(0, 1).unsigned < 64_000);
 
     net.nodes[1].signs = true;

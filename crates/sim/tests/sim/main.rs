@@ -7,6 +7,7 @@ mod load;
 mod overlay;
 mod overload;
 mod pitfalls;
+mod reasons;
 mod replays;
 mod scenarios;
 mod soak;

@@ -1,0 +1,33 @@
+//! How long a peer has gone on asking, after being told that it must first sign or serve.
+//!
+//! An honest node that cannot do so stops asking, which is all that tells it from a cheat.
+
+use std::time::Duration;
+
+use base::Instant;
+
+const SECOND: Duration = Duration::from_secs(1);
+/// A peer may ask again after this long, and has a second to hear the answer.
+pub const LULL: Duration = Duration::from_secs(20);
+/// Far longer than requests can be on their way.
+const MOST_SECONDS: u8 = 60;
+
+#[derive(Default)]
+pub(crate) struct Insistence {
+    seconds: u8,
+    latest: Option<Instant>,
+}
+
+impl Insistence {
+    pub fn on_refused(&mut self, now: Instant) {
+        let gap = self.latest.map_or(Duration::MAX, |latest| now - latest);
+        if gap >= SECOND {
+            self.seconds = self.seconds.saturating_add((gap < LULL).into());
+            self.latest = Some(now);
+        }
+    }
+
+    pub fn is_defiant(&self) -> bool {
+        self.seconds >= MOST_SECONDS
+    }
+}

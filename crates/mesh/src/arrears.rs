@@ -1,0 +1,55 @@
+//! What an honest node does when a neighbour holds it for not signing, or for not serving.
+//!
+//! Only this node knows whether it cannot or will not. If it cannot, it stops asking. So the
+//! neighbour may blame a peer that goes on.
+
+use std::time::Duration;
+
+use base::{Instant, Refusal};
+
+/// One request goes this often even so, in case two nodes each wait for the other to serve.
+const RETRY: Duration = ledger::LULL.saturating_add(Duration::from_secs(10));
+
+/// How we stand with one neighbour, by its word and by our own knowledge.
+#[derive(Default)]
+pub struct Arrears {
+    unsigned: bool,
+    /// It said that we do not serve, and is not to be asked before then.
+    unserved: Option<Instant>,
+    failed_its_last: bool,
+}
+
+impl Arrears {
+    /// Takes in the neighbour's refusal, and returns what it means for the work itself.
+    pub fn on_refused(&mut self, now: Instant, reason: Refusal) -> Refusal {
+        match reason {
+            Refusal::NotSigning => self.unsigned = true,
+            Refusal::NotServing => self.unserved = Some(now + RETRY),
+            other => return other,
+        }
+        Refusal::Overloaded
+    }
+
+    pub fn on_proof(&mut self) {
+        (self.unsigned, self.unserved) = (false, None);
+    }
+
+    /// We have finished a request of the neighbour's, or refused it.
+    pub fn on_answered(&mut self, served: bool) {
+        self.failed_its_last = !served;
+        self.unserved = self.unserved.filter(|_| !served);
+    }
+
+    /// Whether to send it a request. While we are `saving`, a signature may be waiting for our disk.
+    pub fn may_ask(&mut self, now: Instant, saving: impl Fn() -> bool) -> bool {
+        match &mut self.unserved {
+            _ if self.unsigned && saving() => false,
+            Some(until) if self.failed_its_last => {
+                let due = *until <= now;
+                *until = if due { now + RETRY } else { *until };
+                due
+            }
+            _ => true,
+        }
+    }
+}

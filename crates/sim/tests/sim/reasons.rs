@@ -1,0 +1,181 @@
+//! Who is told of a debt: every cheat that goes on asking, and no honest user.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+
+use base::{Now, Refusal};
+use lab::adversary::{Filter, Pass, filter};
+use lab::workload::AdversaryKind;
+use mesh::{Core, Frame, Input, Output};
+use sim::{Blocks, Node, Role, Settings, World};
+
+use crate::{SECOND, account, lossy, offer, outcomes, topic};
+
+/// What a node does wrong while its [`Switch`] is on.
+#[derive(Clone, Copy, Debug)]
+enum Lapse {
+    Refuses(Refusal),
+    Silent,
+    StopsSigning,
+    /// The one that is not its choice.
+    CannotSave,
+}
+
+#[derive(Clone, Default)]
+struct Switch(Arc<AtomicBool>);
+
+impl Switch {
+    fn set(&self, on: bool) {
+        self.0.store(on, Ordering::Relaxed);
+    }
+}
+
+struct Lapsing {
+    lapse: Lapse,
+    switch: Switch,
+    unsaved: Vec<Output>,
+}
+
+impl Lapsing {
+    fn now(&self) -> Option<Lapse> {
+        self.switch.0.load(Ordering::Relaxed).then_some(self.lapse)
+    }
+}
+
+impl Filter for Lapsing {
+    fn on_input(&mut self, _: Now, input: Input, pass: &mut Pass) {
+        match (self.now(), input) {
+            (Some(Lapse::Refuses(reason)), Input::Frame { link, frame: Frame::Request(it) }) => {
+                let frame = Frame::Refused { id: it.id, slots: u8::MAX, reason };
+                pass.outward(Output::Send { link, frame });
+            }
+            (Some(Lapse::Silent), Input::Frame { frame: Frame::Request(_), .. })
+            | (Some(Lapse::StopsSigning), Input::Frame { frame: Frame::Ledger(_), .. }) => {}
+            (None, input) => {
+                self.unsaved.drain(..).for_each(|save| pass.outward(save));
+                pass.inward(input);
+            }
+            (_, input) => pass.inward(input),
+        }
+    }
+
+    fn on_output(&mut self, _: Now, output: Output, pass: &mut Pass) {
+        match (self.now(), output) {
+            (Some(Lapse::CannotSave), save @ Output::Save { .. }) => self.unsaved.push(save),
+            (_, output) => pass.outward(output),
+        }
+    }
+}
+
+/// Adds a relay that is honest until its switch is set.
+fn add_lapsing(world: &mut World, lapse: Lapse) -> (Node, Switch) {
+    let (node, switch) = (world.add(Role::Relay), Switch::default());
+    let own = switch.clone();
+    let lapsing = move || Lapsing { lapse, switch: own.clone(), unsaved: Vec::new() };
+    world.set_build(
+        node,
+        Arc::new(move |setup, now| filter(Box::new(Core::new(setup, now)), lapsing())),
+    );
+    world.start(node);
+    (node, switch)
+}
+
+fn grid() -> World {
+    World::running(Settings { cells: Some(4), ..lossy(1, 8, 8) })
+}
+
+/// Has `node` sign and serve, and then lapse for `seconds`. Returns how its publishes ended meanwhile.
+fn lapse_for(
+    world: &mut World,
+    (node, switch): &(Node, Switch),
+    seconds: u32,
+) -> Vec<Result<(), Refusal>> {
+    world.run_for(5 * SECOND);
+    offer(world, &[*node], 200, 10 * SECOND);
+    world.replies();
+    switch.set(true);
+    offer(world, &[*node], 200, seconds * SECOND);
+    outcomes(world, *node)
+}
+
+#[test]
+fn a_cheat_that_imitates_slowness_is_told_over_quota() {
+    for lapse in [Lapse::Silent, Lapse::Refuses(Refusal::Overloaded), Lapse::StopsSigning] {
+        let mut world = World::running(lossy(1, 5, 0));
+        let cheat = add_lapsing(&mut world, lapse);
+        let ends = lapse_for(&mut world, &cheat, 240);
+        let told = ends.iter().position(|end| *end == Err(Refusal::OverQuota));
+        println!("{lapse:?} was first told after {:?} s", told.map(|it| it / 200));
+        assert!(ends.ends_with(&[Err(Refusal::OverQuota); 1_000]), "{lapse:?}");
+        for store in world.stores() {
+            assert!(account(&mut world, store, cheat.0).refused_total > 0, "{lapse:?}");
+        }
+    }
+}
+
+#[test]
+fn a_node_that_cannot_save_for_ten_minutes_is_never_blamed_and_recovers() {
+    let mut world = grid();
+    let victim = add_lapsing(&mut world, Lapse::CannotSave);
+    let ends = lapse_for(&mut world, &victim, 600);
+    assert!(ends.last().unwrap().is_err());
+    assert!(!ends.iter().any(|end| end.is_err_and(Refusal::is_for_debt)));
+
+    victim.1.set(false);
+    offer(&mut world, &[victim.0], 200, 20 * SECOND);
+    assert!(outcomes(&mut world, victim.0).ends_with(&[Ok(()); 1_000]));
+    for report in world.ledgers(&world.nodes().collect::<Vec<_>>()).into_iter().flatten() {
+        assert!(!report.blamed && report.throttled_total + report.refused_total == 0, "{report:?}");
+    }
+}
+
+#[test]
+fn an_honest_user_cut_off_with_adversaries_hears_of_no_debt() {
+    let mut world = grid();
+    let lies = [Refusal::OverQuota, Refusal::Throttled];
+    let liars = lies.map(|reason| add_lapsing(&mut world, Lapse::Refuses(reason)));
+    let non_signer = world.add(Role::Relay);
+    world.set_build(non_signer, sim::adversary(AdversaryKind::NonSigner));
+    world.start(non_signer);
+    let users = world.relays()[..8].to_vec();
+    offer(&mut world, &users, 20, 10 * SECOND);
+
+    liars.iter().for_each(|(_, switch)| switch.set(true));
+    world.partition(&world.stores(), Blocks::Both);
+    offer(&mut world, &users, 20, 50 * SECOND);
+    let refusals = world.replies().into_iter().filter_map(|heard| match heard.reply {
+        mesh::Reply::Published(result) => result.err(),
+        _ => None,
+    });
+    let (debts, others): (Vec<_>, Vec<_>) = refusals.partition(|it| it.is_for_debt());
+    assert!(debts.is_empty() && others.len() > 5_000, "{} and {}", debts.len(), others.len());
+}
+
+#[test]
+fn a_real_debt_is_not_the_cause_when_too_few_keepers_are_up() {
+    let ledger = ledger::Config { gift: 0, ..Default::default() };
+    let mut world = World::running(Settings { ledger, ..lossy(1, 3, 1) });
+    let (stores, user) = (world.stores(), world.relays()[0]);
+    offer(&mut world, &[user; 10], 100, 40 * SECOND);
+    world.run_for(10 * SECOND);
+    assert_eq!(world.publish(user, &topic(0), b"").err(), Some(Refusal::OverQuota));
+
+    stores[1..].iter().for_each(|&store| world.kill(store));
+    world.run_for(10 * SECOND);
+    assert_eq!(world.publish(user, &topic(0), b"").err(), Some(Refusal::Unreachable));
+}
+
+#[test]
+fn a_relay_that_lies_about_the_keepers_fails_no_publish() {
+    for lie in [Refusal::Full, Refusal::BadClock] {
+        let mut world = grid();
+        let users = world.relays();
+        for _ in 0..2 {
+            add_lapsing(&mut world, Lapse::Refuses(lie)).1.set(true);
+        }
+        for number in 0..400 {
+            let user = users[number % users.len()];
+            assert_eq!(world.publish(user, &topic(number), b"").err(), None);
+        }
+    }
+}
