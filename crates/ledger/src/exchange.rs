@@ -87,13 +87,16 @@ pub(crate) struct Exchange {
     /// The higher id's tally, which may overtake the `Accept` before it.
     offer: Option<Box<Tally>>,
     wanted: bool,
+    /// The last link ended while the peer may have had a newer checkpoint than we show.
+    cut_short: bool,
 }
 
 impl Exchange {
     pub fn new(own: NodeId, peer: NodeId, durable: Option<Checkpoint>) -> Self {
         let (lower, shown, phase) = (own < peer, Tally::default(), Phase::Idle);
         let durable = durable.map(Box::new);
-        Self { peer, lower, durable, unsynced: None, shown, phase, offer: None, wanted: false }
+        let (unsynced, offer, wanted, cut_short) = Default::default();
+        Self { peer, lower, durable, unsynced, shown, phase, offer, wanted, cut_short }
     }
 
     pub fn durable(&self) -> Option<Checkpoint> {
@@ -106,6 +109,10 @@ impl Exchange {
 
     pub fn newest(&self) -> Option<Checkpoint> {
         self.unsynced.as_deref().copied().or(self.durable())
+    }
+
+    pub fn may_be_behind(&self) -> bool {
+        self.cut_short || self.unsynced.is_some() || matches!(self.phase, Phase::Proposed(_))
     }
 
     /// Our tally and the peer's, in that order.
@@ -125,7 +132,7 @@ impl Exchange {
 
     /// Compares the valid checkpoint that the peer showed with ours. True if we adopt it.
     pub fn on_open(&mut self, shown: Option<Checkpoint>) -> bool {
-        self.shown = self.theirs(shown);
+        (self.shown, self.cut_short) = (self.theirs(shown), false);
         let totals = |checkpoint: Option<Checkpoint>| checkpoint.map(|it| it.totals);
         if totals(shown) == totals(self.newest()) {
             return false;
@@ -143,6 +150,7 @@ impl Exchange {
     /// Drops a checkpoint that is not yet on disk, too. Our next greeting may leave before it is,
     /// and the peer can be held only to what it was shown.
     pub fn on_close(&mut self) {
+        self.cut_short = self.may_be_behind();
         self.wanted |= self.unsynced.take().is_some();
         self.wanted |= !matches!(mem::take(&mut self.phase), Phase::Idle);
         self.offer = None;

@@ -80,6 +80,8 @@ impl Core {
         for (&id, &(address, lost)) in &self.overlay.former {
             wanted.push((id, address, if now - lost < HOPEFUL { DIALING } else { SLOW_REDIAL }));
         }
+        // A strained shell has room for few dials, and dead addresses could take it all.
+        wanted.sort_by_key(|(id, ..)| !self.ledger.may_be_behind(id));
         for (id, address, pause) in wanted {
             self.dial(Some(id), address, pause);
         }

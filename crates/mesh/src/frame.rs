@@ -86,11 +86,21 @@ pub enum Frame {
 /// How soon a transport should send a frame.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Urgency {
+    /// A checkpoint that the sender already shows. It passes all work at both ends, whatever the
+    /// link's rank, so that no queue keeps the two apart. One that is out of turn ends the link.
+    First,
     Urgent,
     Normal,
     /// A hot topic's requests and pages, which wait behind all others' at both ends of a link.
     Hot,
     Bulk,
+}
+
+impl Urgency {
+    /// Whether a second copy is worth its bytes where packets get lost.
+    pub fn is_repeated(self) -> bool {
+        matches!(self, Self::First | Self::Urgent | Self::Hot)
+    }
 }
 
 /// Whether a transport may keep a frame back, so that it shares a packet.
@@ -122,6 +132,9 @@ impl Frame {
 
     pub fn urgency(&self) -> Urgency {
         match self {
+            Self::Hello(hello) if hello.checkpoint.is_some() => Urgency::First,
+            // The other notes must not leave behind the proofs and receipts that they count.
+            Self::Ledger(note) if matches!(**note, ledger::Note::Accept { .. }) => Urgency::First,
             Self::Request(request) if request.path.lane() == Lane::Hot => Urgency::Hot,
             Self::Done { reading: Some(_), queued, .. } if queued.0 & HOT != 0 => Urgency::Hot,
             Self::Refused { reason: Refusal::OverQuota, .. } => Urgency::Normal,

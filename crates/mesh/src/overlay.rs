@@ -187,7 +187,8 @@ impl Core {
 
     /// Whether the peer is to be dialed if its link is lost.
     pub(crate) fn is_awaited(&self, link: &Link) -> bool {
-        link.is_ready() && link.member || self.is_partner(link)
+        link.member && (link.is_ready() || self.ledger.may_be_behind(&link.peer))
+            || self.is_partner(link)
     }
 
     /// Tells the peer where we are and whether it is welcome.

@@ -210,6 +210,9 @@ impl Shell {
         let (mut bytes, start) = (batch, Instant::now());
         while !bytes.is_empty() && self.transport.is_open(link) {
             match codec::decode_prefix::<Frame>(bytes) {
+                Ok((frame, _)) if !self.transport.admits(frame.urgency()) => {
+                    self.transport.abort(self.now.0, link, "that frame may not go first");
+                }
                 Ok((frame, rest)) if bytes.len() - rest.len() <= mesh::MAX_FRAME => {
                     bytes = rest;
                     if frame.is_answered_at_once() {

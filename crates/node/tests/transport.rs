@@ -309,6 +309,37 @@ fn ordinary_frames_are_read_before_hot_and_bulk_ones_that_came_earlier() {
 }
 
 #[test]
+fn a_checkpoint_is_read_before_all_work_whatever_its_links_rank() {
+    let (mut a, mut b) = (End::plain(1), End::plain(2));
+    let (worst, best) = (link(&mut a, &mut b), link(&mut a, &mut b));
+    b.net.rank(b.up[0].0, 3);
+    b.net.rank(b.up[1].0, 0);
+    b.reading = false;
+    let work = [(worst, Urgency::Urgent), (best, Urgency::Urgent)].repeat(5);
+    for (link, urgency) in work.into_iter().chain([(worst, Urgency::First)]) {
+        let before = b.net.traffic().wire_bytes_received;
+        a.send(link, urgency, u32::from(urgency == Urgency::First), 20_000);
+        until(&mut a, &mut b, |_, b| b.net.traffic().wire_bytes_received > before + 20_000);
+    }
+    let Some(Event::Batch { link, .. }) = b.net.poll(Instant::now()) else { panic!("no batch") };
+    assert_eq!(link, b.up[0].0);
+    assert!(b.net.admits(Urgency::First) && !b.net.admits(Urgency::Urgent));
+    b.reading = true;
+    until(&mut a, &mut b, |_, b| b.frames == [0; 10]);
+}
+
+#[test]
+fn a_node_that_is_far_behind_still_completes_its_own_dial() {
+    let (mut a, mut b) = (End::plain(1), End::plain(2));
+    a.dial(b.net.address(), None);
+    until(&mut a, &mut b, |a, _| {
+        std::thread::sleep(Duration::from_millis(450));
+        a.up.len() + a.failed_dials > 0
+    });
+    assert_eq!(a.up.len(), 1);
+}
+
+#[test]
 fn a_crowd_of_callers_is_validated_and_each_gets_one_answer() {
     let (mut a, mut b) = (End::plain(1), End::plain(2));
     (0..600).for_each(|_| a.dial(b.net.address(), None));

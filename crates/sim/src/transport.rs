@@ -10,7 +10,7 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use base::{Instant, Map, NodeId, codec};
-use mesh::{Frame, Input, LinkId, Urgency};
+use mesh::{Frame, Input, LinkId};
 
 use crate::Node;
 use crate::agenda::{Event, Turn};
@@ -303,8 +303,7 @@ impl Transport {
             let bytes = codec::encoded_len(frame);
             self.traffic.count(frame, bytes);
             packets = bytes.div_ceil(PACKET);
-            duplicated =
-                bytes <= SMALL_FRAME && matches!(frame.urgency(), Urgency::Urgent | Urgency::Hot);
+            duplicated = bytes <= SMALL_FRAME && frame.urgency().is_repeated();
         }
         if duplicated {
             // A packet is lost only with its copy, and is then sent again alone.

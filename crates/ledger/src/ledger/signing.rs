@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use base::Instant;
+use base::{Instant, NodeId};
 
 use super::Ledger;
 use crate::exchange::Step;
@@ -19,6 +19,11 @@ impl Ledger {
         }
         self.advance_exchange(now, id);
         Ok(())
+    }
+
+    /// Whether `peer` may show a newer checkpoint than we do. Only a link to it can tell.
+    pub fn may_be_behind(&self, peer: &NodeId) -> bool {
+        self.accounts.find(peer).is_some_and(|id| self.accounts[id].exchange.may_be_behind())
     }
 
     /// Picks up from the valid checkpoint that a peer showed on connecting.

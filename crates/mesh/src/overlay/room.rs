@@ -190,10 +190,12 @@ impl Core {
         link.member && self.ledger.last_checkpoint(&link.peer).is_some()
     }
 
-    /// Closes a link on purpose. A former neighbour is told, or it would dial again.
+    /// Closes a link on purpose. A former neighbour is told, or it would dial again; but in the
+    /// middle of signing, both should.
     pub(crate) fn dismiss(&mut self, id: LinkId, why: &str) {
         let link = &self.links.open[&id];
-        let parting = (!link.is_ready() && self.is_partner(link)).then_some(link.peer);
+        let settled = self.is_partner(link) && !self.ledger.may_be_behind(&link.peer);
+        let parting = (!link.is_ready() && settled).then_some(link.peer);
         if parting.is_some() {
             self.tell_place(id, Welcome::NoRoom, Contacts::new());
         }

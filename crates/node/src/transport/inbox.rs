@@ -22,23 +22,26 @@ pub enum Flow {
     Ordinary,
     Hot,
     Bulk,
+    /// Read before all others, without waiting for a turn.
+    First,
 }
 
 impl Flow {
-    pub const ALL: [Self; 3] = [Self::Ordinary, Self::Hot, Self::Bulk];
+    pub const ALL: [Self; 4] = [Self::Ordinary, Self::Hot, Self::Bulk, Self::First];
 
     pub fn of(urgency: Urgency) -> Self {
         match urgency {
             Urgency::Hot => Self::Hot,
             Urgency::Bulk => Self::Bulk,
-            _ => Self::Ordinary,
+            Urgency::First => Self::First,
+            Urgency::Urgent | Urgency::Normal => Self::Ordinary,
         }
     }
 
     /// How many times over its turns are charged. Hot work stays ahead of the next rank's.
     pub fn surcharge(self) -> u64 {
         match self {
-            Self::Ordinary => 1,
+            Self::Ordinary | Self::First => 1,
             Self::Hot => 4,
             Self::Bulk => 16,
         }
@@ -53,7 +56,7 @@ pub struct Inbox {
     partial: Map<StreamId, Vec<u8>>,
     partial_bytes: usize,
     /// By flow, with when each arrived.
-    whole: [VecDeque<(Bytes, Instant)>; 3],
+    whole: [VecDeque<(Bytes, Instant)>; Flow::ALL.len()],
     whole_bytes: usize,
 }
 

@@ -8,7 +8,7 @@ use quinn_proto::{Connection, VarInt};
 
 use super::ACK_DELAY;
 use super::cadence::Cadence;
-use super::inbox::Inbox;
+use super::inbox::{Flow, Inbox};
 use super::outbox::Outbox;
 use super::socket::Socket;
 use super::strain::Strain;
@@ -68,7 +68,7 @@ pub struct Link {
     /// Which of the transport's queues hold this link.
     pub in_dirty: bool,
     pub in_unsorted: bool,
-    pub in_readers: [bool; 3],
+    pub in_readers: [bool; Flow::ALL.len()],
     pub in_writers: bool,
     /// The tick that began to wait for an acknowledgement, and how many have passed.
     waiting: Option<(Instant, u8)>,
@@ -95,7 +95,7 @@ impl Link {
             armed: None,
             in_dirty: false,
             in_unsorted: false,
-            in_readers: [false; 3],
+            in_readers: Default::default(),
             in_writers: false,
             waiting: None,
             lost_packets: 0,

@@ -112,6 +112,8 @@ pub struct Transport {
     /// Links that have batches to take from QUIC, to read, and to write.
     unsorted: Vec<LinkId>,
     readers: Ranked<(LinkId, Flow)>,
+    /// Those whose [`Flow::First`] is to be read.
+    first_readers: Vec<(LinkId, Flow)>,
     writers: Ranked<LinkId>,
     /// The flow of the last batch that was read.
     reading: Flow,
@@ -153,6 +155,7 @@ impl Transport {
             handshakes: 0,
             unsorted: Vec::new(),
             readers: Ranked::new(),
+            first_readers: Vec::new(),
             writers: Ranked::new(),
             reading: Flow::default(),
             batch: uplink.map_or(BATCH, |rate| BATCH.min((rate.0 / UPLINK_TURNS) as usize)),
@@ -184,7 +187,8 @@ impl Transport {
 
     /// When the next turn is due, if no packet comes first.
     pub fn next_turn(&mut self, now: Instant) -> Instant {
-        let unread = !self.unsorted.is_empty() || !self.readers.is_empty();
+        let unread =
+            !(self.unsorted.is_empty() && self.first_readers.is_empty() && self.readers.is_empty());
         let pending = unread || !self.events.is_empty() || self.links.has_dirty();
         if pending || self.socket.readable {
             return now;

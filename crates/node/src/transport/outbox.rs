@@ -15,13 +15,18 @@ const LOSSY_BATCH: usize = 1100;
 /// Urgent batches up to this size go before all others, and may be sent twice.
 const SMALL_BATCH: usize = 16 << 10;
 /// In order, each with how often the link's window is halved for it, to leave room for those before.
-const URGENCIES: [(Urgency, u8); 4] =
-    [(Urgency::Urgent, 0), (Urgency::Normal, 1), (Urgency::Hot, 2), (Urgency::Bulk, 2)];
+const URGENCIES: [(Urgency, u8); 5] = [
+    (Urgency::First, 0),
+    (Urgency::Urgent, 0),
+    (Urgency::Normal, 1),
+    (Urgency::Hot, 2),
+    (Urgency::Bulk, 2),
+];
 
 #[derive(Default)]
 pub struct Outbox {
     /// Batches that QUIC has not taken yet, in the order of [`URGENCIES`], and when each began.
-    queues: [VecDeque<(Vec<u8>, Instant)>; 4],
+    queues: [VecDeque<(Vec<u8>, Instant)>; URGENCIES.len()],
     queued: usize,
     /// The length of the last batch, which the next is likely to match.
     usual: usize,
@@ -97,10 +102,9 @@ impl Outbox {
         }
         let Some(stream) = quic.streams().open(Dir::Uni) else { return Ok(None) };
         let (batch, since) = self.queues[class].pop_front().expect("the queue is not empty");
-        let small_and_urgent =
-            matches!(urgency, Urgency::Urgent | Urgency::Hot) && bytes <= SMALL_BATCH;
+        let small_and_urgent = urgency.is_repeated() && bytes <= SMALL_BATCH;
         // Ranks by class, and within the urgent class by size. Equals go in order.
-        let priority = i32::from(small_and_urgent && class == 0) - class as i32;
+        let priority = i32::from(small_and_urgent && urgency <= Urgency::Urgent) - class as i32;
         quic.send_stream(stream).set_priority(priority).map_err(|_| WriteError::ClosedStream)?;
         self.queued -= bytes;
         self.usual = bytes;

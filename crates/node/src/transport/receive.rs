@@ -3,7 +3,7 @@
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use mesh::{Lane, LinkId};
+use mesh::{Lane, LinkId, Urgency};
 use quinn_proto::{ConnectionError, DatagramEvent, Incoming, StreamEvent, TransportErrorCode};
 
 use super::admission::Verdict;
@@ -18,14 +18,9 @@ const LONGEST_TURN: Duration = Duration::from_millis(100);
 const TRIPS: u32 = 3;
 /// TLS's alert for a peer that shares no protocol name with us.
 const NO_APPLICATION_PROTOCOL: u8 = 120;
-/// A node that is this far behind starts no handshakes. They would finish too late for the caller,
-/// while starving the links that it has, whose peers would then call too.
+/// A node that is this far behind answers no callers. Their handshakes would finish too late, while
+/// starving the links that it has, whose peers would then call too. Its own few dials go on.
 const TOO_BEHIND_TO_GREET: Duration = Duration::from_millis(400);
-
-/// Whether a packet is a QUIC Initial: a long header of type 0 (RFC 9000, 17.2.2).
-fn is_initial(packet: &[u8]) -> bool {
-    packet.first().is_some_and(|first| first & 0b1011_0000 == 0b1000_0000)
-}
 
 impl Transport {
     /// Takes in packets, then runs the timers that those packets have not made needless.
@@ -56,7 +51,7 @@ impl Transport {
             self.sort(now, id);
         }
         while self.events.is_empty() {
-            let (id, flow) = self.readers.pop()?;
+            let (id, flow) = self.first_readers.pop().or_else(|| self.readers.pop())?;
             let Some(link) = self.links.get(id) else { continue };
             link.in_readers[flow as usize] = false;
             if matches!(link.phase, Phase::Up | Phase::Ending)
@@ -84,6 +79,11 @@ impl Transport {
             Ok(()) => self.await_reading(id),
             Err(reason) => self.abort(now, id, reason),
         }
+    }
+
+    /// Whether the last batch may hold a frame of this urgency, or has jumped the queue with it.
+    pub fn admits(&self, urgency: Urgency) -> bool {
+        self.reading != Flow::First || urgency == Urgency::First
     }
 
     /// Says how long the last batch `took`, and gives back the frames that there was no time for.
@@ -124,9 +124,6 @@ impl Transport {
 
     fn on_datagram(&mut self, now: Instant, Datagram { from, local_ip, ecn, bytes }: Datagram) {
         self.traffic.wire_bytes_received += bytes.len() as u64;
-        if self.socket_wait > TOO_BEHIND_TO_GREET && is_initial(&bytes) {
-            return;
-        }
         self.buffer.clear();
         let response = match self.endpoint.handle(now, from, local_ip, ecn, bytes, &mut self.buffer)
         {
@@ -150,6 +147,10 @@ impl Transport {
     }
 
     fn on_caller(&mut self, now: Instant, incoming: Incoming) -> Option<quinn_proto::Transmit> {
+        if self.socket_wait > TOO_BEHIND_TO_GREET {
+            self.endpoint.ignore(incoming);
+            return None;
+        }
         let (caller, validated) = (incoming.remote_address(), incoming.remote_address_validated());
         let connections = self.endpoint.open_connections();
         match self.admission.judge(now, caller, validated, self.handshakes, connections) {
@@ -246,7 +247,10 @@ impl Transport {
         }
         for flow in Flow::ALL.into_iter().filter(|&flow| link.inbox.since(flow).is_some()) {
             if !std::mem::replace(&mut link.in_readers[flow as usize], true) {
-                self.readers.push((id, flow), link.rank);
+                match flow {
+                    Flow::First => self.first_readers.push((id, flow)),
+                    _ => self.readers.push((id, flow), link.rank),
+                }
             }
         }
     }

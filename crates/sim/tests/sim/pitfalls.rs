@@ -1,12 +1,14 @@
 //! Faults that other accounting systems have shipped, and the bounds on what a gift can buy.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use base::{NodeId, Now, Refusal};
 use lab::adversary::{Filter, Pass, filter};
 use lab::workload::AdversaryKind;
-use ledger::{Config, PeerReport, Standing};
-use mesh::{Core, Input, Output};
+use ledger::{Config, Note, PeerReport, Standing};
+use mesh::frame::{Place, Welcome};
+use mesh::{Core, Frame, Input, Output};
 use sim::{Node, Role, Settings, World};
 
 use crate::{SECOND, account, lossy, offer, outcomes, topic};
@@ -195,4 +197,45 @@ fn collusion_turns_no_more_than_the_gift_into_credit() {
     let rate = (later - opening) / 60;
     println!("a gift of {GIFT} units/s became {rate} units/s of credit");
     assert!((GIFT / 4..=GIFT).contains(&rate), "{rate}");
+}
+
+/// Parts from a neighbour for want of room, in place of its first countersignature.
+struct Parts(bool);
+
+impl Filter for Parts {
+    fn on_output(&mut self, _: Now, output: Output, pass: &mut Pass) {
+        match &output {
+            &Output::Send { link, frame: Frame::Ledger(ref note) }
+                if matches!(**note, Note::Accept { .. }) && std::mem::take(&mut self.0) =>
+            {
+                let (cell, contacts) = Default::default();
+                let place = Place { revision: u32::MAX, cell, welcome: Welcome::NoRoom, contacts };
+                pass.inward(Input::Frame { link, frame: Frame::Place(Box::new(place)) });
+            }
+            _ => pass.outward(output),
+        }
+    }
+}
+
+#[test]
+fn neighbours_that_part_in_the_middle_of_signing_meet_again_to_agree() {
+    let ledger = Config { checkpoint_interval: SECOND, ..Config::default() };
+    let mut world = World::new(Settings { cells: Some(16), ledger, ..lossy(1, 32, 100) });
+    let (nodes, relays): (Vec<_>, _) = (world.nodes().collect(), world.relays());
+    for &relay in &relays {
+        let build = |setup, now| filter(Box::new(Core::new(setup, now)), Parts(true));
+        world.set_build(relay, Arc::new(build));
+    }
+    nodes.iter().for_each(|&node| world.start(node));
+    world.settle(60 * SECOND).unwrap();
+    offer(&mut world, &relays, 2, 2 * SECOND);
+    world.run_for(10 * SECOND);
+    let mut shown = BTreeMap::new();
+    world.visit_ledgers(&nodes, &world.by_id(&nodes), |node, peer, report| {
+        shown.extend(report.checkpoint.as_ref().map(|it| ((node, peer), it.signed_bytes.clone())));
+    });
+    assert!(shown.len() > 100);
+    for (&(node, peer), checkpoint) in &shown {
+        assert_eq!(shown.get(&(peer, node)), Some(checkpoint), "{node} and {peer}");
+    }
 }
