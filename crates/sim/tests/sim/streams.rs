@@ -121,6 +121,7 @@ fn counting_scans(settings: Settings) -> (World, Arc<AtomicUsize>) {
     world.set_build(world.relays()[0], Arc::new(build));
     world.nodes().for_each(|node| world.start(node));
     world.settle(60 * SECOND).unwrap();
+    // A keeper that caught up within the age of a page reports a gap to be safe.
     world.run_for(30 * SECOND);
     (world, scans)
 }
@@ -150,7 +151,7 @@ fn a_tree_is_mended_at_the_break_and_its_subscriber_reads_no_history() {
     for (stream, sent) in streams.into_iter().zip(sent) {
         let heard: Vec<_> = world.events(stream).iter().map(|it| it.message.key.id).collect();
         assert_eq!(heard.len(), sent.len());
-        assert!(heard.iter().all(|id| sent.contains(id)));
+        assert!(sent.iter().all(|id| heard.contains(id)));
     }
     let scans = scans.load(Relaxed);
     assert!(scans < TOPICS / 4, "{scans} scans for {} failures", victims.len());
