@@ -92,9 +92,15 @@ impl Core {
         &mut self,
         to: LinkId,
         number: u64,
-        result: Result<Proven, Failed>,
+        mut result: Result<Proven, Failed>,
     ) {
         let now = self.now.instant;
+        // A neighbour that reaches the keepers itself would take "unreachable" for a refusal to serve.
+        if let Err(Failed { reason: reason @ Refusal::Unreachable, .. }) = &mut result
+            && self.is_relinking()
+        {
+            *reason = Refusal::CatchingUp;
+        }
         let Some(link) = self.links.open.get_mut(&to) else { return };
         let Some(lane) = link.jobs.get_mut(number).map(|job| job.lane) else { return };
         let delay = link.delay_in(lane);

@@ -7,11 +7,14 @@ use base::{Instant, NodeId};
 use crate::core::Core;
 use crate::link::Link;
 use crate::machine::LinkId;
+use crate::overlay::Role;
 
 /// A link that owes us an answer and has sent nothing for this long may be frozen.
 const SILENCE: Duration = Duration::from_millis(400);
 /// A new neighbour takes little from us until we have signed and served, which takes about this long.
 const INTRODUCTION: Duration = Duration::from_millis(500);
+/// Links that broke together are all back within this time of the first.
+const RELINKING: Duration = Duration::from_secs(5);
 /// The weight of the newest outcome in a link's failure rate.
 const LEARNING: f32 = 0.2;
 /// What is left of the failure rate after each tick: it halves in about 20 s.
@@ -96,6 +99,14 @@ impl Core {
         let linked = keepers.iter().filter_map(|keeper| self.links.ready_to(keeper));
         let usable = linked.filter(|(id, _)| !avoid.contains(id));
         usable.min_by(|a, b| self.penalty(a.1).total_cmp(&self.penalty(b.1))).map(|(id, _)| (id, 1))
+    }
+
+    /// Whether a neighbour has just come or gone, so that a missing link may soon be there.
+    pub(crate) fn is_relinking(&self) -> bool {
+        let recent = |at: Instant| self.now.instant - at < RELINKING;
+        self.overlay.former.values().any(|&(_, lost)| recent(lost))
+            || self.links.greeting.values().any(|it| self.overlay.keepers.contains(&it.peer))
+            || self.links.all().any(|link| link.role != Role::Visitor && recent(link.since))
     }
 
     fn penalty(&self, link: &Link) -> f32 {

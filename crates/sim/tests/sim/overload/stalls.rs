@@ -1,12 +1,14 @@
 //! What one dead or frozen node costs the publishes of the others.
 
+use std::sync::Arc;
 use std::time::Duration;
 
-use base::Map;
-use mesh::Reply;
+use base::{Instant, Map, NodeId, Now};
+use lab::adversary::{Filter, Pass, filter};
+use mesh::{Core, Input, Output, Reply};
 use sim::{Node, Settings, World};
 
-use crate::{SECOND, topic};
+use crate::{SECOND, account, topic};
 
 /// Each of `nodes` publishes `per_s` messages a second for 3 s. Returns the slowest's time.
 fn slowest(world: &mut World, nodes: &[Node], per_s: u32) -> Duration {
@@ -39,5 +41,42 @@ fn a_dead_or_frozen_node_costs_a_publish_at_most_two_hedges() {
         let worst = slowest(&mut world, &others, per_s);
         println!("n{node}: the slowest publish took {worst:?}, and before the fault {usual:?}");
         assert!(worst < usual.mul_f32(2.0 * 1.6 + 1.0));
+    }
+}
+
+/// Lets only one link come up, until the time given.
+struct OneLinkFirst(NodeId, Instant);
+
+impl Filter for OneLinkFirst {
+    fn on_input(&mut self, now: Now, input: Input, pass: &mut Pass) {
+        match input {
+            Input::LinkUp { link, peer, address, .. } if peer != self.0 && now.instant < self.1 => {
+                pass.outward(Output::Close { link });
+                pass.inward(Input::DialFailed { address });
+            }
+            input => pass.inward(input),
+        }
+    }
+}
+
+/// It has never served that neighbour, takes much from it at once, and cannot finish its probes.
+#[test]
+fn a_node_whose_links_come_back_one_by_one_is_not_throttled() {
+    for (seed, others_after) in (0..6).zip([SECOND / 2, 2 * SECOND, 4 * SECOND].into_iter().cycle())
+    {
+        let mut world = World::running(Settings { seed, stores: 5, relays: 1, ..<_>::default() });
+        let (node, first) = (world.relays()[0], world.id(Node(0)));
+        let build = move |setup, now: Now| {
+            filter(Box::new(Core::new(setup, now)), OneLinkFirst(first, now.instant + others_after))
+        };
+        world.set_build(node, Arc::new(build));
+        world.kill(node);
+        world.start(node);
+        for number in 0..600 {
+            world.send(node, &topic(number), &[0; 60_000]);
+            world.run_for(SECOND / 100);
+        }
+        let report = account(&mut world, Node(0), node);
+        assert_eq!(report.throttled_total + report.refused_total, 0, "seed {seed}: {report:?}");
     }
 }
