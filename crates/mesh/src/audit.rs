@@ -109,7 +109,7 @@ impl Core {
     pub(crate) fn on_audited(&mut self, audit: Audit, findings: Vec<(NodeId, Finding)>) {
         let now = self.now.instant;
         let Some(watch) = self.audits.watched.get_mut(&audit.keeper) else { return };
-        let held = findings.first().map(|(_, finding)| {
+        let held = findings.first().filter(|(_, finding)| !finding.incomplete).map(|(_, finding)| {
             matches!(&finding.found, Found::Fetched(records) if records.iter().any(|it| it.0.key() == audit.key))
         });
         if held == Some(false) && !audit.confirming {

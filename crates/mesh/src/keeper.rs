@@ -53,7 +53,7 @@ pub struct Duty {
     pub leg: Leg,
     pub proof: Proof,
     pub view: View,
-    access: Access,
+    pub access: Access,
     since: Instant,
 }
 
@@ -181,8 +181,11 @@ impl Core {
 
     fn accept(&mut self, order: Order, leg: Leg) -> Result<(Duty, SharedKey), Refusal> {
         let Order { owner, attempt, work } = order;
-        let access = if matches!(work, Work::Store(_)) { Access::Write } else { Access::Read };
-        self.keeps(access, work.topic(), attempt.view)?;
+        let admitted = |access| self.keeps(access, work.topic(), attempt.view).map(|()| access);
+        let access = match work {
+            Work::Store(_) => admitted(Access::Write),
+            Work::Read(_) => admitted(Access::Read).or_else(|_| admitted(Access::Incomplete)),
+        }?;
         let key = self.keys.get(&self.identity, &work.origin()).ok_or(Refusal::Invalid)?;
         let proof = key.proof(Subject::of(work), leg.keeper, attempt);
         if proof.lock() != leg.lock {
@@ -193,24 +196,14 @@ impl Core {
 
     /// Whether this node is a caught-up keeper of `topic` under `view`.
     pub(crate) fn keeps(&self, access: Access, topic: TopicId, view: View) -> Result<(), Refusal> {
-        self.keeper.as_ref().ok_or(Refusal::StaleView)?.replica.admits(
-            self.now.instant,
-            access,
-            topic.prefix(),
-            view,
-        )
+        self.keeper.as_ref().ok_or(Refusal::StaleView)?.replica.admits(access, topic.prefix(), view)
     }
 
     fn store(&mut self, duty: Duty, bundle: &Bundle) -> Result<(), Refusal> {
         let Now { instant, wall } = self.now;
         let keeper = self.keeper.as_mut().ok_or(Refusal::StaleView)?;
         for record in bundle.iter() {
-            keeper.replica.admits(
-                self.now.instant,
-                duty.access,
-                record.topic().prefix(),
-                duty.view,
-            )?;
+            keeper.replica.admits(duty.access, record.topic().prefix(), duty.view)?;
             if !(wall - MAX_BEHIND..=wall + MAX_AHEAD).contains(&record.sent_at()) {
                 return Err(Refusal::BadClock);
             }
@@ -296,7 +289,7 @@ impl Core {
         let Some(Keeper { replica, duties, .. }) = self.keeper.as_deref_mut() else { return };
         let (duty, so_far) = duties.front_mut().expect("each publish has a duty");
         let this = replica
-            .admits(self.now.instant, duty.access, topic.prefix(), duty.view)
+            .admits(duty.access, topic.prefix(), duty.view)
             .and(result.clone().map(drop).map_err(refusal_for));
         *so_far = so_far.and(this);
         if let Some((duty, result)) = duties.pop_front_if(|_| last) {

@@ -1,7 +1,7 @@
 //! A keeper's answer to a read, put together from one or two queries of its log.
 
 use base::{Key, Record, Refusal, Stamp, TopicId, codec};
-use replica::Life;
+use replica::{Access, Life};
 use store::{Answer, Entry, Query, Scan, StoreError};
 
 use crate::api::MAX_PAGE;
@@ -73,6 +73,7 @@ impl Core {
         let finding = Finding {
             position: until,
             ready_for: u8::try_from(ready_for.as_millis() / 100).unwrap_or(u8::MAX),
+            incomplete: duty.access == Access::Incomplete,
             life,
             late: Vec::new(),
             more_late: false,

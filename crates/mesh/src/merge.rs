@@ -61,6 +61,7 @@ mod tests {
             Finding {
                 position,
                 ready_for: 0,
+                incomplete: false,
                 life: replica::Life::MIN,
                 late: Vec::new(),
                 more_late: false,

@@ -11,7 +11,7 @@ use replica::PROOF_LIFE;
 use crate::core::{Core, Timer};
 use crate::errand::{Asked, Errand, Purpose, Relay, State, Whom};
 use crate::forward::{Failed, Leg, Legs, Order, Owner, Proven, Ways, slots_of};
-use crate::frame::{Attempt, Finding, MAX_RELAYS, Path, ShortId, Work};
+use crate::frame::{Attempt, Finding, MAX_RELAYS, Path, Question, ShortId, Work};
 use crate::hedge::{MAX_PAUSE, QUICK_ATTEMPTS, RETRY_PAUSE};
 use crate::link::LOCAL;
 use crate::machine::LinkId;
@@ -25,6 +25,18 @@ const ALIBI: Duration = Duration::from_millis(500);
 /// How many of a group of `keepers` must answer a read, so that it meets every write.
 pub fn read_quorum(keepers: usize) -> usize {
     (keepers + 1).saturating_sub(COPIES).max(1)
+}
+
+/// How many keepers a scan needs, if some of its findings are incomplete. Those count for nothing,
+/// but the whole group together lacks no message.
+fn scan_quorum(errand: &Errand) -> usize {
+    let incomplete = errand.findings.iter().filter(|(_, finding)| finding.incomplete).count();
+    match &errand.work {
+        Work::Read(read) if incomplete > 0 && matches!(read.question, Question::Scan { .. }) => {
+            (read_quorum(errand.keepers.len()) + incomplete).min(errand.keepers.len())
+        }
+        _ => 0,
+    }
 }
 
 impl Core {
@@ -195,11 +207,13 @@ impl Core {
         result: Result<Proven, Failed>,
     ) {
         result.iter().for_each(|proven| self.pace.hear_from(proven.leg.keeper));
-        if self.errands.get_mut(number).is_none_or(|errand| errand.view != view) {
-            return;
-        }
+        let errand = self.errands.get_mut(number).filter(|errand| errand.view == view);
+        let Some(need) = errand.map(|errand| errand.need) else { return };
         match result.and_then(|proven| self.take_proof(number, via, proven)) {
             Ok(true) => self.end(number, Ok(())),
+            Ok(false) if self.errands.get_mut(number).is_some_and(|it| it.need > need) => {
+                self.attempt(number)
+            }
             Ok(false) => {}
             Err(failed) => self.take_refusal(number, via, failed),
         }
@@ -226,6 +240,7 @@ impl Core {
             }
             errand.findings.retain(|(keeper, _)| *keeper != id);
             errand.findings.push((id, finding));
+            errand.need = errand.need.max(scan_quorum(errand));
         }
         let keeper = &mut errand.keepers[rank];
         (keeper.proven, keeper.state) = (keeper.proven.max(Some(proven.asked)), State::Idle);

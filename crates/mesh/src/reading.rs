@@ -64,6 +64,8 @@ pub struct Finding {
     pub position: Stamp,
     /// The keeper has been caught up for at least this many tenths of a second.
     pub ready_for: u8,
+    /// The keeper has no room to catch up, so a quorum needs one more, or else the whole group.
+    pub incomplete: bool,
     pub life: replica::Life,
     /// Late messages with their arrivals, in the order of arrival; or those that were located.
     pub late: Vec<(Key, Stamp)>,

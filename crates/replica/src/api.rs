@@ -19,6 +19,9 @@ pub struct Config {
     /// How long a keeper is silent before this store does without it, and votes it out.
     #[serde(with = "humantime_serde")]
     pub vote_out_after: Duration,
+    /// Stores that, on the operator's word, will never run again. Nothing else can tell the dead
+    /// from those that are cut off and still answer.
+    pub dead: Vec<NodeId>,
 }
 
 impl Default for Config {
@@ -27,6 +30,7 @@ impl Default for Config {
             repair_rate: 16 << 20,
             repair_after: Duration::from_secs(10),
             vote_out_after: Duration::from_secs(3600),
+            dead: Vec::new(),
         }
     }
 }
@@ -37,6 +41,8 @@ pub type Life = std::num::NonZeroU16;
 /// A span may answer reads before it can take writes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Access {
+    /// A read that counts towards no quorum, short of every keeper of the group.
+    Incomplete,
     Read,
     Write,
 }

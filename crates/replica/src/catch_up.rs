@@ -2,11 +2,11 @@
 
 use std::time::Duration;
 
-use base::{GROUP, Instant, Map, NodeId, Set, Stamp};
+use base::{GROUP, Instant, Map, NodeId, Refusal, Set, Stamp};
 use store::StoreError;
 
 use crate::context::Context;
-use crate::memory::{MAX_HISTORY, MAX_OUTLIVED, Memory, Stage};
+use crate::memory::{MAX_HISTORY, MAX_OUTLIVED, Memory};
 use crate::merge::{Memo, Merge, Source};
 use crate::note::{Question, Reply, Role, Standing, Status};
 use crate::quorum::Quorum;
@@ -36,6 +36,8 @@ pub(crate) struct CatchUp {
     trouble: Option<StoreError>,
     /// We have merged from enough sources, and wait only to fence an earlier group.
     readable: bool,
+    /// We have no room for what we lack, all of which is on today's keepers.
+    cramped: bool,
 }
 
 /// Our question about one store's standing.
@@ -63,6 +65,7 @@ impl CatchUp {
             progress_at: now,
             trouble: None,
             readable: false,
+            cramped: false,
         }
     }
 
@@ -70,8 +73,13 @@ impl CatchUp {
         self.merge.as_mut().map(|(merge, _)| merge)
     }
 
-    pub fn is_readable(&self) -> bool {
-        self.readable
+    pub fn admits(&self, access: Access) -> Result<(), Refusal> {
+        match access {
+            Access::Read | Access::Incomplete if self.readable => Ok(()),
+            Access::Incomplete if self.cramped => Ok(()),
+            Access::Write if self.trouble == Some(StoreError::Full) => Err(Refusal::Full),
+            _ => Err(Refusal::CatchingUp),
+        }
     }
 
     pub fn backlog(&self) -> u64 {
@@ -93,7 +101,7 @@ impl CatchUp {
             (Some(error), _) => format!("cannot catch up: {error}"),
             (None, Some(awaited)) => format!(
                 "{}waiting for the stores {awaited:?}; if one has lost its disk, start it with its \
-                 key and an empty data folder",
+                 key and an empty data folder; if its key is lost too, list it in store.dead",
                 if self.readable { "refusing writes while " } else { "" },
             ),
             (None, None) => "catching up with the other keepers".to_owned(),
@@ -252,12 +260,14 @@ impl CatchUp {
             }
             Err(error) => {
                 // A group of full stores cannot even out what failed publishes left on some of
-                // them. Each then goes on if it was ready in this epoch, and shows no loss.
-                let intact = memory.stage == Stage::Settled && cx.is_attested(memory);
-                let needed = self.quorum(cx, memory).is_out_of_room();
-                let ready = error == StoreError::Full && intact && needed && in_time;
+                // them, nor tell that from what an old disk has lost. Readers must ask them all.
+                let among_keepers = self.quorum(cx, memory).earlier_groups().is_empty();
+                let cramped = error == StoreError::Full && among_keepers && in_time;
+                if cramped && !std::mem::replace(&mut self.cramped, true) {
+                    cx.port.actions.push_back(Action::Changed);
+                }
                 self.trouble = Some(error);
-                ready
+                false
             }
         }
     }

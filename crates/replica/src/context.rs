@@ -66,6 +66,11 @@ impl Context {
         self.absence(id) >= self.config.vote_out_after
     }
 
+    /// Whether the operator has given `id` up for good. It then stands for an empty disk.
+    pub fn is_dead(&self, id: &NodeId) -> bool {
+        self.config.dead.contains(id) && !self.fellows.linked.contains(id)
+    }
+
     /// Whether a fellow knows of more than a disk that started at `mark`. An empty one is whole
     /// only in a store's first life.
     pub fn refutes(&self, mark: Stamp) -> bool {
@@ -78,18 +83,13 @@ impl Context {
         match memory.disk {
             Disk::Sound => Integrity::Whole,
             Disk::Damaged => Integrity::Lossy,
-            Disk::Unused(_) if self.is_attested(memory) => Integrity::Whole,
+            Disk::Unused(mark) if self.is_attested(memory, mark) => Integrity::Whole,
             Disk::Unproven(_) | Disk::Unused(_) => Integrity::Unknown,
         }
     }
 
-    /// Whether fellows confirm that our disk has come as far as they last saw.
-    pub fn is_attested(&self, memory: &Memory) -> bool {
-        let mark = match memory.disk {
-            Disk::Sound => return true,
-            Disk::Damaged => return false,
-            Disk::Unproven(mark) | Disk::Unused(mark) => mark,
-        };
+    /// Whether fellows confirm that our disk, which started at `mark`, has come as far as they saw.
+    fn is_attested(&self, memory: &Memory, mark: Stamp) -> bool {
         let witnesses = self.fellows.table.iter().filter_map(|(id, fellow)| {
             let beat = fellow.beat.as_ref()?;
             (beat.news.witness && memory.members().any(|member| member == id)).then_some(beat)

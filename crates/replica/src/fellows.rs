@@ -23,8 +23,6 @@ pub(crate) struct Fellow {
     /// The latest on the current link.
     pub beat: Option<Beat>,
     pub heard_at: Instant,
-    /// When its latest beat was sent. One may wait long, while this store is paused.
-    pub spoke_at: Instant,
     /// From its latest beat on any link.
     pub horizon: Stamp,
     /// When its beats last showed new messages.
@@ -52,7 +50,6 @@ impl Fellows {
             wanted: false,
             beat: None,
             heard_at: now,
-            spoke_at: now,
             horizon: Stamp(0),
             changed_at: now,
             told_at: None,
@@ -95,7 +92,7 @@ impl Fellows {
     }
 
     /// Returns whether the beat shows a life that we did not know.
-    pub fn on_beat(&mut self, now: Instant, peer: NodeId, beat: Beat, age: Duration) -> bool {
+    pub fn on_beat(&mut self, now: Instant, peer: NodeId, beat: Beat) -> bool {
         let Beat { number, life, arrival, copies, .. } = beat;
         let caught_up = beat.news.caught_up();
         let fellow = self.entry(now, peer);
@@ -106,8 +103,6 @@ impl Fellows {
             // It may have missed ours, and ours could not yet say what we saw of it.
             None => (fellow.changed_at, fellow.told_at) = (now, None),
         }
-        fellow.spoke_at =
-            fellow.spoke_at.max(Instant(now.0.saturating_sub(age.as_micros() as u64)));
         (fellow.heard_at, fellow.horizon, fellow.beat) = (now, beat.horizon, Some(beat));
 
         let old = self.seen.get(&peer).copied();

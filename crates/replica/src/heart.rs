@@ -6,7 +6,7 @@ use base::{Instant, Now, Stamp};
 
 use crate::clock::Clock;
 use crate::context::Context;
-use crate::note::{Beat, Body, MAX_LOST, MAX_STATUSES, News};
+use crate::note::{Beat, Body, MAX_STATUSES, News};
 use crate::share::Share;
 
 /// The time between beats while messages are being stored.
@@ -50,7 +50,6 @@ impl Heart {
                 .filter_map(|share| share.status(cx))
                 .take(MAX_STATUSES)
                 .collect(),
-            lost: cx.fellows.wanted().filter(|id| cx.is_written_off(id)).take(MAX_LOST).collect(),
         };
         let (arrival, copies) = (self.arrival, cx.port.copied_messages);
         let stored = (arrival, copies) != self.announced && now - self.announced_at >= BUSY;

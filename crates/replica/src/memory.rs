@@ -120,9 +120,10 @@ impl Memory {
             history.extend(
                 pledged.map(|old| Past { span: old.epoch.span, keepers: old.keepers.clone() }),
             );
+            // A network's first one or two stores may have found others to make a group with.
             let unkept = previous
                 .groups_in(span)
-                .filter(|before| before.keepers.len() >= COPIES && !before.keepers.contains(me));
+                .filter(|before| before.keepers.len() < COPIES || !before.keepers.contains(me));
             history.extend(
                 unkept.map(|before| Past { span: before.span, keepers: before.keepers.to_vec() }),
             );

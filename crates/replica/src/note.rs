@@ -3,7 +3,7 @@
 use std::ops::Range;
 use std::time::Duration;
 
-use base::{NodeId, Record, Stamp};
+use base::{Record, Stamp};
 use serde::{Deserialize, Serialize};
 use store::{Bucket, Entry};
 
@@ -15,7 +15,6 @@ pub(crate) const MAX_BUCKETS: usize = 4096;
 pub(crate) const MAX_ENTRIES: usize = 2048;
 pub(crate) const MAX_FETCH: usize = 256;
 pub(crate) const MAX_FETCH_BYTES: usize = 256 << 10;
-pub(crate) const MAX_LOST: usize = 256;
 pub(crate) const MAX_STATUSES: usize = 4096;
 const _: () = assert!(MAX_FETCH_BYTES >= base::MAX_RECORD);
 
@@ -77,8 +76,6 @@ pub(crate) struct News {
     pub witness: bool,
     pub health: Health,
     pub statuses: Vec<Status>,
-    /// The stores that the sender has written off.
-    pub lost: Vec<NodeId>,
 }
 
 impl News {

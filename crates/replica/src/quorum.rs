@@ -6,7 +6,7 @@ use base::{COPIES, NodeId};
 use crate::Access;
 use crate::context::Context;
 use crate::memory::{Departure, Disk, Memory, Stage};
-use crate::note::{Health, Integrity, Standing};
+use crate::note::{Integrity, Standing};
 
 /// The keepers of a group that a merge can do without.
 const SPARED: usize = COPIES - 1;
@@ -40,52 +40,28 @@ impl<'a> Quorum<'a> {
         let earlier = self.earlier_groups().into_iter().map(|group| (group, true));
         [current].into_iter().chain(earlier).find_map(|(group, replaced)| {
             let absent = group.iter().filter(|id| self.integrity(id).is_none());
-            let answered = group.len() - absent.clone().count();
             let awaited: Vec<_> = absent.copied().collect();
             let covered = group.iter().filter(|id| !self.counts(id)).count() <= SPARED
                 || self.can_write_off(group, &awaited);
             // Three fenced keepers leave too few to answer a read under the old view, and meet
-            // the three that any rival view has fenced. Until then we must add nothing that such
-            // a read would miss.
-            let gone = |id| {
-                self.is_lost_to_all(group, id)
-                    || (self.cx.has_departed(id) && self.cx.is_silent(id))
-            };
-            let fenced = !replaced || answered >= COPIES || awaited.iter().all(gone);
-            // Once everyone has answered, there is nothing more to be had. Nor is there from a
-            // store whose messages have all expired.
-            let enough = (covered && (fenced || access == Access::Read))
-                || awaited.iter().all(|id| self.cx.absence(id) >= self.cx.retention);
-            (!enough).then_some(awaited)
+            // the three that any rival view has fenced. No silence, however long, stands for one.
+            let fenced = !replaced || group.len() - awaited.len() >= COPIES;
+            // Neither a group of three nor any successor of it can write behind a keeper's back.
+            let frozen = group.len() == COPIES && group.contains(&self.cx.me);
+            let enough = covered && (fenced || (frozen && access == Access::Read));
+            // Once everyone has answered, there is nothing more to be had.
+            (!enough && !awaited.is_empty()).then_some(awaited)
         })
-    }
-
-    /// Whether reads would stop unless a store that has no room to catch up serves what it has.
-    pub fn is_out_of_room(&self) -> bool {
-        let keepers = &self.memory.keepers;
-        let has_room =
-            |id: &&NodeId| **id != self.cx.me && self.cx.fellows.health(id) != Health::Unable;
-        keepers.iter().all(|id| self.integrity(id).is_some())
-            && keepers.iter().filter(has_room).count() + SPARED < keepers.len()
     }
 
     /// The last resort, without which a dead store could hold up a group for ever: long silence is
     /// taken for a lost disk, and a disk that shows no loss for a whole one.
     fn can_write_off(&self, group: &[NodeId], awaited: &[NodeId]) -> bool {
         let lossy = group.iter().filter(|id| self.integrity(id) == Some(Integrity::Lossy));
-        // A store that is cut off must not write off the rest.
-        2 * (self.sources.len() + 1) > self.memory.keepers.len()
+        // Stores that are cut off must not write off the rest, whoever has joined them since.
+        2 * awaited.len() < group.len()
             && awaited.iter().all(|id| self.cx.is_written_off(id))
             && awaited.len() + lossy.count() <= SPARED
-    }
-
-    /// Whether we and the rest of `group` have all written `id` off. Only then is it sure to have
-    /// stopped answering reads, for lack of company.
-    fn is_lost_to_all(&self, group: &[NodeId], id: &NodeId) -> bool {
-        let fellows = &self.cx.fellows;
-        let present = group.iter().filter(|it| fellows.role(it, &self.memory.epoch).is_some());
-        self.cx.is_written_off(id)
-            && present.filter_map(|it| fellows.beat(it)).all(|beat| beat.news.lost.contains(id))
     }
 
     /// `None` for a store that has not answered.
@@ -93,7 +69,9 @@ impl<'a> Quorum<'a> {
         if *id == self.cx.me {
             return Some(self.cx.integrity(self.memory));
         }
-        let (_, standing) = self.sources.iter().find(|(source, _)| source == id)?;
+        let Some((_, standing)) = self.sources.iter().find(|(source, _)| source == id) else {
+            return self.cx.is_dead(id).then_some(Integrity::Lossy);
+        };
         let distrusted = self.cx.fellows.distrusted.contains(id);
         Some(if distrusted { Integrity::Lossy } else { standing.integrity })
     }

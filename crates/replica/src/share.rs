@@ -1,6 +1,6 @@
 //! One span of the ring that this store keeps, or has yet to hand over.
 
-use base::{COPIES, GROUP, Instant, NodeId, Set};
+use base::{COPIES, GROUP, NodeId, Set};
 
 use crate::catch_up::CatchUp;
 use crate::context::Context;
@@ -75,17 +75,6 @@ impl Share {
 
     pub fn is_ready(&self) -> bool {
         matches!(self.state, State::Ready(_))
-    }
-
-    /// Whether the rest of a small group may soon write us off, and take writes with newcomers.
-    /// They could not fence us first, and we are enough to answer a read.
-    pub fn is_stranded(&self, cx: &Context, now: Instant) -> bool {
-        let keepers = &self.memory.keepers;
-        let term = cx.config.vote_out_after / 2;
-        let heard = |id: &&NodeId| {
-            **id == cx.me || cx.fellows.table.get(*id).is_some_and(|it| now - it.spoke_at < term)
-        };
-        keepers.len() < GROUP && 2 * keepers.iter().filter(heard).count() <= keepers.len()
     }
 
     pub fn merge(&mut self) -> Option<&mut Merge> {

@@ -7,6 +7,7 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
+use base::NodeId;
 use serde::{Deserialize, Serialize};
 use toml::de::DeTable;
 
@@ -88,6 +89,8 @@ pub struct StoreConfig {
     /// How long a keeper is silent before this store votes it out of the directory.
     #[serde(with = "humantime_serde")]
     pub vote_out_after: Duration,
+    /// Stores that will never run again, and are not to be waited for.
+    pub dead: Vec<NodeId>,
 }
 
 impl Default for StoreConfig {
@@ -99,6 +102,7 @@ impl Default for StoreConfig {
             repair_rate: Rate(replica.repair_rate),
             repair_after: replica.repair_after,
             vote_out_after: replica.vote_out_after,
+            dead: replica.dead,
         }
     }
 }
@@ -113,6 +117,7 @@ impl StoreConfig {
             repair_rate: self.repair_rate.0,
             repair_after: self.repair_after,
             vote_out_after: self.vote_out_after,
+            dead: self.dead.clone(),
         }
     }
 }

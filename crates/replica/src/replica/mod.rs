@@ -99,20 +99,12 @@ impl Replica {
 
     /// Whether to take a write or answer a read at `position`. Ask before the work, and again
     /// before releasing its result: that second check is what a fence relies on.
-    pub fn admits(
-        &self,
-        now: Instant,
-        access: Access,
-        position: u64,
-        view: View,
-    ) -> Result<(), Refusal> {
+    pub fn admits(&self, access: Access, position: u64, view: View) -> Result<(), Refusal> {
         let share = self.shares.iter().find(|share| share.memory.epoch.span.contains(position));
         let share = share.filter(|it| it.memory.epoch.view == view).ok_or(Refusal::StaleView)?;
         match &share.state {
-            State::Ready(_) if share.is_stranded(&self.cx, now) => Err(Refusal::CatchingUp),
             State::Ready(_) => Ok(()),
-            State::CatchingUp(it) if access == Access::Read && it.is_readable() => Ok(()),
-            State::CatchingUp(_) => Err(Refusal::CatchingUp),
+            State::CatchingUp(catch_up) => catch_up.admits(access),
             State::Dormant | State::Former => Err(Refusal::StaleView),
         }
     }
@@ -283,9 +275,6 @@ impl Replica {
         let kept = || self.shares.iter().filter(|share| share.is_kept());
         let catching_up = self.shares.iter().find_map(|share| match &share.state {
             State::CatchingUp(catch_up) => Some(catch_up.reason(cx, &share.memory)),
-            State::Ready(_) if share.is_stranded(cx, cx.now.instant) => Some(
-                "most of the other stores have long been silent; start them, or add two".to_owned(),
-            ),
             _ => None,
         });
         let not_ready = match cx.directory.store(&cx.me) {

@@ -47,8 +47,7 @@ impl Replica {
         if cx.fellows.beat(&peer).is_none() {
             cx.port.actions.push_back(Action::Pardon(peer));
         }
-        let age = self.clock.read(cx.now.instant).time - time;
-        if cx.fellows.on_beat(cx.now.instant, peer, beat, age) {
+        if cx.fellows.on_beat(cx.now.instant, peer, beat) {
             cx.saves.request();
         }
         self.shares.iter_mut().for_each(|share| share.on_beat(cx, &peer));

@@ -20,10 +20,7 @@ fn two_stores_admit_nothing() {
     (0..2).for_each(|host| world.start(host));
     world.load(100.0, secs(10.0));
     let view = world.directory().group(0).view;
-    assert!(
-        world.replica(0).admits(world.instant, Access::Read, 0, view).is_err()
-            && !world.is_ready(0)
-    );
+    assert!(world.replica(0).admits(Access::Read, 0, view).is_err() && !world.is_ready(0));
 }
 
 #[test]
@@ -37,7 +34,7 @@ fn a_restart_is_refused_until_old_proofs_have_lapsed() {
         world.run(secs(2.9));
         let view = world.directory().group(position).view;
         assert_eq!(
-            world.replica(keepers[0]).admits(world.instant, Access::Read, position, view),
+            world.replica(keepers[0]).admits(Access::Read, position, view),
             Err(Refusal::CatchingUp)
         );
         world.until_ready(secs(1.5));
@@ -300,7 +297,14 @@ fn full_stores_restart_and_serve() {
     world.load(200.0, secs(10.0));
     assert!((100..1500).contains(&world.acknowledged.len()));
     (0..5).for_each(|host| world.restart(host));
-    world.until_ready(secs(6.0));
+    let directory = world.directory();
+    world.until(secs(6.0), |world| {
+        directory.groups().iter().all(|it| {
+            (0..5).all(|host| {
+                world.replica(host).admits(Access::Incomplete, it.span.last, it.view).is_ok()
+            })
+        })
+    });
     assert!(world.is_repaired());
 }
 

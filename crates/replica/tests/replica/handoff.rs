@@ -45,8 +45,14 @@ fn stores_join_while_a_keeper_is_dead() {
         world.kill(0);
         world.join(1);
         world.join(2);
-        // Of three, the missing one could answer reads by itself.
-        world.until_ready(if stores == 3 { WRITE_OFF + secs(5.0) } else { secs(15.0) });
+        if stores == 3 {
+            // The missing one could answer reads by itself, until the operator says that it is dead.
+            world.run(WRITE_OFF + secs(5.0));
+            assert!(!world.is_ready(1));
+            world.config.dead.push(world.hosts[0].id);
+            world.restart(1);
+        }
+        world.until_ready(secs(15.0));
         world.until(secs(20.0), World::is_repaired);
     }
 }
@@ -81,7 +87,7 @@ fn a_store_joins_while_two_keepers_are_dead() {
 }
 
 #[test]
-fn a_small_group_that_grows_in_a_partition_reads_but_does_not_write() {
+fn a_small_group_that_grows_in_a_partition_does_not_write() {
     for (seed, (stores, cut)) in (0..6).zip([(3, &[0][..]), (4, &[0, 1])].into_iter().cycle()) {
         let mut world = World::new(seed, stores);
         world.load(100.0, secs(5.0));
@@ -93,7 +99,9 @@ fn a_small_group_that_grows_in_a_partition_reads_but_does_not_write() {
         assert_eq!(world.acknowledged.len(), before);
         let view = world.directory().group(0).view;
         for host in cut.len()..=new {
-            assert_eq!(world.replica(host).admits(world.instant, Access::Read, 0, view), Ok(()));
+            // Nothing can be written without a store that was one of three.
+            let reads = world.replica(host).admits(Access::Read, 0, view).is_ok();
+            assert_eq!(reads, stores == 3 && host != new);
         }
         world.partition(&[]);
         world.until_ready(secs(8.0));
@@ -180,13 +188,9 @@ fn the_old_view_is_fenced_though_two_keepers_never_hear() {
     let directory = world.directory();
     for group in directory.groups_of(&world.hosts[new].id) {
         let (position, view) = (group.span.last, old.group(group.span.last).view);
-        assert_eq!(world.replica(0).admits(world.instant, Access::Read, position, view), Ok(()));
-        assert!((2..5).all(|host| world.replica(host).admits(
-            world.instant,
-            Access::Read,
-            position,
-            view
-        ) == Err(Refusal::StaleView)));
+        assert_eq!(world.replica(0).admits(Access::Read, position, view), Ok(()));
+        assert!((2..5).all(|host| world.replica(host).admits(Access::Read, position, view)
+            == Err(Refusal::StaleView)));
     }
     world.partition(&[]);
     world.until_ready(secs(8.0));

@@ -6,13 +6,13 @@
 use std::ops::Range;
 use std::time::Duration;
 
-use base::Instant;
+use base::{COPIES, Instant};
 use clap::ValueEnum;
 use mesh::Command;
 
 use super::findings::Case;
 use super::witness::Trap;
-use super::{Options, STORM, Trial, VOTE_OUT_SOON};
+use super::{Options, Trial, VOTE_OUT_SOON};
 use crate::{Blocks, Cut, Disk, Node, Role, World};
 
 /// With more stores than this, two that join need not share a group.
@@ -62,7 +62,7 @@ pub(super) struct Mischief {
     unlucky: Vec<Node>,
     /// Stores that were told to leave, or destroyed.
     pub departed: Vec<Node>,
-    destroyed: bool,
+    destroyed: Option<Node>,
     /// When each node last got another disk.
     pub disk_swaps: Vec<(Node, Instant)>,
 }
@@ -83,15 +83,6 @@ impl Mischief {
         if self.faults.contains(&Fault::Clock) {
             world.set_clock(node, skew_ms(rng));
         }
-    }
-
-    /// The promises assume that a group of fewer than five does not change during a partition that
-    /// outlasts `vote_out_after`.
-    fn may_grow(&self, stores: usize, vote_out_after: Duration) -> bool {
-        let cuts = [Fault::Partition, Fault::OneWayPartition, Fault::JoinBehindPartition];
-        stores >= base::GROUP
-            || vote_out_after > STORM
-            || !cuts.iter().any(|it| self.faults.contains(it))
     }
 
     pub fn partitioned(&self) -> bool {
@@ -178,7 +169,7 @@ impl Trial {
                 self.join(1)?;
             }
             Fault::Leave => {
-                let store = store.filter(|_| self.staying().len() > base::COPIES + 1)?;
+                let store = store.filter(|_| self.staying().len() > COPIES + 1)?;
                 self.world.status(store).store.filter(|listed| listed.replica.spans > 0)?;
                 self.tell(format!("{store} leaves"));
                 self.world.command(store, Command::Leave);
@@ -187,12 +178,12 @@ impl Trial {
             Fault::Destroy => {
                 let voted_out = self.world.settings.replica.vote_out_after == VOTE_OUT_SOON;
                 let bearable = voted_out && self.staying().len() > base::GROUP;
-                let store = store.filter(|_| bearable && !self.mischief.destroyed)?;
+                let store = store.filter(|_| bearable && self.mischief.destroyed.is_none())?;
                 self.may_lose_data(store)?;
                 self.tell(format!("destroy {store}"));
                 self.stop(store, false);
                 self.mischief.departed.push(store);
-                self.mischief.destroyed = true;
+                self.mischief.destroyed = Some(store);
                 self.findings.cases.insert(Case::Destroyed);
             }
             Fault::CrashBeforeSending => self.witnesses.arm(node, Trap::BeforeSignatureLeaves),
@@ -222,6 +213,23 @@ impl Trial {
         while let Some(due) = self.mischief.pending.iter().position(|&(at, _)| at <= until) {
             let (_, undo) = self.mischief.pending.remove(due);
             self.undo(undo);
+        }
+    }
+
+    /// Does as the operator must, if one of a network's first three stores was destroyed before
+    /// they had all handed over. Any other group must replace a dead store by itself.
+    pub(super) fn give_up_destroyed(&mut self) {
+        let first_three = |it: &Node| self.world.settings.stores == COPIES && it.index() < COPIES;
+        let Some(dead) = self.mischief.destroyed.take().filter(first_three) else { return };
+        let id = self.world.id(dead);
+        for store in self.running_stores() {
+            if self.world.status(store).not_ready.is_some() {
+                self.tell(format!("{store} is told that {dead} is dead"));
+                self.stop(store, false);
+                let setup = self.world.setup_mut(store).store.as_mut();
+                setup.expect("it is a store").replica.dead.push(id);
+                self.start(store);
+            }
         }
     }
 
@@ -286,8 +294,7 @@ impl Trial {
 
     fn join(&mut self, count: usize) -> Option<()> {
         let room = self.world.stores().len() + count <= MOST_STORES;
-        let vote_out_after = self.world.settings.replica.vote_out_after;
-        (room && self.mischief.may_grow(self.staying().len(), vote_out_after)).then(|| {
+        room.then(|| {
             for _ in 0..count {
                 let node = self.world.add(Role::Store);
                 self.tell(format!("{node} joins as a store"));
@@ -300,7 +307,7 @@ impl Trial {
     fn may_lose_data(&mut self, node: Node) -> Option<Node> {
         let unlucky = &mut self.mischief.unlucky;
         if self.world.setup(node).store.is_some() && !unlucky.contains(&node) {
-            (unlucky.len() < base::COPIES - 1).then(|| unlucky.push(node))?;
+            (unlucky.len() < COPIES - 1).then(|| unlucky.push(node))?;
         }
         (!self.mischief.departed.contains(&node)).then_some(node)
     }

@@ -191,6 +191,9 @@ impl Trial {
                 self.step();
             }
             self.retire_leavers();
+            if deadline - self.world.now() < CONVERGENCE / 2 {
+                self.give_up_destroyed();
+            }
             let outstanding = self.outstanding();
             if outstanding.is_empty() || self.world.now() >= deadline {
                 self.report(outstanding);

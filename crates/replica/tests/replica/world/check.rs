@@ -51,11 +51,7 @@ impl World {
         for host in self.running() {
             let (id, directory) = (&self.hosts[host].id, &self.hosts[host].data.directory);
             for group in directory.groups_of(id) {
-                if self
-                    .replica(host)
-                    .admits(self.instant, Access::Read, group.span.last, group.view)
-                    .is_ok()
-                {
+                if self.replica(host).admits(Access::Read, group.span.last, group.view).is_ok() {
                     let key = (group.span, group.view, group.keepers.len());
                     views.entry(key).or_default().push(host);
                 }

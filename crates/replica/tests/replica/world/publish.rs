@@ -43,7 +43,7 @@ impl World {
         keepers.retain(|keeper| {
             let host = &self.hosts[*keeper];
             let admits = |life: &super::host::Life| {
-                life.replica.admits(self.instant, Access::Write, topic.id().prefix(), group.view)
+                life.replica.admits(Access::Write, topic.id().prefix(), group.view)
             };
             host.side == origin.side && host.life.as_ref().is_some_and(|life| admits(life).is_ok())
         });
@@ -62,9 +62,7 @@ impl World {
 
     fn admits(&self, host: usize, publish: usize) -> bool {
         let Publish { record, view, .. } = &self.publishes[publish];
-        self.replica(host)
-            .admits(self.instant, Access::Write, record.topic().prefix(), *view)
-            .is_ok()
+        self.replica(host).admits(Access::Write, record.topic().prefix(), *view).is_ok()
     }
 
     pub(super) fn on_write(&mut self, host: usize, publish: usize) {

@@ -1,7 +1,9 @@
 //! Partitions that last so long that each side takes the other for dead.
 
+use std::time::Duration;
+
 use base::{MessageId, Topic};
-use sim::{Blocks, Node, Role, Settings, World};
+use sim::{Blocks, Disk, Node, Role, Settings, World};
 
 use crate::{SECOND, ids, lossy, topic};
 
@@ -53,32 +55,120 @@ fn a_span_does_not_go_on_without_three_keepers_though_some_were_voted_out() {
     assert_eq!(voted_out, 3);
 }
 
+/// Starts a store that joins through `sponsor`.
+fn join(world: &mut World, newcomer: Node, sponsor: Node) {
+    world.setup_mut(newcomer).bootstrap = vec![sponsor.address()];
+    world.start(newcomer);
+}
+
+/// Each side reads what it can, and must miss nothing that either has had acknowledged.
+fn write_on_both_sides(world: &mut World, sides: [Node; 2], topic: &Topic) -> Vec<MessageId> {
+    let mut acknowledged = write_and_read(world, sides, topic);
+    acknowledged.extend(write_and_read(world, [sides[1], sides[0]], topic));
+    acknowledged
+}
+
+/// The wait outlasts `vote_out_after`, and in half of the runs the life of a message too.
 #[test]
-fn keepers_that_a_small_group_has_replaced_stop_answering() {
-    for (seed, stores, behind) in [(1, 3, &[Node(2)][..]), (2, 4, &[Node(2), Node(3)])] {
-        let (mut world, topic) = (impatient(seed, stores), topic(0));
-        let cut = world.partition(behind, Blocks::Both);
-        let newcomer = world.add(Role::Store);
-        world.start(newcomer);
-        let acknowledged = write_and_read(&mut world, [Node(0), behind[0]], &topic);
+fn a_group_does_not_go_on_twice_though_stores_join_on_both_sides() {
+    // The stores, those of them on the far side, and the newcomers near and far.
+    let cases =
+        [(3, 1, 1, 2), (3, 1, 0, 2), (3, 1, 1, 1), (3, 1, 1, 4), (4, 2, 1, 1), (5, 2, 1, 3)];
+    for (seed, (stores, cut_off, near, far)) in (0..12).zip(cases.into_iter().cycle()) {
+        let mut settings = lossy(seed, stores, 0);
+        settings.replica.vote_out_after = 20 * SECOND;
+        if seed >= 6 {
+            settings.log.retention = 200 * SECOND;
+        }
+        let (mut world, topic) = (World::running(settings), topic(0));
+        let newcomers: Vec<_> = (0..near + far).map(|_| world.add(Role::Store)).collect();
+        let far_side = [&world.stores()[..cut_off], &newcomers[near..]].concat();
+        let sides = [Node(cut_off as u32), Node(0)];
+        let cut = world.partition(&far_side, Blocks::Both);
+        for newcomer in newcomers {
+            join(&mut world, newcomer, sides[usize::from(far_side.contains(&newcomer))]);
+        }
+        world.run_for(if seed >= 6 { 210 * SECOND } else { Duration::ZERO });
+        let mut acknowledged = write_on_both_sides(&mut world, sides, &topic);
         world.heal(cut);
+        world.settle(30 * SECOND).unwrap();
+        acknowledged.push(world.publish(Node(0), &topic, b"m").unwrap().0);
         assert_heals(&mut world, &topic, &acknowledged);
     }
 }
 
-/// It wakes to a request, and to beats that were sent before it was written off.
+/// Two of three would be a majority. But one of them can forget that, and meet the third again.
 #[test]
-fn a_keeper_that_was_replaced_while_it_was_paused_does_not_answer() {
+fn a_store_of_three_that_was_cut_off_misses_nothing_when_an_emptied_fellow_meets_it() {
     for seed in 0..4 {
-        let (mut world, topic, paused) = (impatient(seed, 3), topic(0), Node(2));
-        world.pause(paused);
-        let newcomer = world.add(Role::Store);
+        let (mut world, topic) = (impatient(seed, 3), topic(0));
+        let (first, _) = world.publish(Node(0), &topic, b"first").unwrap();
+        let (newcomer, behind) = (world.add(Role::Store), Node(2));
+        let cut = world.partition(&[behind], Blocks::Both);
         world.start(newcomer);
+        let mut acknowledged = write_and_read(&mut world, [Node(0), behind], &topic);
+        acknowledged.push(first);
+        world.kill(Node(1));
+        world.swap_disk(Node(1), Disk::default());
+        let second_cut = world.partition(&[Node(1), behind], Blocks::Both);
+        world.heal(cut);
+        world.start(Node(1));
+        world.run_for(10 * SECOND);
+        let history = ids(&world.history(behind, &topic).unwrap());
+        assert!(acknowledged.iter().all(|id| history.contains(id)), "seed {seed}");
+        world.heal(second_cut);
+        assert_heals(&mut world, &topic, &acknowledged);
+    }
+}
+
+/// Three newcomers know only of the first store, which has made a group with two others.
+#[test]
+fn a_new_network_does_not_begin_twice() {
+    for seed in 0..4 {
+        let mut settings = lossy(seed, 1, 0);
+        settings.replica.vote_out_after = 20 * SECOND;
+        let (mut world, topic) = (World::new(settings), topic(0));
+        let others = [(); 5].map(|()| world.add(Role::Store));
+        world.start(Node(0));
+        join(&mut world, others[0], Node(0));
+        world.run_for(5 * SECOND);
+        let cut = world.partition(&others[..3], Blocks::Both);
+        others[1..3].iter().for_each(|&store| join(&mut world, store, others[0]));
+        others[3..].iter().for_each(|&store| join(&mut world, store, Node(0)));
+        let mut acknowledged = write_on_both_sides(&mut world, [Node(0), others[0]], &topic);
+        world.heal(cut);
+        world.settle(30 * SECOND).unwrap();
+        acknowledged.push(world.publish(Node(0), &topic, b"m").unwrap().0);
+        assert_heals(&mut world, &topic, &acknowledged);
+    }
+}
+
+#[test]
+fn dead_stores_of_a_small_network_are_replaced_on_the_operators_word() {
+    for (seed, (stores, dead)) in (0..6).zip([(3, 1), (3, 2), (4, 2)].into_iter().cycle()) {
+        let (mut world, topic) = (impatient(seed, stores), topic(0));
+        let (first, _) = world.publish(Node(0), &topic, b"first").unwrap();
+        let (all, survivor) = (world.stores(), Node(dead as u32));
+        all[..dead].iter().for_each(|&store| world.kill(store));
+        for _ in 0..dead {
+            let newcomer = world.add(Role::Store);
+            join(&mut world, newcomer, survivor);
+        }
+        assert_eq!(write_and_read(&mut world, [survivor; 2], &topic), []);
+        assert!(world.status(survivor).not_ready.unwrap().contains("store.dead"));
+
+        let dead_ids: Vec<_> = all[..dead].iter().map(|&store| world.id(store)).collect();
+        for &store in &world.stores()[dead..] {
+            world.kill(store);
+            world.setup_mut(store).store.as_mut().unwrap().replica.dead.clone_from(&dead_ids);
+            world.start(store);
+        }
+        world.settle(10 * SECOND).unwrap();
+        let (second, _) = world.publish(survivor, &topic, b"second").unwrap();
         world.run_for(30 * SECOND);
-        let (id, _) = world.publish(Node(0), &topic, b"m").unwrap();
-        world.partition(&[paused], Blocks::Both);
-        world.resume(paused);
-        assert!(world.history(paused, &topic).ok().is_none_or(|it| ids(&it) == [id]));
+        assert_eq!(world.status(survivor).stores, stores, "the dead are voted out");
+        let history = ids(&world.history(survivor, &topic).unwrap());
+        assert!(history.contains(&first) && history.contains(&second));
     }
 }
 
@@ -92,8 +182,10 @@ fn a_keeper_is_not_written_off_by_those_alone_who_were_cut_off_from_it() {
         assert_eq!(world.status(Node(0)).stores, 3);
         let cut = world.partition(&[Node(2)], Blocks::Both);
         world.heal(first_cut);
-        let acknowledged = write_and_read(&mut world, [Node(0), Node(2)], &topic);
+        let mut acknowledged = write_and_read(&mut world, [Node(0), Node(2)], &topic);
         world.heal(cut);
+        world.settle(30 * SECOND).unwrap();
+        acknowledged.push(world.publish(Node(0), &topic, b"m").unwrap().0);
         assert_heals(&mut world, &topic, &acknowledged);
     }
 }
