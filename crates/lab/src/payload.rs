@@ -32,7 +32,7 @@ pub fn number(payload: &[u8]) -> Option<u32> {
     Some(u32::from_be_bytes(bytes))
 }
 
-/// Whether a payload that claims `number` is what [`write`] made.
+/// Whether a payload that claims `number` is what [`write()`] made.
 pub fn is_intact(payload: &[u8], number: u32, topic: u32, len: u32) -> bool {
     payload.get(DIGITS..) == Some(filler(number, topic, len).as_bytes())
 }

@@ -13,7 +13,7 @@ fn main() {
     let config = Config { opening_limit: 1 << 40, ..Config::default() };
     let (now, price) = (Instant(0), Price::store(256));
     let mut ledger = Ledger::new(config, own, NetworkId([0; 32]), Vec::new(), now);
-    let admission = Admission::Slot { operator: peer.operator_id() };
+    let admission = Admission::Member { operator: peer.operator_id() };
     let account = ledger.open(now, peer.id(), admission, None).expect("the account is new");
 
     time("admit and earn", || {

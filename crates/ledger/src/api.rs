@@ -19,8 +19,8 @@ impl AccountId {
 /// The terms on which a peer is connected.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Admission {
-    /// A member. The caller gives it work only in one of its bounded overlay slots.
-    Slot { operator: OperatorId },
+    /// It has shown a valid chain of invitations.
+    Member { operator: OperatorId },
     /// Anyone else.
     Stranger,
 }

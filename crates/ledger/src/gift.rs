@@ -26,8 +26,8 @@ impl Claim {
     /// What it would get from a budget without end.
     pub fn due(&self) -> u64 {
         match self.admission {
-            Admission::Slot { .. } if self.served => self.losses + self.debt,
-            Admission::Slot { .. } => self.losses,
+            Admission::Member { .. } if self.served => self.losses + self.debt,
+            Admission::Member { .. } => self.losses,
             Admission::Stranger => {
                 (self.losses + self.debt).min(self.worked.saturating_sub(self.given))
             }
@@ -37,7 +37,7 @@ impl Claim {
     /// All strangers together count as one operator.
     fn operator(&self) -> Option<OperatorId> {
         match self.admission {
-            Admission::Slot { operator } => Some(operator),
+            Admission::Member { operator } => Some(operator),
             Admission::Stranger => None,
         }
     }

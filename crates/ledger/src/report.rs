@@ -35,7 +35,7 @@ pub struct PeerReport {
     pub remedy: String,
     /// How the account stood when its latest run of refusals began.
     pub last_refusal: Option<String>,
-    /// Whether it holds one of our overlay slots.
+    /// Whether it has shown a valid chain of invitations.
     pub member: bool,
     pub trusted: bool,
     /// Whether it has done what slowness and loss do not explain.

@@ -94,7 +94,7 @@ impl Core {
             return self.turn_away(id, contacts);
         }
         let admission =
-            member.map_or(Admission::Stranger, |it| Admission::Slot { operator: it.operator });
+            member.map_or(Admission::Stranger, |it| Admission::Member { operator: it.operator });
         let account = match self.ledger.open(now, peer, admission, hello.checkpoint) {
             Ok(account) => account,
             Err(error) => return self.close(id, &error.to_string()),

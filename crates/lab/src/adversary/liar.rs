@@ -6,7 +6,7 @@ use mesh::frame::{Item, Request};
 use mesh::proof::Proof;
 use mesh::{Frame, Input, LinkId, Output};
 
-use super::{Filter, Pass};
+use super::{Filter, Pass, claim};
 
 /// A false total costs it the link, so it tries only one checkpoint in this many.
 const FALSE_TOTAL_ODDS: u8 = 4;
@@ -33,15 +33,7 @@ impl Liar {
                 // Silence is slower to convict, and delays the asker most.
                 _ => return,
             };
-            let frame = Frame::Done {
-                id: request.id,
-                slot,
-                relays: 0,
-                queued: <_>::default(),
-                proof,
-                reading: None,
-                more: false,
-            };
+            let frame = claim(request.id, slot, proof);
             pass.outward(Output::Send { link, frame });
         }
     }

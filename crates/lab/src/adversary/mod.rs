@@ -10,9 +10,15 @@ mod sybil;
 use std::collections::VecDeque;
 
 use base::{Instant, Now};
-use mesh::{Core, Input, Machine, Output};
+use mesh::proof::Proof;
+use mesh::{Core, Frame, Input, Machine, Output};
 
 use crate::workload::AdversaryKind;
+
+/// The frame that claims `slot` of request `id`, as if from its keeper.
+pub fn claim(id: u64, slot: u8, proof: Proof) -> Frame {
+    Frame::Done { id, slot, relays: 0, queued: <_>::default(), proof, reading: None, more: false }
+}
 
 /// Makes `core` behave as `kind`.
 ///

@@ -74,7 +74,7 @@ impl Net {
         let node = |index| Node {
             ledger: Ledger::new(config.clone(), identity(index), NETWORK, Vec::new(), Instant(0)),
             id: identity(index).id(),
-            admission: Admission::Slot { operator: identity(index).operator_id() },
+            admission: Admission::Member { operator: identity(index).operator_id() },
             serves: true,
             signs: true,
             disk: Disk::new(),

@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use base::{Identity, Map, Now, Refusal, Stamp};
-use lab::adversary::{Filter, Pass, filter};
+use lab::adversary::{Filter, Pass, claim, filter};
 use mesh::frame::{Request, ShortId, Work};
 use mesh::proof::{SharedKey, Subject};
 use mesh::{Frame, Input, LinkId, Machine, Output, Setup};
@@ -94,15 +94,7 @@ impl Unfenced {
         let key = SharedKey(self.identity.shared_key(&record.origin())?);
         let proof = key.proof(Subject::of(work), ShortId::from(&self.identity.id()), *attempt);
         (proof.lock() == targets[0].lock).then(|| {
-            let frame = Frame::Done {
-                id,
-                slot: 0,
-                relays: 0,
-                queued: <_>::default(),
-                proof,
-                reading: None,
-                more: false,
-            };
+            let frame = claim(id, 0, proof);
             self.appends.push_back(Some(Output::Send { link, frame }));
             Append {
                 record: record.clone(),

@@ -3,7 +3,7 @@
 use std::sync::{Arc, Mutex};
 
 use base::{Map, Now, Record, TopicId};
-use lab::adversary::{Filter, Pass, filter};
+use lab::adversary::{Filter, Pass, claim, filter};
 use ledger::Note;
 use mesh::frame::{Delivery, Item};
 use mesh::proof::Proof;
@@ -41,27 +41,11 @@ impl Filter for Replayer {
             (&mut Frame::Done { id, proof, .. }, Replaying::Nothing) => {
                 tape.proofs.insert(link, (id, proof));
             }
-            (&mut Frame::Done { id, slot, queued, .. }, Replaying::Proofs) => {
+            (&mut Frame::Done { id, slot, .. }, Replaying::Proofs) => {
                 let Some(&(old, proof)) = tape.proofs.get(&link) else { return };
                 tape.replayed += 1;
-                send(Frame::Done {
-                    id: old,
-                    slot,
-                    relays: 0,
-                    queued,
-                    proof,
-                    reading: None,
-                    more: false,
-                });
-                return send(Frame::Done {
-                    id,
-                    slot,
-                    relays: 0,
-                    queued,
-                    proof,
-                    reading: None,
-                    more: false,
-                });
+                send(claim(old, slot, proof));
+                return send(claim(id, slot, proof));
             }
             (Frame::Done { .. }, _) => return,
             (
