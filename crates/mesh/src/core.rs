@@ -94,6 +94,7 @@ pub struct Core {
 pub enum Timer {
     Errand(u64),
     Channel(TopicId),
+    Stall(LinkId),
     Dial,
 }
 
@@ -228,6 +229,7 @@ impl Core {
                 self.on_link_up(link, peer, address, dialed)
             }
             Input::LinkDown { link } => self.on_link_down(link),
+            Input::Overdue { link, overdue } => self.on_overdue(link, overdue),
             Input::DialFailed { address } => self.dials.on_result(now, address),
             Input::Frame { link, frame } => self.on_frame(link, frame),
             Input::Command { call, command } => self.on_command(call, command),
@@ -333,6 +335,7 @@ impl Core {
         match timer {
             Timer::Errand(number) => self.errand_wakes_at(number, at),
             Timer::Channel(topic) => self.channel_wakes_at(topic, at),
+            Timer::Stall(link) => self.stall_wakes_at(link, at),
             Timer::Dial => self.dials.round == Some(at),
         }
     }
@@ -347,6 +350,7 @@ impl Core {
                 _ if !self.still_counts(at, timer) => {}
                 Timer::Errand(number) => self.on_errand_timer(number),
                 Timer::Channel(topic) => self.on_channel_timer(topic),
+                Timer::Stall(link) => self.on_stall_timer(link),
                 Timer::Dial => self.dial_missing(),
             }
         }

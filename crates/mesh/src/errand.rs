@@ -109,6 +109,12 @@ pub struct Relay {
     pub failure: Evidence,
 }
 
+impl Relay {
+    pub fn new((link, slots): (LinkId, u8)) -> Self {
+        Self { link, slots, failure: Evidence::Dropped }
+    }
+}
+
 #[derive(Clone, Copy)]
 pub struct Asked {
     pub id: NodeId,

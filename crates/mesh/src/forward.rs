@@ -102,9 +102,27 @@ pub struct Ask {
     tariff: Tariff,
     kind: Kind,
     sent: Instant,
+    relayed: Option<(Attempt, Path, Work)>,
+}
+
+/// What is left of an [`Ask`].
+pub struct Unanswered {
+    pub owner: Owner,
+    pub legs: Legs,
+    /// What it takes to ask another relay, if this neighbour is one.
+    pub relayed: Option<(Attempt, Path, Work)>,
 }
 
 impl Ask {
+    pub fn unanswered(&self) -> Unanswered {
+        let legs = self.legs_in(self.open).copied().collect();
+        Unanswered { owner: self.owner, legs, relayed: self.relayed.clone() }
+    }
+
+    fn legs_in(&self, places: u8) -> impl Iterator<Item = &Leg> {
+        self.legs.iter().zip(0..).filter(move |(_, place)| places >> place & 1 == 1).map(|it| it.0)
+    }
+
     /// Its kind, if the neighbour is the keeper itself, so that any overload is its own.
     fn direct(&self) -> Option<Kind> {
         (self.tariff.relays() == 0).then_some(self.kind)
@@ -114,15 +132,14 @@ impl Ask {
     fn close(&mut self, places: u8) -> u8 {
         let closing = self.open & places;
         self.open &= !places;
-        let legs = self.legs.iter().enumerate().filter(|(place, _)| closing >> place & 1 == 1);
-        legs.fold(0, |slots, (_, leg)| slots | 1 << leg.slot)
+        self.legs_in(closing).fold(0, |slots, leg| slots | 1 << leg.slot)
     }
 }
 
 impl Core {
     /// Starts each leg: on our own disk, over a link to its keeper, or with the rest through a
     /// relay or two. Returns the relay that has most, and its slots.
-    /// Every leg later gets one [`Outcome`].
+    /// Every leg later gets an [`Outcome`].
     pub(crate) fn dispatch(
         &mut self,
         order: Order,
@@ -136,6 +153,10 @@ impl Core {
                 continue;
             }
             match self.links.ready_to(leg.keeper).filter(|(id, _)| !ways.avoid.contains(id)) {
+                // An origin asks a stalled keeper only for want of others. A relay tells it so.
+                Some((_, link)) if link.score.is_stalled() && order.owner.link() != LOCAL => {
+                    self.fail(order.owner, LOCAL, 1 << leg.slot, Refusal::Unreachable)
+                }
                 Some((id, _)) => self.ask(id, order, &[leg], Path::DIRECT.in_lane(ways.lane)),
                 None => far.push(leg),
             }
@@ -238,7 +259,9 @@ impl Core {
             tariff,
             kind,
             sent: now,
+            relayed: direct.is_none().then(|| (order.attempt, path, order.work.clone())),
         });
+        self.pace.patience.on_ask();
         let (targets, work) = (legs.iter().map(target).collect(), order.work.clone());
         self.send(
             id,

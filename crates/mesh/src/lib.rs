@@ -5,7 +5,7 @@
 //! | node | modules |
 //! |---|---|
 //! | origin | `publish`, `quorum` (whom to ask), `hedge`, `forward` |
-//! | each relay | `relay` (admission), `forward`, `route` |
+//! | each relay | `relay` (admission), `forward`, `route`, `stall` |
 //! | each keeper | `relay`, `keeper` (lock, disk, proof), `feed` |
 //!
 //! A read starts in `history` and ends in `lookup`. A live message goes from `feed` through each
@@ -57,6 +57,7 @@ mod repute;
 mod route;
 mod saved;
 mod shed;
+mod stall;
 mod status;
 mod stream;
 mod tariff;

@@ -36,6 +36,11 @@ pub enum Input {
     LinkDown {
         link: LinkId,
     },
+    /// Nothing sent on the link has been acknowledged in the time that should take, or now has.
+    Overdue {
+        link: LinkId,
+        overdue: bool,
+    },
     /// An [`Output::Dial`] brought no link.
     DialFailed {
         address: SocketAddr,

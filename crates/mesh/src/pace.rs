@@ -7,6 +7,7 @@ use base::{COPIES, Instant, Map, NodeId};
 use crate::core::Core;
 use crate::frame::{ShortId, Work};
 use crate::grid::Cell;
+use crate::stall::Patience;
 
 const FIRST_HEDGE: Duration = Duration::from_millis(400);
 const MIN_HEDGE: Duration = Duration::from_millis(50);
@@ -24,6 +25,7 @@ pub struct Pace {
     doubted: Map<NodeId, Instant>,
     /// Keepers that kept an errand waiting, and have proven nothing since.
     overdue: Map<ShortId, Instant>,
+    pub patience: Patience,
 }
 
 /// A running mean and mean deviation, in seconds.
@@ -81,6 +83,7 @@ impl Pace {
     }
 
     pub fn tick(&mut self, now: Instant) {
+        self.patience.tick();
         self.overdue.retain(|_, until| *until > now);
         self.doubted.retain(|_, until| *until > now);
     }
@@ -98,6 +101,7 @@ impl Core {
             || self.pace.overdue.contains_key(&ShortId::from(keeper))
             || self.links.to(keeper).is_some_and(|(_, link)| {
                 link.is_full()
+                    || link.score.is_stalled()
                     || link.score.is_silent(self.now.instant)
                     || !self.ledger.trusted(link.account)
             })

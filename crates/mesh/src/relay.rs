@@ -22,7 +22,7 @@ pub struct Job {
     /// The asker's name for it.
     id: u64,
     /// The slots that are still unanswered.
-    open: u8,
+    pub open: u8,
     proven: bool,
     pub lane: Lane,
     tariff: Tariff,
@@ -105,6 +105,11 @@ impl Core {
         let Some(lane) = link.jobs.get_mut(number).map(|job| job.lane) else { return };
         let delay = link.delay_in(lane);
         let Some(job) = link.jobs.get_mut(number) else { return };
+        // Work that went round a stalled link can have two outcomes.
+        let slots = result.as_ref().map_or_else(|failed| failed.slots, |it| 1 << it.leg.slot);
+        if slots & job.open == 0 {
+            return;
+        }
         let frame = match result {
             Ok(Proven { leg, proof, reading, queued, relays, .. }) => {
                 let body = reading.as_ref().map_or(0, |it| it.body.len());

@@ -8,6 +8,7 @@ use crate::core::Core;
 use crate::link::Link;
 use crate::machine::LinkId;
 use crate::overlay::Role;
+use crate::stall::Stall;
 
 /// A link that owes us an answer and has sent nothing for this long may be frozen.
 const SILENCE: Duration = Duration::from_millis(400);
@@ -23,6 +24,7 @@ const FADING: f32 = 0.983;
 // What makes a neighbour a worse next hop, counted in hops.
 const ALWAYS_FAILS: f32 = 5.0;
 const SILENT: f32 = 2.5;
+const STALLED: f32 = 5.0;
 const NO_CREDIT: f32 = 2.5;
 const JUST_MET: f32 = 1.0;
 const NEVER_SERVED: f32 = 0.25;
@@ -38,6 +40,7 @@ pub struct Score {
     pub served: bool,
     /// When we first asked for something since we last heard from it.
     pub waiting_since: Option<Instant>,
+    pub stall: Option<Stall>,
 }
 
 impl Score {
@@ -56,6 +59,10 @@ impl Score {
 
     pub fn fade(&mut self) {
         self.failure_rate *= FADING;
+    }
+
+    pub fn is_stalled(&self) -> bool {
+        self.stall.is_some_and(|stall| stall.sure)
     }
 
     pub fn is_silent(&self, now: Instant) -> bool {
@@ -101,12 +108,15 @@ impl Core {
         usable.min_by(|a, b| self.penalty(a.1).total_cmp(&self.penalty(b.1))).map(|(id, _)| (id, 1))
     }
 
-    /// Whether a neighbour has just come or gone, so that a missing link may soon be there.
+    /// Whether a neighbour has just come, gone or stalled, so that a missing link may soon be there.
     pub(crate) fn is_relinking(&self) -> bool {
         let recent = |at: Instant| self.now.instant - at < RELINKING;
         self.overlay.former.values().any(|&(_, lost)| recent(lost))
             || self.links.greeting.values().any(|it| self.overlay.keepers.contains(&it.peer))
-            || self.links.all().any(|link| link.role != Role::Visitor && recent(link.since))
+            || self
+                .links
+                .all()
+                .any(|it| it.role != Role::Visitor && (recent(it.since) || it.score.is_stalled()))
     }
 
     fn penalty(&self, link: &Link) -> f32 {
@@ -115,6 +125,7 @@ impl Core {
         ALWAYS_FAILS * link.score.failure_rate
             + NO_CREDIT * spent * spent
             + flag(link.score.is_silent(self.now.instant), SILENT)
+            + flag(link.score.is_stalled(), STALLED)
             + flag(self.now.instant - link.since < INTRODUCTION, JUST_MET)
             + flag(!link.score.served, NEVER_SERVED)
             + flag(!link.member && !self.ledger.proven(link.account), UNPROVEN_STRANGER)

@@ -114,6 +114,7 @@ fn station(
                     net.dial(now, address, None);
                     continue;
                 }
+                Event::Overdue { .. } => continue,
                 Event::Down { .. } => {
                     outcome.links_lost += usize::from(now < stop);
                     continue;

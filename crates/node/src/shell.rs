@@ -190,6 +190,7 @@ impl Shell {
                     self.handle(Input::LinkUp { link, peer, address, dialed });
                 }
                 Event::Down { link } => self.handle(Input::LinkDown { link }),
+                Event::Overdue { link, overdue } => self.handle(Input::Overdue { link, overdue }),
                 Event::DialFailed { address } => self.handle(Input::DialFailed { address }),
                 Event::Batch { link, bytes, since } => {
                     for (lane, delay) in

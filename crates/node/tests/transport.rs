@@ -16,6 +16,7 @@ struct End {
     up: Vec<(LinkId, NodeId)>,
     down: Vec<LinkId>,
     failed_dials: usize,
+    overdue: bool,
     /// The number of each frame received.
     frames: Vec<u32>,
     /// Whether it reads what arrives.
@@ -42,7 +43,15 @@ impl End {
         adjust(&mut options);
         let poll = mio::Poll::new().unwrap();
         let net = Transport::bind(options, poll.registry(), mio::Token(0)).unwrap();
-        Self { net, up: vec![], down: vec![], failed_dials: 0, frames: vec![], reading: true }
+        Self {
+            net,
+            up: vec![],
+            down: vec![],
+            failed_dials: 0,
+            overdue: false,
+            frames: vec![],
+            reading: true,
+        }
     }
 
     fn plain(key: u8) -> Self {
@@ -69,6 +78,7 @@ impl End {
             match event {
                 Event::Up { link, peer, .. } => self.up.push((link, peer)),
                 Event::Down { link } => self.down.push(link),
+                Event::Overdue { overdue, .. } => self.overdue = overdue,
                 Event::DialFailed { .. } => self.failed_dials += 1,
                 Event::Batch { link, bytes, .. } => {
                     assert!(!self.down.contains(&link));
@@ -346,4 +356,21 @@ fn a_crowd_of_callers_is_validated_and_each_gets_one_answer() {
     until(&mut a, &mut b, |a, _| a.up.len() + a.failed_dials == 600);
     assert!(a.up.len() >= 64 && a.failed_dials > 0, "{} came up", a.up.len());
     link(&mut End::plain(3), &mut b);
+}
+
+#[test]
+fn a_frozen_peer_is_overdue_until_it_wakes_and_one_that_only_reads_nothing_is_not() {
+    let (a, b, other) = (&mut End::plain(1), &mut End::plain(2), &mut End::plain(3));
+    let id = link(a, b);
+    a.send(id, Urgency::Urgent, 0, 100);
+    until(a, other, |a, _| a.overdue);
+    assert!(a.down.is_empty());
+    until(a, b, |a, _| !a.overdue);
+
+    b.reading = false;
+    (1..100).for_each(|number| a.send(id, Urgency::Urgent, number, 60_000));
+    pass(a, b, 0.3);
+    until(a, b, |a, _| !a.overdue);
+    (0..100).for_each(|_| pass(a, other, 0.001));
+    assert!(!a.overdue);
 }

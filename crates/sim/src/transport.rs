@@ -18,6 +18,8 @@ use crate::network::{PACKET, State};
 
 /// A link whose data goes unacknowledged for this long is down.
 const SILENCE: Duration = Duration::from_secs(2);
+/// An acknowledgement is overdue this long after a round trip.
+const ACK_SLACK: Duration = Duration::from_millis(35);
 /// The packets of an urgent frame up to this size are sent twice.
 const SMALL_FRAME: usize = 16 << 10;
 const KEEP_ALIVE: Duration = Duration::from_secs(5);
@@ -50,6 +52,8 @@ pub(crate) enum Timer {
     DialTimeout,
     Retry,
     KeepAlive,
+    /// An acknowledgement is due, or a late one comes.
+    Ack,
     /// A packet was lost again and again for all of [`SILENCE`].
     Silence,
 }
@@ -84,6 +88,15 @@ struct End {
     /// When the last of what was sent arrives.
     drained: Instant,
     stall: Option<Box<Stall>>,
+    late: Option<Box<Late>>,
+}
+
+/// An acknowledgement that will not come in time, unless that of a later frame does.
+struct Late {
+    due: Instant,
+    comes: Instant,
+    /// The core has been told.
+    overdue: bool,
 }
 
 struct Stall {
@@ -239,11 +252,16 @@ impl Transport {
                 return Some(Input::DialFailed { address });
             }
             Timer::KeepAlive => self.transmit(turn, link, Packet::Ping),
+            Timer::Ack => {
+                let overdue = self.ends.get_mut(&link)?.check_ack(turn, link)?;
+                return Some(Input::Overdue { link, overdue });
+            }
             Timer::Silence => return self.give_up(turn, link),
             Timer::Retry => {
                 let end = self.ends.get_mut(&link)?;
                 let since = end.stall.as_ref()?.since;
                 if end.acknowledges(turn) {
+                    end.expect_ack(turn, link, Duration::ZERO);
                     for packet in end.stall.take()?.unsent {
                         self.transmit(turn, link, packet);
                     }
@@ -286,7 +304,11 @@ impl Transport {
     fn transmit(&mut self, turn: &mut Turn, link: LinkId, packet: Packet) {
         let Some(end) = self.ends.get_mut(&link) else { return };
         let network = turn.network;
-        if !end.acknowledges(turn) {
+        let (answers, is_frame) = (end.acknowledges(turn), matches!(packet, Packet::Frame(_)));
+        if !answers {
+            if is_frame {
+                end.expect_ack(turn, link, 2 * SILENCE);
+            }
             let stall = end.stall.get_or_insert_with(|| {
                 turn.schedule(turn.now + RETRY, Event::Timer { link, timer: Timer::Retry });
                 Box::new(Stall { since: turn.now, unsent: Vec::new() })
@@ -310,6 +332,10 @@ impl Transport {
             packets = (0..packets).filter(|_| turn.rng.f64() < loss).count();
         }
         let waited = network.resends(loss, packets, SILENCE, turn.rng);
+        if answers && is_frame {
+            let ack_waited = network.resends(loss, 1, SILENCE, turn.rng);
+            end.expect_ack(turn, link, waited + ack_waited);
+        }
         if waited == SILENCE {
             return turn.schedule(turn.now + SILENCE, Event::Timer { link, timer: Timer::Silence });
         }
@@ -328,7 +354,36 @@ impl Dial {
 
 impl End {
     fn new(peer: Node, peer_boot: u32, up: bool) -> Self {
-        Self { peer, peer_boot, up, greeted: false, drained: Instant(0), stall: None }
+        Self { peer, peer_boot, up, greeted: false, drained: Instant(0), stall: None, late: None }
+    }
+
+    /// A frame leaves, and its acknowledgement will take a round trip and `delay`.
+    fn expect_ack(&mut self, turn: &mut Turn, link: LinkId, delay: Duration) {
+        let on_time = turn.now + turn.network.wires.rtt + turn.network.wires.jitter / 2;
+        let (due, comes) = (on_time + ACK_SLACK, on_time + delay);
+        let at = match &mut self.late {
+            None if comes > due => {
+                self.late = Some(Box::new(Late { due, comes, overdue: false }));
+                due
+            }
+            Some(late) if comes < late.comes => {
+                late.comes = comes;
+                comes
+            }
+            _ => return,
+        };
+        turn.schedule(at, Event::Timer { link, timer: Timer::Ack });
+    }
+
+    /// Whether an acknowledgement is overdue, if that has changed.
+    fn check_ack(&mut self, turn: &mut Turn, link: LinkId) -> Option<bool> {
+        if let Some(late) = self.late.take_if(|late| late.comes <= turn.now) {
+            return late.overdue.then_some(false);
+        }
+        let late = self.late.as_mut().filter(|late| late.due <= turn.now && !late.overdue)?;
+        late.overdue = true;
+        turn.schedule(late.comes, Event::Timer { link, timer: Timer::Ack });
+        Some(true)
     }
 
     /// Whether what is sent now would be acknowledged.

@@ -10,6 +10,7 @@ use super::ACK_DELAY;
 use super::cadence::Cadence;
 use super::inbox::{Flow, Inbox};
 use super::outbox::Outbox;
+use super::overdue::Watch;
 use super::socket::Socket;
 use super::strain::Strain;
 use super::traffic::Sent;
@@ -58,6 +59,7 @@ pub struct Link {
     pub inbox: Inbox,
     pub outbox: Outbox,
     pub cadence: Cadence,
+    pub watch: Watch,
     /// For the ordinary flow and the hot one.
     pub meters: [Meter; 2],
     /// Since the last tick.
@@ -89,6 +91,7 @@ impl Link {
             inbox: Inbox::default(),
             outbox: Outbox::default(),
             cadence: Cadence::new(now),
+            watch: Watch::default(),
             meters: Default::default(),
             sent: Sent::default(),
             heard: now,
@@ -120,7 +123,8 @@ impl Link {
 
     /// When the link next needs a turn of its own.
     pub fn next_timeout(&mut self) -> Option<Instant> {
-        self.quic.poll_timeout().into_iter().chain(self.cadence.held_until()).min()
+        let ours = [self.cadence.held_until(), self.watch.due(&self.quic)];
+        ours.into_iter().flatten().chain(self.quic.poll_timeout()).min()
     }
 
     /// An acknowledgement that nothing will carry leaves now, which saves waking up for it.
@@ -145,6 +149,7 @@ impl Link {
         let handed = self.outbox.hand_over(&mut self.quic).map_err(|_| "a batch was refused")?;
         let Some(handed) = handed else { return Ok(None) };
         self.cadence.sent_batch(now);
+        self.watch.on_sent(now);
         if may_repeat
             && handed.small_and_urgent
             && self.lossy()
@@ -243,6 +248,6 @@ impl Link {
     pub fn close(&mut self, now: Instant, reason: &'static str) {
         self.quic.close(now, VarInt::from_u32(0), reason.into());
         self.phase = Phase::Closed;
-        (self.inbox, self.outbox, self.to_repeat) = Default::default();
+        (self.inbox, self.outbox, self.watch, self.to_repeat) = Default::default();
     }
 }

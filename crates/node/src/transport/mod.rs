@@ -11,6 +11,7 @@ mod inbox;
 mod link;
 mod links;
 mod outbox;
+mod overdue;
 mod quic;
 mod ranked;
 mod receive;
@@ -87,6 +88,11 @@ pub enum Event {
     },
     Down {
         link: LinkId,
+    },
+    /// See [`mesh::Input::Overdue`].
+    Overdue {
+        link: LinkId,
+        overdue: bool,
     },
     DialFailed {
         address: SocketAddr,

@@ -152,6 +152,11 @@ impl Outbox {
         self.queued > 0 || self.writing.is_some()
     }
 
+    /// Whether the peer's flow control holds a batch up.
+    pub fn is_blocked(&self) -> bool {
+        self.writing.is_some()
+    }
+
     pub fn has_unacked(&self) -> bool {
         !self.unacked.is_empty()
     }

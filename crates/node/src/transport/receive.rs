@@ -191,6 +191,7 @@ impl Transport {
                 }
                 Stream(StreamEvent::Finished { id: stream }) => {
                     link.outbox.acknowledged(stream);
+                    link.watch.on_acknowledged(now, &link.outbox);
                     self.await_writing(id);
                 }
                 Stream(StreamEvent::Writable { .. } | StreamEvent::Available { .. }) => {
@@ -199,6 +200,11 @@ impl Transport {
                 Stream(StreamEvent::Stopped { .. }) => self.abort(now, id, "a batch was refused"),
                 _ => {}
             }
+        }
+        if let Some(link) = self.links.get(id)
+            && let Some(overdue) = link.watch.check(now, &link.quic, &link.outbox)
+        {
+            self.events.push_back(Event::Overdue { link: id, overdue });
         }
     }
 

@@ -10,6 +10,9 @@ use sim::{Node, Settings, World};
 
 use crate::{SECOND, account, topic};
 
+/// Two round trips for an acknowledgement to be overdue, and one for a longer way.
+const NOTICE: Duration = Duration::from_millis(125);
+
 /// Each of `nodes` publishes `per_s` messages a second for 3 s. Returns the slowest's time.
 fn slowest(world: &mut World, nodes: &[Node], per_s: u32) -> Duration {
     let (mut rng, mut sent) = (fastrand::Rng::with_seed(world.now().0), Map::default());
@@ -29,7 +32,7 @@ fn slowest(world: &mut World, nodes: &[Node], per_s: u32) -> Duration {
 }
 
 #[test]
-fn a_dead_or_frozen_node_costs_a_publish_at_most_two_hedges() {
+fn a_dead_or_frozen_node_costs_a_publish_little_more_than_another_try() {
     let [kill, pause]: [fn(&mut World, Node); 2] = [World::kill, World::pause];
     // Stores, which relay too, and then mere relays.
     for (per_s, node, fault) in [(10, 0, kill), (10, 1, pause), (1, 2, pause), (10, 50, kill)] {
@@ -40,8 +43,32 @@ fn a_dead_or_frozen_node_costs_a_publish_at_most_two_hedges() {
         fault(&mut world, Node(node));
         let worst = slowest(&mut world, &others, per_s);
         println!("n{node}: the slowest publish took {worst:?}, and before the fault {usual:?}");
-        assert!(worst < usual.mul_f32(2.0 * 1.6 + 1.0));
+        // A keeper's part is sent again from the origin, and a relay's from the hop before it.
+        let again = if node < 48 { usual } else { Duration::ZERO };
+        assert!(worst < usual + NOTICE + again);
     }
+}
+
+#[test]
+fn subscribers_leave_a_dead_relay_long_before_its_link_is_given_up() {
+    let settings = Settings { stores: 48, relays: 32, cells: Some(16), ..<_>::default() };
+    let mut world = World::running(settings);
+    let (reader, writer) = (Node(48), Node(49));
+    (0..99).for_each(|number| _ = world.subscribe(reader, &topic(number), None).unwrap());
+    let dead = world.neighbours(reader).into_iter().filter(|it| it.0 > writer.0).take(3);
+    dead.collect::<Vec<_>>().into_iter().for_each(|it| world.kill(it));
+    // A link shows nothing until it is used.
+    let start = world.now();
+    for number in 0..99 {
+        world.send(writer, &topic(number), b"");
+        (0..9).for_each(|_| _ = world.send(reader, &topic(100 + number), b""));
+        world.run_for(Duration::from_millis(1));
+    }
+    world.run_for(10 * SECOND);
+    let events = world.replies().into_iter().filter(|it| matches!(it.reply, Reply::Event(_)));
+    let delays: Vec<_> = events.map(|heard| heard.at - start).collect();
+    println!("the slowest delivery took {:?}", delays.iter().max());
+    assert!(delays.len() == 99 && delays.iter().all(|&delay| delay < SECOND));
 }
 
 /// Lets only one link come up, until the time given.
