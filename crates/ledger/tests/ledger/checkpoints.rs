@@ -151,3 +151,22 @@ fn checkpoints_are_under_one_percent_of_a_busy_links_bytes() {
         assert!(bytes as u64 * 100 < 30 * rate * 250);
     }
 }
+
+#[test]
+fn a_disk_lost_while_two_nodes_are_apart_costs_nothing_when_they_meet_again() {
+    for lost in [0, 1] {
+        let mut net = Net::star(20, 1, Config { gift: 0, ..Config::default() });
+        net.load(&[(1, 0)], 1_000, ms(30_000));
+        net.run(ms(125_000));
+        let (before, served) = (net.report(0, 1), net.served[1]);
+        net.disconnect(0, 1);
+        net.restart(lost, Some(Disk::new()));
+        net.run(ms(86_400_000));
+
+        net.connect(0, 1);
+        assert!(net.request(1, 0, PUBLISH).is_err_and(base::Refusal::is_for_debt));
+        net.run(ms(100));
+        assert_eq!(net.report(1, 0).checkpoint, before.checkpoint);
+        assert_eq!((net.report(0, 1).balance, net.served[1]), (before.balance, served));
+    }
+}

@@ -168,11 +168,12 @@ fn a_real_debt_is_not_the_cause_when_too_few_keepers_are_up() {
 #[test]
 fn a_relay_that_lies_about_the_keepers_fails_no_publish() {
     for lie in [Refusal::Full, Refusal::BadClock] {
-        let mut world = grid();
+        let mut world = World::running(Settings { cells: Some(4), ..lossy(1, 24, 8) });
         let users = world.relays();
-        for _ in 0..2 {
-            add_lapsing(&mut world, Lapse::Refuses(lie)).1.set(true);
-        }
+        let liars = [(); 4].map(|()| add_lapsing(&mut world, Lapse::Refuses(lie)));
+        let relays = world.relays();
+        offer(&mut world, &relays, 20, 10 * SECOND);
+        liars.iter().for_each(|(_, switch)| switch.set(true));
         for number in 0..400 {
             let user = users[number % users.len()];
             assert_eq!(world.publish(user, &topic(number), b"").err(), None);
