@@ -15,9 +15,11 @@ use super::manifest::ADVERSARY;
 use crate::adversary::wrap;
 use crate::workload::AdversaryKind;
 
-/// Identities that one process runs at once. One that no node has room for lasts 11 s, since its
-/// last request waits out the deadline, so this carries about 45 new ones a second.
+/// Identities that one process runs at once. Each lasts about 4 s.
 const MAX_SYBILS: usize = 512;
+/// The kernel shares the CPU by threads, and sybils have hundreds. A real flood has its own machines,
+/// and cannot take the honest nodes' CPU, nor the load generator's.
+const SYBIL_NICENESS: i32 = 10;
 
 /// Runs the node of `config` until SIGINT or SIGTERM. It is honest unless a cluster made it
 /// otherwise, so one command restarts any of a cluster's nodes.
@@ -33,6 +35,7 @@ pub fn serve(config: Config) -> Result<()> {
 /// Answers each connection to the API's port with a new stranger, which has its own key and socket
 /// and lasts as long as the connection.
 fn host_sybils(config: Config) -> Result<()> {
+    rustix::process::nice(SYBIL_NICENESS)?;
     let front = config.api.listen;
     let (listen, any_port) =
         ((config.listen.ip(), 0).into(), SocketAddr::from((Ipv4Addr::LOCALHOST, 0)));
