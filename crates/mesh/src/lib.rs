@@ -4,8 +4,8 @@
 //!
 //! | node | modules |
 //! |---|---|
-//! | origin | `publish`, `quorum` (whom to ask), `hedge`, `forward` |
-//! | each relay | `relay` (admission), `forward`, `route`, `stall` |
+//! | origin | `publish`, `quorum` (whom to ask), `hedge`, `forward` (which way), `ask` (one hop) |
+//! | each relay | `relay` (admission), `forward`, `route`, `ask`, `stall` |
 //! | each keeper | `relay`, `keeper` (lock, disk, proof), `feed` |
 //!
 //! A read starts in `history` and ends in `lookup`. A live message goes from `feed` through each
@@ -15,6 +15,7 @@
 mod api;
 mod arrears;
 mod arrival;
+mod ask;
 mod audit;
 mod backlog;
 mod backoff;

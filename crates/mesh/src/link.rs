@@ -7,9 +7,9 @@ use base::{Instant, Map, NodeId, Now, Stamp};
 use ledger::{AccountId, Lane};
 
 use crate::arrears::Arrears;
+use crate::ask::Ask;
 use crate::backoff::Backoff;
 use crate::delivery::Unconfirmed;
-use crate::forward::Ask;
 use crate::frame::{Contact, ShortId};
 use crate::grid::Cell;
 use crate::machine::LinkId;

@@ -7,9 +7,10 @@ use std::time::Duration;
 
 use base::{Instant, Refusal};
 
+use crate::ask::Unanswered;
 use crate::core::{Core, Timer};
 use crate::errand::{Purpose, Relay, State};
-use crate::forward::{Order, Owner, Unanswered, Ways, slots_of};
+use crate::forward::{Order, Owner, Ways, slots_of};
 use crate::link::LOCAL;
 use crate::machine::LinkId;
 

@@ -9,6 +9,7 @@ mod hub;
 mod key_log;
 mod key_table;
 mod limits;
+mod publishing;
 mod session;
 mod subscriptions;
 mod switch;

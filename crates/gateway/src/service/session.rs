@@ -9,7 +9,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
-use base::{Draft, Key, MAX_PAYLOAD, NodeId, Record, Stamp, Topic};
+use base::{Key, Topic};
 use client::wire::{self, Hello, Receipt, Request, Tag};
 use client::{Code, Id, Refusal};
 use mesh::{Call, Command, Cursor, MAX_PAGE, Reply, Start};
@@ -17,14 +17,14 @@ use tokio::time::Sleep;
 
 use super::key_table::KeyId;
 use super::limits::Lease;
+use super::publishing::published;
 use super::subscriptions::Subscriptions;
 use super::switch::{Delivery, Line, Mail, fell_behind};
-use super::topics::{self, topic};
-use super::{DEADLINE, Service, User, clock, invalid, refused, too_large, too_late};
+use super::topics::topic;
+use super::{DEADLINE, Service, User, clock, invalid, refused, too_late};
 
 /// The memory that a request takes in the gateway and the core, beside its payload, roughly.
-const REQUEST_COST: usize = 512;
-const MAX_KEY: usize = 255;
+pub(super) const REQUEST_COST: usize = 512;
 /// Overdue requests are looked for at most this often.
 const SWEEP_INTERVAL: Duration = Duration::from_millis(250);
 /// Room kept for outcomes between bursts.
@@ -42,7 +42,7 @@ pub enum Outcome {
 
 pub struct Session {
     pub(super) service: Arc<Service>,
-    user: Arc<User>,
+    pub(super) user: Arc<User>,
     pub(super) line: Line,
     pub(super) subscriptions: Subscriptions,
     /// By the number of their calls, which mostly begin and end in order.
@@ -119,12 +119,6 @@ impl Session {
         started.unwrap_or_else(|refusal| self.refuse(tag, refusal));
     }
 
-    /// A publish that is the same message as any other with this user, topic and `key`.
-    pub fn publish_once(&mut self, tag: Tag, topic: &str, key: &[u8], payload: &[u8]) {
-        self.publish_with_key(tag, topic, key, payload)
-            .unwrap_or_else(|refusal| self.refuse(tag, refusal));
-    }
-
     /// Answers `tag` with `refusal`, in turn with the other outcomes.
     pub fn refuse(&mut self, tag: Tag, refusal: Refusal) {
         self.ready.push_back((tag, Outcome::Refused(refusal)));
@@ -165,73 +159,6 @@ impl Session {
     /// An outcome that came with the last one from [`Session::next`].
     pub fn next_ready(&mut self) -> Option<(Tag, Outcome)> {
         self.ready.pop_front()
-    }
-
-    /// [`Request::Publish`] for a caller that must know the message before it is acknowledged.
-    pub fn publish(
-        &mut self,
-        tag: Tag,
-        name: &str,
-        stamp: Option<wire::Stamp>,
-        payload: &[u8],
-    ) -> Result<Key, Refusal> {
-        let (topic, now) = self.admit_publish(name, payload)?;
-        let (sent_at, salt) = match stamp {
-            Some(stamp) => (clock::check(Stamp(stamp.sent_at))?, stamp.salt),
-            None => (self.service.stamper.next(), 0),
-        };
-        let record = self.seal(&topic, sent_at, salt, payload)?;
-        let message = record.key();
-        let wait = Wait::Publish { tag, message, key: None };
-        let call = self.begin(now, REQUEST_COST + payload.len(), wait)?;
-        self.outbox.push((call, Command::Publish(record)));
-        Ok(message)
-    }
-
-    fn publish_with_key(
-        &mut self,
-        tag: Tag,
-        name: &str,
-        key: &[u8],
-        payload: &[u8],
-    ) -> Result<(), Refusal> {
-        if !(1..=MAX_KEY).contains(&key.len()) {
-            return Err(invalid(format!("an idempotency key is 1 to {MAX_KEY} bytes")));
-        }
-        let (topic, now) = self.admit_publish(name, payload)?;
-        let key = KeyId::new(&self.user.name, topic.id(), key);
-        let known = self.service.keys.claim(key, payload, &self.service.stamper)?;
-        let record = self.seal(&topic, known.sent_at, key.salt(), payload)?;
-        if let Some(copies) = &known.copies {
-            self.ready.push_back((tag, published(record.key(), copies)));
-            return Ok(());
-        }
-        let wait = Wait::Publish { tag, message: record.key(), key: Some(key) };
-        let call = self.begin(now, REQUEST_COST + payload.len(), wait)?;
-        if !self.service.keys.publish(key, &known, call, record) {
-            self.finish(call.number);
-            return Err(self.service.shed(Code::Overloaded, "this node's disk is busy; retry"));
-        }
-        Ok(())
-    }
-
-    fn admit_publish(&self, name: &str, payload: &[u8]) -> Result<(Topic, Instant), Refusal> {
-        if payload.len() > MAX_PAYLOAD {
-            return Err(too_large());
-        }
-        let now = self.admit()?;
-        Ok((topic(name)?, now))
-    }
-
-    fn seal(
-        &self,
-        topic: &Topic,
-        sent_at: Stamp,
-        salt: u32,
-        payload: &[u8],
-    ) -> Result<Record, Refusal> {
-        let (origin, sender) = (self.service.id, &*self.user.name);
-        topics::seal(topic, Draft { origin, sent_at, salt, sender, payload })
     }
 
     fn history(
@@ -277,7 +204,7 @@ impl Session {
         self.line.call(self.next_number)
     }
 
-    fn begin(&mut self, now: Instant, cost: usize, wait: Wait) -> Result<Call, Refusal> {
+    pub(super) fn begin(&mut self, now: Instant, cost: usize, wait: Wait) -> Result<Call, Refusal> {
         let call = self.new_call();
         self.expect(call.number, now, cost, wait).map(|()| call)
     }
@@ -380,9 +307,4 @@ pub(super) fn cursor(text: &str, topic: &Topic) -> Result<Cursor, Refusal> {
 
 pub(super) fn page_cost(limit: usize) -> usize {
     REQUEST_COST * (1 + limit)
-}
-
-fn published(message: Key, copies: &[NodeId]) -> Outcome {
-    let copies = copies.iter().map(|store| Id(store.0)).collect();
-    Outcome::Published(Receipt { id: Id(message.id.0), sent_at: message.sent_at.0, copies })
 }
