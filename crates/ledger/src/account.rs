@@ -4,7 +4,6 @@ use base::{Instant, NodeId, codec};
 use serde::{Deserialize, Serialize};
 
 use crate::book::Book;
-use crate::bucket::Bucket;
 use crate::check::Check;
 use crate::dunning::Dunning;
 use crate::exchange::Exchange;
@@ -12,7 +11,7 @@ use crate::gift::Claim;
 use crate::limits::{Limits, Recent};
 use crate::report::Incident;
 use crate::terms::Probation;
-use crate::{AccountId, Admission, Checkpoint, Config, Debt, Rival, Standing, Tally};
+use crate::{AccountId, Admission, Checkpoint, Config, Debt, Standing, Tally};
 
 const FORMAT: u8 = 1;
 /// One part in this many of the soft limit is never forgiven. A peer that gives more than it takes
@@ -50,10 +49,6 @@ pub(crate) struct Account {
     pub exchange: Exchange,
     /// When it is next served whatever the overload.
     pub next_token: Instant,
-    pub rival: Option<Rival>,
-    pub allowance: Bucket,
-    /// Units taken since the last probe that was sent to give it work.
-    pub unearned: u64,
     /// When the link last opened or closed.
     pub since: Instant,
     /// When `tick` next has to look at it.
@@ -81,9 +76,6 @@ impl Account {
             state: State::default(),
             exchange: Exchange::new(own, peer, None),
             next_token: Instant::default(),
-            rival: None,
-            allowance: Bucket::default(),
-            unearned: 0,
             since: Instant::default(),
             wake: Instant::MAX,
             checkpoint_due: Instant::MAX,
@@ -107,28 +99,6 @@ impl Account {
         state.book.on_close();
         let exchange = Exchange::new(own, peer, checkpoint);
         Some(Self { admission, state, exchange, on_disk: true, ..Self::new(own, peer) })
-    }
-
-    pub fn is_flat(&self) -> bool {
-        matches!(self.rival, Some(Rival::Flat(_)))
-    }
-
-    pub fn refill(&mut self, now: Instant) {
-        if let Some(Rival::Flat(rate)) = self.rival {
-            self.allowance.refill(now, rate as f64, 2.0 * rate as f64);
-        }
-    }
-
-    /// Whether the peer needs a probe to stay under its cap. A probe is worth at least five units.
-    pub fn needs_make_work(&mut self) -> bool {
-        let Some(Rival::CapWithProbes(times)) = self.rival else { return false };
-        let State { book, given, .. } = &self.state;
-        let short = times * book.ours.owed.total() < given + book.pressure() + 4096;
-        let due = short && self.trusted() && !self.is_stranger() && self.unearned >= 4 * times;
-        if due {
-            self.unearned = 0;
-        }
-        due
     }
 
     pub fn is_stranger(&self) -> bool {
@@ -164,15 +134,12 @@ impl Account {
             given: *given,
             losses: book.losses(),
             debt: book.forgivable(limits.soft / KEPT_DEBT),
-            rival: self.rival,
-            allowance: self.allowance.tokens as u64,
         };
-        ((self.trusted() || self.is_flat()) && claim.due() > 0).then_some(claim)
+        (self.trusted() && claim.due() > 0).then_some(claim)
     }
 
     pub fn give(&mut self, units: u64) {
         self.state.given = self.state.given.saturating_add(units);
-        self.allowance.tokens -= units as f64;
         let forgiven = self.state.book.give(units);
         self.state.settled.add(forgiven);
     }

@@ -30,20 +30,6 @@ pub struct Config {
     /// The standing queue at which a newcomer is shed. The other classes bear multiples of it.
     #[serde(with = "humantime_serde")]
     pub overload_wait: Duration,
-    /// A further rule of forgiveness, on trial against the budget alone.
-    pub rival: Option<Rival>,
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
-pub enum Rival {
-    /// Every link is forgiven this many units a second, whoever the peer is and whatever it does.
-    Flat(u64),
-    /// A peer is forgiven at most this many times its proven work.
-    Cap(u64),
-    /// The same, and a peer that is short of work is given as many probes as it needs.
-    CapWithProbes(u64),
-    /// The budget also gains this many times all the work that is done for this node.
-    Traffic(u64),
 }
 
 impl Default for Config {
@@ -57,7 +43,6 @@ impl Default for Config {
             newcomer_share: 0.005,
             newcomer_floor: 1,
             overload_wait: Duration::from_millis(50),
-            rival: None,
         }
     }
 }

@@ -6,7 +6,7 @@ use base::{Instant, OperatorId};
 
 use crate::bucket::Bucket;
 use crate::share::fair_level;
-use crate::{AccountId, Admission, Config, Rival};
+use crate::{AccountId, Admission, Config};
 
 /// A trusted peer's case for a gift.
 pub(crate) struct Claim {
@@ -20,24 +20,11 @@ pub(crate) struct Claim {
     /// Failed attempts and excused stale work.
     pub losses: u64,
     pub debt: u64,
-    pub rival: Option<Rival>,
-    /// What is left of its flat allowance.
-    pub allowance: u64,
 }
 
 impl Claim {
     /// What it would get from a budget without end.
     pub fn due(&self) -> u64 {
-        match self.rival {
-            None | Some(Rival::Traffic(_)) => self.earned(),
-            Some(Rival::Flat(_)) => (self.losses + self.debt).min(self.allowance),
-            Some(Rival::Cap(times) | Rival::CapWithProbes(times)) => {
-                self.earned().min((times * self.worked).saturating_sub(self.given))
-            }
-        }
-    }
-
-    fn earned(&self) -> u64 {
         match self.admission {
             Admission::Member { .. } if self.served => self.losses + self.debt,
             Admission::Member { .. } => self.losses,
@@ -60,14 +47,12 @@ pub(crate) struct Gift {
     rate: f64,
     depth: f64,
     budget: Bucket,
-    /// What traffic has added to the budget.
-    pub extra: f64,
 }
 
 impl Gift {
     pub fn new(now: Instant, config: &Config) -> Self {
         let (rate, depth) = (config.gift as f64, config.most_gift() as f64);
-        Self { rate, depth, budget: Bucket::new(now, depth), extra: 0.0 }
+        Self { rate, depth, budget: Bucket::new(now, depth) }
     }
 
     /// What a claim gets without waiting for [`Gift::share`]. It comes from the top half of the
@@ -83,7 +68,6 @@ impl Gift {
     /// earns more but crowds nobody out, and evenly among one operator's nodes.
     pub fn share(&mut self, now: Instant, claims: &[Claim]) -> Vec<(AccountId, u64)> {
         self.budget.refill(now, self.rate, self.depth);
-        self.budget.tokens += std::mem::take(&mut self.extra);
         let mut operators = BTreeMap::<_, Vec<&Claim>>::new();
         for claim in claims {
             operators.entry(claim.operator()).or_default().push(claim);

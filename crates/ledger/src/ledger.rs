@@ -10,7 +10,6 @@ use std::time::Duration;
 use base::{Identity, Instant, NetworkId, NodeId};
 
 use crate::account::Account;
-use crate::bucket::Bucket;
 use crate::exchange::Signer;
 use crate::gift::Gift;
 use crate::newcomers::Newcomers;
@@ -115,7 +114,6 @@ impl Ledger {
         let id = known.unwrap_or_else(|| self.accounts.insert(Account::new(own, peer)));
         let account = &mut self.accounts[id];
         (account.admission, account.connected, account.since) = (admission, true, now);
-        (account.rival, account.allowance) = (self.config.rival, Bucket::new(now, 0.0));
         // A founding link stays exempt, or each outage would end in a storm of introductions.
         let founding = now - self.started <= FOUNDING || account.probation == Probation::None;
         let exempt = founding || account.is_stranger() || account.has_signed_and_served();
@@ -229,7 +227,6 @@ impl Ledger {
             let account = &mut self.accounts[id];
             account.state.check.judge(now);
             account.fade(now);
-            account.refill(now);
             account.update_limits(&self.config);
         }
         let claims: Vec<_> = due.iter().filter_map(|&id| self.accounts[id].claim(id)).collect();
@@ -280,7 +277,6 @@ impl Ledger {
     /// its limits, announces its standing and sets its timer.
     fn review(&mut self, now: Instant, id: AccountId) {
         let account = &mut self.accounts[id];
-        account.refill(now);
         account.update_limits(&self.config);
         if let Some(claim) = account.claim(id) {
             account.give(self.gift.advance(now, &claim));
@@ -290,9 +286,7 @@ impl Ledger {
             account.checkpoint_due =
                 account.checkpoint_due.min(now + self.config.checkpoint_interval);
         }
-        let busy = account.is_flat()
-            || account.needs_fading()
-            || self.config.gift > 0 && account.claim(id).is_some();
+        let busy = account.needs_fading() || self.config.gift > 0 && account.claim(id).is_some();
         let check = &account.state.check;
         let timer = account.checkpoint_due.min(check.round_ends()).min(check.follow_up());
         let current = (account.standing().rank(), (account.trusted(), account.blamed()));

@@ -30,7 +30,7 @@ pub use api::{AccountId, Action, Admission, Counters, Debt, Evidence, Lane, Note
 pub use api::{OpenError, Violation};
 pub use check::false_conviction_rate;
 pub use checkpoint::{Checkpoint, Tally, signed_bytes};
-pub use config::{Config, Rival};
+pub use config::Config;
 pub use insistence::LULL;
 pub use ledger::Ledger;
 pub use price::Price;

@@ -39,10 +39,7 @@ impl Account {
     /// Whether it has done what slowness and loss do not explain.
     pub fn blamed(&self) -> bool {
         let State { check, dunning, .. } = &self.state;
-        !self.is_flat()
-            && (check.blamed()
-                || check.failed_audit()
-                || dunning.defaulted(self.exchange.has_checkpoint()))
+        check.blamed() || check.failed_audit() || dunning.defaulted(self.exchange.has_checkpoint())
     }
 
     pub fn trusted(&self) -> bool {
@@ -68,7 +65,6 @@ impl Account {
             _ => !self.has_signed_and_served(),
         };
         match () {
-            () if self.is_flat() => None,
             () if check.failing() => Some(Hold::Failing),
             () if unproven => Some(Hold::Probation),
             () if self.suspect && !check.served => Some(Hold::Suspect),
@@ -85,8 +81,7 @@ impl Account {
     /// finished, signed or written off, or for its first chance to serve.
     pub fn is_liable(&self) -> bool {
         let State { check, limits, .. } = &self.state;
-        let had_its_chance =
-            self.is_flat() || !check.failing() && (check.served || check.only_refused());
+        let had_its_chance = !check.failing() && (check.served || check.only_refused());
         self.blamed() || limits.cut_off || self.is_deep_in_debt() && had_its_chance
     }
 

@@ -48,7 +48,6 @@ impl Ledger {
         if !account.is_stranger() {
             self.newcomers.on_work(units);
         }
-        account.unearned += units;
         let state = &mut account.state;
         state.book.earn(units);
         state.check.on_earned(price);
@@ -77,9 +76,6 @@ impl Ledger {
 
     /// We have checked the peer's proof of work that we asked for.
     pub fn owe(&mut self, now: Instant, id: AccountId, price: Price) {
-        if let Some(crate::Rival::Traffic(times)) = self.config.rival {
-            self.gift.extra += (times * price.total()) as f64;
-        }
         let late = self.accounts[id].is_late();
         let state = &mut self.accounts[id].state;
         state.book.owe(price);
@@ -178,7 +174,6 @@ impl Ledger {
             return Err(Refusal::Full);
         }
         if account.is_stranger()
-            && !account.is_flat()
             && let Ok(loan @ 1..) = u64::try_from(account.uncovered(units))
         {
             if !self.newcomers.lend(now, &self.config, loan, account.state.check.served) {
@@ -242,7 +237,6 @@ impl Ledger {
     }
 
     fn consider_probe(&mut self, now: Instant, id: AccountId, outcome: Result<(), Refusal>) {
-        let make_work = self.accounts[id].needs_make_work();
         let account = &self.accounts[id];
         let check = &account.state.check;
         let needs_work = match outcome {
@@ -251,7 +245,7 @@ impl Ledger {
             Err(Refusal::Throttled | Refusal::OverQuota | Refusal::Overloaded) => true,
             _ => account.is_stranger() && !check.proven(),
         };
-        if make_work || check.wants_probe(now, needs_work) {
+        if check.wants_probe(now, needs_work) {
             self.probe(now, id);
         }
     }
