@@ -38,3 +38,7 @@ relay, no longer linked to it, saw nothing happen.
 | Announce a lost disk in the directory | Reasoned: it reaches 40,000 nodes to tell a few, and relays have no listing. |
 | Keep the list of partners beside the key | Reasoned: a lost machine loses that too, unless operators back it up. |
 | Leave the idle link open, and dial when it ends | Chosen, for up to 16 links that yield to any other. A link closed on purpose says so, or the two ends would evict and dial for ever. |
+
+**More than 16.** We looked for a way to gain from the rest, and left the bound. A balance decides something only on a link, and a link begins with both checkpoints, so a test that parts two
+nodes for a day and empties either disk finds the debt enforced at the first request. A dishonest debtor can withhold its copy as well at once as later. What the bound does cost is time in
+which the other end can lose its disk too, and then one idle link's balance is gone. Any bound on links leaves that.

@@ -36,3 +36,22 @@ test for blame can be as cautious as we like. A hold is still a refusal, so repo
 
 **Result.** In 1,500 seeds of loss, power cuts and full disks, an honest node failed the ratio check in 1, against 8 before, and none was blamed or throttled.
 On two cores, 215 throttles became 61 holds, all beginning in a new link's first 100 ms.
+
+## A cheat that imitates slowness
+
+**Problem.** A peer that signed once and then stopped was held for good, since a full disk looks the same. One that stayed silent or pleaded overload was blamed after 60 failed
+probes, which come up to 16 s apart. Neither was told `over_quota`, as promise 4 asks.
+
+No rule at the server alone can mend that: the cheat sends just the frames that an honest node would. But the asker knows which it is.
+
+| option | why not |
+|---|---|
+| Blame after a fixed time on hold | Tried, by taking the chosen rule's other half out: a node that cannot save for ten minutes is throttled. |
+| The held node tells its own users 429 | Reasoned: nothing is refused for quota on the link, and no standing changes. |
+| Blame after 500 refused requests | Reasoned: a busy link has more than that in flight. |
+| Say what the hold is for; an honest node that cannot do it stops asking; blame 60 s of asking | Chosen. A cheat can imitate that too, but then it asks for nothing. |
+
+One refusal for both kinds of hold would not do. A node whose disk had recovered would go on waiting for a probe that nobody had a reason to send.
+
+**Result.** At 200 publishes a second, users of a cheat that stops signing, goes silent or pleads overload hear `over_quota` 106, 122 and 131 s after it begins. Before, the first never did,
+and a silent one not in 240 s. That is more than the minute because the hold, and the throttle after it, take their time too.

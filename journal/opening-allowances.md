@@ -50,3 +50,9 @@ and needed 1,200: in a rerun of 60 s, one host of eight started only 796 of its 
 
 With the whole flood running, the machine spent 10 cores on sybil hosts, 2.3 on the other adversaries and 10 on honest nodes, against 6 without adversaries. Handshakes were a small part. The rest was the packets and wake-ups of 72,000 refusals
 a second, since a node that was cut off tried each request six times. It now gives up after two relays, if those have long refused it. Every request still reaches an honest node.
+
+It came back on a slower machine, and here when pinned to 16 cores: half of the honest publishes were refused, and 3,305 requests never answered. All of those were sybils'. The generator looked guilty, as it
+lagged 64 s, but it had used only 27 s of CPU. The kernel shares CPU by threads, and the hosts had 12,000. A late generator left each identity dialing without end, which made it later still.
+
+An identity now answers its own requests once it is abandoned and has no link, stops dialing if it is never asked, and runs at a lower priority. The hosts took 498 s of CPU instead of 1,406. They were no
+weaker: 82% of their requests ended in an honest node's refusal for quota, against 43%.
