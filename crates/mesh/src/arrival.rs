@@ -6,8 +6,13 @@ use base::{Instant, Stamp};
 
 use replica::PROOF_LIFE;
 
-/// The three arrivals that acknowledge a message lie at most this far apart.
+/// How far apart the dates on a publish's proofs may be. They are rounded to about a second.
+pub const DATE_SPREAD: Duration = PROOF_LIFE.saturating_add(Duration::from_millis(1500));
+/// The three arrivals that acknowledge a message lie at most this far apart, while clocks agree.
 pub const ARRIVAL_SPREAD: Duration = PROOF_LIFE.saturating_add(store::REARRIVAL);
+/// The same whatever the clocks do, since the origin compares the dates.
+pub const WORST_SPREAD: Duration =
+    DATE_SPREAD.saturating_add(Duration::from_millis(1100)).saturating_add(store::REARRIVAL);
 
 /// How a message came, which the last three bits of its arrival say.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -1,7 +1,10 @@
 //! Cursors: a boundary in history's order, and how far each keeper's arrivals had been read.
 //!
-//! A message lies behind a cursor if its key is at most `through` and it arrived at some keeper by
-//! that keeper's mark. One with such a key that arrives afterwards is *late*, and still to be read.
+//! A message lies behind a [`Place`] if its key is at most `through` and it arrived at some keeper
+//! by that keeper's mark. One with such a key that arrives afterwards is *late*, and still to be read.
+//!
+//! Reading forwards goes in *laps*. A lap takes new marks, and goes through history from its start,
+//! leaving out what lies behind the cursor. Once it passes the cursor's key, it takes its place.
 
 use std::cmp::Reverse;
 use std::num::NonZeroU64;
@@ -11,22 +14,27 @@ use arrayvec::ArrayVec;
 use base::{COPIES, GROUP, Key, MessageId, NodeId, Stamp, TopicId, codec};
 use base64::Engine;
 use base64::engine::general_purpose::URL_SAFE_NO_PAD;
-use replica::Life;
 use serde::{Deserialize, Serialize};
 
-use crate::arrival::ARRIVAL_SPREAD;
-
-/// A cursor's text leaves out lives and the floor, unless it is part of the way through late messages.
+/// Most cursors have neither a floor nor a lap, and their text leaves those out.
 const PLAIN: u8 = 1;
-const PARTWAY: u8 = 2;
+const FULL: u8 = 2;
 const CHECK_LEN: usize = 6;
 
-/// How far before a cursor's marks a keeper without one is read, with room for a step in the clock.
-pub(crate) const LOOK_BACK: Duration = ARRIVAL_SPREAD.saturating_add(Duration::from_secs(5));
+/// How far before a cursor's marks a keeper without one is read.
+pub(crate) const LOOK_BACK: Duration = Duration::from_secs(13);
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Cursor {
     pub(crate) topic: TopicId,
+    pub(crate) through: Key,
+    pub(crate) marks: Marks,
+    /// A lap that has yet to reach `through`. Without it, the reader only gets repeats.
+    pub(crate) lap: Option<Box<Place>>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Place {
     pub(crate) through: Key,
     pub(crate) marks: Marks,
 }
@@ -38,15 +46,32 @@ pub struct CursorError;
 impl Cursor {
     /// A place in history's order, for a reader that has no cursor. Nothing before it counts as late.
     pub fn at(topic: TopicId, through: Key) -> Self {
-        Self { topic, through, marks: [(NodeId([0; 32]), Stamp::MAX)].into_iter().collect() }
+        Self::new(topic, through, [(NodeId([0; 32]), Stamp::MAX)].into_iter().collect())
+    }
+
+    pub(crate) fn new(topic: TopicId, through: Key, marks: Marks) -> Self {
+        Self { topic, through, marks, lap: None }
+    }
+
+    /// Where the lap that gave this cursor had got to.
+    pub(crate) fn front(&self) -> (Key, &Marks) {
+        self.lap.as_ref().map_or((self.through, &self.marks), |lap| (lap.through, &lap.marks))
+    }
+
+    /// The cursor once a lap with `marks` has got as far as `through`.
+    pub(crate) fn lapped(&self, through: Key, marks: &Marks) -> Self {
+        if through >= self.through {
+            return Self::new(self.topic, through, marks.clone());
+        }
+        let lap = (through > Key::MIN).then(|| Box::new(Place { through, marks: marks.clone() }));
+        Self { lap, marks: self.marks.clone(), ..*self }
     }
 
     /// The cursor as URL-safe text. Any node of the network accepts it.
     pub fn encode(&self) -> String {
-        let plain: Plain = self.marks.each.iter().map(|mark| (mark.name, mark.at)).collect();
-        let mut bytes = match self.marks.floor {
-            None => codec::encode(&(PLAIN, self.through, plain)),
-            Some(_) => codec::encode(&(PARTWAY, self.through, &self.marks)),
+        let mut bytes = match (self.marks.floor, &self.lap) {
+            (None, None) => codec::encode(&(PLAIN, self.through, &self.marks.each)),
+            _ => codec::encode(&(FULL, self.through, &self.marks, &self.lap)),
         };
         bytes.extend(check(self.topic, &bytes));
         URL_SAFE_NO_PAD.encode(bytes)
@@ -57,16 +82,14 @@ impl Cursor {
         let (body, sum) = bytes.split_last_chunk().ok_or(CursorError)?;
         let parts = match body {
             _ if *sum != check(topic, body) => None,
-            [PLAIN, rest @ ..] => (codec::decode::<(Key, Plain)>(rest).ok())
-                .map(|(through, marks)| (through, marks.into_iter().collect())),
-            [PARTWAY, rest @ ..] => codec::decode(rest).ok(),
+            [PLAIN, rest @ ..] => (codec::decode(rest).ok())
+                .map(|(through, each)| (through, Marks { each, floor: None }, None)),
+            [FULL, rest @ ..] => codec::decode(rest).ok(),
             _ => None,
         };
-        parts.map(|(through, marks)| Self { topic, through, marks }).ok_or(CursorError)
+        parts.map(|(through, marks, lap)| Self { topic, through, marks, lap }).ok_or(CursorError)
     }
 }
-
-type Plain = ArrayVec<(Name, Stamp), GROUP>;
 
 fn check(topic: TopicId, body: &[u8]) -> [u8; CHECK_LEN] {
     let hash = blake3::Hasher::new().update(&topic.0).update(body).finalize();
@@ -93,7 +116,7 @@ impl From<NodeId> for Name {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Marks {
     each: ArrayVec<Mark, GROUP>,
-    /// While some are part of the way through late messages: what they covered before.
+    /// What they cover, if their lap changed keepers and so has too few to tell.
     floor: Option<NonZeroU64>,
 }
 
@@ -101,14 +124,11 @@ pub struct Marks {
 struct Mark {
     name: Name,
     at: Stamp,
-    /// Unread copies lie just beyond it, and a disk that is refilled may date them differently.
-    /// So it holds only in this life of the keeper.
-    only_in: Option<Life>,
 }
 
 impl Marks {
     pub(crate) fn is_empty(&self) -> bool {
-        self.each.is_empty()
+        *self == Self::default()
     }
 
     fn find(&self, keeper: Name) -> Option<&Mark> {
@@ -127,15 +147,27 @@ impl Marks {
         self.floor.map_or(covered, |floor| Stamp(floor.get()))
     }
 
-    /// Where to start reading `keeper`, whichever life it is in.
+    /// Where to start reading `keeper`: its own mark, but never much before what the marks cover.
     pub(crate) fn since(&self, keeper: impl Into<Name>) -> Stamp {
-        self.since_in(keeper, None)
+        self.get(keeper).unwrap_or_default().max(self.covered() - LOOK_BACK)
     }
 
-    /// Its own mark, but never much earlier than what the marks cover.
-    pub(crate) fn since_in(&self, keeper: impl Into<Name>, life: Option<Life>) -> Stamp {
-        let own = self.find(keeper.into()).filter(|it| it.only_in.is_none() || it.only_in == life);
-        own.map_or(Stamp(0), |mark| mark.at).max(self.covered() - LOOK_BACK)
+    /// How far a lap with these marks reads `keeper`.
+    pub(crate) fn until(&self, keeper: impl Into<Name>) -> Stamp {
+        self.get(keeper).unwrap_or_default().max(self.covered())
+    }
+
+    /// A lap's marks, after a round that read the keepers in `read` that far. A keeper that was not
+    /// read loses its mark, and one that comes in part of the way is only named.
+    pub(crate) fn after_round(&self, read: &Self) -> Self {
+        let kept = |mark: &Mark| (mark.name, self.get(mark.name).unwrap_or_default().min(mark.at));
+        let marks: Self = read.each.iter().map(kept).collect();
+        let covered = self.covered().min(read.covered());
+        let same = marks.same_keepers(self) && marks.each.iter().all(|it| self.each.contains(it));
+        match same && covered == self.covered() {
+            true => self.clone(),
+            false => Self { floor: NonZeroU64::new(covered.0.max(1)), ..marks },
+        }
     }
 
     /// Where to start reading all the keepers that `other` names.
@@ -146,10 +178,6 @@ impl Marks {
     pub(crate) fn same_keepers(&self, other: &Self) -> bool {
         self.each.len() == other.each.len()
             && self.each.iter().all(|mark| other.find(mark.name).is_some())
-    }
-
-    pub(crate) fn are_among(&self, keepers: &[NodeId]) -> bool {
-        self.each.iter().all(|mark| keepers.iter().any(|keeper| Name::from(keeper) == mark.name))
     }
 
     /// Raises each mark to the same keeper's in `other`.
@@ -167,25 +195,8 @@ impl Marks {
         self.each.iter().map(|mark| mark.at).max().unwrap_or_default()
     }
 
-    /// Keeps the place of a reader that is part of the way through late messages. It makes room at
-    /// the cost of a keeper that has left `group`, so as not to lose the present ones' places.
-    pub(crate) fn set_partway(&mut self, group: &[NodeId], keeper: &NodeId, life: Life, at: Stamp) {
-        self.floor = NonZeroU64::new(self.covered().0.max(1));
-        let former = |mark: &Mark| group.iter().all(|id| Name::from(id) != mark.name);
-        if self.each.is_full()
-            && self.get(keeper).is_none()
-            && let Some(at) = self.each.iter().position(former)
-        {
-            self.each.remove(at);
-        }
-        self.put(Mark { name: keeper.into(), at, only_in: Some(life) });
-    }
-
     pub(crate) fn set(&mut self, keeper: impl Into<Name>, at: Stamp) {
-        self.put(Mark { name: keeper.into(), at, only_in: None });
-    }
-
-    fn put(&mut self, mark: Mark) {
+        let mark = Mark { name: keeper.into(), at };
         if let Some(old) = self.each.iter_mut().find(|old| old.name == mark.name) {
             *old = mark;
             return;
@@ -228,7 +239,7 @@ mod tests {
     fn text_round_trips_for_its_own_topic_only_and_unchanged() {
         let topic = TopicId([1; 16]);
         let marks = [(NodeId([2; 32]), Stamp(7))].into_iter().collect();
-        let cursor = Cursor { topic, through: Key::first_at(Stamp(5)), marks };
+        let cursor = Cursor::new(topic, Key::first_at(Stamp(5)), marks);
         let text = cursor.encode();
         assert_eq!(Cursor::decode(&text, topic), Ok(cursor));
         assert_eq!(Cursor::decode(&text, TopicId([3; 16])), Err(CursorError));
@@ -239,13 +250,22 @@ mod tests {
     }
 
     #[test]
-    fn marks_of_a_former_group_do_not_crowd_out_those_of_the_present_one() {
-        let keeper = |number: usize| NodeId([number as u8; 32]);
-        let mut marks: Marks = (0..COPIES).map(|old| (keeper(old), Stamp(100))).collect();
-        let group: Vec<_> = (COPIES..COPIES + GROUP).map(keeper).collect();
-        group.iter().for_each(|id| marks.set_partway(&group, id, Life::MIN, Stamp(50)));
-        assert!(group.iter().all(|id| marks.since_in(id, Some(Life::MIN)) == Stamp(50)));
-        let cursor = Cursor { topic: TopicId([1; 16]), through: Key::MIN, marks };
+    fn a_lap_that_changes_keepers_claims_nothing_of_those_it_read_in_part() {
+        let [a, b, c, d] = [1, 2, 3, 4].map(|number| NodeId([number; 32]));
+        let (start, later) = (Stamp(1 << 40), Stamp(1 << 41));
+        let marks: Marks = [(a, start), (b, later), (c, later)].into_iter().collect();
+        assert_eq!(marks.after_round(&marks), marks);
+        let read = |marks: &Marks, keepers: [NodeId; 3]| {
+            keepers.map(|it| (it, marks.until(it))).into_iter()
+        };
+        let changed = marks.after_round(&read(&marks, [a, b, d]).collect());
+        assert_eq!(changed.after_round(&read(&changed, [a, b, d]).collect()), changed);
+        let back = changed.after_round(&read(&changed, [a, b, c]).collect());
+        let before = start - LOOK_BACK;
+        assert_eq!([a, b, c, d].map(|it| back.since(it)), [start, later, before, before]);
+
+        let cursor = Cursor::new(TopicId([1; 16]), Key::MAX, marks);
+        let cursor = cursor.lapped(Key::first_at(start), &back);
         assert_eq!(Cursor::decode(&cursor.encode(), cursor.topic), Ok(cursor));
     }
 

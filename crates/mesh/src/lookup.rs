@@ -1,8 +1,8 @@
-//! A keeper's answer to a read, put together from one or two queries of its log.
+//! A keeper's answer to a read, from one query of its log.
 
-use base::{Key, Record, Refusal, Stamp, TopicId, codec};
-use replica::{Access, Life};
-use store::{Answer, Entry, Query, Scan, StoreError};
+use base::{Key, Refusal, Stamp, TopicId, codec};
+use replica::Access;
+use store::{Answer, Entry, Had, Query, Scan, StoreError, Stored};
 
 use crate::api::MAX_PAGE;
 use crate::arrival;
@@ -15,8 +15,6 @@ use crate::machine::Output;
 use crate::proof::SharedKey;
 use crate::replay::Replay;
 
-/// Late messages listed by a keeper that sends no records.
-const FEW_LATE: usize = 28;
 /// Queries that may wait for the disk.
 const MAX_WAITING: usize = 4096;
 
@@ -38,8 +36,8 @@ pub struct Answering {
     /// The records that the reader has.
     have: Vec<Print>,
     finding: Finding,
-    /// The query to make after this one.
-    then: Option<Query>,
+    /// Messages up to this key are late.
+    passed: Option<Key>,
 }
 
 impl Core {
@@ -56,12 +54,16 @@ impl Core {
         if read.have.len() > MAX_CACHED {
             return Err(Refusal::Invalid);
         }
-        let reached = match &read.question {
-            Question::Scan { late: Some(marks), .. } => marks.newest(),
-            _ => Stamp(0),
+        let (late, as_of) = match &read.question {
+            Question::Scan { late, as_of, .. } => (late.as_ref(), as_of.as_ref()),
+            _ => (None, None),
         };
-        let (until, life) = (keeper.mark(self.now.instant, reached), keeper.replica.life());
-        let (query, then) = self.queries_for(read, until, life)?;
+        let mark = |reached| keeper.mark(self.now.instant, reached);
+        let until = match as_of.map(|marks| marks.until(self.id)) {
+            Some(until) => mark(until).min(until),
+            None => mark(late.map_or(Stamp(0), |late| late.marks.newest())),
+        };
+        let query = self.query_for(read, until)?;
         let first_hand = match duty.owner {
             Owner::Job { link, .. } => {
                 self.links.open.get(&link).is_some_and(|it| it.peer == read.origin)
@@ -74,50 +76,43 @@ impl Core {
             position: until,
             ready_for: u8::try_from(ready_for.as_millis() / 100).unwrap_or(u8::MAX),
             incomplete: duty.access == Access::Incomplete,
-            life,
             late: Vec::new(),
-            more_late: false,
             found,
             more: false,
         };
         let fetch = matches!(read.question, Question::Fetch(_));
+        let passed = match read.question {
+            Question::Locate(_) => Some(Key::MAX),
+            _ => late.map(|late| late.through),
+        };
         let have = read.have.clone();
         let answering =
-            Answering { duty, topic: read.topic, key, first_hand, fetch, have, finding, then };
+            Answering { duty, topic: read.topic, key, first_hand, fetch, have, finding, passed };
         self.query(Lookup::Read(Box::new(answering)), query);
         Ok(())
     }
 
-    fn queries_for(
-        &self,
-        read: &Read,
-        until: Stamp,
-        life: Life,
-    ) -> Result<(Query, Option<Query>), Refusal> {
+    fn query_for(&self, read: &Read, until: Stamp) -> Result<Query, Refusal> {
         let (topic, max_bytes) = (read.topic, (read.max_bytes as usize).min(MAX_ANSWER));
         match &read.question {
             Question::Fetch(keys) if keys.len() <= MAX_PAGE => {
                 let entries = keys.iter().map(|&key| Entry { topic, key }).collect();
-                Ok((Query::Fetch { entries, max_bytes }, None))
+                Ok(Query::Fetch { entries, max_bytes })
             }
             Question::Locate(keys) if keys.len() <= Read::most_keys(max_bytes) => {
-                Ok((Query::Locate { topic, keys: keys.clone() }, None))
+                Ok(Query::Locate { topic, keys: keys.clone() })
             }
-            &Question::Scan { from, direction, limit, ref late, ref as_of }
-                if usize::from(limit) <= MAX_PAGE =>
+            &Question::Scan { from, direction, limit, bare, ref late, .. }
+                if usize::from(limit)
+                    <= if bare { Read::most_keys(max_bytes) } else { MAX_PAGE } =>
             {
-                let until =
-                    as_of.as_ref().and_then(|it| it.get(self.id)).unwrap_or(until).min(until);
-                let scan = Scan { topic, from, direction, until, limit: limit.into(), max_bytes };
-                let sends_records = read.only.is_none_or(|only| only == ShortId::from(&self.id));
-                let late = late.as_ref().map(|marks| Query::Late {
-                    topic,
-                    through: from,
-                    since: marks.since_in(self.id, Some(life)),
-                    until,
-                    limit: if sends_records { Read::most_keys(max_bytes) } else { FEW_LATE },
-                });
-                Ok((if sends_records { Query::Page(scan) } else { Query::Keys(scan) }, late))
+                let had = late
+                    .as_ref()
+                    .map(|it| Had { through: it.through, by: it.marks.since(self.id) });
+                let (limit, max_bytes) = (limit.into(), if bare { usize::MAX } else { max_bytes });
+                let scan = Scan { topic, from, direction, until, had, limit, max_bytes };
+                let sends = !bare && read.only.is_none_or(|only| only == ShortId::from(&self.id));
+                Ok(if sends { Query::Page(scan) } else { Query::Keys(scan) })
             }
             _ => Err(Refusal::Invalid),
         }
@@ -147,9 +142,6 @@ impl Core {
             }
             (Some(Lookup::Read(mut read)), Ok(answer)) => {
                 read.add(answer);
-                if let Some(query) = read.then.take() {
-                    return self.query(Lookup::Read(read), query);
-                }
                 let signer = (!read.first_hand).then_some(&*self.identity);
                 let reading = Reading::new(
                     codec::encode(&read.finding),
@@ -166,27 +158,33 @@ impl Core {
 
 impl Answering {
     fn add(&mut self, answer: Answer) {
-        let finding = &mut self.finding;
-        (finding.found, finding.more) = match answer {
-            Answer::Records { records, more } if self.fetch => (
-                Found::Fetched(records.into_iter().map(|it| (it.record, it.arrived)).collect()),
-                more,
-            ),
-            Answer::Records { records, more } => {
-                let records = records.into_iter().map(|it| it.record);
-                let (known, records): (Vec<_>, _) =
-                    records.partition(|record| self.have.contains(&Print::of(record.key())));
-                (Found::Page { records, keys: known.iter().map(Record::key).collect() }, more)
+        let (mut records, mut keys, mut late) = (Vec::new(), Vec::new(), Vec::new());
+        let mut list = |key, arrived, sent: bool| match Some(key) <= self.passed {
+            true => late.push((key, arrived)),
+            false => keys.extend((!sent).then_some(key)),
+        };
+        self.finding.more = match answer {
+            Answer::Records { records, more } if self.fetch => {
+                let fetched = records.into_iter().map(|it| (it.record, it.arrived)).collect();
+                (self.finding.found, self.finding.more) = (Found::Fetched(fetched), more);
+                return;
             }
-            Answer::Keys { keys, more } => (Found::Page { records: Vec::new(), keys }, more),
-            Answer::Arrivals { arrivals, more } => return self.add_late(arrivals, more),
+            Answer::Records { records: found, more } => {
+                for Stored { record, arrived, .. } in found {
+                    let sent = !self.have.contains(&Print::of(record.key()));
+                    list(record.key(), arrived, sent);
+                    records.extend(sent.then_some(record));
+                }
+                more
+            }
+            Answer::Arrivals { arrivals, more } => {
+                arrivals.into_iter().for_each(|(key, arrived)| list(key, arrived, false));
+                more
+            }
             Answer::Buckets(_) | Answer::Entries { .. } => {
                 unreachable!("only the replica asks for these")
             }
         };
-    }
-
-    fn add_late(&mut self, arrivals: Vec<(Key, Stamp)>, more: bool) {
-        (self.finding.late, self.finding.more_late) = (arrivals, more);
+        (self.finding.found, self.finding.late) = (Found::Page { records, keys }, late);
     }
 }

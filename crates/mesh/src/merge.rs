@@ -26,7 +26,8 @@ pub fn merge(
         let Found::Page { records, keys } = &finding.found else { return None };
         let records = records.iter().filter(|record| record.topic() == topic);
         let mut page: Vec<_> = records.map(|it| (it.key(), Ok(it.clone()))).collect();
-        page.extend(keys.iter().map(|&key| (key, Err(*keeper))));
+        let listed = keys.iter().copied().chain(finding.late.iter().map(|it| it.0));
+        page.extend(listed.map(|key| (key, Err(*keeper))));
         page.sort_by(|a, b| order(&a.0, &b.0));
         if finding.more {
             let last = page.last().map_or(from, |entry| entry.0);
@@ -58,16 +59,7 @@ mod tests {
         let position = Stamp(0);
         (
             NodeId([0; 32]),
-            Finding {
-                position,
-                ready_for: 0,
-                incomplete: false,
-                life: replica::Life::MIN,
-                late: Vec::new(),
-                more_late: false,
-                found,
-                more,
-            },
+            Finding { position, ready_for: 0, incomplete: false, late: Vec::new(), found, more },
         )
     }
 

@@ -5,8 +5,11 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use store::Direction;
 
-use crate::cursor::Marks;
+use crate::cursor::{Marks, Place};
 use crate::frame::{MAX_ANSWER, Print, ShortId};
+
+/// What an answer must allow for each key that it lists, since finding one is work too.
+const BYTES_A_KEY: usize = 128;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Read {
@@ -24,16 +27,30 @@ pub struct Read {
 impl Read {
     /// The most keys that may be listed with their arrivals, in an answer of `max_bytes`.
     pub fn most_keys(max_bytes: usize) -> usize {
-        max_bytes.min(MAX_ANSWER) / 128
+        max_bytes.min(MAX_ANSWER) / BYTES_A_KEY
+    }
+
+    /// The `max_bytes` that allows for listing `count` keys.
+    pub fn room_for_keys(count: usize) -> usize {
+        count * BYTES_A_KEY
     }
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[expect(clippy::large_enum_variant, reason = "a read is boxed as a whole")]
 pub enum Question {
-    /// A page beyond `from`. With `late`, also what arrived after those marks with a key up to it.
-    /// With `as_of`, nothing that arrived after those.
-    Scan { from: Key, direction: Direction, limit: u16, late: Option<Marks>, as_of: Option<Marks> },
+    /// A page beyond `from`.
+    Scan {
+        from: Key,
+        direction: Direction,
+        limit: u16,
+        /// No keeper sends records, so the limit may be higher.
+        bare: bool,
+        /// Up to this place's key, only what arrived after its marks.
+        late: Option<Place>,
+        /// Nothing that arrived after these.
+        as_of: Option<Marks>,
+    },
     /// Those of these messages that the keeper holds.
     Fetch(Vec<Key>),
     /// The same, with arrivals but no records.
@@ -66,10 +83,8 @@ pub struct Finding {
     pub ready_for: u8,
     /// The keeper has no room to catch up, so a quorum needs one more, or else the whole group.
     pub incomplete: bool,
-    pub life: replica::Life,
-    /// Late messages with their arrivals, in the order of arrival; or those that were located.
+    /// The page's late messages with their arrivals; or those that were located.
     pub late: Vec<(Key, Stamp)>,
-    pub more_late: bool,
     pub found: Found,
     /// A limit cut `found` short.
     pub more: bool,
@@ -77,7 +92,7 @@ pub struct Finding {
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Found {
-    /// Some messages whole, and the keys of the rest.
+    /// Some messages whole, and the keys of the rest that are not late.
     Page { records: Vec<Record>, keys: Vec<Key> },
     /// Records with their arrivals.
     Fetched(Vec<(Record, Stamp)>),

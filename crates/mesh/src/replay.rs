@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use base::{Key, Set, TopicId};
-use store::{Answer, Entry, Query, StoreError};
+use store::{Answer, Direction, Entry, Had, Query, Scan, StoreError};
 
 use crate::core::Core;
 use crate::frame::{MAX_ANSWER, MAX_HAVE, Print, Since};
@@ -54,7 +54,9 @@ impl Core {
             return self.start_sink(link, topic, stream, sure);
         }
         let limit = have.len().min(MAX_HAVE) + MAX_MESSAGES;
-        let query = Query::Late { topic, through: Key::MAX, since, until, limit };
+        let (from, direction, max_bytes) = (Key::MIN, Direction::Newer, usize::MAX);
+        let had = Some(Had { through: Key::MAX, by: since });
+        let query = Query::Keys(Scan { topic, from, direction, until, had, limit, max_bytes });
         let weight = size_of::<(Replay, Query)>() + size_of_val(&have[..]);
         self.go_on(Replay { link, topic, stream, have, weight }, query);
     }

@@ -7,7 +7,8 @@ use crate::proof::SHORT_BODY;
 
 /// About the length of a request without a record.
 const REQUEST_BYTES: usize = 128;
-const KEY_BYTES: u32 = 24;
+/// A listed key, with an arrival.
+const KEY_BYTES: u32 = 32;
 
 #[derive(Clone, Copy, Debug)]
 pub struct Tariff {
@@ -28,15 +29,15 @@ impl Tariff {
                 Kind::Store { bytes: bundle.bytes() as u32, billed: bundle.billed_bytes() as u32 }
             }
             Work::Read(read) => {
-                // The keys of late messages may add a quarter.
-                let late = matches!(read.question, Question::Scan { late: Some(_), .. });
-                let records = (read.max_bytes as usize).min(MAX_ANSWER);
-                let max_bytes = if late { records + records / 4 } else { records };
                 let list_bytes = match read.question {
                     Question::Scan { limit, .. } => u32::from(limit) * KEY_BYTES,
                     _ => 0,
                 };
-                Kind::Read { max_bytes: max_bytes as u32, list_bytes, only: read.only }
+                // Late messages are listed beside their records.
+                let late = matches!(read.question, Question::Scan { late: Some(_), .. });
+                let max_bytes =
+                    read.max_bytes.min(MAX_ANSWER as u32) + if late { list_bytes } else { 0 };
+                Kind::Read { max_bytes, list_bytes, only: read.only }
             }
         };
         Self { relays, kind }

@@ -9,7 +9,7 @@ use base::{Key, Message, Refusal, Topic};
 
 use crate::api::{MAX_PAGE, MAX_WIDE_PAGE, Page};
 use crate::core::Core;
-use crate::cursor::Cursor;
+use crate::cursor::Place;
 use crate::frame::MAX_ANSWER;
 use crate::history::Reader;
 
@@ -27,6 +27,8 @@ pub struct Wide {
     /// Where each stretch starts, and what it found.
     stretches: Vec<(Key, Result<Page, Refusal>)>,
     unanswered: usize,
+    /// Nothing that the reader waits for lies beyond the lap's end.
+    current: bool,
 }
 
 /// How a topic is to be cut into stretches.
@@ -41,7 +43,7 @@ impl Cut {
     /// Judging by the end of a page that was read forwards.
     pub fn after(page: &Page) -> Option<Self> {
         let sample = &page.messages[page.messages.len().saturating_sub(MAX_PAGE)..];
-        let span = page.newer.through.sent_at - sample.first()?.key.sent_at;
+        let span = sample.last()?.key.sent_at - sample.first()?.key.sent_at;
         let size = |message: &Message| RECORD_OVERHEAD + message.payload.len();
         let usual = sample.iter().map(size).sum::<usize>() / sample.len();
         let limit = (MAX_ANSWER / usual).min(MAX_PAGE);
@@ -51,18 +53,28 @@ impl Cut {
 }
 
 impl Core {
-    /// Extends a page that has left nothing late. It may be empty.
-    pub(crate) fn widen(&mut self, reader: Reader, topic: Topic, page: Page, cut: Cut) {
-        let (at, Cut { stride, limit, budget }) = (page.newer.clone(), cut);
-        let starts = (1..).map(|n| Key::first_at(at.through.sent_at + stride.saturating_mul(n)));
-        let starts = starts.take_while(|key| at.through < *key && key.sent_at < self.now.wall);
+    /// Extends a page, which may be empty, along its lap.
+    pub(crate) fn widen(
+        &mut self,
+        reader: Reader,
+        topic: Topic,
+        page: Page,
+        cut: Cut,
+        current: bool,
+    ) {
+        let (had, Cut { stride, limit, budget }) = (page.newer.clone(), cut);
+        let (at, marks) = had.front();
+        let starts = (1..).map(|n| Key::first_at(at.sent_at + stride.saturating_mul(n)));
+        let starts = starts.take_while(|key| at < *key && key.sent_at < self.now.wall);
         let most = if self.is_strained() { 1 } else { MAX_STRETCHES.min(MAX_BYTES / budget) };
-        let starts: Vec<_> = std::iter::once(at.through).chain(starts).take(most).collect();
+        let starts: Vec<_> = std::iter::once(at).chain(starts).take(most).collect();
         let stretches = starts.iter().map(|&from| (from, Err(Refusal::Unreachable))).collect();
-        let wide = self.wides.push(Wide { reader, page, stretches, unanswered: starts.len() });
+        let unanswered = starts.len();
+        let wide = self.wides.push(Wide { reader, page, stretches, unanswered, current });
         for (place, through) in starts.into_iter().enumerate() {
-            let from = Cursor { through, ..at.clone() };
-            self.read_stretch(Reader::Stretch { wide, place }, topic.clone(), from, limit, budget);
+            let from = (had.clone(), Place { through, marks: marks.clone() });
+            let stretch = Reader::Stretch { wide, place, stream: reader.stream() };
+            self.read_stretch(stretch, topic.clone(), from, limit, budget);
         }
     }
 
@@ -72,9 +84,10 @@ impl Core {
         if wide.unanswered > 0 {
             return;
         }
-        let Wide { reader, mut page, stretches, .. } = self.wides.remove(number).expect("as above");
+        let Wide { reader, mut page, stretches, current, .. } =
+            self.wides.remove(number).expect("as above");
         for (from, stretch) in stretches {
-            let reached = page.newer.through;
+            let reached = page.newer.front().0;
             let stretch = match stretch {
                 Err(reason) if page.messages.is_empty() => return self.answer(reader, Err(reason)),
                 Ok(stretch) if page.more && from <= reached => stretch,
@@ -85,8 +98,12 @@ impl Core {
                 page.messages.push(message);
                 page.cursors.push(cursor);
             }
-            (page.newer.through, page.more) = (reached.max(stretch.newer.through), stretch.more);
+            page.more = stretch.more;
+            if stretch.newer.front().0 > reached {
+                page.newer = stretch.newer;
+            }
         }
+        page.more |= !current;
         self.answer(reader, Ok(page));
     }
 }

@@ -197,7 +197,15 @@ fn read(args: &Args, count: u64) -> Result<()> {
         let (mut timings, mut records) = (Timings::default(), 0);
         for &(topic, from) in &asks {
             let (direction, until, max_bytes) = (Direction::Older, Stamp::MAX, usize::MAX);
-            let query = Query::Page(Scan { topic, from, direction, until, limit: 50, max_bytes });
+            let query = Query::Page(Scan {
+                topic,
+                from,
+                direction,
+                until,
+                had: None,
+                limit: 50,
+                max_bytes,
+            });
             if cold {
                 evict(&args.dir)?
             } else {

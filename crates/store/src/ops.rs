@@ -27,7 +27,7 @@ pub struct Append {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Stored {
     pub record: Record,
-    /// The latest arrival.
+    /// The latest arrival, unless it is [late](Had).
     pub arrived: Stamp,
     pub stored_at: Stamp,
 }
@@ -62,20 +62,27 @@ pub struct Scan {
     pub direction: Direction,
     /// Messages with no arrival at or before this are left out.
     pub until: Stamp,
+    /// Reading forwards, what the reader has had.
+    pub had: Option<Had>,
     pub limit: usize,
     /// The records' lengths add up to no more than this, even if that leaves none.
     pub max_bytes: usize,
+}
+
+/// A message with a key up to `through` is left out unless it has an arrival in `(by, until]`. It
+/// is then *late*, and is named with the last such arrival.
+#[derive(Clone, Copy, Debug)]
+pub struct Had {
+    pub through: Key,
+    pub by: Stamp,
 }
 
 #[derive(Clone, Debug)]
 pub enum Query {
     /// Answered by [`Answer::Records`].
     Page(Scan),
-    /// The keys of what [`Query::Page`] would return. Answered by [`Answer::Keys`].
+    /// What [`Query::Page`] would return, without the records. Answered by [`Answer::Arrivals`].
     Keys(Scan),
-    /// Messages with keys up to `through` and an arrival in `(since, until]`, in the order of that
-    /// arrival. A cut at `limit` never splits equal arrivals. Answered by [`Answer::Arrivals`].
-    Late { topic: TopicId, through: Key, since: Stamp, until: Stamp, limit: usize },
     /// The latest arrival of each of `keys` that is held. Answered by [`Answer::Arrivals`].
     Locate { topic: TopicId, keys: Vec<Key> },
     /// Those of `entries` that are held, in the order given, stopping before `max_bytes` is
@@ -91,7 +98,6 @@ pub enum Query {
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Answer {
     Records { records: Vec<Stored>, more: bool },
-    Keys { keys: Vec<Key>, more: bool },
     Arrivals { arrivals: Vec<(Key, Stamp)>, more: bool },
     Buckets(Vec<Bucket>),
     Entries { entries: Vec<Entry>, more: bool },

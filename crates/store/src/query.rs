@@ -1,12 +1,15 @@
 //! The answer to each kind of [`Query`].
 
-use base::{Key, Set, Span, Stamp, TopicId};
+use std::cmp::Reverse;
+use std::ops::ControlFlow;
+
+use base::{Key, Set, Span, Stamp};
 
 use crate::reader::{Held, Reader};
-use crate::row::{Period, Selection};
+use crate::row::{Period, Row, Selection};
 use crate::segment::Fault;
 use crate::summary::Summaries;
-use crate::{Answer, Direction, Entry, Query, Scan};
+use crate::{Answer, Direction, Entry, Had, Query, Scan};
 
 pub fn answer(
     reader: &mut Reader<'_>,
@@ -20,19 +23,11 @@ pub fn answer(
         }
         Query::Keys(ref scan) => {
             let (page, more) = page(reader, scan)?;
-            Answer::Keys { keys: page.iter().map(|held| held.row.key()).collect(), more }
-        }
-        Query::Late { topic, through, since, until, limit } => {
-            let window = match since.0.checked_add(1) {
-                Some(first) => Period { first: Stamp(first), last: until },
-                None => Period::default(),
-            };
-            late(reader, topic, through, window, limit)?
+            Answer::Arrivals { arrivals: arrivals(&page), more }
         }
         Query::Locate { topic, ref keys } => {
             let found = find_all(reader, keys.iter().map(|&key| Entry { topic, key }))?;
-            let arrivals = found.iter().map(|held| (held.row.key(), held.arrivals.last)).collect();
-            Answer::Arrivals { arrivals, more: false }
+            Answer::Arrivals { arrivals: arrivals(&found), more: false }
         }
         Query::Fetch { ref entries, max_bytes } => {
             let mut found = find_all(reader, entries.iter().copied())?;
@@ -48,13 +43,26 @@ pub fn answer(
     })
 }
 
+fn arrivals(found: &[Held]) -> Vec<(Key, Stamp)> {
+    found.iter().map(|held| (held.row.key(), held.arrivals.last)).collect()
+}
+
 fn page(reader: &mut Reader<'_>, scan: &Scan) -> Result<(Vec<Held>, bool), Fault> {
-    let Scan { topic, from, direction, until, limit, max_bytes } = *scan;
+    let Scan { topic, mut from, direction, until, had, limit, max_bytes } = *scan;
+    let (count, mut found) = (limit.saturating_add(1), Vec::new());
+    if let Some(Had { through, by }) = had.filter(|_| direction == Direction::Newer) {
+        let passed = Selection::keys(topic, Key::MIN, through, reader.live);
+        if let Some(passed) = passed.beyond(Entry { topic, key: from }, direction)
+            && by < until
+        {
+            found = late(reader, passed, Period { first: Stamp(by.0 + 1), last: until }, count)?;
+        }
+        from = from.max(through);
+    }
     let whole = Selection::keys(topic, Key::MIN, Key::MAX, reader.live);
-    let mut found = Vec::new();
     if let Some(selection) = whole.beyond(Entry { topic, key: from }, direction) {
         let in_time = |held: &Held| held.arrivals.first <= until;
-        reader.gather(selection, direction, limit.saturating_add(1), in_time, &mut found)?;
+        reader.gather(selection, direction, count, in_time, &mut found)?;
     }
     let more = cut(&mut found, limit, max_bytes);
     Ok((found, more))
@@ -76,54 +84,45 @@ fn list(
     Ok(Answer::Entries { entries: found.iter().map(|held| held.row.entry()).collect(), more })
 }
 
-/// A message that arrived more than once in `window` is named at the first of those arrivals.
+/// The first `count` selected messages that arrived in `window`, each with its last such arrival.
 fn late(
     reader: &mut Reader<'_>,
-    topic: TopicId,
-    through: Key,
-    mut window: Period,
-    limit: usize,
-) -> Result<Answer, Fault> {
-    let mut arrivals: Vec<(Key, Stamp)> = Vec::new();
-    for segment in reader.segments {
-        if !segment.facts.arrived.overlaps(window) {
-            continue;
-        }
+    mut selection: Selection,
+    window: Period,
+    count: usize,
+) -> Result<Vec<Held>, Fault> {
+    let mut found: Vec<Held> = Vec::new();
+    for segment in reader.segments.iter().filter(|it| it.facts.arrived.overlaps(window)) {
         let earliest = Key::first_at(window.first - segment.facts.lag);
-        let selection = Selection::keys(topic, earliest, through, reader.live);
-        let mut rows = Vec::new();
-        segment.sweep(&mut reader.blocks, &selection, |row| {
+        let first = selection.first.key.max(earliest);
+        let within = Selection::keys(selection.first.topic, first, selection.last.key, reader.live);
+        // A row without a record counts for nothing, since its record may have been lost.
+        let (mut rows, mut records) = (Vec::<Row>::new(), 0);
+        segment.walk(&mut reader.blocks, &within, Direction::Newer, |row| {
+            if records >= count && rows.last().is_some_and(|last| last.key() != row.key()) {
+                return ControlFlow::Break(());
+            }
             if window.contains(row.arrived()) {
+                records += usize::from(row.has_record());
                 rows.push(*row);
             }
+            ControlFlow::Continue(())
         })?;
-        if rows.is_empty() {
-            continue;
-        }
         for row in rows {
-            if row.has_record() || reader.find(row.entry())?.is_some() {
-                arrivals.push((row.key(), row.arrived()));
-            }
+            let arrivals = Period { first: row.arrived(), last: row.arrived() };
+            found.extend(match row.has_record() {
+                true => Some(Held { segment: segment.facts.number, row, arrivals }),
+                false => reader.find(row.entry())?.map(|held| Held { arrivals, ..held }),
+            });
         }
-        arrivals.sort_unstable();
-        arrivals.dedup_by_key(|(key, _)| *key);
-        arrivals.sort_unstable_by_key(|&(key, arrived)| (arrived, key));
-        // One past the cut is kept, to tell that there is more.
-        if let Some(&(_, next)) = arrivals.get(whole_arrivals(&arrivals, limit)) {
-            window.last = next;
-            arrivals.retain(|&(_, arrived)| arrived <= next);
+        found.sort_by_key(|held| (held.row.key(), Reverse(held.arrivals.last)));
+        found.dedup_by_key(|held| held.row.key());
+        found.truncate(count);
+        if let Some(last) = found.get(count - 1) {
+            selection.stop_at(last.row.entry(), Direction::Newer);
         }
     }
-    let kept = whole_arrivals(&arrivals, limit);
-    let more = kept < arrivals.len();
-    arrivals.truncate(kept);
-    Ok(Answer::Arrivals { arrivals, more })
-}
-
-/// `limit`, or as many more as it takes not to split equal arrivals.
-fn whole_arrivals(arrivals: &[(Key, Stamp)], limit: usize) -> usize {
-    let last = arrivals[..limit.min(arrivals.len())].last();
-    last.map_or(0, |(_, last)| arrivals.partition_point(|(_, arrived)| arrived <= last))
+    Ok(found)
 }
 
 fn find_all(

@@ -97,7 +97,7 @@ impl Channel {
             sinks: Vec::new(),
             waiting: Vec::new(),
             followers: Vec::new(),
-            cursor: Cursor { topic, through: Key::MIN, marks: Marks::default() },
+            cursor: Cursor::new(topic, Key::MIN, Marks::default()),
             outage: Some(Outage::new(now)),
             lacking: true,
             begun: false,

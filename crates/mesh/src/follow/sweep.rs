@@ -1,7 +1,5 @@
 //! Sweeps: reading a subscriber's gap from history, while its live messages wait.
 
-use std::time::Duration;
-
 use base::{Key, Message, Refusal};
 
 use super::{Follower, Followers, State};
@@ -21,8 +19,6 @@ const STRAINED_SWEEPS: usize = 4;
 /// either, a sweep drops them and starts again.
 const MAX_HELD: usize = 16 << 20;
 const MAX_ALL_HELD: usize = 64 << 20;
-/// How far a cursor's key may go back for late messages.
-const MAX_REWIND: Duration = Duration::from_secs(10);
 
 #[derive(Default)]
 pub struct Sweep {
@@ -78,8 +74,8 @@ impl Core {
             let reader = Reader::Sweep { call, sweep: sweep.number, large: sweep.large };
             let (topic, cursor) = (follower.topic.clone(), cursor.clone());
             self.followers.sweeping += weight(sweep.large);
-            match sweep.cut.filter(|_| cursor.marks.same_keepers(&feeding)) {
-                Some(cut) => self.widen(reader, topic, Page::empty(cursor), cut),
+            match sweep.cut.filter(|_| cursor.front().1.same_keepers(&feeding)) {
+                Some(cut) => self.widen(reader, topic, Page::empty(cursor), cut, true),
                 None => {
                     let limit = if sweep.large { MAX_WIDE_PAGE } else { MAX_PAGE };
                     self.read(reader, topic, Start::After(cursor), limit, feeding)
@@ -102,10 +98,10 @@ impl Core {
         };
         // A page asked for before the sweep began is still good, but does not show that it is over.
         let current = sweep.number == number;
-        let from = self.followers.all[&call].cursor.as_ref().map(|cursor| cursor.through);
-        // The key moves on only once nothing is late, and the marks are then the keepers' latest.
-        let onward = |page: &&Page| current && Some(page.newer.through) > from;
-        let cut = page.as_ref().ok().filter(onward).and_then(Cut::after);
+        // A lap that was under way may have marks from before the sweep.
+        let in_lap = self.followers.all[&call].cursor.as_ref().is_some_and(|it| it.lap.is_some());
+        let late_enough = current && (sweep.cut.is_some() || !in_lap);
+        let cut = page.as_ref().ok().filter(|_| late_enough).and_then(Cut::after);
         if let Some(State::Sweeping(sweep)) =
             self.followers.all.get_mut(&call).map(|it| &mut it.state)
         {
@@ -114,20 +110,12 @@ impl Core {
         let Ok(Page { messages, cursors, newer, more, .. }) = page else {
             return self.followers.failed.push(call);
         };
-        let all_late = messages.len() >= MAX_PAGE / 2 && Some(newer.through) == from;
-        let late = messages.last().filter(|_| all_late && more).map(|message| message.key);
         messages
             .into_iter()
             .zip(cursors)
             .for_each(|(message, cursor)| self.give(call, Event { message, cursor }));
         let Some(follower) = self.followers.all.get_mut(&call) else { return };
-        let cursor = follower.cursor.insert(newer);
-        let swept = cursor.marks.clone();
-        // One keeper's stream can carry the key far ahead of the others'. Late messages are slow
-        // to read, so the key goes back to them, and what was given meanwhile is dropped again.
-        if let Some(late) = late.filter(|late| cursor.through.sent_at - late.sent_at < MAX_REWIND) {
-            cursor.through = cursor.through.min(late.max(follower.began_at));
-        }
+        let swept = follower.cursor.insert(newer).marks.clone();
         if let State::Sweeping(sweep) = &mut follower.state {
             sweep.large = more;
         }

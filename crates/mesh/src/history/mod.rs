@@ -10,8 +10,9 @@ use store::Direction;
 use crate::api::{Call, DEADLINE, MAX_PAGE, MAX_WIDE_PAGE, Page, Reply, Start};
 use crate::cache::MAX_CACHED;
 use crate::core::Core;
-use crate::cursor::{self, Cursor, Marks};
+use crate::cursor::{self, Cursor, Marks, Place};
 use crate::errand::{Errand, Purpose, Whom};
+use crate::forward::blames_keeper;
 use crate::frame::{Finding, Found, MAX_ANSWER, Print, Question, Read, ShortId, Work};
 use crate::late::Late;
 use crate::merge::Merged;
@@ -45,7 +46,19 @@ pub enum Reader {
     Stretch {
         wide: u64,
         place: usize,
+        stream: Option<Call>,
     },
+}
+
+impl Reader {
+    /// The subscription that the page is for.
+    pub fn stream(self) -> Option<Call> {
+        match self {
+            Self::User { .. } => None,
+            Self::Sweep { call, .. } => Some(call),
+            Self::Stretch { stream, .. } => stream,
+        }
+    }
 }
 
 pub struct Paging {
@@ -56,8 +69,14 @@ pub struct Paging {
     /// More than a page was asked for.
     wide: bool,
     deadline: Instant,
-    /// The next round reads beyond `at.through`. Reading backwards, the marks are the first round's.
-    at: Cursor,
+    /// What the reader has had.
+    from: Cursor,
+    /// The next round reads beyond `at.through`. The marks are those of the lap's first round.
+    at: Place,
+    /// This page began the lap, which has kept its keepers. So the lap's end is history's end.
+    current: bool,
+    /// The lap's keepers have failed a round.
+    failed: bool,
     prefer: Marks,
     /// Reading backwards: where the page ends.
     newest: Option<Key>,
@@ -75,36 +94,34 @@ pub struct Paging {
     rounds: u32,
     complete: bool,
     waiting: Option<Box<Waiting>>,
-    /// More is late than one round lists, so the next asks for no page.
-    backlog: bool,
-    /// Nothing is late as of `at.marks`, which are the last scan's.
-    scanned: bool,
+    /// The last round found mostly what the reader has had, so the next lists this many keys alone.
+    listing: Option<usize>,
+    /// Something has been passed over, so even an empty page is progress.
+    skipped: bool,
 }
 
-/// A scan that waits while the keepers are asked for something more.
-enum Waiting {
-    /// The arrivals of its late messages.
-    Located(Candidates),
-    /// Their records.
-    Late(Candidates),
-    /// Records that were listed, but that the keeper who sent the page lacks.
-    Missing(Merged),
-}
-
-struct Candidates {
-    late: Late,
+/// What one round found.
+struct Round {
     merged: Merged,
-    keys: Vec<Key>,
+    /// How far it reaches, though some messages are taken out.
+    through: Key,
+    /// How many it had at first.
+    found: usize,
+}
+
+/// A round that waits while the keepers are asked for something more.
+enum Waiting {
+    /// Whether the reader has had its late messages.
+    Located(Round, Late),
+    /// Records that were listed, but not sent.
+    Missing(Round),
 }
 
 enum Step {
     Scan,
-    /// Questions about late messages, for the keepers that listed them.
     Locate(Vec<Key>, Vec<NodeId>),
     Fetch(Vec<Key>, Vec<NodeId>),
-    Finish {
-        more: bool,
-    },
+    Finish { more: bool },
 }
 
 impl Core {
@@ -124,17 +141,17 @@ impl Core {
         }
     }
 
-    /// Reads one round from the keepers that `from` has marks for, and only as far as those.
+    /// Reads one round of a lap, from the keepers that `at` has marks for.
     pub(crate) fn read_stretch(
         &mut self,
         reader: Reader,
         topic: Topic,
-        from: Cursor,
+        (from, at): (Cursor, Place),
         limit: usize,
         budget: usize,
     ) {
-        let marks = from.marks.clone();
-        let mut paging = self.paging(reader, topic, Start::After(from), limit, marks);
+        let mut paging = self.paging(reader, topic, Start::After(from), limit, at.marks.clone());
+        paging.at = at;
         paging.budget = budget;
         self.take_step(paging, Step::Scan);
     }
@@ -151,11 +168,16 @@ impl Core {
         let latest = matches!(start, Start::Latest);
         let cached =
             if latest { self.cache.read(self.now.instant, topic.id()) } else { Vec::new() };
-        let back = |through| Cursor { topic: topic.id(), through, marks: Marks::default() };
-        let (direction, at) = match start {
-            Start::Latest => (Direction::Older, back(Key::MAX)),
-            Start::Before(cursor) => (Direction::Older, back(cursor::next(cursor.through))),
-            Start::After(cursor) => (Direction::Newer, cursor),
+        let nothing = || Cursor::new(topic.id(), Key::MIN, Marks::default());
+        let (direction, mut from, through) = match start {
+            Start::Latest => (Direction::Older, nothing(), Key::MAX),
+            Start::Before(cursor) => (Direction::Older, nothing(), cursor::next(cursor.through)),
+            Start::After(cursor) => (Direction::Newer, cursor, Key::MIN),
+        };
+        let at = from.lap.take().map_or(Place { through, marks: Marks::default() }, |lap| *lap);
+        let prefer = match reader {
+            Reader::User { .. } if !at.marks.is_empty() => at.marks.clone(),
+            _ => prefer,
         };
         let (expected, partial) = match reader {
             Reader::User { partial, .. } if !wide => (limit.min(USUAL_PAGE), partial),
@@ -169,33 +191,41 @@ impl Core {
             limit,
             wide,
             deadline: self.now.instant + DEADLINE,
+            from,
             at,
+            current: false,
+            failed: false,
             prefer,
             newest: None,
             messages: Vec::new(),
             cursors: Vec::new(),
             bytes: 0,
             budget: (LEAST_BUDGET + expected * USUAL_RECORD).min(MAX_ANSWER),
-            // A keeper that sends no records lists few late messages.
             thrifty: !partial && !wide,
             cached,
             latest,
             rounds: 0,
             complete: true,
             waiting: None,
-            backlog: false,
-            scanned: false,
+            listing: None,
+            skipped: false,
         })
     }
 
     fn take_step(&mut self, mut paging: Box<Paging>, step: Step) {
         paging.rounds += 1;
+        let group = &self.gossip.directory().group(paging.topic.id().prefix()).keepers;
+        let quorum_of = |marks: &Marks| {
+            let named: Vec<_> =
+                group.iter().copied().filter(|id| marks.get(id).is_some()).collect();
+            (named.len() >= read_quorum(group.len())).then_some(Whom::Exactly(named))
+        };
         let (question, whom) = match step {
             Step::Finish { more: true } if paging.may_widen() => {
                 let (reader, topic) = (paging.reader, paging.topic.clone());
-                let page = paging.into_page(true);
+                let (current, page) = (paging.current, paging.into_page(true));
                 return match Cut::after(&page) {
-                    Some(cut) => self.widen(reader, topic, page, cut),
+                    Some(cut) => self.widen(reader, topic, page, cut, current),
                     None => self.answer(reader, Ok(page)),
                 };
             }
@@ -206,28 +236,19 @@ impl Core {
             }
             _ if paging.rounds > MAX_ROUNDS => return self.give_up(*paging, Refusal::Overloaded),
             Step::Fetch(keys, keepers) => (Question::Fetch(keys), Whom::Exactly(keepers)),
-            // A keeper that the cursor has read knows what the reader has had, even if it is not
-            // in this quorum. Without it, the reader only gets repeats.
-            Step::Locate(keys, listing) => {
-                let group = &self.gossip.directory().group(paging.topic.id().prefix()).keepers;
-                let useful = |id: &NodeId| {
-                    listing.contains(id) || (paging.at.marks.get(id).is_some() && !self.doubts(id))
-                };
-                (
-                    Question::Locate(keys),
-                    Whom::Exactly(group.iter().copied().filter(useful).collect()),
-                )
-            }
+            Step::Locate(keys, keepers) => (Question::Locate(keys), Whom::Exactly(keepers)),
             // A message that is not yet acknowledged may be on one feeding keeper alone, and later
             // gain only copies that feed nothing. So a sweep reads exactly those keepers.
             Step::Scan if !matches!(paging.reader, Reader::User { .. }) => {
-                let group = &self.gossip.directory().group(paging.topic.id().prefix()).keepers;
-                let feeding: Vec<_> =
-                    group.iter().copied().filter(|id| paging.prefer.get(id).is_some()).collect();
-                if feeding.len() < read_quorum(group.len()) {
-                    return self.give_up(*paging, Refusal::StaleView);
+                match quorum_of(&paging.prefer) {
+                    Some(feeding) => (paging.scan(), feeding),
+                    None => return self.give_up(*paging, Refusal::StaleView),
                 }
-                (paging.scan(), Whom::Exactly(feeding))
+            }
+            // Each keeper that a lap loses is one less to tell what the reader has had.
+            Step::Scan if paging.keeps_keepers() => {
+                let others = || Whom::Prefer(Box::new(paging.at.marks.clone()));
+                (paging.scan(), quorum_of(&paging.at.marks).unwrap_or_else(others))
             }
             Step::Scan if paging.prefer == Marks::default() => (paging.scan(), Whom::Any),
             Step::Scan => (paging.scan(), Whom::Prefer(Box::new(paging.prefer.clone()))),
@@ -235,14 +256,14 @@ impl Core {
         let deadline = match (&whom, paging.reader) {
             _ if matches!(question, Question::Locate(_)) => self.now.instant + LOCATE_PATIENCE,
             // Under strain the keepers are only slow, and giving up would waste what they did.
-            (Whom::Exactly(_), _) if self.is_strained() => Instant::MAX,
+            (Whom::Exactly(_), _) if self.is_strained() && !paging.keeps_keepers() => Instant::MAX,
             (Whom::Exactly(_), _) | (_, Reader::User { partial: true, .. }) => {
                 self.now.instant + PARTIAL_PATIENCE
             }
             _ => Instant::MAX,
         };
         // The errand names the keeper that sends the records once it has chosen whom to ask.
-        let thrifty = paging.thrifty && matches!(question, Question::Scan { .. });
+        let thrifty = paging.thrifty && matches!(question, Question::Scan { bare: false, .. });
         let only = thrifty.then(|| ShortId::from(&self.id));
         let have = paging.cached.iter().filter(|_| thrifty).map(|it| Print::of(it.key)).collect();
         let read = Read {
@@ -269,43 +290,49 @@ impl Core {
         result: Result<(), Refusal>,
     ) {
         let group = &self.gossip.directory().group(paging.topic.id().prefix()).keepers;
-        let given = match paging.reader {
-            Reader::Sweep { call, .. } => self.followers.given(call),
-            _ => None,
-        };
+        let given = paging.reader.stream().and_then(|call| self.followers.given(call));
+        // One that is only doubted and has just answered can still tell what the reader has had.
+        let heard = |id: &NodeId| findings.iter().any(|it| it.0 == *id) || !self.doubts(id);
+        let witnesses: Vec<_> = group.iter().copied().filter(heard).collect();
         let has_page =
             findings.iter().any(|(_, finding)| matches!(finding.found, Found::Page { .. }));
         let step = match (paging.waiting.take().map(|it| *it), result) {
-            (Some(Waiting::Located(it)), _) => paging.take_located(it, &findings),
-            (Some(Waiting::Late(it)), Ok(())) => paging.take_fetched(it, &findings),
-            (Some(Waiting::Missing(merged)), _) => paging.take_missing(merged, &findings),
-            (None, Ok(())) => paging.take_scanned(group, &findings, given),
-            // One of the keepers that listed late messages has failed: start over with others.
-            (Some(_), Err(_)) if self.now.instant < paging.deadline => Step::Scan,
+            (Some(Waiting::Located(round, late)), _) => {
+                paging.take_located(round, &late, &findings)
+            }
+            (Some(Waiting::Missing(round)), _) => paging.take_missing(round, &findings),
+            // The group has grown since the keepers were chosen.
+            (None, Ok(())) if findings.len() < read_quorum(group.len()) => Step::Scan,
+            (None, Ok(())) => paging.take_scanned(&witnesses, &findings, given),
+            (None, Err(reason))
+                if paging.keeps_keepers()
+                    && blames_keeper(reason)
+                    && self.now.instant < paging.deadline =>
+            {
+                (paging.failed, paging.prefer) = (true, paging.at.marks.clone());
+                Step::Scan
+            }
             (None, Err(_))
                 if has_page && matches!(paging.reader, Reader::User { partial: true, .. }) =>
             {
                 paging.complete = false;
-                paging.take_scanned(group, &findings, given)
+                paging.take_scanned(&witnesses, &findings, given)
             }
-            (_, Err(reason)) => return self.give_up(*paging, reason),
+            (None, Err(reason)) => return self.give_up(*paging, reason),
         };
         self.take_step(paging, step);
     }
 
     /// What earlier rounds found is still a correct page, though a short one.
     fn give_up(&mut self, paging: Paging, reason: Refusal) {
-        let reader = paging.reader;
-        self.answer(
-            reader,
-            if paging.messages.is_empty() { Err(reason) } else { Ok(paging.into_page(true)) },
-        );
+        let (reader, fruitless) = (paging.reader, paging.messages.is_empty() && !paging.skipped);
+        self.answer(reader, if fruitless { Err(reason) } else { Ok(paging.into_page(true)) });
     }
 
     pub(crate) fn answer(&mut self, reader: Reader, page: Result<Page, Refusal>) {
         match reader {
             Reader::Sweep { call, sweep, large } => self.on_swept(call, sweep, large, page),
-            Reader::Stretch { wide, place } => self.on_stretch(wide, place, page),
+            Reader::Stretch { wide, place, .. } => self.on_stretch(wide, place, page),
             Reader::User { call, .. } => {
                 *if page.is_ok() {
                     &mut self.counters.pages_answered

@@ -1,20 +1,20 @@
 //! What a page makes of each round's findings, and what it asks for next.
 
-use base::{Key, Message, NodeId, Record};
+use base::{Key, Message, NodeId, Record, Set, Stamp};
 use store::Direction;
 
-use super::{Candidates, MAX_ROUNDS, Paging, Reader, Step, Waiting};
+use super::{MAX_ROUNDS, Paging, Reader, Round, Step, Waiting};
 use crate::api::{Call, Page};
-use crate::cursor::{self, Cursor};
-use crate::frame::{Finding, MAX_ANSWER, Question, Read};
+use crate::cursor::{self, Cursor, Marks, Place};
+use crate::frame::{Finding, Found, MAX_ANSWER, Question, Read};
 use crate::given::Given;
-use crate::late::{Late, copies_in};
+use crate::late::Late;
 use crate::merge::{Merged, merge};
 
 /// A page stops growing at this many record bytes.
 const MAX_PAGE_BYTES: usize = 4 << 20;
-/// With more late candidates than this, it pays to weed them out before fetching records.
-const FEW_LATE: usize = 16;
+/// While rounds find mostly what the reader has had, each lists this many times as much.
+const LISTING_GROWTH: usize = 16;
 
 impl Paging {
     /// Whether no work has gone into it yet.
@@ -26,119 +26,106 @@ impl Paging {
         if let Reader::User { call, .. } = self.reader { Some(call) } else { None }
     }
 
-    fn is_stretch(&self) -> bool {
-        matches!(self.reader, Reader::Stretch { .. })
+    pub(super) fn may_widen(&self) -> bool {
+        self.wide && self.direction == Direction::Newer && self.listing.is_none()
     }
 
-    pub(super) fn may_widen(&self) -> bool {
-        self.wide && self.direction == Direction::Newer && self.scanned
+    /// Whether the next round is to wait for the keepers of the last, though others could answer.
+    pub(super) fn keeps_keepers(&self) -> bool {
+        matches!(self.reader, Reader::User { partial: false, .. })
+            && self.is_in_lap()
+            && !self.failed
+    }
+
+    fn is_in_lap(&self) -> bool {
+        self.direction == Direction::Newer && !self.at.marks.is_empty()
+    }
+
+    fn is_brief(&self) -> bool {
+        matches!(self.reader, Reader::Sweep { large: false, .. } | Reader::Stretch { .. })
     }
 
     fn room(&self) -> usize {
         self.limit - self.messages.len()
     }
 
+    /// The place of a forward reader that has had the page so far.
+    fn cursor(&self) -> Cursor {
+        self.from.lapped(self.at.through, &self.at.marks)
+    }
+
     pub(super) fn scan(&self) -> Question {
-        let marks = (self.direction == Direction::Newer).then(|| self.at.marks.clone());
-        let (as_of, late) = if self.is_stretch() { (marks, None) } else { (None, marks) };
+        let Cursor { through, ref marks, .. } = self.from;
         Question::Scan {
             from: self.at.through,
             direction: self.direction,
-            limit: if self.backlog { 0 } else { self.room() as u16 },
-            late,
-            as_of,
+            limit: self.listing.unwrap_or(self.room()) as u16,
+            bare: self.listing.is_some(),
+            late: (self.at.through < through).then(|| Place { through, marks: marks.clone() }),
+            as_of: self.is_in_lap().then(|| self.at.marks.clone()),
         }
     }
 
+    /// `witnesses` are the keepers that may be asked what the reader has had.
     pub(super) fn take_scanned(
         &mut self,
-        group: &[NodeId],
+        witnesses: &[NodeId],
         findings: &[(NodeId, Finding)],
         given: Option<&Given>,
     ) -> Step {
+        let limit = self.listing.unwrap_or(self.room());
         let Some(mut merged) =
-            merge(findings, self.topic.id(), self.at.through, self.direction, self.room())
+            merge(findings, self.topic.id(), self.at.through, self.direction, limit)
         else {
-            self.thrifty = false;
-            return Step::Scan;
+            return self.scan_in_full();
         };
         // Where every keeper was to send records, a bare key is a lie.
-        merged.entries.retain(|entry| self.thrifty || entry.1.is_ok());
-        if self.direction == Direction::Older {
-            if self.messages.is_empty() && self.bytes == 0 {
-                self.at.marks =
-                    findings.iter().map(|(keeper, finding)| (*keeper, finding.position)).collect();
-                self.newest = merged.entries.first().map(|entry| entry.0);
+        merged.entries.retain(|entry| self.thrifty || self.listing.is_some() || entry.1.is_ok());
+        let read: Marks = findings.iter().map(|(keeper, it)| (*keeper, it.position)).collect();
+        if self.is_in_lap() {
+            let marks = self.at.marks.after_round(&read);
+            if marks != self.at.marks && matches!(self.reader, Reader::Stretch { .. }) {
+                return Step::Finish { more: true };
             }
-            return self.take_records(merged);
+            self.current &= marks == self.at.marks;
+            (self.at.marks, self.failed) = (marks, false);
+        } else if self.messages.is_empty() && self.bytes == 0 {
+            (self.at.marks, self.current) = (read, true);
+            self.newest = merged.entries.first().map(|entry| entry.0);
         }
-        if self.is_stretch() {
-            return self.take_records(merged);
+        let through = merged.entries.last().map_or(self.at.through, |entry| entry.0);
+        let mut round = Round { through, found: merged.entries.len(), merged };
+
+        // A cursor's own key is that of a message already read, or of none. And a stream knows what
+        // it has given, which saves asking the keepers.
+        let passed = self.from.through;
+        let had = |key| key == passed || (key < passed && given.is_some_and(|it| it.has(key)));
+        round.merged.entries.retain(|entry| !had(entry.0));
+        let late = Late::new(findings, |key| key <= through.min(passed) && !had(key));
+        let (mut keys, keepers) = late.doubts(&self.from.marks, witnesses);
+        if keys.is_empty() {
+            return self.take_records(round);
         }
-        self.scanned = false;
-        let merged = Merged { more: merged.more || self.backlog, ..merged };
-        let mut late = Late::new(&self.at, group, findings);
-        // A stream knows what it has given, which saves asking the keepers.
-        let listed = findings.iter().flat_map(|(_, finding)| &finding.late).map(|it| it.0);
-        listed.filter(|&key| given.is_some_and(|it| it.has(key))).for_each(|key| late.settle(key));
-        let mut keys = late.unsettled();
-        if !keys.is_empty() && !self.messages.is_empty() {
-            // Late messages would break this page's order, so they open the next one.
-            return Step::Finish { more: true };
-        }
-        if keys.is_empty() || (keys.len() <= FEW_LATE && self.at.marks.are_among(&late.keepers())) {
-            return self.fetch_late(late, merged, keys);
-        }
-        keys.truncate(Read::most_keys(self.budget));
-        let step = Step::Locate(keys.clone(), late.keepers());
-        self.waiting = Some(Box::new(Waiting::Located(Candidates { late, merged, keys })));
-        step
+        keys.truncate(limit);
+        self.budget = self.budget.max(Read::room_for_keys(keys.len()));
+        self.waiting = Some(Box::new(Waiting::Located(round, late)));
+        Step::Locate(keys, keepers)
     }
 
+    /// Without an answer, the reader only gets repeats.
     pub(super) fn take_located(
         &mut self,
-        waiting: Candidates,
+        mut round: Round,
+        late: &Late,
         findings: &[(NodeId, Finding)],
     ) -> Step {
-        let Candidates { mut late, merged, mut keys } = waiting;
-        late.locate(findings);
-        keys.retain(|key| !late.is_settled(key));
-        self.fetch_late(late, merged, keys)
-    }
-
-    fn fetch_late(&mut self, late: Late, merged: Merged, mut keys: Vec<Key>) -> Step {
-        if keys.is_empty() {
-            return self.after_late(&late, merged);
+        let mut had = Set::default();
+        for (keeper, finding) in findings {
+            let read = |held: &&(Key, Stamp)| late.was_read(&self.from.marks, keeper, **held);
+            had.extend(finding.late.iter().filter(read).map(|held| held.0));
         }
-        keys.truncate(self.room().max(FEW_LATE));
-        let step = Step::Fetch(keys.clone(), late.keepers());
-        self.waiting = Some(Box::new(Waiting::Late(Candidates { late, merged, keys })));
-        step
-    }
-
-    pub(super) fn take_fetched(
-        &mut self,
-        waiting: Candidates,
-        findings: &[(NodeId, Finding)],
-    ) -> Step {
-        let Candidates { mut late, merged, keys } = waiting;
-        for record in late.sift(&keys, findings, self.room()) {
-            late.settle(record.key());
-            self.at.marks = late.marks();
-            self.add(record.key(), Some(&record));
-        }
-        self.after_late(&late, merged)
-    }
-
-    /// Goes on to the scan's own records, if nothing late is left.
-    fn after_late(&mut self, late: &Late, merged: Merged) -> Step {
-        (self.at.marks, self.backlog) = (late.marks(), !late.is_done());
-        self.thrifty &= !self.backlog;
-        match (self.backlog, self.messages.is_empty()) {
-            (false, _) => self.take_records(merged),
-            (true, true) if self.rounds < MAX_ROUNDS / 4 => self.scan_more(),
-            (true, _) => Step::Finish { more: true },
-        }
+        round.merged.entries.retain(|entry| !had.contains(&entry.0));
+        self.take_records(round)
     }
 
     fn cached(&self, key: Key) -> Option<&Message> {
@@ -151,53 +138,78 @@ impl Paging {
         listed.filter(|&(key, _)| self.cached(key).is_none())
     }
 
-    /// Adds a scan's messages to the page, once it has all their records.
-    fn take_records(&mut self, merged: Merged) -> Step {
-        let (keys, mut keepers): (Vec<_>, Vec<_>) = self.missing(&merged).unzip();
+    /// Adds a round's messages to the page, once it has all their records.
+    fn take_records(&mut self, mut round: Round) -> Step {
+        let new = round.merged.entries.len();
+        self.skipped |= new < round.found;
+        let longer = (LISTING_GROWTH * round.found).min(Read::most_keys(MAX_ANSWER));
+        self.listing = (2 * new < round.found).then_some(longer);
+        round.truncate(self.room());
+        let (keys, mut keepers): (Vec<_>, Vec<_>) = self.missing(&round.merged).unzip();
         if keys.is_empty() {
-            return self.take_whole(merged);
+            return self.take_whole(round);
         }
         keepers.sort_unstable();
         keepers.dedup();
-        self.waiting = Some(Box::new(Waiting::Missing(merged)));
+        self.waiting = Some(Box::new(Waiting::Missing(round)));
         Step::Fetch(keys, keepers)
     }
 
     pub(super) fn take_missing(
         &mut self,
-        mut merged: Merged,
+        mut round: Round,
         findings: &[(NodeId, Finding)],
     ) -> Step {
-        let fetched = findings.iter().flat_map(|(_, finding)| copies_in(finding));
-        for (record, _) in fetched {
-            if let Some(entry) = merged.entries.iter_mut().find(|entry| entry.0 == record.key()) {
-                entry.1 = Ok(record.clone());
+        let entries = &mut round.merged.entries;
+        for (_, finding) in findings {
+            let Found::Fetched(fetched) = &finding.found else { continue };
+            for (record, _) in fetched {
+                if let Some(entry) = entries.iter_mut().find(|entry| entry.0 == record.key()) {
+                    entry.1 = Ok(record.clone());
+                }
             }
         }
-        if self.missing(&merged).next().is_none() {
-            return self.take_whole(merged);
+        match entries.iter().position(|it| it.1.is_err() && self.cached(it.0).is_none()) {
+            None => {}
+            // A limit cut the answer short.
+            Some(whole @ 1..) if findings.iter().any(|it| it.1.more) => round.truncate(whole),
+            Some(_) => return self.scan_in_full(),
         }
-        self.thrifty = false;
+        self.take_whole(round)
+    }
+
+    fn scan_in_full(&mut self) -> Step {
+        (self.thrifty, self.listing) = (false, None);
         Step::Scan
     }
 
-    fn take_whole(&mut self, Merged { entries, more }: Merged) -> Step {
-        self.scanned = true;
-        for (key, record) in &entries {
-            if self.room() == 0 {
-                return Step::Finish { more: true };
-            }
+    fn take_whole(&mut self, Round { merged, through, .. }: Round) -> Step {
+        for (key, record) in &merged.entries {
             self.at.through = *key;
             self.add(*key, record.as_ref().ok());
         }
-        let full = self.room() == 0 || self.bytes >= MAX_PAGE_BYTES || self.rounds == MAX_ROUNDS;
-        if more && !full { self.scan_more() } else { Step::Finish { more } }
+        self.at.through = through;
+        if merged.more {
+            return self.scan_more();
+        }
+        self.at.through = through.max(self.from.through);
+        if self.current || matches!(self.reader, Reader::Stretch { .. }) {
+            return Step::Finish { more: false };
+        }
+        // More may have come since the lap began. It would break this page's order.
+        (self.listing, self.wide) = (None, false);
+        if !self.messages.is_empty() {
+            return Step::Finish { more: true };
+        }
+        (self.from, self.bytes) = (self.cursor(), 0);
+        self.at = Place { through: Key::MIN, marks: Marks::default() };
+        self.scan_more()
     }
 
     fn scan_more(&mut self) -> Step {
-        let brief =
-            matches!(self.reader, Reader::Sweep { large: false, .. } | Reader::Stretch { .. });
-        if brief || (self.may_widen() && !self.messages.is_empty()) {
+        let most_rounds = if self.messages.is_empty() { MAX_ROUNDS / 2 } else { MAX_ROUNDS };
+        let full = self.room() == 0 || self.bytes >= MAX_PAGE_BYTES || self.rounds >= most_rounds;
+        if full || self.is_brief() || (self.may_widen() && !self.messages.is_empty()) {
             return Step::Finish { more: true };
         }
         self.budget = MAX_ANSWER;
@@ -210,13 +222,14 @@ impl Paging {
         self.bytes += record.map_or(0, |record| record.bytes().len());
         if let Some(message) = message {
             self.messages.push(message);
-            self.cursors.extend((self.direction == Direction::Newer).then(|| self.at.clone()));
+            self.cursors.extend((self.direction == Direction::Newer).then(|| self.cursor()));
         }
     }
 
     pub(super) fn into_page(self, more: bool) -> Page {
+        let cursor = self.cursor();
         let Self { mut messages, cursors, at, complete, .. } = self;
-        let boundary = |through| Cursor { through, ..at.clone() };
+        let boundary = |through| Cursor::new(self.topic.id(), through, at.marks.clone());
         let (older, newer) = match self.direction {
             Direction::Older => {
                 messages.reverse();
@@ -226,9 +239,18 @@ impl Paging {
             Direction::Newer => {
                 let before =
                     messages.first().map_or(at.through, |first| cursor::previous(first.key));
-                ((before != Key::MIN).then(|| boundary(before)), at)
+                ((before != Key::MIN).then(|| boundary(before)), cursor)
             }
         };
         Page { messages, cursors, older, newer, more, complete }
+    }
+}
+
+impl Round {
+    fn truncate(&mut self, count: usize) {
+        if count < self.merged.entries.len() {
+            self.merged.entries.truncate(count);
+            (self.through, self.merged.more) = (self.merged.entries[count - 1].0, true);
+        }
     }
 }

@@ -1,7 +1,10 @@
 //! Damage is counted, costs only what it touches, and can be repaired by copying.
 
 use fastrand::Rng;
-use store::{Answer, Append, Config, Disk, FileName, MemoryDisk, Query, Store, StoreError};
+use store::{
+    Answer, Append, Config, Direction, Disk, FileName, Had, MemoryDisk, Query, Scan, Store,
+    StoreError,
+};
 
 use crate::random::seeds;
 use crate::*;
@@ -168,8 +171,14 @@ fn a_later_arrival_does_not_stand_in_for_a_lost_record() {
     log.flip(FileName::Segment(0), 100);
     store.upkeep(START);
     let Entry { topic, key } = entry(&log.sent[0]);
-    let late = Query::Late { topic, through: key, since: Stamp(0), until: Stamp::MAX, limit: 9 };
-    assert_eq!(store.query(START, &late), Ok(Answer::Arrivals { arrivals: vec![], more: false }));
+    let (from, direction, until) = (Key::MIN, Direction::Newer, Stamp::MAX);
+    let had = Some(Had { through: Key::MAX, by: Stamp(0) });
+    let late = Scan { topic, from, direction, until, had, limit: 999, max_bytes: usize::MAX };
+    let Ok(Answer::Arrivals { arrivals, more: false }) = store.query(START, &Query::Keys(late))
+    else {
+        panic!("the log has no answer")
+    };
+    assert!(arrivals.iter().all(|arrival| arrival.0 != key));
     log.assert_lacks(&store, 1);
 }
 

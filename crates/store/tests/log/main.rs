@@ -46,7 +46,15 @@ fn entry(append: &Append) -> Entry {
 
 fn latest(topic: &Topic, limit: usize) -> Query {
     let (from, direction, until) = (Key::MAX, Direction::Older, Stamp::MAX);
-    Query::Page(Scan { topic: topic.id(), from, direction, until, limit, max_bytes: usize::MAX })
+    Query::Page(Scan {
+        topic: topic.id(),
+        from,
+        direction,
+        until,
+        had: None,
+        limit,
+        max_bytes: usize::MAX,
+    })
 }
 
 fn listed(store: &Store, now: Stamp) -> Vec<Entry> {

@@ -63,22 +63,8 @@ impl Model {
             }
             Query::Keys(scan) => {
                 let (records, more) = self.page(scan);
-                Answer::Keys { keys: records.iter().map(|it| it.record.key()).collect(), more }
-            }
-            Query::Late { topic, through, since, until, limit } => {
-                let mut found: Vec<_> = all
-                    .filter(|(entry, _)| entry.topic == *topic && entry.key <= *through)
-                    .filter_map(|(entry, message)| {
-                        let first = message.arrivals.iter().find(|at| since < *at && *at <= until);
-                        Some((entry.key, *first?))
-                    })
-                    .collect();
-                found.sort_by_key(|&(key, arrived)| (arrived, key));
-                let mut kept = found.len().min(*limit);
-                while 0 < kept && kept < found.len() && found[kept].1 == found[kept - 1].1 {
-                    kept += 1;
-                }
-                Answer::Arrivals { arrivals: found[..kept].to_vec(), more: kept < found.len() }
+                let arrivals = records.iter().map(|it| (it.record.key(), it.arrived)).collect();
+                Answer::Arrivals { arrivals, more }
             }
             Query::Locate { topic, keys } => {
                 let found = self.fetch(keys.iter().map(|&key| Entry { topic: *topic, key }));
@@ -122,7 +108,13 @@ impl Model {
                 entry.topic == scan.topic && message.arrivals[0] <= scan.until
             })
             .filter(|(entry, _)| if older { entry.key < scan.from } else { entry.key > scan.from })
-            .map(|(_, message)| message.stored())
+            .filter_map(|(entry, message)| {
+                let Some(had) = scan.had.filter(|had| !older && entry.key <= had.through) else {
+                    return Some(message.stored());
+                };
+                let late = |at: &&Stamp| had.by < **at && **at <= scan.until;
+                Some(Stored { arrived: *message.arrivals.iter().rfind(late)?, ..message.stored() })
+            })
             .collect();
         if older {
             found.reverse();

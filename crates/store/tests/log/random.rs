@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use base::{Key, Span, Stamp, Topic};
 use fastrand::Rng;
-use store::{Append, Config, Direction, Disk, Entry, FileName, MemoryDisk};
+use store::{Append, Config, Direction, Disk, Entry, FileName, Had, MemoryDisk};
 use store::{Query, Scan, Store, StoreError};
 
 use crate::model::Model;
@@ -193,15 +193,16 @@ impl Run {
         let limit = [0, 1, 3, 50, usize::MAX][self.rng.usize(..5)];
         let max_bytes = [self.rng.usize(..3000), usize::MAX][self.rng.usize(..2)];
         let direction = [Direction::Older, Direction::Newer][self.rng.usize(..2)];
-        let scan = Scan { topic, from: key, direction, until, limit, max_bytes };
+        let scan = Scan { topic, from: key, direction, until, had: None, limit, max_bytes };
+        let had = Some(Had { through: self.entry().key, by: since });
         let ends = [0, u64::MAX, topic.prefix(), self.rng.u64(..), self.rng.u64(..)];
         let span = Span { first: ends[self.rng.usize(..5)], last: ends[self.rng.usize(..5)] };
         let sent = if self.rng.bool() { ALWAYS } else { since..until };
         let entries: Vec<_> = (0..self.rng.usize(..12)).map(|_| self.entry()).collect();
         match self.rng.usize(..8) {
             0 => Query::Page(scan),
-            1 => Query::Keys(scan),
-            2 => Query::Late { topic, through: key, since, until, limit },
+            1 => Query::Keys(Scan { had: had.filter(|_| self.rng.bool()), ..scan }),
+            2 => Query::Page(Scan { had, ..scan }),
             3 => Query::Locate { topic, keys: entries.iter().map(|entry| entry.key).collect() },
             4 => Query::Fetch { entries, max_bytes },
             5 => Query::List { span, sent, after: entries.first().copied(), limit },
