@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use arrayvec::ArrayVec;
-use base::{GROUP, Instant, NodeId, Refusal};
+use base::{GROUP, Instant, NodeId, Refusal, Stamp};
 use ledger::Evidence;
 use membership::View;
 
@@ -127,6 +127,8 @@ pub struct Asked {
     pub obstacle: Option<Obstacle>,
     /// It is said to have no room, or to refuse our clock.
     pub denied: bool,
+    /// When a write last reached it, by its arrival clock.
+    pub date: Stamp,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]

@@ -51,7 +51,8 @@ pub struct Keeper {
 pub struct Duty {
     pub owner: Owner,
     pub leg: Leg,
-    pub proof: Proof,
+    pub key: SharedKey,
+    proof: Proof,
     pub view: View,
     pub access: Access,
     since: Instant,
@@ -116,7 +117,8 @@ impl Keeper {
 
     fn begin(&mut self, now: Now, task: Task, out: &mut Vec<Output>) {
         match task {
-            Task::Publish(duty, bundle) => {
+            Task::Publish(mut duty, bundle) => {
+                duty.proof = duty.key.dated(duty.proof, self.arrivals.read(now.instant));
                 self.duties.push_back((duty, Ok(())));
                 for (count, record) in (1..).zip(bundle.iter().cloned()) {
                     let arrived = self.arrivals.for_publish(now.instant);
@@ -170,16 +172,16 @@ impl Keeper {
 impl Core {
     /// Does the leg of `order` that names this node.
     pub(crate) fn serve(&mut self, order: Order, leg: Leg) {
-        let result = self.accept(order, leg).and_then(|(duty, key)| match order.work {
+        let result = self.accept(order, leg).and_then(|duty| match order.work {
             Work::Store(bundle) => self.store(duty, bundle),
-            Work::Read(read) => self.look_up(duty, key, read),
+            Work::Read(read) => self.look_up(duty, read),
         });
         if let Err(reason) = result {
             self.fail(order.owner, LOCAL, 1 << leg.slot, reason);
         }
     }
 
-    fn accept(&mut self, order: Order, leg: Leg) -> Result<(Duty, SharedKey), Refusal> {
+    fn accept(&mut self, order: Order, leg: Leg) -> Result<Duty, Refusal> {
         let Order { owner, attempt, work } = order;
         let admitted = |access| self.keeps(access, work.topic(), attempt.view).map(|()| access);
         let access = match work {
@@ -191,7 +193,7 @@ impl Core {
         if proof.lock() != leg.lock {
             return Err(Refusal::Invalid);
         }
-        Ok((Duty { owner, leg, proof, view: attempt.view, access, since: self.now.instant }, key))
+        Ok(Duty { owner, leg, key, proof, view: attempt.view, access, since: self.now.instant })
     }
 
     /// Whether this node is a caught-up keeper of `topic` under `view`.
@@ -211,7 +213,11 @@ impl Core {
                 return Err(Refusal::Full);
             }
         }
-        if !keeper.replica.may_stamp(bundle[0].topic().prefix(), keeper.arrivals.read(instant)) {
+        if !keeper.replica.may_stamp(
+            instant,
+            bundle[0].topic().prefix(),
+            keeper.arrivals.read(instant),
+        ) {
             return Err(Refusal::CatchingUp);
         }
         if keeper.unsynced_bytes + keeper.backlog.bytes() >= MAX_UNSYNCED {

@@ -12,7 +12,6 @@ use crate::forward::Owner;
 use crate::frame::{Finding, Found, MAX_ANSWER, Print, Question, Read, Reading, ShortId};
 use crate::keeper::Duty;
 use crate::machine::Output;
-use crate::proof::SharedKey;
 use crate::replay::Replay;
 
 /// Queries that may wait for the disk.
@@ -29,7 +28,6 @@ pub enum Lookup {
 pub struct Answering {
     duty: Duty,
     topic: TopicId,
-    key: SharedKey,
     /// The origin asked us itself.
     first_hand: bool,
     fetch: bool,
@@ -41,12 +39,7 @@ pub struct Answering {
 }
 
 impl Core {
-    pub(crate) fn look_up(
-        &mut self,
-        duty: Duty,
-        key: SharedKey,
-        read: &Read,
-    ) -> Result<(), Refusal> {
+    pub(crate) fn look_up(&mut self, duty: Duty, read: &Read) -> Result<(), Refusal> {
         let keeper = self.keeper.as_ref().ok_or(Refusal::StaleView)?;
         if keeper.lookups.width() >= MAX_WAITING {
             return Err(Refusal::Overloaded);
@@ -87,7 +80,7 @@ impl Core {
         };
         let have = read.have.clone();
         let answering =
-            Answering { duty, topic: read.topic, key, first_hand, fetch, have, finding, passed };
+            Answering { duty, topic: read.topic, first_hand, fetch, have, finding, passed };
         self.query(Lookup::Read(Box::new(answering)), query);
         Ok(())
     }
@@ -146,7 +139,7 @@ impl Core {
                 let reading = Reading::new(
                     codec::encode(&read.finding),
                     read.duty.leg.lock,
-                    &read.key,
+                    &read.duty.key,
                     signer,
                 );
                 self.finish(read.duty, read.topic, Ok(Some(Box::new(reading))));

@@ -1,20 +1,33 @@
 //! Hash-lock proofs: a keeper shows that it did the work, and any relay can check with one hash.
 
-use base::{Identity, Key, Map, NodeId, Record, codec, short_hash};
+use base::{Identity, Key, Map, NodeId, Record, Stamp, codec, short_hash};
 use serde::{Deserialize, Serialize};
 
 use crate::frame::{Attempt, Reading, Seal, ShortId, Work};
 
 /// Bodies up to this length carry a MAC. Longer ones are worth a signature.
 pub(crate) const SHORT_BODY: usize = 2048;
+/// A date counts ticks of 2^20 microseconds, so that four bytes last for over a century.
+const TICK_SHIFT: u32 = 20;
 /// Shared keys kept, in each of two generations.
 const KEYS_KEPT: usize = 8192;
 
-/// Known only to an origin and one keeper, until the keeper has done the work.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Proof(pub [u8; 16]);
+pub struct Proof {
+    /// Known only to an origin and one keeper, until the keeper has done the work.
+    secret: [u8; 16],
+    /// For a write: when it arrived.
+    date: Option<Date>,
+}
 
-/// The hash of a [`Proof`].
+/// A coarse reading of a keeper's arrival clock, which only the origin can check.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+struct Date {
+    ticks: [u8; 4],
+    mac: [u8; 4],
+}
+
+/// The hash of a [`Proof`]'s secret.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Lock(pub [u8; 16]);
 
@@ -48,7 +61,23 @@ impl SharedKey {
         bytes[33..41].copy_from_slice(&keeper.0);
         bytes[41..45].copy_from_slice(&attempt.view.0.to_be_bytes());
         bytes[45..].copy_from_slice(&attempt.nonce);
-        Proof(short_hash(&bytes))
+        short_hash(&bytes).into()
+    }
+
+    pub fn dated(&self, proof: Proof, arrived: Stamp) -> Proof {
+        let ticks = ((arrived.0 >> TICK_SHIFT) as u32).to_le_bytes();
+        let mut bytes = [0; 36];
+        bytes[..16].copy_from_slice(&self.0[16..]);
+        bytes[16..32].copy_from_slice(&proof.secret);
+        bytes[32..].copy_from_slice(&ticks);
+        let mac = *short_hash(&bytes).first_chunk().expect("a hash is longer");
+        Proof { date: Some(Date { ticks, mac }), ..proof }
+    }
+
+    /// The arrival that the keeper put on `proof`, rounded down by up to a second.
+    pub(crate) fn date_of(&self, proof: Proof) -> Option<Stamp> {
+        let arrived = Stamp(u64::from(u32::from_le_bytes(proof.date?.ticks)) << TICK_SHIFT);
+        (self.dated(proof, arrived) == proof).then_some(arrived)
     }
 
     fn mac(&self, lock: Lock, body: &[u8]) -> [u8; 16] {
@@ -57,9 +86,15 @@ impl SharedKey {
     }
 }
 
+impl From<[u8; 16]> for Proof {
+    fn from(secret: [u8; 16]) -> Self {
+        Self { secret, date: None }
+    }
+}
+
 impl Proof {
     pub fn lock(&self) -> Lock {
-        Lock(short_hash(&self.0))
+        Lock(short_hash(&self.secret))
     }
 }
 
@@ -146,6 +181,17 @@ mod tests {
         };
         for other in [proof(1, 0, 0, 0), proof(0, 1, 0, 0), proof(0, 0, 1, 0), proof(0, 0, 0, 1)] {
             assert_ne!(other.lock(), proof(0, 0, 0, 0).lock());
+        }
+    }
+
+    #[test]
+    fn a_date_cannot_be_changed_removed_or_moved_to_another_proof() {
+        let (bare, arrived) = (Proof::from([4; 16]), Stamp(5 << 40));
+        let dated = KEY.dated(bare, arrived);
+        assert_eq!((dated.lock(), KEY.date_of(dated)), (bare.lock(), Some(arrived)));
+        let changed = Proof { date: dated.date.map(|it| Date { ticks: [0; 4], ..it }), ..dated };
+        for forged in [bare, changed, Proof { secret: [5; 16], ..dated }] {
+            assert_eq!(KEY.date_of(forged), None);
         }
     }
 

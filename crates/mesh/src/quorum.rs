@@ -3,11 +3,12 @@
 use std::time::Duration;
 
 use arrayvec::ArrayVec;
-use base::{COPIES, GROUP, NodeId, Refusal, codec};
+use base::{COPIES, GROUP, NodeId, Refusal, Stamp, codec};
 use ledger::Evidence;
 use membership::View;
 use replica::PROOF_LIFE;
 
+use crate::arrival::DATE_SPREAD;
 use crate::core::{Core, Timer};
 use crate::errand::{Asked, Errand, Purpose, Relay, State, Whom};
 use crate::forward::{Failed, Leg, Legs, Order, Owner, Proven, Ways, slots_of};
@@ -37,6 +38,23 @@ fn scan_quorum(errand: &Errand) -> usize {
         }
         _ => 0,
     }
+}
+
+/// Whether the keepers' clocks agreed on a write. If not, a cursor's mark on one would be no safe
+/// start for reading another. So all are asked again, and the odd one last.
+fn compare_dates(errand: &mut Errand) -> bool {
+    let mut proven: ArrayVec<_, GROUP> =
+        errand.keepers.iter_mut().filter(|keeper| keeper.proven.is_some()).collect();
+    proven.sort_unstable_by_key(|keeper| keeper.date);
+    let [first, middle, .., last] = &mut proven[..] else { return false };
+    if last.date - first.date <= DATE_SPREAD {
+        return true;
+    }
+    let odd = if middle.date - first.date > last.date - middle.date { first } else { last };
+    odd.strikes = odd.strikes.saturating_add(1);
+    proven.into_iter().for_each(|keeper| keeper.proven = None);
+    errand.reason = Refusal::CatchingUp;
+    false
 }
 
 impl Core {
@@ -103,6 +121,7 @@ impl Core {
             strikes: 0,
             obstacle: None,
             denied: false,
+            date: Stamp(0),
         };
         errand.keepers = group.keepers.iter().map(asked).collect();
         errand.need = match (&errand.whom, &errand.work) {
@@ -241,6 +260,10 @@ impl Core {
             errand.findings.retain(|(keeper, _)| *keeper != id);
             errand.findings.push((id, finding));
             errand.need = errand.need.max(scan_quorum(errand));
+        } else {
+            let date = self.keys.get(&self.identity, &id).and_then(|key| key.date_of(proven.proof));
+            let date = date.ok_or(Failed { slots, reason: Refusal::Invalid })?;
+            errand.keepers[rank].date = errand.keepers[rank].date.max(date);
         }
         let keeper = &mut errand.keepers[rank];
         (keeper.proven, keeper.state) = (keeper.proven.max(Some(proven.asked)), State::Idle);
@@ -254,7 +277,8 @@ impl Core {
         for keeper in &mut errand.keepers {
             keeper.proven.take_if(|asked| *asked < errand.floor);
         }
-        Ok(errand.count(|keeper| keeper.proven.is_some()) >= errand.need)
+        let enough = errand.count(|keeper| keeper.proven.is_some()) >= errand.need;
+        Ok(enough && (errand.work.is_read() || compare_dates(errand)))
     }
 
     pub(crate) fn end(&mut self, number: u64, result: Result<(), Refusal>) {

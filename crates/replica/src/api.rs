@@ -35,9 +35,6 @@ impl Default for Config {
     }
 }
 
-/// Changes whenever a store may have lost data: at each start, and at each damage.
-pub type Life = std::num::NonZeroU16;
-
 /// A span may answer reads before it can take writes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Access {

@@ -1,8 +1,8 @@
 //! The arrival clock that keepers share, however wrong their wall clocks are.
 //!
 //! A cursor's mark on one keeper must be a safe start for reading another, and a copy is dated by
-//! its age. So fellows keep to the fastest of their clocks. Each step forward could hide a message
-//! from a cursor, so a store that starts takes the clock of those that run. If all are
+//! its age. So fellows keep to the fastest of their clocks. Each step forward holds up
+//! publishes, so a store that starts takes the clock of those that run. If all are
 //! starting, they go on from what they saved, by as long as their wall clocks say they were down.
 //!
 //! A cursor may hold a mark from a keeper that ran on meanwhile, and then lost its disk. So each
@@ -25,6 +25,9 @@ const HORIZON: Duration = Duration::from_secs(60);
 const RENEWAL: Duration = Duration::from_secs(15);
 /// A publish must lie this far before the horizons, since its copies can be stamped later.
 pub(crate) const COPY_MARGIN: Duration = Duration::from_secs(15);
+/// Three keepers' clocks must have come this near to a stamp. A mark further ahead could lie beyond
+/// the date of a later copy from one of them.
+pub(crate) const MAX_LAG: Duration = Duration::from_secs(3);
 
 /// The shared clock and our wall clock, at one moment when the first was in use.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -115,11 +118,43 @@ impl Clock {
         self.reading.basis = Basis::InUse;
     }
 
+    /// Restates `ages` that were measured at `theirs`, by a clock whose last step we may not have
+    /// heard of. They would otherwise date copies that much too early.
+    pub fn adapt_ages(
+        &mut self,
+        now: Instant,
+        theirs: Stamp,
+        cap: Stamp,
+        ages: Vec<&mut Duration>,
+    ) {
+        let Some(newest) = ages.iter().map(|age| theirs - **age).max() else { return };
+        self.follow(now, Reading { time: newest.min(cap), ..self.reading });
+        let lead = theirs - self.reading.time;
+        ages.into_iter().for_each(|age| *age = age.saturating_sub(lead));
+    }
+
     /// Returns whether fellows should hear of the result.
     pub fn follow(&mut self, now: Instant, other: Reading) -> bool {
         let own = self.read(now);
         self.at = now;
         self.reading = own.max(other);
         self.reading.time - own.time > NEWS
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_copy_is_never_dated_before_its_arrival_at_the_source() {
+        let (now, seconds) =
+            (Now { instant: Instant(0), wall: Stamp(1 << 40) }, Duration::from_secs);
+        for (ahead, age) in [(0, 30), (20, 30), (60, 30)] {
+            let (mut clock, theirs) = (Clock::new(now, Stamp(0), None), now.wall + seconds(ahead));
+            let mut adapted = seconds(age);
+            clock.adapt_ages(now.instant, theirs, Stamp::MAX, vec![&mut adapted]);
+            assert_eq!(clock.read(now.instant).time - adapted, theirs - seconds(age));
+        }
     }
 }

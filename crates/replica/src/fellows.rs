@@ -5,6 +5,7 @@ use std::time::Duration;
 use base::{Instant, Map, NodeId, Set, Stamp};
 use serde::{Deserialize, Serialize};
 
+use crate::clock::Basis;
 use crate::memory::Epoch;
 use crate::note::{Beat, Health, Role, Status};
 
@@ -25,11 +26,20 @@ pub(crate) struct Fellow {
     pub heard_at: Instant,
     /// From its latest beat on any link.
     pub horizon: Stamp,
+    /// The least that its arrival clock showed at some moment, however slow its beats were.
+    clock: (Stamp, Instant),
     /// When its beats last showed new messages.
     pub changed_at: Instant,
     /// When we last sent it a beat. `None` if one is due now.
     pub told_at: Option<Instant>,
     pub voted_at: Option<Instant>,
+}
+
+impl Fellow {
+    /// The least that its arrival clock shows.
+    pub fn clock(&self, now: Instant) -> Stamp {
+        self.clock.0 + (now - self.clock.1)
+    }
 }
 
 #[derive(Debug, Default)]
@@ -51,6 +61,7 @@ impl Fellows {
             beat: None,
             heard_at: now,
             horizon: Stamp(0),
+            clock: (Stamp(0), now),
             changed_at: now,
             told_at: None,
             voted_at: None,
@@ -103,6 +114,9 @@ impl Fellows {
             // It may have missed ours, and ours could not yet say what we saw of it.
             None => (fellow.changed_at, fellow.told_at) = (now, None),
         }
+        let known = fellow.beat.as_ref().map(|_| fellow.clock(now));
+        let told = (beat.clock.basis == Basis::InUse).then_some(beat.clock.time);
+        fellow.clock = (known.max(told).unwrap_or_default(), now);
         (fellow.heard_at, fellow.horizon, fellow.beat) = (now, beat.horizon, Some(beat));
 
         let old = self.seen.get(&peer).copied();

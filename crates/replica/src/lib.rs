@@ -28,7 +28,7 @@ mod share;
 
 use std::time::Duration;
 
-pub use api::{Access, Action, Arrival, Config, Life, Report};
+pub use api::{Access, Action, Arrival, Config, Report};
 pub use note::Note;
 pub use replica::Replica;
 

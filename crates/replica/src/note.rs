@@ -162,6 +162,8 @@ pub(crate) enum Reply {
     Records {
         records: Vec<Aged>,
         more: bool,
+        /// The source's arrival clock, by which it measured their ages.
+        clock: Stamp,
     },
     /// The source's directory gives another epoch.
     Stale,

@@ -103,7 +103,7 @@ impl Server {
                 });
                 let records: Vec<_> = aged.collect();
                 self.throttle.charge(cx.now.instant, weigh(&records));
-                Reply::Records { records, more }
+                Reply::Records { records, more, clock }
             }
             _ => Reply::Failed,
         };

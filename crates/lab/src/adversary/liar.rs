@@ -21,15 +21,15 @@ pub(super) struct Liar {
 
 impl Liar {
     pub fn new() -> Self {
-        Self { rng: fastrand::Rng::with_seed(0), proof: Proof([0; 16]), delivery: None }
+        Self { rng: fastrand::Rng::with_seed(0), proof: [0; 16].into(), delivery: None }
     }
 
     fn claim(&mut self, link: LinkId, request: &Request, pass: &mut Pass) {
         for (slot, target) in (0..).zip(&request.targets) {
             let proof = match self.rng.u8(..4) {
                 0 => self.proof,
-                1 => Proof(target.lock.0),
-                2 => Proof(self.rng.u128(..).to_le_bytes()),
+                1 => target.lock.0.into(),
+                2 => self.rng.u128(..).to_le_bytes().into(),
                 // Silence is slower to convict, and delays the asker most.
                 _ => return,
             };

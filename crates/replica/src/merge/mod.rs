@@ -289,7 +289,7 @@ fn after_fetch(
     reply: Option<(usize, Reply)>,
 ) -> Vec<Step> {
     let mut next = Vec::new();
-    if let Some((at, Reply::Records { mut records, more })) = reply {
+    if let Some((at, Reply::Records { mut records, more, .. })) = reply {
         let expired = |aged: &Aged| aged.stored_at + cx.retention <= cx.now.wall;
         let sent: Set<MessageId> = records.iter().map(|aged| aged.record.id()).collect();
         entries.retain(|entry| !sent.contains(&entry.key.id));

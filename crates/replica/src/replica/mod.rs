@@ -8,7 +8,7 @@ use base::{COPIES, Instant, NodeId, Now, Refusal, Set, Stamp};
 use membership::{Directory, View};
 use store::{Answer, Condition, StoreError};
 
-use crate::clock::{Basis, COPY_MARGIN, Clock, Reading};
+use crate::clock::{Basis, COPY_MARGIN, Clock, MAX_LAG, Reading};
 use crate::context::Context;
 use crate::fellows::Fellows;
 use crate::heart::Heart;
@@ -18,7 +18,7 @@ use crate::port::{Port, Saves, Throttle};
 use crate::recovery::Recovery;
 use crate::serve::Server;
 use crate::share::{self, Share, State};
-use crate::{Access, Action, Arrival, Config, Life, PROOF_LIFE, Report};
+use crate::{Access, Action, Arrival, Config, PROOF_LIFE, Report};
 
 /// The least time between saves that only record how far fellows have come.
 const SAVE_PERIOD: Duration = Duration::from_secs(1);
@@ -110,16 +110,17 @@ impl Replica {
     }
 
     /// Whether a publish at `position` may be stamped `arrival`. It may not once we have heard too
-    /// few fellows for about half a minute.
-    pub fn may_stamp(&self, position: u64, arrival: Stamp) -> bool {
-        let horizon = |id: &NodeId| match self.cx.fellows.table.get(id) {
-            Some(fellow) => fellow.horizon,
-            None if *id == self.cx.me => self.clock.horizon,
-            None => Stamp(0),
+    /// few fellows for about half a minute, nor after a step in the clock until they have followed.
+    pub fn may_stamp(&self, now: Instant, position: u64, arrival: Stamp) -> bool {
+        let agrees = |id: &&NodeId| match self.cx.fellows.table.get(*id) {
+            Some(fellow) => {
+                fellow.horizon >= arrival + COPY_MARGIN && arrival - fellow.clock(now) <= MAX_LAG
+            }
+            None => **id == self.cx.me && self.clock.horizon >= arrival + COPY_MARGIN,
         };
         let share = self.shares.iter().find(|share| share.memory.epoch.span.contains(position));
         let keepers = share.iter().flat_map(|share| &share.memory.keepers);
-        keepers.filter(|id| horizon(id) >= arrival + COPY_MARGIN).nth(COPIES - 1).is_some()
+        keepers.filter(agrees).nth(COPIES - 1).is_some()
     }
 
     /// The stores that we need links to. Some may have departed.
@@ -132,11 +133,6 @@ impl Replica {
     pub fn arrival_floor(&self) -> Stamp {
         let clock = self.clock.read(self.cx.now.instant);
         self.cx.earlier.max((clock.basis == Basis::InUse).then_some(clock.time)).unwrap_or_default()
-    }
-
-    pub fn life(&self) -> Life {
-        let folded = self.heart.life.wrapping_add(self.server.losses) % u64::from(u16::MAX);
-        Life::MIN.saturating_add(folded as u16)
     }
 
     pub fn poll(&mut self) -> Option<Action> {

@@ -78,8 +78,14 @@ impl Replica {
         }
     }
 
-    fn on_reply(&mut self, peer: NodeId, id: u64, losses: u64, reply: Reply) {
+    fn on_reply(&mut self, peer: NodeId, id: u64, losses: u64, mut reply: Reply) {
         let cx = &mut self.cx;
+        if let Reply::Records { records, clock, .. } = &mut reply
+            && cx.directory.store(&peer).is_some()
+        {
+            let ages = records.iter_mut().map(|it| &mut it.age).collect();
+            self.clock.adapt_ages(cx.now.instant, *clock, cx.now.wall + MAX_LEAD, ages);
+        }
         if reply == Reply::Stale {
             cx.port.actions.push_back(Action::Reconcile(peer));
         }

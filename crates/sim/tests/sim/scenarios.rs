@@ -4,6 +4,7 @@ mod laps;
 mod losses;
 mod marks;
 mod splits;
+mod steps;
 
 use std::time::Duration;
 
