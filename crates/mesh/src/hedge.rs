@@ -18,6 +18,11 @@ pub const MAX_PAUSE: Duration = Duration::from_secs(1);
 /// An errand that has taken this long for each attempt is hedged whatever the allowance.
 const STUCK: Duration = Duration::from_secs(2);
 
+/// Whether keepers that fail together should give way to others. Two dead ones fail so on every path.
+fn is_past_blaming_relays(errand: &Errand) -> bool {
+    errand.attempts >= QUICK_ATTEMPTS || errand.count(|keeper| keeper.proven.is_some()) > 0
+}
+
 impl Core {
     pub(crate) fn take_refusal(
         &mut self,
@@ -35,13 +40,13 @@ impl Core {
         }
         let lasting = matches!(reason, Refusal::Full | Refusal::BadClock);
         let speaker = self.links.open.get(&via).map(|link| link.peer);
-        let mut hearsay = false;
+        let (mut hearsay, strikes) = (false, alone || direct || is_past_blaming_relays(&errand));
         for keeper in errand.in_slots(slots).filter(|keeper| keeper.state != State::Out) {
             // One relay's word does not rule a keeper out.
             let sure = keeper.denied || speaker.is_none_or(|peer| peer == keeper.id);
             (keeper.denied, hearsay) = (keeper.denied || lasting, hearsay || lasting && !sure);
             keeper.state = if lasting && sure { State::Out } else { State::Idle };
-            keeper.strikes = keeper.strikes.saturating_add((alone || direct).into());
+            keeper.strikes = keeper.strikes.saturating_add(strikes.into());
             if keeper_at_fault {
                 self.pace.doubt(self.now.instant, keeper.id);
             }
@@ -146,12 +151,12 @@ impl Core {
             errand.shun(relay.link);
         }
         if let Some(relay) = errand.relay.take() {
+            let strikes = relay.slots.count_ones() == 1 || is_past_blaming_relays(&errand);
             for keeper in
                 errand.in_slots(relay.slots).filter(|keeper| keeper.state == State::Pending)
             {
                 keeper.state = State::Idle;
-                keeper.strikes =
-                    keeper.strikes.saturating_add((relay.slots.count_ones() == 1).into());
+                keeper.strikes = keeper.strikes.saturating_add(strikes.into());
             }
             errand.lost = relay.slots.count_ones() > 1;
             errand.shun(relay.link);

@@ -1,8 +1,8 @@
-//! Groups whose disks are all full, and stores that leave without handing over.
+//! Groups that have lost keepers or room, and stores that leave without handing over.
 
 use base::{MessageId, Refusal, Topic};
-use mesh::{Command, Start};
-use sim::{Disk, Node, World};
+use mesh::{Command, Reply, Start};
+use sim::{Disk, Heard, Node, Settings, World};
 
 use crate::{SECOND, ids, lossy, topic};
 
@@ -118,5 +118,26 @@ fn a_span_is_whole_or_refused_if_all_its_holders_leave_without_handing_over() {
         holders.iter().for_each(|&store| world.start(store));
         world.settle(30 * SECOND).unwrap();
         assert_eq!(refusals(&mut world, &topic, &[id]), 0, "seed {seed}");
+    }
+}
+
+/// Relays refuse or swallow the two together, as they would if they were at fault themselves.
+#[test]
+fn a_far_group_serves_through_its_spares_while_two_homes_are_dead() {
+    for seed in 0..4 {
+        let mut world = World::running(Settings { cells: Some(4), ..lossy(seed, 24, 40) });
+        let (topic, relays) = (topic(0), world.relays());
+        world.run_for(10 * SECOND);
+        let group = world.setup(Node(0)).directory.group(topic.id().prefix()).keepers.clone();
+        group[..2].iter().for_each(|&id| world.kill(world.node(id).unwrap()));
+        for &relay in &relays {
+            world.send(relay, &topic, b"m");
+            let (topic, start) = (topic.clone(), Start::Latest);
+            world.command(relay, Command::History { topic, start, limit: 10, partial: false });
+            world.run_for(SECOND / 4);
+        }
+        world.run_for(10 * SECOND);
+        let served = |it: &Heard| matches!(it.reply, Reply::Published(Ok(_)) | Reply::Page(Ok(_)));
+        assert_eq!(world.replies().into_iter().filter(served).count(), 2 * relays.len());
     }
 }
