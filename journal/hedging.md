@@ -35,8 +35,37 @@ Three changes made the difference, and were not measured apart:
 **Two later mistakes.** Seeding the estimate from a first errand that had a short cut hedged 11% of a cold network's requests; counting the links that it
 really crossed made that 2%. And a trace of a 990 ms publish showed the hedge taking the same first hop, since that had brought one proof of three. It now leaves such a path.
 
-What is left is different first hops that lead to the same dead relay, which small cells make likely: 2 of 24 faults cost three hedges.
-Ending that needs the request to name the relay to avoid, which the origin does not know.
+That left different first hops that lead to the same dead relay, which small cells make likely. The origin does not know which relay to avoid.
+
+## The hop next to the dead node knows first
+
+Its link has a batch out and no acknowledgement, 80 ms after sending, where the origin's hedge waits 220 ms.
+
+| option | |
+|---|---|
+| each hop times the answers to its requests | reasoned: it cannot tell a dead neighbour from a slow disk two hops on, so overload would multiply requests at every hop |
+| the hop tells the origin, which tries again | reasoned: the way back and the whole path again, where a relay can be replaced on the spot |
+| every request carries a spare's lock, for the last relay to use | reasoned: 90 ms less for a dead keeper, but 24 bytes and a third more keys and hashes for every publish |
+| **the hop replaces a relay itself, and refuses for a keeper** | no new frame; the origin already turns to a spare on a refusal |
+
+At 2% loss one acknowledgement in fifty is overdue too, and so are those of a peer that is short of CPU. No fixed wait suits both those and a clean
+network. So each node waits twice as long as its late acknowledgements have lately taken. That memory fades by requests as well as by time, or a quiet
+node would meet each loss afresh.
+
+Simulated, 80 nodes in 16 cells: the slowest publish after each of 24 faults, half kills and half pauses. Hedges, those at relays included, are counted in 3 s before
+each fault.
+
+| loss | slowest without a fault | fault | before: median, worst | after | hedges before, after |
+|---|---|---|---|---|---|
+| none | 137 ms | a store | 429, 1,618 ms | 292, 367 ms | 266, 269 |
+| none | | a mere relay | 289, 352 ms | 167, 211 ms | 274, 277 |
+| 2% | 190 ms | a store | 381, 1,638 ms | 345, 582 ms | 344, 318 |
+| 2% | | a mere relay | 302, 351 ms | 252, 339 ms | 342, 350 |
+
+On real processes, `stalls-far.toml` went from a slowest publish of 594 ms to 332 ms. `saturation.toml` on two cores acknowledged 46,094 before and 48,585 after, one run each.
+
+**What is left.** A dead keeper costs a second trip along the whole path. Work that the dead node had already acknowledged waits for the origin's hedge, unless
+something else is sent on that link.
 
 ## The tail without faults is not a matter of hedging
 

@@ -33,6 +33,9 @@ test for blame can be as cautious as we like. A hold is still a refusal, so repo
 - Reminders began at 256 units and needed a minute at one node, so a tourist on probation was told `overloaded` for ever. The outside check caught that. The demand made at an
   introduction now counts, and so does up to 20 s of each absence.
 - A hold closed the asker's own overload gate, which refusals for debt never opened again: 44% of freeloaders' requests on `main.toml` ended as 503. Now 5% do.
+- One prompt refusal makes a peer that has never served liable for its debt. A subscriber of a topic at 20,000/s woke from a pause with one link left, and refused a probe 40 ms before
+  its others were back: 574 throttles, in one simulated seed of six. Waiting for more refusals would tell a fast freeloader `overloaded` past its hard limit. So the relay now says
+  what it knows, that its links are changing, and is only held. A cheat can say that too, and is held likewise.
 
 **Result.** In 1,500 seeds of loss, power cuts and full disks, an honest node failed the ratio check in 1, against 8 before, and none was blamed or throttled.
 On two cores, 215 throttles became 61 holds, all beginning in a new link's first 100 ms.

@@ -23,8 +23,14 @@ Simulated: 1,000 nodes of `harborline.toml`'s shape in 16 cells, with 60 publish
 | subscribing, starting, ending | 171,325 | 81,336 |
 | the simulator's time in the nodes | 7.7 s | 3.9 s |
 
-`failures.toml` went to a delivery p99 of 247 ms simulated, and from 1.95 s to 169 ms on real processes. What is still slow is the 2 s that
-it takes to notice a dead relay.
+`failures.toml` went to a delivery p99 of 247 ms simulated, and from 1.95 s to 169 ms on real processes.
+
+**Noticing.** A dead source was left only when its link was given up, after 2 s. Streams now move 250 ms after [requests do](hedging.md#the-hop-next-to-the-dead-node-knows-first).
+In `stalls-far.toml` on real processes, 119 of 62,745 deliveries between live nodes took over a second before, and 5 after; p99.9 went from 1,880 to 340 ms. A link shows nothing until its subscriber sends
+on it, which on an idle one is the keep-alive, up to 6.5 s later. Pinging each source every second would take most of an idle node's CPU budget.
+
+**A keeper that ends its feed for good** stalled a node that was linked to just three: they made a quorum, so it never looked further. It now asks a relay before a keeper that has just failed it.
+Each pause also used to forget which had failed, so one bad moment for the relays brought the stall back. Now half of the pauses do.
 
 **The request lists what the node has.** A keeper with no mark must be read from 13 s back, which on a busy topic is mostly what the node
 has had. Sending that again would go unpaid, and count against an honest subscriber. A Bloom filter would be smaller, but a false hit is a
