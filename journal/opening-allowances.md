@@ -55,4 +55,4 @@ It came back on a slower machine, and here when pinned to 16 cores: half of the 
 lagged 64 s, but it had used only 27 s of CPU. The kernel shares CPU by threads, and the hosts had 12,000. A late generator left each identity dialing without end, which made it later still.
 
 An identity now answers its own requests once it is abandoned and has no link, stops dialing if it is never asked, and runs at a lower priority. The hosts took 498 s of CPU instead of 1,406. They were no
-weaker: 82% of their requests ended in an honest node's refusal for quota, against 43%.
+weaker: 82% of their requests ended in a refusal for quota, against 43%.

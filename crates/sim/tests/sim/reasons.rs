@@ -69,7 +69,12 @@ impl Filter for Lapsing {
 
 /// Adds a relay that is honest until its switch is set.
 fn add_lapsing(world: &mut World, lapse: Lapse) -> (Node, Switch) {
-    let (node, switch) = (world.add(Role::Relay), Switch::default());
+    let node = world.add(Role::Relay);
+    (node, start_lapsing(world, node, lapse))
+}
+
+fn start_lapsing(world: &mut World, node: Node, lapse: Lapse) -> Switch {
+    let switch = Switch::default();
     let own = switch.clone();
     let lapsing = move || Lapsing { lapse, switch: own.clone(), unsaved: Vec::new() };
     world.set_build(
@@ -77,7 +82,7 @@ fn add_lapsing(world: &mut World, lapse: Lapse) -> (Node, Switch) {
         Arc::new(move |setup, now| filter(Box::new(Core::new(setup, now)), lapsing())),
     );
     world.start(node);
-    (node, switch)
+    switch
 }
 
 fn grid() -> World {
@@ -167,13 +172,13 @@ fn a_real_debt_is_not_the_cause_when_too_few_keepers_are_up() {
 
 #[test]
 fn a_relay_that_lies_about_the_keepers_fails_no_publish() {
-    for lie in [Refusal::Full, Refusal::BadClock] {
-        let mut world = World::running(Settings { cells: Some(4), ..lossy(1, 24, 8) });
-        let users = world.relays();
-        let liars = [(); 4].map(|()| add_lapsing(&mut world, Lapse::Refuses(lie)));
-        let relays = world.relays();
-        offer(&mut world, &relays, 20, 10 * SECOND);
-        liars.iter().for_each(|(_, switch)| switch.set(true));
+    for (liar, lie) in (0..6).map(Node).zip([Refusal::Full, Refusal::BadClock].repeat(3)) {
+        let mut world = World::new(Settings { cells: Some(4), ..lossy(1, 24, 8) });
+        let switch = start_lapsing(&mut world, liar, Lapse::Refuses(lie));
+        let users: Vec<_> = world.nodes().filter(|&node| node != liar).collect();
+        users.iter().for_each(|&user| world.start(user));
+        world.settle(60 * SECOND).unwrap();
+        switch.set(true);
         for number in 0..400 {
             let user = users[number % users.len()];
             assert_eq!(world.publish(user, &topic(number), b"").err(), None);
