@@ -13,7 +13,7 @@ logged with the fate of its topic's keepers (10,000 nodes, uniform topics, 826 r
 | three or more killed over the two waves, so that some are back but not caught up | 65% |
 | fewer than three touched | 4.5%; probably groups that a join or a leave had changed, which the log did not follow |
 
-So routing loses next to nothing. A restarted store counts only once it has merged from three others that count,
+So routing seemed to lose next to nothing, but see [below](#two-dead-homes). A restarted store counts only once it has merged from three others that count,
 or from all four (`when-a-store-may-answer.md`). With one keeper down and two back, or two down and one back, it
 waits for the missing ones, and the group has only two ready keepers.
 
@@ -39,6 +39,27 @@ publishes, by refusing up to a quarter of all history. These were worked out, no
 | Put the third copy on a store outside the group. | The three that seem dead may be across a partition, answering reads without that message. |
 | Let a restarted store take copies before it has caught up. | The best of these: writes would refuse 0.86% in both halves. But its proof would be a vote by a disk that may be old, under a view and an arrival clock that it may have forgotten. It still misses the gate. |
 
-**Choice.** Five keepers and three copies stay, and the gate is missed under this churn: 98.1% now, since a restarted
-store no longer counts as a source on its fellows' word. By the same model, 99.9%
+**Choice.** Five keepers and three copies stay, and the gate is missed under this churn. By the same model, 99.9%
 holds while under 4.7% of stores are down and restarts do not pile up in one group.
+
+## Two dead homes
+
+The last row above was put down to joins without a look. A second log, of three seeds at 4,000 nodes, sorted all 60,078 publishes by their keepers when they were sent:
+
+| the five keepers | share of publishes | refused, of all publishes: before | after |
+|---|---|---|---|
+| three or more down | 0.60% | 0.35% | 0.35% |
+| some down, and with those just restarted three or more | 2.01% | 0.80% | 0.80% |
+| all others | 97.4% | 0.30% | 0.03% |
+
+The two that were traced had two dead homes, and were sent once the relays had noticed. A relay refuses the two together, and a refusal of several keepers was always laid
+to the relay. So the origin tried 14 paths to the same two dead stores, and asked the spares after 7 s. Now keepers that fail together give way
+once another keeper has been reached, or after four attempts. Nearly all that is left of that row was sent in the half second before the second wave.
+The three runs went from 98.1, 98.4 and 98.7% to 98.5, 98.7 and 98.9%.
+
+The middle row is the price of never trusting a disk that has just started: the last message may be on one store that is down and two that came back a moment old.
+
+| reasoned, not built | why not |
+|---|---|
+| Count a restarted store if the steady keepers compared everything after it fell silent. | It may have been only cut off, and taken writes with the other two. To rule that out, a keeper that is unheard for about 4 s must give up its readiness, so each pause would cost a catch-up. |
+| Let it take copies, and fence four keepers of five so that two forgetful ones cannot revive an old view. | Writes would reach 99.1%, and reads gain nothing. A join or leave would stop each group that has two keepers down, which is 8% of them here. |

@@ -19,10 +19,10 @@ reasoned, then checked by the seeded test, whose observer reads every log.
 | all but two of the *union* of every group since we were last ready | The first plan. Two dead keepers and one empty newcomer make three that do not count, so the first vote-out would stop the span until the second. |
 | all but two of *each* such group | Chosen. `two_dead_keepers_are_replaced` is that case. |
 | fence all but two of the old group, as the starting design had it | Enough for five. Of three or four it leaves enough to answer a stale read, and two rival views can fence different stores. |
-| fence three of the old group, always | A network of three could never replace a dead store. |
+| fence three of the old group, always | A network of three could never replace a dead store by itself. [Chosen in the end](two-sides.md). |
 | fence three, or all that have not been silent for 10 s | Built first. The simulator found its stale read as soon as it let a store join in a partition. |
-| a lease: a keeper that hears too few fellows stops answering | Put off, since one store of three could no longer serve reads with two dead. [Added later](#departed-is-not-dead), with a long term. |
-| fence three, or all that have not been silent for an hour | Chosen. Alone it would make adding a store to a crippled group stop its reads for that hour. But only *writes* make the old view stale, so the new group answers reads without the fence. |
+| a lease: a keeper that hears too few fellows stops answering | Put off, since one store of three could no longer serve reads with two dead. [Added later](#departed-is-not-dead) with a long term, and removed again. |
+| fence three, or all that have not been silent for an hour | Chosen at first, and [unsafe](two-sides.md). Alone it would make adding a store to a crippled group stop its reads for that hour. But only *writes* make the old view stale, so the new group answers reads without the fence. |
 
 Sources report their own histories, because a view that we never saw may have taken writes. Its keepers fenced
 three of a group that we do know, and we ask three of that group too.
@@ -46,7 +46,7 @@ own history did. [That was unsafe](#departed-is-not-dead).
   and the dead cannot be voted out without three ready keepers. See the next section.
 - **Five new keepers know no history.** Former keepers announce themselves until the span is handed over.
 - **Full stores could never restart.** Failed publishes leave messages on one or two of them, which the rest have no
-  room to copy. The log keeps a reserve for copies, and past that a whole disk is trusted.
+  room to copy. The log keeps a reserve for copies, and past that [readers ask every keeper](#a-group-with-no-room).
 - **A home that leaves stops its spans**, since the spares see two holders and must copy everything before they are
   ready: minutes, for a large store. A store now retires first.
 
@@ -129,16 +129,24 @@ excused, which did not count towards the two that can be written off, and the ne
 
 At first, leavers were still given up after `vote_out_after` if nobody else was missing, since they promise to hand over. Seed 807463 at f3cbbd2 cut two off beside two emptied disks, and that exception went too.
 
-Three keepers that are really gone now stop their span until their keys return, or its messages would have expired. From outside, that is a partition.
+Three keepers that are really gone now stop their span until their keys return, or an operator gives them up. From outside, that is a partition.
 
-**Networks of three or four.** The side that grows cannot fence the rest, who are enough to answer reads. They now stop after hearing no majority
-for half of `vote_out_after`, before they can be written off. The price is that a lone survivor of three serves history for 30 minutes, and not for ever.
-The first version counted from when a beat was *taken*, and a store that woke from a pause took old beats and answered (seed 502586 at 22f6f6c). Beats are now dated by the shared clock.
-And one keeper's own count of silence said nothing of whom the silent one still heard (seed 324550 of a mix of partitions and joins), so the whole group must now have written it off.
-What is left cannot be detected: a lone store with two newcomers sees the same whether its old fellows are dead or cut off. Refusing would end
-any network of three that loses two machines with their keys, so adding stores there is taken as the operator's word that the others are dead.
-It need not be an operator, though. In 1 of 6,000 trials of 110 s, five stores shrank to four, split two against two, and each side got back a store that had been
-voted out. Letting only the half with the first keeper go on would close that, and end half of the networks of four that lose two machines. It was not built.
+**Networks of three or four.** The side that grows cannot fence the rest, who are enough to answer reads. A lease made those stop after hearing no majority
+for half of `vote_out_after`. It needed two mends (seeds 502586 and 324550), and still let [both sides go on](two-sides.md).
+
+## A group with no room
+
+Full stores cannot even out what failed publishes left on one or two of them. So each went on with what it had, if fellows confirmed its disk.
+That is the rule of seed 1033 again: a disk that is a moment old is confirmed too, and one store of three then served a hole.
+
+| option | verdict |
+|---|---|
+| stay unready | Exact. But five stores that fill to their cap and restart then refuse 15 of their 25 shares of spans, and a full disk should not stop reads. |
+| skip what too few hold to have been acknowledged | On paper: with two old disks, an acknowledged message has one holder, like a failed publish. |
+| refuse only the topics that it lacks something of | On paper: failed publishes fall on the busiest topics. |
+| **mark the answer incomplete; the reader asks one more keeper, or all** | Chosen. The whole group holds each message while one of its three copies lasts. Subscriptions wait for room. |
+
+`a_full_group_that_restarts_on_disks_a_moment_old_is_read_whole` shows the hole under the old rule. With the mark but no wider read, seed 869 of 2,000 trials showed it too.
 
 ## Does the checker see anything?
 
