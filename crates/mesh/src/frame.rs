@@ -113,7 +113,32 @@ pub enum Wait {
     ForCompany,
 }
 
+/// What it costs if a frame's packet is lost, and nobody notices for some seconds.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Loss {
+    /// It also comes another way.
+    #[default]
+    Harmless,
+    /// One user waits, which must be rare.
+    Bearable,
+    /// It must be noticed at once, as must a peer that has died.
+    Costly,
+}
+
 impl Frame {
+    pub fn loss(&self) -> Loss {
+        match self {
+            // Only a relay sends marks. What a keeper sends, a second one sends too.
+            Self::Item { item: Item::Message(it), .. } if it.marks.is_empty() => Loss::Harmless,
+            Self::Item { .. } | Self::Done { reading: Some(_), .. } | Self::Refused { .. } => {
+                Loss::Bearable
+            }
+            Self::Replica(note) if note.is_beat() => Loss::Bearable,
+            // Receipts too: by them a subscriber finds out that its source is dead.
+            _ => Loss::Costly,
+        }
+    }
+
     pub fn wait(&self) -> Wait {
         match self {
             Self::Done { more: true, .. } => Wait::ForRest,

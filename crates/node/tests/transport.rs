@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use base::{Identity, NetworkId, NodeId, codec};
+use mesh::frame::Loss;
 use mesh::{LinkId, Urgency, Wait};
 use node::transport::{Event, Handling, Options, Transport};
 use node::{Impairment, Rate};
@@ -139,7 +140,8 @@ fn every_frame_arrives_once_through_loss_and_reordering() {
             let urgency = [Urgency::Urgent, Urgency::Normal, Urgency::Bulk][rng.usize(..3)];
             let length = if sent % 500 == 499 { mesh::MAX_FRAME } else { rng.usize(..2000) };
             let wait = [Wait::No, Wait::ForRest, Wait::ForCompany][sent as usize % 3];
-            a.send(link, Handling { wait, ..urgency.into() }, sent, length);
+            let loss = [Loss::Harmless, Loss::Bearable, Loss::Costly][rng.usize(..3)];
+            a.send(link, Handling { wait, loss, ..urgency.into() }, sent, length);
             sent += 1;
         }
         b.frames.len() >= 3000
@@ -162,6 +164,54 @@ fn frames_that_wait_leave_by_themselves_and_before_a_close() {
     a.net.close(Instant::now(), link);
     until(&mut a, &mut b, |_, b| !b.down.is_empty());
     assert_eq!(b.frames, [0, 1]);
+}
+
+/// Two ends 40 ms apart whose link has fallen quiet, and the file that blocks the first one.
+fn far_pair() -> (End, End, LinkId, tempfile::TempPath) {
+    let blocked = tempfile::NamedTempFile::new().unwrap().into_temp_path();
+    let far = Impairment { rtt: Duration::from_millis(40), ..Impairment::default() };
+    let cuttable = Impairment { blocked: Some(blocked.to_path_buf()), ..far.clone() };
+    let mut a = End::new(1, |it| it.impairment = Some(cuttable));
+    let mut b = End::new(2, |it| it.impairment = Some(far));
+    let link = link(&mut a, &mut b);
+    pass(&mut a, &mut b, 1.0);
+    (a, b, link, blocked)
+}
+
+fn lazy(loss: Loss) -> Handling {
+    Handling { loss, ..Urgency::Normal.into() }
+}
+
+#[test]
+fn lazy_frames_cost_no_acknowledgement_and_no_probe() {
+    let (mut a, mut b, link, _blocked) = far_pair();
+    let heard = a.net.traffic().wire_bytes_received;
+    for (number, loss) in [(0, Loss::Harmless), (1, Loss::Bearable), (2, Loss::Harmless)] {
+        a.send(link, lazy(loss), number, 500);
+        until(&mut a, &mut b, |_, b| b.frames.contains(&number));
+        pass(&mut a, &mut b, 0.2);
+    }
+    assert_eq!(a.net.traffic().wire_bytes_received, heard);
+    a.send(link, Urgency::Urgent, 3, 10);
+    until(&mut a, &mut b, |a, _| a.net.traffic().wire_bytes_received > heard);
+    // Had the wait been taken for a long path, there would be no room for a second copy.
+    pass(&mut a, &mut b, 0.6);
+    let repeated = a.net.traffic().all.repeated_bytes;
+    assert!((500..1000).contains(&repeated), "{repeated} bytes");
+    a.send(link, lazy(Loss::Bearable), 4, 500);
+    until(&mut a, &mut b, |a, _| a.net.traffic().all.repeated_bytes > repeated + 500);
+}
+
+#[test]
+fn a_lazy_frame_that_is_lost_is_sent_again_though_nothing_follows_it() {
+    let (mut a, mut b, link, blocked) = far_pair();
+    std::fs::write(&blocked, format!("to {}\n", b.net.address())).unwrap();
+    pass(&mut a, &mut b, 0.3);
+    a.send(link, lazy(Loss::Harmless), 0, 500);
+    pass(&mut a, &mut b, 0.2);
+    assert!(b.frames.is_empty());
+    std::fs::write(&blocked, "").unwrap();
+    until(&mut a, &mut b, |_, b| b.frames == [0]);
 }
 
 #[test]

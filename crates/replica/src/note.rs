@@ -26,6 +26,10 @@ pub(crate) const SHIFTS: [u32; 3] = [32, 22, 12];
 pub struct Note(pub(crate) Body);
 
 impl Note {
+    pub fn is_beat(&self) -> bool {
+        matches!(self.0, Body::Beat(_))
+    }
+
     /// Whether it may wait behind other traffic.
     pub fn is_bulk(&self) -> bool {
         matches!(self.0, Body::Reply { reply: Reply::Entries { .. } | Reply::Records { .. }, .. })

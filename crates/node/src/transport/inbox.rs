@@ -9,6 +9,7 @@ use bytes::{Buf, Bytes};
 use mesh::Urgency;
 use quinn_proto::{Connection, Dir, ReadError, StreamId};
 
+use super::doze::{Asked, LAZY};
 use super::{LINK_WINDOW, MAX_BATCH};
 
 /// The most that is taken from QUIC ahead of its turn, and what a batch counts for besides its bytes.
@@ -58,6 +59,8 @@ pub struct Inbox {
     /// By flow, with when each arrived.
     whole: [VecDeque<(Bytes, Instant)>; Flow::ALL.len()],
     whole_bytes: usize,
+    /// The acknowledgement that the batches read since it was last taken call for.
+    pub asked: Asked,
 }
 
 impl Inbox {
@@ -83,9 +86,15 @@ impl Inbox {
             && let Some((stream, since)) = self.readable.pop_front()
         {
             let Some(mut batch) = self.read(quic, stream)? else { continue };
-            let line = batch.try_get_u8().ok().and_then(|it| self.whole.get_mut(usize::from(it)));
+            let head = batch.try_get_u8().map_err(|_| "a batch is empty")?;
+            let line = self.whole.get_mut(usize::from(head & !LAZY));
+            let overtook = self.partial.keys().any(|&earlier| earlier < stream);
+            self.asked = self.asked.max(if overtook { Asked::Now } else { Asked::by(head) });
             self.whole_bytes += batch.len() + BATCH_COST;
             line.ok_or("a batch has no flow")?.push_back((batch, since));
+        }
+        if !self.readable.is_empty() {
+            self.asked = Asked::Now;
         }
         Ok(())
     }
@@ -130,6 +139,7 @@ impl Inbox {
         if whole {
             return Ok(Some(batch.into()));
         }
+        self.asked = self.asked.max(batch.first().map_or(Asked::Now, |&head| Asked::by(head)));
         self.partial_bytes += batch.len();
         self.partial.insert(id, batch);
         // An honest peer keeps no more than this unacknowledged.

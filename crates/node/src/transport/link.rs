@@ -4,10 +4,12 @@ use std::time::{Duration, Instant};
 
 use base::NodeId;
 use mesh::LinkId;
+use mesh::frame::Loss;
 use quinn_proto::{Connection, VarInt};
 
 use super::ACK_DELAY;
 use super::cadence::Cadence;
+use super::doze::{Doze, Risk};
 use super::inbox::{Flow, Inbox};
 use super::outbox::Outbox;
 use super::overdue::Watch;
@@ -59,12 +61,14 @@ pub struct Link {
     pub inbox: Inbox,
     pub outbox: Outbox,
     pub cadence: Cadence,
+    pub doze: Doze,
     pub watch: Watch,
     /// For the ordinary flow and the hot one.
     pub meters: [Meter; 2],
     /// Since the last tick.
     pub sent: Sent,
     pub heard: Instant,
+    pub heard_by_quic: Instant,
     /// The link's entry among the timers.
     pub armed: Option<Instant>,
     /// Which of the transport's queues hold this link.
@@ -72,7 +76,7 @@ pub struct Link {
     pub in_unsorted: bool,
     pub in_readers: [bool; Flow::ALL.len()],
     pub in_writers: bool,
-    /// The tick that began to wait for an acknowledgement, and how many have passed.
+    /// The tick that began to wait for an acknowledgement, by QUIC's clock, and how many have passed.
     waiting: Option<(Instant, u8)>,
     lost_packets: u64,
     /// Packets sent only once since the last loss.
@@ -91,10 +95,12 @@ impl Link {
             inbox: Inbox::default(),
             outbox: Outbox::default(),
             cadence: Cadence::new(now),
+            doze: Doze::default(),
             watch: Watch::default(),
             meters: Default::default(),
             sent: Sent::default(),
             heard: now,
+            heard_by_quic: now,
             armed: None,
             in_dirty: false,
             in_unsorted: false,
@@ -123,15 +129,38 @@ impl Link {
 
     /// When the link next needs a turn of its own.
     pub fn next_timeout(&mut self) -> Option<Instant> {
-        let ours = [self.cadence.held_until(), self.watch.due(&self.quic)];
-        ours.into_iter().flatten().chain(self.quic.poll_timeout()).min()
+        let timers = [self.quic.poll_timeout(), self.watch.due(&self.quic)];
+        self.doze
+            .timer(timers.into_iter().flatten().min())
+            .into_iter()
+            .chain(self.cadence.held_until())
+            .min()
+    }
+
+    pub fn run_timers(&mut self, now: Instant) {
+        if !self.doze.is_dozing() {
+            self.quic.handle_timeout(self.doze.clock(now));
+        }
+        // Whichever timer it was, a packet is likely to leave.
+        self.cadence.release();
+    }
+
+    /// Whether the tick awaits an acknowledgement that has not come.
+    fn is_waiting(&self) -> bool {
+        self.waiting.is_some_and(|(since, _)| Window::of(&self.quic).last_ack <= since)
+    }
+
+    fn review_doze(&mut self, now: Instant) {
+        let hurry = self.phase != Phase::Up || self.outbox.has_unacked() || self.is_waiting();
+        self.doze.review(now, &self.quic, self.outbox.has_lazy(), hurry);
     }
 
     /// An acknowledgement that nothing will carry leaves now, which saves waking up for it.
     fn hasten_ack(&mut self, now: Instant) {
-        let due = self.heard + ACK_DELAY;
+        let due = self.heard_by_quic + ACK_DELAY;
         // QUIC does not say which timer is next, but only that one runs out at this very instant.
         if self.cadence.is_quiet(now)
+            && !self.doze.is_dozing()
             && self.inbox.bytes() == 0
             && self.quic.poll_timeout() == Some(due)
         {
@@ -141,29 +170,55 @@ impl Link {
 
     /// Whether a loss is both likely and slow to repair.
     pub fn lossy(&self) -> bool {
-        self.clean_packets < CLEAN_PACKETS && self.quic.min_rtt() > REPEAT_ABOVE_RTT
+        self.clean_packets < CLEAN_PACKETS && self.is_far()
+    }
+
+    fn is_far(&self) -> bool {
+        self.quic.min_rtt() > REPEAT_ABOVE_RTT
     }
 
     /// Hands QUIC one batch and returns its length, unless the link has none or no room.
-    pub fn write(&mut self, now: Instant, may_repeat: bool) -> Result<Option<usize>, &'static str> {
-        let handed = self.outbox.hand_over(&mut self.quic).map_err(|_| "a batch was refused")?;
-        let Some(handed) = handed else { return Ok(None) };
+    pub fn write(
+        &mut self,
+        now: Instant,
+        may_repeat: bool,
+        risk: &mut Risk,
+    ) -> Result<Option<usize>, &'static str> {
+        let lazy = may_repeat && self.may_be_lazy(risk);
+        let handed = self.outbox.hand_over(&mut self.quic, lazy);
+        let Some(handed) = handed.map_err(|_| "a batch was refused")? else { return Ok(None) };
         self.cadence.sent_batch(now);
-        self.watch.on_sent(now);
-        if may_repeat
-            && handed.small_and_urgent
-            && self.lossy()
-            && self.rank <= super::NEWCOMER
-            && Window::of(&self.quic).has_room_to_repeat((self.to_repeat + handed.bytes) as u64)
-        {
+        if !lazy {
+            self.watch.on_sent(self.doze.clock(now));
+        }
+        if may_repeat && handed.repeat && self.lossy() && self.has_room_to_repeat(handed.bytes) {
             self.to_repeat += handed.bytes;
         }
         Ok(Some(handed.bytes))
     }
 
+    fn has_room_to_repeat(&self, bytes: usize) -> bool {
+        self.rank <= super::NEWCOMER
+            && Window::of(&self.quic).has_room_to_repeat((self.to_repeat + bytes) as u64)
+    }
+
+    fn may_be_lazy(&self, risk: &mut Risk) -> bool {
+        let Some(loss) = self.outbox.may_be_lazy().filter(|_| self.is_far()) else { return false };
+        if loss == Loss::Bearable {
+            risk.on_batch();
+        }
+        (loss == Loss::Harmless || risk.is_low())
+            && !self.is_waiting()
+            && self.has_room_to_repeat(self.outbox.unsent_bytes())
+    }
+
     /// Sends every packet that QUIC has ready, and returns the bytes.
     pub fn transmit(&mut self, now: Instant, socket: &mut Socket, buffer: &mut Vec<u8>) -> usize {
+        self.doze.heard(now, &self.quic, std::mem::take(&mut self.inbox.asked));
+        self.outbox.suspect_loss(now);
+        self.review_doze(now);
         self.hasten_ack(now);
+        let clock = self.doze.clock(now);
         let mtu = usize::from(self.quic.current_mtu());
         let mut total = 0;
         loop {
@@ -172,7 +227,7 @@ impl Link {
                 if repeat { self.to_repeat.div_ceil(mtu - PACKET_OVERHEAD) } else { usize::MAX };
             let most = wanted.min(socket.max_segments(mtu));
             buffer.clear();
-            let Some(transmit) = self.quic.poll_transmit(now, most, buffer) else { break };
+            let Some(transmit) = self.quic.poll_transmit(clock, most, buffer) else { break };
             // QUIC probes in pairs, but a dial that has heard nothing is more likely calling the dead.
             if total > 0 && self.is_unanswered_dial() {
                 continue;
@@ -180,6 +235,7 @@ impl Link {
             let size = transmit.size;
             total += size;
             self.cadence.sent_packet(now);
+            self.doze.sent_packet(now);
             if repeat {
                 // The peer's QUIC drops whichever copy comes second.
                 socket.send_twice(now, transmit, buffer);
@@ -192,6 +248,7 @@ impl Link {
                 self.clean_packets += size.div_ceil(mtu) as u64;
             }
         }
+        self.review_doze(now);
         self.sent.wire_bytes += total as u64;
         total
     }
@@ -204,7 +261,8 @@ impl Link {
             Phase::Lingering { since } if now - since > LINGER => Err("closed"),
             Phase::Up => {
                 self.note_loss();
-                self.check_peer(now, strain)
+                let woken = self.doze.tick(now) | self.outbox.suspect_loss(now);
+                Ok(self.check_peer(now, strain)? || woken)
             }
             _ => Ok(false),
         }
@@ -234,7 +292,7 @@ impl Link {
                 true
             }
             None if quiet || self.outbox.has_unacked() => {
-                self.waiting = Some((now, 0));
+                self.waiting = Some((self.doze.clock(now), 0));
                 quiet
             }
             None => false,
@@ -246,7 +304,7 @@ impl Link {
     }
 
     pub fn close(&mut self, now: Instant, reason: &'static str) {
-        self.quic.close(now, VarInt::from_u32(0), reason.into());
+        self.quic.close(self.doze.clock(now), VarInt::from_u32(0), reason.into());
         self.phase = Phase::Closed;
         (self.inbox, self.outbox, self.watch, self.to_repeat) = Default::default();
     }

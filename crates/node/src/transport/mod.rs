@@ -6,6 +6,7 @@
 mod admission;
 mod budget;
 mod cadence;
+mod doze;
 mod impairment;
 mod inbox;
 mod link;
@@ -36,6 +37,7 @@ use quinn_proto::Endpoint;
 
 use self::admission::Admission;
 use self::budget::Budget;
+use self::doze::Risk;
 use self::inbox::Flow;
 use self::link::{Link, Phase};
 use self::links::Links;
@@ -134,6 +136,7 @@ pub struct Transport {
     socket_wait: Duration,
     lag: Lag,
     strain: Strain,
+    risk: Risk,
     pub rest: Rest,
     traffic: Traffic,
     datagrams: Vec<Datagram>,
@@ -173,6 +176,7 @@ impl Transport {
             lag,
             rest: Rest::new(now),
             strain: Strain::default(),
+            risk: Risk::default(),
             traffic: Traffic::default(),
             datagrams: Vec::new(),
             buffer: Vec::new(),

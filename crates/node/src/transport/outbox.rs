@@ -5,8 +5,10 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use mesh::Urgency;
+use mesh::frame::Loss;
 use quinn_proto::{Connection, Dir, StreamId, WriteError};
 
+use super::doze::{LAZY, PATIENCE};
 use super::inbox::Flow;
 use super::{BATCH, LINK_WINDOW, MAX_STREAMS};
 
@@ -35,6 +37,12 @@ pub struct Outbox {
     /// The batches that QUIC has taken and the peer has not acknowledged, oldest first.
     unacked: VecDeque<Unacked>,
     unacked_bytes: usize,
+    /// The newest that it has.
+    acknowledged: Option<StreamId>,
+    /// How many are lazy.
+    lazy: usize,
+    /// The worst among the frames that are queued.
+    loss: Loss,
 }
 
 struct Unacked {
@@ -43,12 +51,16 @@ struct Unacked {
     flow: Flow,
     /// When it began.
     since: Instant,
+    lazy: bool,
+    /// It was sent lazily although somebody waits for it.
+    risked: bool,
 }
 
 /// A batch that was handed to QUIC.
 pub struct Handed {
     pub bytes: usize,
-    pub small_and_urgent: bool,
+    /// Whether it is worth sending twice.
+    pub repeat: bool,
 }
 
 impl Outbox {
@@ -86,8 +98,24 @@ impl Outbox {
         length
     }
 
+    /// Says what losing the frame that was queued last would cost.
+    pub fn stake(&mut self, loss: Loss) {
+        self.loss = self.loss.max(loss);
+    }
+
+    /// What is at stake, if all that is under way is little and in no hurry.
+    pub fn may_be_lazy(&self) -> Option<Loss> {
+        let most = if self.loss == Loss::Harmless { SMALL_BATCH / 2 } else { LOSSY_BATCH };
+        Some(self.loss)
+            .filter(|&loss| loss < Loss::Costly && self.queued <= most && !self.has_unacked())
+    }
+
     /// Hands QUIC the most urgent batch, if the link has room for it.
-    pub fn hand_over(&mut self, quic: &mut Connection) -> Result<Option<Handed>, WriteError> {
+    pub fn hand_over(
+        &mut self,
+        quic: &mut Connection,
+        lazy: bool,
+    ) -> Result<Option<Handed>, WriteError> {
         if !self.resume(quic)? {
             return Ok(None);
         }
@@ -101,18 +129,31 @@ impl Outbox {
             return Ok(None);
         }
         let Some(stream) = quic.streams().open(Dir::Uni) else { return Ok(None) };
-        let (batch, since) = self.queues[class].pop_front().expect("the queue is not empty");
+        let (mut batch, since) = self.queues[class].pop_front().expect("the queue is not empty");
+        if lazy {
+            batch[0] |= LAZY;
+            self.lazy += 1;
+        }
         let small_and_urgent = urgency.is_repeated() && bytes <= SMALL_BATCH;
         // Ranks by class, and within the urgent class by size. Equals go in order.
         let priority = i32::from(small_and_urgent && urgency <= Urgency::Urgent) - class as i32;
         quic.send_stream(stream).set_priority(priority).map_err(|_| WriteError::ClosedStream)?;
         self.queued -= bytes;
+        let loss = if self.queued == 0 { std::mem::take(&mut self.loss) } else { self.loss };
+        let risked = lazy && loss != Loss::Harmless;
         self.usual = bytes;
-        self.unacked.push_back(Unacked { stream, bytes, flow: Flow::of(urgency), since });
+        self.unacked.push_back(Unacked {
+            stream,
+            bytes,
+            flow: Flow::of(urgency),
+            since,
+            lazy,
+            risked,
+        });
         self.unacked_bytes += bytes;
         self.writing = Some((stream, batch.into()));
         self.resume(quic)?;
-        Ok(Some(Handed { bytes, small_and_urgent }))
+        Ok(Some(Handed { bytes, repeat: small_and_urgent || risked }))
     }
 
     /// Writes on, and says whether the batch is all written.
@@ -130,9 +171,27 @@ impl Outbox {
         Ok(true)
     }
 
-    pub fn acknowledged(&mut self, stream: StreamId) {
+    /// Returns whether that batch was lazy, and kept somebody waiting by being lost.
+    pub fn acknowledged(&mut self, stream: StreamId) -> bool {
         let place = self.unacked.iter().position(|batch| batch.stream == stream);
-        self.unacked_bytes -= place.and_then(|at| self.unacked.remove(at)).map_or(0, |it| it.bytes);
+        let Some(batch) = place.and_then(|at| self.unacked.remove(at)) else { return false };
+        self.unacked_bytes -= batch.bytes;
+        self.lazy -= usize::from(batch.lazy);
+        self.acknowledged = self.acknowledged.max(Some(stream));
+        batch.risked && !batch.lazy
+    }
+
+    /// Stops waiting lazily if a batch was passed over by an acknowledgement, or has waited too
+    /// long. Returns whether it did.
+    pub fn suspect_loss(&mut self, now: Instant) -> bool {
+        let lost = |it: &Unacked| Some(it.stream) < self.acknowledged || now - it.since > PATIENCE;
+        let suspect = self.lazy > 0 && self.unacked.iter().find(|it| it.lazy).is_some_and(lost);
+        if suspect {
+            self.lazy = 0;
+            let lazy = self.unacked.iter_mut().filter(|it| it.lazy);
+            lazy.for_each(|it| (it.lazy, it.since) = (false, now));
+        }
+        suspect
     }
 
     /// The longest that a batch of `flow` has waited: here, or inside QUIC for longer than
@@ -140,7 +199,8 @@ impl Outbox {
     pub fn wait(&self, now: Instant, flow: Flow, trip: Duration) -> Duration {
         let queues = self.queues.iter().zip(URGENCIES).filter(|(_, it)| Flow::of(it.0) == flow);
         let unsent = queues.filter_map(|(queue, _)| Some(queue.front()?.1));
-        let unacked = self.unacked.iter().find(|it| it.flow == flow).map(|it| it.since + trip);
+        let unacked =
+            self.unacked.iter().find(|it| it.flow == flow && !it.lazy).map(|it| it.since + trip);
         now - unsent.chain(unacked).min().unwrap_or(now)
     }
 
@@ -157,8 +217,13 @@ impl Outbox {
         self.writing.is_some()
     }
 
+    /// Whether an acknowledgement is due within a round trip.
     pub fn has_unacked(&self) -> bool {
-        !self.unacked.is_empty()
+        self.unacked.len() > self.lazy
+    }
+
+    pub fn has_lazy(&self) -> bool {
+        self.lazy > 0
     }
 
     /// All that the link holds for its peer.

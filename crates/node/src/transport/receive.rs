@@ -33,9 +33,7 @@ impl Transport {
         datagrams.drain(..).for_each(|datagram| self.on_datagram(now, datagram));
         self.datagrams = datagrams;
         while let Some(link) = self.links.pop_expired(now) {
-            link.quic.handle_timeout(now);
-            // Whichever timer it was, a packet is likely to leave.
-            link.cadence.release();
+            link.run_timers(now);
             let id = link.id;
             self.take_events(now, id);
             self.await_writing(id);
@@ -125,11 +123,19 @@ impl Transport {
     fn on_datagram(&mut self, now: Instant, Datagram { from, local_ip, ecn, bytes }: Datagram) {
         self.traffic.wire_bytes_received += bytes.len() as u64;
         self.buffer.clear();
-        let response = match self.endpoint.handle(now, from, local_ip, ecn, bytes, &mut self.buffer)
-        {
-            Some(DatagramEvent::ConnectionEvent(handle, event)) => {
+        let mut route =
+            |at, bytes| self.endpoint.handle(at, from, local_ip, ecn, bytes, &mut self.buffer);
+        let response = match route(now, bytes.clone()) {
+            Some(DatagramEvent::ConnectionEvent(handle, mut event)) => {
                 if let Some(link) = self.links.id_of(handle).and_then(|id| self.links.touch(id)) {
-                    link.heard = now;
+                    (link.heard, link.heard_by_quic) = (now, link.doze.clock(now));
+                    // The event holds the time, and only now is it known whose clock that is.
+                    if link.heard_by_quic != now
+                        && let Some(DatagramEvent::ConnectionEvent(_, again)) =
+                            route(link.heard_by_quic, bytes)
+                    {
+                        event = again;
+                    }
                     link.quic.handle_event(event);
                     let id = link.id;
                     self.take_events(now, id);
@@ -190,8 +196,10 @@ impl Transport {
                     self.await_reading(id);
                 }
                 Stream(StreamEvent::Finished { id: stream }) => {
-                    link.outbox.acknowledged(stream);
-                    link.watch.on_acknowledged(now, &link.outbox);
+                    if link.outbox.acknowledged(stream) {
+                        self.risk.on_loss();
+                    }
+                    link.watch.on_acknowledged(link.doze.clock(now), &link.outbox);
                     self.await_writing(id);
                 }
                 Stream(StreamEvent::Writable { .. } | StreamEvent::Available { .. }) => {
@@ -202,7 +210,7 @@ impl Transport {
             }
         }
         if let Some(link) = self.links.get(id)
-            && let Some(overdue) = link.watch.check(now, &link.quic, &link.outbox)
+            && let Some(overdue) = link.watch.check(link.doze.clock(now), &link.quic, &link.outbox)
         {
             self.events.push_back(Event::Overdue { link: id, overdue });
         }

@@ -2,6 +2,7 @@
 
 use std::time::Instant;
 
+use mesh::frame::Loss;
 use mesh::{Frame, LinkId, Urgency, Wait};
 
 use super::link::Phase;
@@ -16,18 +17,24 @@ const ENOUGH: usize = 12 << 10;
 pub struct Handling {
     pub urgency: Urgency,
     pub wait: Wait,
+    pub loss: Loss,
     pub is_checkpoint: bool,
 }
 
 impl Handling {
     pub fn of(frame: &Frame) -> Self {
-        Self { urgency: frame.urgency(), wait: frame.wait(), is_checkpoint: frame.is_checkpoint() }
+        Self {
+            urgency: frame.urgency(),
+            wait: frame.wait(),
+            loss: frame.loss(),
+            is_checkpoint: frame.is_checkpoint(),
+        }
     }
 }
 
 impl From<Urgency> for Handling {
     fn from(urgency: Urgency) -> Self {
-        Self { urgency, wait: Wait::No, is_checkpoint: false }
+        Self { urgency, wait: Wait::No, loss: Loss::Costly, is_checkpoint: false }
     }
 }
 
@@ -37,7 +44,7 @@ impl Transport {
         &mut self,
         now: Instant,
         id: LinkId,
-        Handling { urgency, wait, is_checkpoint }: Handling,
+        Handling { urgency, wait, loss, is_checkpoint }: Handling,
         encode: impl FnOnce(&mut Vec<u8>),
     ) {
         let Some(link) = self.links.get(id).filter(|link| link.phase == Phase::Up) else { return };
@@ -50,6 +57,7 @@ impl Transport {
         // A wait that we chose is no queue.
         let since = link.cadence.held_until().unwrap_or(now);
         let length = link.outbox.push(since, urgency, self.batch, link.lossy(), encode);
+        link.outbox.stake(loss);
         if link.outbox.unsent_bytes() >= ENOUGH {
             link.cadence.release();
         }
@@ -110,7 +118,7 @@ impl Transport {
             let may_repeat = !self.uplink_is_short(now);
             let Some(link) = self.links.touch(id) else { continue };
             link.in_writers = false;
-            match link.write(now, may_repeat) {
+            match link.write(now, may_repeat, &mut self.risk) {
                 Ok(Some(bytes)) => {
                     total += bytes;
                     self.writers.charge(id, link.rank, bytes as u64);
