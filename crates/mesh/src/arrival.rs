@@ -5,34 +5,13 @@ use std::time::Duration;
 use base::{Instant, Stamp};
 
 use replica::PROOF_LIFE;
+pub use store::Came;
 
 /// How far apart the dates on a publish's proofs may be. They are rounded to about a second.
 pub const DATE_SPREAD: Duration = PROOF_LIFE.saturating_add(Duration::from_millis(1500));
-/// The three arrivals that acknowledge a message lie at most this far apart, while clocks agree.
-pub const ARRIVAL_SPREAD: Duration = PROOF_LIFE.saturating_add(store::REARRIVAL);
-/// The same whatever the clocks do, since the origin compares the dates.
-pub const WORST_SPREAD: Duration =
+/// The three arrivals that acknowledge a message lie at most this far apart, whatever the clocks do.
+pub const ARRIVAL_SPREAD: Duration =
     DATE_SPREAD.saturating_add(Duration::from_millis(1100)).saturating_add(store::REARRIVAL);
-
-/// How a message came, which the last three bits of its arrival say.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Came {
-    Published,
-    /// From a fellow keeper, soon after it came there. It counts as new.
-    Copied,
-    /// The same, but later. It is dated back, to stay behind the cursors that have passed it.
-    Backdated,
-}
-
-impl Came {
-    pub fn of(arrival: Stamp) -> Self {
-        match arrival.0 % 8 {
-            6 => Self::Copied,
-            7 => Self::Backdated,
-            _ => Self::Published,
-        }
-    }
-}
 
 /// The arrival that a copy was dated by. Copies of copies would otherwise drift later and later.
 pub fn original(arrival: Stamp) -> Stamp {
@@ -98,11 +77,11 @@ mod tests {
         let mut clock = ArrivalClock::new(now, last);
         for _ in 0..2000 {
             now.0 += rng.u64(..3);
-            let old = clock.for_copy(now, Duration::from_secs(rng.u64(14..99)));
+            let old = clock.for_copy(now, Duration::from_secs(rng.u64(16..99)));
             assert!(Came::of(old) == Came::Backdated && last - old > store::REARRIVAL);
             let (arrival, came) = match rng.bool() {
                 true => (clock.for_publish(now), Came::Published),
-                false => (clock.for_copy(now, Duration::from_secs(rng.u64(..=13))), Came::Copied),
+                false => (clock.for_copy(now, Duration::from_secs(rng.u64(..=15))), Came::Copied),
             };
             assert!(Came::of(arrival) == came && arrival > last);
             last = arrival;

@@ -11,7 +11,7 @@ use ledger::Ledger;
 use membership::{Charter, Credential, Gossip};
 use replica::Replica;
 
-use crate::api::{Call, Command, Counters, Reply, Start};
+use crate::api::{Call, Command, Counters, Reply};
 use crate::audit::Audits;
 use crate::cache::Cache;
 use crate::channel::Channel;
@@ -289,12 +289,7 @@ impl Core {
         match command {
             Command::Publish(record) => self.publish(call, record),
             Command::History { topic, start, limit, partial } => {
-                let prefer = if let Start::After(cursor) = &start {
-                    cursor.marks.clone()
-                } else {
-                    Marks::default()
-                };
-                self.read(Reader::User { call, partial }, topic, start, limit, prefer);
+                self.read(Reader::User { call, partial }, topic, start, limit, Marks::default());
             }
             Command::Subscribe { topic, after } => self.subscribe(call, topic, after, false),
             Command::Continue { topic, after } => self.subscribe(call, topic, Some(after), true),

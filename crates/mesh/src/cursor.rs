@@ -15,6 +15,7 @@ use base::{COPIES, GROUP, Key, MessageId, NodeId, Stamp, TopicId, codec};
 use base64::Engine;
 use base64::engine::general_purpose::URL_SAFE_NO_PAD;
 use serde::{Deserialize, Serialize};
+use store::Had;
 
 /// Most cursors have neither a floor nor a lap, and their text leaves those out.
 const PLAIN: u8 = 1;
@@ -116,7 +117,7 @@ impl From<NodeId> for Name {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Marks {
     each: ArrayVec<Mark, GROUP>,
-    /// What they cover, if their lap changed keepers and so has too few to tell.
+    /// What they cover, once some have been lost and the rest are too few to tell.
     floor: Option<NonZeroU64>,
 }
 
@@ -152,22 +153,33 @@ impl Marks {
         self.get(keeper).unwrap_or_default().max(self.covered() - LOOK_BACK)
     }
 
-    /// How far a lap with these marks reads `keeper`.
-    pub(crate) fn until(&self, keeper: impl Into<Name>) -> Stamp {
-        self.get(keeper).unwrap_or_default().max(self.covered())
+    /// What to leave out in reading `keeper` up to `through`. A copy can be dated back behind its
+    /// own mark, though never behind what the marks cover, and may be the only one that is read.
+    pub(crate) fn had(&self, keeper: impl Into<Name>, through: Key) -> Had {
+        let by = self.since(keeper);
+        Had { through, by, backdated_by: by.min(self.covered()) }
     }
 
-    /// A lap's marks, after a round that read the keepers in `read` that far. A keeper that was not
-    /// read loses its mark, and one that comes in part of the way is only named.
-    pub(crate) fn after_round(&self, read: &Self) -> Self {
+    /// How far a lap with these marks reads `keeper`.
+    pub(crate) fn until(&self, keeper: impl Into<Name>) -> Stamp {
+        self.get(keeper).filter(|mark| *mark > Stamp(0)).unwrap_or(self.newest())
+    }
+
+    /// Whether a round that read the keepers in `read` that far has read all that these marks say.
+    pub(crate) fn are_met_by(&self, read: &Self) -> bool {
+        self.same_keepers(read) && self.each.iter().all(|it| Some(it.at) <= read.get(it.name))
+    }
+
+    /// The marks of a lap that has lost a keeper or a disk, and goes on with those in `read`. It may
+    /// pass messages over, so it covers no more than the marks `before` it. A new keeper is only named.
+    pub(crate) fn broken(&self, read: &Self, before: &Self) -> Self {
         let kept = |mark: &Mark| (mark.name, self.get(mark.name).unwrap_or_default().min(mark.at));
-        let marks: Self = read.each.iter().map(kept).collect();
-        let covered = self.covered().min(read.covered());
-        let same = marks.same_keepers(self) && marks.each.iter().all(|it| self.each.contains(it));
-        match same && covered == self.covered() {
-            true => self.clone(),
-            false => Self { floor: NonZeroU64::new(covered.0.max(1)), ..marks },
-        }
+        let covered = self.covered().min(before.covered());
+        Self { floor: NonZeroU64::new(covered.0.max(1)), ..read.each.iter().map(kept).collect() }
+    }
+
+    pub(crate) fn are_broken(&self) -> bool {
+        self.floor.is_some()
     }
 
     /// Where to start reading all the keepers that `other` names.
@@ -193,6 +205,11 @@ impl Marks {
 
     pub(crate) fn newest(&self) -> Stamp {
         self.each.iter().map(|mark| mark.at).max().unwrap_or_default()
+    }
+
+    pub(crate) fn forget(&mut self, keeper: NodeId) {
+        self.floor = NonZeroU64::new(self.covered().0.max(1));
+        self.each.retain(|mark| mark.name != keeper.into());
     }
 
     pub(crate) fn set(&mut self, keeper: impl Into<Name>, at: Stamp) {
@@ -254,15 +271,19 @@ mod tests {
         let [a, b, c, d] = [1, 2, 3, 4].map(|number| NodeId([number; 32]));
         let (start, later) = (Stamp(1 << 40), Stamp(1 << 41));
         let marks: Marks = [(a, start), (b, later), (c, later)].into_iter().collect();
-        assert_eq!(marks.after_round(&marks), marks);
-        let read = |marks: &Marks, keepers: [NodeId; 3]| {
-            keepers.map(|it| (it, marks.until(it))).into_iter()
+        let before: Marks = [(a, Stamp(1 << 39))].into_iter().collect();
+        let read = |marks: &Marks, keepers: [NodeId; 3]| -> Marks {
+            keepers.map(|it| (it, marks.until(it))).into_iter().collect()
         };
-        let changed = marks.after_round(&read(&marks, [a, b, d]).collect());
-        assert_eq!(changed.after_round(&read(&changed, [a, b, d]).collect()), changed);
-        let back = changed.after_round(&read(&changed, [a, b, c]).collect());
-        let before = start - LOOK_BACK;
-        assert_eq!([a, b, c, d].map(|it| back.since(it)), [start, later, before, before]);
+        assert!(marks.are_met_by(&marks) && !marks.are_met_by(&read(&marks, [a, b, d])));
+        let changed = marks.broken(&read(&marks, [a, b, d]), &before);
+        assert!(changed.are_met_by(&read(&changed, [a, b, d])));
+        let back = changed.broken(&read(&changed, [a, b, c]), &before);
+        assert_eq!(
+            [a, b, c, d].map(|it| back.since(it)),
+            [start, later, before.since(c), before.since(d)]
+        );
+        assert_eq!(back.had(b, Key::MAX).backdated_by, before.covered());
 
         let cursor = Cursor::new(TopicId([1; 16]), Key::MAX, marks);
         let cursor = cursor.lapped(Key::first_at(start), &back);

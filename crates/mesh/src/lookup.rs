@@ -2,7 +2,7 @@
 
 use base::{Key, Refusal, Stamp, TopicId, codec};
 use replica::Access;
-use store::{Answer, Entry, Had, Query, Scan, StoreError, Stored};
+use store::{Answer, Entry, Query, Scan, StoreError, Stored};
 
 use crate::api::MAX_PAGE;
 use crate::arrival;
@@ -51,11 +51,14 @@ impl Core {
             Question::Scan { late, as_of, .. } => (late.as_ref(), as_of.as_ref()),
             _ => (None, None),
         };
-        let mark = |reached| keeper.mark(self.now.instant, reached);
-        let until = match as_of.map(|marks| marks.until(self.id)) {
-            Some(until) => mark(until).min(until),
-            None => mark(late.map_or(Stamp(0), |late| late.marks.newest())),
+        let (now, clock) = (self.now.instant, keeper.arrivals.read(self.now.instant));
+        let reached = match (as_of, late) {
+            _ if keeper.replica.may_stamp(now, read.topic.prefix(), clock) => clock,
+            (Some(marks), _) => marks.until(self.id),
+            (None, late) => late.map_or(Stamp(0), |late| late.marks.newest()),
         };
+        let (mark, ready_for) = (keeper.mark(now, reached), now - keeper.changed);
+        let until = as_of.map_or(mark, |marks| marks.until(self.id).min(mark));
         let query = self.query_for(read, until)?;
         let first_hand = match duty.owner {
             Owner::Job { link, .. } => {
@@ -63,12 +66,12 @@ impl Core {
             }
             Owner::Errand { .. } => true,
         };
-        let ready_for = self.now.instant - keeper.changed;
         let found = Found::Page { records: Vec::new(), keys: Vec::new() };
         let finding = Finding {
             position: until,
             ready_for: u8::try_from(ready_for.as_millis() / 100).unwrap_or(u8::MAX),
             incomplete: duty.access == Access::Incomplete,
+            renewed: until < mark.min(clock - ready_for),
             late: Vec::new(),
             found,
             more: false,
@@ -99,9 +102,7 @@ impl Core {
                 if usize::from(limit)
                     <= if bare { Read::most_keys(max_bytes) } else { MAX_PAGE } =>
             {
-                let had = late
-                    .as_ref()
-                    .map(|it| Had { through: it.through, by: it.marks.since(self.id) });
+                let had = late.as_ref().map(|it| it.marks.had(self.id, it.through));
                 let (limit, max_bytes) = (limit.into(), if bare { usize::MAX } else { max_bytes });
                 let scan = Scan { topic, from, direction, until, had, limit, max_bytes };
                 let sends = !bare && read.only.is_none_or(|only| only == ShortId::from(&self.id));

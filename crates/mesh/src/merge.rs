@@ -59,7 +59,15 @@ mod tests {
         let position = Stamp(0);
         (
             NodeId([0; 32]),
-            Finding { position, ready_for: 0, incomplete: false, late: Vec::new(), found, more },
+            Finding {
+                position,
+                ready_for: 0,
+                renewed: false,
+                incomplete: false,
+                late: Vec::new(),
+                found,
+                more,
+            },
         )
     }
 

@@ -81,6 +81,8 @@ pub struct Finding {
     pub position: Stamp,
     /// The keeper has been caught up for at least this many tenths of a second.
     pub ready_for: u8,
+    /// It has caught up since it gave its mark for this lap, and so may hold other things by then.
+    pub renewed: bool,
     /// The keeper has no room to catch up, so a quorum needs one more, or else the whole group.
     pub incomplete: bool,
     /// The page's late messages with their arrivals; or those that were located.

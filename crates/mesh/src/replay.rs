@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use base::{Key, Set, TopicId};
-use store::{Answer, Direction, Entry, Had, Query, Scan, StoreError};
+use store::{Answer, Direction, Entry, Query, Scan, StoreError};
 
 use crate::core::Core;
 use crate::frame::{MAX_ANSWER, MAX_HAVE, Print, Since};
@@ -49,13 +49,13 @@ impl Core {
         // copies, which they do not feed.
         let ready_for = self.now.instant - keeper.changed;
         let sure = outage <= SHORT_OUTAGE || ready_for.saturating_sub(MARGIN) > outage;
-        let (since, until) = (marks.since(self.id), keeper.arrivals.durable);
-        if !sure || since >= until {
+        let (had, until) = (marks.had(self.id, Key::MAX), keeper.arrivals.durable);
+        if !sure || had.backdated_by >= until {
             return self.start_sink(link, topic, stream, sure);
         }
         let limit = have.len().min(MAX_HAVE) + MAX_MESSAGES;
         let (from, direction, max_bytes) = (Key::MIN, Direction::Newer, usize::MAX);
-        let had = Some(Had { through: Key::MAX, by: since });
+        let had = Some(had);
         let query = Query::Keys(Scan { topic, from, direction, until, had, limit, max_bytes });
         let weight = size_of::<(Replay, Query)>() + size_of_val(&have[..]);
         self.go_on(Replay { link, topic, stream, have, weight }, query);

@@ -24,7 +24,7 @@ const HORIZON: Duration = Duration::from_secs(60);
 /// The most time between saves.
 const RENEWAL: Duration = Duration::from_secs(15);
 /// A publish must lie this far before the horizons, since its copies can be stamped later.
-pub(crate) const COPY_MARGIN: Duration = Duration::from_secs(15);
+pub(crate) const COPY_MARGIN: Duration = Duration::from_secs(17);
 /// Three keepers' clocks must have come this near to a stamp. A mark further ahead could lie beyond
 /// the date of a later copy from one of them.
 pub(crate) const MAX_LAG: Duration = Duration::from_secs(3);

@@ -13,6 +13,26 @@ use serde::{Deserialize, Serialize};
 /// A published message that is already held gains a new arrival if its last is older than this.
 pub const REARRIVAL: Duration = Duration::from_secs(5);
 
+/// How a message came, which the last three bits of its arrival say.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Came {
+    Published,
+    /// From a fellow keeper, soon after it came there. It counts as new.
+    Copied,
+    /// The same, but later. It is dated back, to stay behind the cursors that have passed it.
+    Backdated,
+}
+
+impl Came {
+    pub fn of(arrival: Stamp) -> Self {
+        match arrival.0 % 8 {
+            6 => Self::Copied,
+            7 => Self::Backdated,
+            _ => Self::Published,
+        }
+    }
+}
+
 #[derive(Clone, Debug)]
 pub struct Append {
     pub record: Record,
@@ -75,6 +95,14 @@ pub struct Scan {
 pub struct Had {
     pub through: Key,
     pub by: Stamp,
+    /// In place of `by`, for copies that were dated back.
+    pub backdated_by: Stamp,
+}
+
+impl Had {
+    pub fn covers(&self, arrival: Stamp) -> bool {
+        arrival <= if Came::of(arrival) == Came::Backdated { self.backdated_by } else { self.by }
+    }
 }
 
 #[derive(Clone, Debug)]

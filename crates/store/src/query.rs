@@ -50,14 +50,12 @@ fn arrivals(found: &[Held]) -> Vec<(Key, Stamp)> {
 fn page(reader: &mut Reader<'_>, scan: &Scan) -> Result<(Vec<Held>, bool), Fault> {
     let Scan { topic, mut from, direction, until, had, limit, max_bytes } = *scan;
     let (count, mut found) = (limit.saturating_add(1), Vec::new());
-    if let Some(Had { through, by }) = had.filter(|_| direction == Direction::Newer) {
-        let passed = Selection::keys(topic, Key::MIN, through, reader.live);
-        if let Some(passed) = passed.beyond(Entry { topic, key: from }, direction)
-            && by < until
-        {
-            found = late(reader, passed, Period { first: Stamp(by.0 + 1), last: until }, count)?;
+    if let Some(had) = had.filter(|_| direction == Direction::Newer) {
+        let passed = Selection::keys(topic, Key::MIN, had.through, reader.live);
+        if let Some(passed) = passed.beyond(Entry { topic, key: from }, direction) {
+            found = late(reader, passed, had, until, count)?;
         }
-        from = from.max(through);
+        from = from.max(had.through);
     }
     let whole = Selection::keys(topic, Key::MIN, Key::MAX, reader.live);
     if let Some(selection) = whole.beyond(Entry { topic, key: from }, direction) {
@@ -84,13 +82,16 @@ fn list(
     Ok(Answer::Entries { entries: found.iter().map(|held| held.row.entry()).collect(), more })
 }
 
-/// The first `count` selected messages that arrived in `window`, each with its last such arrival.
+/// The first `count` selected messages that are late, each with its last such arrival.
 fn late(
     reader: &mut Reader<'_>,
     mut selection: Selection,
-    window: Period,
+    had: Had,
+    until: Stamp,
     count: usize,
 ) -> Result<Vec<Held>, Fault> {
+    let window =
+        Period { first: Stamp(had.by.min(had.backdated_by).0.saturating_add(1)), last: until };
     let mut found: Vec<Held> = Vec::new();
     for segment in reader.segments.iter().filter(|it| it.facts.arrived.overlaps(window)) {
         let earliest = Key::first_at(window.first - segment.facts.lag);
@@ -102,7 +103,7 @@ fn late(
             if records >= count && rows.last().is_some_and(|last| last.key() != row.key()) {
                 return ControlFlow::Break(());
             }
-            if window.contains(row.arrived()) {
+            if row.arrived() <= until && !had.covers(row.arrived()) {
                 records += usize::from(row.has_record());
                 rows.push(*row);
             }

@@ -4,7 +4,7 @@ mod rounds;
 
 use std::time::Duration;
 
-use base::{Instant, Key, Message, NodeId, Refusal, Topic};
+use base::{COPIES, Instant, Key, Message, NodeId, Refusal, Topic};
 use store::Direction;
 
 use crate::api::{Call, DEADLINE, MAX_PAGE, MAX_WIDE_PAGE, Page, Reply, Start};
@@ -26,7 +26,8 @@ const USUAL_PAGE: usize = 50;
 const LEAST_BUDGET: usize = 8 << 10;
 /// How long a read that may be partial waits for a quorum.
 const PARTIAL_PATIENCE: Duration = Duration::from_secs(2);
-const LOCATE_PATIENCE: Duration = Duration::from_secs(1);
+/// How long a page waits for a keeper that it could do without.
+const BRIEF_PATIENCE: Duration = Duration::from_secs(1);
 const MAX_ROUNDS: u32 = 64;
 
 /// Who waits for a page.
@@ -77,7 +78,8 @@ pub struct Paging {
     current: bool,
     /// The lap's keepers have failed a round.
     failed: bool,
-    prefer: Marks,
+    /// For a stream: the keepers that feed it.
+    feeding: Marks,
     /// Reading backwards: where the page ends.
     newest: Option<Key>,
     /// Nearest first.
@@ -125,16 +127,16 @@ enum Step {
 }
 
 impl Core {
-    /// Starts reading a page, from the keepers in `prefer` if they answer.
+    /// Starts reading a page. A stream's is read from the keepers in `feeding`.
     pub(crate) fn read(
         &mut self,
         reader: Reader,
         topic: Topic,
         start: Start,
         limit: usize,
-        prefer: Marks,
+        feeding: Marks,
     ) {
-        let paging = self.paging(reader, topic, start, limit, prefer);
+        let paging = self.paging(reader, topic, start, limit, feeding);
         match self.admit_local(paging.topic.id()) {
             Ok(()) => self.take_step(paging, Step::Scan),
             Err(reason) => self.answer(reader, Err(reason)),
@@ -151,7 +153,7 @@ impl Core {
         budget: usize,
     ) {
         let mut paging = self.paging(reader, topic, Start::After(from), limit, at.marks.clone());
-        paging.at = at;
+        (paging.at, paging.current) = (at, true);
         paging.budget = budget;
         self.take_step(paging, Step::Scan);
     }
@@ -162,7 +164,7 @@ impl Core {
         topic: Topic,
         start: Start,
         limit: usize,
-        prefer: Marks,
+        feeding: Marks,
     ) -> Box<Paging> {
         let (limit, wide) = (limit.clamp(1, MAX_PAGE), limit >= MAX_WIDE_PAGE);
         let latest = matches!(start, Start::Latest);
@@ -175,10 +177,6 @@ impl Core {
             Start::After(cursor) => (Direction::Newer, cursor, Key::MIN),
         };
         let at = from.lap.take().map_or(Place { through, marks: Marks::default() }, |lap| *lap);
-        let prefer = match reader {
-            Reader::User { .. } if !at.marks.is_empty() => at.marks.clone(),
-            _ => prefer,
-        };
         let (expected, partial) = match reader {
             Reader::User { partial, .. } if !wide => (limit.min(USUAL_PAGE), partial),
             Reader::Sweep { large: false, .. } => (0, false),
@@ -195,7 +193,7 @@ impl Core {
             at,
             current: false,
             failed: false,
-            prefer,
+            feeding,
             newest: None,
             messages: Vec::new(),
             cursors: Vec::new(),
@@ -240,23 +238,29 @@ impl Core {
             // A message that is not yet acknowledged may be on one feeding keeper alone, and later
             // gain only copies that feed nothing. So a sweep reads exactly those keepers.
             Step::Scan if !matches!(paging.reader, Reader::User { .. }) => {
-                match quorum_of(&paging.prefer) {
+                match quorum_of(&paging.feeding) {
                     Some(feeding) => (paging.scan(), feeding),
                     None => return self.give_up(*paging, Refusal::StaleView),
                 }
             }
-            // Each keeper that a lap loses is one less to tell what the reader has had.
-            Step::Scan if paging.keeps_keepers() => {
-                let others = || Whom::Prefer(Box::new(paging.at.marks.clone()));
-                (paging.scan(), quorum_of(&paging.at.marks).unwrap_or_else(others))
+            Step::Scan if paging.direction == Direction::Older => (paging.scan(), Whom::Any),
+            Step::Scan => {
+                let marks = if paging.is_in_lap() {
+                    paging.at.marks.clone()
+                } else {
+                    self.to_keep(group, &paging.from.marks)
+                };
+                let kept = quorum_of(&marks).filter(|_| paging.keeps_keepers());
+                (paging.scan(), kept.unwrap_or_else(|| Whom::Prefer(Box::new(marks))))
             }
-            Step::Scan if paging.prefer == Marks::default() => (paging.scan(), Whom::Any),
-            Step::Scan => (paging.scan(), Whom::Prefer(Box::new(paging.prefer.clone()))),
         };
         let deadline = match (&whom, paging.reader) {
-            _ if matches!(question, Question::Locate(_)) => self.now.instant + LOCATE_PATIENCE,
+            _ if matches!(question, Question::Locate(_)) => self.now.instant + BRIEF_PATIENCE,
             // Under strain the keepers are only slow, and giving up would waste what they did.
             (Whom::Exactly(_), _) if self.is_strained() && !paging.keeps_keepers() => Instant::MAX,
+            (Whom::Exactly(_), Reader::User { .. }) if paging.is_new() => {
+                self.now.instant + BRIEF_PATIENCE
+            }
             (Whom::Exactly(_), _) | (_, Reader::User { partial: true, .. }) => {
                 self.now.instant + PARTIAL_PATIENCE
             }
@@ -283,6 +287,15 @@ impl Core {
         ));
     }
 
+    /// Those of a cursor's keepers that a new lap should read again. Without the last spare, most
+    /// laps read two homes, and either can tell what the reader has had.
+    fn to_keep(&self, group: &[NodeId], marks: &Marks) -> Marks {
+        let wanted = group.iter().take(group.len().saturating_sub(1).max(COPIES));
+        let marked =
+            wanted.filter(|id| !self.doubts(id)).filter_map(|id| Some((id, marks.get(id)?)));
+        marked.take(read_quorum(group.len())).collect()
+    }
+
     pub(crate) fn on_findings(
         &mut self,
         mut paging: Box<Paging>,
@@ -291,32 +304,29 @@ impl Core {
     ) {
         let group = &self.gossip.directory().group(paging.topic.id().prefix()).keepers;
         let given = paging.reader.stream().and_then(|call| self.followers.given(call));
-        // One that is only doubted and has just answered can still tell what the reader has had.
-        let heard = |id: &NodeId| findings.iter().any(|it| it.0 == *id) || !self.doubts(id);
-        let witnesses: Vec<_> = group.iter().copied().filter(heard).collect();
+        let sound = |id: &NodeId| findings.iter().any(|it| it.0 == *id) || !self.doubts(id);
+        let keepers = || group.iter().copied().partition(sound);
         let has_page =
             findings.iter().any(|(_, finding)| matches!(finding.found, Found::Page { .. }));
         let step = match (paging.waiting.take().map(|it| *it), result) {
-            (Some(Waiting::Located(round, late)), _) => {
-                paging.take_located(round, &late, &findings)
-            }
+            (Some(Waiting::Located(round, late)), _) => paging.take_located(round, late, &findings),
             (Some(Waiting::Missing(round)), _) => paging.take_missing(round, &findings),
             // The group has grown since the keepers were chosen.
             (None, Ok(())) if findings.len() < read_quorum(group.len()) => Step::Scan,
-            (None, Ok(())) => paging.take_scanned(&witnesses, &findings, given),
+            (None, Ok(())) => paging.take_scanned(keepers(), &findings, given),
             (None, Err(reason))
                 if paging.keeps_keepers()
                     && blames_keeper(reason)
                     && self.now.instant < paging.deadline =>
             {
-                (paging.failed, paging.prefer) = (true, paging.at.marks.clone());
+                paging.failed = true;
                 Step::Scan
             }
             (None, Err(_))
                 if has_page && matches!(paging.reader, Reader::User { partial: true, .. }) =>
             {
                 paging.complete = false;
-                paging.take_scanned(&witnesses, &findings, given)
+                paging.take_scanned(keepers(), &findings, given)
             }
             (None, Err(reason)) => return self.give_up(*paging, reason),
         };

@@ -1,6 +1,6 @@
 //! What a page makes of each round's findings, and what it asks for next.
 
-use base::{Key, Message, NodeId, Record, Set, Stamp};
+use base::{Key, Message, NodeId, Record, Stamp};
 use store::Direction;
 
 use super::{MAX_ROUNDS, Paging, Reader, Round, Step, Waiting};
@@ -30,14 +30,15 @@ impl Paging {
         self.wide && self.direction == Direction::Newer && self.listing.is_none()
     }
 
-    /// Whether the next round is to wait for the keepers of the last, though others could answer.
+    /// Whether the next round is to wait for the marked keepers, though others could answer. A new
+    /// one would list all that it has had lately, which takes more rounds.
     pub(super) fn keeps_keepers(&self) -> bool {
         matches!(self.reader, Reader::User { partial: false, .. })
-            && self.is_in_lap()
+            && self.direction == Direction::Newer
             && !self.failed
     }
 
-    fn is_in_lap(&self) -> bool {
+    pub(super) fn is_in_lap(&self) -> bool {
         self.direction == Direction::Newer && !self.at.marks.is_empty()
     }
 
@@ -66,10 +67,10 @@ impl Paging {
         }
     }
 
-    /// `witnesses` are the keepers that may be asked what the reader has had.
+    /// `group` has the keepers that seem sound, and the others.
     pub(super) fn take_scanned(
         &mut self,
-        witnesses: &[NodeId],
+        group: (Vec<NodeId>, Vec<NodeId>),
         findings: &[(NodeId, Finding)],
         given: Option<&Given>,
     ) -> Step {
@@ -81,14 +82,27 @@ impl Paging {
         };
         // Where every keeper was to send records, a bare key is a lie.
         merged.entries.retain(|entry| self.thrifty || self.listing.is_some() || entry.1.is_ok());
+        let passed = self.from.through;
         let read: Marks = findings.iter().map(|(keeper, it)| (*keeper, it.position)).collect();
+        self.failed = false;
         if self.is_in_lap() {
-            let marks = self.at.marks.after_round(&read);
-            if marks != self.at.marks && matches!(self.reader, Reader::Stretch { .. }) {
-                return Step::Finish { more: true };
+            let sound = self.at.marks.are_met_by(&read) && findings.iter().all(|it| !it.1.renewed);
+            let stretch = matches!(self.reader, Reader::Stretch { .. });
+            if !sound && !stretch && self.at.through < passed {
+                self.at.marks = self.at.marks.broken(&read, &self.from.marks);
+                if self.at.marks.newest() == Stamp(0) {
+                    self.at.through = Key::MIN;
+                    return self.next_lap();
+                }
+            } else if !sound {
+                return self.next_lap();
             }
-            self.current &= marks == self.at.marks;
-            (self.at.marks, self.failed) = (marks, false);
+            // Beyond the cursor's key, nothing could bring back a message that was passed over.
+            if self.at.marks.are_broken() {
+                self.current = false;
+                merged.more &= merged.entries.last().is_none_or(|entry| entry.0 < passed);
+                merged.entries.retain(|entry| entry.0 <= passed);
+            }
         } else if self.messages.is_empty() && self.bytes == 0 {
             (self.at.marks, self.current) = (read, true);
             self.newest = merged.entries.first().map(|entry| entry.0);
@@ -98,34 +112,28 @@ impl Paging {
 
         // A cursor's own key is that of a message already read, or of none. And a stream knows what
         // it has given, which saves asking the keepers.
-        let passed = self.from.through;
         let had = |key| key == passed || (key < passed && given.is_some_and(|it| it.has(key)));
         round.merged.entries.retain(|entry| !had(entry.0));
-        let late = Late::new(findings, |key| key <= through.min(passed) && !had(key));
-        let (mut keys, keepers) = late.doubts(&self.from.marks, witnesses);
-        if keys.is_empty() {
-            return self.take_records(round);
-        }
-        keys.truncate(limit);
-        self.budget = self.budget.max(Read::room_for_keys(keys.len()));
-        self.waiting = Some(Box::new(Waiting::Located(round, late)));
-        Step::Locate(keys, keepers)
+        let late = Late::new(findings, group, |key| key <= through.min(passed) && !had(key));
+        self.take_located(round, late, &[])
     }
 
-    /// Without an answer, the reader only gets repeats.
+    /// Takes out what the reader has had. Without an answer, it only gets repeats.
     pub(super) fn take_located(
         &mut self,
         mut round: Round,
-        late: &Late,
+        mut late: Late,
         findings: &[(NodeId, Finding)],
     ) -> Step {
-        let mut had = Set::default();
-        for (keeper, finding) in findings {
-            let read = |held: &&(Key, Stamp)| late.was_read(&self.from.marks, keeper, **held);
-            had.extend(finding.late.iter().filter(read).map(|held| held.0));
-        }
+        let had = late.take_answers(&mut self.from.marks, findings);
         round.merged.entries.retain(|entry| !had.contains(&entry.0));
-        self.take_records(round)
+        let Some((mut keys, keepers)) = late.question(&self.from.marks) else {
+            return self.take_records(round);
+        };
+        keys.truncate(round.found);
+        self.budget = self.budget.max(Read::room_for_keys(keys.len()));
+        self.waiting = Some(Box::new(Waiting::Located(round, late)));
+        Step::Locate(keys, keepers)
     }
 
     fn cached(&self, key: Key) -> Option<&Message> {
@@ -193,15 +201,18 @@ impl Paging {
             return self.scan_more();
         }
         self.at.through = through.max(self.from.through);
-        if self.current || matches!(self.reader, Reader::Stretch { .. }) {
-            return Step::Finish { more: false };
-        }
-        // More may have come since the lap began. It would break this page's order.
-        (self.listing, self.wide) = (None, false);
-        if !self.messages.is_empty() {
+        if self.current { Step::Finish { more: false } } else { self.next_lap() }
+    }
+
+    /// Ends a lap that cannot show that nothing more has come. The next would break a page's order.
+    fn next_lap(&mut self) -> Step {
+        self.listing = None;
+        if !self.messages.is_empty() || self.is_brief() {
+            self.wide = false;
             return Step::Finish { more: true };
         }
         (self.from, self.bytes) = (self.cursor(), 0);
+        self.from.lap = None;
         self.at = Place { through: Key::MIN, marks: Marks::default() };
         self.scan_more()
     }

@@ -172,7 +172,7 @@ fn a_later_arrival_does_not_stand_in_for_a_lost_record() {
     store.upkeep(START);
     let Entry { topic, key } = entry(&log.sent[0]);
     let (from, direction, until) = (Key::MIN, Direction::Newer, Stamp::MAX);
-    let had = Some(Had { through: Key::MAX, by: Stamp(0) });
+    let had = Some(Had { through: Key::MAX, by: Stamp(0), backdated_by: Stamp(0) });
     let late = Scan { topic, from, direction, until, had, limit: 999, max_bytes: usize::MAX };
     let Ok(Answer::Arrivals { arrivals, more: false }) = store.query(START, &Query::Keys(late))
     else {

@@ -112,7 +112,7 @@ impl Model {
                 let Some(had) = scan.had.filter(|had| !older && entry.key <= had.through) else {
                     return Some(message.stored());
                 };
-                let late = |at: &&Stamp| had.by < **at && **at <= scan.until;
+                let late = |at: &&Stamp| !had.covers(**at) && **at <= scan.until;
                 Some(Stored { arrived: *message.arrivals.iter().rfind(late)?, ..message.stored() })
             })
             .collect();

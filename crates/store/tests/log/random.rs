@@ -194,7 +194,7 @@ impl Run {
         let max_bytes = [self.rng.usize(..3000), usize::MAX][self.rng.usize(..2)];
         let direction = [Direction::Older, Direction::Newer][self.rng.usize(..2)];
         let scan = Scan { topic, from: key, direction, until, had: None, limit, max_bytes };
-        let had = Some(Had { through: self.entry().key, by: since });
+        let had = Some(Had { through: self.entry().key, by: since, backdated_by: self.edge() });
         let ends = [0, u64::MAX, topic.prefix(), self.rng.u64(..), self.rng.u64(..)];
         let span = Span { first: ends[self.rng.usize(..5)], last: ends[self.rng.usize(..5)] };
         let sent = if self.rng.bool() { ALWAYS } else { since..until };

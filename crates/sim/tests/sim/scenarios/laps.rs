@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use base::{MessageId, Set};
-use mesh::{Cursor, MAX_PAGE, MAX_WIDE_PAGE, Start};
-use sim::{Disk, Node, World};
+use mesh::{Command, Cursor, MAX_PAGE, MAX_WIDE_PAGE, Reply, Start};
+use sim::{Blocks, Disk, Node, Settings, World};
 
 use crate::{SECOND, ids, lossy, topic};
 
@@ -87,5 +87,76 @@ fn a_keeper_that_fails_in_the_middle_of_a_backlog_repeats_none_of_it() {
             reader.world.settle(30 * SECOND).unwrap();
         }
         reader.catch_up(MAX_PAGE);
+    }
+}
+
+/// A keeper that was slow once is passed over for a time, yet it alone knows what the reader has had.
+#[test]
+fn a_reader_that_leaves_a_slow_keeper_still_asks_it_what_was_read() {
+    for seed in 0..6 {
+        let mut world = World::running(lossy(seed, 3, 1));
+        let relay = world.relays()[0];
+        (0..20).for_each(|_| _ = world.publish(relay, &topic(0), b"read").unwrap());
+        let cursor = world.page(relay, &topic(0), Start::Latest, 1).unwrap().newer;
+        for store in world.stores() {
+            world.pause(store);
+            let start = Start::After(cursor.clone());
+            let read = Command::History { topic: topic(0), start, limit: 50, partial: false };
+            let call = world.command(relay, read);
+            world.run_for(SECOND * 3 / 4);
+            world.resume(store);
+            let Reply::Page(Ok(page)) = world.wait(call) else { panic!("seed {seed}: refused") };
+            assert_eq!(ids(&page.messages), [], "seed {seed}");
+            world.run_for(SECOND);
+        }
+    }
+}
+
+/// The lap goes on at a refilled home, whose copies are dated beyond it. The spare keeps a later
+/// mark, is then given copies dated behind that, and is the only holder that the next lap reads.
+#[test]
+fn a_lap_that_loses_a_keeper_passes_nothing_over_for_good() {
+    for seed in 0..4 {
+        let mut world =
+            World::running(Settings { seed, stores: 4, relays: 2, ..Settings::default() });
+        let ([relay, fast], topic) = (world.relays().try_into().unwrap(), topic(0));
+        world.set_clock(fast, 600_000);
+        let (_, published) = world.publish(fast, &topic, b"first").unwrap();
+        let [a, b, c] = [0, 1, 2].map(|rank| world.node(published.copies[rank]).unwrap());
+        let mut cursor = world.page(relay, &topic, Start::Latest, 1).unwrap().newer;
+        let mut unread: Set<_> =
+            (0..10).map(|_| world.publish(relay, &topic, b"late").unwrap().0).collect();
+        let mut read_without = |world: &mut World, away: &[Node], limit| {
+            let cut = world.partition(away, Blocks::Both);
+            let page = world.page(relay, &topic, Start::After(cursor.clone()), limit).unwrap();
+            world.heal(cut);
+            unread.retain(|id| !ids(&page.messages).contains(id));
+            cursor = page.newer;
+        };
+        world.run_for(20 * SECOND);
+        let cut = world.partition(&[a, b, c], Blocks::Both);
+        world.send(relay, &topic, b"moves the spare's mark");
+        world.run_for(SECOND * 3 / 2);
+        world.partition(&[fast], Blocks::Both);
+        world.kill(relay);
+        world.heal(cut);
+        world.start(relay);
+        world.run_for(SECOND / 2);
+        read_without(&mut world, &[b, c], 5);
+
+        world.kill(b);
+        world.swap_disk(b, Disk::default());
+        world.start(b);
+        world.run_for(15 * SECOND);
+        read_without(&mut world, &[a, c], 50);
+
+        world.kill(a);
+        world.run_for(30 * SECOND);
+        world.swap_disk(a, Disk::default());
+        world.disk(a).log.set_capacity(Some(0));
+        world.start(a);
+        world.run_for(15 * SECOND);
+        (0..3).for_each(|_| read_without(&mut world, &[b, c], 50));
+        assert_eq!(unread.len(), 0, "seed {seed}");
     }
 }
