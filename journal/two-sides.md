@@ -25,4 +25,20 @@ can forget them. Now only a keeper of an unfenced group of three may answer, sin
 
 **The price.** A network of three that loses a machine no longer takes writes an hour after a fourth store is added. It takes them as soon as the operator acts,
 and otherwise never. A network of four that lacks two refuses reads too, once a store joins. In return, a lone survivor of three serves history for ever, where the lease gave it 30 minutes.
-The first 2,000 trials met that wait once (seed 52, which destroyed one of three stores before it had handed over), so the trial now acts as the operator in that one case.
+The first 2,000 trials met that wait once (seed 52, which destroyed one of three stores before it had handed over).
+
+## Nor for a source
+
+One use of silence was left. After `vote_out_after`, up to two silent keepers were *written off*, and disks that had restarted and showed no loss were trusted.
+The docs counted a write-off as a lost disk, which made the rule true by definition. Seed 118350, of 3,000 trials of 110 s with partitions, joins, leaves and old disks,
+showed what that hid: one disk that was 0.6 s old, its two fellow holders cut off, and a hole in pages, cursors and streams. Only one disk had been lost.
+
+| option | verdict |
+|---|---|
+| keep it | The hole needs a very recent snapshot and an hour's partition together, and a group that loses power with one store mends itself. But it is a wrong answer. |
+| write off one keeper at most | On paper: the same hole with two old disks. |
+| trust a disk that was stopped cleanly, in the life that fellows last knew | On paper: sound, and would spare rolling restarts. No help after a power cut or a kill. Not built. |
+| **wait for the store, or for the operator** | Chosen. It is the starting design's rule, and `store.dead` now makes it bearable. |
+
+**The price** is a span that stays refused until somebody acts, where it used to come back after an hour. It takes a dead keeper that is not yet voted out, and two more that are
+missing or restart together. Of 3,000 trials, 110 destroyed a store amid their other faults, and 34 of those needed the operator, whom the trial now plays.

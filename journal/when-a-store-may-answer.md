@@ -66,7 +66,7 @@ It was wrong both ways, and the simulator showed both.
 | go on without any store that has been silent for `vote_out_after` | On paper: two wiped keepers would serve a hole while the last copy was away, though both knew that they were wiped. |
 | vote out without ready homes | On paper: the same hole, through the directory. |
 | make the proof of a whole disk exact | On paper: fellows would track each span of each life, and newcomers still have no proof. |
-| three verdicts on a disk: whole, unknown, lossy | Chosen. Whole disks count at once. After `vote_out_after`, unknown ones do too, if the silent and the lossy are at most two. |
+| three verdicts on a disk: whole, unknown, lossy | Chosen, and [later undone](two-sides.md#nor-for-a-source). Whole disks count at once. After `vote_out_after`, unknown ones do too, if the silent and the lossy are at most two. |
 
 A refuted disk is saved as lossy, since after another restart its copies would make it merely unknown. Without that,
 `two_lost_disks_wait_for_the_last_copy` finds a hole. The price is an hour, in place of 10 s, for a third keeper that restarts while two are down.
@@ -93,7 +93,7 @@ that is up has the same disk and the same memories in both. So whoever answers i
 | a lease on writing, closed when idle or at a clean stop | On paper: a lone message pays a round trip to open it, and a power cut under load proves nothing. |
 | the leaver checks that its data was taken | On paper: saves the message, and leaves the pages with holes. |
 | trust fellows' word after a minute, where two confirm | On paper: a far shorter wait, but the same hole for any outage of over a minute. |
-| **a store that has restarted counts only once it has caught up** | Chosen, as in the recovery protocol of Viewstamped Replication. The rule is now exact: a read is whole if at most two keepers have lost data or been written off. |
+| **a store that has restarted counts only once it has caught up** | Chosen, as in the recovery protocol of Viewstamped Replication. The rule is now exact: a read is whole if at most two keepers have lost data or been written off, [which none now is](two-sides.md#nor-for-a-source). |
 
 The price is the second run, and it is easy to meet: the first bench with every kind of fault destroyed one store, and killed a third while a second was refilling. A group that loses power and comes back without one store waits for it, for `vote_out_after`,
 where it used to serve after 3.5 s. Fellows' word still does two jobs: it shows that a store is new, and it marks a disk as lossy, which blocks a write-off.

@@ -16,7 +16,7 @@ pub struct Config {
     /// How long a keeper is silent before its messages are copied to a spare.
     #[serde(with = "humantime_serde")]
     pub repair_after: Duration,
-    /// How long a keeper is silent before this store does without it, and votes it out.
+    /// How long a keeper is silent before this store votes it out.
     #[serde(with = "humantime_serde")]
     pub vote_out_after: Duration,
     /// Stores that, on the operator's word, will never run again. Nothing else can tell the dead

@@ -6,7 +6,7 @@ use base::{GROUP, Instant, Map, NodeId, Refusal, Set, Stamp};
 use store::StoreError;
 
 use crate::context::Context;
-use crate::memory::{MAX_HISTORY, MAX_OUTLIVED, Memory};
+use crate::memory::{Disk, MAX_HISTORY, MAX_OUTLIVED, Memory};
 use crate::merge::{Memo, Merge, Source};
 use crate::note::{Question, Reply, Role, Standing, Status};
 use crate::quorum::Quorum;
@@ -97,7 +97,7 @@ impl CatchUp {
     }
 
     pub fn reason(&self, cx: &Context, memory: &Memory) -> String {
-        match (&self.trouble, self.quorum(cx, memory).awaited(Access::Write)) {
+        let reason = match (&self.trouble, self.quorum(cx, memory).awaited(Access::Write)) {
             (Some(error), _) => format!("cannot catch up: {error}"),
             (None, Some(awaited)) => format!(
                 "{}waiting for the stores {awaited:?}; if one has lost its disk, start it with its \
@@ -105,6 +105,10 @@ impl CatchUp {
                 if self.readable { "refusing writes while " } else { "" },
             ),
             (None, None) => "catching up with the other keepers".to_owned(),
+        };
+        match memory.disk {
+            Disk::Damaged => format!("{reason} (this store's disk is empty, old or damaged)"),
+            _ => reason,
         }
     }
 

@@ -56,14 +56,10 @@ impl Context {
         }
     }
 
-    /// The part of its silence since we last heard nobody at all, when the fault was likely ours.
-    pub fn absence(&self, id: &NodeId) -> Duration {
-        self.silence(id).min(self.now.instant - self.alone_at)
-    }
-
-    /// Whether `id` has been absent for so long that its disk is taken for lost.
-    pub fn is_written_off(&self, id: &NodeId) -> bool {
-        self.absence(id) >= self.config.vote_out_after
+    /// Whether `id` has been silent for `vote_out_after`. That counts from when we last heard nobody
+    /// at all, when the fault was likely ours.
+    pub fn is_long_gone(&self, id: &NodeId) -> bool {
+        self.silence(id).min(self.now.instant - self.alone_at) >= self.config.vote_out_after
     }
 
     /// Whether the operator has given `id` up for good. It then stands for an empty disk.

@@ -41,8 +41,7 @@ impl<'a> Quorum<'a> {
         [current].into_iter().chain(earlier).find_map(|(group, replaced)| {
             let absent = group.iter().filter(|id| self.integrity(id).is_none());
             let awaited: Vec<_> = absent.copied().collect();
-            let covered = group.iter().filter(|id| !self.counts(id)).count() <= SPARED
-                || self.can_write_off(group, &awaited);
+            let covered = group.iter().filter(|id| !self.counts(id)).count() <= SPARED;
             // Three fenced keepers leave too few to answer a read under the old view, and meet
             // the three that any rival view has fenced. No silence, however long, stands for one.
             let fenced = !replaced || group.len() - awaited.len() >= COPIES;
@@ -52,16 +51,6 @@ impl<'a> Quorum<'a> {
             // Once everyone has answered, there is nothing more to be had.
             (!enough && !awaited.is_empty()).then_some(awaited)
         })
-    }
-
-    /// The last resort, without which a dead store could hold up a group for ever: long silence is
-    /// taken for a lost disk, and a disk that shows no loss for a whole one.
-    fn can_write_off(&self, group: &[NodeId], awaited: &[NodeId]) -> bool {
-        let lossy = group.iter().filter(|id| self.integrity(id) == Some(Integrity::Lossy));
-        // Stores that are cut off must not write off the rest, whoever has joined them since.
-        2 * awaited.len() < group.len()
-            && awaited.iter().all(|id| self.cx.is_written_off(id))
-            && awaited.len() + lossy.count() <= SPARED
     }
 
     /// `None` for a store that has not answered.

@@ -328,7 +328,7 @@ impl Replica {
         let (now, cx) = (self.cx.now.instant, &mut self.cx);
         let due = cx.fellows.table.iter().filter(|(id, fellow)| {
             let shared = || self.shares.iter().filter(|share| share.memory.keepers.contains(id));
-            cx.is_written_off(id)
+            cx.is_long_gone(id)
                 && fellow.voted_at.is_none_or(|at| now - at >= VOTE_PERIOD)
                 && shared().any(Share::is_kept)
                 && shared().all(|share| !share.is_kept() || share.is_safe_without(cx, id))

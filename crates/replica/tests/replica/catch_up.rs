@@ -3,7 +3,7 @@
 use base::Refusal;
 use replica::Access;
 
-use crate::world::{WRITE_OFF, World, secs};
+use crate::world::{VOTE_OUT, World, secs};
 
 #[test]
 fn a_new_network_of_any_size_becomes_ready() {
@@ -66,14 +66,15 @@ fn a_whole_network_restarts_at_once() {
 
 /// Nothing tells this from two old disks whose last messages are on the missing store.
 #[test]
-fn a_whole_network_that_restarts_waits_for_a_missing_store_until_it_is_written_off() {
+fn a_whole_network_that_restarts_waits_for_a_missing_store_until_it_is_given_up() {
     for stores in [3, 4, 5, 9] {
         let mut world = World::impatient(3, stores);
         world.load(100.0, secs(5.0));
         (0..stores).for_each(|host| world.kill(host));
         (1..stores).for_each(|host| world.start(host));
-        world.run(WRITE_OFF - secs(1.0));
+        world.run(VOTE_OUT + secs(5.0));
         assert!(!(1..stores).all(|host| world.is_ready(host)));
+        world.give_up(&[0]);
         world.until_ready(secs(5.0));
     }
 }
@@ -98,11 +99,11 @@ fn two_disks_a_moment_old(world: &mut World) -> Vec<usize> {
 #[test]
 fn disks_that_nobody_can_tell_are_old_wait_for_the_last_copy() {
     for (seed, stores) in (0..12).zip([3, 4, 5, 8].into_iter().cycle()) {
-        let mut world = World::new(seed, stores);
+        let mut world = World::impatient(seed, stores);
         let keepers = two_disks_a_moment_old(&mut world);
         world.kill(keepers[2]);
         keepers[..2].iter().for_each(|host| world.start(*host));
-        world.run(secs(30.0));
+        world.run(VOTE_OUT + secs(15.0));
         assert!(!world.is_ready(keepers[0]) && !world.is_ready(keepers[1]));
         world.start(keepers[2]);
         world.until_ready(secs(6.0));
@@ -144,42 +145,29 @@ fn a_full_disk_that_is_a_moment_old_does_not_answer() {
 }
 
 #[test]
-fn a_restart_with_two_keepers_gone_waits_until_they_are_written_off() {
+fn a_restart_with_two_keepers_gone_waits_until_they_are_given_up() {
     let mut world = World::impatient(3, 5);
     world.load(100.0, secs(5.0));
     (0..2).for_each(|host| world.wipe(host));
     world.restart(2);
-    world.run(WRITE_OFF - secs(1.0));
+    world.run(VOTE_OUT + secs(5.0));
     assert!(!world.is_ready(2));
-    world.until_ready(secs(3.0));
+    world.give_up(&[0, 1]);
+    world.until_ready(secs(5.0));
     world.until(secs(10.0), World::is_repaired);
-}
-
-#[test]
-fn a_store_that_was_cut_off_writes_nobody_off_on_its_return() {
-    for seed in 0..6 {
-        let mut world = World::impatient(seed, 5);
-        world.load(100.0, secs(5.0));
-        world.partition(&[2]);
-        world.restart(2);
-        world.run(WRITE_OFF + secs(5.0));
-        world.partition(&[0, 1]);
-        world.run(secs(15.0));
-        assert!(!world.is_ready(2));
-    }
 }
 
 /// A newcomer that restarts before it is ready cannot show that its disk is whole.
 #[test]
-fn a_dead_keeper_does_not_hold_up_unproven_disks_for_ever() {
+fn a_keeper_that_is_given_up_does_not_hold_up_unproven_disks() {
     for seed in 0..6 {
         let mut world = World::impatient(seed, 5);
         world.load(100.0, secs(5.0));
         world.wipe(0);
-        let new = [1, 2].map(|sponsor| world.join(sponsor));
+        (1..=2).for_each(|sponsor| _ = world.join(sponsor));
         world.run(secs(2.0));
-        (1..=new[1]).for_each(|host| world.restart(host));
-        world.until_ready(WRITE_OFF + secs(5.0));
+        world.give_up(&[0]);
+        world.until_ready(secs(8.0));
         world.until(secs(20.0), World::is_repaired);
     }
 }
@@ -246,7 +234,8 @@ fn two_lost_disks_wait_for_the_last_copy() {
         world.run(secs(15.0));
         // What they have copied meanwhile must not make their disks look whole.
         keepers[..2].iter().for_each(|host| world.restart(*host));
-        world.run(WRITE_OFF + secs(15.0));
+        world.run(VOTE_OUT + secs(15.0));
+        assert!(world.report(keepers[0]).not_ready.unwrap().contains("damaged"));
         assert!(!world.is_ready(keepers[0]) && !world.is_ready(keepers[1]));
         world.start(keepers[2]);
         world.until_ready(secs(6.0));
@@ -284,8 +273,8 @@ fn damage_that_was_made_good_does_not_count_at_the_next_start() {
         }
         (0..3).for_each(|host| world.kill(host));
         (0..2).for_each(|host| world.start(host));
-        // Two disks that were known to be lossy would leave no room to write off the third.
-        world.until_ready(WRITE_OFF + secs(5.0));
+        world.run(secs(5.0));
+        assert!((0..2).all(|host| !world.report(host).not_ready.unwrap().contains("damaged")));
     }
 }
 

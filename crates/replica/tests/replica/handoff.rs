@@ -3,7 +3,7 @@
 use base::Refusal;
 use replica::Access;
 
-use crate::world::{WRITE_OFF, World, secs};
+use crate::world::{VOTE_OUT, World, secs};
 
 #[test]
 fn a_join_pauses_its_fellows_for_a_few_round_trips() {
@@ -47,10 +47,9 @@ fn stores_join_while_a_keeper_is_dead() {
         world.join(2);
         if stores == 3 {
             // The missing one could answer reads by itself, until the operator says that it is dead.
-            world.run(WRITE_OFF + secs(5.0));
+            world.run(VOTE_OUT + secs(5.0));
             assert!(!world.is_ready(1));
-            world.config.dead.push(world.hosts[0].id);
-            world.restart(1);
+            world.give_up(&[0]);
         }
         world.until_ready(secs(15.0));
         world.until(secs(20.0), World::is_repaired);
@@ -59,7 +58,7 @@ fn stores_join_while_a_keeper_is_dead() {
 
 /// The later newcomers share their spans with few keepers that could say that they are new.
 #[test]
-fn waves_of_newcomers_do_not_look_like_lost_disks() {
+fn waves_of_newcomers_wait_only_for_a_dead_keeper() {
     for seed in 0..10 {
         let mut world = World::impatient(seed, 4);
         world.load(100.0, secs(5.0));
@@ -70,7 +69,9 @@ fn waves_of_newcomers_do_not_look_like_lost_disks() {
         world.start(1);
         world.run(secs(5.0));
         (0..4).for_each(|_| _ = world.join(2));
-        world.until_ready(WRITE_OFF + secs(10.0));
+        world.run(secs(5.0));
+        world.give_up(&[0]);
+        world.until_ready(secs(10.0));
         world.until(secs(20.0), World::is_repaired);
     }
 }
@@ -128,7 +129,7 @@ fn a_store_that_left_serves_until_it_is_no_longer_needed() {
 }
 
 #[test]
-fn leavers_count_towards_the_two_keepers_that_can_be_written_off() {
+fn leavers_count_towards_the_two_keepers_that_a_group_can_do_without() {
     for (seed, leavers) in (0..6).zip([2, 3].into_iter().cycle()) {
         let mut world = World::impatient(seed, 8);
         world.hedged = 0.0;
@@ -136,7 +137,7 @@ fn leavers_count_towards_the_two_keepers_that_can_be_written_off() {
         let (keepers, _) = world.some_group();
         world.partition(&keepers[..3]);
         keepers[..leavers].iter().for_each(|host| world.depart(*host, keepers[3]));
-        world.run(WRITE_OFF + secs(15.0));
+        world.run(VOTE_OUT + secs(15.0));
         assert!(!world.is_ready(keepers[3]));
         world.partition(&[]);
         world.until_ready(secs(10.0));

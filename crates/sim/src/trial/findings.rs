@@ -74,10 +74,12 @@ pub enum Case {
     Handover,
     #[error("a store is destroyed for good")]
     Destroyed,
+    #[error("a group waits for a destroyed store until it is listed as dead")]
+    GivenUp,
 }
 
 impl Case {
-    pub const ALL: [Self; 13] = [
+    pub const ALL: [Self; 14] = [
         Self::TwoJoin,
         Self::DiskLostBeforeAcknowledgement,
         Self::TwoDisksLost,
@@ -91,6 +93,7 @@ impl Case {
         Self::Blackout,
         Self::Handover,
         Self::Destroyed,
+        Self::GivenUp,
     ];
 }
 

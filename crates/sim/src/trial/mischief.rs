@@ -216,14 +216,14 @@ impl Trial {
         }
     }
 
-    /// Does as the operator must, if one of a network's first three stores was destroyed before
-    /// they had all handed over. Any other group must replace a dead store by itself.
+    /// Does as the operator must, for the stores that are still waiting for a destroyed one.
     pub(super) fn give_up_destroyed(&mut self) {
-        let first_three = |it: &Node| self.world.settings.stores == COPIES && it.index() < COPIES;
-        let Some(dead) = self.mischief.destroyed.take().filter(first_three) else { return };
+        let Some(dead) = self.mischief.destroyed.take() else { return };
         let id = self.world.id(dead);
         for store in self.running_stores() {
-            if self.world.status(store).not_ready.is_some() {
+            if self.world.status(store).not_ready.is_some_and(|it| it.contains(&format!("{id:?}")))
+            {
+                self.findings.cases.insert(Case::GivenUp);
                 self.tell(format!("{store} is told that {dead} is dead"));
                 self.stop(store, false);
                 let setup = self.world.setup_mut(store).store.as_mut();

@@ -214,10 +214,7 @@ fn a_cursor_outlives_the_only_disk_that_it_has_read() {
 /// A repeat writes nothing, so fellows must not expect to find it on the disk.
 #[test]
 fn a_repeated_publish_does_not_make_a_disk_look_old() {
-    let mut settings = lossy(1, 3, 1);
-    // Two disks that looked old would leave no room to write off the third.
-    settings.replica.vote_out_after = 20 * SECOND;
-    let mut world = World::running(settings);
+    let mut world = World::running(lossy(1, 3, 1));
     let (relay, topic) = (world.relays()[0], topic(0));
     let record = world.seal(relay, world.now(), &topic, b"m");
     for _ in 0..2 {
@@ -226,8 +223,10 @@ fn a_repeated_publish_does_not_make_a_disk_look_old() {
     }
     world.stores().into_iter().for_each(|store| world.kill(store));
     [Node(0), Node(1)].into_iter().for_each(|store| world.start(store));
-    world.run_for(30 * SECOND);
-    assert_eq!(ids(&world.history(relay, &topic).unwrap()), [record.id()]);
+    world.run_for(5 * SECOND);
+    for store in [Node(0), Node(1)] {
+        assert!(!world.status(store).not_ready.unwrap().contains("empty, old or damaged"));
+    }
 }
 
 #[test]

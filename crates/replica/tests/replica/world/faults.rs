@@ -30,6 +30,12 @@ impl World {
         self.hosts[host].data = data;
     }
 
+    /// Lists `hosts` as dead, and restarts the others to have them know.
+    pub fn give_up(&mut self, hosts: &[usize]) {
+        self.config.dead = hosts.iter().map(|&host| self.hosts[host].id).collect();
+        self.running().into_iter().for_each(|host| self.restart(host));
+    }
+
     /// Cuts `hosts` off from the rest. With none, it ends the cut.
     pub fn partition(&mut self, hosts: &[usize]) {
         for (index, host) in self.hosts.iter_mut().enumerate() {

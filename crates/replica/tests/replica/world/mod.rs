@@ -24,7 +24,7 @@ const CHECK: Duration = Duration::from_millis(100);
 /// How long a link outlives the peer at its other end.
 const LINK_TIMEOUT: Duration = Duration::from_secs(2);
 /// `vote_out_after` in a [`World::impatient`].
-pub const WRITE_OFF: Duration = Duration::from_secs(40);
+pub const VOTE_OUT: Duration = Duration::from_secs(40);
 
 pub fn secs(seconds: f64) -> Duration {
     Duration::from_secs_f64(seconds)
@@ -85,10 +85,10 @@ pub struct World {
 }
 
 impl World {
-    /// A running network that gives up on a silent store after [`WRITE_OFF`].
+    /// A running network that votes out a silent store after [`VOTE_OUT`].
     pub fn impatient(seed: u64, stores: usize) -> Self {
         let mut world = Self::stopped(seed, stores);
-        world.config.vote_out_after = WRITE_OFF;
+        world.config.vote_out_after = VOTE_OUT;
         world.started()
     }
 

@@ -121,6 +121,25 @@ fn a_store_of_three_that_was_cut_off_misses_nothing_when_an_emptied_fellow_meets
     }
 }
 
+/// The rest of the group is most of it, and nothing shows that the third holder's disk is old.
+#[test]
+fn a_disk_that_is_a_moment_old_does_not_stand_for_two_keepers_that_are_long_cut_off() {
+    for seed in 0..4 {
+        let (mut world, topic) = (impatient(seed, 5), topic(0));
+        let mut old: Vec<_> = world.nodes().map(|node| world.disk(node).snapshot()).collect();
+        let (id, published) = world.publish(Node(0), &topic, b"m").unwrap();
+        let holders: Vec<Node> = published.copies.iter().filter_map(|&id| world.node(id)).collect();
+        let cut = world.partition(&holders[1..], Blocks::Both);
+        world.kill(holders[0]);
+        world.swap_disk(holders[0], old.swap_remove(holders[0].index()));
+        world.start(holders[0]);
+        world.run_for(30 * SECOND);
+        assert!(world.history(holders[0], &topic).ok().is_none_or(|it| ids(&it) == [id]));
+        world.heal(cut);
+        assert_heals(&mut world, &topic, &[id]);
+    }
+}
+
 /// Three newcomers know only of the first store, which has made a group with two others.
 #[test]
 fn a_new_network_does_not_begin_twice() {
@@ -174,7 +193,7 @@ fn dead_stores_of_a_small_network_are_replaced_on_the_operators_word() {
 
 /// Two stores are voted out, and return as a third is cut off. To them it has long been silent.
 #[test]
-fn a_keeper_is_not_written_off_by_those_alone_who_were_cut_off_from_it() {
+fn a_keeper_is_waited_for_though_returning_stores_have_long_not_heard_it() {
     for seed in 0..4 {
         let (mut world, topic) = (impatient(seed, 5), topic(0));
         let first_cut = world.partition(&[Node(3), Node(4)], Blocks::Both);
