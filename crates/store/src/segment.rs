@@ -49,8 +49,8 @@ pub struct Facts {
     pub stored: Period,
     /// The most by which an arrival followed its message's `sent_at`.
     pub lag: Duration,
-    /// The topic that takes the most room, after its bytes.
-    pub heaviest: Option<(u64, TopicId)>,
+    /// The topic that takes the most room, after its bytes. Known once the segment is sealed.
+    heaviest: Option<(u64, TopicId)>,
     /// The stretches of damage that have been counted and left out of the index.
     pub holes: Vec<Range<u32>>,
 }
@@ -83,8 +83,8 @@ impl Segment {
     /// Takes in `rows`, whose frames are synced and end at `len`.
     pub fn extend(&mut self, rows: &[Row], len: u32) {
         let Index::Memory(index) = &self.index else { unreachable!("a sealed segment grew") };
+        index.extend(rows);
         let facts = &mut self.facts;
-        facts.heaviest = facts.heaviest.max(index.extend(rows));
         facts.len = len;
         facts.rows += rows.len() as u32;
         let mut lag = 0;
@@ -98,6 +98,13 @@ impl Segment {
         facts.lag = facts.lag.max(Duration::from_micros(lag));
     }
 
+    pub fn heaviest(&self) -> Option<(u64, TopicId)> {
+        match &self.index {
+            Index::Memory(index) => index.heaviest(),
+            Index::File(_) => self.facts.heaviest,
+        }
+    }
+
     pub fn is_sealed(&self) -> bool {
         matches!(self.index, Index::File(_))
     }
@@ -105,8 +112,9 @@ impl Segment {
     /// The same segment with its index in a file.
     pub fn sealed(&self, disk: &dyn Disk) -> io::Result<Self> {
         let Index::Memory(memory) = &self.index else { return Ok(self.clone()) };
-        match FileIndex::write(disk, &self.facts, memory) {
-            Ok(index) => Ok(Self { index: Index::File(Arc::new(index)), ..self.clone() }),
+        let facts = Facts { heaviest: memory.heaviest(), ..self.facts.clone() };
+        match FileIndex::write(disk, &facts, memory) {
+            Ok(index) => Ok(Self { facts, index: Index::File(Arc::new(index)), ..self.clone() }),
             Err(error) => {
                 unless_gone(disk.remove(FileName::Index(self.facts.number)))?;
                 Err(error)

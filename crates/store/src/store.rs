@@ -178,7 +178,7 @@ impl State {
     /// The heaviest topic, if it takes more than `bytes` in the segments where it is the heaviest.
     fn topic_above(&self, bytes: u64) -> Option<TopicId> {
         let mut totals = Map::<TopicId, u64>::default();
-        for (weight, topic) in self.segments.iter().filter_map(|it| it.facts.heaviest) {
+        for (weight, topic) in self.segments.iter().filter_map(|it| it.heaviest()) {
             *totals.entry(topic).or_default() += weight;
         }
         let (topic, total) = totals.into_iter().max_by_key(|(_, total)| *total)?;

@@ -20,9 +20,18 @@ impl Store {
         self.close_active(|_, began| now - began >= age);
         report("drop expired segments", self.expire(now));
         report("check its files", self.scrub(now));
-        report("write an index", self.seal());
+        self.upkeep_indexes();
         self.upkeep_manifest();
         self.condition()
+    }
+
+    /// The part of upkeep that need not wait, once [`Store::segments_begun`] has risen.
+    pub fn upkeep_indexes(&self) {
+        report("write an index", self.seal());
+    }
+
+    pub fn segments_begun(&self) -> u64 {
+        self.state.read().history.next_segment
     }
 
     pub(crate) fn upkeep_manifest(&self) {

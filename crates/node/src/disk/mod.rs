@@ -44,7 +44,6 @@ struct Log {
     readers: Sender<(u64, Query)>,
     /// Queries over whole spans can be slow, so they have a thread of their own.
     surveyor: Sender<(u64, Query)>,
-    _upkeep: Sender<()>,
     appends: Vec<Append>,
 }
 
@@ -103,10 +102,10 @@ impl Disk {
         let condition = store.condition();
         let share = || (Arc::clone(&store), self.reporter.clone());
 
+        let ((upkeep, closed), (store, reporter)) = (mpsc::channel(), share());
+        self.threads.spawn("upkeep", move || workers::upkeep(&store, closed, reporter))?;
         let ((appender, queue), (store, reporter)) = (mpsc::channel(), share());
-        self.threads.spawn("append", move || workers::append(&store, rate, queue, reporter))?;
-        let ((upkeep, stop), (store, reporter)) = (mpsc::channel(), share());
-        self.threads.spawn("upkeep", move || workers::upkeep(&store, stop, reporter))?;
+        self.threads.spawn("append", move || workers::append(&store, rate, queue, upkeep, reporter))?;
         let mut pool = |name, threads| {
             let (sender, queue) = mpsc::channel();
             let queue = Arc::new(Mutex::new(queue));
@@ -119,7 +118,6 @@ impl Disk {
             appender,
             readers: pool("read", READERS)?,
             surveyor: pool("survey", 1)?,
-            _upkeep: upkeep,
             appends: Vec::new(),
         });
         Ok(condition)

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::sync::Mutex;
 use std::sync::mpsc::{Receiver, RecvTimeoutError, Sender, TryRecvError};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use mesh::Input;
 use store::{Append, Query, Store};
@@ -35,8 +35,16 @@ impl Reporter {
 }
 
 /// Syncs together whatever came in during the last sync, and never waits for more.
-pub fn append(store: &Store, rate: Option<Rate>, queue: Receiver<Vec<Append>>, reporter: Reporter) {
+/// Tells `closed` of each segment that it closes.
+pub fn append(
+    store: &Store,
+    rate: Option<Rate>,
+    queue: Receiver<Vec<Append>>,
+    closed: Sender<()>,
+    reporter: Reporter,
+) {
     let (mut last_result, mut slow_disk) = (Ok(()), Drudge::new());
+    let mut segments = store.segments_begun();
     while let Ok(mut group) = queue.recv() {
         while group.len() < MAX_GROUP
             && let Ok(more) = queue.try_recv()
@@ -54,6 +62,9 @@ pub fn append(store: &Store, rate: Option<Rate>, queue: Receiver<Vec<Append>>, r
         last_result = result.clone();
         let result = result.map(|()| store.last_arrival());
         reporter.report(Input::Appended { count: group.len(), result });
+        if std::mem::replace(&mut segments, store.segments_begun()) != segments {
+            closed.send(()).expect("upkeep runs for as long as appends do");
+        }
     }
 }
 
@@ -64,10 +75,19 @@ pub fn query(store: &Store, queue: &Mutex<Receiver<(u64, Query)>>, reporter: Rep
     }
 }
 
-pub fn upkeep(store: &Store, stop: Receiver<()>, reporter: Reporter) {
-    let mut reported = store.condition();
-    while stop.recv_timeout(UPKEEP_INTERVAL) == Err(RecvTimeoutError::Timeout) {
+pub fn upkeep(store: &Store, closed: Receiver<()>, reporter: Reporter) {
+    let (mut reported, mut due) = (store.condition(), Instant::now() + UPKEEP_INTERVAL);
+    loop {
+        match closed.recv_timeout(due.saturating_duration_since(Instant::now())) {
+            Err(RecvTimeoutError::Disconnected) => return,
+            Ok(()) if Instant::now() < due => {
+                store.upkeep_indexes();
+                continue;
+            }
+            _ => {}
+        }
         let condition = store.upkeep(clock::wall());
+        due = Instant::now() + UPKEEP_INTERVAL;
         if std::mem::replace(&mut reported, condition) != condition {
             reporter.report(Input::Condition(condition));
         }

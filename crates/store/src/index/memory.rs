@@ -1,7 +1,7 @@
 //! The index of a segment that has no index file yet.
 //!
-//! An append touches as little memory as it can: it never looks at an older row. A topic's rows
-//! are put in order only when somebody reads them.
+//! An append touches as little memory as it can: it only adds rows to a list. They are filed by
+//! topic in bulk, and a topic's rows are put in order, only when somebody reads them.
 
 use std::cmp::Ordering;
 use std::ops::ControlFlow;
@@ -13,7 +13,7 @@ use super::{Filter, visit_toward};
 use crate::Direction;
 use crate::row::{Row, Selection};
 
-/// How many rows a sweep takes under one hold of the lock, which appends wait for.
+/// How many rows are swept or filed under one hold of the lock, which appends wait for.
 const SWEEP: usize = 4096;
 
 #[derive(Default)]
@@ -23,8 +23,26 @@ pub struct MemoryIndex(RwLock<Rows>);
 struct Rows {
     /// In the order of the segment.
     rows: Vec<Row>,
+    /// How many of them are in `topics`.
+    filed: usize,
     topics: Map<TopicId, Run>,
+    heaviest: Option<(u64, TopicId)>,
     messages: Filter,
+}
+
+impl Rows {
+    fn file(&mut self, end: usize) {
+        for at in self.filed..end {
+            let row = &self.rows[at];
+            let run = self.topics.entry(row.topic()).or_default();
+            run.places.push(Place { sent_at: row.sent_at(), row: at });
+            run.bytes += (row.frame_len() + size_of::<Row>()) as u64;
+            if self.heaviest.is_none_or(|(most, _)| run.bytes > most) {
+                self.heaviest = Some((run.bytes, row.topic()));
+            }
+        }
+        self.filed = self.filed.max(end);
+    }
 }
 
 /// One topic's rows.
@@ -65,25 +83,19 @@ impl Run {
 }
 
 impl MemoryIndex {
-    /// Adds `new`, and returns the heaviest of their topics with its bytes so far.
-    pub fn extend(&self, new: &[Row]) -> Option<(u64, TopicId)> {
-        let Rows { rows, topics, messages } = &mut *self.0.write();
-        let mut heaviest = None;
-        for (at, row) in (rows.len()..).zip(new) {
-            let run = topics.entry(row.topic()).or_default();
-            run.places.push(Place { sent_at: row.sent_at(), row: at });
-            run.bytes += (row.frame_len() + size_of::<Row>()) as u64;
-            if heaviest.is_none_or(|(most, _)| run.bytes > most) {
-                heaviest = Some((run.bytes, row.topic()));
-            }
-        }
+    pub fn extend(&self, new: &[Row]) {
+        let Rows { rows, messages, .. } = &mut *self.0.write();
         rows.extend_from_slice(new);
         let mut unfiltered = new;
         if rows.len() > messages.capacity() {
             (*messages, unfiltered) = (Filter::with_capacity(rows.len().next_power_of_two()), rows);
         }
         messages.extend(unfiltered.iter().map(|row| row.id().0));
-        heaviest
+    }
+
+    /// The topic that takes the most room, after its bytes.
+    pub fn heaviest(&self) -> Option<(u64, TopicId)> {
+        self.filed().heaviest
     }
 
     pub fn may_hold(&self, key: Key) -> bool {
@@ -104,7 +116,7 @@ impl MemoryIndex {
             let _ = visit_toward(direction, rows.iter(), visit);
             return;
         };
-        let Some(at) = self.0.read().topics.get_index_of(&topic) else { return };
+        let Some(at) = self.filed().topics.get_index_of(&topic) else { return };
         let Rows { rows, topics, .. } = &*self.with_sorted_topic(at);
         let places = &topics[at].places;
         let end = places.partition_point(|it| it.compare(&selection.last.key, rows).is_le());
@@ -130,7 +142,7 @@ impl MemoryIndex {
         mut take: impl FnMut(&[Row]) -> Result<(), E>,
     ) -> Result<(), E> {
         let number = |topic: &TopicId| u128::from_be_bytes(topic.0);
-        let mut topics: Vec<_> = self.0.read().topics.keys().map(number).zip(0..).collect();
+        let mut topics: Vec<_> = self.filed().topics.keys().map(number).zip(0..).collect();
         topics.sort_unstable();
         let mut order = Vec::new();
         for (_, at) in topics {
@@ -147,7 +159,7 @@ impl MemoryIndex {
     }
 
     pub fn topic_filter(&self) -> Filter {
-        let topics = &self.0.read().topics;
+        let topics = &self.filed().topics;
         let mut filter = Filter::with_capacity(topics.len());
         filter.extend(topics.keys().map(|topic| topic.0));
         filter
@@ -155,6 +167,19 @@ impl MemoryIndex {
 
     pub fn message_filter(&self) -> Filter {
         self.0.read().messages.clone()
+    }
+
+    /// Files every row that was added before this call.
+    fn filed(&self) -> RwLockReadGuard<'_, Rows> {
+        let mut shared = self.0.read();
+        let len = shared.rows.len();
+        while shared.filed < len {
+            let end = len.min(shared.filed + SWEEP);
+            drop(shared);
+            self.0.write().file(end);
+            shared = self.0.read();
+        }
+        shared
     }
 
     fn with_sorted_topic(&self, at: usize) -> RwLockReadGuard<'_, Rows> {
