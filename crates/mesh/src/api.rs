@@ -2,8 +2,9 @@
 
 use std::time::Duration;
 
-use arrayvec::ArrayVec;
-use base::{GROUP, Message, NodeId, Record, Refusal, Topic};
+use std::sync::Arc;
+
+use base::{Message, NodeId, Record, Refusal, Topic};
 use serde::Serialize;
 
 use crate::Cursor;
@@ -56,13 +57,14 @@ pub enum Start {
     After(Cursor),
 }
 
+/// Small, since every publish's is moved several times.
 #[derive(Debug)]
 pub enum Reply {
     Published(Result<Published, Refusal>),
-    Page(Result<Page, Refusal>),
+    Page(Result<Box<Page>, Refusal>),
     /// The subscription is live from this cursor, or is over. A live one ends only with
     /// [`Refusal::TooLate`].
-    Subscribed(Result<Cursor, Refusal>),
+    Subscribed(Result<Box<Cursor>, Refusal>),
     Event(Box<Event>),
     Status(Box<Status>),
     Peers(Vec<ledger::PeerReport>),
@@ -71,7 +73,7 @@ pub enum Reply {
 
 #[derive(Clone, Debug)]
 pub struct Published {
-    pub copies: ArrayVec<NodeId, GROUP>,
+    pub copies: Arc<[NodeId]>,
 }
 
 #[derive(Clone, Debug)]

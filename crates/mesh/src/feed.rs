@@ -97,9 +97,9 @@ impl Core {
     }
 
     /// Tells subscribers of a record that is now on disk.
-    pub(crate) fn feed(&mut self, record: &Record, arrived: Stamp) {
-        if let Some(view) = self.view_of_feed(record.topic()) {
-            self.with_feed(record.topic(), view, |core, feed| {
+    pub(crate) fn feed(&mut self, topic: TopicId, record: &Record, arrived: Stamp) {
+        if let Some(view) = self.view_of_feed(topic) {
+            self.with_feed(topic, view, |core, feed| {
                 core.deliver(&mut feed.sinks, &delivery(record.clone(), arrived), true)
             });
         }

@@ -73,6 +73,8 @@ enum Task {
 /// An append that is not yet on disk.
 struct Write {
     record: Record,
+    /// The record's, whose bytes will have left the cache.
+    topic: TopicId,
     arrived: Stamp,
     cause: Cause,
     since: Instant,
@@ -139,7 +141,14 @@ impl Keeper {
     fn write(&mut self, since: Instant, append: Append, cause: Cause) -> Output {
         let (record, arrived, ahead) = (append.record.clone(), append.arrived, self.unsynced_bytes);
         self.unsynced_bytes += record.bytes().len();
-        self.writes.push_back(Write { record, arrived, cause, since, ahead });
+        self.writes.push_back(Write {
+            topic: record.topic(),
+            record,
+            arrived,
+            cause,
+            since,
+            ahead,
+        });
         Output::Append(append)
     }
 
@@ -266,7 +275,8 @@ impl Core {
         let mut copies = 0;
         for _ in 0..count {
             let Some(keeper) = &mut self.keeper else { return };
-            let Some(Write { record, arrived, cause, .. }) = keeper.writes.pop_front() else {
+            let Some(Write { record, topic, arrived, cause, .. }) = keeper.writes.pop_front()
+            else {
                 break;
             };
             keeper.unsynced_bytes -= record.bytes().len();
@@ -275,11 +285,11 @@ impl Core {
                 keeper.arrivals.durable = keeper.arrivals.durable.max(arrived.min(logged));
                 self.counters.copies_stored += 1;
                 if Came::of(arrived) != Came::Backdated {
-                    self.feed(&record, arrived);
+                    self.feed(topic, &record, arrived);
                 }
             }
             match cause {
-                Cause::Publish { last } => self.on_written(record.topic(), last, &result),
+                Cause::Publish { last } => self.on_written(topic, last, &result),
                 Cause::Copy => copies += 1,
             }
         }

@@ -134,8 +134,8 @@ impl Reading {
 
 /// Stands for a page's keys, so that keepers can agree on a page without sending it.
 pub fn digest(keys: impl Iterator<Item = Key>) -> [u8; 16] {
-    let ids: Vec<u8> = keys.flat_map(|key| key.id.0).collect();
-    short_hash(&ids)
+    let ids: Vec<_> = keys.map(|key| key.id.0).collect();
+    short_hash(ids.as_flattened())
 }
 
 fn signed(lock: Lock, body: &[u8]) -> Vec<u8> {

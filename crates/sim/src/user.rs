@@ -81,7 +81,7 @@ impl World {
     ) -> Result<Page, Refusal> {
         let topic = topic.clone();
         match self.ask(node, Command::History { topic, start, limit, partial: false }) {
-            Reply::Page(result) => result,
+            Reply::Page(result) => result.map(|page| *page),
             other => unexpected(other),
         }
     }

@@ -2,6 +2,7 @@
 
 use std::convert::Infallible;
 use std::mem;
+use std::time::Duration;
 
 use axum::extract::ws::rejection::WebSocketUpgradeRejection;
 use axum::extract::ws::{CloseFrame, Message, WebSocket, WebSocketUpgrade, close_code};
@@ -22,6 +23,10 @@ use crate::service::{Outcome, Session, invalid};
 const READ_BUFFER: usize = 8 << 10;
 const FRAME_HEADER: usize = 6;
 const NONCE: usize = 16;
+/// With this many requests under way, each waits longer than a [`REST`] anyway.
+const CROWDED: usize = 256;
+/// Lets requests and answers gather, which saves most of a busy connection's wakes.
+const REST: Duration = Duration::from_millis(1);
 
 type Received = Option<Result<Message, axum::Error>>;
 
@@ -108,23 +113,36 @@ impl Connection {
         heartbeat.set_missed_tick_behavior(MissedTickBehavior::Delay);
         heartbeat.reset();
         loop {
+            let mut is_drained = false;
             tokio::select! {
-                message = self.socket.recv() => self.read_batch(message)?,
+                message = self.socket.recv() => is_drained = self.read_batch(message)?,
                 first = self.session.next() => {
                     let (tag, outcome) = first?;
                     self.write(tag, outcome).await?;
                 }
                 _ = heartbeat.tick() => self.greet().await?,
             }
-            while let Some((tag, outcome)) = self.session.next_ready() {
-                self.write(tag, outcome).await?;
+            self.write_ready().await?;
+            if is_drained && self.session.unanswered() >= CROWDED {
+                if let Some((tag, outcome)) = self.session.next().now_or_never().transpose()? {
+                    self.write(tag, outcome).await?;
+                    self.write_ready().await?;
+                }
+                tokio::time::sleep(REST).await;
             }
-            self.flush().await?;
         }
     }
 
-    /// Reads `first` and whatever else has arrived, and hands it all to the core at once.
-    fn read_batch(&mut self, first: Received) -> Result<(), End> {
+    async fn write_ready(&mut self) -> Result<(), axum::Error> {
+        while let Some((tag, outcome)) = self.session.next_ready() {
+            self.write(tag, outcome).await?;
+        }
+        self.flush().await
+    }
+
+    /// Reads `first` and whatever else has arrived, and hands it all to the core at once. False if
+    /// there may be more.
+    fn read_batch(&mut self, first: Received) -> Result<bool, End> {
         let mut length = self.read(first)?;
         while length < FULL_FRAME
             && let Some(message) = self.socket.recv().now_or_never()
@@ -132,7 +150,7 @@ impl Connection {
             length += self.read(message)?;
         }
         self.session.flush();
-        Ok(())
+        Ok(length < FULL_FRAME)
     }
 
     /// Returns roughly how many bytes the message took.

@@ -76,7 +76,7 @@ impl Hub {
             Feed { topic: topic.clone(), cursor, listeners, given, unsent }
         });
         if let Some(cursor) = &feed.cursor {
-            mailbox.reply(listener.number, Reply::Subscribed(Ok(cursor.clone())));
+            mailbox.reply(listener.number, Reply::Subscribed(Ok(cursor.clone().into())));
         }
         if at_end == AtEnd::Resume {
             feed.given.get_or_insert_default();
@@ -155,7 +155,7 @@ impl State {
                     for (listener, (mailbox, _)) in &feed.listeners {
                         mailbox.reply(listener.number, Reply::Subscribed(Ok(cursor.clone())));
                     }
-                    feed.cursor = Some(cursor);
+                    feed.cursor = Some(*cursor);
                 }
                 Reply::Subscribed(Err(refusal)) => self.end(number, &refused(refusal)),
                 other => unreachable!("the core answered Subscribe with {other:?}"),

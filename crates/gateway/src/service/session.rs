@@ -156,6 +156,11 @@ impl Session {
         }
     }
 
+    /// The requests that wait for the core.
+    pub fn unanswered(&self) -> usize {
+        self.pending.len()
+    }
+
     /// An outcome that came with the last one from [`Session::next`].
     pub fn next_ready(&mut self) -> Option<(Tag, Outcome)> {
         self.ready.pop_front()
@@ -265,9 +270,9 @@ impl Session {
                 self.ready.push_back((tag, published(message, &receipt.copies)));
             }
             (Wait::History { tag, topic }, Reply::Page(Ok(page))) => {
-                self.ready.push_back((tag, Outcome::Page(topic, Box::new(page))));
+                self.ready.push_back((tag, Outcome::Page(topic, page)));
             }
-            (Wait::Subscription, Reply::Page(Ok(page))) => self.on_backlog(number, page),
+            (Wait::Subscription, Reply::Page(Ok(page))) => self.on_backlog(number, *page),
             (Wait::Subscription, Reply::Subscribed(Ok(cursor))) => self.on_live(number, &cursor),
             (_, reply) => unreachable!("the core answered another command with {reply:?}"),
         }

@@ -80,7 +80,9 @@ impl Core {
             }
             Command::History { topic, start, limit, .. } => {
                 self.pages += 1;
-                Reply::Page(verdict.map(|()| self.log(topic.id()).page(&topic, start, limit)))
+                Reply::Page(
+                    verdict.map(|()| self.log(topic.id()).page(&topic, start, limit).into()),
+                )
             }
             Command::Subscribe { topic, after } => match verdict {
                 Ok(()) => return self.subscribe(call, topic, after),
@@ -137,7 +139,7 @@ impl Core {
         let log = self.log(topic.id());
         let from = after.unwrap_or_else(|| log.cursors.last().unwrap().clone());
         let missed = log.page(&topic, Start::After(from.clone()), usize::MAX);
-        self.replies.push((call, Reply::Subscribed(Ok(from))));
+        self.replies.push((call, Reply::Subscribed(Ok(from.into()))));
         for (message, cursor) in missed.messages.into_iter().zip(missed.cursors) {
             self.replies.push((call, Reply::Event(Box::new(Event { message, cursor }))));
         }

@@ -165,7 +165,7 @@ impl Core {
             (follower.state, gap) = (State::Live, follower.cursor.is_some() && (gap || own));
             let cursor = follower.cursor.get_or_insert_with(|| start.clone()).clone();
             follower.began_at = cursor.through;
-            self.reply(call, Reply::Subscribed(Ok(cursor)));
+            self.reply(call, Reply::Subscribed(Ok(Box::new(cursor))));
         }
         if gap || (moved && self.followers.all[&call].has_swept) {
             self.begin_sweep(call);

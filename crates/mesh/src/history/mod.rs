@@ -349,7 +349,7 @@ impl Core {
                 } else {
                     &mut self.counters.pages_refused
                 } += 1;
-                self.reply(call, Reply::Page(page));
+                self.reply(call, Reply::Page(page.map(Box::new)));
             }
         }
     }

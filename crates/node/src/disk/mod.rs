@@ -105,7 +105,8 @@ impl Disk {
         let ((upkeep, closed), (store, reporter)) = (mpsc::channel(), share());
         self.threads.spawn("upkeep", move || workers::upkeep(&store, closed, reporter))?;
         let ((appender, queue), (store, reporter)) = (mpsc::channel(), share());
-        self.threads.spawn("append", move || workers::append(&store, rate, queue, upkeep, reporter))?;
+        self.threads
+            .spawn("append", move || workers::append(&store, rate, queue, upkeep, reporter))?;
         let mut pool = |name, threads| {
             let (sender, queue) = mpsc::channel();
             let queue = Arc::new(Mutex::new(queue));

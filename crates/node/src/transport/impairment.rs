@@ -60,10 +60,16 @@ impl Impairer {
         }
     }
 
+    /// `None` while it would do nothing to any packet.
+    pub fn if_needed(&mut self, now: Instant) -> Option<&mut Self> {
+        self.reread(now);
+        let blocks = !(self.blocked_to.is_empty() && self.blocked_from.is_empty());
+        (blocks || self.config.shapes_packets()).then_some(self)
+    }
+
     /// Takes packets of `segment` bytes each, end to end, on their way out. They travel together,
     /// and [`Impairer::pop_leaving`] returns those that survive.
     pub fn send(&mut self, now: Instant, to: SocketAddr, packets: &[u8], segment: usize) {
-        self.reread(now);
         if self.blocked_to.contains(&to) || self.leaving.len() == MAX_DELAYED {
             return;
         }
@@ -87,7 +93,6 @@ impl Impairer {
 
     /// Takes packets that were `sent` together. [`Impairer::pop_arrived`] returns them in time.
     pub fn receive(&mut self, sent: Instant, packets: impl Iterator<Item = Datagram>) {
-        self.reread(sent);
         let due = sent + (self.config.rtt + self.config.jitter.mul_f64(self.rng.f64())) / 2;
         for packet in packets {
             if !self.blocked_from.contains(&packet.from) && self.arriving.len() < MAX_DELAYED {

@@ -125,17 +125,21 @@ impl Inbox {
         let Ok(mut chunks) = stream.read(true) else { return Ok(None) };
         let mut batch = self.partial.swap_remove(&id).unwrap_or_default();
         self.partial_bytes -= batch.len();
+        let mut pieces = Vec::new();
         let whole = loop {
             match chunks.next(usize::MAX) {
-                Ok(Some(chunk)) if batch.len() + chunk.bytes.len() > MAX_BATCH => {
-                    return Err("a batch is too long");
-                }
-                Ok(Some(chunk)) => batch.extend_from_slice(&chunk.bytes),
+                Ok(Some(chunk)) => pieces.push(chunk.bytes),
                 Ok(None) => break true,
                 Err(ReadError::Blocked) => break false,
                 Err(ReadError::Reset(_)) => return Err("a batch was withdrawn"),
             }
         };
+        let more: usize = pieces.iter().map(Bytes::len).sum();
+        if batch.len() + more > MAX_BATCH {
+            return Err("a batch is too long");
+        }
+        batch.reserve(more);
+        pieces.iter().for_each(|piece| batch.extend_from_slice(piece));
         if whole {
             return Ok(Some(batch.into()));
         }

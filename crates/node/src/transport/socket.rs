@@ -92,7 +92,7 @@ impl Socket {
             if !self.readable {
                 break;
             }
-            wait = wait.max(self.read(into));
+            wait = wait.max(self.read(now, into));
         }
         while let Some((due, packet)) = self.impairer.as_mut().and_then(|it| it.pop_arrived(now)) {
             wait = wait.max(now - due);
@@ -102,7 +102,7 @@ impl Socket {
     }
 
     /// Makes one system call.
-    fn read(&mut self, into: &mut Vec<Datagram>) -> Duration {
+    fn read(&mut self, now: Instant, into: &mut Vec<Datagram>) -> Duration {
         let mut slots = self.slots.chunks_mut(SLOT).map(IoSliceMut::new);
         let mut slots: [_; SLOTS] = std::array::from_fn(|_| slots.next().expect("one for each"));
         let mut metas = [RecvMeta::default(); SLOTS];
@@ -127,7 +127,7 @@ impl Socket {
             });
             let arrived = meta.timestamp.map(|since_epoch| SystemTime::UNIX_EPOCH + since_epoch);
             let waited = arrived.and_then(|arrived| arrived.elapsed().ok()).unwrap_or_default();
-            if let Some(impairer) = &mut self.impairer {
+            if let Some(impairer) = self.impairer.as_mut().and_then(|it| it.if_needed(now)) {
                 impairer.receive(Instant::now() - waited, packets);
             } else {
                 into.extend(packets);
@@ -139,7 +139,7 @@ impl Socket {
 
     pub fn send(&mut self, now: Instant, transmit: &Transmit, buffer: &[u8]) {
         let contents = &buffer[..transmit.size];
-        if let Some(impairer) = &mut self.impairer {
+        if let Some(impairer) = self.impairer.as_mut().and_then(|it| it.if_needed(now)) {
             let segment = transmit.segment_size.unwrap_or(transmit.size);
             return impairer.send(now, transmit.destination, contents, segment);
         }

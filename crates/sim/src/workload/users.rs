@@ -158,7 +158,9 @@ impl Users {
             Reply::Published(Err(refusal)) => {
                 self.checker.publish_refused(PublishId(number), at, refusal.into());
             }
-            Reply::Page(result) if call.session == READ_BACK => self.hear_read_back(number, result),
+            Reply::Page(result) if call.session == READ_BACK => {
+                self.hear_read_back(number, result.map(|page| *page))
+            }
             Reply::Page(Ok(page)) => {
                 self.checker.answered(ReadId(number), at, &seen(&page), page.older.is_some());
             }
@@ -168,7 +170,7 @@ impl Users {
             Reply::Subscribed(Ok(cursor)) => {
                 self.live += 1;
                 self.checker.subscribed(node.0, number, at);
-                self.advance(node, number, cursor);
+                self.advance(node, number, *cursor);
             }
             Reply::Subscribed(Err(_)) => {
                 self.subscribe(world, node, number, world.now() + RESUBSCRIBE_AFTER);
