@@ -42,6 +42,22 @@ A start now often lies a minute ahead of the running clock, so a store must not 
 **Choice.** A wall clock counts only when no running keeper can be heard. The arrival clock may be far from the
 real time. Nothing else depends on it: expiry and history's order use wall clocks.
 
-**What is left.** Parts of a network that start apart, or run apart for long, have different clocks, and the
-slower part steps forward when they meet. A publish in flight at that moment could be missed by a cursor that
-changes keepers. The jump to the horizon makes that likelier after a short, staggered blackout. Refusing writes for 3 s after each step would close it, but lets one lying store stop the whole network again and again. A store that lies about its clock can cause such a step, up to a day ahead.
+## A step during a publish
+
+Parts of a network that start apart, or run apart for long, have different clocks, and the slower part steps forward when they meet. One of a
+publish's three arrivals can then lie far behind the others, and a cursor that changes to that keeper starts beyond it. This was written up as an
+assumption, and no trial had hit it. A scripted one did at once (`scenarios/steps.rs`), with one home that hears of the step late. The options were weighed on paper.
+
+| option | why not |
+|---|---|
+| refuse writes for 3 s after each step | the slow keeper does not know of the step yet, and one lying store could stop the network again and again |
+| a keeper stamps its recent publishes again after a step | the same, and it may crash first |
+| a step waits for leases to run out | leases must outlast late beats, so every step stops writes for 10 s |
+| the origin names the clock that it expects, in the lock | a first publish to a cell costs another round trip |
+| **each proof carries its arrival, and the origin compares the three** | Chosen: nine bytes a proof, and no trust in any clock. A MAC keeps a relay from making them agree. |
+
+The spread of three arrivals is now checked: at most 10.6 s, where 8 s was assumed. Copies had two more ways to go wrong. A spare that was ahead of all
+three homes could give a mark beyond the date of a later copy, so a keeper now stamps only while three clocks are near. And a source that had
+just stepped overstated its records' ages, so a reply now says which reading they were measured from.
+
+**What is left.** A store that lies about its clock can cause steps, up to a day in all, and each holds writes up for a round of beats.
