@@ -4,7 +4,7 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use arrayvec::ArrayVec;
-use base::{GROUP, NodeId, Refusal, Stamp, TopicId};
+use base::{GROUP, NodeId, Record, Refusal, Stamp, TopicId};
 use ledger::Lane;
 use membership::{Credential, View};
 use serde::{Deserialize, Serialize};
@@ -148,6 +148,10 @@ impl Frame {
             | Self::Unsubscribe { .. } => Wait::ForCompany,
             _ => Wait::No,
         }
+    }
+
+    pub fn live_message(&self) -> Option<&Record> {
+        if let Self::Item { item: Item::Message(it), .. } = self { Some(&it.record) } else { None }
     }
 
     /// Whether the receiver answers it without asking another node.

@@ -4,7 +4,6 @@ use std::time::Duration;
 
 use arrayvec::ArrayVec;
 use base::{COPIES, GROUP, NodeId, Refusal, Stamp, codec};
-use ledger::Evidence;
 use membership::View;
 use replica::PROOF_LIFE;
 
@@ -215,7 +214,7 @@ impl Core {
                 )
             }
         };
-        errand.relay = relay.map(|(link, slots)| Relay { link, slots, failure: Evidence::Dropped });
+        errand.relay = relay.map(Relay::new);
     }
 
     pub(crate) fn on_errand_outcome(

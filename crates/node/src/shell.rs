@@ -266,7 +266,7 @@ impl Shell {
                 Output::Close { link } => self.transport.close(now, link),
                 Output::Send { link, frame } => {
                     let encode = |batch: &mut _| codec::encode_into(&frame, batch);
-                    self.transport.send(now, link, Handling::of(&frame), encode);
+                    self.transport.send(now, link, Handling::of(&frame, core_now.wall), encode);
                 }
                 Output::Rank { link, rank } => self.transport.rank(link, rank),
                 Output::Reply { call, reply } if self.api.is_some() => {

@@ -37,6 +37,7 @@ use quinn_proto::Endpoint;
 
 use self::admission::Admission;
 use self::budget::Budget;
+use self::cadence::UsualAge;
 use self::doze::Risk;
 use self::inbox::Flow;
 use self::link::{Link, Phase};
@@ -135,6 +136,7 @@ pub struct Transport {
     /// How long the last packets that were read had waited in the socket.
     socket_wait: Duration,
     lag: Lag,
+    usual_age: UsualAge,
     strain: Strain,
     risk: Risk,
     pub rest: Rest,
@@ -174,6 +176,7 @@ impl Transport {
             next_tick: now + TICK,
             socket_wait: Duration::ZERO,
             lag,
+            usual_age: UsualAge::default(),
             rest: Rest::new(now),
             strain: Strain::default(),
             risk: Risk::default(),

@@ -1,7 +1,8 @@
 //! The way out: frames to batches, batches to QUIC by rank, and packets to the socket.
 
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
+use base::Stamp;
 use mesh::frame::Loss;
 use mesh::{Frame, LinkId, Urgency, Wait};
 
@@ -17,15 +18,18 @@ const ENOUGH: usize = 12 << 10;
 pub struct Handling {
     pub urgency: Urgency,
     pub wait: Wait,
+    /// Of a live message.
+    pub age: Option<Duration>,
     pub loss: Loss,
     pub is_checkpoint: bool,
 }
 
 impl Handling {
-    pub fn of(frame: &Frame) -> Self {
+    pub fn of(frame: &Frame, wall: Stamp) -> Self {
         Self {
             urgency: frame.urgency(),
             wait: frame.wait(),
+            age: frame.live_message().map(|record| wall - record.sent_at()),
             loss: frame.loss(),
             is_checkpoint: frame.is_checkpoint(),
         }
@@ -34,7 +38,7 @@ impl Handling {
 
 impl From<Urgency> for Handling {
     fn from(urgency: Urgency) -> Self {
-        Self { urgency, wait: Wait::No, loss: Loss::Costly, is_checkpoint: false }
+        Self { urgency, wait: Wait::No, age: None, loss: Loss::Costly, is_checkpoint: false }
     }
 }
 
@@ -44,15 +48,16 @@ impl Transport {
         &mut self,
         now: Instant,
         id: LinkId,
-        Handling { urgency, wait, loss, is_checkpoint }: Handling,
+        Handling { urgency, wait, age, loss, is_checkpoint }: Handling,
         encode: impl FnOnce(&mut Vec<u8>),
     ) {
         let Some(link) = self.links.get(id).filter(|link| link.phase == Phase::Up) else { return };
+        let usual = age.and_then(|age| self.usual_age.reached(now, age));
         if !link.can_write() {
             // A peer that is short of CPU shows in the round trip.
             let rtt = link.quic.min_rtt();
             let lag = self.lag.get().max(2 * link.quic.rtt().saturating_sub(rtt));
-            link.cadence.hold(now, wait, rtt, lag);
+            link.cadence.hold(now, (wait, usual), rtt, lag);
         }
         // A wait that we chose is no queue.
         let since = link.cadence.held_until().unwrap_or(now);
