@@ -48,6 +48,8 @@ def arguments() -> argparse.Namespace:
     command.add_argument("out", type=Path)
     command.add_argument("--binary", type=Path, default=BINARY)
     command.add_argument("--faults", nargs="*", choices=local.FAULTS, help="only these, in this order")
+    command.add_argument("--stores", type=int, default=local.STORES, help="the last may start only when it is to join")
+    command.add_argument("--store", action="append", default=[], metavar="LINE", help="for each store's [store] table")
     add_load(command)
 
     command = commands.add_parser("note", help="add a fault to the record, on the machine that records")
@@ -74,7 +76,8 @@ def main() -> int:
             with load.running(read_nodes(args.nodes), args.record, args.rate, args.seed), suppress(KeyboardInterrupt):
                 time.sleep(args.seconds)
         case "local":
-            disks = local.run(args.binary, args.out, args.faults, args.rate, args.seed)
+            network = local.Network(args.binary, args.out, args.seed, args.stores, args.store)
+            disks = local.run(network, args.faults, args.rate, args.seed)
             return 0 if report(read_record(args.out / "cluster.json", args.out / local.RECORD, disks), True) else 1
         case "note":
             Journal(args.record).add(Note(time.time(), args.kind, args.node))

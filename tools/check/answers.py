@@ -3,7 +3,8 @@
 from collections.abc import Iterator
 
 from .faults import calm, outages, overlaps
-from .record import NO_ANSWER, Call, Mistake, Page, Publish, Record
+from .messages import live_delays
+from .record import NO_ANSWER, Call, Health, Mistake, Page, Publish, Record
 
 ANSWER_WITHIN = 10.0
 REFUSALS = {429: {"throttled", "over_quota"}, 503: {"overloaded", "unavailable"}}
@@ -11,6 +12,8 @@ REFUSALS = {429: {"throttled", "over_quota"}, 503: {"overloaded", "unavailable"}
 MAY_FAIL = 0.001
 # A client learns of a node's clock from its greetings, which are 15 s apart.
 GREETED_WITHIN = 20.0
+# The 99th percentiles that calm times must meet, in seconds.
+P99 = {"publishes": 0.3, "pages": 1.0, "live deliveries": 0.6}
 
 
 def requests_are_answered(record: Record) -> Iterator[str]:
@@ -63,6 +66,32 @@ def service_recovers(record: Record) -> Iterator[str]:
             yield f"{len(failed)} of {len(calls)} calls to {kind.__name__} failed in calm times, the first {first}"
 
 
+def nodes_become_ready(record: Record) -> Iterator[str]:
+    """Four keepers can hide a fifth that never catches up. A store that leaves need not be ready."""
+    is_calm = calm(record)
+    for poll in record.all(Health):
+        if poll.status != 200 and is_calm(poll) and not record.noted("leave", poll.node, 0, poll.end):
+            yield f"at {poll.start:.1f}, in a calm time, {poll.node} was not ready: {poll.reason}"
+
+
+def calm_delays(record: Record) -> dict[str, list[float]]:
+    """How long each kind of work took in calm times, shortest first. `service_recovers` counts what failed."""
+    is_calm = calm(record)
+    publishes = [publish for publish in record.all(Publish) if publish.message and is_calm(publish)]
+    pages = [page for page in record.all(Page) if page.status == 200 and is_calm(page)]
+    return {
+        "publishes": sorted(publish.end - publish.start for publish in publishes),
+        "pages": sorted(page.end - page.start for page in pages),
+        "live deliveries": sorted(live_delays(record, is_calm)),
+    }
+
+
+def calm_times_are_fast(record: Record) -> Iterator[str]:
+    for work, delays in calm_delays(record).items():
+        if (slow := sum(delay > P99[work] for delay in delays)) > len(delays) / 100:
+            yield f"{slow} of {len(delays)} {work} in calm times took over {P99[work]} s"
+
+
 CHECKS = [
     requests_are_answered,
     refusals_are_explicit,
@@ -70,4 +99,6 @@ CHECKS = [
     honest_users_are_not_throttled,
     every_node_serves,
     service_recovers,
+    nodes_become_ready,
+    calm_times_are_fast,
 ]

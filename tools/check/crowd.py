@@ -7,6 +7,7 @@ import threading
 from .record import Journal, Node
 
 PAUSE = 0.25
+LARGEST = 65_536
 
 
 class Crowd:
@@ -26,7 +27,9 @@ class Crowd:
         return self.random.choices(self.topics, cum_weights=self.weights)[0]
 
     def payload(self, number: int) -> bytes:
-        """A quarter are not text."""
+        """A quarter are not text, and a few are as large as allowed."""
+        if self.random.random() < 0.0005:
+            return f"{number}\n".encode().ljust(LARGEST, b"\xff")
         size = min(int(self.random.lognormvariate(5.0, 1.2)), 32_000)
         filler = self.random.randbytes(size)
         return f"{number}\n".encode() + (filler if size % 4 == 0 else filler.hex().encode())

@@ -9,8 +9,8 @@ from typing import Any
 from urllib.parse import urlencode
 
 from . import api
-from .crowd import PAUSE, Crowd
-from .record import Delivery, Mistake, Node, Page, Peers, Publish, Subscribe
+from .crowd import LARGEST, PAUSE, Crowd
+from .record import Delivery, Health, Mistake, Node, Page, Peers, Publish, Subscribe
 
 POLL = 0.5
 # Well within the 10 minutes for which a key is remembered.
@@ -90,6 +90,11 @@ def subscribe(crowd: Crowd, topic: str) -> None:
     """Resumes through any node when the stream breaks, and now and then for no reason."""
     reader = next(crowd.numbers)
     resume: dict[str, str] = {}
+    if crowd.random.random() < 0.5:
+        # A page's cursor starts a stream too, so the page is recorded as this reader's first stream.
+        call, body = connection(crowd.random.choice(crowd.honest)).call(api.topic_path(topic, "messages?limit=1"))
+        crowd.journal.add(Subscribe(**vars(call), topic=topic, reader=reader))
+        resume = {"Last-Event-ID": body["newer"]} if body else {}
     while not crowd.stop_reading.wait(PAUSE):
         stream = api.Connection(crowd.random.choice(crowd.honest))
         call, response = stream.call(api.topic_path(topic, "events"), headers=resume)
@@ -112,13 +117,16 @@ def blunder(crowd: Crowd) -> None:
         http = connection(crowd.random.choice(crowd.honest))
         mistakes: list[tuple[str, int, str, bytes | None, dict[str, str]]] = [
             ("a wrong token", 401, one, b"", {"Authorization": "Bearer wrong"}),
-            ("too large a payload", 413, one, bytes(65_537), {}),
+            ("too large a payload", 413, one, bytes(LARGEST + 1), {}),
             ("too high a limit", 400, f"{one}?limit=501", None, {}),
         ]
         if page := http.call(f"{one}?limit=1")[1]:
             newer = page["newer"]
             mistakes.append(("another topic's cursor", 400, f"{other}?after={newer}", None, {}))
             mistakes.append(("half a cursor", 400, f"{one}?after={newer[: len(newer) // 2]}", None, {}))
+        unread, key = api.topic_path(f"{crowd.topics[0]} unread", "messages"), {"Idempotency-Key": str(time.time())}
+        if http.call(unread, b"one", key)[1]:
+            mistakes.append(("a key with another payload", 400, unread, b"two", key))
         what, expected, path, body, headers = crowd.random.choice(mistakes)
         crowd.journal.add(Mistake(**vars(http.call(path, body, headers)[0]), what=what, expected=expected))
 
@@ -133,3 +141,5 @@ def watch(crowd: Crowd, node: Node) -> None:
             poll.peers = [account for peer, account in shown.items() if account != known.get(peer)]
             poll.forgotten, known = [peer for peer in known if peer not in shown], shown
         crowd.journal.add(poll)
+        if body and node.honest:
+            crowd.journal.add(Health(**vars(connection(node).call("/v1/health")[0])))

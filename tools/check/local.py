@@ -1,10 +1,12 @@
 """The whole check on one machine: real processes, every adversary, and each kind of fault in an order drawn from a seed."""
 
+import os
 import random
 import resource
 import shutil
 import signal
 import socket
+import struct
 import subprocess
 import time
 from collections.abc import Callable, Iterable
@@ -16,13 +18,16 @@ from .provision import provision
 from .record import ADVERSARIES, Journal, Node, Note, read_nodes
 
 RECORD = "record.jsonl"
-ROLES = ["store"] * 9 + ["relay"] * 2 + list(ADVERSARIES)
+STORES = 9
+OTHERS = ["relay"] * 2 + list(ADVERSARIES)
 CELLS = 4
 IMPAIRMENT = '\n[impairment]\nrtt = "40ms"\njitter = "5ms"\nloss_percent = 2.0\nblocked = "blocked"\n'
 # For a node to be ready, or to hand over.
 PATIENCE = 90.0
 # Before the first fault, half way, and after the last.
 CALM = (10.0, 30.0, 35.0)
+# The most that a clock is off, in seconds. Two clocks must stay within 15 minutes of each other.
+SKEW = 300
 
 
 def free_ports(count: int) -> int:
@@ -40,19 +45,27 @@ def free_ports(count: int) -> int:
 
 
 class Network:
-    def __init__(self, binary: Path, out: Path, seed: int) -> None:
-        provision(binary, out, [(role, "127.0.0.1") for role in ROLES], free_ports(len(ROLES)), CELLS)
+    def __init__(self, binary: Path, out: Path, seed: int, stores: int, settings: list[str]) -> None:
+        roles = ["store"] * stores + OTHERS
+        provision(binary, out, [(role, "127.0.0.1") for role in roles], free_ports(len(roles)), CELLS)
+        self.shim = out.resolve() / "wrong_clock.so"
+        source = Path(__file__).with_name("wrong_clock.c")
+        subprocess.run(["cc", "-O2", "-shared", "-fPIC", "-o", self.shim, source, "-ldl"], check=True)
         self.binary, self.out, self.random = binary, out, random.Random(seed)
         self.nodes = read_nodes(out / "cluster.json")
         self.journal = Journal(out / RECORD)
         self.running: dict[str, subprocess.Popen[bytes]] = {}
-        self.latecomer = [node for node in self.nodes if "store" in node.roles][-1]
+        self.latecomer = self.of("store")[-1]
         for node in self.nodes:
-            with (out / node.name / "node.toml").open("a") as config:
-                config.write(IMPAIRMENT)
+            config = out / node.name / "node.toml"
+            config.write_text(config.read_text().replace("[store]", "\n".join(["[store]", *settings])) + IMPAIRMENT)
+            self.clock(node).write_bytes(bytes(8))
+
+    def of(self, role: str) -> list[Node]:
+        return [node for node in self.nodes if role in node.roles]
 
     def up(self, role: str) -> list[Node]:
-        return [node for node in self.nodes if role in node.roles and node.name in self.running]
+        return [node for node in self.of(role) if node.name in self.running]
 
     def draw(self, role: str, count: int) -> list[Node]:
         nodes = self.random.sample(self.up(role), count)
@@ -71,12 +84,28 @@ class Network:
     def data(self, node: Node) -> Path:
         return self.out / node.name / "data"
 
+    def clock(self, node: Node) -> Path:
+        return self.out / node.name / "clock"
+
+    def skew(self, role: str) -> None:
+        """Sets one node's clock ahead and another's behind, for the rest of the run."""
+        for node, sign in zip(self.random.sample(self.of(role), 2), (1, -1), strict=True):
+            seconds = sign * self.random.randint(SKEW // 10, SKEW)
+            print(f"    {node.name}'s clock is {seconds:+} s", flush=True)
+            if self.running:
+                self.note("clock", node)
+            with self.clock(node).open("r+b") as clock:
+                clock.write(struct.pack("q", seconds))
+
     def start(self, nodes: Iterable[Node]) -> None:
         for node in nodes:
             with (self.out / node.name / "node.log").open("a") as log:
                 command = [self.binary, Path("node"), Path("--config"), self.out / node.name / "node.toml"]
+                clock = {**os.environ, "LD_PRELOAD": str(self.shim), "WRONG_CLOCK": str(self.clock(node))}
                 # It inherits Python's indifference to SIGXFSZ, so that a write past its limit only fails.
-                self.running[node.name] = subprocess.Popen(command, stdout=log, stderr=log, restore_signals=False)
+                self.running[node.name] = subprocess.Popen(
+                    command, stdout=log, stderr=log, env=clock, restore_signals=False
+                )
 
     def send(self, nodes: Iterable[Node], number: int) -> None:
         for node in nodes:
@@ -216,12 +245,43 @@ def join_while_cut(network: Network) -> None:
     network.await_health([network.latecomer])
 
 
-def leave(network: Network) -> None:
+def long_split(network: Network) -> None:
+    """With a short `vote_out_after`, each side has time to give the other up."""
+    network.cut(network.draw("store", len(network.up("store")) // 2) + network.of("relay")[-1:])
+    if network.latecomer.name not in network.running:
+        network.start([network.latecomer])
+    network.wait(40, 50)
+    network.heal()
+    network.await_health(network.up("relay"))
+
+
+def clocks_jump(network: Network) -> None:
+    network.skew("store")
+    network.wait(2, 8)
+
+
+def begin_to_leave(network: Network) -> tuple[Node, subprocess.Popen[bytes]]:
     [leaver] = network.draw("store", 1)
     network.note("leave", leaver)
     command = [str(network.binary), "leave", f"--config={network.out / leaver.name / 'node.toml'}"]
-    subprocess.run(command, check=True, timeout=PATIENCE, stdout=subprocess.DEVNULL)
+    return leaver, subprocess.Popen(command, stdout=subprocess.DEVNULL)
+
+
+def leave(network: Network) -> None:
+    leaver, command = begin_to_leave(network)
+    if command.wait(PATIENCE):
+        raise RuntimeError(f"{leaver.name} could not leave")
     network.kill([leaver])
+
+
+def leave_early(network: Network) -> None:
+    """Switched off at some point of its hand-over. The wait is for repair."""
+    leaver, command = begin_to_leave(network)
+    network.wait(0.5, 10)
+    command.kill()
+    command.wait()
+    network.kill([leaver])
+    network.wait(20, 20)
 
 
 def destroy(network: Network) -> None:
@@ -231,18 +291,20 @@ def destroy(network: Network) -> None:
 
 
 KINDS = [kill, kill_often, rolling_restart, pause, partition, one_way, empty_disks, kill_all_and_empty_one]
-KINDS += [old_disks, damaged_disk, full_disk, join_while_cut, leave]
-FAULTS = {fault.__name__: fault for fault in [*KINDS, destroy]}
+KINDS += [old_disks, damaged_disk, full_disk, join_while_cut, clocks_jump, leave]
+FAULTS = {fault.__name__: fault for fault in [*KINDS, destroy, leave_early, long_split]}
+JOINS = {"join_while_cut", "long_split"}
 
 
-def run(binary: Path, out: Path, faults: list[str] | None, rate: float, seed: int) -> list[Path]:
+def run(network: Network, faults: list[str] | None, rate: float, seed: int) -> list[Path]:
     """Returns the listings of the disks that remain."""
-    network = Network(binary, out, seed)
+    binary, out = network.binary, network.out
+    network.skew("relay")
     if faults is None:
         # A store that never returns comes last: with it gone, one more loss is all that the guarantees allow.
         faults = [*network.random.sample([fault.__name__ for fault in KINDS], len(KINDS)), "destroy"]
     try:
-        first = [node for node in network.nodes if node != network.latecomer or "join_while_cut" not in faults]
+        first = [node for node in network.nodes if node != network.latecomer or JOINS.isdisjoint(faults)]
         for node in first:
             network.start([node])
             network.wait(0.5, 0.5)

@@ -3,10 +3,10 @@
 import math
 from bisect import bisect_left
 from collections import Counter, defaultdict
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from itertools import accumulate
 
-from .record import Delivery, Message, Page, Publish, Record, Subscribe
+from .record import Call, Delivery, Message, Page, Publish, Record, Subscribe
 
 COPIES = 3
 
@@ -84,9 +84,9 @@ def pages_are_well_formed(record: Record) -> Iterator[str]:
         if (
             len(page.messages) > page.limit
             or not (page.complete or page.partial)
-            or len(set(page.messages)) < len(page.messages)
+            or page.messages != sorted(set(page.messages))
         ):
-            yield f"a page from {page.node} at {page.start:.1f} is too long, partial, or has a message twice"
+            yield f"a page from {page.node} at {page.start:.1f} is too long, partial, or out of order"
     for pages in readers(record, forwards=False):
         messages = [message for page in reversed(pages) for message in page.messages]
         if messages != sorted(set(messages)):
@@ -148,6 +148,22 @@ def arrivals(record: Record) -> Iterator[tuple[Subscribe, Message, float, float 
         for message, at in record.acknowledged.get(stream.topic, {}).items():
             if record.first_sent(message) > stream.end:
                 yield stream, message, at, arrived.get((stream.reader, message))
+
+
+def live_delays(record: Record, counts: Callable[[Call], bool]) -> Iterator[float]:
+    """From a message's first sending, if its reader's stream was open by then and the wait began in a time that counts.
+
+    A reader that moved on before the message came waited at least until it moved.
+    """
+    streams: dict[int, list[Subscribe]] = defaultdict(list)
+    for stream in record.all(Subscribe):
+        streams[stream.reader].append(stream)
+    for first, message, at, arrived in arrivals(record):
+        sent, own = record.first_sent(message), streams[first.reader]
+        index = bisect_left(own, sent, key=lambda stream: stream.start)
+        stream, moved = own[index - 1], own[index].start if index < len(own) else math.inf
+        if arrived and stream.status == 200 and stream.end < sent and counts(Call(stream.node, sent, at, 200)):
+            yield min(arrived, moved) - sent
 
 
 def streams_miss_nothing(record: Record) -> Iterator[str]:

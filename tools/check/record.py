@@ -118,6 +118,11 @@ class Peers(Call):
 
 
 @dataclass
+class Health(Call):
+    """A poll of /v1/health."""
+
+
+@dataclass
 class Note:
     """What the API cannot show, as told by whoever causes the faults."""
 
@@ -136,7 +141,7 @@ NOTES = {
     "clock": "this node's clock is about to be set",
 }
 
-Event = Publish | Page | Subscribe | Mistake | Delivery | Peers | Note
+Event = Publish | Page | Subscribe | Mistake | Delivery | Peers | Health | Note
 KINDS = {kind.__name__: kind for kind in get_args(Event)}
 E = TypeVar("E")
 

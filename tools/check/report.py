@@ -61,16 +61,21 @@ def print_figures(record: Record) -> None:
     print("outages:", {node: len(outages(record, node)) for node in record.nodes})
     print("messages acknowledged:", sum(map(len, record.acknowledged.values())))
     print("requests deferred between honest nodes:", sum(count for _, _, count in ledgers.deferrals(record)))
-    came = [(it, at, arrived) for _, it, at, arrived in messages.arrivals(record) if arrived is not None]
-    delays = [max(arrived - at, 0) for _, at, arrived in came]
-    calm_marks = {publish.fingerprint for publish in record.all(Publish) if publish.message and is_calm(publish)}
-    calm_delays = [max(arrived - at, 0) for message, at, arrived in came if message.fingerprint in calm_marks]
+    delays = [max(arrived - at, 0) for _, _, at, arrived in messages.arrivals(record) if arrived is not None]
     deliveries = [(delivery.reader, delivery.message) for delivery in record.all(Delivery)]
     print(f"deliveries: {len(delays)}, after the acknowledgement by {spread(delays)}")
-    print(f"deliveries in calm times: {len(calm_delays)}, by {spread(calm_delays)}")
+    live = list(messages.live_delays(record, is_calm))
+    print(f"live deliveries in calm times: {len(live)}, after the sending by {spread(live)}")
     print("repeated by streams:", len(deliveries) - len(set(deliveries)))
     read = [(page.reader, message) for page in record.all(Page) if page.forwards for message in page.messages]
     print(f"repeated by forward cursors: {len(read) - len(set(read))} of {len(read)}")
+    lags = [
+        page.end - record.acknowledged[page.topic].get(message, page.end)
+        for page in record.all(Page)
+        if page.forwards and page.messages
+        for message in page.messages[-1:]
+    ]
+    print(f"forward pages: their last message was read after its acknowledgement by {spread(lags)}")
     checkpoints = [account["checkpoint"] for _, _, account in ledgers.accounts(record)]
     print("checkpoints:", len({checkpoint["signed_bytes"] for checkpoint in checkpoints if checkpoint}))
     print("disks listed:", len(record.disks) if record.disks else "none, so the copies on disk were not checked")

@@ -11,6 +11,7 @@ from . import ed25519, ledgers
 from .record import (
     Delivery,
     Event,
+    Health,
     Journal,
     Message,
     Mistake,
@@ -73,7 +74,7 @@ class Checks(unittest.TestCase):
         self.disks = {name: {"id1", "id2", "id3"} for name in IDS}
         self.stream = Subscribe("a", 0, 0.1, 200, topic="t", reader=0)
         self.publishes = [publish("a", 1, FIRST), publish("b", 2, SECOND), publish("c", 3, THIRD)]
-        self.deliveries = [Delivery(0, 4, message) for message in (FIRST, SECOND, THIRD)]
+        self.deliveries = [Delivery(0, message.sent_at + 0.2, message) for message in (FIRST, SECOND, THIRD)]
         self.forwards = [page(0, 1, True, [], False), page(2.5, 1, True, [FIRST, SECOND], True)]
         self.forwards.append(page(5, 1, True, [THIRD], True))
         self.backwards = [page(5, 2, False, [SECOND, THIRD], False), page(6, 2, False, [FIRST], True)]
@@ -134,7 +135,7 @@ class Checks(unittest.TestCase):
         self.expect("messages_are_unaltered")
 
     def test_a_retry_with_another_id(self) -> None:
-        self.more += [replace(self.publishes[0], start=4, end=5), Delivery(0, 5, FIRST._replace(id="other"))]
+        self.more += [replace(self.publishes[0], start=4, end=4.1), Delivery(0, 5, FIRST._replace(id="other"))]
         self.expect("a_retry_is_the_same_message")
         self.more.append(Note(3, "disk", "a"))
         self.expect()
@@ -151,6 +152,10 @@ class Checks(unittest.TestCase):
 
     def test_a_page_out_of_order(self) -> None:
         self.backwards[0].messages.reverse()
+        self.expect("pages_are_well_formed")
+
+    def test_a_forward_page_out_of_order(self) -> None:
+        self.forwards[1].messages.reverse()
         self.expect("pages_are_well_formed")
 
     def test_pages_that_overlap(self) -> None:
@@ -184,7 +189,7 @@ class Checks(unittest.TestCase):
         self.expect("everything_is_readable_at_the_end")
 
     def test_a_cursor_that_skips_a_message_for_a_while(self) -> None:
-        self.forwards[2].messages.append(self.forwards[1].messages.pop())
+        self.forwards[2].messages.insert(0, self.forwards[1].messages.pop())
         self.expect("cursors_miss_nothing")
 
     def test_a_cursor_that_never_catches_up(self) -> None:
@@ -193,7 +198,7 @@ class Checks(unittest.TestCase):
 
     def test_a_gap_at_a_resume(self) -> None:
         del self.deliveries[1:]
-        self.more += [replace(self.stream, start=4, end=5), Delivery(0, 6, THIRD)]
+        self.more += [replace(self.stream, start=1.5, end=5), Delivery(0, 6, THIRD)]
         self.expect("streams_miss_nothing")
 
     def test_only_a_resumed_stream_may_repeat(self) -> None:
@@ -304,6 +309,22 @@ class Checks(unittest.TestCase):
         for poll in self.b[5:]:
             poll.status = 0
         self.expect("service_recovers")
+
+    def test_a_store_that_never_catches_up(self) -> None:
+        self.more += [Note(0, "leave", "c"), poll := Health("a", 30, 31, 503, "unavailable", "why", True)]
+        self.expect("nodes_become_ready")
+        poll.start, poll.end = 19, 20
+        self.expect()
+
+    def test_slowness_is_excused_only_near_a_fault(self) -> None:
+        for late in ("publish", "page", "delivery"):
+            self.setUp()
+            self.publishes[2].end += late == "publish"
+            self.backwards[1].end += late == "page"
+            self.deliveries[0].at += late == "delivery"
+            self.expect("calm_times_are_fast")
+            self.more.append(Note(0, "leave", "c"))
+            self.expect()
 
     def test_a_cheat_that_is_never_refused(self) -> None:
         for kind in ("freeloader", "liar", "non_signer", "sybil"):
