@@ -25,6 +25,7 @@ replaces it. No test cuts the power under these calls.
 |---|---|
 | quinn | Its 30 s idle timeout is far beyond our pings. Its send window (10 MB) is above a link's (2 MiB). A batch is at most about 900 packets, and a stream may have 1,024 gaps. A caller that is not validated may always be sent a retry. An ECN mark is reported as a loss of no bytes. A dial allows four tries at an initial round trip of 100 ms. |
 | quinn's timers | The delay that we ask for, 25 ms, is also the least that quinn lowers it to, so an acknowledgement's timer is known to the instant. `handle_timeout` runs only the timers that are due, so running that one early runs no other. Our greeting has one key share and fits one packet, so a dial may drop the second of a pair. With our `minimum_change`, discovery tries 1,452 bytes and nothing smaller. |
+| a dozing link | `Endpoint::handle` changes nothing when it only routes a packet, so the packet can be routed again with the link's own clock. A packet carries an acknowledgement only if it has room; without one, the peer probes after its wait. |
 | the log | A name is synced before its file counts. A failed sync is never tried again, and an unsure tail is written again at a start. |
 | redb | After an IO error it refuses all work until it is opened again, which every failed save does. Without the integrity check a damaged file may panic; it is on. |
 | keys, users, `cluster.json` | Written aside, synced, renamed, and the folder synced. |

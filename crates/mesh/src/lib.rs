@@ -8,9 +8,18 @@
 //! | each relay | `relay` (admission), `forward`, `route`, `ask`, `stall` |
 //! | each keeper | `relay`, `keeper` (lock, disk, proof), `feed` |
 //!
-//! A read starts in `history` and ends in `lookup`. A live message goes from `feed` through each
-//! node's `channel` to `follow`. `overlay`, `dial` and `handshake` keep the links.
-//! `shed`, `backlog`, `backoff` and `heat` decide who waits under overload.
+//! The rest, by subject:
+//!
+//! | subject | modules |
+//! |---|---|
+//! | the boundary | `machine`, `api`, `core` (every input), `status`, `saved`, `parts` (the other crates) |
+//! | the wire | `frame`, `reading`, `stream`, `bundle`, `proof` |
+//! | this node's own work | `errand`, `pace`, `probe`, `audit` |
+//! | reading history | `history`, `merge`, `late`, `wide`, `cache`, `cursor`; at a keeper, `lookup`, `arrival` |
+//! | live messages | `feed` and `replay` at a keeper, `channel` and `delivery` on each hop, `follow`; repeats: `recent`, `given` |
+//! | links | `grid`, `overlay`, `dial`, `handshake`, `link` |
+//! | prices and debt | `tariff`, `arrears`, `repute` |
+//! | overload | `shed`, `backlog`, `backoff`, `heat` |
 
 mod api;
 mod arrears;
