@@ -17,10 +17,11 @@ use base64::engine::general_purpose::URL_SAFE_NO_PAD;
 use serde::{Deserialize, Serialize};
 use store::Had;
 
-/// Most cursors have neither a floor nor a lap, and their text leaves those out.
+/// A cursor that has not been read forwards has no floor, lap or runs, and its text leaves those out.
 const PLAIN: u8 = 1;
 const FULL: u8 = 2;
 const CHECK_LEN: usize = 6;
+const SECOND: u64 = 1_000_000;
 
 /// How far before a cursor's marks a keeper without one is read.
 pub(crate) const LOOK_BACK: Duration = Duration::from_secs(13);
@@ -70,9 +71,11 @@ impl Cursor {
 
     /// The cursor as URL-safe text. Any node of the network accepts it.
     pub fn encode(&self) -> String {
-        let mut bytes = match (self.marks.floor, &self.lap) {
-            (None, None) => codec::encode(&(PLAIN, self.through, &self.marks.each)),
-            _ => codec::encode(&(FULL, self.through, &self.marks, &self.lap)),
+        let all = self.marks.each.iter().chain(self.lap.iter().flat_map(|lap| &lap.marks.each));
+        let runs: Runs = all.map(|mark| mark.run).collect();
+        let mut bytes = match (self.marks.floor, &self.lap, runs.iter().max()) {
+            (None, None, Some(0)) => codec::encode(&(PLAIN, self.through, &self.marks.each)),
+            _ => codec::encode(&(FULL, self.through, &self.marks, &self.lap, runs)),
         };
         bytes.extend(check(self.topic, &bytes));
         URL_SAFE_NO_PAD.encode(bytes)
@@ -84,13 +87,19 @@ impl Cursor {
         let parts = match body {
             _ if *sum != check(topic, body) => None,
             [PLAIN, rest @ ..] => (codec::decode(rest).ok())
-                .map(|(through, each)| (through, Marks { each, floor: None }, None)),
+                .map(|(through, each)| (through, Marks { each, floor: None }, None, Runs::new())),
             [FULL, rest @ ..] => codec::decode(rest).ok(),
             _ => None,
         };
-        parts.map(|(through, marks, lap)| Self { topic, through, marks, lap }).ok_or(CursorError)
+        let (through, marks, lap, runs) = parts.ok_or(CursorError)?;
+        let mut cursor = Self { topic, through, marks, lap };
+        let lap = cursor.lap.iter_mut().flat_map(|lap| &mut lap.marks.each);
+        cursor.marks.each.iter_mut().chain(lap).zip(runs).for_each(|(mark, run)| mark.run = run);
+        Ok(cursor)
     }
 }
+
+type Runs = ArrayVec<u8, { 2 * GROUP }>;
 
 fn check(topic: TopicId, body: &[u8]) -> [u8; CHECK_LEN] {
     let hash = blake3::Hasher::new().update(&topic.0).update(body).finalize();
@@ -125,6 +134,30 @@ pub struct Marks {
 struct Mark {
     name: Name,
     at: Stamp,
+    /// Nothing was skipped in this many seconds before it. That is one reader's knowledge, so it is
+    /// in a cursor's text and in no frame.
+    #[serde(skip)]
+    run: u8,
+}
+
+impl Mark {
+    /// Where its run began.
+    fn unbroken_since(&self) -> Stamp {
+        Stamp(
+            (self.at.0 / SECOND)
+                .saturating_sub(self.run.into())
+                .saturating_add(1)
+                .saturating_mul(SECOND),
+        )
+    }
+
+    /// Notes that the keeper was read without a gap from `start`, and up to that as `old` says.
+    fn follow(&mut self, old: Option<&Self>, start: Stamp) {
+        let old =
+            old.filter(|old| old.at >= start).map_or(start, |old| old.unbroken_since().min(old.at));
+        let run = (self.at.0 / SECOND + 1).saturating_sub(old.0.div_ceil(SECOND));
+        self.run = run.try_into().unwrap_or(u8::MAX);
+    }
 }
 
 impl Marks {
@@ -175,7 +208,9 @@ impl Marks {
     pub(crate) fn broken(&self, read: &Self, before: &Self) -> Self {
         let kept = |mark: &Mark| (mark.name, self.get(mark.name).unwrap_or_default().min(mark.at));
         let covered = self.covered().min(before.covered());
-        Self { floor: NonZeroU64::new(covered.0.max(1)), ..read.each.iter().map(kept).collect() }
+        let mut marks: Self = read.each.iter().map(kept).collect();
+        marks.each.iter_mut().for_each(|mark| mark.follow(self.find(mark.name), mark.at));
+        Self { floor: NonZeroU64::new(covered.0.max(1)), ..marks }
     }
 
     pub(crate) fn are_broken(&self) -> bool {
@@ -192,11 +227,28 @@ impl Marks {
             && self.each.iter().all(|mark| other.find(mark.name).is_some())
     }
 
-    /// Raises each mark to the same keeper's in `other`.
-    pub(crate) fn raise(&mut self, other: &Self) {
+    /// Makes a stream's marks go on from those `before` them, which a sweep may have taken further.
+    pub(crate) fn raise(&mut self, before: &Self) {
+        let start = self.newest() - LOOK_BACK;
         for mark in &mut self.each {
-            mark.at = mark.at.max(other.get(mark.name).unwrap_or_default());
+            mark.at = mark.at.max(before.get(mark.name).unwrap_or_default());
+            mark.follow(before.find(mark.name), start);
         }
+    }
+
+    /// The marks of a lap that reads on from those `before` it.
+    pub(crate) fn following(mut self, before: &Self) -> Self {
+        for mark in &mut self.each {
+            mark.follow(before.find(mark.name), before.since(mark.name));
+        }
+        self
+    }
+
+    /// Whether `keeper` was read at `arrival`. Its mark also covers what was too old to be read when
+    /// it came in.
+    pub(crate) fn have_read(&self, keeper: &NodeId, arrival: Stamp) -> bool {
+        let start = |mark: &Mark| mark.unbroken_since().min(self.newest() - LOOK_BACK);
+        self.find(keeper.into()).is_some_and(|mark| start(mark) < arrival && arrival <= mark.at)
     }
 
     pub(crate) fn oldest(&self) -> Stamp {
@@ -213,7 +265,7 @@ impl Marks {
     }
 
     pub(crate) fn set(&mut self, keeper: impl Into<Name>, at: Stamp) {
-        let mark = Mark { name: keeper.into(), at };
+        let mark = Mark { name: keeper.into(), at, run: 0 };
         if let Some(old) = self.each.iter_mut().find(|old| old.name == mark.name) {
             *old = mark;
             return;
@@ -288,6 +340,22 @@ mod tests {
         let cursor = Cursor::new(TopicId([1; 16]), Key::MAX, marks);
         let cursor = cursor.lapped(Key::first_at(start), &back);
         assert_eq!(Cursor::decode(&cursor.encode(), cursor.topic), Ok(cursor));
+    }
+
+    #[test]
+    fn marks_vouch_for_a_keeper_only_as_far_back_as_it_was_read_without_a_gap() {
+        let [a, b] = [1, 2].map(|number| NodeId([number; 32]));
+        let at = |tenths: u64| Stamp((1 << 40) + tenths * SECOND / 10);
+        let mut marks: Marks = [(a, at(0))].into_iter().collect();
+        for lap in 1..=300 {
+            let keepers = [a, b].into_iter().take(if (50..250).contains(&lap) { 1 } else { 2 });
+            marks = keepers.map(|it| (it, at(3 * lap))).collect::<Marks>().following(&marks);
+        }
+        let text = Cursor::new(TopicId([1; 16]), Key::MIN, marks).encode();
+        let marks = Cursor::decode(&text, TopicId([1; 16])).unwrap().marks;
+        let read = |keeper| [0, 15, 616, 630, 900, 901].map(|it| marks.have_read(keeper, at(it)));
+        assert_eq!(read(&a), [false, true, true, true, true, false]);
+        assert_eq!(read(&b), [false, false, false, true, true, false]);
     }
 
     #[test]

@@ -87,13 +87,13 @@ impl Late {
 
     /// Whether a reader with `marks` has had `key`, given that `keeper` has held it since `arrived`.
     ///
-    /// A mark also covers what was too old to be read when its keeper came in. No reader needed to
-    /// see that, but it may be from a publish that failed, and has now been tried again.
+    /// No reader needed to see what a mark skipped, but it may be from a publish that failed, and has
+    /// now been tried again.
     fn was_read(&self, marks: &Marks, keeper: &NodeId, (key, arrived): (Key, Stamp)) -> bool {
         let Some(listed) = self.listed.get(&key) else { return false };
-        marks.get(keeper).is_some_and(|mark| arrived <= mark)
-            && Came::of(arrived) != Came::Backdated
-            && (marks.newest() - arrived < LOOK_BACK || is_within(MARGIN, arrived, listed))
+        let behind = marks.get(keeper).is_some_and(|mark| arrived <= mark);
+        Came::of(arrived) != Came::Backdated
+            && (marks.have_read(keeper, arrived) || behind && is_within(MARGIN, arrived, listed))
     }
 }
 

@@ -104,7 +104,9 @@ impl Paging {
                 merged.entries.retain(|entry| entry.0 <= passed);
             }
         } else if self.messages.is_empty() && self.bytes == 0 {
-            (self.at.marks, self.current) = (read, true);
+            let onward = self.direction == Direction::Newer;
+            self.at.marks = if onward { read.following(&self.from.marks) } else { read };
+            self.current = true;
             self.newest = merged.entries.first().map(|entry| entry.0);
         }
         let through = merged.entries.last().map_or(self.at.through, |entry| entry.0);
