@@ -216,21 +216,27 @@ impl Trial {
         }
     }
 
-    /// Does as the operator must, for the stores that are still waiting for a destroyed one.
-    pub(super) fn give_up_destroyed(&mut self) {
-        let Some(dead) = self.mischief.destroyed.take() else { return };
-        let id = self.world.id(dead);
-        for store in self.running_stores() {
-            if self.world.status(store).not_ready.is_some_and(|it| it.contains(&format!("{id:?}")))
-            {
-                self.findings.cases.insert(Case::GivenUp);
-                self.tell(format!("{store} is told that {dead} is dead"));
-                self.stop(store, false);
-                let setup = self.world.setup_mut(store).store.as_mut();
-                setup.expect("it is a store").replica.dead.push(id);
-                self.start(store);
-            }
+    /// Does as the operator must, if stores still wait for a destroyed one: lists it as dead, with
+    /// the leavers that were switched off. Returns whether any was waiting.
+    pub(super) fn give_up_destroyed(&mut self) -> bool {
+        let Some(destroyed) = self.mischief.destroyed.take() else { return false };
+        let name = format!("{:?}", self.world.id(destroyed));
+        let (running, gone): (Vec<_>, Vec<_>) =
+            self.world.stores().into_iter().partition(|&store| self.world.is_running(store));
+        let statuses = self.world.statuses(&running);
+        if !statuses.iter().filter_map(|it| it.not_ready.as_ref()).any(|it| it.contains(&name)) {
+            return false;
         }
+        self.tell(format!("{gone:?} are listed as dead"));
+        self.findings.cases.insert(Case::GivenUp);
+        let dead: Vec<_> = gone.iter().map(|&store| self.world.id(store)).collect();
+        for (store, _) in running.into_iter().zip(statuses).filter(|it| it.1.not_ready.is_some()) {
+            self.stop(store, false);
+            let setup = self.world.setup_mut(store).store.as_mut().expect("it is a store");
+            setup.replica.dead.clone_from(&dead);
+            self.start(store);
+        }
+        true
     }
 
     /// The stores that have not departed.

@@ -184,15 +184,15 @@ impl Trial {
     }
 
     fn converge(&mut self) {
-        let deadline = self.world.now() + CONVERGENCE;
+        let mut deadline = self.world.now() + CONVERGENCE;
         loop {
             let next = self.world.now() + WATCH;
             while self.world.now() < next {
                 self.step();
             }
             self.retire_leavers();
-            if deadline - self.world.now() < CONVERGENCE / 2 {
-                self.give_up_destroyed();
+            if deadline - self.world.now() < CONVERGENCE / 2 && self.give_up_destroyed() {
+                deadline = self.world.now() + CONVERGENCE;
             }
             let outstanding = self.outstanding();
             if outstanding.is_empty() || self.world.now() >= deadline {
