@@ -6,7 +6,7 @@ use std::net::{Ipv4Addr, SocketAddr, TcpStream, UdpSocket};
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-use client::{Checkpoint, Client, NodeId, Start, User};
+use client::{Checkpoint, Client, Endpoint, NodeId, Start, User};
 use node::{Config, files};
 use serde::{Deserialize, Serialize};
 
@@ -54,9 +54,22 @@ async fn messages(client: &Client, start: Start<'_>) -> Vec<(String, String, Str
     page.messages.iter().map(facts).collect()
 }
 
-/// With the third store away, its directory entry and checkpoint can come from nowhere else, and
-/// the two can write it off only if their disks show no loss. The gateway's own tests read the
-/// idempotency keys, which a running node would drop for their age.
+/// What a store says of its health once it waits for `absent` alone.
+async fn reason_for_waiting(store: Endpoint, absent: NodeId) -> String {
+    for _ in 0..600 {
+        let reason = store.status().await.unwrap().not_ready;
+        if let Some(reason) =
+            reason.filter(|it| it.contains(&format!("[{}]", &absent.to_string()[..8])))
+        {
+            return reason;
+        }
+        tokio::time::sleep(Duration::from_millis(100)).await;
+    }
+    panic!("the two stores never met");
+}
+
+/// With the third store away, its directory entry and checkpoint can come from nowhere else. The
+/// gateway's own tests read the idempotency keys, which a running node would drop for their age.
 #[tokio::test]
 async fn the_folders_of_every_release_open_whole() {
     for release in releases().read_dir().unwrap() {
@@ -64,13 +77,22 @@ async fn the_folders_of_every_release_open_whole() {
         copy_folder(&release.unwrap().path(), folder.path());
         let expected: Expected = files::read_json(&folder.path().join(EXPECTED)).unwrap();
         let _absent = UdpSocket::bind((Ipv4Addr::LOCALHOST, PORTS[2])).unwrap();
-        let nodes = ["0", "1"].map(|name| {
-            let mut config = Config::load(&folder.path().join(name).join("node.toml")).unwrap();
-            let store = config.store.as_mut().unwrap();
-            store.retention = Duration::from_secs(100 * 365 * 24 * 3600);
-            store.vote_out_after = store.repair_after;
-            start(&config).unwrap()
-        });
+        let start_both = |dead: &[NodeId]| {
+            ["0", "1"].map(|name| {
+                let mut config = Config::load(&folder.path().join(name).join("node.toml")).unwrap();
+                let store = config.store.as_mut().unwrap();
+                store.retention = Duration::from_secs(100 * 365 * 24 * 3600);
+                store.dead = dead.iter().map(|id| id.to_string().parse().unwrap()).collect();
+                start(&config).unwrap()
+            })
+        };
+        let nodes = start_both(&[]);
+        for node in &nodes {
+            let reason = reason_for_waiting(endpoint(node, TOKEN), expected.absent).await;
+            assert!(!reason.contains("empty, old or damaged"), "{reason}");
+        }
+        nodes.into_iter().for_each(|node| node.stop().unwrap());
+        let nodes = start_both(&[expected.absent]);
 
         let user = client(&nodes[0], &expected.user_token).await;
         assert_eq!(messages(&user, Start::Latest).await, expected.messages);
