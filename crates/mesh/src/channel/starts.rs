@@ -74,7 +74,9 @@ impl Core {
         let first = !std::mem::replace(&mut channel.begun, true);
         let news = gap || moved || depth != channel.depth;
         if first {
-            channel.recent.floor = Key::first_at(channel.cursor.through.sent_at - IN_FLIGHT);
+            // A fast clock elsewhere must not make all that follows look like a replay.
+            let began = channel.cursor.through.sent_at.min(self.now.wall);
+            channel.recent.floor = Key::first_at(began - IN_FLIGHT);
         }
         if first || gap || moved {
             channel.recent.horizon = channel.recent.horizon.max(marks.newest());

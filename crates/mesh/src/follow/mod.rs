@@ -1,12 +1,14 @@
 //! The subscriptions of this node's own users: live messages, with any gap filled from history.
 
+mod news;
 mod sweep;
 
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use base::{Instant, Key, Map, Message, Refusal, Topic};
+use base::{Instant, Key, Map, Message, Refusal, Stamp, Topic};
 
+use self::news::News;
 use self::sweep::Sweep;
 use crate::api::{Call, DEADLINE, Event, Reply};
 use crate::channel::Channel;
@@ -51,10 +53,12 @@ struct Follower {
     reason: Refusal,
     state: State,
     given: Given,
-    /// Up to here, messages may have been given elsewhere, so only the keepers can say what is new.
+    /// Up to here, messages may have been given elsewhere.
     resumed_at: Key,
     /// Where it went live.
     began_at: Key,
+    /// What is new in spite of those two.
+    news: News,
     /// It has left something to a sweep since the channel last changed keepers. If a relay was just
     /// changing them, that may be on the new ones alone.
     has_swept: bool,
@@ -80,12 +84,12 @@ pub enum Age {
 
 impl Follower {
     /// Whether a live message can be given or dropped. If not, only the keepers can tell.
-    fn may_take(&self, message: &Message, age: Age) -> bool {
-        message.key > self.resumed_at
+    fn may_take(&self, message: &Message, age: Age, is_news: bool) -> bool {
+        (is_news || message.key > self.resumed_at)
             && match (self.given.judge(message), age) {
                 (Novelty::Unsure, _) => false,
                 (_, Age::Current) => true,
-                (Novelty::New, Age::Old { .. }) => message.key > self.began_at,
+                (Novelty::New, Age::Old { .. }) => is_news || message.key > self.began_at,
                 // One that a relay charges for may stand in a real message's place.
                 (Novelty::Repeat, Age::Old { billed }) => !billed,
             }
@@ -118,6 +122,7 @@ impl Core {
             reason: Refusal::Unreachable,
             state: State::Waiting { gap: after.is_some() },
             began_at: Key::MAX,
+            news: News::new(self.now.wall, after.as_ref().map_or(Stamp(0), |it| it.marks.newest())),
             given: Given::default(),
             has_swept: false,
             cursor: after,
@@ -203,7 +208,8 @@ impl Core {
         let marks = Some(marks).filter(|marks| *arrived <= marks.newest());
         for &call in &channel.followers {
             let Some(follower) = self.followers.all.get_mut(&call) else { continue };
-            let new = follower.may_take(&message, age);
+            let is_news = follower.news.includes(self.now.wall, &message, *arrived);
+            let new = follower.may_take(&message, age, is_news);
             let ahead = follower.given.split_at().is_some_and(|through| message.key > through);
             match &mut follower.state {
                 State::Live if new => self.give_live(call, message.clone(), marks),
@@ -234,7 +240,12 @@ impl Core {
         let Some(follower) = self.followers.all.get_mut(&call) else { return };
         follower.cursor = Some(event.cursor.clone());
         match follower.given.admit(self.now.instant, &event.message) {
-            Novelty::New => self.reply(call, Reply::Event(Box::new(event))),
+            Novelty::New => {
+                if event.message.key <= follower.began_at {
+                    follower.news.vouch(self.now.wall, &event.message);
+                }
+                self.reply(call, Reply::Event(Box::new(event)))
+            }
             Novelty::Repeat => {}
             Novelty::Unsure => self.end_follower(call, Refusal::TooLate),
         }
