@@ -16,6 +16,8 @@ pub const MAX_HAVE: usize = 48 << 10;
 pub enum Upstream {
     /// What the receiver stores as a keeper under this view.
     Keeper(View),
+    /// The same, unless it feeds a crowd already. It then says that it is overloaded.
+    UncrowdedKeeper(View),
     /// All of the topic, through at most this many relays, the receiver included.
     Relay(u8),
 }

@@ -27,6 +27,8 @@ use crate::recent::Recent;
 const MAX_CHANNELS: usize = 1 << 18;
 /// The prints that are kept for a sink while it waits. Without the rest it gets repeats, or a gap.
 const KEPT_PRINTS: usize = 16;
+/// With so many sinks, a keeper leaves the relays of its cell to the other stores there.
+const CROWD: usize = 12;
 
 pub struct Channel {
     sources: Vec<Source>,
@@ -43,6 +45,8 @@ pub struct Channel {
     outage: Option<Box<Outage>>,
     /// A source has gone, and none has been asked in its place yet.
     lacking: bool,
+    /// The keepers feed enough others, so another store of the cell is the better source.
+    crowded: bool,
     /// It has been live.
     begun: bool,
     /// A source could not send all that was missed in this outage.
@@ -100,6 +104,7 @@ impl Channel {
             cursor: Cursor::new(topic, Key::MIN, Marks::default()),
             outage: Some(Outage::new(now)),
             lacking: true,
+            crowded: false,
             begun: false,
             gap: false,
             depth: 0,
@@ -220,7 +225,10 @@ impl Core {
         since: Option<Box<Since>>,
     ) {
         let opened = match from {
-            Upstream::Keeper(view) => self.open_feed(link, topic, stream, view, since),
+            Upstream::UncrowdedKeeper(_) if self.feeds_a_crowd(topic) => Err(Refusal::Overloaded),
+            Upstream::Keeper(view) | Upstream::UncrowdedKeeper(view) => {
+                self.open_feed(link, topic, stream, view, since)
+            }
             Upstream::Relay(relays) => {
                 self.join_channel(topic, relays.clamp(1, MAX_RELAYS) - 1, |core, channel| {
                     core.add_sink(channel, link, stream, since)
@@ -230,6 +238,11 @@ impl Core {
         if let Err(reason) = opened {
             self.send(link, Frame::Ended { topic, stream, reason });
         }
+    }
+
+    fn feeds_a_crowd(&self, topic: TopicId) -> bool {
+        let feed = self.keeper.as_ref().and_then(|keeper| keeper.feeds.get(&topic));
+        feed.is_some_and(|feed| feed.sinks.len() >= CROWD)
     }
 
     fn add_sink(

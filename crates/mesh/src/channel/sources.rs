@@ -91,10 +91,33 @@ impl Core {
             polled: Stamp(0),
         });
         self.links.open.get_mut(&link).into_iter().for_each(|link| link.sourced = true);
-        let from =
-            keeper.map_or(Upstream::Relay(channel.relays), |_| Upstream::Keeper(channel.view));
+        let from = match keeper {
+            None => Upstream::Relay(channel.relays),
+            Some(_) if self.may_give_way(channel) => Upstream::UncrowdedKeeper(channel.view),
+            Some(_) => Upstream::Keeper(channel.view),
+        };
         let since = self.since(channel, keeper);
         self.send(link, Frame::Subscribe { topic, stream, from, since });
+    }
+
+    /// Whether the channel would leave crowded keepers alone. Stores do not, so they are the last
+    /// step. Nor does a stream that is being mended, since only keepers can send what it missed.
+    fn may_give_way(&self, channel: &Channel) -> bool {
+        !channel.crowded
+            && channel.cursor.marks.is_empty()
+            && channel.relays > 0
+            && self.keeper.is_none()
+            && self.overlay.cell.distance(channel.topic().prefix()) == 0
+    }
+
+    /// A store of the topic's cell that does not keep it, and has not failed us.
+    fn spreader(&mut self, channel: &Channel) -> Option<LinkId> {
+        let position = channel.topic().prefix();
+        let keepers = self.gossip.directory().group(position).keepers.iter();
+        let keepers = keepers.filter_map(|keeper| Some(self.links.to(keeper)?.0));
+        let sinks = channel.all_sinks().map(|sink| sink.link);
+        let avoid: Vec<_> = keepers.chain(sinks).chain(channel.avoid.clone()).collect();
+        Some(self.next_hop(position, 1, &avoid)?.0)
     }
 
     /// Where a new source is to go on from, and which of the messages since then we have.
@@ -110,6 +133,13 @@ impl Core {
     }
 
     fn choose_sources(&mut self, channel: &Channel) -> Chosen {
+        if channel.crowded
+            && channel.cursor.marks.is_empty()
+            && channel.tries < QUICK_TRIES
+            && let Some(link) = self.spreader(channel)
+        {
+            return [(link, None)].into_iter().collect();
+        }
         let position = channel.topic().prefix();
         let group = self.gossip.directory().group(position);
         let link_to = |keeper: &NodeId| {
@@ -176,7 +206,13 @@ impl Core {
 
     pub(crate) fn on_ended(&mut self, link: LinkId, topic: TopicId, stream: u64, reason: Refusal) {
         self.with_channel(topic, |core, channel| {
-            if channel.source(link, stream).is_some() {
+            let Some(source) = channel.source(link, stream) else { return };
+            let declined = source.keeper.is_some() && reason == Refusal::Overloaded;
+            if declined && core.may_give_way(channel) {
+                channel.crowded = true;
+                core.drop_sources(channel, |_| true);
+                core.connect(channel);
+            } else {
                 core.lose_source(channel, link, reason);
             }
         });

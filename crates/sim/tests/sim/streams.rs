@@ -263,3 +263,25 @@ fn a_subscriber_keeps_up_with_a_topic_that_is_faster_than_any_reading() {
     sent.sort();
     assert!(heard == sent, "{} of 900", heard.len());
 }
+
+#[test]
+fn the_stores_of_a_cell_share_a_crowd_and_its_streams_outlive_them() {
+    let mut world = World::running(Settings { cells: Some(1), ..lossy(1, 20, 90) });
+    let (stores, relays) = (world.stores(), world.relays());
+    let calls: Vec<_> =
+        relays.iter().map(|&it| world.subscribe(it, &topic(0), None).unwrap()).collect();
+    let mut sent = chat(&mut world, &relays[..1], 10);
+    let fed = world.statuses(&stores).into_iter().map(|it| it.counters.deliveries_sent / 10);
+    let fed: Vec<_> = fed.collect();
+    assert!(fed.iter().all(|&sinks| sinks <= 30), "{fed:?}");
+
+    let keepers = world.setup(stores[0]).directory.group(topic(0).id().prefix()).keepers.clone();
+    let spreaders = stores.into_iter().filter(|&it| !keepers.contains(&world.id(it)));
+    spreaders.take(3).collect::<Vec<_>>().into_iter().for_each(|store| world.kill(store));
+    sent.extend(chat(&mut world, &relays[..1], 10));
+    world.run_for(10 * SECOND);
+    for call in calls {
+        let heard: Vec<_> = world.events(call).iter().map(|it| it.message.key.id).collect();
+        assert_eq!(heard, sent);
+    }
+}
