@@ -12,6 +12,8 @@ use quinn_proto::Connection;
 
 /// Set in the first byte of a lazy batch.
 pub const LAZY: u8 = 0x80;
+/// Set in that of any batch whose sender is [short of CPU](super::strain::Shortage).
+pub const SHORT: u8 = 0x40;
 /// The longest wait for a packet to ride on, before the next tick. A receipt comes sooner.
 const ACK_WAIT: Duration = Duration::from_millis(3500);
 /// After this the sender stops waiting, and QUIC probes.

@@ -9,7 +9,8 @@ use bytes::{Buf, Bytes};
 use mesh::Urgency;
 use quinn_proto::{Connection, Dir, ReadError, StreamId};
 
-use super::doze::{Asked, LAZY};
+use super::doze::{Asked, LAZY, SHORT};
+use super::strain::Shortage;
 use super::{LINK_WINDOW, MAX_BATCH};
 
 /// The most that is taken from QUIC ahead of its turn, and what a batch counts for besides its bytes.
@@ -61,6 +62,7 @@ pub struct Inbox {
     whole_bytes: usize,
     /// The acknowledgement that the batches read since it was last taken call for.
     pub asked: Asked,
+    pub peers_shortage: Shortage,
 }
 
 impl Inbox {
@@ -87,7 +89,10 @@ impl Inbox {
         {
             let Some(mut batch) = self.read(quic, stream)? else { continue };
             let head = batch.try_get_u8().map_err(|_| "a batch is empty")?;
-            let line = self.whole.get_mut(usize::from(head & !LAZY));
+            let line = self.whole.get_mut(usize::from(head & !(LAZY | SHORT)));
+            if head & SHORT != 0 {
+                self.peers_shortage.declare(since);
+            }
             let overtook = self.partial.keys().any(|&earlier| earlier < stream);
             self.asked = self.asked.max(if overtook { Asked::Now } else { Asked::by(head) });
             self.whole_bytes += batch.len() + BATCH_COST;

@@ -9,7 +9,7 @@ use quinn_proto::{Connection, VarInt};
 
 use super::ACK_DELAY;
 use super::cadence::Cadence;
-use super::doze::{Doze, Risk};
+use super::doze::{Doze, LAZY, Risk, SHORT};
 use super::inbox::{Flow, Inbox};
 use super::outbox::Outbox;
 use super::overdue::Watch;
@@ -182,10 +182,12 @@ impl Link {
         &mut self,
         now: Instant,
         may_repeat: bool,
+        short: bool,
         risk: &mut Risk,
     ) -> Result<Option<usize>, &'static str> {
         let lazy = may_repeat && self.may_be_lazy(risk);
-        let handed = self.outbox.hand_over(&mut self.quic, lazy);
+        let handed =
+            self.outbox.hand_over(&mut self.quic, u8::from(lazy) * LAZY + u8::from(short) * SHORT);
         let Some(handed) = handed.map_err(|_| "a batch was refused")? else { return Ok(None) };
         self.cadence.sent_batch(now);
         if !lazy {
@@ -215,7 +217,6 @@ impl Link {
     /// Sends every packet that QUIC has ready, and returns the bytes.
     pub fn transmit(&mut self, now: Instant, socket: &mut Socket, buffer: &mut Vec<u8>) -> usize {
         self.doze.heard(now, &self.quic, std::mem::take(&mut self.inbox.asked));
-        self.outbox.suspect_loss(now);
         self.review_doze(now);
         self.hasten_ack(now);
         let clock = self.doze.clock(now);
@@ -261,7 +262,8 @@ impl Link {
             Phase::Lingering { since } if now - since > LINGER => Err("closed"),
             Phase::Up => {
                 self.note_loss();
-                let woken = self.doze.tick(now) | self.outbox.suspect_loss(now);
+                // A flush sees to a lazy batch that has waited too long.
+                let woken = self.doze.tick(now) || self.outbox.waits_too_long(now);
                 Ok(self.check_peer(now, strain)? || woken)
             }
             _ => Ok(false),

@@ -47,7 +47,7 @@ use self::ranked::{NEWCOMER, Ranked};
 use self::rest::Rest;
 pub use self::send::Handling;
 use self::socket::{Datagram, Socket};
-use self::strain::{Lag, Strain};
+use self::strain::{Lag, Shortage, Strain};
 pub use self::traffic::{Sent, Traffic};
 use crate::config::{Impairment, Rate};
 
@@ -138,6 +138,7 @@ pub struct Transport {
     lag: Lag,
     usual_age: UsualAge,
     strain: Strain,
+    shortage: Shortage,
     risk: Risk,
     pub rest: Rest,
     traffic: Traffic,
@@ -179,6 +180,7 @@ impl Transport {
             usual_age: UsualAge::default(),
             rest: Rest::new(now),
             strain: Strain::default(),
+            shortage: Shortage::default(),
             risk: Risk::default(),
             traffic: Traffic::default(),
             datagrams: Vec::new(),

@@ -8,7 +8,7 @@ use mesh::Urgency;
 use mesh::frame::Loss;
 use quinn_proto::{Connection, Dir, StreamId, WriteError};
 
-use super::doze::{LAZY, PATIENCE};
+use super::doze::{LAZY, PATIENCE, Risk};
 use super::inbox::Flow;
 use super::{BATCH, LINK_WINDOW, MAX_STREAMS};
 
@@ -110,11 +110,11 @@ impl Outbox {
             .filter(|&loss| loss < Loss::Costly && self.queued <= most && !self.has_unacked())
     }
 
-    /// Hands QUIC the most urgent batch, if the link has room for it.
+    /// Hands QUIC the most urgent batch, with `marks` in its first byte, if the link has room for it.
     pub fn hand_over(
         &mut self,
         quic: &mut Connection,
-        lazy: bool,
+        marks: u8,
     ) -> Result<Option<Handed>, WriteError> {
         if !self.resume(quic)? {
             return Ok(None);
@@ -130,10 +130,9 @@ impl Outbox {
         }
         let Some(stream) = quic.streams().open(Dir::Uni) else { return Ok(None) };
         let (mut batch, since) = self.queues[class].pop_front().expect("the queue is not empty");
-        if lazy {
-            batch[0] |= LAZY;
-            self.lazy += 1;
-        }
+        let lazy = marks & LAZY != 0;
+        batch[0] |= marks;
+        self.lazy += usize::from(lazy);
         let small_and_urgent = urgency.is_repeated() && bytes <= SMALL_BATCH;
         // Ranks by class, and within the urgent class by size. Equals go in order.
         let priority = i32::from(small_and_urgent && urgency <= Urgency::Urgent) - class as i32;
@@ -171,27 +170,36 @@ impl Outbox {
         Ok(true)
     }
 
-    /// Returns whether that batch was lazy, and kept somebody waiting by being lost.
-    pub fn acknowledged(&mut self, stream: StreamId) -> bool {
+    pub fn acknowledged(&mut self, stream: StreamId) {
         let place = self.unacked.iter().position(|batch| batch.stream == stream);
-        let Some(batch) = place.and_then(|at| self.unacked.remove(at)) else { return false };
+        let Some(batch) = place.and_then(|at| self.unacked.remove(at)) else { return };
         self.unacked_bytes -= batch.bytes;
         self.lazy -= usize::from(batch.lazy);
         self.acknowledged = self.acknowledged.max(Some(stream));
-        batch.risked && !batch.lazy
     }
 
-    /// Stops waiting lazily if a batch was passed over by an acknowledgement, or has waited too
-    /// long. Returns whether it did.
-    pub fn suspect_loss(&mut self, now: Instant) -> bool {
-        let lost = |it: &Unacked| Some(it.stream) < self.acknowledged || now - it.since > PATIENCE;
-        let suspect = self.lazy > 0 && self.unacked.iter().find(|it| it.lazy).is_some_and(lost);
-        if suspect {
-            self.lazy = 0;
-            let lazy = self.unacked.iter_mut().filter(|it| it.lazy);
-            lazy.for_each(|it| (it.lazy, it.since) = (false, now));
+    fn oldest_lazy(&self) -> Option<&Unacked> {
+        self.has_lazy().then(|| self.unacked.iter().find(|it| it.lazy))?
+    }
+
+    pub fn waits_too_long(&self, now: Instant) -> bool {
+        self.oldest_lazy().is_some_and(|batch| now - batch.since > PATIENCE)
+    }
+
+    /// Stops waiting lazily if a batch was passed over by an acknowledgement, or has waited too long.
+    pub fn suspect_loss(&mut self, now: Instant, risk: &mut Risk) {
+        let Some(oldest) = self.oldest_lazy() else { return };
+        let lost = Some(oldest.stream) < self.acknowledged;
+        if !lost && !self.waits_too_long(now) {
+            return;
         }
-        suspect
+        // A long wait is more often for a lost acknowledgement, which has no second copy.
+        if lost && oldest.risked {
+            risk.on_loss();
+        }
+        self.lazy = 0;
+        let lazy = self.unacked.iter_mut().filter(|it| it.lazy);
+        lazy.for_each(|it| (it.lazy, it.since) = (false, now));
     }
 
     /// The longest that a batch of `flow` has waited: here, or inside QUIC for longer than

@@ -30,6 +30,7 @@ impl Transport {
         self.socket_wait = self.socket.receive(now, &mut datagrams).saturating_sub(rested);
         self.strain.observe(now, self.socket_wait);
         self.lag.observe(self.socket_wait);
+        self.shortage.observe(now, datagrams.len(), self.socket_wait);
         datagrams.drain(..).for_each(|datagram| self.on_datagram(now, datagram));
         self.datagrams = datagrams;
         while let Some(link) = self.links.pop_expired(now) {
@@ -196,9 +197,7 @@ impl Transport {
                     self.await_reading(id);
                 }
                 Stream(StreamEvent::Finished { id: stream }) => {
-                    if link.outbox.acknowledged(stream) {
-                        self.risk.on_loss();
-                    }
+                    link.outbox.acknowledged(stream);
                     link.watch.on_acknowledged(link.doze.clock(now), &link.outbox);
                     self.await_writing(id);
                 }
@@ -211,6 +210,8 @@ impl Transport {
         }
         if let Some(link) = self.links.get(id)
             && let Some(overdue) = link.watch.check(link.doze.clock(now), &link.quic, &link.outbox)
+            // Going round a peer that is only slow would add to the load.
+            && !(overdue && (self.shortage.holds(now) || link.inbox.peers_shortage.holds(now)))
         {
             self.events.push_back(Event::Overdue { link: id, overdue });
         }

@@ -62,7 +62,9 @@ impl Transport {
         // A wait that we chose is no queue.
         let since = link.cadence.held_until().unwrap_or(now);
         let length = link.outbox.push(since, urgency, self.batch, link.lossy(), encode);
-        link.outbox.stake(loss);
+        let short = self.shortage.holds(now) || link.inbox.peers_shortage.holds(now);
+        let thrifty = short && urgency != Urgency::First;
+        link.outbox.stake(if thrifty { loss.min(Loss::Bearable) } else { loss });
         if link.outbox.unsent_bytes() >= ENOUGH {
             link.cadence.release();
         }
@@ -96,6 +98,7 @@ impl Transport {
                     link.quic.handle_event(answer);
                 }
             }
+            link.outbox.suspect_loss(now, &mut self.risk);
             sent += link.transmit(now, &mut self.socket, &mut self.buffer);
             if !keep && link.quic.is_drained() {
                 self.traffic.add(link.sent);
@@ -123,7 +126,7 @@ impl Transport {
             let may_repeat = !self.uplink_is_short(now);
             let Some(link) = self.links.touch(id) else { continue };
             link.in_writers = false;
-            match link.write(now, may_repeat, &mut self.risk) {
+            match link.write(now, may_repeat, self.shortage.holds(now), &mut self.risk) {
                 Ok(Some(bytes)) => {
                     total += bytes;
                     self.writers.charge(id, link.rank, bytes as u64);

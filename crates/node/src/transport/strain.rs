@@ -30,6 +30,41 @@ impl Lag {
     }
 }
 
+/// Whether a node is short of CPU, long before it is strained. Packets to and from it are then
+/// worth saving at some cost in how soon a loss or a death is noticed.
+#[derive(Default)]
+pub struct Shortage {
+    /// A running share of the packets that had to wait.
+    waited: f32,
+    until: Option<Instant>,
+}
+
+impl Shortage {
+    const WAIT: Duration = Duration::from_millis(5);
+    const SHARE: f32 = 0.15;
+    const MEMORY: f32 = 128.0;
+    /// So that one pause is no shortage.
+    const PACKETS_A_TURN: usize = 8;
+    const LASTS: Duration = Duration::from_secs(5);
+
+    /// Takes a turn's `packets`, and how long they had waited.
+    pub fn observe(&mut self, now: Instant, packets: usize, wait: Duration) {
+        let weight = packets.min(Self::PACKETS_A_TURN) as f32 / Self::MEMORY;
+        self.waited += weight * (f32::from(wait >= Self::WAIT) - self.waited);
+        if self.waited > Self::SHARE && packets > 0 {
+            self.declare(now);
+        }
+    }
+
+    pub fn declare(&mut self, now: Instant) {
+        self.until = Some(now + Self::LASTS);
+    }
+
+    pub fn holds(&self, now: Instant) -> bool {
+        self.until.is_some_and(|until| now < until)
+    }
+}
+
 #[derive(Default)]
 pub struct Strain {
     until: Option<Instant>,
@@ -62,6 +97,15 @@ impl Strain {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_shortage_is_many_waits_and_not_one_pause() {
+        let (mut shortage, now) = (Shortage::default(), Instant::now());
+        shortage.observe(now, 200, LATE);
+        assert!(!shortage.holds(now));
+        (0..100).for_each(|turn| shortage.observe(now, 2, Shortage::WAIT * (turn % 3) / 2));
+        assert!(shortage.holds(now) && !shortage.holds(now + Shortage::LASTS));
+    }
 
     #[test]
     fn a_long_wait_brings_patience_and_few_dials_for_a_while() {
