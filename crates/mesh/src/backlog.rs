@@ -56,7 +56,8 @@ impl Depth {
         let (least, most) = if took > allowed {
             (self.limit / 4 * 3, self.limit)
         } else {
-            (self.limit, self.limit * 2)
+            // A small write may have gone to a cache, and says little of a large one.
+            (self.limit, (2 * (ahead + own)).clamp(self.limit, self.limit * 2))
         };
         self.limit = fits.clamp(least, most).max(MIN_DEPTH);
     }
@@ -222,6 +223,13 @@ mod tests {
             (0..50).for_each(|_| depth.on_synced(0, LARGE, Duration::from_micros(took_us)));
             assert_eq!(depth.has_room(LARGE), several);
         }
+    }
+
+    #[test]
+    fn quick_small_writes_do_not_open_the_disk_to_a_flood() {
+        let mut depth = Depth::default();
+        (0..50).for_each(|_| depth.on_synced(0, 8 << 10, Duration::from_micros(50)));
+        assert!(!depth.has_room(MIN_DEPTH));
     }
 
     #[test]
