@@ -143,7 +143,7 @@ impl Core {
         if age >= MAX_PAUSE {
             self.stop_counting(&mut errand);
         }
-        self.counters.hedges += u64::from(slow);
+        self.counters.hedges += u64::from(slow && !expired);
         // Several silent keepers point to a relay beyond the first, so that way is left too.
         if let Some(relay) = errand.half_way.take()
             && errand.in_slots(relay.slots).filter(|it| it.state == State::Pending).count() > 1
