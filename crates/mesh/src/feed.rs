@@ -1,6 +1,8 @@
 //! A keeper's live stream of what it stores in one topic.
 
-use base::{Key, Record, Refusal, Stamp, TopicId};
+use std::time::Duration;
+
+use base::{Instant, Key, Record, Refusal, Stamp, TopicId};
 use membership::View;
 use replica::Access;
 use store::Stored;
@@ -11,9 +13,19 @@ use crate::delivery::Sink;
 use crate::frame::{Delivery, Item, Since, Start};
 use crate::machine::LinkId;
 
+/// The bytes a second that a topic may take however slow its subscribers are, since anybody can
+/// subscribe. A link with round trips of 40 ms carries about three times as much.
+const FREE_RATE: u64 = 8 << 20;
+/// How far a topic may get ahead of that rate, in time at that rate.
+const FREE_BURST: Duration = Duration::from_millis(125);
+/// What a delivery takes beside its record, about.
+const DELIVERY_BYTES: u64 = 32;
+
 pub struct Feed {
     view: View,
     pub sinks: Vec<Sink>,
+    /// When its messages so far would have been sent, at the free rate.
+    due: Instant,
 }
 
 fn delivery(record: Record, arrived: Stamp) -> Delivery {
@@ -100,9 +112,22 @@ impl Core {
     pub(crate) fn feed(&mut self, topic: TopicId, record: &Record, arrived: Stamp) {
         if let Some(view) = self.view_of_feed(topic) {
             self.with_feed(topic, view, |core, feed| {
+                let (now, bytes) = (core.now.instant, record.bytes().len() as u64 + DELIVERY_BYTES);
+                let takes = Duration::from_micros(bytes * 1_000_000 / FREE_RATE);
+                feed.due = (feed.due.max(now) + takes).min(now + 2 * FREE_BURST);
                 core.deliver(&mut feed.sinks, &delivery(record.clone(), arrived), true)
             });
         }
+    }
+
+    /// The longest queue on the way to a topic's subscribers, if it is past the free rate. Publishes
+    /// come over many links and a subscriber has one, so a topic could outrun any subscriber.
+    pub(crate) fn feed_queue(&self, topic: TopicId) -> Duration {
+        let feed = self.keeper.as_ref().and_then(|keeper| keeper.feeds.get(&topic));
+        let fast = feed.filter(|feed| feed.due - self.now.instant > FREE_BURST);
+        let links =
+            fast.iter().flat_map(|it| &it.sinks).filter_map(|it| self.links.open.get(&it.link));
+        links.map(|link| link.delay.max(link.hot_delay)).max().unwrap_or_default()
     }
 
     /// Ends the feeds of topics that this node no longer keeps as it did.
@@ -147,7 +172,7 @@ impl Core {
         work: impl FnOnce(&mut Self, &mut Feed) -> R,
     ) -> R {
         let taken = self.keeper.as_mut().and_then(|keeper| keeper.feeds.swap_remove(&topic));
-        let mut feed = taken.unwrap_or(Feed { view, sinks: Vec::new() });
+        let mut feed = taken.unwrap_or(Feed { view, sinks: Vec::new(), due: Instant::default() });
         let result = work(self, &mut feed);
         if let Some(keeper) = self.keeper.as_mut().filter(|_| !feed.sinks.is_empty()) {
             keeper.feeds.insert(topic, feed);

@@ -108,6 +108,7 @@ impl Given {
 
     pub(crate) fn join(&mut self) {
         let Some((_, mut behind)) = self.behind.take().map(|it| *it) else { return };
+        behind.join();
         let (theirs, ours) = (behind.forget_all(), self.past.get_or_insert_default());
         ours.floor = ours.floor.max(theirs.floor);
         ours.raise(theirs.floors.iter().copied());
@@ -207,6 +208,21 @@ mod tests {
         given.join();
         assert!(both().all(|message| given.judge(&message) != Novelty::New));
         assert_eq!(given.judge(&message(1, 2 * far)), Novelty::New);
+    }
+
+    #[test]
+    fn what_lies_between_two_splits_is_remembered_however_much_follows() {
+        let mut given = Given::default();
+        for (part, first) in [1000, 2000].into_iter().enumerate() {
+            given.split(Key::first_at(Stamp(first)));
+            for n in 1..1000 {
+                given.admit(Instant(part as u64 * n * SECOND), &message(1, first + n));
+            }
+        }
+        assert_eq!(given.admit(Instant(0), &message(1, 1001)), Novelty::Repeat);
+        assert_eq!(given.admit(Instant(0), &message(1, 1)), Novelty::New);
+        given.join();
+        assert!([1, 1001, 2001].iter().all(|&at| given.judge(&message(1, at)) != Novelty::New));
     }
 
     #[test]

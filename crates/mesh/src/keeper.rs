@@ -27,6 +27,8 @@ use crate::window::Window;
 const MAX_BEHIND: Duration = Duration::from_secs(24 * 3600);
 /// Record bytes that may wait for the disk.
 const MAX_UNSYNCED: usize = 32 << 20;
+/// Origins slow down well before this, unless they are too many.
+const MAX_FEED_QUEUE: Duration = Duration::from_millis(400);
 
 pub struct Keeper {
     pub replica: Replica,
@@ -56,6 +58,8 @@ pub struct Duty {
     pub view: View,
     pub access: Access,
     since: Instant,
+    /// The queue that its work will join.
+    queued: Duration,
 }
 
 /// Work for the disk.
@@ -202,7 +206,16 @@ impl Core {
         if proof.lock() != leg.lock {
             return Err(Refusal::Invalid);
         }
-        Ok(Duty { owner, leg, key, proof, view: attempt.view, access, since: self.now.instant })
+        Ok(Duty {
+            owner,
+            leg,
+            key,
+            proof,
+            view: attempt.view,
+            access,
+            since: self.now.instant,
+            queued: Duration::ZERO,
+        })
     }
 
     /// Whether this node is a caught-up keeper of `topic` under `view`.
@@ -210,7 +223,8 @@ impl Core {
         self.keeper.as_ref().ok_or(Refusal::StaleView)?.replica.admits(access, topic.prefix(), view)
     }
 
-    fn store(&mut self, duty: Duty, bundle: &Bundle) -> Result<(), Refusal> {
+    fn store(&mut self, mut duty: Duty, bundle: &Bundle) -> Result<(), Refusal> {
+        duty.queued = self.feed_queue(bundle[0].topic());
         let Now { instant, wall } = self.now;
         let keeper = self.keeper.as_mut().ok_or(Refusal::StaleView)?;
         for record in bundle.iter() {
@@ -229,7 +243,9 @@ impl Core {
         ) {
             return Err(Refusal::CatchingUp);
         }
-        if keeper.unsynced_bytes + keeper.backlog.bytes() >= MAX_UNSYNCED {
+        if keeper.unsynced_bytes + keeper.backlog.bytes() >= MAX_UNSYNCED
+            || duty.queued > MAX_FEED_QUEUE
+        {
             return Err(Refusal::Overloaded);
         }
         if keeper.depth.has_room(keeper.unsynced_bytes) {
@@ -327,11 +343,10 @@ impl Core {
     }
 
     fn prove(&mut self, duty: Duty, result: Result<Option<Box<Reading>>, Refusal>) {
-        let Duty { owner, leg, proof, since, .. } = duty;
+        let Duty { owner, leg, proof, since, queued, .. } = duty;
         match result {
             Ok(reading) => {
-                let proven =
-                    Proven { leg, proof, reading, asked: since, queued: Duration::ZERO, relays: 0 };
+                let proven = Proven { leg, proof, reading, asked: since, queued, relays: 0 };
                 self.outcomes.push_back(Outcome { owner, via: LOCAL, result: Ok(proven) });
             }
             Err(reason) => self.fail(owner, LOCAL, 1 << leg.slot, reason),

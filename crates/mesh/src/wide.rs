@@ -5,19 +5,17 @@
 
 use std::time::Duration;
 
-use base::{Key, Message, Refusal, Topic};
+use base::{Key, Refusal, Topic};
 
 use crate::api::{MAX_PAGE, MAX_WIDE_PAGE, Page};
 use crate::core::Core;
 use crate::cursor::Place;
-use crate::frame::MAX_ANSWER;
+use crate::frame::{MAX_ANSWER, Read};
 use crate::history::Reader;
 
 const MAX_STRETCHES: usize = MAX_WIDE_PAGE / MAX_PAGE - 1;
-/// What a record takes beside its payload, at most.
-const RECORD_OVERHEAD: usize = 112;
 /// What all the stretches of one page may reserve.
-const MAX_BYTES: usize = 3 << 20;
+const MAX_BYTES: usize = 4 << 20;
 /// The share of a stretch that is expected to be new. The rest allows for uneven traffic.
 const STRIDE: f64 = 0.8;
 
@@ -25,30 +23,33 @@ pub struct Wide {
     reader: Reader,
     page: Page,
     /// Where each stretch starts, and what it found.
-    stretches: Vec<(Key, Result<Page, Refusal>)>,
+    stretches: Vec<(Key, Answer)>,
     unanswered: usize,
     /// Nothing that the reader waits for lies beyond the lap's end.
     current: bool,
 }
 
+/// A page, and how to read on from it in stretches.
+pub type Answer = Result<(Page, Option<Cut>), Refusal>;
+
 /// How a topic is to be cut into stretches.
 #[derive(Clone, Copy)]
 pub struct Cut {
     stride: Duration,
-    limit: usize,
-    budget: usize,
+    pub limit: usize,
+    pub budget: usize,
+    /// The reader has had most of it, so each stretch first lists this many keys.
+    pub listing: Option<usize>,
 }
 
 impl Cut {
-    /// Judging by the end of a page that was read forwards.
-    pub fn after(page: &Page) -> Option<Self> {
-        let sample = &page.messages[page.messages.len().saturating_sub(MAX_PAGE)..];
-        let span = sample.last()?.key.sent_at - sample.first()?.key.sent_at;
-        let size = |message: &Message| RECORD_OVERHEAD + message.payload.len();
-        let usual = sample.iter().map(size).sum::<usize>() / sample.len();
-        let limit = (MAX_ANSWER / usual).min(MAX_PAGE);
-        let stride = span.mul_f64(STRIDE * limit as f64 / sample.len() as f64);
-        Some(Self { stride, limit, budget: (limit * usual * 5 / 4).min(MAX_ANSWER) })
+    /// For a topic with a message every `spacing`, whose records take about `usual` bytes.
+    pub fn new(spacing: Duration, usual: usize, mostly_had: bool) -> Self {
+        let limit = (MAX_ANSWER / usual.max(1)).min(MAX_PAGE);
+        let listing = mostly_had.then_some(Read::most_keys(MAX_ANSWER));
+        let budget = if mostly_had { MAX_ANSWER } else { (limit * usual * 5 / 4).min(MAX_ANSWER) };
+        let stride = spacing.mul_f64(STRIDE * (listing.unwrap_or(limit) - 1) as f64);
+        Self { stride, limit, budget, listing }
     }
 }
 
@@ -62,7 +63,7 @@ impl Core {
         cut: Cut,
         current: bool,
     ) {
-        let (had, Cut { stride, limit, budget }) = (page.newer.clone(), cut);
+        let (had, Cut { stride, budget, .. }) = (page.newer.clone(), cut);
         let (at, marks) = had.front();
         let starts = (1..).map(|n| Key::first_at(at.sent_at + stride.saturating_mul(n)));
         let starts = starts.take_while(|key| at < *key && key.sent_at < self.now.wall);
@@ -74,11 +75,11 @@ impl Core {
         for (place, through) in starts.into_iter().enumerate() {
             let from = (had.clone(), Place { through, marks: marks.clone() });
             let stretch = Reader::Stretch { wide, place, stream: reader.stream() };
-            self.read_stretch(stretch, topic.clone(), from, limit, budget);
+            self.read_stretch(stretch, topic.clone(), from, cut);
         }
     }
 
-    pub(crate) fn on_stretch(&mut self, number: u64, place: usize, page: Result<Page, Refusal>) {
+    pub(crate) fn on_stretch(&mut self, number: u64, place: usize, page: Answer) {
         let wide = self.wides.get_mut(number).expect("it waits for every stretch");
         (wide.stretches[place].1, wide.unanswered) = (page, wide.unanswered - 1);
         if wide.unanswered > 0 {
@@ -86,10 +87,16 @@ impl Core {
         }
         let Wide { reader, mut page, stretches, current, .. } =
             self.wides.remove(number).expect("as above");
-        for (from, stretch) in stretches {
+        // The denser stretches decide, since one that falls short wastes all those after it.
+        let mut cuts: Vec<_> = stretches.iter().filter_map(|it| it.1.as_ref().ok()?.1).collect();
+        cuts.sort_unstable_by_key(|cut| cut.stride);
+        let (usual, mut last) = (cuts.get(cuts.len() / 4).copied(), None);
+        for (place, (from, stretch)) in stretches.into_iter().enumerate() {
             let reached = page.newer.front().0;
-            let stretch = match stretch {
-                Err(reason) if page.messages.is_empty() => return self.answer(reader, Err(reason)),
+            let (stretch, cut) = match stretch {
+                Err(reason) if place == 0 && page.messages.is_empty() => {
+                    return self.answer(reader, Err(reason));
+                }
                 Ok(stretch) if page.more && from <= reached => stretch,
                 _ => break,
             };
@@ -100,10 +107,11 @@ impl Core {
             }
             page.more = stretch.more;
             if stretch.newer.front().0 > reached {
-                page.newer = stretch.newer;
+                (page.newer, last) = (stretch.newer, cut);
             }
         }
         page.more |= !current;
-        self.answer(reader, Ok(page));
+        let cut = usual.into_iter().chain(last).min_by_key(|cut| cut.stride);
+        self.answer(reader, Ok((page, cut)));
     }
 }

@@ -1,13 +1,13 @@
 //! Sweeps: reading a subscriber's gap from history, while its live messages wait.
 
-use base::{Key, Message, Refusal};
+use base::{Key, Message};
 
 use super::{Follower, Followers, State};
 use crate::api::{Call, Event, MAX_PAGE, MAX_WIDE_PAGE, Page, Start};
 use crate::core::Core;
 use crate::cursor::Marks;
 use crate::history::Reader;
-use crate::wide::Cut;
+use crate::wide::{Answer, Cut};
 
 /// Reads that fill gaps at one time. A lost relay can open thousands of gaps at once.
 const MAX_SWEEPS: usize = 64;
@@ -29,6 +29,8 @@ pub struct Sweep {
     cut: Option<Cut>,
     held: Vec<(Message, Option<Marks>)>,
     pub held_weight: usize,
+    /// Messages went out of turn before it had a cut, so it will read some of them again.
+    overlaps: bool,
 }
 
 fn weight(large: bool) -> usize {
@@ -85,13 +87,7 @@ impl Core {
         true
     }
 
-    pub(crate) fn on_swept(
-        &mut self,
-        call: Call,
-        number: u64,
-        large: bool,
-        page: Result<Page, Refusal>,
-    ) {
+    pub(crate) fn on_swept(&mut self, call: Call, number: u64, large: bool, page: Answer) {
         self.followers.sweeping -= weight(large);
         let Some(State::Sweeping(sweep)) = self.followers.all.get(&call).map(|it| &it.state) else {
             return;
@@ -101,13 +97,17 @@ impl Core {
         // A lap that was under way may have marks from before the sweep.
         let in_lap = self.followers.all[&call].cursor.as_ref().is_some_and(|it| it.lap.is_some());
         let late_enough = current && (sweep.cut.is_some() || !in_lap);
-        let cut = page.as_ref().ok().filter(|_| late_enough).and_then(Cut::after);
-        if let Some(State::Sweeping(sweep)) =
-            self.followers.all.get_mut(&call).map(|it| &mut it.state)
+        let cut = page.as_ref().ok().filter(|_| late_enough).and_then(|page| page.1);
+        if let Some(Follower { state: State::Sweeping(sweep), given, .. }) =
+            self.followers.all.get_mut(&call).map(Box::as_mut)
         {
             sweep.cut = if page.is_ok() { cut } else { sweep.cut };
+            // Those must be remembered until then, however many follow.
+            if cut.is_some() && std::mem::take(&mut sweep.overlaps) {
+                given.split(Key::first_at(self.now.wall).max(given.split_at().unwrap_or(Key::MIN)));
+            }
         }
-        let Ok(Page { messages, cursors, newer, more, .. }) = page else {
+        let Ok((Page { messages, cursors, newer, more, .. }, _)) = page else {
             return self.followers.failed.push(call);
         };
         messages
@@ -150,10 +150,8 @@ impl Core {
             *held -= std::mem::take(&mut sweep.held_weight);
             sweep.held = Vec::new();
             self.begin_sweep(call);
-        } else if sweep.held_weight > MAX_HELD / 2
-            && sweep.cut.is_some()
-            && given.split_at().is_none()
-        {
+        } else if sweep.held_weight > MAX_HELD / 2 && given.split_at().is_none() {
+            sweep.overlaps = sweep.cut.is_none();
             // The topic may be faster than any reading. Later messages go out of turn, and the gap
             // grows no more.
             given.split(key.min(Key::first_at(self.now.wall)));

@@ -7,7 +7,7 @@ use std::time::Duration;
 use base::{COPIES, Instant, Key, Message, NodeId, Refusal, Topic};
 use store::Direction;
 
-use crate::api::{Call, DEADLINE, MAX_PAGE, MAX_WIDE_PAGE, Page, Reply, Start};
+use crate::api::{Call, DEADLINE, MAX_PAGE, MAX_WIDE_PAGE, Reply, Start};
 use crate::cache::MAX_CACHED;
 use crate::core::Core;
 use crate::cursor::{self, Cursor, Marks, Place};
@@ -17,7 +17,7 @@ use crate::frame::{Finding, Found, MAX_ANSWER, Print, Question, Read, ShortId, W
 use crate::late::Late;
 use crate::merge::Merged;
 use crate::quorum::read_quorum;
-use crate::wide::Cut;
+use crate::wide::{Answer, Cut};
 
 /// A first round reserves room for messages of this size. Later ones take the most allowed.
 const USUAL_RECORD: usize = 768;
@@ -100,6 +100,8 @@ pub struct Paging {
     listing: Option<usize>,
     /// Something has been passed over, so even an empty page is progress.
     skipped: bool,
+    /// Going by the last round that found several messages.
+    spacing: Option<Duration>,
 }
 
 /// What one round found.
@@ -149,12 +151,12 @@ impl Core {
         reader: Reader,
         topic: Topic,
         (from, at): (Cursor, Place),
-        limit: usize,
-        budget: usize,
+        cut: Cut,
     ) {
-        let mut paging = self.paging(reader, topic, Start::After(from), limit, at.marks.clone());
+        let mut paging =
+            self.paging(reader, topic, Start::After(from), cut.limit, at.marks.clone());
         (paging.at, paging.current) = (at, true);
-        paging.budget = budget;
+        (paging.budget, paging.listing) = (cut.budget, cut.listing);
         self.take_step(paging, Step::Scan);
     }
 
@@ -199,7 +201,7 @@ impl Core {
             cursors: Vec::new(),
             bytes: 0,
             budget: (LEAST_BUDGET + expected * USUAL_RECORD).min(MAX_ANSWER),
-            thrifty: !partial && !wide,
+            thrifty: !partial,
             cached,
             latest,
             rounds: 0,
@@ -207,6 +209,7 @@ impl Core {
             waiting: None,
             listing: None,
             skipped: false,
+            spacing: None,
         })
     }
 
@@ -219,18 +222,16 @@ impl Core {
             (named.len() >= read_quorum(group.len())).then_some(Whom::Exactly(named))
         };
         let (question, whom) = match step {
-            Step::Finish { more: true } if paging.may_widen() => {
-                let (reader, topic) = (paging.reader, paging.topic.clone());
-                let (current, page) = (paging.current, paging.into_page(true));
-                return match Cut::after(&page) {
-                    Some(cut) => self.widen(reader, topic, page, cut, current),
-                    None => self.answer(reader, Ok(page)),
-                };
+            Step::Finish { more: true } if let Some(cut) = paging.cut().filter(|_| paging.wide) => {
+                let (reader, topic, current) =
+                    (paging.reader, paging.topic.clone(), paging.current);
+                return self.widen(reader, topic, paging.into_page(true), cut, current);
             }
             Step::Finish { more } => {
                 let (topic, keep) = (paging.topic.id(), if paging.latest { MAX_CACHED } else { 0 });
                 paging.messages.iter().take(keep).for_each(|it| self.cache.offer(topic, it));
-                return self.answer(paging.reader, Ok(paging.into_page(more)));
+                let (reader, cut) = (paging.reader, paging.cut());
+                return self.answer(reader, Ok((paging.into_page(more), cut)));
             }
             _ if paging.rounds > MAX_ROUNDS => return self.give_up(*paging, Refusal::Overloaded),
             Step::Fetch(keys, keepers) => (Question::Fetch(keys), Whom::Exactly(keepers)),
@@ -336,10 +337,13 @@ impl Core {
     /// What earlier rounds found is still a correct page, though a short one.
     fn give_up(&mut self, paging: Paging, reason: Refusal) {
         let (reader, fruitless) = (paging.reader, paging.messages.is_empty() && !paging.skipped);
-        self.answer(reader, if fruitless { Err(reason) } else { Ok(paging.into_page(true)) });
+        self.answer(
+            reader,
+            if fruitless { Err(reason) } else { Ok((paging.into_page(true), None)) },
+        );
     }
 
-    pub(crate) fn answer(&mut self, reader: Reader, page: Result<Page, Refusal>) {
+    pub(crate) fn answer(&mut self, reader: Reader, page: Answer) {
         match reader {
             Reader::Sweep { call, sweep, large } => self.on_swept(call, sweep, large, page),
             Reader::Stretch { wide, place, .. } => self.on_stretch(wide, place, page),
@@ -349,7 +353,7 @@ impl Core {
                 } else {
                     &mut self.counters.pages_refused
                 } += 1;
-                self.reply(call, Reply::Page(page.map(Box::new)));
+                self.reply(call, Reply::Page(page.map(|(page, _)| page).map(Box::new)));
             }
         }
     }

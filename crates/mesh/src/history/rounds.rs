@@ -3,13 +3,14 @@
 use base::{Key, Message, NodeId, Record, Stamp};
 use store::Direction;
 
-use super::{MAX_ROUNDS, Paging, Reader, Round, Step, Waiting};
+use super::{MAX_ROUNDS, Paging, Reader, Round, Step, USUAL_RECORD, Waiting};
 use crate::api::{Call, Page};
 use crate::cursor::{self, Cursor, Marks, Place};
 use crate::frame::{Finding, Found, MAX_ANSWER, Question, Read};
 use crate::given::Given;
 use crate::late::Late;
 use crate::merge::{Merged, merge};
+use crate::wide::Cut;
 
 /// A page stops growing at this many record bytes.
 const MAX_PAGE_BYTES: usize = 4 << 20;
@@ -26,8 +27,11 @@ impl Paging {
         if let Reader::User { call, .. } = self.reader { Some(call) } else { None }
     }
 
-    pub(super) fn may_widen(&self) -> bool {
-        self.wide && self.direction == Direction::Newer && self.listing.is_none()
+    /// How the rest of the lap could be read in stretches.
+    pub(super) fn cut(&self) -> Option<Cut> {
+        let usual = self.bytes.checked_div(self.messages.len()).unwrap_or(USUAL_RECORD);
+        let spacing = self.spacing.filter(|_| self.is_in_lap())?;
+        Some(Cut::new(spacing, usual, self.listing.is_some()))
     }
 
     /// Whether the next round is to wait for the marked keepers, though others could answer. A new
@@ -110,6 +114,12 @@ impl Paging {
             self.newest = merged.entries.first().map(|entry| entry.0);
         }
         let through = merged.entries.last().map_or(self.at.through, |entry| entry.0);
+        // One half may hold a message from a wrong clock.
+        let halves = merged.entries.chunks(merged.entries.len().div_ceil(2).max(2));
+        let spacing = |half: &[(Key, _)]| {
+            (half.last()?.0.sent_at - half[0].0.sent_at).checked_div(half.len() as u32 - 1)
+        };
+        self.spacing = halves.filter_map(spacing).min().or(self.spacing);
         let mut round = Round { through, found: merged.entries.len(), merged };
 
         // A cursor's own key is that of a message already read, or of none. And a stream knows what
@@ -208,9 +218,8 @@ impl Paging {
 
     /// Ends a lap that cannot show that nothing more has come. The next would break a page's order.
     fn next_lap(&mut self) -> Step {
-        self.listing = None;
+        (self.listing, self.spacing) = (None, None);
         if !self.messages.is_empty() || self.is_brief() {
-            self.wide = false;
             return Step::Finish { more: true };
         }
         (self.from, self.bytes) = (self.cursor(), 0);
@@ -222,7 +231,7 @@ impl Paging {
     fn scan_more(&mut self) -> Step {
         let most_rounds = if self.messages.is_empty() { MAX_ROUNDS / 2 } else { MAX_ROUNDS };
         let full = self.room() == 0 || self.bytes >= MAX_PAGE_BYTES || self.rounds >= most_rounds;
-        if full || self.is_brief() || (self.may_widen() && !self.messages.is_empty()) {
+        if full || self.is_brief() || (self.wide && self.cut().is_some()) {
             return Step::Finish { more: true };
         }
         self.budget = MAX_ANSWER;
