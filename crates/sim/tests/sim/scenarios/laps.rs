@@ -20,8 +20,8 @@ struct Reader {
 
 impl Reader {
     /// Its last message came from a clock that was `ahead_ms` fast.
-    fn behind(seed: u64, ahead_ms: i64, backlog: usize) -> Self {
-        let mut world = World::running(lossy(seed, 6, 3));
+    fn behind(settings: Settings, ahead_ms: i64, backlog: usize) -> Self {
+        let mut world = World::running(settings);
         let (fast, writer) = (world.relays()[0], world.relays()[1]);
         world.set_clock(fast, ahead_ms);
         let (_, published) = world.publish(fast, &topic(0), b"first").unwrap();
@@ -53,7 +53,7 @@ impl Reader {
     fn catch_up(&mut self, limit: usize) -> Duration {
         let began = self.world.now();
         while self.step(limit) {}
-        assert_eq!((self.unread.len(), self.repeats), (0, 0));
+        assert_eq!(self.unread.len(), 0);
         self.world.now() - began
     }
 }
@@ -63,18 +63,24 @@ fn late_messages_are_read_about_as_fast_as_others() {
     for (seed, limit, backlog) in [(1, 50, 2000), (2, MAX_PAGE, 10_000), (3, MAX_WIDE_PAGE, 30_000)]
     {
         let [(usual, pages), (late, late_pages)] = [0, 240_000].map(|ahead_ms| {
-            let mut reader = Reader::behind(seed, ahead_ms, backlog);
-            (reader.catch_up(limit), reader.pages)
+            let mut reader = Reader::behind(lossy(seed, 6, 3), ahead_ms, backlog);
+            let took = reader.catch_up(limit);
+            assert_eq!(reader.repeats, 0);
+            (took, reader.pages)
         });
         assert!(late_pages <= pages + 2, "{late_pages} pages of {limit}, against {pages}");
         assert!(late < usual * 3 / 2, "{late:?} in pages of {limit}, against {usual:?}");
     }
 }
 
+/// The home that is left can tell what was read. Under loss it may lack what was hedged to a spare,
+/// and those messages may come again.
 #[test]
-fn a_keeper_that_fails_in_the_middle_of_a_backlog_repeats_none_of_it() {
-    for (seed, emptied) in (0..6).zip([false, true].into_iter().cycle()) {
-        let mut reader = Reader::behind(seed, 240_000, 4000);
+fn keepers_that_fail_in_the_middle_of_a_backlog_repeat_only_what_the_others_lack() {
+    for (seed, loss) in (0..20).flat_map(|seed| [(seed, 0.0), (seed, 0.02)]) {
+        let (mut settings, emptied) = (lossy(seed, 6, 3), seed % 2 == 1);
+        settings.wires.loss = loss;
+        let mut reader = Reader::behind(settings, 240_000, 4000);
         for home in reader.homes.clone().into_iter().take(2) {
             (0..2).for_each(|_| _ = reader.step(MAX_PAGE));
             reader.world.kill(home);
@@ -87,6 +93,8 @@ fn a_keeper_that_fails_in_the_middle_of_a_backlog_repeats_none_of_it() {
             reader.world.settle(30 * SECOND).unwrap();
         }
         reader.catch_up(MAX_PAGE);
+        let most = if loss == 0.0 { 0 } else { 2000 };
+        assert!(reader.repeats <= most, "seed {seed}: {} repeats", reader.repeats);
     }
 }
 
