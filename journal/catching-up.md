@@ -31,5 +31,28 @@ Real processes on a loaded machine: `hot-topic.toml`, with all eight nodes subsc
 
 With only the first two and the last, the paused subscriber lacked 75,000 messages 30 s after the load. After them none was missing, and delivery p99 was 528 ms.
 
-**What is left.** That run refused 7% of publishes, nearly all while the gap was being read. With a store killed as well, p99 was 19 s. A second gap while messages go out
-of turn can outlast the stream's memory: it then ends aloud, and the resumed stream repeats much (390,000 of 5 million deliveries in that run).
+## At 40,000 and 80,000
+
+At 80,000 a second half of the deliveries had not come 30 s after the load. A log of each lost source showed why: one link carries about 40,000 of these
+messages a second at 40 ms, so its queue overflowed and it closed. Eight origins publish over eight links, so no way of reading can outrun every topic.
+
+| option | |
+|---|---|
+| a fixed rate for each topic | reasoned: too low for a fast network and too high for a far one, and what homes refuse goes to the spares |
+| a topic goes no faster than its slowest subscriber | reasoned: anybody could stop a topic |
+| **the same, but only past 8 MiB/s** | Every delivery arrived at 80,000 a second, with a p99 of 552 ms. The keeper reports the feed's queue in its proofs, so origins refuse before anything is stored. |
+
+It has a price. Without it, the new laps alone (`cursors.md`) had 99.6% of 40,000 a second acknowledged, with a delivery p99 of 373 ms. With it, 87% are.
+
+Logs of a paused subscriber at 30,000 a second showed three more faults:
+
+| what went wrong | change |
+|---|---|
+| Stretches were cut by the density of *new* messages. Where the reader had had most, they left gaps, and a page was 700 messages. | They are cut by what the keepers list, and list keys alone where most are old. |
+| The first page took longer than the held messages took to overflow, which began the sweep again, every second until the load ended. | Messages go out of turn even before it. The stream's memory is split a second time when it comes. |
+| Both homes sent every record. | One does. |
+
+That run's refusals fell from 12% to 0.5%.
+
+**What is left.** Beside live messages a gap is read at about 15,000 a second, so 4 s of that topic took 19 s. A second gap while messages go out
+of turn can outlast the stream's memory: it then ends aloud, and the resumed stream repeats much. A slow link further down a tree does not slow the topic.

@@ -40,25 +40,46 @@ At 2,000 messages a second, fetching 120 candidates a round never caught up: liv
 was 66 s, and the reads ran into honest limits (168 throttles). Candidates are now weeded out by key, up to 2,048
 a round, and a node runs at most four large sweeps at once. That gave 10 s and no throttle.
 
-**Which arrivals show that a message was read.** Not one that was dated back, since it may have landed after the
-cursor passed. And not one long before a listed *publish*, which is a failed attempt that no reader had to see.
-Applying that second rule to copies too repeated a few messages 31 s later, so an arrival's last bits now say
-whether it was published, copied or dated back.
-
-**A mark among copies.** Seed 200691 of a mix of clock, power and disk faults lost a message to a reader that had stopped part of the
-way through late copies. Their keeper was refilled a second time, from another source, and dated them 8 s earlier: behind its own old mark.
-
-| option | verdict |
-|---|---|
-| a copy of a copy keeps its date, where it used to gain 8 s | Built. It leaves the milliseconds between two sources, and such a mark sits just before an unread message. |
-| date each refill later than the last | On paper: sources differ by seconds, and the date must stay within the look-back. |
-| void a keeper's marks whenever it stores an old copy | On paper: no reader could get through a backlog during a long repair. |
-| **a mark that is part of the way holds only in that life of its keeper, and does not raise the start for other keepers** | Chosen. Other cursors keep their text. A restart in the middle of a backlog repeats that backlog. |
-
 **Marks of keepers that a stream did not sweep.** A stream leaves a message that it cannot judge to a sweep, and a sweep reads the channel's keepers.
 A message that is not yet acknowledged may be on one keeper alone. Two seeds changed keepers at that moment: one swept the new keeper and then
 took the old one's mark from a held message; the other swept the old keepers while its relay was already replaying from a new one. Held marks now count only for
 the keepers swept, and a stream that has swept does so once more at the next change. The second showed only in trials of 110 s with outages of up to 80 s.
 
-**What is left.** Repeats remain when the keepers that a cursor names are down or have lost their disks. Clients
-drop them by id; within one stream the node does (`one-stream-once.md`).
+## Laps: no separate path for late messages
+
+**Wrong guess: that late messages are the exception.** One message from a fast clock carries the boundary minutes ahead, and everything after it is late. Those were
+listed in order of arrival, 28 at a time by a keeper that sent no records, and fetched in further rounds. On real machines two readers fell 34,488 and 12,510 behind.
+
+| option | |
+|---|---|
+| hold the boundary back from a fast clock | reasoned: does nothing for a slow one |
+| list and fetch more at a time | reasoned: as fast as plain pages, but no wide ones, and marks still stop among arrivals |
+| read forwards in order of arrival only | reasoned: keepers have different orders, so a sender's sequence would be lost |
+| **laps: fix new marks, and scan in key order, leaving out what the cursor has had** | One query and one path. It also removed the rewinding of a sweep's key, and marks that a restart voided. |
+
+| simulated, at 40 ms and 2% loss | ordinary | all late |
+|---|---|---|
+| 2,000 messages in pages of 50 | 2.7 s | 3.4 s |
+| 10,000 in pages of 500 | 3.7 s | 3.7 s |
+| 30,000 in wide pages | 1.6 s | 1.5 s |
+
+**What the first version got wrong.** A lap leaves out what arrived after its marks, trusting the next to find it. One of 6,000 trials of 110 s lost a message so: the lap changed to a
+refilled keeper, whose copy was dated beyond the lap, and a keeper that kept its mark later got a copy dated behind that. A lap that loses a keeper or a disk
+now covers no more than the cursor before it, and copies that are dated back are listed from what the marks cover.
+
+**Which arrivals show that a message was read.** Not one that was dated back, since it may have landed after the cursor passed. And not one that a look-back skipped, which
+may be a failed publish that has since been tried again. The first rule for that compared the arrival with the listed one, and left a narrow hole. Closing it raised repeats.
+The measure is the share of messages, in those of seeds 0 to 239 that have five stores or more, with kills, partitions, lost disks and wrong clocks.
+
+| rule | repeats |
+|---|---|
+| before laps | 9.6% |
+| a keeper vouches only for the last 13 s, or for an arrival within 2.4 s of the listed one | 12.6%; 14% on real processes. Copies of copies are dated up to half a minute late. |
+| it vouches for everything behind its mark | 5.9%, but unsound |
+| **the cursor remembers how long each keeper has been read without a gap** | 6.0%, for a byte a mark |
+
+With no keeper down, repeats came from hedged reads: they changed keepers, and the slow one was then not asked what had been read. Forward reads now wait for their keepers, and
+ask doubted ones last. With bursts of loss alone, repeats in 100 seeds fell from 20% to 4%.
+
+**What is left.** Repeats remain when the keepers that held a message are down or have lost their disks, and when a publish is retried over 5 s later. Clients
+drop them by id; within one stream the node does (`one-stream-once.md`). A page is short where a lap ends.
