@@ -34,6 +34,7 @@ use crate::replay::Replays;
 use crate::repute::Repute;
 use crate::saved::{Saved, Saving, Shelf};
 use crate::shed::Origin;
+use crate::shortage::Shortage;
 use crate::wide::Wide;
 use crate::window::Window;
 
@@ -67,6 +68,7 @@ pub struct Core {
     pub(crate) nonce: u32,
     pub(crate) pace: Pace,
     pub(crate) origin: Origin,
+    pub(crate) shortage: Shortage,
     pub(crate) heat: Heat,
     /// The standing queue of our own users' commands.
     pub(crate) users_delay: Duration,
@@ -180,6 +182,7 @@ impl Core {
             keys: KeyCache::default(),
             pace: Pace::default(),
             origin: Origin::default(),
+            shortage: Shortage::default(),
             heat: Heat::default(),
             users_delay: Duration::ZERO,
             audits: Audits::default(),
@@ -229,6 +232,7 @@ impl Core {
                 self.on_link_up(link, peer, address, dialed)
             }
             Input::LinkDown { link } => self.on_link_down(link),
+            Input::Shortage { trip } => self.on_shortage(trip),
             Input::Overdue { link, overdue } => self.on_overdue(link, overdue),
             Input::DialFailed { address } => self.dials.on_result(now, address),
             Input::Frame { link, frame } => self.on_frame(link, frame),

@@ -67,6 +67,7 @@ mod repute;
 mod route;
 mod saved;
 mod shed;
+mod shortage;
 mod stall;
 mod status;
 mod stream;

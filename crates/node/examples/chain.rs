@@ -114,7 +114,7 @@ fn station(
                     net.dial(now, address, None);
                     continue;
                 }
-                Event::Overdue { .. } => continue,
+                Event::Overdue { .. } | Event::Shortage { .. } => continue,
                 Event::Down { .. } => {
                     outcome.links_lost += usize::from(now < stop);
                     continue;

@@ -191,6 +191,7 @@ impl Shell {
                 }
                 Event::Down { link } => self.handle(Input::LinkDown { link }),
                 Event::Overdue { link, overdue } => self.handle(Input::Overdue { link, overdue }),
+                Event::Shortage { trip } => self.handle(Input::Shortage { trip }),
                 Event::DialFailed { address } => self.handle(Input::DialFailed { address }),
                 Event::Batch { link, bytes, since } => {
                     for (lane, delay) in

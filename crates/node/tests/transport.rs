@@ -80,6 +80,7 @@ impl End {
                 Event::Up { link, peer, .. } => self.up.push((link, peer)),
                 Event::Down { link } => self.down.push(link),
                 Event::Overdue { overdue, .. } => self.overdue = overdue,
+                Event::Shortage { .. } => {}
                 Event::DialFailed { .. } => self.failed_dials += 1,
                 Event::Batch { link, bytes, .. } => {
                     assert!(!self.down.contains(&link));

@@ -92,7 +92,7 @@ impl Core {
         self.stop_counting(errand);
         let Passage::Uncounted(kind) = errand.passage else { return };
         let queued = match result {
-            Ok(()) => errand.queued,
+            Ok(()) => errand.queued.max(self.hidden_queue(errand)),
             Err(Refusal::Overloaded) => REFUSED,
             // Or a gate that has closed would stay so, and hide the debt from our users.
             Err(Refusal::Throttled | Refusal::OverQuota) => Duration::ZERO,
@@ -104,6 +104,15 @@ impl Core {
 
     /// Whether to repeat a slow errand.
     pub(crate) fn may_hedge(&mut self, errand: &mut Errand) -> bool {
+        // If all are slow, no answer will bring that news in time.
+        let (now, queued) = (self.now.instant, self.hidden_queue(errand));
+        let gate = self.origin.gate(errand.kind());
+        if queued >= 2 * TARGET && std::mem::replace(&mut errand.queued, queued) < 2 * TARGET {
+            gate.observe(now, queued);
+        }
+        if !queued.is_zero() && gate.is_limited(now) {
+            return false;
+        }
         let allowed = self.origin.hedges[usize::from(errand.work.is_read())].spend();
         errand.hedges += u8::from(allowed);
         allowed

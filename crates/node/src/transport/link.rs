@@ -29,8 +29,6 @@ const SLOW_ACK: Duration = Duration::from_millis(750);
 const KEEP_ALIVE: Duration = Duration::from_secs(5);
 /// The other side pings only if that ping does not come.
 const KEEP_ALIVE_MISSED: Duration = Duration::from_millis(6500);
-/// On a shorter round trip a retransmission is quick enough.
-const REPEAT_ABOVE_RTT: Duration = Duration::from_millis(5);
 /// Packets in a row that must arrive unaided before a link counts as free of loss.
 const CLEAN_PACKETS: u64 = 400;
 /// The least that QUIC adds to the data in a packet.
@@ -174,7 +172,7 @@ impl Link {
     }
 
     fn is_far(&self) -> bool {
-        self.quic.min_rtt() > REPEAT_ABOVE_RTT
+        self.quic.min_rtt() > super::FAR
     }
 
     /// Hands QUIC one batch and returns its length, unless the link has none or no room.

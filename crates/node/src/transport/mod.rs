@@ -64,6 +64,8 @@ const MAX_LINK_BACKLOG: usize = 32 << 20;
 const MAX_BACKLOG: usize = 256 << 20;
 /// The longest that a packet waits to be acknowledged.
 const ACK_DELAY: Duration = Duration::from_millis(25);
+/// On a shorter round trip a retransmission is quick enough, and a queue is quickly measured.
+const FAR: Duration = Duration::from_millis(5);
 /// So many packets are acknowledged at once.
 const ACK_EVERY: u32 = 10;
 /// All links are looked after together, so that an idle node wakes seldom.
@@ -96,6 +98,10 @@ pub enum Event {
     Overdue {
         link: LinkId,
         overdue: bool,
+    },
+    /// See [`mesh::Input::Shortage`].
+    Shortage {
+        trip: Duration,
     },
     DialFailed {
         address: SocketAddr,
@@ -299,7 +305,13 @@ impl Transport {
         self.writers.prune();
         let mut held = Vec::new();
         let up = self.links.iter().filter(|link| link.phase == Phase::Up);
-        self.rest.adapt(up.map(|link| link.quic.min_rtt()).collect());
+        let mut trips: Vec<_> = up.map(|link| link.quic.min_rtt()).collect();
+        trips.sort_unstable();
+        let trip = trips.get(trips.len() / 2).copied().unwrap_or_default();
+        self.rest.adapt(trip);
+        if trip > FAR && self.shortage.holds(now) {
+            self.events.push_back(Event::Shortage { trip });
+        }
         for id in self.link_ids() {
             let Some(link) = self.links.get(id) else { continue };
             self.traffic.add(std::mem::take(&mut link.sent));

@@ -31,11 +31,9 @@ impl Rest {
         Self { for_distance, for_load, work: (0, now), last_turn: now, usual_gap }
     }
 
-    /// Takes the round trip of each link.
-    pub fn adapt(&mut self, mut rtts: Vec<Duration>) {
-        rtts.sort_unstable();
-        self.for_distance =
-            within_bounds(rtts.get(rtts.len() / 2).map_or(Duration::ZERO, |&rtt| rtt / PART));
+    /// Takes the round trip of the usual link.
+    pub fn adapt(&mut self, rtt: Duration) {
+        self.for_distance = within_bounds(rtt / PART);
     }
 
     pub fn count(&mut self, pieces: usize) {
@@ -70,10 +68,10 @@ fn within_bounds(spacing: Duration) -> Duration {
 mod tests {
     use super::*;
 
-    fn rest_us(rtts_ms: &[u64], gap_ms: u64) -> u128 {
+    fn rest_us(rtt_ms: u64, gap_ms: u64) -> u128 {
         let mut now = Instant::now();
         let mut rest = Rest::new(now);
-        rest.adapt(rtts_ms.iter().copied().map(Duration::from_millis).collect());
+        rest.adapt(Duration::from_millis(rtt_ms));
         for _ in 0..20 {
             now += Duration::from_millis(gap_ms);
             rest.turn(now);
@@ -83,8 +81,8 @@ mod tests {
 
     #[test]
     fn a_lightly_loaded_node_rests_only_if_it_is_often_woken_and_its_links_are_far() {
-        assert_eq!((rest_us(&[0, 20, 20], 1), rest_us(&[300], 1)), (1000, 2000));
-        assert_eq!((rest_us(&[0, 1, 40], 0), rest_us(&[40], 5), rest_us(&[], 0)), (0, 0, 0));
+        assert_eq!((rest_us(20, 1), rest_us(300, 1)), (1000, 2000));
+        assert_eq!((rest_us(1, 0), rest_us(40, 5), rest_us(0, 0)), (0, 0, 0));
     }
 
     #[test]

@@ -89,7 +89,7 @@ fn dial(listen: SocketAddr, network: NetworkId, addresses: &[SocketAddr]) -> Res
                     answers.insert(address, Some((peer, now - started)))
                 }
                 Event::DialFailed { address } => answers.insert(address, None),
-                Event::Down { .. } | Event::Overdue { .. } | Event::Batch { .. } => None,
+                _ => None,
             };
         }
         transport.flush(now);

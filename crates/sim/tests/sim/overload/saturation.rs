@@ -6,17 +6,29 @@ use std::time::Duration;
 
 use base::{Instant, Map, Now};
 use mesh::{Command, Core, Input, Lane, Machine, Output, Reply, Start};
-use sim::{Node, Settings, World};
+use sim::{Node, Settings, Wires, World};
 
 use crate::{SECOND, lossy, topic};
 
 const TOPICS: usize = 200;
+/// Requests a second.
+const CAPACITY: u32 = 800;
 /// What each frame costs the node that receives it.
 const FRAME_TIME: Duration = Duration::from_millis(2);
+
+/// What a shell can tell its core.
+#[derive(Clone, Copy, PartialEq)]
+enum Sees {
+    /// The wait of each frame, as on busy links.
+    Queues,
+    /// Only that it is short of CPU, as when the links are quiet or the queue is outside the node.
+    Shortage,
+}
 
 /// Handles one frame at a time, in order, and reports their waits as the real shell does.
 struct SlowCpu {
     core: Core,
+    sees: Sees,
     /// Each frame, with when it came and when it is done.
     queue: VecDeque<(Instant, Instant, Input)>,
 }
@@ -26,8 +38,12 @@ impl Machine for SlowCpu {
         while let Some((came, _, input)) = self.queue.pop_front_if(|it| it.1 <= now.instant) {
             if let Input::Frame { link, .. } = input {
                 let delay = (now.instant - came).saturating_sub(5 * FRAME_TIME);
-                for lane in [Lane::Ordinary, Lane::Hot] {
-                    self.core.handle(now, Input::Delay { link: Some(link), lane, delay }, out);
+                if self.sees == Sees::Queues {
+                    for lane in [Lane::Ordinary, Lane::Hot] {
+                        self.core.handle(now, Input::Delay { link: Some(link), lane, delay }, out);
+                    }
+                } else if !delay.is_zero() {
+                    self.core.handle(now, Input::Shortage { trip: Wires::default().rtt }, out);
                 }
             }
             self.core.handle(now, input, out);
@@ -63,11 +79,15 @@ struct Tally {
 }
 
 impl Trial {
-    fn new() -> Self {
+    fn new(sees: Sees) -> Self {
         let mut world = World::new(Settings { cells: Some(4), ..lossy(1, 12, 12) });
         let nodes: Vec<_> = world.nodes().collect();
         for &node in &nodes {
-            let slow = |setup, now| SlowCpu { core: Core::new(setup, now), queue: VecDeque::new() };
+            let slow = move |setup, now| SlowCpu {
+                core: Core::new(setup, now),
+                sees,
+                queue: VecDeque::new(),
+            };
             world.set_build(node, Arc::new(move |setup, now| Box::new(slow(setup, now))));
             world.start(node);
         }
@@ -118,9 +138,8 @@ impl Trial {
 
 #[test]
 fn a_saturated_network_keeps_working_and_recovers_by_itself() {
-    const CAPACITY: u32 = 800;
     for load in [2, 5] {
-        let mut trial = Trial::new();
+        let mut trial = Trial::new(Sees::Queues);
         let calm = trial.offer(CAPACITY / 2, 4);
         let [onset, flood] = [4, 8].map(|seconds| trial.offer(load * CAPACITY, seconds));
         let [ebb, after] = [3, 4].map(|seconds| trial.offer(CAPACITY / 4, seconds));
@@ -130,4 +149,15 @@ fn a_saturated_network_keeps_working_and_recovers_by_itself() {
         assert!([onset, flood, ebb].iter().all(|tally| tally.slowest < 5 * SECOND));
         assert!(after.slowest < SECOND);
     }
+}
+
+#[test]
+fn queues_that_no_node_can_measure_bring_no_collapse() {
+    let mut trial = Trial::new(Sees::Shortage);
+    let calm = trial.offer(CAPACITY / 2, 4);
+    let [_, flood] = [8, 8].map(|seconds| trial.offer(2 * CAPACITY, seconds));
+    let [_, after] = [4, 4].map(|seconds| trial.offer(CAPACITY / 4, seconds));
+    println!("{calm:?}\n{flood:?}\n{after:?}");
+    assert_eq!((calm.refused, after.refused), (0, 0));
+    assert!(flood.served >= 8 * CAPACITY as usize * 8 / 10);
 }
