@@ -69,15 +69,19 @@ impl Filling {
         Self { blocks: blocks(&first), records: vec![first] }
     }
 
-    /// Gives `record` back if it does not fit.
-    pub fn add(&mut self, record: Record) -> Result<(), Record> {
-        if self.blocks + blocks(&record) > MAX_BLOCKS || record.origin() != self.records[0].origin()
-        {
+    /// Gives `record` back if it does not fit, or would take the bill past `billed_bytes`.
+    pub fn add(&mut self, record: Record, billed_bytes: usize) -> Result<(), Record> {
+        let most = MAX_BLOCKS.min(billed_bytes / BLOCK);
+        if self.blocks + blocks(&record) > most || record.origin() != self.records[0].origin() {
             return Err(record);
         }
         self.blocks += blocks(&record);
         self.records.push(record);
         Ok(())
+    }
+
+    pub fn billed_bytes(&self) -> usize {
+        self.blocks * BLOCK
     }
 
     pub fn finish(self) -> Bundle {
@@ -105,7 +109,7 @@ mod tests {
         let mut rng = fastrand::Rng::with_seed(1);
         for longest in [18, 1000, 5000, 65_536] {
             let mut filling = Filling::new(record(0, longest));
-            while filling.add(record(0, rng.usize(17..longest))).is_ok() {}
+            while filling.add(record(0, rng.usize(17..longest)), usize::MAX).is_ok() {}
             let bundle: Bundle = codec::decode(&codec::encode(&filling.finish())).unwrap();
             let apart = bundle.iter().map(|it| Price::store(it.bytes().len()).total());
             assert_eq!(Price::store(bundle.billed_bytes()).total(), apart.sum::<u64>());

@@ -12,15 +12,20 @@ use crate::core::Core;
 use crate::errand::{Errand, Purpose, Whom};
 use crate::frame::Work;
 
+/// Once so many bytes of a burst have left, each further bundle may be twice the last.
+const SLOW_START: usize = 2 << 10;
+
 /// Publishes for one group that have not left yet.
 pub struct Gathered {
     calls: Vec<Call>,
     records: Filling,
+    /// The billed bytes that have left for this group since the last wake.
+    gone: usize,
 }
 
 impl Gathered {
-    fn new(call: Call, record: Record) -> Self {
-        Self { calls: vec![call], records: Filling::new(record) }
+    fn new(call: Call, record: Record, gone: usize) -> Self {
+        Self { calls: vec![call], records: Filling::new(record), gone }
     }
 }
 
@@ -33,13 +38,16 @@ impl Core {
         // Hot work is shed first, and must not take others with it.
         let group = (self.group_of(&record), self.lane_of(record.topic(), Some(call)) == Lane::Hot);
         let Some(gathered) = self.gathered.get_mut(&group) else {
-            self.gathered.insert(group, Gathered::new(call, record));
+            self.gathered.insert(group, Gathered::new(call, record, 0));
             return;
         };
-        match gathered.records.add(record) {
+        // A large burst fills its bundles before anything is acknowledged.
+        let most = self.origin.portion.billed_bytes().max(gathered.gone.saturating_sub(SLOW_START));
+        match gathered.records.add(record, most) {
             Ok(()) => gathered.calls.push(call),
             Err(record) => {
-                let full = std::mem::replace(gathered, Gathered::new(call, record));
+                let gone = gathered.gone + gathered.records.billed_bytes();
+                let full = std::mem::replace(gathered, Gathered::new(call, record, gone));
                 self.send_off(full);
             }
         }
@@ -49,7 +57,7 @@ impl Core {
         std::mem::take(&mut self.gathered).into_values().for_each(|it| self.send_off(it));
     }
 
-    fn send_off(&mut self, Gathered { calls, records }: Gathered) {
+    fn send_off(&mut self, Gathered { calls, records, .. }: Gathered) {
         self.start_publish(calls, records.finish(), self.now.instant + DEADLINE);
     }
 

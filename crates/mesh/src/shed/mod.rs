@@ -3,6 +3,7 @@
 mod allowance;
 mod gate;
 mod origin;
+mod portion;
 mod sessions;
 
 use std::time::Duration;

@@ -7,10 +7,12 @@ use ledger::Lane;
 
 use super::allowance::Allowance;
 use super::gate::{Gate, TARGET, Turn};
+use super::portion::Portion;
 use super::sessions::Sessions;
 use crate::backoff::Kind;
 use crate::core::Core;
 use crate::errand::{Errand, Passage, Purpose};
+use crate::frame::Work;
 
 /// What a refusal for overload counts as.
 const REFUSED: Duration = Duration::from_millis(400);
@@ -22,6 +24,7 @@ pub struct Origin {
     /// For writes, and for reads.
     hedges: [Allowance; 2],
     pub sessions: Sessions,
+    pub portion: Portion,
 }
 
 impl Origin {
@@ -90,6 +93,9 @@ impl Core {
     /// Tells an errand's gate how it ended.
     pub(crate) fn report(&mut self, errand: &mut Errand, result: Result<(), Refusal>) {
         self.stop_counting(errand);
+        if let (Ok(()), Work::Store(bundle)) = (result, &errand.work) {
+            self.origin.portion.on_acknowledged(self.now.instant, bundle.billed_bytes());
+        }
         let Passage::Uncounted(kind) = errand.passage else { return };
         let queued = match result {
             Ok(()) => errand.queued.max(self.hidden_queue(errand)),

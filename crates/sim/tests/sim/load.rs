@@ -22,6 +22,15 @@ fn publishes_of_one_moment_share_their_requests() {
 }
 
 #[test]
+fn a_node_that_gets_little_acknowledged_sends_small_bundles() {
+    let mut world = World::running(lossy(1, 3, 1));
+    let origin = world.relays()[0];
+    let before = world.traffic(origin).frames;
+    crate::offer(&mut world, &[origin; 4], 50, SECOND);
+    assert!(world.traffic(origin).frames - before >= 3 * 200);
+}
+
+#[test]
 fn a_bad_record_does_not_fail_the_rest_of_its_bundle() {
     let mut world = World::running(lossy(2, 5, 1));
     let origin = world.relays()[0];
