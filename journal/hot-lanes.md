@@ -22,8 +22,27 @@ demoted, grew slower, and had still more. We first put that run down to a busy m
 
 **Tried and dropped.** Letting a peer with an empty line skip the disk's backlog took its median from 65 to 60 ms, and left the p99 as it was.
 
-**What is left** is the bundle. A keeper proves all of one or none, so it is served whole, and at 2 ms a record that is 10 ms or more. Smaller
-bundles under load would mend this experiment and cost a real node, which takes microseconds a record, its efficiency just when it needs it. Not built.
+## Smaller bundles
+
+A keeper proves all of a bundle or none, so it is served whole, and at 2 ms a record that is 10 ms or more. We had thought that smaller bundles under load must cost a real node its
+efficiency. Not if they are sized in time: what the origin gets acknowledged in 2 ms is a full bundle from 16,000 publishes a second. Shrinking them only once the origin's gate has closed was
+reasoned to be too late, since a flood's first half second is 5% of the run.
+
+The bystander's p99 in ms, in single runs. Alone it has 51 to 54. All but the last row leave out the creditor's phases.
+
+| step | CPU: topic, user, minimal server | disk: the same |
+|---|---|---|
+| before | 94, 72, 108 | 357, 457, 114, and 12 refused |
+| bundles of 2 ms | 63, 58, 63 | 2% refused, 380, 93 |
+| the disk's depth grows only when it is used | | 81, 77, 71 |
+| half the least depth, and half the queueing: dropped | | 77, 102, 68 |
+| a burst's bundles double after the first four | 71, 58, 64 | 74, 86, 74 |
+
+The first row's disk was far worse than we had published. Quick writes on an idle disk were taken to promise the same speed for a deep queue, and the flood then filled it. We guess that repair, still busy
+from the creditor's phases, had hidden that. The last row gives a little back, so that a cold burst of 320 publishes does not go as 320 requests.
+
+At 700,000 publishes a second on three nodes, six alternating runs gave 133,000 to 160,000 publishes a CPU-second without these bundles and 144,000 to 162,000 with them. On that busy machine the p99 was 27 to 57 ms without, with two runs that refused over 1%,
+and 60 to 351 ms with, with one that refused 1%. So a small cost in the tail is not ruled out.
 
 ## Repair filled the disk that admission had protected
 
