@@ -14,7 +14,7 @@ use crate::frame::{Delivery, Item, Since, Start};
 use crate::machine::LinkId;
 
 /// The bytes a second that a topic may take however slow its subscribers are, since anybody can
-/// subscribe. A link with round trips of 40 ms carries about three times as much.
+/// subscribe. A link with round trips of 40 ms carries nearly twice as much.
 const FREE_RATE: u64 = 8 << 20;
 /// How far a topic may get ahead of that rate, in time at that rate.
 const FREE_BURST: Duration = Duration::from_millis(125);
