@@ -283,8 +283,10 @@ impl Ledger {
             account.update_limits(&self.config);
         }
         if !account.state.book.settled() {
-            account.checkpoint_due =
-                account.checkpoint_due.min(now + self.config.checkpoint_interval);
+            // Each link has its own period, or those that start work together would all sign at once.
+            let early = (self.signer.id.prefix() ^ account.peer.prefix()) as u8;
+            let period = self.config.checkpoint_interval / 512 * (512 - u32::from(early));
+            account.checkpoint_due = account.checkpoint_due.min(now + period);
         }
         let busy = account.needs_fading() || self.config.gift > 0 && account.claim(id).is_some();
         let check = &account.state.check;

@@ -239,3 +239,16 @@ fn neighbours_that_part_in_the_middle_of_signing_meet_again_to_agree() {
         assert_eq!(shown.get(&(peer, node)), Some(checkpoint), "{node} and {peer}");
     }
 }
+
+#[test]
+fn links_that_start_work_together_do_not_sign_together() {
+    let mut world = World::running(grid());
+    let nodes: Vec<_> = world.nodes().collect();
+    offer(&mut world, &nodes, 3, SECOND);
+    let signed = [24, 20, 18].map(|seconds| {
+        world.run_for(seconds * SECOND);
+        world.ledgers(&nodes).iter().flatten().filter(|it| it.checkpoint.is_some()).count()
+    });
+    let [soon, half_way, all] = signed;
+    assert!(((all - soon) / 4..(all - soon) * 3 / 4).contains(&(half_way - soon)), "{signed:?}");
+}
