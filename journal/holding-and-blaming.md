@@ -56,5 +56,5 @@ No rule at the server alone can mend that: the cheat sends just the frames that 
 
 One refusal for both kinds of hold would not do. A node whose disk had recovered would go on waiting for a probe that nobody had a reason to send.
 
-**Result.** At 200 publishes a second, users of a cheat that stops signing, goes silent or pleads overload hear `over_quota` 106, 122 and 131 s after it begins. Before, the first never did,
+**Result.** At 200 publishes a second, users of a cheat that stops signing, goes silent or pleads overload hear `over_quota` 106, 120 and 131 s after it begins. Before, the first never did,
 and a silent one not in 240 s. That is more than the minute because the hold, and the throttle after it, take their time too.
