@@ -81,5 +81,16 @@ The measure is the share of messages, in those of seeds 0 to 239 that have five 
 With no keeper down, repeats came from hedged reads: they changed keepers, and the slow one was then not asked what had been read. Forward reads now wait for their keepers, and
 ask doubted ones last. With bursts of loss alone, repeats in 100 seeds fell from 20% to 4%.
 
+**On real processes.** The outside check's `local --rate 1500 --seed 11 --faults kill partition empty_disks`, with one node's wall clock four minutes slow and
+another's three minutes fast. One run each:
+
+| | before | after |
+|---|---|---|
+| readers that never caught up | two, 31,400 and 15,821 behind | none; all 27 verdicts hold |
+| given again by forward cursors | 5.0% | 4.0% |
+| given again by resumed streams | 0.4% | 2.2%, over half of it to one stream that resumed just as the partition healed |
+
+A run in between also gave streams 2.2%, so that may be a real loss. Its cause was not found.
+
 **What is left.** Repeats remain when the keepers that held a message are down or have lost their disks, and when a publish is retried over 5 s later. Clients
 drop them by id; within one stream the node does (`one-stream-once.md`). A page is short where a lap ends.
