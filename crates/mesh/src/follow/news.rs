@@ -17,7 +17,7 @@ pub struct News {
     joined: Stamp,
     /// What it has had elsewhere had arrived by then.
     mark: Stamp,
-    /// For some origins, a message that was new. An origin's stamps only rise.
+    /// For some origins, the earliest message that was new. Those after it are too.
     vouched: Vec<(u64, Key)>,
 }
 
@@ -34,7 +34,9 @@ impl News {
 
     pub fn vouch(&mut self, wall: Stamp, message: &Message) {
         let origin = message.origin.prefix();
-        if !self.is_fresh(wall, message) && self.vouched.iter().all(|it| it.0 != origin) {
+        if let Some((_, key)) = self.vouched.iter_mut().find(|it| it.0 == origin) {
+            *key = message.key.min(*key); // Its clock may have been set back.
+        } else if !self.is_fresh(wall, message) {
             if self.vouched.len() == MAX_ORIGINS {
                 self.vouched.remove(0);
             }
