@@ -60,9 +60,25 @@ The last step saved 5% of the packets, and the p99 did not notice: it depends on
 With two cores a machine, 2,000 nodes had a p99 of 149 ms with adversaries and 141 without, so what is missing is CPU.
 Running the nodes as batch tasks, or above the tunnel's priority, changed neither the CPU nor the context switches.
 
-**Choice.** Deliveries every 100 ms: they have 600 ms to spend, and the publishes on the same core have 300. A rest of
+**Choice.** Deliveries wait: they have 600 ms to spend, and the publishes on the same core have 300. A rest of
 2 ms, which costs the p99 4 ms. Reads do not wait, as that saved 2% of the packets for 60 ms. Every wait is in proportion
 to the round trip, so a local network has none.
+
+**The waits added up.** Delivery p99 on `main.toml` was 304 ms on real processes and 166 ms simulated. A simulator patched to wait likewise gave 310, so a wait on each of three hops was
+the whole difference. In that simulator, with the batches that carry only deliveries:
+
+| rule | `main.toml`: p99, batches | `harborline-calm.toml` at 2,000 nodes |
+|---|---|---|
+| no wait | 167 ms, 703,000 | 188 ms, 893,000 |
+| 100 ms on each hop | 310, 239,000 | 377, 766,000 |
+| and relays send deliveries twice | 300, 238,000 | |
+| and all nodes send in step, relays 30 ms after keepers | 274, 277,000 | |
+| 100 ms, but none past 200 ms after the sending | 244, 249,000 | 266, 781,000 |
+| the same, on credit that each link repays | 278, 244,000 | 308, 767,000 |
+| **120 ms, but none past 80 ms more than the node's median age** | 242, 242,000 | 264, 761,000 |
+
+A fixed age needs right clocks: a node whose clock is ahead would batch nothing. Limits for each link bound that, but lose half the gain, since late messages gather on a few links.
+The longer gap pays for the hurried ones, and also batches receipts and subscriptions: 3% fewer batches in all on `main.toml`.
 
 **Wrong guesses.**
 - Stream credit and second copies were the suspects. Together they were 3% of the packets on real machines.

@@ -42,8 +42,9 @@ A subscriber that withholds receipts gains nothing: unconfirmed deliveries count
 not paid for and not shown; the subscriber reads from its cursor, and the keepers settle which it was.
 
 **Wrong clocks.** So did a resumed subscriber, for any live message with a key below its cursor's. After one message from a fast clock that is all of them, and the outside
-check saw the median delivery go from 51 to 200 ms for minutes. Believing a message's arrival would let a relay pass an old one off as new. So its sealed stamp must agree: either
-it is of the present by the subscriber's own clock, or the same origin has had an earlier one that was new. Simulated, 120 such messages took 234 scans before, and none after.
+check saw the median delivery go from 51 to 200 ms for minutes. Believing a message's arrival would let a relay pass an old one off as new. So its sealed stamp must agree: it must be
+of the present by the subscriber's own clock, or by that of a message which the keepers have called new. Simulated, 120 such messages took 234 scans before, and none after.
+A first version learned each origin instead of each clock. A subscriber whose own clock was wrong then still swept several times a second, probably for each new adversary.
 
 **A liar in the tree.** Junk was at first just left out, as it is from pages. In 14 simulated seconds of `cheats.toml` that lost 38
 of 448,520 deliveries: a liar had put junk in their place. Junk or a repeat from a relay now makes the subscriber

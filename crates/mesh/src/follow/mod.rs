@@ -122,7 +122,7 @@ impl Core {
             reason: Refusal::Unreachable,
             state: State::Waiting { gap: after.is_some() },
             began_at: Key::MAX,
-            news: News::new(self.now.wall, after.as_ref().map_or(Stamp(0), |it| it.marks.newest())),
+            news: News::new(self.now, after.as_ref().map_or(Stamp(0), |it| it.marks.newest())),
             given: Given::default(),
             has_swept: false,
             cursor: after,
@@ -208,7 +208,7 @@ impl Core {
         let marks = Some(marks).filter(|marks| *arrived <= marks.newest());
         for &call in &channel.followers {
             let Some(follower) = self.followers.all.get_mut(&call) else { continue };
-            let is_news = follower.news.includes(self.now.wall, &message, *arrived);
+            let is_news = follower.news.includes(self.now.instant, message.key.sent_at, *arrived);
             let new = follower.may_take(&message, age, is_news);
             let ahead = follower.given.split_at().is_some_and(|through| message.key > through);
             match &mut follower.state {
@@ -242,7 +242,7 @@ impl Core {
         match follower.given.admit(self.now.instant, &event.message) {
             Novelty::New => {
                 if event.message.key <= follower.began_at {
-                    follower.news.vouch(self.now.wall, &event.message);
+                    follower.news.learn(self.now.instant, event.message.key.sent_at);
                 }
                 self.reply(call, Reply::Event(Box::new(event)))
             }

@@ -285,3 +285,27 @@ fn the_stores_of_a_cell_share_a_crowd_and_its_streams_outlive_them() {
         assert_eq!(heard, sent);
     }
 }
+
+/// A fast clock puts the stream's start after all that follows, and a slow one's messages before it.
+#[test]
+fn wrong_clocks_do_not_make_a_stream_ask_the_keepers_about_each_message() {
+    for (cells, resumed) in [(None, true), (Some(16), true), (Some(16), false)] {
+        let (mut world, scans) = counting_scans(Settings { cells, ..lossy(8, 24, 4) });
+        let [reader, right, fast, slow] = world.relays().try_into().unwrap();
+        for node in world.stores().into_iter().chain([fast]) {
+            world.set_clock(node, 240_000);
+        }
+        world.set_clock(slow, -240_000);
+        chat(&mut world, &[right, fast, slow], 2);
+        let cursor = world.page(reader, &topic(0), Start::Latest, 1).unwrap().newer;
+        let stream = world.subscribe(reader, &topic(0), resumed.then_some(cursor)).unwrap();
+        let mut sent = chat(&mut world, &[slow], 2);
+        let before = scans.load(Relaxed);
+        sent.extend(chat(&mut world, &[right, fast, slow], 40));
+        let mut heard: Vec<_> = world.events(stream).iter().map(|it| it.message.key.id).collect();
+        heard.sort();
+        sent.sort();
+        assert_eq!(heard, sent);
+        assert_eq!(scans.load(Relaxed) - before, 0, "{cells:?} cells, resumed: {resumed}");
+    }
+}
