@@ -58,7 +58,8 @@ class Network:
         self.latecomer = self.of("store")[-1]
         for node in self.nodes:
             config = out / node.name / "node.toml"
-            config.write_text(config.read_text().replace("[store]", "\n".join(["[store]", *settings])) + IMPAIRMENT)
+            table = "\n".join(["\n[store]", *settings])
+            config.write_text(config.read_text().replace("\n[store]", table) + IMPAIRMENT)
             self.clock(node).write_bytes(bytes(8))
 
     def of(self, role: str) -> list[Node]:
