@@ -235,7 +235,7 @@ fn two_lost_disks_wait_for_the_last_copy() {
         // What they have copied meanwhile must not make their disks look whole.
         keepers[..2].iter().for_each(|host| world.restart(*host));
         world.run(VOTE_OUT + secs(15.0));
-        assert!(world.report(keepers[0]).not_ready.unwrap().contains("damaged"));
+        assert!(world.report(keepers[0]).not_ready.unwrap().contains("empty, old or damaged"));
         assert!(!world.is_ready(keepers[0]) && !world.is_ready(keepers[1]));
         world.start(keepers[2]);
         world.until_ready(secs(6.0));

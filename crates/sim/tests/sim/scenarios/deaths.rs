@@ -1,0 +1,72 @@
+//! What a group gets over by itself while one of its keepers is dead. The trials cannot show this,
+//! since their operator gives up a destroyed store whenever it is waited for.
+
+use mesh::Command;
+use sim::{Blocks, Disk, Node, Role, World};
+
+use crate::{SECOND, ids, lossy, topic};
+
+#[derive(Clone, Copy, Debug)]
+enum Fault {
+    Restart,
+    EmptyDisk,
+    Pause,
+    Partition,
+    Join,
+    Leave,
+}
+
+fn inflict(world: &mut World, fault: Fault, store: Node) {
+    const LONG_S: u32 = 15;
+    match fault {
+        Fault::Restart | Fault::EmptyDisk => {
+            world.power_cut(store);
+            if let Fault::EmptyDisk = fault {
+                world.swap_disk(store, Disk::default());
+            }
+            world.start(store);
+        }
+        Fault::Pause => {
+            world.pause(store);
+            world.run_for(LONG_S * SECOND);
+            world.resume(store);
+        }
+        Fault::Partition => {
+            let cut = world.partition(&[store], Blocks::Both);
+            world.run_for(LONG_S * SECOND);
+            world.heal(cut);
+        }
+        Fault::Join => {
+            let newcomer = world.add(Role::Store);
+            world.start(newcomer);
+        }
+        Fault::Leave => _ = world.command(store, Command::Leave),
+    }
+}
+
+#[test]
+fn a_dead_keeper_and_one_other_fault_need_no_operator() {
+    use Fault::*;
+    for fault in [Restart, EmptyDisk, Pause, Partition, Join, Leave] {
+        for (seed, stores) in (0..12).zip([5, 6, 9].into_iter().cycle()) {
+            let (mut world, topic) = (World::running(lossy(seed, stores, 1)), topic(0));
+            let user = world.relays()[0];
+            world.run_for(10 * SECOND);
+            let (first, published) = world.publish(user, &topic, b"first").unwrap();
+            let [dead, other] = [0, 1].map(|at| world.node(published.copies[at]).unwrap());
+            world.kill(dead);
+            // Before its messages are repaired, or after.
+            world.run_for(seed as u32 % 2 * 20 * SECOND);
+            inflict(&mut world, fault, other);
+            world.run_for(30 * SECOND);
+
+            let case = format!("{fault:?}, seed {seed}");
+            let staying = world.stores().into_iter().filter(|&it| it != dead);
+            for store in staying.filter(|&it| it != other || !matches!(fault, Leave)) {
+                assert_eq!(world.status(store).not_ready, None, "{store}: {case}");
+            }
+            let (second, _) = world.publish(user, &topic, b"second").expect(&case);
+            assert_eq!(ids(&world.history(user, &topic).expect(&case)), [first, second]);
+        }
+    }
+}
