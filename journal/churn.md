@@ -55,7 +55,7 @@ The last row above was put down to joins without a look. A second log, of three 
 The two that were traced had two dead homes, and were sent once the relays had noticed. A relay refuses the two together, and a refusal of several keepers was always laid
 to the relay. So the origin tried 14 paths to the same two dead stores, and asked the spares after 7 s. Now keepers that fail together give way
 once another keeper has been reached, or after four attempts. Nearly all that is left of that row was sent in the half second before the second wave.
-The three runs went from 98.1, 98.4 and 98.7% to 98.5, 98.7 and 98.9%.
+The three runs went from 98.1, 98.4 and 98.7% to 98.5, 98.7 and 98.9%, and the full 40,000 nodes from 98.1 to 98.4%.
 
 The middle row is the price of never trusting a disk that has just started: the last message may be on one store that is down and two that came back a moment old.
 
