@@ -282,6 +282,10 @@ impl Core {
 
     pub(crate) fn end(&mut self, number: u64, result: Result<(), Refusal>) {
         let Some(mut errand) = self.errands.remove(number) else { return };
+        let result = match result {
+            Err(Refusal::Overloaded) if self.lacks_keepers(&errand) => Err(Refusal::Unreachable),
+            other => other,
+        };
         self.report(&mut errand, result);
         if result.is_ok() {
             let now = self.now.instant;
@@ -297,6 +301,17 @@ impl Core {
             }
         }
         self.conclude(*errand, result);
+    }
+
+    /// Whether too many keepers that we should be linked to are gone, whatever the others say.
+    pub(crate) fn lacks_keepers(&self, errand: &Errand) -> bool {
+        let gone = errand.count(|Asked { id, proven, .. }| {
+            proven.is_none()
+                && self.overlay.keepers.contains(id)
+                && self.links.to(id).is_none()
+                && !self.overlay.was_declined_by(id.into())
+        });
+        gone + errand.need > errand.keepers.len()
     }
 
     fn conclude(&mut self, errand: Errand, result: Result<(), Refusal>) {

@@ -100,8 +100,9 @@ impl Core {
         let queued = match result {
             Ok(()) => errand.queued.max(self.hidden_queue(errand)),
             Err(Refusal::Overloaded) => REFUSED,
-            // Or a gate that has closed would stay so, and hide the debt from our users.
+            // Or a gate that has closed would stay so, and hide the true cause from our users.
             Err(Refusal::Throttled | Refusal::OverQuota) => Duration::ZERO,
+            Err(_) if self.lacks_keepers(errand) => Duration::ZERO,
             Err(_) => return,
         };
         self.origin.hedges[usize::from(kind.is_read)].earn(queued > TARGET / 4, errand.hedges);

@@ -185,3 +185,28 @@ fn a_relay_that_lies_about_the_keepers_fails_no_publish() {
         }
     }
 }
+
+/// The neighbours that are left refuse every detour, as they do when they hold this node.
+#[test]
+fn a_split_without_a_quorum_is_not_called_an_overload() {
+    let mut world = World::new(lossy(1, 4, 1));
+    let (stores, user) = (world.stores(), world.relays()[0]);
+    let holding = Lapse::Refuses(Refusal::Overloaded);
+    let switches = [0, 1].map(|at| start_lapsing(&mut world, stores[at], holding));
+    [stores[2], stores[3], user].into_iter().for_each(|node| world.start(node));
+    world.settle(60 * SECOND).unwrap();
+    let cut = world.partition(&stores[2..], Blocks::Both);
+    offer(&mut world, &[user], 200, 10 * SECOND);
+    world.replies();
+
+    switches.iter().for_each(|switch| switch.set(true));
+    offer(&mut world, &[user], 200, 30 * SECOND);
+    let ends = outcomes(&mut world, user);
+    let wrong = ends.iter().filter(|end| **end != Err(Refusal::Unreachable)).count();
+    assert!(wrong == 0 && ends.len() > 5_000, "{wrong} of {}", ends.len());
+
+    switches.iter().for_each(|switch| switch.set(false));
+    world.heal(cut);
+    offer(&mut world, &[user], 200, 15 * SECOND);
+    assert!(outcomes(&mut world, user).ends_with(&[Ok(()); 1_000]));
+}
