@@ -42,3 +42,7 @@ relay, no longer linked to it, saw nothing happen.
 **More than 16.** We looked for a way to gain from the rest, and left the bound. A balance decides something only on a link, and a link begins with both checkpoints, so a test that parts two
 nodes for a day and empties either disk finds the debt enforced at the first request. A dishonest debtor can withhold its copy as well at once as later. What the bound does cost is time in
 which the other end can lose its disk too, and then one idle link's balance is gone. Any bound on links leaves that.
+
+**All at once.** Every link signed 60 s after its first work, so a load that began everywhere together made a wave of signing each minute. On 100
+machines it took the mean core from 77% to 98%, and a run that the machines could carry acknowledged 82%. Runs of 60 s had always ended just before it. Each link now has its own period, from
+30 to 60 s. Signing then takes about 8% of such a core, all the time. Periods from 60 to 120 s would halve that, but leave work unsigned for longer than the setting says; they were not tried.

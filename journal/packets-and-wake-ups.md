@@ -85,7 +85,7 @@ The longer gap pays for the hurried ones, and also batches receipts and subscrip
 - Fewer packets alone did not lower the CPU of `main.toml`. The rest did.
 - At twice what the machines can carry, goodput falls to a third, because the queue is in the tunnel and each link is too quiet to
   measure it. Commit 6a8c1f1 took the median lateness of all links and reported it as a queue. It acknowledged 16% against 17%, and was
-  removed. Probably the news comes too late: it needs acknowledgements, which wait in the same queue.
+  removed. Probably the news comes too late: it needs acknowledgements, which wait in the same queue. [The errands' own lateness](saturated-machines.md#queues-that-no-node-sees) did work.
 - The first plan was one acknowledgement for several lone frames. QUIC's sender probes after about a round trip, and
   quinn will not ask for a longer delay than that. A slower repair would also show: one delivery in twelve loses a packet.
-  So a lone frame still costs two packets, and a design below that needs its own loss recovery.
+  So a lone frame still costs two packets, unless it is [sent lazily](lazy-acknowledgements.md).

@@ -20,6 +20,31 @@ dials cannot go past about 4 s without breaking promise 3, which would only halv
 **That was not the whole cause.** When a tenth of the machines lost power at a quarter of the load, the network still saturated and stayed so
 until the subscribers left: 535,000 hedges for 29,000 requests. [Admission at the origin](admission-at-the-origin.md) is the answer to that.
 
+## Queues that no node sees
+
+At the full stress load 100 machines acknowledged 17%. Links that carry a frame a second never show a standing queue, so every proof said
+that it had met none, and an errand that timed out told the gate nothing. Errands were admitted, hedged and retried for 8 s each.
+
+| step | acknowledged | hedges |
+|---|---|---|
+| relays also go round a link whose acknowledgement is overdue | 11%, 9% | 590,000 |
+| a node that is short of CPU does not, and [sends lazily](lazy-acknowledgements.md) | 24% | 328,000 |
+| its gate takes lateness for a queue, as soon as an errand is 600 ms late | 68%, 55% | 25,000 |
+
+The second of the last two runs was also signing checkpoints. A third of the lateness counts, so that the gate aims at 300 ms over a whole path: on a slow machine at the realistic load,
+the 100 ms of one queue are common. Lateness alone [was rejected before](admission-at-the-origin.md), as it takes a dead node for load; the node's own shortage of CPU tells them apart.
+The price is that a node that is short of CPU, and whose paths are far longer than its usual link, holds back more than it needs to.
+
+## Ledgers that stayed apart
+
+Ten seconds after a heal, 67 of 210,820 link ends were behind the other's checkpoint. The suspects were broken links, the disk and the check.
+400 nodes pinned to three cores showed four such ends, and the logs showed that their links had never dropped. A starved store made five turns a second,
+and the countersignature waited behind the link's work, at the link's rank.
+
+It now has a flow of its own, which is read first. The other notes stay in line: a tally that overtook its receipts would leave work that is never signed for.
+Reading the code found a second way, which a simulated test then showed: two nodes that part on purpose in the middle of signing never met again. The end that may be behind now dials, before any other.
+The same faults on 100 machines then left 0 of 208,892 behind.
+
 ## Checking a run that no machine sees whole
 
 Shipping every answer to one checker would be tens of millions of lines at the target. Instead each machine draws
