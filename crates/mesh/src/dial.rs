@@ -80,8 +80,8 @@ impl Core {
         for (&id, &(address, lost)) in &self.overlay.former {
             wanted.push((id, address, if now - lost < HOPEFUL { DIALING } else { SLOW_REDIAL }));
         }
-        // A strained shell has room for few dials, and dead addresses could take it all.
-        wanted.sort_by_key(|(id, ..)| !self.ledger.may_be_behind(id));
+        // A strained shell has room for few dials, so ledgers that may differ come first.
+        wanted.sort_by_cached_key(|(id, ..)| std::cmp::Reverse(self.ledger.doubt(id)));
         for (id, address, pause) in wanted {
             self.dial(Some(id), address, pause);
         }

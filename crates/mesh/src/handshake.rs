@@ -155,8 +155,8 @@ impl Core {
             keeper.replica.link_down(self.now, link.peer);
         }
         if let Some(contact) = link.contact().filter(|_| self.is_awaited(&link)) {
-            // Those that may have a checkpoint for us are forgotten last.
-            self.overlay.former.sort_by_cached_key(|peer, _| self.ledger.may_be_behind(peer));
+            // Those whose checkpoint may differ from ours are forgotten last.
+            self.overlay.former.sort_by_cached_key(|peer, _| self.ledger.doubt(peer));
             self.overlay.remember(now, contact);
         }
         if !link.is_ready() && link.member {

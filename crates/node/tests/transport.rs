@@ -401,6 +401,20 @@ fn a_node_that_is_far_behind_still_completes_its_own_dial() {
 }
 
 #[test]
+fn two_nodes_that_are_far_behind_meet_if_each_dials_the_other() {
+    let (mut a, mut b) = (End::plain(1), End::plain(2));
+    a.dial(b.net.address(), None);
+    b.dial(a.net.address(), None);
+    while a.up.len() + b.up.len() == 0 {
+        assert!(a.failed_dials + b.failed_dials < 2);
+        for end in [&mut a, &mut b] {
+            end.turn();
+            std::thread::sleep(Duration::from_millis(420));
+        }
+    }
+}
+
+#[test]
 fn a_crowd_of_callers_is_validated_and_each_gets_one_answer() {
     let (mut a, mut b) = (End::plain(1), End::plain(2));
     (0..600).for_each(|_| a.dial(b.net.address(), None));

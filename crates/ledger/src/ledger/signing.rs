@@ -11,6 +11,8 @@ use crate::{AccountId, Action, Checkpoint, Note, Violation};
 /// A signature costs CPU and a sync, so a peer gets one only after this long or this much work.
 const SIGNING_GAP: Duration = Duration::from_millis(200);
 const SIGNING_UNITS: u64 = 128;
+/// The longest that a link with a note under way can be dead before it is closed.
+const UNNOTICED: Duration = Duration::from_secs(10);
 
 impl Ledger {
     pub fn on_note(&mut self, now: Instant, id: AccountId, note: Note) -> Result<(), Violation> {
@@ -24,6 +26,18 @@ impl Ledger {
     /// Whether `peer` may show a newer checkpoint than we do. Only a link to it can tell.
     pub fn may_be_behind(&self, peer: &NodeId) -> bool {
         self.accounts.find(peer).is_some_and(|id| self.accounts[id].exchange.may_be_behind())
+    }
+
+    /// How pressing it is to meet `peer` again, least first: not at all, because our
+    /// countersignature may not have reached it, or because we [may be behind](Self::may_be_behind).
+    pub fn doubt(&self, peer: &NodeId) -> u8 {
+        let Some(account) = self.accounts.find(peer).map(|id| &self.accounts[id]) else { return 0 };
+        let lately = account.signed_at.is_some_and(|at| account.since - at < UNNOTICED);
+        if account.exchange.may_be_behind() {
+            2
+        } else {
+            u8::from(lately && self.signer.id > *peer)
+        }
     }
 
     /// Picks up from the valid checkpoint that a peer showed on connecting.

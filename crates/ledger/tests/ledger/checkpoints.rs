@@ -170,3 +170,19 @@ fn a_disk_lost_while_two_nodes_are_apart_costs_nothing_when_they_meet_again() {
         assert_eq!((net.report(0, 1).balance, net.served[1]), (before.balance, served));
     }
 }
+
+#[test]
+fn both_ends_seek_each_other_after_a_link_ends_between_their_checkpoints() {
+    let mut net = Net::pair(1);
+    let doubts = |net: &Net| [0, 1].map(|at| net.nodes[at].ledger.doubt(&net.nodes[1 - at].id));
+    net.request(1, 0, PUBLISH).unwrap();
+    while net.report(0, 1).checkpoint.is_none() && net.report(1, 0).checkpoint.is_none() {
+        net.run(ms(5));
+    }
+    net.disconnect(0, 1);
+    assert!(doubts(&net).iter().all(|&doubt| doubt > 0), "{:?}", doubts(&net));
+    net.connect(0, 1);
+    net.run(ms(20_000));
+    net.disconnect(0, 1);
+    assert_eq!(doubts(&net), [0, 0]);
+}

@@ -115,6 +115,10 @@ impl Link {
         self.quic.side().is_client()
     }
 
+    pub fn is_dialing(&self) -> bool {
+        self.dialed() && matches!(self.phase, Phase::Handshake { .. })
+    }
+
     fn is_unanswered_dial(&self) -> bool {
         self.dialed() && matches!(self.phase, Phase::Handshake { since, .. } if since == self.heard)
     }

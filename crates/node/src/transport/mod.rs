@@ -40,7 +40,7 @@ use self::budget::Budget;
 use self::cadence::UsualAge;
 use self::doze::Risk;
 use self::inbox::Flow;
-use self::link::{Link, Phase};
+use self::link::Phase;
 use self::links::Links;
 use self::quic::Profiles;
 use self::ranked::{NEWCOMER, Ranked};
@@ -235,9 +235,10 @@ impl Transport {
     /// Answered by one [`Event::Up`] or [`Event::DialFailed`] within three seconds.
     pub fn dial(&mut self, now: Instant, address: SocketAddr, peer: Option<NodeId>) {
         let config = self.profiles.towards(address).client.clone();
-        let dialing = |link: &&Link| link.dialed() && matches!(link.phase, Phase::Handshake { .. });
         let room = self.endpoint.open_connections() < Links::MAX / 2
-            && self.strain.may_dial(now, || self.links.iter().filter(dialing).count());
+            && self
+                .strain
+                .may_dial(now, || self.links.iter().filter(|link| link.is_dialing()).count());
         match room.then(|| self.endpoint.connect(now, config, address, "ledgerpost")) {
             Some(Ok(connection)) => self.links.insert(now, connection, peer),
             _ => self.events.push_back(Event::DialFailed { address }),

@@ -8,7 +8,7 @@ use quinn_proto::{ConnectionError, DatagramEvent, Incoming, StreamEvent, Transpo
 
 use super::admission::Verdict;
 use super::inbox::Flow;
-use super::link::Phase;
+use super::link::{Link, Phase};
 use super::socket::Datagram;
 use super::{ACK_DELAY, Event, Transport, tls};
 
@@ -19,7 +19,8 @@ const TRIPS: u32 = 3;
 /// TLS's alert for a peer that shares no protocol name with us.
 const NO_APPLICATION_PROTOCOL: u8 = 120;
 /// A node that is this far behind answers no callers. Their handshakes would finish too late, while
-/// starving the links that it has, whose peers would then call too. Its own few dials go on.
+/// starving the links that it has, whose peers would then call too. Its own few dials go on, and it
+/// answers those that it is dialing, or two such nodes would never meet.
 const TOO_BEHIND_TO_GREET: Duration = Duration::from_millis(400);
 
 impl Transport {
@@ -154,11 +155,12 @@ impl Transport {
     }
 
     fn on_caller(&mut self, now: Instant, incoming: Incoming) -> Option<quinn_proto::Transmit> {
-        if self.socket_wait > TOO_BEHIND_TO_GREET {
+        let (caller, validated) = (incoming.remote_address(), incoming.remote_address_validated());
+        let sought = |link: &Link| link.is_dialing() && link.quic.remote_address() == caller;
+        if self.socket_wait > TOO_BEHIND_TO_GREET && !self.links.iter().any(sought) {
             self.endpoint.ignore(incoming);
             return None;
         }
-        let (caller, validated) = (incoming.remote_address(), incoming.remote_address_validated());
         let connections = self.endpoint.open_connections();
         match self.admission.judge(now, caller, validated, self.handshakes, connections) {
             Verdict::Refuse => Some(self.endpoint.refuse(incoming, &mut self.buffer)),
