@@ -13,6 +13,7 @@ use super::doze::{Doze, LAZY, Risk, SHORT};
 use super::inbox::{Flow, Inbox};
 use super::outbox::Outbox;
 use super::overdue::Watch;
+use super::quic::ETHERNET_PAYLOAD;
 use super::socket::Socket;
 use super::strain::Strain;
 use super::traffic::Sent;
@@ -212,6 +213,7 @@ impl Link {
             risk.on_batch();
         }
         (loss == Loss::Harmless || risk.is_low())
+            && self.quic.current_mtu() <= ETHERNET_PAYLOAD
             && !self.is_waiting()
             && self.has_room_to_repeat(self.outbox.unsent_bytes())
     }

@@ -16,7 +16,7 @@ use super::{ACK_DELAY, ACK_EVERY, LINK_WINDOW, MAX_STREAMS, tls};
 /// What QUIC requires of every path.
 const SAFE_PAYLOAD: u16 = 1200;
 /// The largest UDP payload in a 1,500-byte packet, under IPv4 or IPv6.
-const ETHERNET_PAYLOAD: u16 = 1452;
+pub const ETHERNET_PAYLOAD: u16 = 1452;
 /// Two of these fill one segmented send.
 const LOOPBACK_PAYLOAD: u16 = 32_000;
 

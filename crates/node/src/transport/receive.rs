@@ -9,6 +9,7 @@ use quinn_proto::{ConnectionError, DatagramEvent, Incoming, StreamEvent, Transpo
 use super::admission::Verdict;
 use super::inbox::Flow;
 use super::link::{Link, Phase};
+use super::quic::ETHERNET_PAYLOAD;
 use super::socket::Datagram;
 use super::{ACK_DELAY, Event, Transport, tls};
 
@@ -125,14 +126,17 @@ impl Transport {
     fn on_datagram(&mut self, now: Instant, Datagram { from, local_ip, ecn, bytes }: Datagram) {
         self.traffic.wire_bytes_received += bytes.len() as u64;
         self.buffer.clear();
+        // A link with larger packets is never lazy, and so keeps the true time.
+        let copy = (bytes.len() <= ETHERNET_PAYLOAD.into()).then(|| bytes.clone());
         let mut route =
             |at, bytes| self.endpoint.handle(at, from, local_ip, ecn, bytes, &mut self.buffer);
-        let response = match route(now, bytes.clone()) {
+        let response = match route(now, bytes) {
             Some(DatagramEvent::ConnectionEvent(handle, mut event)) => {
                 if let Some(link) = self.links.id_of(handle).and_then(|id| self.links.touch(id)) {
                     (link.heard, link.heard_by_quic) = (now, link.doze.clock(now));
                     // The event holds the time, and only now is it known whose clock that is.
                     if link.heard_by_quic != now
+                        && let Some(bytes) = copy
                         && let Some(DatagramEvent::ConnectionEvent(_, again)) =
                             route(link.heard_by_quic, bytes)
                     {
