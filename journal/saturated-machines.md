@@ -34,6 +34,7 @@ that it had met none, and an errand that timed out told the gate nothing. Errand
 The second of the last two runs was also signing checkpoints. A third of the lateness counts, so that the gate aims at 300 ms over a whole path: on a slow machine at the realistic load,
 the 100 ms of one queue are common. Lateness alone [was rejected before](admission-at-the-origin.md), as it takes a dead node for load; the node's own shortage of CPU tells them apart.
 The price is that a node that is short of CPU, and whose paths are far longer than its usual link, holds back more than it needs to.
+Under faults the machines also acknowledged less than before, 88 to 90% against 95%. The gate and the checkpoints that now fall inside the run came together, so their shares are unknown.
 
 ## Ledgers that stayed apart
 
@@ -44,6 +45,10 @@ and the countersignature waited behind the link's work, at the link's rank.
 It now has a flow of its own, which is read first. The other notes stay in line: a tally that overtook its receipts would leave work that is never signed for.
 Reading the code found a second way, which a simulated test then showed: two nodes that part on purpose in the middle of signing never met again. The end that may be behind now dials, before any other.
 The same faults on 100 machines then left 0 of 208,892 behind.
+
+That run was too kind: its links had hardly begun to sign. Once [they signed all the time](checkpoint-exchange.md), two runs left 4 and 3 ends behind, all across the cut. By the logs, the end that was ahead sat
+on a machine that the new handshakes saturated. It ignored callers, and dialed its own lost links in no order. Now a node that countersigned shortly before a link ended dials that peer first too, and a node that is
+behind answers callers that it is dialing. Tests show both rules; there was no further run on the machines.
 
 ## Checking a run that no machine sees whole
 

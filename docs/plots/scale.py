@@ -9,15 +9,15 @@ Series = dict[float, float]
 
 # By the number of nodes.
 SIMULATED_P99_MS: Series = {400: 92, 1265: 135, 4000: 135, 40000: 176}
-REAL_P99_MS: Series = {400: 173, 4000: 284}
+REAL_P99_MS: Series = {400: 173, 4000: 316}
 SIMULATED_HOPS: Series = {400: 1.55, 1265: 2.21, 4000: 2.64, 40000: 2.92}
 REAL_HOPS: Series = {400: 1.52, 4000: 2.63}
 SIMULATED_NEIGHBOURS: Series = {400: 39, 1265: 54, 4000: 61, 40000: 61}
 REAL_NEIGHBOURS: Series = {400: 39, 4000: 58}
 
 # 4,000 nodes on real machines, by the percentage of the stress load.
-ACKNOWLEDGED: dict[str, Series] = {"4,000 nodes": {25: 5021, 50: 9981, 100: 3441}}
-BUSY_PERCENT: dict[str, Series] = {"median": {25: 39, 50: 70, 100: 86}, "busiest": {25: 70, 50: 88, 100: 89}}
+ACKNOWLEDGED: dict[str, Series] = {"4,000 nodes": {25: 4989, 50: 10006, 100: 10927}}
+BUSY_PERCENT: dict[str, Series] = {"median": {25: 46, 50: 72, 100: 90}, "busiest": {25: 75, 50: 97, 100: 100}}
 
 
 def panel(axes: Axes, title: str, across: str, lines: dict[str, Series], limit: float | None = None) -> None:
