@@ -42,9 +42,10 @@ A subscriber that withholds receipts gains nothing: unconfirmed deliveries count
 not paid for and not shown; the subscriber reads from its cursor, and the keepers settle which it was.
 
 **Wrong clocks.** So did a resumed subscriber, for any live message with a key below its cursor's. After one message from a fast clock that is all of them, and the outside
-check saw the median delivery go from 51 to 200 ms for minutes. Believing a message's arrival would let a relay pass an old one off as new. So its sealed stamp must agree: it must be
-of the present by the subscriber's own clock, or by that of a message which the keepers have called new. Simulated, 120 such messages took 234 scans before, and none after.
-A first version learned each origin instead of each clock. A subscriber whose own clock was wrong then still swept several times a second, probably for each new adversary.
+check saw the median delivery go from 51 to 200 ms for minutes. It now takes what arrived over 2 s after its cursor's marks, as a fresh stream would; with no such margin, resumed streams repeated a fifth more in the fault trials. What arrived sooner, or what a relay sends from before
+the stream began, must still have a stamp of the present: by the subscriber's own clock, or by that of a message which has proved new. Simulated, 120 such messages took 234 scans before,
+and none after. Two earlier versions asked that of every such message, for each origin and then for each clock. Publishes in flight and backdated stamps then kept a hot topic's stream sweeping,
+and one run had a p99 of 726 ms.
 
 **A liar in the tree.** Junk was at first just left out, as it is from pages. In 14 simulated seconds of `cheats.toml` that lost 38
 of 448,520 deliveries: a liar had put junk in their place. Junk or a repeat from a relay now makes the subscriber

@@ -1,6 +1,6 @@
 //! The subscriptions of this node's own users: live messages, with any gap filled from history.
 
-mod news;
+mod clocks;
 mod sweep;
 
 use std::collections::VecDeque;
@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use base::{Instant, Key, Map, Message, Refusal, Stamp, Topic};
 
-use self::news::News;
+use self::clocks::Clocks;
 use self::sweep::Sweep;
 use crate::api::{Call, DEADLINE, Event, Reply};
 use crate::channel::Channel;
@@ -20,6 +20,8 @@ use crate::given::{Given, Novelty};
 
 /// A page that a subscription continues from is no older than this.
 const PAGE_AGE: Duration = Duration::from_secs(20);
+/// The arrivals of one message at its keepers, by their clocks, are seldom further apart.
+const SPREAD: Duration = Duration::from_secs(2);
 
 #[derive(Default)]
 pub struct Followers {
@@ -55,10 +57,11 @@ struct Follower {
     given: Given,
     /// Up to here, messages may have been given elsewhere.
     resumed_at: Key,
+    /// But not those that arrived after this.
+    resumed_mark: Stamp,
     /// Where it went live.
     began_at: Key,
-    /// What is new in spite of those two.
-    news: News,
+    clocks: Clocks,
     /// It has left something to a sweep since the channel last changed keepers. If a relay was just
     /// changing them, that may be on the new ones alone.
     has_swept: bool,
@@ -84,12 +87,16 @@ pub enum Age {
 
 impl Follower {
     /// Whether a live message can be given or dropped. If not, only the keepers can tell.
-    fn may_take(&self, message: &Message, age: Age, is_news: bool) -> bool {
-        (is_news || message.key > self.resumed_at)
+    fn may_take(&self, now: Instant, message: &Message, arrived: Stamp, age: Age) -> bool {
+        let of_the_present = || self.clocks.have_shown(now, message.key.sent_at);
+        let arrived_since = || {
+            arrived - self.resumed_mark > SPREAD || arrived > self.resumed_mark && of_the_present()
+        };
+        (message.key > self.resumed_at || arrived_since())
             && match (self.given.judge(message), age) {
                 (Novelty::Unsure, _) => false,
                 (_, Age::Current) => true,
-                (Novelty::New, Age::Old { .. }) => is_news || message.key > self.began_at,
+                (Novelty::New, Age::Old { .. }) => message.key > self.began_at || of_the_present(),
                 // One that a relay charges for may stand in a real message's place.
                 (Novelty::Repeat, Age::Old { billed }) => !billed,
             }
@@ -122,7 +129,8 @@ impl Core {
             reason: Refusal::Unreachable,
             state: State::Waiting { gap: after.is_some() },
             began_at: Key::MAX,
-            news: News::new(self.now, after.as_ref().map_or(Stamp(0), |it| it.marks.newest())),
+            resumed_mark: after.as_ref().map_or(Stamp(0), |cursor| cursor.marks.newest()),
+            clocks: Clocks::new(self.now),
             given: Given::default(),
             has_swept: false,
             cursor: after,
@@ -208,8 +216,7 @@ impl Core {
         let marks = Some(marks).filter(|marks| *arrived <= marks.newest());
         for &call in &channel.followers {
             let Some(follower) = self.followers.all.get_mut(&call) else { continue };
-            let is_news = follower.news.includes(self.now.instant, message.key.sent_at, *arrived);
-            let new = follower.may_take(&message, age, is_news);
+            let new = follower.may_take(self.now.instant, &message, *arrived, age);
             let ahead = follower.given.split_at().is_some_and(|through| message.key > through);
             match &mut follower.state {
                 State::Live if new => self.give_live(call, message.clone(), marks),
@@ -242,7 +249,7 @@ impl Core {
         match follower.given.admit(self.now.instant, &event.message) {
             Novelty::New => {
                 if event.message.key <= follower.began_at {
-                    follower.news.learn(self.now.instant, event.message.key.sent_at);
+                    follower.clocks.learn(self.now.instant, event.message.key.sent_at);
                 }
                 self.reply(call, Reply::Event(Box::new(event)))
             }

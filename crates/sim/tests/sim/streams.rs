@@ -301,6 +301,12 @@ fn wrong_clocks_do_not_make_a_stream_ask_the_keepers_about_each_message() {
         let stream = world.subscribe(reader, &topic(0), resumed.then_some(cursor)).unwrap();
         let mut sent = chat(&mut world, &[slow], 2);
         let before = scans.load(Relaxed);
+        // A keeper's own word on an arrival holds for any stamp.
+        for seconds in (1..9).filter(|_| cells.is_none()) {
+            let record = world.seal(right, world.now() - 3 * seconds * SECOND, &topic(0), b"old");
+            sent.push(record.id());
+            world.command(right, Command::Publish(record));
+        }
         sent.extend(chat(&mut world, &[right, fast, slow], 40));
         let mut heard: Vec<_> = world.events(stream).iter().map(|it| it.message.key.id).collect();
         heard.sort();

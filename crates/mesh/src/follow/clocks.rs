@@ -1,8 +1,7 @@
-//! Telling that a live message is new to a subscriber, though its key lies before the stream's start.
+//! The clocks that a stream's messages are stamped by.
 //!
-//! After one message from a fast clock all others do, and so do all from a slow clock. Asking the
-//! keepers about each would hold up the stream for as long as the clocks are wrong. So it asks once
-//! for each clock.
+//! From a relay, a slow clock's message looks like a replay. Asking the keepers about each would
+//! hold up the stream for as long as that clock is wrong, so it asks once for each clock.
 
 use std::time::Duration;
 
@@ -13,9 +12,7 @@ const TOLERANCE: Duration = Duration::from_secs(2);
 /// Other clocks that a stream remembers. The first make way.
 const MAX_CLOCKS: usize = 32;
 
-pub struct News {
-    /// What the subscriber has had elsewhere had arrived by then.
-    mark: Stamp,
+pub struct Clocks {
     ours: Clock,
     others: Vec<Clock>,
 }
@@ -32,19 +29,14 @@ impl Clock {
     }
 }
 
-impl News {
-    pub fn new(now: Now, mark: Stamp) -> Self {
-        Self { mark, ours: Clock { read: now.wall, at: now.instant }, others: Vec::new() }
-    }
-
-    /// A relay can make up `arrived`, so the sealed stamp must agree.
-    pub fn includes(&self, now: Instant, sent_at: Stamp, arrived: Stamp) -> bool {
-        arrived > self.mark && self.knows(now, sent_at)
+impl Clocks {
+    pub fn new(now: Now) -> Self {
+        Self { ours: Clock { read: now.wall, at: now.instant }, others: Vec::new() }
     }
 
     /// A message with this stamp has proved new.
     pub fn learn(&mut self, now: Instant, sent_at: Stamp) {
-        if !self.knows(now, sent_at) {
+        if !self.have_shown(now, sent_at) {
             if self.others.len() == MAX_CLOCKS {
                 self.others.remove(0);
             }
@@ -52,7 +44,8 @@ impl News {
         }
     }
 
-    fn knows(&self, now: Instant, stamp: Stamp) -> bool {
+    /// Whether one of them has read `stamp` since the subscriber came.
+    pub fn have_shown(&self, now: Instant, stamp: Stamp) -> bool {
         self.others.iter().chain([&self.ours]).any(|clock| clock.has_shown(now, stamp))
     }
 }
