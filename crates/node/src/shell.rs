@@ -3,6 +3,7 @@
 
 use std::collections::VecDeque;
 use std::io;
+use std::net::{IpAddr, SocketAddr};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::{Duration, Instant};
@@ -40,9 +41,18 @@ pub fn wake(waker: &mio::Waker) {
     waker.wake().expect("an open waker can be woken");
 }
 
+/// A core knows only the addresses of first shards. The others' are `by` further on.
+pub fn shifted(mut address: SocketAddr, by: i32) -> SocketAddr {
+    if let IpAddr::V4(ip) = address.ip() {
+        address.set_ip(IpAddr::V4(ip.to_bits().wrapping_add_signed(by).into()));
+    }
+    address
+}
+
 /// The gateway, from the event loop's side.
+#[derive(Clone)]
 pub struct Api {
-    pub port: gateway::Port,
+    pub port: Arc<gateway::Port>,
     pub traffic: Arc<gateway::Traffic>,
 }
 
@@ -59,6 +69,7 @@ impl Api {
 }
 
 pub struct Shell {
+    shard: u8,
     machine: Box<dyn Machine>,
     api: Option<Api>,
     transport: Transport,
@@ -77,6 +88,7 @@ pub struct Shell {
 
 impl Shell {
     pub fn new(
+        shard: u8,
         machine: Box<dyn Machine>,
         api: Option<Api>,
         transport: Transport,
@@ -85,6 +97,7 @@ impl Shell {
     ) -> Self {
         let now = Instant::now();
         Self {
+            shard,
             machine,
             api,
             transport,
@@ -164,7 +177,9 @@ impl Shell {
             if !self.replies.is_empty() {
                 api.port.deliver(&mut self.replies);
             }
-            api.show(self.transport.traffic());
+            if self.shard == 0 {
+                api.show(self.transport.traffic());
+            }
         }
     }
 
@@ -187,11 +202,14 @@ impl Shell {
             spent += EVENT_COST;
             match event {
                 Event::Up { link, peer, address, dialed } => {
+                    let address = shifted(address, -i32::from(self.shard));
                     self.handle(Input::LinkUp { link, peer, address, dialed });
                 }
                 Event::Down { link } => self.handle(Input::LinkDown { link }),
                 Event::Overdue { link, overdue } => self.handle(Input::Overdue { link, overdue }),
-                Event::DialFailed { address } => self.handle(Input::DialFailed { address }),
+                Event::DialFailed { address } => self.handle(Input::DialFailed {
+                    address: shifted(address, -i32::from(self.shard)),
+                }),
                 Event::Batch { link, bytes, since } => {
                     for (lane, delay) in
                         self.transport.delays(self.now.0, link, since).into_iter().flatten()
@@ -232,7 +250,7 @@ impl Shell {
 
     fn serve_users(&mut self) {
         let (now, Some(api)) = (self.now.0, &self.api) else { return };
-        api.port.take_commands(&mut self.taken);
+        api.port.take_commands(self.shard.into(), &mut self.taken);
         self.commands.extend(self.taken.drain(..).map(|(call, command)| (now, call, command)));
         if let Some(&(since, ..)) = self.commands.front()
             && let Some(delay) = self.meter.observe(now, now - since)
@@ -262,7 +280,9 @@ impl Shell {
         self.machine.handle(core_now, input, &mut self.outputs);
         for output in self.outputs.drain(..) {
             match output {
-                Output::Dial { address, peer } => self.transport.dial(now, address, peer),
+                Output::Dial { address, peer } => {
+                    self.transport.dial(now, shifted(address, self.shard.into()), peer)
+                }
                 Output::Close { link } => self.transport.close(now, link),
                 Output::Send { link, frame } => {
                     let encode = |batch: &mut _| codec::encode_into(&frame, batch);
