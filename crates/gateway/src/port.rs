@@ -1,7 +1,7 @@
 //! The boundary between the gateway's threads and the shell's event loop.
 //!
 //! The shell calls [`start`](crate::start)`(&config, host)`, which returns the [`Port`]. Whenever
-//! one of [`Host::wakes`] is called it drains [`Port::take_commands`] into the core, and after each batch
+//! [`Host::wake`] is called it drains [`Port::take_commands`] into the core, and after each batch
 //! of the core's outputs it calls [`Port::deliver`]. Neither call blocks.
 
 use std::net::SocketAddr;
@@ -25,7 +25,7 @@ pub struct Host {
     pub data: PathBuf,
     /// Called from any thread when the queue of commands stops being empty. A call that comes
     /// while the event loop is busy must still wake it afterwards.
-    pub wakes: Vec<Box<dyn Fn() + Send + Sync>>,
+    pub wake: Box<dyn Fn() + Send + Sync>,
     pub traffic: Arc<Traffic>,
 }
 
@@ -58,8 +58,8 @@ impl Port {
     }
 
     /// Moves every waiting command to the end of `batch`, oldest first.
-    pub fn take_commands(&self, shard: usize, batch: &mut Vec<(Call, Command)>) {
-        self.service.switch.take_commands(shard, batch);
+    pub fn take_commands(&self, batch: &mut Vec<(Call, Command)>) {
+        self.service.switch.take_commands(batch);
     }
 
     /// Hands over the core's replies, in order, and leaves `batch` empty.

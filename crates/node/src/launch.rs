@@ -78,37 +78,14 @@ impl Launch {
 
     /// Starts the node on threads of its own. With neither state, API nor store, that is one thread.
     pub fn start(self, wrap: impl FnOnce(Core) -> Box<dyn Machine>) -> Result<Node> {
-        let config = &self.config;
+        let Self { config, identity, charter, credential, directory, keep_state, serve_api } = self;
         config.validate().map_err(|problem| anyhow!(problem))?;
-        let may_store = config.store.is_none() || self.credential.is_some();
+        let may_store = config.store.is_none() || credential.is_some();
         ensure!(may_store, "only a member can store; set `credential`, or remove [store]");
-        let open = |_| {
-            let poll = mio::Poll::new()?;
-            let waker = Arc::new(mio::Waker::new(poll.registry(), shell::WAKER)?);
-            anyhow::Ok((poll, waker))
-        };
-        let mut loops: Vec<_> = (0..config.shards).map(open).collect::<Result<_>>()?;
-        let wakers: Vec<_> = loops.iter().map(|(_, waker)| Arc::clone(waker)).collect();
-        let api = self.serve_api.then(|| start_api(config, &self.identity, wakers)).transpose()?;
-        let boxed = |core| Box::new(core) as _;
-        let others = (1..).zip(loops.drain(1..));
-        let others = others.map(|(k, it)| self.clone().start_shard(k, it, api.clone(), boxed));
-        let others = others.collect::<Result<_>>()?;
-        let mut first = self.start_shard(0, loops.remove(0), api, wrap)?;
-        first.others = others;
-        Ok(first)
-    }
+        let (id, data) = (identity.id(), config.resolve(&config.data));
+        let poll = mio::Poll::new()?;
+        let waker = Arc::new(mio::Waker::new(poll.registry(), shell::WAKER)?);
 
-    fn start_shard(
-        self,
-        shard: u8,
-        (poll, waker): (mio::Poll, Arc<mio::Waker>),
-        api: Option<Api>,
-        wrap: impl FnOnce(Core) -> Box<dyn Machine>,
-    ) -> Result<Node> {
-        let Self { config, identity, charter, credential, directory, keep_state, .. } = self;
-        let (id, mut data) = (identity.id(), config.resolve(&config.data));
-        data.extend((shard > 0).then(|| format!("shard-{shard}")));
         let mut disk = Disk::new(Arc::clone(&waker));
         let saved = if keep_state { disk.open_state(&data)? } else { Vec::new() };
         let Impairment { request_time, disk: disk_rate, .. } =
@@ -130,12 +107,13 @@ impl Launch {
         let options = Options {
             identity: Arc::clone(&identity),
             network: charter.network(),
-            listen: shell::shifted(config.listen, shard.into()),
+            listen: config.listen,
             uplink: config.uplink,
             impairment,
         };
         let transport = Transport::bind(options, poll.registry(), shell::SOCKET)
             .with_context(|| format!("cannot listen on UDP {}; change `listen`", config.listen))?;
+        let api = serve_api.then(|| start_api(&config, &identity, &waker)).transpose()?;
         let (address, api_address) =
             (transport.address(), api.as_ref().map(|api| api.port.address()));
 
@@ -158,24 +136,24 @@ impl Launch {
         if !request_time.is_zero() {
             machine = handicap::slow_cpu(machine, request_time);
         }
-        let shell = Shell::new(shard, machine, api, transport, disk, clock);
+        let shell = Shell::new(machine, api, transport, disk, clock);
         let stopper = Stopper { flag: Arc::default(), waker };
         let flag = Arc::clone(&stopper.flag);
         let thread = std::thread::Builder::new().name("core".into());
         let thread = Some(thread.spawn(move || shell.run(poll, &flag))?);
         let api = api_address.map(tracing::field::display);
         tracing::info!(%id, listen = %address, api, member, stores, "started");
-        Ok(Node { address, api_address, stopper, thread, others: Vec::new() })
+        Ok(Node { address, api_address, stopper, thread })
     }
 }
 
-fn start_api(config: &Config, identity: &Identity, wakers: Vec<Arc<mio::Waker>>) -> Result<Api> {
-    let traffic = Arc::default();
+fn start_api(config: &Config, identity: &Identity, waker: &Arc<mio::Waker>) -> Result<Api> {
+    let (traffic, waker) = (Arc::default(), Arc::clone(waker));
     let host = gateway::Host {
         id: identity.id(),
         home: config.home.clone(),
         data: config.resolve(&config.data),
-        wakes: wakers.into_iter().map(|it| Box::new(move || shell::wake(&it)) as _).collect(),
+        wake: Box::new(move || shell::wake(&waker)),
         traffic: Arc::clone(&traffic),
     };
     let port = gateway::start(&config.api, host).context("cannot start the API")?;
@@ -183,7 +161,7 @@ fn start_api(config: &Config, identity: &Identity, wakers: Vec<Arc<mio::Waker>>)
         let address = port.open_irc(irc, &config.api, &config.home).context("cannot start IRC")?;
         tracing::info!(%address, "serving IRC");
     }
-    Ok(Api { port: port.into(), traffic })
+    Ok(Api { port, traffic })
 }
 
 /// A running node. Dropping it stops the node, and waits until its port and folder are free.
@@ -191,7 +169,6 @@ pub struct Node {
     /// The UDP address that was bound.
     pub address: SocketAddr,
     pub api_address: Option<SocketAddr>,
-    others: Vec<Node>,
     stopper: Stopper,
     thread: Option<JoinHandle<std::io::Result<()>>>,
 }

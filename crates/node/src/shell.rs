@@ -3,7 +3,6 @@
 
 use std::collections::VecDeque;
 use std::io;
-use std::net::{IpAddr, SocketAddr};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::{Duration, Instant};
@@ -41,18 +40,9 @@ pub fn wake(waker: &mio::Waker) {
     waker.wake().expect("an open waker can be woken");
 }
 
-/// A core knows only the addresses of first shards. The others' are `by` further on.
-pub fn shifted(mut address: SocketAddr, by: i32) -> SocketAddr {
-    if let IpAddr::V4(ip) = address.ip() {
-        address.set_ip(IpAddr::V4(ip.to_bits().wrapping_add_signed(by).into()));
-    }
-    address
-}
-
 /// The gateway, from the event loop's side.
-#[derive(Clone)]
 pub struct Api {
-    pub port: Arc<gateway::Port>,
+    pub port: gateway::Port,
     pub traffic: Arc<gateway::Traffic>,
 }
 
@@ -69,7 +59,6 @@ impl Api {
 }
 
 pub struct Shell {
-    shard: u8,
     machine: Box<dyn Machine>,
     api: Option<Api>,
     transport: Transport,
@@ -88,7 +77,6 @@ pub struct Shell {
 
 impl Shell {
     pub fn new(
-        shard: u8,
         machine: Box<dyn Machine>,
         api: Option<Api>,
         transport: Transport,
@@ -97,7 +85,6 @@ impl Shell {
     ) -> Self {
         let now = Instant::now();
         Self {
-            shard,
             machine,
             api,
             transport,
@@ -177,9 +164,7 @@ impl Shell {
             if !self.replies.is_empty() {
                 api.port.deliver(&mut self.replies);
             }
-            if self.shard == 0 {
-                api.show(self.transport.traffic());
-            }
+            api.show(self.transport.traffic());
         }
     }
 
@@ -202,14 +187,11 @@ impl Shell {
             spent += EVENT_COST;
             match event {
                 Event::Up { link, peer, address, dialed } => {
-                    let address = shifted(address, -i32::from(self.shard));
                     self.handle(Input::LinkUp { link, peer, address, dialed });
                 }
                 Event::Down { link } => self.handle(Input::LinkDown { link }),
                 Event::Overdue { link, overdue } => self.handle(Input::Overdue { link, overdue }),
-                Event::DialFailed { address } => self.handle(Input::DialFailed {
-                    address: shifted(address, -i32::from(self.shard)),
-                }),
+                Event::DialFailed { address } => self.handle(Input::DialFailed { address }),
                 Event::Batch { link, bytes, since } => {
                     for (lane, delay) in
                         self.transport.delays(self.now.0, link, since).into_iter().flatten()
@@ -250,7 +232,7 @@ impl Shell {
 
     fn serve_users(&mut self) {
         let (now, Some(api)) = (self.now.0, &self.api) else { return };
-        api.port.take_commands(self.shard.into(), &mut self.taken);
+        api.port.take_commands(&mut self.taken);
         self.commands.extend(self.taken.drain(..).map(|(call, command)| (now, call, command)));
         if let Some(&(since, ..)) = self.commands.front()
             && let Some(delay) = self.meter.observe(now, now - since)
@@ -280,9 +262,7 @@ impl Shell {
         self.machine.handle(core_now, input, &mut self.outputs);
         for output in self.outputs.drain(..) {
             match output {
-                Output::Dial { address, peer } => {
-                    self.transport.dial(now, shifted(address, self.shard.into()), peer)
-                }
+                Output::Dial { address, peer } => self.transport.dial(now, address, peer),
                 Output::Close { link } => self.transport.close(now, link),
                 Output::Send { link, frame } => {
                     let encode = |batch: &mut _| codec::encode_into(&frame, batch);

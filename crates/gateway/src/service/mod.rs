@@ -79,7 +79,7 @@ struct Usage {
 
 impl Service {
     pub fn open(config: &Config, host: Host) -> anyhow::Result<Self> {
-        let switch = Arc::new(Switch::new(host.wakes));
+        let switch = Arc::new(Switch::new(host.wake));
         let pools = Pools::new(config);
         Ok(Self {
             id: host.id,

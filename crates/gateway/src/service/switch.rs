@@ -23,23 +23,22 @@ const MAX_WAIT: Duration = Duration::from_secs(2);
 const MESSAGE_OVERHEAD: usize = 256;
 
 pub struct Switch {
-    /// One queue for each shard of the core.
-    commands: Vec<Mutex<Vec<(Call, Command)>>>,
+    commands: Mutex<Vec<(Call, Command)>>,
     /// When the oldest command was queued, in microseconds since `started`; `u64::MAX` if none.
     waiting_since: AtomicU64,
     started: Instant,
-    wakes: Vec<Box<dyn Fn() + Send + Sync>>,
+    wake: Box<dyn Fn() + Send + Sync>,
     mailboxes: RwLock<HashMap<u64, Arc<Mailbox>>>,
     next_session: AtomicU64,
 }
 
 impl Switch {
-    pub(super) fn new(wakes: Vec<Box<dyn Fn() + Send + Sync>>) -> Self {
+    pub(super) fn new(wake: Box<dyn Fn() + Send + Sync>) -> Self {
         Self {
-            commands: wakes.iter().map(|_| Mutex::default()).collect(),
+            commands: Mutex::default(),
             waiting_since: AtomicU64::new(u64::MAX),
             started: Instant::now(),
-            wakes,
+            wake,
             mailboxes: RwLock::default(),
             next_session: AtomicU64::new(1),
         }
@@ -55,30 +54,14 @@ impl Switch {
     }
 
     pub(super) fn submit(&self, batch: impl IntoIterator<Item = (Call, Command)>) {
-        let mut queues: Vec<_> = self.commands.iter().map(Mutex::lock).collect();
-        let before: Vec<_> = queues.iter().map(|queue| queue.len()).collect();
-        for (call, command) in batch {
-            let topic = match &command {
-                Command::Publish(record) => Some(record.topic()),
-                Command::History { topic, .. }
-                | Command::Subscribe { topic, .. }
-                | Command::Continue { topic, .. } => Some(topic.id()),
-                Command::Unsubscribe => {
-                    queues[1..].iter_mut().for_each(|it| it.push((call, Command::Unsubscribe)));
-                    None
-                }
-                _ => None,
-            };
-            let shard = topic.map_or(0, |topic| usize::from(topic.0[15]) % queues.len());
-            queues[shard].push((call, command));
-        }
-        let is_new = |&shard: &usize| before[shard] == 0 && !queues[shard].is_empty();
-        let woken: Vec<_> = (0..queues.len()).filter(is_new).collect();
-        if !woken.is_empty() {
+        let mut commands = self.commands.lock();
+        let was_empty = commands.is_empty();
+        commands.extend(batch);
+        if was_empty && !commands.is_empty() {
             self.waiting_since.store(self.started.elapsed().as_micros() as u64, Relaxed);
+            drop(commands);
+            (self.wake)();
         }
-        drop(queues);
-        woken.into_iter().for_each(|shard| (self.wakes[shard])());
     }
 
     pub(super) fn is_stalled(&self, now: Instant) -> bool {
@@ -93,8 +76,8 @@ impl Switch {
         }
     }
 
-    pub fn take_commands(&self, shard: usize, batch: &mut Vec<(Call, Command)>) {
-        let mut commands = self.commands[shard].lock();
+    pub fn take_commands(&self, batch: &mut Vec<(Call, Command)>) {
+        let mut commands = self.commands.lock();
         self.waiting_since.store(u64::MAX, Relaxed);
         if batch.is_empty() {
             mem::swap(batch, &mut commands);

@@ -226,7 +226,7 @@ impl Node {
             id: ID,
             home: self.home.path().into(),
             data: self.home.path().join("data"),
-            wakes: vec![Box::new(move || _ = wake.send(true))],
+            wake: Box::new(move || _ = wake.send(true)),
             traffic: Arc::default(),
         };
         let (port, core) = (gateway::start(&self.config, host).unwrap(), self.core.clone());
@@ -259,7 +259,7 @@ fn serve(port: &Port, core: &Mutex<Core>, signals: &mpsc::Receiver<bool>) {
     let mut commands = Vec::new();
     while signals.recv() == Ok(true) {
         let mut core = core.lock();
-        port.take_commands(0, &mut commands);
+        port.take_commands(&mut commands);
         commands.drain(..).for_each(|(call, command)| core.handle(call, command));
         port.deliver(&mut core.replies);
     }

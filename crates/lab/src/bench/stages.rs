@@ -213,19 +213,13 @@ impl Bench {
     fn check_disks(&self, nodes: &[usize]) -> Result<()> {
         let (cluster, mut holders) = (self.cluster.borrow(), Map::<MessageId, u8>::default());
         for member in nodes.iter().map(|&node| &cluster.nodes()[node]).filter(|m| m.is_store()) {
-            let mut count = |id| {
+            let count = |id| {
                 let held = holders.entry(id).or_default();
                 *held = held.saturating_add(1);
             };
             let unreadable = || format!("cannot read the disk of {}", member.name);
-            let shards = (1..).map(|k| member.data.join(format!("shard-{k}")));
-            for data in
-                std::iter::once(member.data.clone()).chain(shards.take_while(|it| it.exists()))
-            {
-                let disk = store::FileDisk::read_only(data.join(node::LOG_FOLDER));
-                store::list_ids(&disk.with_context(unreadable)?, &mut count)
-                    .with_context(unreadable)?;
-            }
+            let disk = store::FileDisk::read_only(member.data.join(node::LOG_FOLDER));
+            store::list_ids(&disk.with_context(unreadable)?, count).with_context(unreadable)?;
         }
         for (_, driver) in &self.lanes {
             driver.state().checker.check_disks(|id| holders.get(id).map_or(0, |&held| held.into()));

@@ -41,9 +41,6 @@ pub struct Config {
     pub bootstrap: Vec<SocketAddr>,
     /// Forces the number of cells in the grid.
     pub cells: Option<u32>,
-    /// Cores, each with its own share of the topics, links, accounts and log. The same on every
-    /// node. Shard `k` listens `k` IPv4 addresses after `listen`, so this suits only loopback.
-    pub shards: u8,
     /// The most that the node sends to its peers.
     pub uplink: Option<Rate>,
     pub ledger: ledger::Config,
@@ -68,7 +65,6 @@ impl Default for Config {
             address: None,
             bootstrap: Vec::new(),
             cells: None,
-            shards: 1,
             uplink: None,
             ledger: ledger::Config::default(),
             store: None,
