@@ -49,8 +49,38 @@ upper bound without building it. Same idle machine and runs, with the 4 ms queue
 | 600,000 | 5%, none, none | 70,000, 79,000, 73,000 | none, 0.2%, none | 95,000, 94,000, 93,000 |
 | 750,000 | 9%, none, 3% | 69,000, 84,000, 78,000 | 56%, 21%, 7% | 43,000, 80,000, 93,000 |
 
-Ideal shards came near a quarter more rate, and cost a fifth more CPU for each publish, since their batches are half the size. A longer queue could not add
-much: the logs then write 1 GB a second to a disk that takes 1.1 to 1.4. One core thread stays. Shards inside one process were not built.
+Ideal shards came near a quarter more rate, and cost a fifth more CPU for each publish, since their batches are half the size.
+
+Then it was built (ff87f96): one process and one gateway, with two cores that each have their own topics, links, accounts and log. Sharing links
+or accounts would put a lock or a queue on every request. The simulator runs one shard unchanged. Idle machine, three alternating runs, of 10 s without adversaries and of 8 s:
+
+| | one core | two shards |
+|---|---|---|
+| `main.toml`: p99 ms | 142, 142, 142 | 142, 142, 142 |
+| the same with its loss in bursts of 50 ms | 271, 269, 264 | 273, 279, 274 |
+| its CPU-seconds; its largest node | 126, 128, 121; 43 MB | 161, 160, 159; 53 MB |
+| 800,000 offered on three nodes | 23%, 16% and 7% refused | none refused; p99 80, 73, 59 ms |
+| per CPU-second at 500,000 | 98,000, 104,000, 99,000 | 85,000, 82,000, 81,000 |
+
+Shards win the peak, which an earlier guess had put down to the disk. But they double the links, handshakes and accounts of every node, so the real workload costs
+27% more CPU for the same latency, and CPU is what limits [many nodes on a machine](saturated-machines.md). An operator who needs more can run a second node, which is the same thing.
+One core thread stays.
+
+## The tail at the peak
+
+With a p50 of 9 ms, the p99 at 500,000 was over 100. The profile showed the *append* thread sorting indexes: segments filled three times a second,
+upkeep ran once a second, and appends did the rest themselves. Now closing a segment wakes upkeep. In the same change (31c71fc, c270c78), rows are filed by topic only when read or
+sealed, replies became small, and a WebSocket with 256 requests under way rests for a millisecond. Idle machine, three alternating runs of 4 s:
+
+| | before | after | after, without the WebSocket's rest |
+|---|---|---|---|
+| 500,000: p99 ms | 126, 103, 152 | 98, 44, 80 | 76, 107, 92 |
+| 500,000: per CPU-second | 89,000, 96,000, 97,000 | 98,000, 104,000, 99,000 | 97,000, 93,000, 91,000 |
+| 700,000: refused | 3.3%, 1.9%, 2.1% | none | |
+
+The estimate had been 30% less CPU, and it was 4%. What remains of the tail is the start: a step from nothing to 600,000 waits up to 240 ms in its
+first half second, and about 45 ms at worst after that. One gateway thread instead of four made no clear difference. Pinning each node to one core gave 101,000 against
+69,000 at 250,000 offered (one run, before this change), so much of the cost is memory that moves between cores; but it cannot hold 500,000.
 
 ## Not done
 

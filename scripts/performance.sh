@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Takes the figures in docs/performance.md. Needs Linux, 32 idle cores and about 25 minutes.
+# Takes the figures in docs/performance.md. Needs Linux, 32 idle cores and about 40 minutes.
 #
 #   scripts/performance.sh [throughput|relayed|longer|interfaces]...    # by default, all four
 #
@@ -20,8 +20,8 @@ bench() {
 throughput() {
   for run in 1 2 3; do
     [ -z "${PEER:-}" ] || bash -c "$PEER" >"$out/peer-$run.txt" || status=1
-    for rate in 5000 200000 400000 600000 800000 1000000; do
-      bench "throughput-$rate-$run" throughput --rate "$rate" --duration-s 5
+    for rate in 5000 200000 400000 500000 600000 700000; do
+      bench "throughput-$rate-$run" throughput --rate "$rate"
     done
   done
 }
