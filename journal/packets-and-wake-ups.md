@@ -79,6 +79,7 @@ the whole difference. In that simulator, with the batches that carry only delive
 
 A fixed age needs right clocks: a node whose clock is ahead would batch nothing. Limits for each link bound that, but lose half the gain, since late messages gather on a few links.
 The longer gap pays for the hurried ones, and also batches receipts and subscriptions: 3% fewer batches in all on `main.toml`.
+On real processes the p99 became 268 ms. CPU was 229 s before and 222 and 226 s after, in runs of 20 s, which is within their noise.
 
 **Wrong guesses.**
 - Stream credit and second copies were the suspects. Together they were 3% of the packets on real machines.

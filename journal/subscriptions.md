@@ -41,11 +41,20 @@ A subscriber that withholds receipts gains nothing: unconfirmed deliveries count
 **Replays.** A node remembers 25 s of each topic. Anything older is a replay or comes from a slow clock. It is
 not paid for and not shown; the subscriber reads from its cursor, and the keepers settle which it was.
 
-**Wrong clocks.** So did a resumed subscriber, for any live message with a key below its cursor's. After one message from a fast clock that is all of them, and the outside
-check saw the median delivery go from 51 to 200 ms for minutes. It now takes what arrived over 2 s after its cursor's marks, as a fresh stream would; with no such margin, resumed streams repeated a fifth more in the fault trials. What arrived sooner, or what a relay sends from before
-the stream began, must still have a stamp of the present: by the subscriber's own clock, or by that of a message which has proved new. Simulated, 120 such messages took 234 scans before,
-and none after. Two earlier versions asked that of every such message, for each origin and then for each clock. Publishes in flight and backdated stamps then kept a hot topic's stream sweeping,
-and one run had a p99 of 726 ms.
+**Wrong clocks.** A resumed subscriber also read from its cursor for any live message with a key below that cursor's. After one message from a fast clock that is all of them, and the outside
+check saw the median delivery go from 51 to 200 ms for minutes. It now takes what arrived over 2 s after its cursor's marks, as a fresh stream would. What arrived sooner, or what a relay sends
+from before the stream began, must have a stamp of the present: by the subscriber's own clock, or by that of a message which has proved new. Simulated, 120 such messages took 234 scans before, and none after.
+
+The outside check with wrong clocks and no faults, on a loaded machine, with about 130,000 deliveries a run:
+
+| a resumed stream takes a message below its cursor | delivery p99 of each run | repeats of an earlier stream | the same in 2,000 fault trials |
+|---|---|---|---|
+| never | 490, 818 ms | 11, 27 | 117,000 |
+| if its stamp is of the present | 255, 452, 509; with clock jumps, 726 | 242 in that last | |
+| if it arrived after the marks | 115, 131, 144 | 258 to 494 | 147,000 |
+| **both, or 2 s after the marks** | 162, 208, 212, 448 | 161 to 299 | 139,000 |
+
+So speed is paid for in repeats, which a resumed stream may give and clients drop. Their cause is not known: the guess was publishes that are made again, but in one run 289 of 299 had been published once.
 
 **A liar in the tree.** Junk was at first just left out, as it is from pages. In 14 simulated seconds of `cheats.toml` that lost 38
 of 448,520 deliveries: a liar had put junk in their place. Junk or a repeat from a relay now makes the subscriber
