@@ -15,6 +15,7 @@ from .record import Delivery, Health, Mistake, Node, Page, Peers, Publish, Subsc
 POLL = 0.5
 # Well within the 10 minutes for which a key is remembered.
 RETRY_FOR = 120.0
+# How long the last read of a topic may go without getting further.
 FINAL_READ_FOR = 60.0
 # Left out of each account, to keep the record small.
 UNCHECKED = ("remedy", "live")
@@ -82,6 +83,8 @@ def browse(crowd: Crowd) -> None:
 def read_all(crowd: Crowd, topic: str) -> None:
     deadline = time.time() + FINAL_READ_FOR
     for page in pages(crowd, topic, False, [500]):
+        if page.messages:
+            deadline = time.time() + FINAL_READ_FOR
         if page.last or time.time() > deadline:
             return
 
