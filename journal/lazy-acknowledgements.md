@@ -6,7 +6,7 @@
 
 | CPU, of 66% | | packets, of 3,700 | | frames, of 1,900 | |
 |---|---|---|---|---|---|
-| the tunnel and its helpers | 30% | with data | 1,810 | deliveries | 1,190 |
+| the test network's tunnel | 30% | with data | 1,810 | deliveries | 1,190 |
 | 40 nodes, in 2,900 turns | 25% | bare acknowledgements | 1,380 | requests, answers and refusals | 430 |
 | kernel threads | 7% | second copies | 190 | receipts | 170 |
 | adversaries | 1.6% | probes, keep-alives | 100, 90 | beats | 90 |

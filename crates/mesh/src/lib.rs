@@ -14,12 +14,12 @@
 //! |---|---|
 //! | the boundary | `machine`, `api`, `core` (every input), `status`, `saved`, `parts` (the other crates) |
 //! | the wire | `frame`, `reading`, `stream`, `bundle`, `proof` |
-//! | this node's own work | `errand`, `pace`, `probe`, `audit` |
+//! | this node's own work | `errand`, `pace`, `probe`, `audit`; the table that numbers it, `window` |
 //! | reading history | `history`, `merge`, `late`, `wide`, `cache`, `cursor`; at a keeper, `lookup`, `arrival` |
 //! | live messages | `feed` and `replay` at a keeper, `channel` and `delivery` on each hop, `follow`; repeats: `recent`, `given` |
 //! | links | `grid`, `overlay`, `dial`, `handshake`, `link` |
 //! | prices and debt | `tariff`, `arrears`, `repute` |
-//! | overload | `shed`, `backlog`, `backoff`, `heat` |
+//! | overload | `shed`, `backlog`, `backoff`, `heat`, `shortage` |
 
 mod api;
 mod arrears;
