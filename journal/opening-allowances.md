@@ -56,3 +56,5 @@ lagged 64 s, but it had used only 27 s of CPU. The kernel shares CPU by threads,
 
 An identity now answers its own requests once it is abandoned and has no link, stops dialing if it is never asked, and runs at a lower priority. The hosts took 498 s of CPU instead of 1,406. They were no
 weaker: 82% of their requests ended in a refusal for quota, against 43%.
+
+That ended the collapse and the silence, but the pinned run still does not pass beside other work: 98.8% and 86% of honest publishes were acknowledged. Unpinned, one run had 96% and one 100%.

@@ -18,3 +18,9 @@ The same reading showed that one relay's `Full` or `BadClock` ruled out every ke
 
 **Result.** None of those refusals names a debt. A node whose recent neighbours are mostly adversaries can still be fooled, since it stands just where a cheat does. So can a
 stranger, which an empty pool refuses before it owes anything.
+
+## Overload was misnamed too
+
+In a split with no quorum, half of the refusals said `overloaded` on idle nodes. Holds on the detours closed the origin's gate, and nothing opened it again. A request whose keepers have lost their links is now
+`unavailable`, and counts as calm. That mends an even split. It does not mend a side whose keepers are linked but catching up, where 46,861 of 99,569 refusals were still misnamed. Counting those keepers as missing too
+left 22,271 in a trial, and we did not find what closed the gate then.
