@@ -208,6 +208,13 @@ impl Core {
         self.with_channel(topic, |core, channel| {
             let Some(source) = channel.source(link, stream) else { return };
             let declined = source.keeper.is_some() && reason == Refusal::Overloaded;
+            // A channel shuns only two links, and could go round three that refuse for ever.
+            if source.keeper.is_none()
+                && reason == Refusal::Unreachable
+                && channel.tries >= QUICK_TRIES
+            {
+                core.links.open.get_mut(&link).into_iter().for_each(|link| link.score.failed());
+            }
             if declined && core.may_give_way(channel) {
                 channel.crowded = true;
                 core.drop_sources(channel, |_| true);

@@ -6,7 +6,7 @@ use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use base::{MessageId, Now, Refusal, Set};
 use lab::adversary::{Filter, Pass, filter};
 use mesh::frame::{Item, Question, Request, Work};
-use mesh::{Call, Command, Core, Cursor, Frame, Output, Reply, Start};
+use mesh::{Call, Cell, Command, Core, Cursor, Frame, Input, LinkId, Output, Reply, Start};
 use sim::{Node, Settings, Wires, World};
 
 use crate::{SECOND, ids, lossy, topic};
@@ -314,4 +314,45 @@ fn wrong_clocks_do_not_make_a_stream_ask_the_keepers_about_each_message() {
         assert_eq!(heard, sent);
         assert_eq!(scans.load(Relaxed) - before, 0, "{cells:?} cells, resumed: {resumed}");
     }
+}
+
+/// Has every neighbour that is in line with the topic's cell refuse this node's streams.
+#[derive(Default)]
+struct Shunned(Set<LinkId>);
+
+impl Filter for Shunned {
+    fn on_input(&mut self, _: Now, input: Input, pass: &mut Pass) {
+        if let Input::Frame { link, frame: Frame::Place(place) } = &input
+            && place.cell.distance(topic(0).id().prefix()) < 2
+        {
+            self.0.insert(*link);
+        }
+        pass.inward(input);
+    }
+
+    fn on_output(&mut self, _: Now, output: Output, pass: &mut Pass) {
+        match output {
+            Output::Send { link, frame: Frame::Subscribe { topic, stream, .. } }
+                if self.0.contains(&link) =>
+            {
+                let frame = Frame::Ended { topic, stream, reason: Refusal::Unreachable };
+                pass.inward(Input::Frame { link, frame });
+            }
+            other => pass.outward(other),
+        }
+    }
+}
+
+#[test]
+fn a_stream_takes_a_detour_when_all_the_nearest_relays_refuse_it() {
+    let mut world = World::running(Settings { cells: Some(16), ..lossy(1, 32, 40) });
+    let cell = |world: &World, node| Cell::new(world.id(node).prefix(), 32, Some(16));
+    let far = |&node: &Node| cell(&world, node).distance(topic(0).id().prefix()) == 2;
+    let reader = world.relays().into_iter().find(far).unwrap();
+    let build = |setup, now| filter(Box::new(Core::new(setup, now)), Shunned::default());
+    world.set_build(reader, Arc::new(build));
+    world.kill(reader);
+    world.start(reader);
+    world.run_for(10 * SECOND);
+    assert!((0..6).any(|_| world.subscribe(reader, &topic(0), None).is_ok()));
 }
