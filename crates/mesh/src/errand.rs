@@ -135,6 +135,7 @@ pub struct Asked {
 pub enum Obstacle {
     Debt,
     NoLink,
+    NotReady,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]

@@ -35,8 +35,10 @@ impl Core {
         let alone = slots.count_ones() == 1 || via == LOCAL;
         let keeper_at_fault = blames_keeper(reason) && alone;
         let direct = errand.relay.is_none_or(|relay| relay.link != via);
-        if via == LOCAL && reason == Refusal::Unreachable {
-            errand.meet(slots, Obstacle::NoLink);
+        match reason {
+            Refusal::Unreachable if via == LOCAL => errand.meet(slots, Obstacle::NoLink),
+            Refusal::CatchingUp | Refusal::StaleView => errand.meet(slots, Obstacle::NotReady),
+            _ => {}
         }
         let lasting = matches!(reason, Refusal::Full | Refusal::BadClock);
         let speaker = self.links.open.get(&via).map(|link| link.peer);

@@ -9,7 +9,7 @@ use replica::PROOF_LIFE;
 
 use crate::arrival::DATE_SPREAD;
 use crate::core::{Core, Timer};
-use crate::errand::{Asked, Errand, Purpose, Relay, State, Whom};
+use crate::errand::{Asked, Errand, Obstacle, Purpose, Relay, State, Whom};
 use crate::forward::{Failed, Leg, Legs, Order, Owner, Proven, Ways, slots_of};
 use crate::frame::{Attempt, Finding, MAX_RELAYS, Path, Question, ShortId, Work};
 use crate::hedge::{MAX_PAUSE, QUICK_ATTEMPTS, RETRY_PAUSE};
@@ -303,15 +303,17 @@ impl Core {
         self.conclude(*errand, result);
     }
 
-    /// Whether too many keepers that we should be linked to are gone, whatever the others say.
+    /// Whether too many keepers are not ready, or have lost their link to us, whatever the others say.
     pub(crate) fn lacks_keepers(&self, errand: &Errand) -> bool {
-        let gone = errand.count(|Asked { id, proven, .. }| {
-            proven.is_none()
-                && self.overlay.keepers.contains(id)
+        let is_gone = |id: &NodeId| {
+            self.overlay.keepers.contains(id)
                 && self.links.to(id).is_none()
                 && !self.overlay.was_declined_by(id.into())
+        };
+        let missing = errand.count(|it| {
+            it.proven.is_none() && (it.obstacle == Some(Obstacle::NotReady) || is_gone(&it.id))
         });
-        gone + errand.need > errand.keepers.len()
+        missing + errand.need > errand.keepers.len()
     }
 
     fn conclude(&mut self, errand: Errand, result: Result<(), Refusal>) {
