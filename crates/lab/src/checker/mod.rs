@@ -159,10 +159,13 @@ impl Request {
 impl Checker {
     /// The victims of the plan's faults are already [excused](Checker::excuse).
     pub fn new(plan: Arc<Plan>, lane: Lane, stores: Arc<Set<NodeId>>) -> Self {
+        // Growing this list in mid-run would stall the load generator.
+        let expected = 1.05 * plan.workload.traffic.publishes_per_s * plan.workload.duration_s;
+        let publishes = Vec::with_capacity((expected as usize / lane.of as usize).min(1 << 24));
         let mut checker = Self {
             lane,
             stores,
-            publishes: Vec::new(),
+            publishes,
             reads: Vec::new(),
             topics: lane.topics(&plan).map(|_| Acknowledged::default()).collect(),
             delays_us: Vec::new(),
