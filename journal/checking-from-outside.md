@@ -47,7 +47,7 @@ Listing every sybil's account twice a second would have filled the record, so a 
 | An honest store was throttled 119 times. | Its disk was full for 12 s, so it could not sign, and passed for a non-signer. | A late signer waits, and is not blamed. |
 | A node cut off by a partition told 97% of its users `overloaded`. | Its admission counted every failure as load. | It now names the missing keepers. |
 | A non-signer asked for three minutes, and was only ever told `overloaded`. | Its short visits never added up to the reminders that end in blame. | They add up. Its filter now rewords every refusal as `over_quota`, which would have passed the verdict with nothing mended, so a neighbour must count the refusal too. |
-| Two forward readers never caught up, and seven honest requests ended as `over_quota`. | See [the last result](../docs/guarantees.md#last-result). | Open. |
+| Two forward readers never caught up, and seven honest requests ended as `over_quota`. | After a message from a fast clock all others were late, and came 23 to 49 a page. An adversary's refusal was passed on as the reason. | Reads go in [laps](cursors.md), and a `429` needs [the node's own evidence](whose-debt.md). Neither came again. |
 
 **Where it was wrong again.** It reported 294 answers later than 10 s, from two nodes. Both were driven by the process that also
 read the busiest topic, and their HTTP calls of the same seconds took 0.1 s. The pipelines were short of Python's one lock, and read late.
@@ -56,5 +56,33 @@ That second run failed for another reason: other work left the nodes short of CP
 Another run refused 95 of 78,767 calm publishes in its first seconds, which was first put down to a cold start. It did not happen again, and the record
 showed every group slow in the same four seconds, so the likelier cause is the one disk that they all shared.
 
-**What it cannot see.** Priority under overload, expiry, and any speed. It takes a node whose polls fail to be down, so it
+## Wrong clocks on one machine
+
+**Problem.** Only real machines had wrong clocks, so the slow readers above were found last. And a run passed though its deliveries missed their gate.
+
+| gap | now |
+|---|---|
+| wrong clocks | Every local run has two, and `clocks_jump` sets two more. |
+| small networks, votes, early leavers | `--stores`, `--store`, `long_split` and `leave_early` |
+| Four keepers can hide a fifth that never catches up. | Health is polled, and must be good in calm times. |
+| the latency gates | A verdict, in calm times. A delivery counts from its sending, on a stream whose headers had come. |
+| forward pages' order, a stream from a page's cursor, a reused key, 64 KiB payloads | All are checked. |
+
+**libfaketime failed.** It does not move the kernel's stamps on packets, by which a node measures its queue. Nodes with a fast clock
+saw a standing queue and refused everything, so seed 9000 failed three verdicts. `wrong_clock.c` moves both. A setting in the node would have put test code behind every reading of the clock.
+
+These are the other runs before [the last](../docs/guarantees.md#last-result). None lost, altered or skipped a message.
+
+| seed | what | acknowledged | finding | outcome |
+|---|---|---|---|---|
+| 9001 | clocks, partitions, old and empty disks | 249,223 | Calm deliveries had a p99 of 650 ms. After a fast clock, a stream asked the keepers about every message. | [Mended](subscriptions.md): 591 ms in the next run, and 166 and 225 ms in 9006 and 9007. |
+| 9002 | damage, a full disk, an early leaver | 302,265 | none | |
+| 9003 | three stores and a fourth, split twice for 45 s | 189,826 | Over half of the refusals said `overloaded`, on idle nodes. No verdict sees this; the timeline showed it. | Mended for keepers out of reach. |
+| 9004 | nine stores, voted out after 15 s | 264,098 | Two stores were unready until 23 s after a third was destroyed: the vote, then 8 s of catching up. Nothing was refused. | The verdict failed. It stays as strict, and the guarantee names the limit. |
+| 9005 | as 9003 | 208,308 | Still `overloaded` where keepers were catching up. A touring non-signer was held, but never blamed. | Partly mended; open. |
+| 9006, 9007 | all 15 faults | 274,261; 279,309 | none | |
+| 9100 | real machines | 589,921 | The last read of a topic ran out of its 60 s, after 196 full pages and no refusal. | The checker was wrong. The 60 s now count from the last page. |
+| 9200 | real machines | 576,110 | Calm deliveries had a p99 of 2.5 s. 97% of the slow ones were on three streams of the busiest topic, most on one that had just resumed after the blackout. | Open. |
+
+**What it cannot see.** Priority under overload, expiry, peak speed, IRC, the binary WebSocket, and whether a `503` gives the right reason. It takes a node whose polls fail to be down, so it
 cannot tell a hang from a pause; it prints each node's outages, to be compared with the faults that were caused.
