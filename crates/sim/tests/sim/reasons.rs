@@ -189,12 +189,20 @@ fn a_relay_that_lies_about_the_keepers_fails_no_publish() {
 /// The neighbours that are left refuse every detour, as they do when they hold this node.
 #[test]
 fn a_split_without_a_quorum_is_not_called_an_overload() {
-    split_with(2, Refusal::Overloaded);
-    split_with(3, Refusal::CatchingUp);
+    let ends = split_with(2, Refusal::Overloaded);
+    let wrong = ends.iter().filter(|end| **end != Err(Refusal::Unreachable)).count();
+    assert!(wrong == 0 && ends.len() > 5_000, "{wrong} of {}", ends.len());
+
+    let ends = split_with(3, Refusal::CatchingUp);
+    let right = |end| matches!(end, Err(Refusal::Unreachable | Refusal::CatchingUp));
+    let wrong = ends.iter().filter(|&&end| !right(end)).count();
+    // A few end before they have heard from any keeper but the one that pleads overload.
+    assert!(wrong < 20 && ends.len() > 4_000, "{wrong} of {}", ends.len());
 }
 
 /// Of four stores, `left` stay in reach. The first holds the user, and the second says `second`.
-fn split_with(left: usize, second: Refusal) {
+/// Returns how the user's publishes ended meanwhile.
+fn split_with(left: usize, second: Refusal) -> Vec<Result<(), Refusal>> {
     let mut world = World::new(lossy(1, 4, 1));
     let (stores, user) = (world.stores(), world.relays()[0]);
     let switches = [(0, Refusal::Overloaded), (1, second)]
@@ -207,14 +215,11 @@ fn split_with(left: usize, second: Refusal) {
 
     switches.iter().for_each(|switch| switch.set(true));
     offer(&mut world, &[user], 200, 30 * SECOND);
-    let ends = outcomes(&mut world, user);
-    let right = |end| matches!(end, Err(Refusal::Unreachable | Refusal::CatchingUp));
-    let wrong = ends.iter().filter(|&&end| !right(end)).count();
-    // A few end before they have heard from any keeper but the one that pleads overload.
-    assert!(wrong < 20 && ends.len() > 4_000, "{wrong} of {}", ends.len());
+    let during = outcomes(&mut world, user);
 
     switches.iter().for_each(|switch| switch.set(false));
     world.heal(cut);
     offer(&mut world, &[user], 200, 15 * SECOND);
     assert!(outcomes(&mut world, user).ends_with(&[Ok(()); 1_000]));
+    during
 }
