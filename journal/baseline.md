@@ -1,6 +1,6 @@
 # The baseline
 
-Speed is measured against commit 79b7df4, tagged `baseline`. It is the first on which `main.toml`, less
+Speed is measured against commit 79b7df4, the `baseline`. It is the first on which `main.toml`, less
 its adversary, passed on real processes. One 32-core AMD EPYC virtual machine, otherwise idle.
 
 | `main.toml --no-adversaries`, 90 s | the commit before the lab's fix (e3645dd) | baseline |

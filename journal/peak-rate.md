@@ -82,6 +82,9 @@ The estimate had been 30% less CPU, and it was 4%. What remains of the tail is t
 first half second, and about 45 ms at worst after that. One gateway thread instead of four made no clear difference. Pinning each node to one core gave 101,000 against
 69,000 at 250,000 offered (one run, before this change), so much of the cost is memory that moves between cores; but it cannot hold 500,000.
 
+**The generator was part of it.** Over 15 s the p99 at 200,000 was 54 to 93 ms against the baseline's 17, and the generator's own lag 17 to 29 ms against 1.4.
+Its list of publishes was copied each time that it doubled. With the room reserved (2948964), they are 18 and 1.5 ms. Shorter runs above carry up to 15 ms of that lag.
+
 ## Not done
 
 - **Writing zeros ahead of the log**, so that a small sync changes no metadata. A test program's sync of 800 B fell from 145 to 89 µs, and its CPU from 51 to 32 µs.
