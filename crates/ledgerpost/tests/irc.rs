@@ -288,14 +288,18 @@ async fn a_client_that_stops_reading_is_dropped_and_holds_up_nobody() {
     let _stuck = Irc::joined(node, &node.token, "", "#a").await;
     let mut reader = Irc::joined(node, &node.token, "", "#a").await;
     let api = Client::connect(node.endpoint()).await.unwrap();
+    let sessions =
+        async || node.endpoint().status().await.unwrap().other["api"]["sessions"].clone();
     for _ in 0..2000 {
         api.publish("a", "x".repeat(15_000) + "\nend").await.unwrap();
         reader.until("PRIVMSG #a :end").await;
-        if node.endpoint().status().await.unwrap().other["api"]["sessions"] == 2 {
+        if sessions().await == 2 {
             return;
         }
     }
-    panic!("the stuck client is still connected");
+    // Its socket is full by now, but a fast machine gets here before the timeout has run.
+    tokio::time::sleep(Duration::from_secs(2)).await;
+    assert_eq!(sessions().await, 2, "the stuck client is still connected");
 }
 
 #[tokio::test]
