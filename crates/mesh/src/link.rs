@@ -6,17 +6,17 @@ use std::time::Duration;
 use base::{Instant, Map, NodeId, Now, Stamp};
 use ledger::{AccountId, Lane};
 
-use crate::arrears::Arrears;
-use crate::ask::Ask;
-use crate::backoff::Backoff;
-use crate::delivery::Unconfirmed;
-use crate::frame::{Contact, ShortId};
-use crate::grid::Cell;
 use crate::machine::LinkId;
+use crate::overlay::route::Score;
 use crate::overlay::{Gaps, Role};
-use crate::relay::Job;
-use crate::route::Score;
+use crate::streams::delivery::Unconfirmed;
+use crate::transfer::arrears::Arrears;
+use crate::transfer::ask::Ask;
+use crate::transfer::backoff::Backoff;
+use crate::transfer::relay::Job;
 use crate::window::Window;
+use crate::wire::frame::{Contact, ShortId};
+use crate::wire::grid::Cell;
 
 /// Stands for this node itself, where it feeds its own subscriptions. Nothing on it is billed.
 pub const LOCAL: LinkId = LinkId(0);

@@ -4,10 +4,10 @@ use base::NodeId;
 use store::Condition;
 
 use crate::core::Core;
-use crate::frame::Frame;
-use crate::lookup::Lookup;
+use crate::keeper::lookup::Lookup;
 use crate::machine::{LinkId, Output};
 use crate::saved::Shelf;
+use crate::wire::frame::Frame;
 
 impl Core {
     pub(crate) fn tick_parts(&mut self) {

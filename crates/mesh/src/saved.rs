@@ -5,10 +5,10 @@ use std::collections::VecDeque;
 use base::{NodeId, codec};
 
 use crate::core::Core;
-use crate::frame::Contact;
 use crate::link::Link;
 use crate::machine::Output;
 use crate::overlay::Role;
+use crate::wire::frame::Contact;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 #[repr(u8)]

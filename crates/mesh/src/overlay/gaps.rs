@@ -5,9 +5,9 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 
 use crate::core::Core;
-use crate::frame::Frame;
-use crate::grid::Cell;
 use crate::machine::LinkId;
+use crate::wire::frame::Frame;
+use crate::wire::grid::Cell;
 
 /// Neighbours are told at most this often.
 const PAUSE: Duration = Duration::from_secs(2);

@@ -9,9 +9,9 @@ use std::time::Duration;
 use base::{COPIES, Instant};
 
 use crate::core::Core;
-use crate::dial::DIALING;
-use crate::frame::{Contact, Contacts};
 use crate::link::Link;
+use crate::overlay::dial::DIALING;
+use crate::wire::frame::{Contact, Contacts};
 
 /// The wait after a try. It doubles with each try of the bootstrap addresses, up to 16 s.
 const PAUSE: Duration = Duration::from_secs(1);

@@ -7,10 +7,10 @@ use std::time::Duration;
 use base::NodeId;
 
 use crate::core::Core;
-use crate::frame::{Contacts, Welcome};
 use crate::link::Link;
 use crate::machine::LinkId;
 use crate::overlay::Role;
+use crate::wire::frame::{Contacts, Welcome};
 
 /// The most links of any kind, and how many of them no neighbour may take.
 const RELAY_LINKS: usize = 64;

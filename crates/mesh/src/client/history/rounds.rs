@@ -1,0 +1,278 @@
+//! What a page makes of each round's findings, and what it asks for next.
+
+use base::{Key, Message, NodeId, Record, Stamp};
+use store::Direction;
+
+use super::{MAX_ROUNDS, Paging, Reader, Round, Step, USUAL_RECORD, Waiting};
+use crate::api::{Call, Page};
+use crate::client::late::Late;
+use crate::client::merge::{Merged, merge};
+use crate::client::wide::Cut;
+use crate::streams::given::Given;
+use crate::wire::cursor::{self, Cursor, Marks, Place};
+use crate::wire::frame::{Finding, Found, MAX_ANSWER, Question, Read};
+
+/// A page stops growing at this many record bytes.
+const MAX_PAGE_BYTES: usize = 4 << 20;
+/// While rounds find mostly what the reader has had, each lists this many times as much.
+const LISTING_GROWTH: usize = 16;
+
+impl Paging {
+    /// Whether no work has gone into it yet.
+    pub fn is_new(&self) -> bool {
+        self.rounds == 1
+    }
+
+    pub fn call(&self) -> Option<Call> {
+        if let Reader::User { call, .. } = self.reader { Some(call) } else { None }
+    }
+
+    /// How the rest of the lap could be read in stretches.
+    pub(super) fn cut(&self) -> Option<Cut> {
+        let usual = self.bytes.checked_div(self.messages.len()).unwrap_or(USUAL_RECORD);
+        let spacing = self.spacing.filter(|_| self.is_in_lap())?;
+        Some(Cut::new(spacing, usual, self.listing.is_some()))
+    }
+
+    /// Whether the next round is to wait for the marked keepers, though others could answer. A new
+    /// one would list all that it has had lately, which takes more rounds.
+    pub(super) fn keeps_keepers(&self) -> bool {
+        matches!(self.reader, Reader::User { partial: false, .. })
+            && self.direction == Direction::Newer
+            && !self.failed
+    }
+
+    pub(super) fn is_in_lap(&self) -> bool {
+        self.direction == Direction::Newer && !self.at.marks.is_empty()
+    }
+
+    fn is_brief(&self) -> bool {
+        matches!(self.reader, Reader::Sweep { large: false, .. } | Reader::Stretch { .. })
+    }
+
+    fn room(&self) -> usize {
+        self.limit - self.messages.len()
+    }
+
+    /// The place of a forward reader that has had the page so far.
+    fn cursor(&self) -> Cursor {
+        self.from.lapped(self.at.through, &self.at.marks)
+    }
+
+    pub(super) fn scan(&self) -> Question {
+        let Cursor { through, ref marks, .. } = self.from;
+        Question::Scan {
+            from: self.at.through,
+            direction: self.direction,
+            limit: self.listing.unwrap_or(self.room()) as u16,
+            bare: self.listing.is_some(),
+            late: (self.at.through < through).then(|| Place { through, marks: marks.clone() }),
+            as_of: self.is_in_lap().then(|| self.at.marks.clone()),
+        }
+    }
+
+    /// `group` has the keepers that seem sound, and the others.
+    pub(super) fn take_scanned(
+        &mut self,
+        group: (Vec<NodeId>, Vec<NodeId>),
+        findings: &[(NodeId, Finding)],
+        given: Option<&Given>,
+    ) -> Step {
+        let limit = self.listing.unwrap_or(self.room());
+        let Some(mut merged) =
+            merge(findings, self.topic.id(), self.at.through, self.direction, limit)
+        else {
+            return self.scan_in_full();
+        };
+        // Where every keeper was to send records, a bare key is a lie.
+        merged.entries.retain(|entry| self.thrifty || self.listing.is_some() || entry.1.is_ok());
+        let passed = self.from.through;
+        let read: Marks = findings.iter().map(|(keeper, it)| (*keeper, it.position)).collect();
+        self.failed = false;
+        if self.is_in_lap() {
+            let sound = self.at.marks.are_met_by(&read) && findings.iter().all(|it| !it.1.renewed);
+            let stretch = matches!(self.reader, Reader::Stretch { .. });
+            if !sound && !stretch && self.at.through < passed {
+                self.at.marks = self.at.marks.broken(&read, &self.from.marks);
+                if self.at.marks.newest() == Stamp(0) {
+                    self.at.through = Key::MIN;
+                    return self.next_lap();
+                }
+            } else if !sound {
+                return self.next_lap();
+            }
+            // Beyond the cursor's key, nothing could bring back a message that was passed over.
+            if self.at.marks.are_broken() {
+                self.current = false;
+                merged.more &= merged.entries.last().is_none_or(|entry| entry.0 < passed);
+                merged.entries.retain(|entry| entry.0 <= passed);
+            }
+        } else if self.messages.is_empty() && self.bytes == 0 {
+            let onward = self.direction == Direction::Newer;
+            self.at.marks = if onward { read.following(&self.from.marks) } else { read };
+            self.current = true;
+            self.newest = merged.entries.first().map(|entry| entry.0);
+        }
+        let through = merged.entries.last().map_or(self.at.through, |entry| entry.0);
+        // One half may hold a message from a wrong clock.
+        let halves = merged.entries.chunks(merged.entries.len().div_ceil(2).max(2));
+        let spacing = |half: &[(Key, _)]| {
+            (half.last()?.0.sent_at - half[0].0.sent_at).checked_div(half.len() as u32 - 1)
+        };
+        self.spacing = halves.filter_map(spacing).min().or(self.spacing);
+        let mut round = Round { through, found: merged.entries.len(), merged };
+
+        // A cursor's own key is that of a message already read, or of none. And a stream knows what
+        // it has given, which saves asking the keepers.
+        let had = |key| key == passed || (key < passed && given.is_some_and(|it| it.has(key)));
+        round.merged.entries.retain(|entry| !had(entry.0));
+        let late = Late::new(findings, group, |key| key <= through.min(passed) && !had(key));
+        self.take_located(round, late, &[])
+    }
+
+    /// Takes out what the reader has had. Without an answer, it only gets repeats.
+    pub(super) fn take_located(
+        &mut self,
+        mut round: Round,
+        mut late: Late,
+        findings: &[(NodeId, Finding)],
+    ) -> Step {
+        let had = late.take_answers(&mut self.from.marks, findings);
+        round.merged.entries.retain(|entry| !had.contains(&entry.0));
+        let Some((mut keys, keepers)) = late.question(&self.from.marks) else {
+            return self.take_records(round);
+        };
+        keys.truncate(round.found);
+        self.budget = self.budget.max(Read::room_for_keys(keys.len()));
+        self.waiting = Some(Box::new(Waiting::Located(round, late)));
+        Step::Locate(keys, keepers)
+    }
+
+    fn cached(&self, key: Key) -> Option<&Message> {
+        Some(&self.cached[self.cached.binary_search_by_key(&key, |it| it.key).ok()?])
+    }
+
+    /// What was listed, but neither sent nor cached, and who holds it.
+    fn missing(&self, merged: &Merged) -> impl Iterator<Item = (Key, NodeId)> {
+        let listed = merged.entries.iter().filter_map(|it| Some((it.0, *it.1.as_ref().err()?)));
+        listed.filter(|&(key, _)| self.cached(key).is_none())
+    }
+
+    /// Adds a round's messages to the page, once it has all their records.
+    fn take_records(&mut self, mut round: Round) -> Step {
+        let new = round.merged.entries.len();
+        self.skipped |= new < round.found;
+        let longer = (LISTING_GROWTH * round.found).min(Read::most_keys(MAX_ANSWER));
+        self.listing = (2 * new < round.found).then_some(longer);
+        round.truncate(self.room());
+        let (keys, mut keepers): (Vec<_>, Vec<_>) = self.missing(&round.merged).unzip();
+        if keys.is_empty() {
+            return self.take_whole(round);
+        }
+        keepers.sort_unstable();
+        keepers.dedup();
+        self.waiting = Some(Box::new(Waiting::Missing(round)));
+        Step::Fetch(keys, keepers)
+    }
+
+    pub(super) fn take_missing(
+        &mut self,
+        mut round: Round,
+        findings: &[(NodeId, Finding)],
+    ) -> Step {
+        let entries = &mut round.merged.entries;
+        for (_, finding) in findings {
+            let Found::Fetched(fetched) = &finding.found else { continue };
+            for (record, _) in fetched {
+                if let Some(entry) = entries.iter_mut().find(|entry| entry.0 == record.key()) {
+                    entry.1 = Ok(record.clone());
+                }
+            }
+        }
+        match entries.iter().position(|it| it.1.is_err() && self.cached(it.0).is_none()) {
+            None => {}
+            // A limit cut the answer short.
+            Some(whole @ 1..) if findings.iter().any(|it| it.1.more) => round.truncate(whole),
+            Some(_) => return self.scan_in_full(),
+        }
+        self.take_whole(round)
+    }
+
+    fn scan_in_full(&mut self) -> Step {
+        (self.thrifty, self.listing) = (false, None);
+        Step::Scan
+    }
+
+    fn take_whole(&mut self, Round { merged, through, .. }: Round) -> Step {
+        for (key, record) in &merged.entries {
+            self.at.through = *key;
+            self.add(*key, record.as_ref().ok());
+        }
+        self.at.through = through;
+        if merged.more {
+            return self.scan_more();
+        }
+        self.at.through = through.max(self.from.through);
+        if self.current { Step::Finish { more: false } } else { self.next_lap() }
+    }
+
+    /// Ends a lap that cannot show that nothing more has come. The next would break a page's order.
+    fn next_lap(&mut self) -> Step {
+        (self.listing, self.spacing) = (None, None);
+        if !self.messages.is_empty() || self.is_brief() {
+            return Step::Finish { more: true };
+        }
+        (self.from, self.bytes) = (self.cursor(), 0);
+        self.from.lap = None;
+        self.at = Place { through: Key::MIN, marks: Marks::default() };
+        self.scan_more()
+    }
+
+    fn scan_more(&mut self) -> Step {
+        let most_rounds = if self.messages.is_empty() { MAX_ROUNDS / 2 } else { MAX_ROUNDS };
+        let full = self.room() == 0 || self.bytes >= MAX_PAGE_BYTES || self.rounds >= most_rounds;
+        if full || self.is_brief() || (self.wide && self.cut().is_some()) {
+            return Step::Finish { more: true };
+        }
+        self.budget = MAX_ANSWER;
+        Step::Scan
+    }
+
+    /// Adds a record to the page, unless it was sealed by somebody who lacks the topic's name.
+    fn add(&mut self, key: Key, record: Option<&Record>) {
+        let message = self.cached(key).cloned().or_else(|| self.topic.open(record?));
+        self.bytes += record.map_or(0, |record| record.bytes().len());
+        if let Some(message) = message {
+            self.messages.push(message);
+            self.cursors.extend((self.direction == Direction::Newer).then(|| self.cursor()));
+        }
+    }
+
+    pub(super) fn into_page(self, more: bool) -> Page {
+        let cursor = self.cursor();
+        let Self { mut messages, cursors, at, complete, .. } = self;
+        let boundary = |through| Cursor::new(self.topic.id(), through, at.marks.clone());
+        let (older, newer) = match self.direction {
+            Direction::Older => {
+                messages.reverse();
+                let older = more.then(|| boundary(cursor::previous(at.through)));
+                (older, boundary(self.newest.unwrap_or(Key::MIN)))
+            }
+            Direction::Newer => {
+                let before =
+                    messages.first().map_or(at.through, |first| cursor::previous(first.key));
+                ((before != Key::MIN).then(|| boundary(before)), cursor)
+            }
+        };
+        Page { messages, cursors, older, newer, more, complete }
+    }
+}
+
+impl Round {
+    fn truncate(&mut self, count: usize) {
+        if count < self.merged.entries.len() {
+            self.merged.entries.truncate(count);
+            (self.through, self.merged.more) = (self.merged.entries[count - 1].0, true);
+        }
+    }
+}

@@ -1,0 +1,122 @@
+//! Late messages: those that reach a keeper after a cursor has passed their place in history.
+//!
+//! A message reaches its keepers at different moments, so one that is late at one keeper may have
+//! been read at another. The keepers that did not list it are asked when they had it.
+
+use std::collections::BTreeMap;
+use std::mem::take;
+use std::time::Duration;
+
+use base::{Key, NodeId, Set, Stamp};
+
+use crate::keeper::arrival::{ARRIVAL_SPREAD, Came, original};
+use crate::wire::cursor::{LOOK_BACK, Marks};
+use crate::wire::frame::Finding;
+
+/// What arrives this long after a keeper's mark is seldom a repeat, and not worth a round.
+const FAR: Duration = ARRIVAL_SPREAD.saturating_add(store::REARRIVAL);
+/// An arrival that a look-back skipped is at least this far from any that a reader is still owed.
+const MARGIN: Duration = LOOK_BACK.checked_sub(ARRIVAL_SPREAD).expect("a look-back must reach");
+
+/// The messages that one round listed as late, and who may yet tell whether they were read.
+pub struct Late {
+    /// Each with its keepers, and its arrivals there.
+    listed: BTreeMap<Key, Vec<(NodeId, Stamp)>>,
+    sound: Vec<NodeId>,
+    /// They may keep the page waiting, so they are asked last, and only of likely repeats.
+    doubted: Vec<NodeId>,
+    /// Those of them that have been asked.
+    awaited: Vec<NodeId>,
+}
+
+impl Late {
+    /// Those of `findings` that are `wanted`. The keepers are the sound and the doubted ones.
+    pub fn new(
+        findings: &[(NodeId, Finding)],
+        (sound, doubted): (Vec<NodeId>, Vec<NodeId>),
+        wanted: impl Fn(Key) -> bool,
+    ) -> Self {
+        let mut listed = BTreeMap::<_, Vec<_>>::new();
+        for (keeper, finding) in findings {
+            for &(key, arrived) in finding.late.iter().filter(|it| wanted(it.0)) {
+                listed.entry(key).or_default().push((*keeper, original(arrived)));
+            }
+        }
+        Self { listed, sound, doubted, awaited: Vec::new() }
+    }
+
+    /// The messages that a reader with `marks` may have had, and the keepers to ask next.
+    pub fn question(&mut self, marks: &Marks) -> Option<(Vec<Key>, Vec<NodeId>)> {
+        let sound = take(&mut self.sound);
+        self.doubts(marks, sound, FAR).or_else(|| {
+            let doubted = take(&mut self.doubted);
+            let (keys, keepers) = self.doubts(marks, doubted, Duration::ZERO)?;
+            self.awaited.clone_from(&keepers);
+            Some((keys, keepers))
+        })
+    }
+
+    fn doubts(
+        &self,
+        marks: &Marks,
+        mut keepers: Vec<NodeId>,
+        reach: Duration,
+    ) -> Option<(Vec<Key>, Vec<NodeId>)> {
+        let can_tell = |keeper: &NodeId, listed: &[(NodeId, Stamp)]| {
+            listed.iter().all(|it| it.0 != *keeper)
+                && marks.get(keeper).is_some_and(|mark| is_within(reach, mark, listed))
+        };
+        keepers.retain(|keeper| self.listed.values().any(|listed| can_tell(keeper, listed)));
+        let keys = self.listed.iter().filter(|it| keepers.iter().any(|id| can_tell(id, it.1)));
+        (!keepers.is_empty()).then_some((keys.map(|it| *it.0).collect(), keepers))
+    }
+
+    /// Returns the messages that the answers show to have been read. A doubted keeper that gave
+    /// none loses its mark, so that the next page does not wait for it again.
+    pub fn take_answers(&mut self, marks: &mut Marks, findings: &[(NodeId, Finding)]) -> Set<Key> {
+        let mut had = Set::default();
+        for (keeper, finding) in findings {
+            let read = finding.late.iter().filter(|held| self.was_read(marks, keeper, **held));
+            had.extend(read.map(|held| held.0));
+        }
+        self.listed.retain(|key, _| !had.contains(key));
+        let silent = self.awaited.drain(..).filter(|id| findings.iter().all(|it| it.0 != *id));
+        silent.for_each(|keeper| marks.forget(keeper));
+        had
+    }
+
+    /// Whether a reader with `marks` has had `key`, given that `keeper` has held it since `arrived`.
+    ///
+    /// No reader needed to see what a mark skipped, but it may be from a publish that failed, and has
+    /// now been tried again.
+    fn was_read(&self, marks: &Marks, keeper: &NodeId, (key, arrived): (Key, Stamp)) -> bool {
+        let Some(listed) = self.listed.get(&key) else { return false };
+        let behind = marks.get(keeper).is_some_and(|mark| arrived <= mark);
+        Came::of(arrived) != Came::Backdated
+            && (marks.have_read(keeper, arrived) || behind && is_within(MARGIN, arrived, listed))
+    }
+}
+
+/// Whether no listed arrival came more than `span` after `time`.
+fn is_within(span: Duration, time: Stamp, listed: &[(NodeId, Stamp)]) -> bool {
+    listed.iter().all(|listed| listed.1 - time <= span)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn an_arrival_that_a_mark_may_have_skipped_does_not_show_that_a_later_one_was_read() {
+        let (keeper, key, arrived) = (NodeId([1; 32]), Key::first_at(Stamp(1)), Stamp(1 << 40));
+        let after = |seconds| arrived + Duration::from_secs(seconds);
+        for (mark, listed, read) in
+            [(5, 5, true), (5, 16, true), (16, 16, false), (13, 6, false), (16, 1, true)]
+        {
+            let mut late = Late::new(&[], Default::default(), |_| true);
+            late.listed.insert(key, vec![(NodeId([2; 32]), after(listed))]);
+            let marks = [(keeper, after(mark))].into_iter().collect();
+            assert_eq!(late.was_read(&marks, &keeper, (key, arrived)), read);
+        }
+    }
+}

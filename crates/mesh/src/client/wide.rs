@@ -1,0 +1,117 @@
+//! Reading far ahead in one round trip, so that a reader can catch up with a busy topic.
+//!
+//! A full page shows how dense the topic is. The stretches after it are then asked for all at once,
+//! from the same keepers and as of the same marks, and joined for as long as they overlap.
+
+use std::time::Duration;
+
+use base::{Key, Refusal, Topic};
+
+use crate::api::{MAX_PAGE, MAX_WIDE_PAGE, Page};
+use crate::client::history::Reader;
+use crate::core::Core;
+use crate::wire::cursor::Place;
+use crate::wire::frame::{MAX_ANSWER, Read};
+
+const MAX_STRETCHES: usize = MAX_WIDE_PAGE / MAX_PAGE - 1;
+/// What all the stretches of one page may reserve.
+const MAX_BYTES: usize = 4 << 20;
+/// The share of a stretch that is expected to be new. The rest allows for uneven traffic.
+const STRIDE: f64 = 0.8;
+
+pub struct Wide {
+    reader: Reader,
+    page: Page,
+    /// Where each stretch starts, and what it found.
+    stretches: Vec<(Key, Answer)>,
+    unanswered: usize,
+    /// Nothing that the reader waits for lies beyond the lap's end.
+    current: bool,
+}
+
+/// A page, and how to read on from it in stretches.
+pub type Answer = Result<(Page, Option<Cut>), Refusal>;
+
+/// How a topic is to be cut into stretches.
+#[derive(Clone, Copy)]
+pub struct Cut {
+    stride: Duration,
+    pub limit: usize,
+    pub budget: usize,
+    /// The reader has had most of it, so each stretch first lists this many keys.
+    pub listing: Option<usize>,
+}
+
+impl Cut {
+    /// For a topic with a message every `spacing`, whose records take about `usual` bytes.
+    pub fn new(spacing: Duration, usual: usize, mostly_had: bool) -> Self {
+        let limit = (MAX_ANSWER / usual.max(1)).min(MAX_PAGE);
+        let listing = mostly_had.then_some(Read::most_keys(MAX_ANSWER));
+        let budget = if mostly_had { MAX_ANSWER } else { (limit * usual * 5 / 4).min(MAX_ANSWER) };
+        let stride = spacing.mul_f64(STRIDE * (listing.unwrap_or(limit) - 1) as f64);
+        Self { stride, limit, budget, listing }
+    }
+}
+
+impl Core {
+    /// Extends a page, which may be empty, along its lap.
+    pub(crate) fn widen(
+        &mut self,
+        reader: Reader,
+        topic: Topic,
+        page: Page,
+        cut: Cut,
+        current: bool,
+    ) {
+        let (had, Cut { stride, budget, .. }) = (page.newer.clone(), cut);
+        let (at, marks) = had.front();
+        let starts = (1..).map(|n| Key::first_at(at.sent_at + stride.saturating_mul(n)));
+        let starts = starts.take_while(|key| at < *key && key.sent_at < self.now.wall);
+        let most = if self.is_strained() { 1 } else { MAX_STRETCHES.min(MAX_BYTES / budget) };
+        let starts: Vec<_> = std::iter::once(at).chain(starts).take(most).collect();
+        let stretches = starts.iter().map(|&from| (from, Err(Refusal::Unreachable))).collect();
+        let unanswered = starts.len();
+        let wide = self.wides.push(Wide { reader, page, stretches, unanswered, current });
+        for (place, through) in starts.into_iter().enumerate() {
+            let from = (had.clone(), Place { through, marks: marks.clone() });
+            let stretch = Reader::Stretch { wide, place, stream: reader.stream() };
+            self.read_stretch(stretch, topic.clone(), from, cut);
+        }
+    }
+
+    pub(crate) fn on_stretch(&mut self, number: u64, place: usize, page: Answer) {
+        let wide = self.wides.get_mut(number).expect("it waits for every stretch");
+        (wide.stretches[place].1, wide.unanswered) = (page, wide.unanswered - 1);
+        if wide.unanswered > 0 {
+            return;
+        }
+        let Wide { reader, mut page, stretches, current, .. } =
+            self.wides.remove(number).expect("as above");
+        // The denser stretches decide, since one that falls short wastes all those after it.
+        let mut cuts: Vec<_> = stretches.iter().filter_map(|it| it.1.as_ref().ok()?.1).collect();
+        cuts.sort_unstable_by_key(|cut| cut.stride);
+        let (usual, mut last) = (cuts.get(cuts.len() / 4).copied(), None);
+        for (place, (from, stretch)) in stretches.into_iter().enumerate() {
+            let reached = page.newer.front().0;
+            let (stretch, cut) = match stretch {
+                Err(reason) if place == 0 && page.messages.is_empty() => {
+                    return self.answer(reader, Err(reason));
+                }
+                Ok(stretch) if page.more && from <= reached => stretch,
+                _ => break,
+            };
+            let found = stretch.messages.into_iter().zip(stretch.cursors);
+            for (message, cursor) in found.filter(|(message, _)| message.key > reached) {
+                page.messages.push(message);
+                page.cursors.push(cursor);
+            }
+            page.more = stretch.more;
+            if stretch.newer.front().0 > reached {
+                (page.newer, last) = (stretch.newer, cut);
+            }
+        }
+        page.more |= !current;
+        let cut = usual.into_iter().chain(last).min_by_key(|cut| cut.stride);
+        self.answer(reader, Ok((page, cut)));
+    }
+}

@@ -1,0 +1,338 @@
+//! What neighbours say to each other. `docs/protocol.md` describes each exchange.
+
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use arrayvec::ArrayVec;
+use base::{GROUP, NodeId, Record, Refusal, Stamp, TopicId};
+use ledger::Lane;
+use membership::{Credential, View};
+use serde::{Deserialize, Serialize};
+
+use crate::overlay::Gaps;
+use crate::wire::bundle::Bundle;
+use crate::wire::grid::Cell;
+use crate::wire::proof::{Lock, Proof};
+pub use crate::wire::reading::*;
+pub use crate::wire::stream::*;
+
+/// No encoded frame is longer.
+pub const MAX_FRAME: usize = 400 << 10;
+/// The most record bytes in one keeper's answer to a read.
+pub const MAX_ANSWER: usize = 256 << 10;
+/// The most relays between an origin and a keeper: two on a straight path, and two for detours.
+pub const MAX_RELAYS: u8 = 4;
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Frame {
+    Request(Request),
+    /// The keeper in place `slot` of the request has done the work.
+    Done {
+        id: u64,
+        slot: u8,
+        /// The relays that the work crossed beyond the sender. It only serves to count hops.
+        relays: u8,
+        queued: Queued,
+        proof: Proof,
+        reading: Option<Box<Reading>>,
+        /// Other keepers of the request have yet to answer.
+        more: bool,
+    },
+    /// The keepers whose places are set in `slots` will not do it.
+    Refused {
+        id: u64,
+        slots: u8,
+        reason: Refusal,
+    },
+    /// Asks for a topic's new messages. A higher `stream` replaces a lower one.
+    Subscribe {
+        topic: TopicId,
+        stream: u64,
+        from: Upstream,
+        since: Option<Box<Since>>,
+    },
+    /// Item number `seq` of a stream, counted from zero.
+    Item {
+        stream: u64,
+        seq: u64,
+        item: Item,
+    },
+    /// Asks a keeper to say again how far a stream has got. One of its fellows has `reached` this.
+    Poll {
+        topic: TopicId,
+        stream: u64,
+        reached: Stamp,
+    },
+    Ended {
+        topic: TopicId,
+        stream: u64,
+        reason: Refusal,
+    },
+    Unsubscribe {
+        topic: TopicId,
+        stream: u64,
+    },
+    /// These deliveries reached a subscriber that could open them, so the sender owes for them.
+    Receipts(Vec<u64>),
+    Hello(Box<Hello>),
+    Place(Box<Place>),
+    /// The cells in line with the sender's where it has no neighbour.
+    Gaps(Gaps),
+    Ledger(Box<ledger::Note>),
+    Gossip(Box<membership::Note>),
+    Replica(Box<replica::Note>),
+}
+
+/// How soon a transport should send a frame.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Urgency {
+    /// A checkpoint that the sender already shows. It passes all work at both ends, whatever the
+    /// link's rank, so that no queue keeps the two apart. One that is out of turn ends the link.
+    First,
+    Urgent,
+    Normal,
+    /// A hot topic's requests and pages, which wait behind all others' at both ends of a link.
+    Hot,
+    Bulk,
+}
+
+impl Urgency {
+    /// Whether a second copy is worth its bytes where packets get lost.
+    pub fn is_repeated(self) -> bool {
+        matches!(self, Self::First | Self::Urgent | Self::Hot)
+    }
+}
+
+/// Whether a transport may keep a frame back, so that it shares a packet.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Wait {
+    No,
+    /// Briefly, for the rest of an answer, without which it is of little use.
+    ForRest,
+    /// On a busy link, for whatever is sent next.
+    ForCompany,
+}
+
+/// What it costs if a frame's packet is lost, and nobody notices for some seconds.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Loss {
+    /// It also comes another way.
+    #[default]
+    Harmless,
+    /// One user waits, which must be rare.
+    Bearable,
+    /// It must be noticed at once, as must a peer that has died.
+    Costly,
+}
+
+impl Frame {
+    pub fn loss(&self) -> Loss {
+        match self {
+            // Only a relay sends marks. What a keeper sends, a second one sends too.
+            Self::Item { item: Item::Message(it), .. } if it.marks.is_empty() => Loss::Harmless,
+            Self::Item { .. } | Self::Done { reading: Some(_), .. } | Self::Refused { .. } => {
+                Loss::Bearable
+            }
+            Self::Replica(note) if note.is_beat() => Loss::Bearable,
+            // Receipts too: by them a subscriber finds out that its source is dead.
+            _ => Loss::Costly,
+        }
+    }
+
+    pub fn wait(&self) -> Wait {
+        match self {
+            Self::Done { more: true, .. } => Wait::ForRest,
+            Self::Item { .. }
+            | Self::Receipts(_)
+            | Self::Subscribe { .. }
+            | Self::Unsubscribe { .. } => Wait::ForCompany,
+            _ => Wait::No,
+        }
+    }
+
+    pub fn live_message(&self) -> Option<&Record> {
+        if let Self::Item { item: Item::Message(it), .. } = self { Some(&it.record) } else { None }
+    }
+
+    /// Whether the receiver answers it without asking another node.
+    pub fn is_answered_at_once(&self) -> bool {
+        matches!(self, Self::Request(request) if request.path.paid() == 0)
+    }
+
+    pub fn urgency(&self) -> Urgency {
+        match self {
+            Self::Hello(hello) if hello.checkpoint.is_some() => Urgency::First,
+            // The other notes must not leave behind the proofs and receipts that they count.
+            Self::Ledger(note) if matches!(**note, ledger::Note::Accept { .. }) => Urgency::First,
+            Self::Request(request) if request.path.lane() == Lane::Hot => Urgency::Hot,
+            Self::Done { reading: Some(_), queued, .. } if queued.0 & HOT != 0 => Urgency::Hot,
+            Self::Refused { reason: Refusal::OverQuota, .. } => Urgency::Normal,
+            Self::Request(Request { work: Work::Store(_), .. })
+            | Self::Done { reading: None, .. }
+            | Self::Refused { .. }
+            | Self::Ledger(_) => Urgency::Urgent,
+            Self::Replica(note) if note.is_bulk() => Urgency::Bulk,
+            Self::Gossip(_) => Urgency::Bulk,
+            _ => Urgency::Normal,
+        }
+    }
+
+    pub fn is_checkpoint(&self) -> bool {
+        matches!(self, Self::Ledger(_))
+    }
+}
+
+/// The first frame of a link. Frames that overtake it wait for it.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Hello {
+    pub credential: Option<Credential>,
+    pub address: Option<SocketAddr>,
+    pub directory: u64,
+    /// The sender's clock, which only serves to warn operators.
+    pub clock: Stamp,
+    pub checkpoint: Option<ledger::Checkpoint>,
+}
+
+/// Where the sender sits in its grid, and whether it takes the receiver as a neighbour.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Place {
+    /// The highest one counts.
+    pub revision: u32,
+    pub cell: Cell,
+    pub welcome: Welcome,
+    /// Other nodes of the sender's cell or, for a newcomer that it turns away, any of its links.
+    pub contacts: Contacts,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Welcome {
+    Neighbour,
+    Visitor,
+    /// The sender closes the link.
+    NoRoom,
+}
+
+pub type Contacts = ArrayVec<Contact, 6>;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Contact {
+    pub id: NodeId,
+    pub address: SocketAddr,
+}
+
+/// One piece of work for up to five keepers. It splits where their paths part.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Request {
+    pub id: u64,
+    pub attempt: Attempt,
+    pub path: Path,
+    pub targets: ArrayVec<Target, GROUP>,
+    pub work: Work,
+}
+
+/// What a proof is bound to, beside the work and the keeper.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Attempt {
+    pub view: View,
+    pub nonce: [u8; 4],
+}
+
+/// Two counts of relays, the receiver included, and the request's lane, in one byte.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Path(u8);
+
+impl Path {
+    /// The receiver is the only keeper asked.
+    pub const DIRECT: Self = Self(0);
+
+    pub fn new(paid: u8, allowed: u8) -> Self {
+        Self(paid << 4 | allowed)
+    }
+
+    pub fn in_lane(self, lane: Lane) -> Self {
+        Self(in_lane(self.0, lane))
+    }
+
+    pub fn lane(self) -> Lane {
+        if self.0 & HOT == 0 { Lane::Ordinary } else { Lane::Hot }
+    }
+
+    /// The relays that the sender pays for.
+    pub fn paid(self) -> u8 {
+        (self.0 >> 4 & 7).min(MAX_RELAYS)
+    }
+
+    /// The relays that the request may still cross.
+    pub fn allowed(self) -> u8 {
+        (self.0 & 0xf).min(MAX_RELAYS)
+    }
+}
+
+/// The longest standing queue that a request or its proof met, in steps of 8 ms, and the lane that
+/// the request came by.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct Queued(u8);
+
+impl Queued {
+    const STEP_MS: u64 = 8;
+
+    pub fn new(delay: Duration, lane: Lane) -> Self {
+        let steps = (delay.as_millis() as u64 / Self::STEP_MS).min(u64::from(!HOT));
+        Self(in_lane(steps as u8, lane))
+    }
+
+    pub fn delay(self) -> Duration {
+        Duration::from_millis(u64::from(self.0 & !HOT) * Self::STEP_MS)
+    }
+}
+
+/// The bit of a [`Path`] or a [`Queued`] that names the hot lane.
+const HOT: u8 = 0x80;
+
+fn in_lane(byte: u8, lane: Lane) -> u8 {
+    if lane == Lane::Hot { byte | HOT } else { byte }
+}
+
+/// The first eight bytes of a keeper's id.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct ShortId(pub [u8; 8]);
+
+impl From<&NodeId> for ShortId {
+    fn from(id: &NodeId) -> Self {
+        Self(id.prefix().to_be_bytes())
+    }
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Target {
+    /// `None` is the receiver.
+    pub keeper: Option<ShortId>,
+    pub lock: Lock,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Work {
+    Store(Bundle),
+    Read(Box<Read>),
+}
+
+impl Work {
+    /// The topic that it is routed by.
+    pub fn topic(&self) -> TopicId {
+        match self {
+            Self::Store(bundle) => bundle[0].topic(),
+            Self::Read(read) => read.topic,
+        }
+    }
+
+    pub fn is_read(&self) -> bool {
+        matches!(self, Self::Read(_))
+    }
+
+    pub fn origin(&self) -> NodeId {
+        match self {
+            Self::Store(bundle) => bundle[0].origin(),
+            Self::Read(read) => read.origin,
+        }
+    }
+}

@@ -1,0 +1,9 @@
+//! Plain types that cross a link, which every part may use.
+
+pub mod bundle;
+pub mod cursor;
+pub mod frame;
+pub mod grid;
+pub mod proof;
+pub mod reading;
+pub mod stream;

@@ -1,0 +1,211 @@
+//! Hash-lock proofs: a keeper shows that it did the work, and any relay can check with one hash.
+
+use base::{Identity, Key, Map, NodeId, Record, Stamp, codec, short_hash};
+use serde::{Deserialize, Serialize};
+
+use crate::wire::frame::{Attempt, Reading, Seal, ShortId, Work};
+
+/// Bodies up to this length carry a MAC. Longer ones are worth a signature.
+pub(crate) const SHORT_BODY: usize = 2048;
+/// A date counts ticks of 2^20 microseconds, so that four bytes last for over a century.
+const TICK_SHIFT: u32 = 20;
+/// Shared keys kept, in each of two generations.
+const KEYS_KEPT: usize = 8192;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Proof {
+    /// Known only to an origin and one keeper, until the keeper has done the work.
+    secret: [u8; 16],
+    /// For a write: when it arrived.
+    date: Option<Date>,
+}
+
+/// A coarse reading of a keeper's arrival clock, which only the origin can check.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+struct Date {
+    ticks: [u8; 4],
+    mac: [u8; 4],
+}
+
+/// The hash of a [`Proof`]'s secret.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Lock(pub [u8; 16]);
+
+/// The hash of a piece of work.
+#[derive(Clone, Copy, Debug)]
+pub struct Subject([u8; 17]);
+
+impl Subject {
+    pub fn of(work: &Work) -> Self {
+        let (kind, hash) = match work {
+            Work::Store(bundle) => (0, digest(bundle.iter().map(Record::key))),
+            Work::Read(read) => (1, short_hash(&codec::encode(read))),
+        };
+        let mut bytes = [kind; 17];
+        bytes[1..].copy_from_slice(&hash);
+        Self(bytes)
+    }
+}
+
+/// The key that an origin shares with a keeper.
+#[derive(Clone, Copy)]
+pub struct SharedKey(pub [u8; 32]);
+
+impl SharedKey {
+    /// The input has one length and the hash is cut short, so a key in front makes a MAC. With half
+    /// the key, it all fits one block.
+    pub fn proof(&self, subject: Subject, keeper: ShortId, attempt: Attempt) -> Proof {
+        let mut bytes = [0; 49];
+        bytes[..16].copy_from_slice(&self.0[..16]);
+        bytes[16..33].copy_from_slice(&subject.0);
+        bytes[33..41].copy_from_slice(&keeper.0);
+        bytes[41..45].copy_from_slice(&attempt.view.0.to_be_bytes());
+        bytes[45..].copy_from_slice(&attempt.nonce);
+        short_hash(&bytes).into()
+    }
+
+    pub fn dated(&self, proof: Proof, arrived: Stamp) -> Proof {
+        let ticks = ((arrived.0 >> TICK_SHIFT) as u32).to_le_bytes();
+        let mut bytes = [0; 36];
+        bytes[..16].copy_from_slice(&self.0[16..]);
+        bytes[16..32].copy_from_slice(&proof.secret);
+        bytes[32..].copy_from_slice(&ticks);
+        let mac = *short_hash(&bytes).first_chunk().expect("a hash is longer");
+        Proof { date: Some(Date { ticks, mac }), ..proof }
+    }
+
+    /// The arrival that the keeper put on `proof`, rounded down by up to a second.
+    pub(crate) fn date_of(&self, proof: Proof) -> Option<Stamp> {
+        let arrived = Stamp(u64::from(u32::from_le_bytes(proof.date?.ticks)) << TICK_SHIFT);
+        (self.dated(proof, arrived) == proof).then_some(arrived)
+    }
+
+    fn mac(&self, lock: Lock, body: &[u8]) -> [u8; 16] {
+        let hash = blake3::Hasher::new_keyed(&self.0).update(&lock.0).update(body).finalize();
+        *hash.as_bytes().first_chunk().expect("a hash has 32 bytes")
+    }
+}
+
+impl From<[u8; 16]> for Proof {
+    fn from(secret: [u8; 16]) -> Self {
+        Self { secret, date: None }
+    }
+}
+
+impl Proof {
+    pub fn lock(&self) -> Lock {
+        Lock(short_hash(&self.secret))
+    }
+}
+
+impl Reading {
+    /// Seals `body` in the cheapest way that those on its path can check.
+    pub(crate) fn new(
+        body: Vec<u8>,
+        lock: Lock,
+        key: &SharedKey,
+        signer: Option<&Identity>,
+    ) -> Self {
+        let seal = match signer {
+            None => Seal::Link,
+            Some(_) if body.len() <= SHORT_BODY => Seal::Mac(key.mac(lock, &body)),
+            Some(me) => Seal::Signed { keeper: me.id(), signature: me.sign(&signed(lock, &body)) },
+        };
+        Self { body: body.into(), seal }
+    }
+
+    /// The check that every hop makes. `first_hand`: we are the origin and asked the keeper itself.
+    pub(crate) fn is_payable(&self, lock: Lock, asked: ShortId, first_hand: bool) -> bool {
+        match &self.seal {
+            Seal::Link => first_hand,
+            Seal::Mac(_) => self.body.len() <= SHORT_BODY,
+            Seal::Signed { keeper, signature } => {
+                ShortId::from(keeper) == asked
+                    && keeper.verify(&signed(lock, &self.body), signature)
+            }
+        }
+    }
+
+    /// The check that only the origin can add.
+    pub(crate) fn is_genuine(&self, lock: Lock, key: &SharedKey) -> bool {
+        !matches!(self.seal, Seal::Mac(mac) if mac != key.mac(lock, &self.body))
+    }
+}
+
+/// Stands for a page's keys, so that keepers can agree on a page without sending it.
+pub fn digest(keys: impl Iterator<Item = Key>) -> [u8; 16] {
+    let ids: Vec<_> = keys.map(|key| key.id.0).collect();
+    short_hash(ids.as_flattened())
+}
+
+fn signed(lock: Lock, body: &[u8]) -> Vec<u8> {
+    [b"ledgerpost 1 reading", &lock.0[..], blake3::hash(body).as_bytes()].concat()
+}
+
+/// Recently used shared keys, since deriving one costs as much as a hundred proofs.
+#[derive(Default)]
+pub(crate) struct KeyCache {
+    young: Map<NodeId, SharedKey>,
+    old: Map<NodeId, SharedKey>,
+}
+
+impl KeyCache {
+    pub fn get(&mut self, me: &Identity, peer: &NodeId) -> Option<SharedKey> {
+        if let Some(key) = self.young.get(peer) {
+            return Some(*key);
+        }
+        let key = self.old.get(peer).copied().or_else(|| me.shared_key(peer).map(SharedKey))?;
+        if self.young.len() >= KEYS_KEPT {
+            self.old = std::mem::take(&mut self.young);
+        }
+        self.young.reserve_exact(base::growth(self.young.len(), self.young.capacity()));
+        self.young.insert(*peer, key);
+        Some(key)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use membership::View;
+
+    use super::*;
+
+    const KEY: SharedKey = SharedKey([1; 32]);
+    const LOCK: Lock = Lock([2; 16]);
+
+    #[test]
+    fn a_proof_is_bound_to_work_keeper_view_and_nonce() {
+        let proof = |work, keeper, view, nonce| {
+            let attempt = Attempt { view: View(view), nonce: [nonce; 4] };
+            KEY.proof(Subject([work; 17]), ShortId([keeper; 8]), attempt)
+        };
+        for other in [proof(1, 0, 0, 0), proof(0, 1, 0, 0), proof(0, 0, 1, 0), proof(0, 0, 0, 1)] {
+            assert_ne!(other.lock(), proof(0, 0, 0, 0).lock());
+        }
+    }
+
+    #[test]
+    fn a_date_cannot_be_changed_removed_or_moved_to_another_proof() {
+        let (bare, arrived) = (Proof::from([4; 16]), Stamp(5 << 40));
+        let dated = KEY.dated(bare, arrived);
+        assert_eq!((dated.lock(), KEY.date_of(dated)), (bare.lock(), Some(arrived)));
+        let changed = Proof { date: dated.date.map(|it| Date { ticks: [0; 4], ..it }), ..dated };
+        for forged in [bare, changed, Proof { secret: [5; 16], ..dated }] {
+            assert_eq!(KEY.date_of(forged), None);
+        }
+    }
+
+    #[test]
+    fn a_changed_reading_is_caught_at_any_length() {
+        let keeper = Identity::from_seed([3; 32]);
+        let asked = ShortId::from(&keeper.id());
+        let passes = |r: &Reading| r.is_payable(LOCK, asked, false) && r.is_genuine(LOCK, &KEY);
+        for len in [1, SHORT_BODY, SHORT_BODY + 1] {
+            let mut reading = Reading::new(vec![0; len], LOCK, &KEY, Some(&keeper));
+            assert!(passes(&reading));
+            reading.body = vec![1; len].into();
+            assert!(!passes(&reading));
+        }
+        assert!(!passes(&Reading::new(vec![0], LOCK, &KEY, None)));
+    }
+}

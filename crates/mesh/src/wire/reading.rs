@@ -1,0 +1,101 @@
+//! The parts of the frames that ask for history and answer with it.
+
+use base::{Key, NodeId, Record, Signature, Stamp, TopicId};
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use store::Direction;
+
+use crate::wire::cursor::{Marks, Place};
+use crate::wire::frame::{MAX_ANSWER, Print, ShortId};
+
+/// What an answer must allow for each key that it lists, since finding one is work too.
+const BYTES_A_KEY: usize = 128;
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Read {
+    pub origin: NodeId,
+    pub topic: TopicId,
+    pub question: Question,
+    /// The most record bytes wanted from one keeper.
+    pub max_bytes: u32,
+    /// If set, only this keeper sends records, and the others their keys.
+    pub only: Option<ShortId>,
+    /// Messages whose keys will do.
+    pub have: Vec<Print>,
+}
+
+impl Read {
+    /// The most keys that may be listed with their arrivals, in an answer of `max_bytes`.
+    pub fn most_keys(max_bytes: usize) -> usize {
+        max_bytes.min(MAX_ANSWER) / BYTES_A_KEY
+    }
+
+    /// The `max_bytes` that allows for listing `count` keys.
+    pub fn room_for_keys(count: usize) -> usize {
+        count * BYTES_A_KEY
+    }
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[expect(clippy::large_enum_variant, reason = "a read is boxed as a whole")]
+pub enum Question {
+    /// A page beyond `from`.
+    Scan {
+        from: Key,
+        direction: Direction,
+        limit: u16,
+        /// No keeper sends records, so the limit may be higher.
+        bare: bool,
+        /// Up to this place's key, only what arrived after its marks.
+        late: Option<Place>,
+        /// Nothing that arrived after these.
+        as_of: Option<Marks>,
+    },
+    /// Those of these messages that the keeper holds.
+    Fetch(Vec<Key>),
+    /// The same, with arrivals but no records.
+    Locate(Vec<Key>),
+}
+
+/// A keeper's answer to a read, as relays see it.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Reading {
+    /// An encoded [`Finding`].
+    pub body: Bytes,
+    pub seal: Seal,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Seal {
+    /// The origin asked the keeper itself, so the link vouches for the body.
+    Link,
+    /// For a short body, which costs the least price whatever it holds. The origin checks it.
+    Mac([u8; 16]),
+    /// For a long body, which each hop checks before it owes.
+    Signed { keeper: NodeId, signature: Signature },
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Finding {
+    /// The answer covers every arrival up to this one, and no later one.
+    pub position: Stamp,
+    /// The keeper has been caught up for at least this many tenths of a second.
+    pub ready_for: u8,
+    /// It has caught up since it gave its mark for this lap, and so may hold other things by then.
+    pub renewed: bool,
+    /// The keeper has no room to catch up, so a quorum needs one more, or else the whole group.
+    pub incomplete: bool,
+    /// The page's late messages with their arrivals; or those that were located.
+    pub late: Vec<(Key, Stamp)>,
+    pub found: Found,
+    /// A limit cut `found` short.
+    pub more: bool,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Found {
+    /// Some messages whole, and the keys of the rest that are not late.
+    Page { records: Vec<Record>, keys: Vec<Key> },
+    /// Records with their arrivals.
+    Fetched(Vec<(Record, Stamp)>),
+}
