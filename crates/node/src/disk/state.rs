@@ -1,16 +1,20 @@
 //! The core's small saved values, in a redb file.
 
+use std::fs::File;
 use std::io::ErrorKind;
 use std::path::PathBuf;
 
 use anyhow::{Context, Result, bail};
-use redb::{Database, ReadableDatabase, ReadableTable, TableDefinition, TableError};
+use redb::backends::FileBackend;
+use redb::{BackendError, Database, ReadableDatabase, ReadableTable, StorageBackend};
+use redb::{TableDefinition, TableError};
 
 const FORMAT: u32 = 1;
 const META: TableDefinition<&str, u32> = TableDefinition::new("meta");
 const VALUES: TableDefinition<&[u8], &[u8]> = TableDefinition::new("values");
 /// The core holds all values in memory, so this serves only the writes.
 const CACHE: usize = 512 << 10;
+const PAGE: usize = 4096;
 
 pub type Saved = Vec<(Vec<u8>, Vec<u8>)>;
 /// A key, and its new value or `None` to remove it.
@@ -91,12 +95,33 @@ impl State {
         if let Some(database) = self.database.take() {
             return Ok(database);
         }
-        let mut builder = Database::builder();
-        let database =
-            builder.set_cache_size(CACHE).set_check_integrity_on_open(true).create(&self.path)?;
+        let mut options = File::options();
+        let file = options.read(true).write(true).create(true).truncate(false).open(&self.path)?;
+        let database = open_database(FileBackend::new(file))?;
         durable::sync_name(&self.path)?;
         Ok(database)
     }
+}
+
+fn open_database(file: impl StorageBackend) -> Result<Database, redb::Error> {
+    write_again(&file)?;
+    let mut builder = Database::builder();
+    Ok(builder.set_cache_size(CACHE).set_check_integrity_on_open(true).create_with_backend(file)?)
+}
+
+/// Puts on the disk what the file reads as. After a failed sync, in this process or an earlier one,
+/// Linux goes on showing pages that it will never write, and later commits would build on them.
+fn write_again(file: &impl StorageBackend) -> Result<(), BackendError> {
+    let (length, mut buffer) = (file.len()?, [0; PAGE]);
+    for offset in (0..length).step_by(PAGE) {
+        let page = &mut buffer[..PAGE.min((length - offset) as usize)];
+        file.read(offset, page)?;
+        // Holes stay holes, so this needs no room.
+        if page.iter().any(|&byte| byte != 0) {
+            file.write(offset, page)?;
+        }
+    }
+    file.sync_data()
 }
 
 fn is_damage(error: &redb::Error) -> bool {
@@ -111,7 +136,90 @@ fn is_damage(error: &redb::Error) -> bool {
 
 #[cfg(test)]
 mod tests {
+    use std::collections::BTreeSet;
+    use std::sync::{Arc, Mutex};
+
     use super::*;
+
+    /// A file under Linux's page cache, where a failed sync marks its pages as clean.
+    #[derive(Clone, Debug, Default)]
+    struct Cached(Arc<Mutex<Pages>>);
+
+    #[derive(Debug, Default)]
+    struct Pages {
+        cache: Vec<u8>,
+        disk: Vec<u8>,
+        dirty: BTreeSet<usize>,
+        /// The sync that is to fail, counted down.
+        failing: Option<u8>,
+    }
+
+    impl StorageBackend for Cached {
+        fn len(&self) -> Result<u64, BackendError> {
+            Ok(self.0.lock().unwrap().cache.len() as u64)
+        }
+
+        fn read(&self, offset: u64, out: &mut [u8]) -> Result<(), BackendError> {
+            out.copy_from_slice(&self.0.lock().unwrap().cache[offset as usize..][..out.len()]);
+            Ok(())
+        }
+
+        fn set_len(&self, length: u64) -> Result<(), BackendError> {
+            let pages = &mut *self.0.lock().unwrap();
+            pages.cache.resize(length as usize, 0);
+            pages.disk.resize(length as usize, 0);
+            pages.dirty.retain(|page| page * PAGE < length as usize);
+            Ok(())
+        }
+
+        fn write(&self, offset: u64, data: &[u8]) -> Result<(), BackendError> {
+            let (pages, offset) = (&mut *self.0.lock().unwrap(), offset as usize);
+            pages.cache[offset..][..data.len()].copy_from_slice(data);
+            pages.dirty.extend(offset / PAGE..(offset + data.len()).div_ceil(PAGE));
+            Ok(())
+        }
+
+        fn sync_data(&self) -> Result<(), BackendError> {
+            let pages = &mut *self.0.lock().unwrap();
+            let dirty = std::mem::take(&mut pages.dirty);
+            let failing = pages.failing;
+            pages.failing = failing.and_then(|left| left.checked_sub(1));
+            if failing == Some(0) {
+                return Err(std::io::Error::other("the disk failed").into());
+            }
+            for at in dirty.into_iter().map(|page| page * PAGE) {
+                pages.disk[at..][..PAGE].copy_from_slice(&pages.cache[at..][..PAGE]);
+            }
+            Ok(())
+        }
+    }
+
+    #[test]
+    fn a_failed_sync_and_a_later_power_cut_lose_no_saved_value() {
+        let open = |file: &Cached| State {
+            path: PathBuf::new(),
+            database: Some(open_database(file.clone()).unwrap()),
+        };
+        let set = |keys: std::ops::Range<u8>| -> Vec<Change> {
+            keys.map(|key| (vec![key], Some(vec![key; 300]))).collect()
+        };
+        for (failing, more) in (0..6).flat_map(|failing| [(failing, 0), (failing, 1)]) {
+            let file = Cached::default();
+            let mut state = open(&file);
+            state.write(&set(0..100)).unwrap();
+            file.0.lock().unwrap().failing = Some(failing);
+            (100..).step_by(20).find(|&key| state.write(&set(key..key + 20)).is_err());
+            let mut state = open(&file);
+            (0..more).for_each(|_| state.write(&set(250..251)).unwrap());
+            let shown = state.read().unwrap().1;
+            assert!(shown.len() >= 100);
+
+            let disk = file.0.lock().unwrap().disk.clone();
+            let after_cut = Pages { cache: disk.clone(), disk, ..Pages::default() };
+            let found = open(&Cached(Arc::new(after_cut.into()))).read().unwrap().1;
+            assert!(found == shown, "sync {failing} failed, and {more} followed");
+        }
+    }
 
     fn filled(path: &std::path::Path) -> Saved {
         let saved: Saved = (0..40).map(|n| (vec![n], vec![n; 300])).collect();
