@@ -19,6 +19,7 @@ mod wire;
 
 pub use api::*;
 pub use machine::*;
+pub use saved::is_foreign;
 pub use streams::given::{Given, Novelty};
 pub use wire::bundle::Bundle;
 pub use wire::cursor::{Cursor, CursorError, Marks};

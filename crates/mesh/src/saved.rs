@@ -23,6 +23,12 @@ pub enum Shelf {
 /// The saves that are not yet on disk, oldest first.
 pub type Saving = VecDeque<Shelf>;
 
+/// Whether the directory among these `saved` values is that of another network.
+pub fn is_foreign(charter: &membership::Charter, saved: &[(Vec<u8>, Vec<u8>)]) -> bool {
+    let mut directory = saved.iter().filter(|it| it.0.first() == Some(&(Shelf::Directory as u8)));
+    directory.any(|(_, value)| membership::Gossip::is_foreign(charter, value))
+}
+
 /// What an earlier run saved.
 pub struct Saved(pub Vec<(Vec<u8>, Vec<u8>)>);
 

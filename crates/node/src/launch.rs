@@ -87,7 +87,7 @@ impl Launch {
         let waker = Arc::new(mio::Waker::new(poll.registry(), shell::WAKER)?);
 
         let mut disk = Disk::new(Arc::clone(&waker));
-        let saved = if keep_state { disk.open_state(&data)? } else { Vec::new() };
+        let saved = if keep_state { disk.open_state(&data, &charter)? } else { Vec::new() };
         let Impairment { request_time, disk: disk_rate, .. } =
             config.impairment.clone().unwrap_or_default();
         let store = config.store.as_ref().map(|store| {

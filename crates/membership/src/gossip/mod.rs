@@ -94,6 +94,12 @@ pub struct Gossip {
 }
 
 impl Gossip {
+    /// Whether a value that was saved holds a record which is not valid under `charter`.
+    pub fn is_foreign(charter: &Charter, saved: &[u8]) -> bool {
+        let Ok((FORMAT, record)) = codec::decode::<(u8, Record)>(saved) else { return false };
+        record.check(&Directory::default().verifier(charter)).is_err()
+    }
+
     /// Starts from the records of `seed_directory` and those `saved`, and trusts both.
     pub fn new(
         charter: Arc<Charter>,

@@ -1,5 +1,6 @@
 //! The data folder, and the threads that keep its IO off the event loop.
 
+mod label;
 mod state;
 mod workers;
 
@@ -12,6 +13,7 @@ use std::thread::JoinHandle;
 use std::time::Instant;
 
 use anyhow::{Context, Result, bail};
+use membership::Charter;
 use mesh::Input;
 use store::{Append, Condition, FileDisk, Query, Store};
 
@@ -80,9 +82,10 @@ impl Disk {
     }
 
     /// Locks the data folder, reads what was saved there, and keeps later saves.
-    pub fn open_state(&mut self, data: &Path) -> Result<Saved> {
+    pub fn open_state(&mut self, data: &Path, charter: &Charter) -> Result<Saved> {
         self.lock = Some(lock(data)?);
         let (state, saved) = State::open(data.join("state.redb"))?;
+        label::claim(data, charter, &saved)?;
         let ((saver, queue), reporter) = (mpsc::channel(), self.reporter.clone());
         self.threads.spawn("save", || workers::save(state, queue, reporter))?;
         self.saver = Some(saver);

@@ -81,3 +81,21 @@ fn a_start_that_cannot_work_says_why() {
     let key = configs[2].home.join("node.key");
     assert!(refusal(Config { key, ..other() }).contains("not for this key"));
 }
+
+#[tokio::test]
+async fn the_data_of_another_network_is_refused_with_or_without_its_label() {
+    let folder = tempfile::tempdir().unwrap();
+    let configs = provision(folder.path(), [0; 3]);
+    let nodes: Vec<_> = configs.iter().map(|config| start(config).unwrap()).collect();
+    client(&nodes[0], TOKEN).await.publish("news", "hello").await.unwrap();
+    drop(nodes);
+
+    let charter = folder.path().join("other.json");
+    files::write_json(&charter, Mint::new("other", 2, 1).charter()).unwrap();
+    let foreign = Config { charter, credential: None, store: None, ..configs[0].clone() };
+    let refusal = || format!("{:#}", start(&foreign).err().unwrap());
+    assert!(refusal().contains("data of another network"));
+    std::fs::remove_file(configs[0].home.join("data/network")).unwrap();
+    assert!(refusal().contains("data of another network"));
+    start(&configs[0]).unwrap();
+}
