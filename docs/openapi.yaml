@@ -70,6 +70,10 @@ paths:
           in: query
           description: Used if there is no Last-Event-ID.
           schema: { $ref: "#/components/schemas/Cursor" }
+        - name: notices
+          in: query
+          description: Notices come as events named `notice`, in place of comments.
+          schema: { type: boolean, default: false }
       responses:
         "200":
           description: Server-sent events. Each has a Cursor as its id and a Message as its data.
@@ -84,6 +88,11 @@ paths:
     get:
       operationId: webSocket
       summary: Publish, subscribe and read history, pipelined on one WebSocket.
+      parameters:
+        - name: notices
+          in: query
+          description: Subscriptions also get `notice` answers.
+          schema: { type: boolean, default: false }
       responses:
         "101": { description: The WebSocket is open. }
         "400": { $ref: "#/components/responses/Error" }

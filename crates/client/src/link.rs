@@ -176,6 +176,7 @@ impl Shared {
             }
             Answer::Refused(refusal) if tag == CONNECTION => return Err(refusal.into()),
             Answer::Refused(refusal) => Err(refusal),
+            Answer::Notice(_) => return Ok(()),
             Answer::Published(receipt) => Ok(Reply::Published(receipt)),
             Answer::Page(page) => Ok(Reply::Page(page.into())),
             Answer::Subscribed { cursor } => Ok(Reply::Subscribed(cursor.to_owned())),

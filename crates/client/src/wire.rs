@@ -78,6 +78,19 @@ pub enum Answer<'a> {
     },
     /// Ends the operation or subscription, or with [`CONNECTION`] the connection.
     Refused(Refusal),
+    /// Only on a connection that was opened with `?notices=true`.
+    Notice(Notice),
+}
+
+/// News of a subscription that goes on.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Notice {
+    /// Messages are held up, for this reason. None will be lost.
+    Interrupted(Refusal),
+    /// The interruption is over.
+    Live,
+    /// Messages after the cursor that it resumed from may have expired unread.
+    Expired,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

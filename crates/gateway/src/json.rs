@@ -85,3 +85,21 @@ pub fn calendar_time(micros: u64) -> SystemTime {
     const LAST: Duration = Duration::from_secs(253_402_300_799);
     UNIX_EPOCH + Duration::from_micros(micros).min(LAST)
 }
+
+#[derive(Serialize)]
+#[serde(tag = "notice", rename_all = "snake_case")]
+pub enum Notice<'a> {
+    Interrupted(&'a client::Refusal),
+    Live,
+    Expired,
+}
+
+impl<'a> Notice<'a> {
+    pub fn new(notice: &'a client::wire::Notice) -> Self {
+        match notice {
+            client::wire::Notice::Interrupted(reason) => Self::Interrupted(reason),
+            client::wire::Notice::Live => Self::Live,
+            client::wire::Notice::Expired => Self::Expired,
+        }
+    }
+}

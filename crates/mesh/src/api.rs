@@ -66,9 +66,21 @@ pub enum Reply {
     /// [`Refusal::TooLate`].
     Subscribed(Result<Box<Cursor>, Refusal>),
     Event(Box<Event>),
+    Notice(Notice),
     Status(Box<Status>),
     Peers(Vec<ledger::PeerReport>),
     Revoked(Result<(), membership::Error>),
+}
+
+/// News of a subscription that goes on.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Notice {
+    /// Messages are held up, for this reason. None will be lost.
+    Interrupted(Refusal),
+    /// The interruption is over.
+    Live,
+    /// Messages after its cursor may have expired unread.
+    Expired,
 }
 
 #[derive(Clone, Debug)]

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use base::{Draft, Instant, MessageId, Record, Refusal, Topic};
 use ledger::PeerReport;
-use mesh::{Call, Command, Cursor, Event, Input, Page, Published, Reply, Start, Status};
+use mesh::{Call, Command, Cursor, Event, Input, Notice, Page, Published, Reply, Start, Status};
 
 use crate::{Heard, Node, World};
 
@@ -113,12 +113,24 @@ impl World {
 
     /// What a subscription has delivered since this was last asked. Takes no time.
     pub fn events(&mut self, call: Call) -> Vec<Event> {
-        let taken = self.heard.extract_if(.., |heard| heard.call == call);
+        let taken = self
+            .heard
+            .extract_if(.., |heard| heard.call == call && !matches!(heard.reply, Reply::Notice(_)));
         let event = |heard: Heard| match heard.reply {
             Reply::Event(event) => *event,
             other => unexpected(other),
         };
         taken.map(event).collect()
+    }
+
+    /// The same for its notices.
+    pub fn notices(&mut self, call: Call) -> Vec<Notice> {
+        let notice = |heard: &Heard| match heard.reply {
+            Reply::Notice(notice) if heard.call == call => Some(notice),
+            _ => None,
+        };
+        let taken = self.heard.extract_if(.., |heard| notice(heard).is_some());
+        taken.filter_map(|heard| notice(&heard)).collect()
     }
 
     pub fn status(&mut self, node: Node) -> Status {

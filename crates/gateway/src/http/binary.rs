@@ -36,6 +36,7 @@ pub fn write(frame: &mut Vec<u8>, tag: Tag, outcome: Outcome) {
         Outcome::Event(event) => {
             put(Answer::Event { message: message(&event.message), cursor: &event.cursor });
         }
+        Outcome::Notice(notice) => put(Answer::Notice(notice)),
         Outcome::Refused(refusal) => put(Answer::Refused(refusal)),
     }
 }

@@ -73,7 +73,9 @@ async fn answer(mut session: Session) -> Result<Response> {
             (StatusCode::OK, json::encode(&json::Page::new(&topic, &page)))
         }
         Outcome::Refused(refusal) => return Err(refusal.into()),
-        Outcome::Subscribed(_) | Outcome::Event(_) => unreachable!("nothing was subscribed to"),
+        Outcome::Subscribed(_) | Outcome::Event(_) | Outcome::Notice(_) => {
+            unreachable!("nothing was subscribed to")
+        }
     };
     Ok((status, [(CONTENT_TYPE, "application/json")], body).into_response())
 }

@@ -6,17 +6,18 @@ use std::time::Duration;
 
 use axum::extract::ws::rejection::WebSocketUpgradeRejection;
 use axum::extract::ws::{CloseFrame, Message, WebSocket, WebSocketUpgrade, close_code};
-use axum::http::HeaderMap;
 use axum::http::header::{SEC_WEBSOCKET_KEY, SEC_WEBSOCKET_VERSION};
+use axum::http::{HeaderMap, Uri};
 use axum::response::{IntoResponse, Response};
 use base64::prelude::{BASE64_STANDARD, Engine};
 use client::Refusal;
 use client::wire::{self, CONNECTION, FULL_FRAME, HEARTBEAT, MAX_FRAME, Tag};
 use futures_util::{FutureExt, SinkExt};
+use serde::Deserialize;
 use tokio::time::MissedTickBehavior;
 
 use super::error::Failure;
-use super::{binary, text};
+use super::{binary, extract, text};
 use crate::service::{Outcome, Session, invalid};
 
 /// Every connection has one, and it is cleared before each read.
@@ -30,15 +31,23 @@ const REST: Duration = Duration::from_millis(1);
 
 type Received = Option<Result<Message, axum::Error>>;
 
+#[derive(Deserialize)]
+struct Options {
+    /// The client knows what a notice is.
+    #[serde(default)]
+    notices: bool,
+}
+
 pub async fn upgrade(
     session: Session,
+    uri: Uri,
     headers: HeaderMap,
     upgrade: Result<WebSocketUpgrade, WebSocketUpgradeRejection>,
 ) -> Response {
     let nonce = headers.get(SEC_WEBSOCKET_KEY).and_then(|key| BASE64_STANDARD.decode(key).ok());
     let problem = match upgrade {
         Ok(upgrade) if nonce.is_some_and(|it| it.len() == NONCE) => {
-            return accept(session, upgrade);
+            return extract::query(&uri).map(|it| accept(session, upgrade, it)).into_response();
         }
         Ok(_) => format!("`Sec-WebSocket-Key` must be {NONCE} bytes in base64"),
         Err(error) => error.body_text(),
@@ -47,7 +56,7 @@ pub async fn upgrade(
     ([(SEC_WEBSOCKET_VERSION, "13")], failure).into_response()
 }
 
-fn accept(session: Session, upgrade: WebSocketUpgrade) -> Response {
+fn accept(session: Session, upgrade: WebSocketUpgrade, Options { notices }: Options) -> Response {
     let upgrade = upgrade
         .protocols([wire::PROTOCOL, text::PROTOCOL])
         .read_buffer_size(READ_BUFFER)
@@ -56,7 +65,7 @@ fn accept(session: Session, upgrade: WebSocketUpgrade) -> Response {
         .max_message_size(MAX_FRAME);
     upgrade.on_upgrade(async move |socket| {
         let is_binary = socket.protocol().is_some_and(|protocol| protocol == wire::PROTOCOL);
-        let connection = Connection { socket, session, is_binary, frame: Vec::new() };
+        let connection = Connection { socket, session, is_binary, notices, frame: Vec::new() };
         if let Err(error) = connection.run().await {
             tracing::debug!(%error, "a client's WebSocket failed");
         }
@@ -67,6 +76,7 @@ struct Connection {
     socket: WebSocket,
     session: Session,
     is_binary: bool,
+    notices: bool,
     /// Binary answers that are not sent yet.
     frame: Vec<u8>,
 }
@@ -183,6 +193,9 @@ impl Connection {
     }
 
     async fn write(&mut self, tag: Tag, outcome: Outcome) -> Result<(), axum::Error> {
+        if matches!(outcome, Outcome::Notice(_)) && !self.notices {
+            return Ok(());
+        }
         if !self.is_binary {
             return self.socket.feed(Message::text(text::answer(tag, &outcome))).await;
         }

@@ -105,6 +105,7 @@ pub fn answer(tag: Tag, outcome: &Outcome) -> String {
             let (cursor, message) = (&event.cursor, event.json());
             format!(r#"{{"type":"event","tag":{tag},"cursor":"{cursor}","message":{message}}}"#)
         }
+        Outcome::Notice(notice) => frame("notice", tag, json::Notice::new(notice)),
         Outcome::Refused(refusal) => frame("error", tag, refusal),
     }
 }

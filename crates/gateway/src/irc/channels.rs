@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use ::client::Refusal;
-use ::client::wire::{Request, Tag};
+use ::client::wire::{Notice, Request, Tag};
 use base::Key;
 
 use super::client::Client;
@@ -117,6 +117,16 @@ impl Channels {
         if !self.own.remove(&delivery.message.key) && self.has(tag) {
             out.post(delivery.irc(&out.node));
         }
+    }
+
+    pub fn on_notice(&self, tag: Tag, notice: &Notice, out: &mut Output) {
+        let Some(index) = self.index(tag) else { return };
+        let text = match notice {
+            Notice::Interrupted(reason) => &format!("Messages are held up: {reason}"),
+            Notice::Live => "Live again",
+            Notice::Expired => "Some messages expired before they could be shown",
+        };
+        out.send("NOTICE", &[self.seats[index].channel.name(), text]);
     }
 
     /// Only a subscription that is not yet live can be refused.

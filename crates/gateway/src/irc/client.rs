@@ -76,6 +76,7 @@ impl Client {
         match outcome {
             Outcome::Event(delivery) => self.channels.on_delivery(tag, &delivery, out),
             Outcome::Subscribed(_) => self.channels.on_live(tag, out),
+            Outcome::Notice(notice) => self.channels.on_notice(tag, &notice, out),
             Outcome::Published(_) => self.on_published(tag, Ok(()), out),
             Outcome::Page(_, page) => self.on_page(tag, Ok(*page), out),
             Outcome::Refused(refusal) if self.channels.has(tag) => {

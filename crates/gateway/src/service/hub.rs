@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 use base::{Map, Topic, TopicId};
 use client::Refusal;
 use foldhash::HashMap;
-use mesh::{Call, Command, Cursor, Given, Novelty, Reply};
+use mesh::{Call, Command, Cursor, Given, Notice, Novelty, Reply};
 use parking_lot::Mutex;
 use tokio::time::{MissedTickBehavior, interval};
 
@@ -35,6 +35,13 @@ pub enum AtEnd {
     Resume,
 }
 
+impl AtEnd {
+    /// The hard limit is a refusal, which every client that can resume must hear as one.
+    pub fn is_ended_by(self, reason: base::Refusal) -> bool {
+        self == Self::Tell && reason == base::Refusal::OverQuota
+    }
+}
+
 #[derive(Default)]
 struct State {
     /// By the number of the call that subscribed, which is never reused.
@@ -49,6 +56,8 @@ struct Feed {
     topic: Topic,
     /// Where a listener who joins now starts. `None` until the subscription is live.
     cursor: Option<Cursor>,
+    /// Why its messages are held up, if they are.
+    interruption: Option<base::Refusal>,
     listeners: Map<Call, (Arc<Mailbox>, AtEnd)>,
     /// Kept from when a listener first wants it resumed.
     given: Option<Box<Given>>,
@@ -73,11 +82,14 @@ impl Hub {
             let subscribe = Command::Subscribe { topic: topic.clone(), after: None };
             self.switch.submit([(self.line.call(number), subscribe)]);
             let (cursor, listeners, given, unsent) = Default::default();
-            Feed { topic: topic.clone(), cursor, listeners, given, unsent }
+            Feed { topic: topic.clone(), cursor, interruption: None, listeners, given, unsent }
         });
-        if let Some(cursor) = &feed.cursor {
-            mailbox.reply(listener.number, Reply::Subscribed(Ok(cursor.clone().into())));
+        if let Some(reason) = feed.interruption.filter(|&reason| at_end.is_ended_by(reason)) {
+            return mailbox.refuse(listener.number, refused(reason));
         }
+        let live = feed.cursor.iter().map(|cursor| Reply::Subscribed(Ok(cursor.clone().into())));
+        let held_up = feed.interruption.map(|reason| Reply::Notice(Notice::Interrupted(reason)));
+        live.chain(held_up).for_each(|reply| mailbox.reply(listener.number, reply));
         if at_end == AtEnd::Resume {
             feed.given.get_or_insert_default();
         }
@@ -156,6 +168,15 @@ impl State {
                         mailbox.reply(listener.number, Reply::Subscribed(Ok(cursor.clone())));
                     }
                     feed.cursor = Some(*cursor);
+                    feed.tell(Notice::Live);
+                }
+                Reply::Notice(notice) => feed.tell(notice),
+                // Those who stay hear why it could not be resumed.
+                Reply::Subscribed(Err(refusal))
+                    if feed.cursor.is_some() && refusal != base::Refusal::TooLate =>
+                {
+                    feed.tell(Notice::Interrupted(refusal));
+                    self.end(number, &refused(refusal))
                 }
                 Reply::Subscribed(Err(refusal)) => self.end(number, &refused(refusal)),
                 other => unreachable!("the core answered Subscribe with {other:?}"),
@@ -193,6 +214,21 @@ impl State {
 }
 
 impl Feed {
+    /// Passes a notice on, unless it is no news.
+    fn tell(&mut self, notice: Notice) {
+        let news = match notice {
+            Notice::Interrupted(reason) => self.interruption.replace(reason) != Some(reason),
+            Notice::Live => self.interruption.take().is_some(),
+            Notice::Expired => true,
+        };
+        if news {
+            self.send();
+            for (listener, (mailbox, _)) in &self.listeners {
+                mailbox.reply(listener.number, Reply::Notice(notice));
+            }
+        }
+    }
+
     fn send(&mut self) {
         let deliveries = std::mem::take(&mut self.unsent);
         for (listener, (mailbox, _)) in &self.listeners {

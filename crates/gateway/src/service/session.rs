@@ -36,6 +36,7 @@ pub enum Outcome {
     /// No message after this cursor will be missed.
     Subscribed(String),
     Event(Arc<Delivery>),
+    Notice(wire::Notice),
     /// Ends the request or the subscription.
     Refused(Refusal),
 }
@@ -247,6 +248,7 @@ impl Session {
                 | Reply::Page(Err(refusal))
                 | Reply::Subscribed(Err(refusal)) => self.fail(number, refused(refusal)),
                 Reply::Event(event) => self.on_event(number, event.message, &event.cursor),
+                Reply::Notice(notice) => self.on_notice(number, notice),
                 reply => self.succeed(number, reply),
             }
         }

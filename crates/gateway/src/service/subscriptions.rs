@@ -9,10 +9,10 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use base::{Message, Topic};
-use client::wire::Tag;
+use client::wire::{self, Tag};
 use client::{Code, Refusal};
 use foldhash::HashMap;
-use mesh::{Command, Cursor, Given, MAX_WIDE_PAGE, Novelty, Page, Start};
+use mesh::{Command, Cursor, Given, MAX_WIDE_PAGE, Notice, Novelty, Page, Start};
 
 use super::hub::AtEnd;
 use super::limits::Lease;
@@ -252,6 +252,19 @@ impl Session {
             Novelty::Repeat => {}
             Novelty::Unsure => self.fail(number, refused(base::Refusal::TooLate)),
         }
+    }
+
+    pub(super) fn on_notice(&mut self, number: u64, notice: Notice) {
+        let Some(subscription) = self.subscriptions.all.get(&number) else { return };
+        let notice = match notice {
+            Notice::Interrupted(reason) if self.subscriptions.at_end.is_ended_by(reason) => {
+                return self.fail(number, refused(reason));
+            }
+            Notice::Interrupted(reason) => wire::Notice::Interrupted(refused(reason)),
+            Notice::Live => wire::Notice::Live,
+            Notice::Expired => wire::Notice::Expired,
+        };
+        self.ready.push_back((subscription.tag, Outcome::Notice(notice)));
     }
 
     pub(super) fn on_delivery(&mut self, number: u64, delivery: Arc<Delivery>) {

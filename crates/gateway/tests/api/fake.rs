@@ -26,6 +26,8 @@ pub struct Core {
     pub repetitive: bool,
     /// The next publish is delivered, and then every stream ends.
     pub ending: bool,
+    /// The next publish is delivered, and then every stream gets this.
+    pub notice: Option<mesh::Notice>,
     pub publishes: usize,
     pub pages: usize,
     pub subscribes: usize,
@@ -74,6 +76,10 @@ impl Core {
                 self.store(record);
                 if std::mem::take(&mut self.ending) {
                     self.end_streams();
+                }
+                if let Some(notice) = self.notice.take() {
+                    let told = self.subscribed.keys().map(|&call| (call, Reply::Notice(notice)));
+                    self.replies.extend(told);
                 }
                 let copies = [1, 2, 3].map(|n| NodeId([n; 32])).into_iter().collect();
                 Reply::Published(verdict.map(|()| Published { copies }))

@@ -30,6 +30,8 @@ async fn a_channel_outlives_its_streams_with_no_gap_or_repeat() {
     node.core().refusal = None;
     eventually(async || node.core().subscriptions() == 1).await;
     say("live again").await;
+    assert!(next().await.contains("NOTICE #a :Messages are held up: unavailable"));
+    assert!(next().await.ends_with("NOTICE #a :Live again"));
     for text in ["in the gap", "live again"] {
         let line = next().await;
         assert!(line.ends_with(&format!("PRIVMSG #a :{text}")), "{line}");

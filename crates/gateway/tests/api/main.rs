@@ -4,6 +4,7 @@ mod fake;
 mod http;
 mod irc;
 mod limits;
+mod notices;
 mod rust_client;
 mod socket;
 mod standards;

@@ -95,7 +95,7 @@ impl Events {
         }
     }
 
-    async fn line(&mut self) -> Option<String> {
+    pub async fn line(&mut self) -> Option<String> {
         loop {
             if let Some(end) = self.unread.find('\n') {
                 return Some(self.unread.drain(..=end).as_str().trim_end().to_owned());
@@ -110,9 +110,14 @@ pub struct Socket(pub WebSocketStream<TcpStream>);
 impl Socket {
     /// Connects as a browser would.
     pub async fn open(node: &Node, protocol: &str) -> Self {
-        let request = ClientRequestBuilder::new("ws://localhost/v1/ws".parse().unwrap())
-            .with_sub_protocol(protocol)
-            .with_sub_protocol(format!("bearer.{TOKEN}"));
+        Self::open_with(node, protocol, "").await
+    }
+
+    pub async fn open_with(node: &Node, protocol: &str, query: &str) -> Self {
+        let request =
+            ClientRequestBuilder::new(format!("ws://localhost/v1/ws{query}").parse().unwrap())
+                .with_sub_protocol(protocol)
+                .with_sub_protocol(format!("bearer.{TOKEN}"));
         let tcp = TcpStream::connect(node.config.listen).await.unwrap();
         Self(tokio_tungstenite::client_async(request, tcp).await.unwrap().0)
     }

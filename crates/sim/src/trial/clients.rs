@@ -207,6 +207,9 @@ impl Clients {
                     channel.readers[STREAM].cursor = event.cursor;
                     self.open.insert(call, open);
                 }
+                (Purpose::Stream { given: Some(_) }, Reply::Notice(_)) => {
+                    self.open.insert(call, open);
+                }
                 (Purpose::Publish(_), Reply::Published(Err(_)))
                 | (Purpose::Page { .. }, Reply::Page(Err(_))) => {}
                 (_, reply) => {

@@ -179,6 +179,7 @@ impl Users {
                 self.checker.delivered(node.0, number, at, (&event.message).into());
                 self.advance(node, number, event.cursor);
             }
+            Reply::Notice(_) => {}
             Reply::Status(_) | Reply::Peers(_) | Reply::Revoked(_) => {
                 unreachable!("users only chat")
             }

@@ -4,6 +4,7 @@ mod adversaries;
 mod circles;
 mod engine;
 mod load;
+mod notices;
 mod overlay;
 mod overload;
 mod pitfalls;

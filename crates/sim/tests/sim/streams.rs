@@ -38,7 +38,7 @@ impl Listener {
                     self.heard.insert(event.message.key.id);
                     self.cursor = Some(event.cursor);
                 }
-                Reply::Subscribed(Ok(_)) => {}
+                Reply::Subscribed(Ok(_)) | Reply::Notice(_) => {}
                 Reply::Subscribed(Err(Refusal::TooLate)) => {
                     let subscribe =
                         Command::Subscribe { topic: topic(0), after: self.cursor.clone() };

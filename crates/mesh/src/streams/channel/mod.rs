@@ -69,6 +69,8 @@ struct Outage {
     /// How long it had lasted by then for the sink that opened the channel, and what that one has.
     earlier: std::time::Duration,
     have: Vec<Print>,
+    /// A neighbour has refused us at our hard limit, which explains whatever else fails.
+    over_quota: bool,
 }
 
 struct Source {
@@ -89,7 +91,12 @@ struct Source {
 
 impl Outage {
     fn new(began: Instant) -> Box<Self> {
-        Box::new(Self { began, earlier: std::time::Duration::ZERO, have: Vec::new() })
+        Box::new(Self {
+            began,
+            earlier: std::time::Duration::ZERO,
+            have: Vec::new(),
+            over_quota: false,
+        })
     }
 }
 
@@ -131,7 +138,7 @@ impl Channel {
         }
         let Since { marks, have, outage: earlier } = since;
         self.cursor.marks = marks;
-        self.outage = Some(Box::new(Outage { began: now, earlier, have }));
+        self.outage = Some(Box::new(Outage { began: now, earlier, have, over_quota: false }));
         true
     }
 

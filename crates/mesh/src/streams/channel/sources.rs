@@ -244,7 +244,8 @@ impl Core {
             channel.shun(link);
         }
         self.drop_sources(channel, |source| source.link == link || regrouping);
-        channel.outage.get_or_insert_with(|| Outage::new(now));
+        channel.outage.get_or_insert_with(|| Outage::new(now)).over_quota |=
+            reason == Refusal::OverQuota;
         if was_live
             && !blames_keeper(reason)
             && channel.rebuffed.replace(now).is_some_and(|last| now - last < REBUFF_MEMORY)
@@ -275,7 +276,8 @@ impl Core {
             ended.append(&mut channel.sinks);
         }
         ended.iter().for_each(|it| self.close_sink(channel.topic(), it, Some(passed_on(reason))));
-        self.refuse_new_followers(channel, reason);
+        let over_quota = channel.outage.as_ref().is_some_and(|outage| outage.over_quota);
+        self.refuse_new_followers(channel, if over_quota { Refusal::OverQuota } else { reason });
         // The keepers that still feed us go on doing so, but a source that has yet to start goes.
         self.drop_sources(channel, |source| source.mark.is_none());
         // Ways that failed get another turn, but not every turn, or the others would get none.

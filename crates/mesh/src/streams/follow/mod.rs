@@ -10,7 +10,7 @@ use base::{Instant, Key, Map, Message, Refusal, Stamp, Topic};
 
 use self::clocks::Clocks;
 use self::sweep::Sweep;
-use crate::api::{Call, DEADLINE, Event, Reply};
+use crate::api::{Call, DEADLINE, Event, Notice, Reply};
 use crate::core::Core;
 use crate::streams::channel::Channel;
 use crate::streams::given::{Given, Novelty};
@@ -53,6 +53,8 @@ struct Follower {
     cursor: Option<Cursor>,
     /// Why the channel last failed.
     reason: Refusal,
+    /// The user has been told of that, and not yet that it is over.
+    interrupted: bool,
     state: State,
     given: Given,
     /// Up to here, messages may have been given elsewhere.
@@ -127,6 +129,7 @@ impl Core {
             topic,
             resumed_at: after.as_ref().map_or(Key::MIN, |cursor| cursor.through),
             reason: Refusal::Unreachable,
+            interrupted: false,
             state: State::Waiting { gap: after.is_some() },
             began_at: Key::MAX,
             resumed_mark: after.as_ref().map_or(Stamp(0), |cursor| cursor.marks.newest()),
@@ -180,6 +183,9 @@ impl Core {
             follower.began_at = cursor.through;
             self.reply(call, Reply::Subscribed(Ok(Box::new(cursor))));
         }
+        if std::mem::take(&mut self.followers.all[&call].interrupted) {
+            self.reply(call, Reply::Notice(Notice::Live));
+        }
         if gap || (moved && self.followers.all[&call].has_swept) {
             self.begin_sweep(call);
             self.followers.all[&call].has_swept = !moved;
@@ -190,9 +196,13 @@ impl Core {
     pub(crate) fn refuse_new_followers(&mut self, channel: &mut Channel, reason: Refusal) {
         channel.followers.retain(|&call| {
             let Some(follower) = self.followers.all.get_mut(&call) else { return false };
-            follower.reason = reason;
+            let news = std::mem::replace(&mut follower.reason, reason) != reason;
             let refused = !follower.is_answered() && !blames_keeper(reason);
-            if refused {
+            if follower.is_answered()
+                && (!std::mem::replace(&mut follower.interrupted, true) || news)
+            {
+                self.reply(call, Reply::Notice(Notice::Interrupted(reason)));
+            } else if refused {
                 self.followers.all.swap_remove(&call);
                 self.reply(call, Reply::Subscribed(Err(reason)));
             }

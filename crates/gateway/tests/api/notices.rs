@@ -1,0 +1,80 @@
+//! A stream whose messages are held up says so, in every protocol.
+
+use base::Refusal;
+use mesh::Notice;
+use serde_json::json;
+use tokio::io::{AsyncBufReadExt, AsyncWriteExt, BufReader};
+use tokio::net::TcpStream;
+
+use crate::fake::{Node, TOKEN};
+use crate::support::{Events, Socket, failure, send};
+
+const EVENTS: &str = "/v1/topics/a/events";
+
+async fn tell(node: &Node, notice: Notice) {
+    node.core().notice = Some(notice);
+    send(node.post("/v1/topics/other/messages", "x")).await;
+}
+
+async fn listener(node: &Node, query: &str) -> Socket {
+    let mut socket = Socket::open_with(node, "ledgerpost.v1.json", query).await;
+    assert_eq!(socket.next().await["type"], "hello");
+    let answer = socket.ask(json!({"type": "subscribe", "tag": 7, "topic": "a"})).await;
+    assert_eq!(answer["type"], "subscribed");
+    socket
+}
+
+async fn next_line(events: &mut Events) -> Option<String> {
+    loop {
+        match events.line().await? {
+            line if line.is_empty() => {}
+            line => return Some(line),
+        }
+    }
+}
+
+#[tokio::test]
+async fn an_interruption_is_told_in_a_form_that_the_client_knows_and_the_stream_goes_on() {
+    let node = Node::start();
+    let mut plain = Events::open(node.get(EVENTS)).await;
+    let mut named = Events::open(node.get(&format!("{EVENTS}?notices=true"))).await;
+    let (mut old, mut new) = (listener(&node, "").await, listener(&node, "?notices=true").await);
+
+    tell(&node, Notice::Interrupted(Refusal::Unreachable)).await;
+    let interrupted = r#"{"notice":"interrupted","error":"unavailable","message":"#;
+    assert!(next_line(&mut plain).await.unwrap().starts_with(&format!(": {interrupted}")));
+    assert_eq!(next_line(&mut named).await.unwrap(), "event: notice");
+    assert!(next_line(&mut named).await.unwrap().starts_with(&format!("data: {interrupted}")));
+    assert_eq!(new.next().await["error"], "unavailable");
+    assert_eq!(listener(&node, "?notices=true").await.next().await["notice"], "interrupted");
+
+    tell(&node, Notice::Live).await;
+    assert_eq!(new.next().await, json!({"type": "notice", "tag": 7, "notice": "live"}));
+    send(node.post("/v1/topics/a/messages", "later")).await;
+    assert_eq!(old.next().await["message"]["text"], "later");
+    assert_eq!(plain.next().await.unwrap()["text"], "later");
+}
+
+#[tokio::test]
+async fn the_hard_limit_is_a_refusal_in_every_protocol() {
+    let node = Node::start();
+    let mut irc = TcpStream::connect(node.irc.listen).await.unwrap();
+    let login = format!("PASS {TOKEN}\r\nNICK x\r\nUSER x 0 * :x\r\nJOIN #a\r\n");
+    irc.write_all(login.as_bytes()).await.unwrap();
+    let mut lines = BufReader::new(irc).lines();
+    let mut next = async || lines.next_line().await.unwrap().unwrap();
+    while !next().await.contains(" 366 ") {}
+    let mut events = Events::open(node.get(EVENTS)).await;
+    let mut socket = listener(&node, "").await;
+
+    tell(&node, Notice::Interrupted(Refusal::OverQuota)).await;
+    assert!(next_line(&mut events).await.unwrap().starts_with(r#": {"error":"over_quota""#));
+    assert_eq!(next_line(&mut events).await, None);
+    let error = socket.next().await;
+    assert_eq!((&error["type"], &error["error"]), (&json!("error"), &json!("over_quota")));
+    assert!(next().await.contains("NOTICE #a :Messages are held up: over_quota"));
+    assert_eq!(failure(node.get(EVENTS)).await, "429 over_quota");
+
+    tell(&node, Notice::Live).await;
+    assert!(next().await.ends_with("NOTICE #a :Live again"));
+}
