@@ -1,5 +1,6 @@
 //! What every other crate shares: ids, time, keys, sealed records and the byte encoding.
 
+mod bucket;
 pub mod codec;
 mod hash;
 mod ids;
@@ -9,6 +10,7 @@ mod refusal;
 mod ring;
 mod time;
 
+pub use bucket::{Bucket, Rate};
 pub use hash::short_hash;
 pub use ids::{MessageId, NetworkId, NodeId, OperatorId, Signature, TopicId};
 pub use keys::Identity;

@@ -9,17 +9,14 @@ mod keeper;
 mod link;
 mod machine;
 mod overlay;
-mod parts;
-mod saved;
-mod status;
 mod streams;
+mod timers;
 mod transfer;
 mod window;
 mod wire;
 
 pub use api::*;
 pub use machine::*;
-pub use saved::is_foreign;
 pub use streams::given::{Given, Novelty};
 pub use wire::bundle::Bundle;
 pub use wire::cursor::{Cursor, CursorError, Marks};
@@ -27,4 +24,4 @@ pub use wire::frame::{Frame, MAX_FRAME, Urgency, Wait};
 pub use wire::grid::Cell;
 pub use wire::{frame, proof};
 
-pub use crate::core::Core;
+pub use crate::core::{Core, is_foreign};

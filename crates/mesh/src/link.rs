@@ -1,19 +1,19 @@
-//! The state of one link, and the table of them all.
+//! The table of links. The overlay writes it, and every other part reads it through `&Links`.
 
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use base::{Instant, Map, NodeId, Now, Stamp};
+use base::{Instant, Map, NodeId, Now, Set, Stamp};
 use ledger::{AccountId, Lane};
 
 use crate::machine::LinkId;
-use crate::overlay::route::Score;
 use crate::overlay::{Gaps, Role};
 use crate::streams::delivery::Unconfirmed;
 use crate::transfer::arrears::Arrears;
 use crate::transfer::ask::Ask;
 use crate::transfer::backoff::Backoff;
 use crate::transfer::relay::Job;
+use crate::transfer::score::Score;
 use crate::window::Window;
 use crate::wire::frame::{Contact, ShortId};
 use crate::wire::grid::Cell;
@@ -59,6 +59,8 @@ pub struct Link {
     /// The peer's gaps, and ours as it last heard them.
     pub gaps: Gaps,
     pub told: Gaps,
+
+    // Transfer
     pub score: Score,
     pub backoff: Backoff,
     pub arrears: Arrears,
@@ -72,6 +74,10 @@ pub struct Link {
     pub asked: usize,
     /// The peer's requests to us.
     pub jobs: Window<Job>,
+    /// The peer has a probe to pass back to us.
+    pub returns_probe: bool,
+
+    // Streams
     /// Our deliveries to the peer that await its receipt.
     pub unconfirmed: Window<Unconfirmed>,
     /// The peer's deliveries that we have yet to send a receipt for.
@@ -83,8 +89,6 @@ pub struct Link {
     pub sourced: bool,
     /// The weight of its items that wait for an earlier one.
     pub early: usize,
-    /// The peer has a probe to pass back to us.
-    pub returns_probe: bool,
 }
 
 impl Link {
@@ -106,6 +110,7 @@ impl Link {
             revision_heard: 0,
             gaps: Gaps::default(),
             told: Gaps::default(),
+
             score: Score::default(),
             backoff: Backoff::default(),
             arrears: Arrears::default(),
@@ -114,26 +119,19 @@ impl Link {
             asks: Window::default(),
             asked: 0,
             jobs: Window::default(),
+            returns_probe: false,
+
             unconfirmed: Window::default(),
             receipts: Vec::new(),
             receipts_due: now.instant,
             sinks: 0,
             sourced: false,
             early: 0,
-            returns_probe: false,
         }
     }
 
     pub fn contact(&self) -> Option<Contact> {
         Some(Contact { id: self.peer, address: self.address? })
-    }
-
-    /// Whether anything on it awaits an answer or a receipt.
-    pub fn is_busy(&self) -> bool {
-        !(self.asks.is_empty()
-            && self.jobs.is_empty()
-            && self.unconfirmed.is_empty()
-            && self.receipts.is_empty())
     }
 
     /// Whether further requests must go elsewhere, or be refused.
@@ -145,20 +143,23 @@ impl Link {
         if lane == Lane::Hot { self.hot_delay } else { self.delay }
     }
 
-    pub fn shrink(&mut self) {
-        self.asks.shrink();
-        self.jobs.shrink();
-        self.unconfirmed.shrink();
+    /// The peer may ask us for work.
+    pub fn is_neighbour(&self) -> bool {
+        self.role != Role::Visitor
     }
 
     /// Both ends take each other as neighbours, so work may be asked over it.
     pub fn is_ready(&self) -> bool {
-        self.role != Role::Visitor && self.welcomed == Some(true)
+        self.is_neighbour() && self.welcomed == Some(true)
     }
 }
 
 #[derive(Default)]
 pub struct Links {
+    pub cell: Cell,
+    pub keepers: Set<NodeId>,
+    /// Keepers that had no room for us, and when to ask again.
+    pub declined: Map<ShortId, Instant>,
     pub greeting: Map<LinkId, Greeting>,
     /// Boxed, or the spare room of the table would take more than the links.
     pub open: Map<LinkId, Box<Link>>,
@@ -167,6 +168,51 @@ pub struct Links {
 }
 
 impl Links {
+    /// The cell that this node lies in.
+    pub fn cell(&self) -> Cell {
+        self.cell
+    }
+
+    /// The stores that we need links to.
+    pub fn keepers(&self) -> &Set<NodeId> {
+        &self.keepers
+    }
+
+    pub fn was_declined_by(&self, keeper: ShortId) -> bool {
+        self.declined.contains_key(&keeper)
+    }
+
+    pub fn get(&self, id: LinkId) -> Option<&Link> {
+        self.open.get(&id).map(Box::as_ref)
+    }
+
+    /// The best ready neighbour through which `position` is within `relays` relays, and the number
+    /// of relays on that path. `penalty` says, in hops, how much worse a link is than its place
+    /// suggests, or rules it out.
+    pub fn next_hop(
+        &self,
+        position: u64,
+        relays: u8,
+        mut penalty: impl FnMut(LinkId, &Link) -> Option<f32>,
+    ) -> Option<(LinkId, u8)> {
+        let (mut best, mut least) = (None, f32::MAX);
+        for (&id, link) in &self.open {
+            let needed = link.cell.distance(position) + 1;
+            if f32::from(needed) < least
+                && needed <= relays
+                && link.is_ready()
+                && let Some(penalty) = penalty(id, link)
+            {
+                let detour = needed == 2 && link.gaps.has(link.cell, link.cell.at(position));
+                let cost = f32::from(needed + u8::from(detour)) + penalty;
+                if cost < least {
+                    (best, least) = (Some((id, needed)), cost);
+                }
+            }
+        }
+        best
+    }
+
     pub fn all(&self) -> impl Iterator<Item = &Link> {
         self.open.values().map(Box::as_ref)
     }
@@ -199,5 +245,25 @@ impl Links {
 
     pub fn of_account(&self, account: AccountId) -> Option<LinkId> {
         self.by_account.get(&account).copied()
+    }
+}
+
+#[cfg(test)]
+#[allow(dead_code)]
+impl Links {
+    /// The table of a node in `cell`, for the tests of other parts.
+    pub fn in_cell(cell: Cell) -> Self {
+        Self { cell, ..Self::default() }
+    }
+
+    /// Adds a ready link to a member in `cell`.
+    pub fn add_neighbour(&mut self, id: LinkId, peer: NodeId, account: AccountId, cell: Cell) {
+        let (now, reached_at) = (Now::default(), ([127, 0, 0, 1], 1).into());
+        let greeting =
+            Greeting { peer, reached_at, dialed: true, since: now.instant, early: Vec::new() };
+        let mut link = Link::new(now, &greeting, account);
+        (link.member, link.role, link.welcomed) = (true, Role::Grid, Some(true));
+        (link.seat, link.cell) = (cell, cell);
+        self.insert(id, link);
     }
 }

@@ -9,7 +9,7 @@ use replica::PROOF_LIFE;
 
 use crate::client::errand::{Asked, Errand, Obstacle, Purpose, Relay, State, Whom};
 use crate::client::hedge::{MAX_PAUSE, QUICK_ATTEMPTS, RETRY_PAUSE};
-use crate::core::{Core, Timer};
+use crate::core::Core;
 use crate::keeper::arrival::DATE_SPREAD;
 use crate::link::LOCAL;
 use crate::machine::LinkId;
@@ -87,7 +87,7 @@ impl Core {
         if let Some(reason) = ranks.iter().find_map(backs_off) {
             return self.hold_back(number, errand, reason);
         }
-        let mut wait = self.pace.hedge_after(&errand.work, self.overlay.cell);
+        let mut wait = self.pace.hedge_after(&errand.work, self.links.cell());
         if !ranks.is_empty() {
             self.ask_keepers(number, &mut errand, &ranks);
         } else if errand.count(|keeper| keeper.state == State::Pending) == 0 {
@@ -101,7 +101,7 @@ impl Core {
 
     pub(crate) fn wake_errand(&mut self, number: u64, errand: &mut Errand, wait: Duration) {
         errand.wake = errand.deadline.min(self.now.instant + wait);
-        self.timers.set(errand.wake, Timer::Errand(number));
+        self.errand_timers.set(errand.wake, number);
     }
 
     /// Starts afresh if the topic's group has changed: proofs count only under one view.
@@ -289,7 +289,7 @@ impl Core {
         self.report(&mut errand, result);
         if result.is_ok() {
             let now = self.now.instant;
-            self.pace.record(&errand.work, self.overlay.cell, now - errand.started, errand.hops);
+            self.pace.record(&errand.work, self.links.cell(), now - errand.started, errand.hops);
             if let Some((relay, failed)) = errand.suspect
                 && !self.is_strained()
                 && errand
@@ -306,9 +306,9 @@ impl Core {
     /// Whether too many keepers are not ready, or have lost their link to us, whatever the others say.
     pub(crate) fn lacks_keepers(&self, errand: &Errand) -> bool {
         let is_gone = |id: &NodeId| {
-            self.overlay.keepers.contains(id)
+            self.links.keepers().contains(id)
                 && self.links.to(id).is_none()
-                && !self.overlay.was_declined_by(id.into())
+                && !self.links.was_declined_by(id.into())
         };
         let missing = errand.count(|it| {
             it.proven.is_none() && (it.obstacle == Some(Obstacle::NotReady) || is_gone(&it.id))

@@ -1,20 +1,33 @@
-//! The core's state, and the way from each input to the module that handles it.
+//! Routes each input to its part, and each part's actions onward. It decides nothing.
+//!
+//! A part has one file here. `*_step` carries out one of its actions, `*_wake` runs its timers that
+//! are due, and `*_tick` comes twice a second.
 
-use std::cmp::Reverse;
-use std::collections::{BinaryHeap, VecDeque};
+mod client;
+mod gossip;
+mod keeper;
+mod ledger;
+mod overlay;
+mod saved;
+mod status;
+mod streams;
+mod transfer;
+
+use std::collections::VecDeque;
 use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
+use ::ledger::Ledger;
 use base::{Identity, Instant, Map, NodeId, Now, TopicId};
-use ledger::Ledger;
 use membership::{Charter, Credential, Gossip};
 use replica::Replica;
 
+pub use self::saved::is_foreign;
+use self::saved::{Saved, Saving, Shelf};
 use crate::api::{Call, Command, Counters, Reply};
 use crate::client::cache::Cache;
 use crate::client::errand::Errand;
-use crate::client::history::Reader;
 use crate::client::pace::Pace;
 use crate::client::publish::Gathered;
 use crate::client::shed::Origin;
@@ -25,16 +38,15 @@ use crate::link::{LOCAL, Links};
 use crate::machine::{Input, LinkId, Machine, Output, Setup};
 use crate::overlay::Overlay;
 use crate::overlay::dial::Dials;
-use crate::saved::{Saved, Saving, Shelf};
 use crate::streams::channel::Channel;
 use crate::streams::follow::Followers;
 use crate::streams::replay::Replays;
-use crate::transfer::forward::{Outcome, Owner};
+use crate::timers::Timers;
+use crate::transfer::forward::Outcome;
 use crate::transfer::heat::Heat;
 use crate::transfer::repute::Repute;
 use crate::transfer::shortage::Shortage;
 use crate::window::Window;
-use crate::wire::cursor::Marks;
 use crate::wire::frame::Frame;
 use crate::wire::proof::KeyCache;
 
@@ -52,62 +64,52 @@ pub struct Core {
     pub(crate) counters: Counters,
 
     pub(crate) ledger: Ledger,
-    pub(crate) repute: Repute,
     pub(crate) gossip: Gossip,
-    pub(crate) keeper: Option<Box<Keeper>>,
-    pub(crate) saving: Saving,
+    saving: Saving,
+    next_tick: Instant,
 
+    // Overlay
     pub(crate) links: Links,
     pub(crate) overlay: Overlay,
     pub(crate) dials: Dials,
 
+    // Transfer
+    pub(crate) repute: Repute,
+    pub(crate) shortage: Shortage,
+    pub(crate) heat: Heat,
+    pub(crate) stall_timers: Timers<LinkId>,
+    pub(crate) outcomes: VecDeque<Outcome>,
+
+    // Keeper
+    pub(crate) keeper: Option<Box<Keeper>>,
+    pub(crate) audits: Audits,
+
+    // Client
     /// By group, and whether their topics are hot.
     pub(crate) gathered: Map<(u64, bool), Gathered>,
     pub(crate) errands: Window<Box<Errand>>,
+    pub(crate) errand_timers: Timers<u64>,
     pub(crate) keys: KeyCache,
     pub(crate) nonce: u32,
     pub(crate) pace: Pace,
     pub(crate) origin: Origin,
-    pub(crate) shortage: Shortage,
-    pub(crate) heat: Heat,
     /// The standing queue of our own users' commands.
     pub(crate) users_delay: Duration,
-    pub(crate) audits: Audits,
-
-    pub(crate) channels: Map<TopicId, Box<Channel>>,
-    pub(crate) followers: Followers,
     pub(crate) cache: Cache,
     pub(crate) wides: Window<Wide>,
+
+    // Streams
+    pub(crate) channels: Map<TopicId, Box<Channel>>,
+    pub(crate) channel_timers: Timers<TopicId>,
+    pub(crate) followers: Followers,
     /// Streams asked for so far.
     pub(crate) streams: u64,
     pub(crate) replays: Replays,
 
-    pub(crate) timers: Timers,
-    next_tick: Instant,
-
     // What one call of `handle` works with. Queues keep modules from calling back into each other.
     pub(crate) now: Now,
     pub(crate) out: Vec<Output>,
-    pub(crate) outcomes: VecDeque<Outcome>,
     to_self: VecDeque<Frame>,
-}
-
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-pub enum Timer {
-    Errand(u64),
-    Channel(TopicId),
-    Stall(LinkId),
-    Dial,
-}
-
-/// Timers are never cancelled. Their owner says whether one still counts.
-#[derive(Default)]
-pub struct Timers(BinaryHeap<Reverse<(Instant, Timer)>>);
-
-impl Timers {
-    pub fn set(&mut self, at: Instant, timer: Timer) {
-        self.0.push(Reverse((at, timer)));
-    }
 }
 
 impl Machine for Core {
@@ -120,10 +122,12 @@ impl Machine for Core {
     }
 
     fn next_wake(&self) -> Instant {
-        if !self.gathered.is_empty() {
-            return self.now.instant;
-        }
-        self.timers.0.peek().map_or(self.next_tick, |timer| self.next_tick.min(timer.0.0))
+        (self.next_tick)
+            .min(self.overlay_next_wake())
+            .min(self.transfer_next_wake())
+            .min(self.keeper_next_wake())
+            .min(self.client_next_wake())
+            .min(self.streams_next_wake())
     }
 }
 
@@ -170,33 +174,41 @@ impl Core {
             rng,
             counters: Counters::default(),
             ledger,
-            repute: Repute::default(),
             gossip,
-            keeper,
             saving: Saving::new(),
+            next_tick: now.instant,
+
             links: Links::default(),
             overlay: Overlay::default(),
             dials: Dials::default(),
+
+            repute: Repute::default(),
+            shortage: Shortage::default(),
+            heat: Heat::default(),
+            stall_timers: Timers::default(),
+            outcomes: VecDeque::new(),
+
+            keeper,
+            audits: Audits::default(),
+
             gathered: Map::default(),
             errands: Window::default(),
+            errand_timers: Timers::default(),
             keys: KeyCache::default(),
             pace: Pace::default(),
             origin: Origin::default(),
-            shortage: Shortage::default(),
-            heat: Heat::default(),
             users_delay: Duration::ZERO,
-            audits: Audits::default(),
-            channels: Map::default(),
-            followers: Followers::default(),
             cache: Cache::default(),
             wides: Window::default(),
+
+            channels: Map::default(),
+            channel_timers: Timers::default(),
+            followers: Followers::default(),
             streams: 0,
             replays: Replays::default(),
-            timers: Timers::default(),
-            next_tick: now.instant,
+
             now,
             out: Vec::new(),
-            outcomes: VecDeque::new(),
             to_self: VecDeque::new(),
         };
         (core.overlay.forced_cells, core.dials.joining.bootstrap) = (setup.cells, setup.bootstrap);
@@ -217,6 +229,12 @@ impl Core {
             self.to_self.push_back(frame);
         } else if self.links.open.contains_key(&link) || self.links.greeting.contains_key(&link) {
             self.out.push(Output::Send { link, frame });
+        }
+    }
+
+    fn send_to(&mut self, peer: &NodeId, frame: Frame) {
+        if let Some((link, _)) = self.links.to(peer) {
+            self.send(link, frame);
         }
     }
 
@@ -247,7 +265,10 @@ impl Core {
 
     pub(crate) fn on_frame(&mut self, id: LinkId, frame: Frame) {
         match self.links.open.get_mut(&id) {
-            Some(link) => (link.last_heard, link.score.waiting_since) = (self.now.instant, None),
+            Some(link) => {
+                link.last_heard = self.now.instant;
+                self.transfer_on_heard(id);
+            }
             None if id == LOCAL => {}
             None => return self.on_early_frame(id, frame),
         }
@@ -277,23 +298,15 @@ impl Core {
             Frame::Gossip(note) => {
                 self.gossip.on_note(self.now.instant, self.links.open[&id].peer, *note)
             }
-            Frame::Replica(note) => {
-                if let Some(keeper) = &mut self.keeper {
-                    keeper.replica.on_note(self.now, self.links.open[&id].peer, *note);
-                    keeper.arrivals.raise(self.now.instant, keeper.replica.arrival_floor());
-                }
-            }
+            Frame::Replica(note) => self.on_replica_note(id, *note),
         }
     }
 
     fn on_command(&mut self, call: Call, command: Command) {
-        if matches!(command, Command::Publish(_) | Command::History { .. }) {
-            self.origin.sessions.on_request(self.now.instant, call.session);
-        }
         match command {
-            Command::Publish(record) => self.publish(call, record),
+            Command::Publish(record) => self.on_publish(call, record),
             Command::History { topic, start, limit, partial } => {
-                self.read(Reader::User { call, partial }, topic, start, limit, Marks::default());
+                self.on_history(call, topic, start, limit, partial)
             }
             Command::Subscribe { topic, after } => self.subscribe(call, topic, after, false),
             Command::Continue { topic, after } => self.subscribe(call, topic, Some(after), true),
@@ -310,83 +323,31 @@ impl Core {
 
     /// Does one piece of the work that an input left behind. Returns whether there was any.
     fn step(&mut self) -> bool {
-        if self.carry_out_an_action() {
-            // The parts come first: a change of view must end feeds before they say more.
-        } else if let Some(Outcome { owner, via, result }) = self.outcomes.pop_front() {
-            match owner {
-                Owner::Job { link, number } => self.on_job_outcome(link, number, result),
-                Owner::Errand { number, view } => self.on_errand_outcome(number, view, via, result),
-            }
-        } else if let Some(frame) = self.to_self.pop_front() {
-            self.on_frame(LOCAL, frame);
-        } else {
-            return self.start_waiting_errand() || self.start_sweep() || self.drop_lapsed_timer();
-        }
-        true
-    }
-
-    fn drop_lapsed_timer(&mut self) -> bool {
-        let Some(&Reverse((at, timer))) = self.timers.0.peek() else { return false };
-        !self.still_counts(at, timer) && self.timers.0.pop().is_some()
-    }
-
-    fn still_counts(&mut self, at: Instant, timer: Timer) -> bool {
-        match timer {
-            Timer::Errand(number) => self.errand_wakes_at(number, at),
-            Timer::Channel(topic) => self.channel_wakes_at(topic, at),
-            Timer::Stall(link) => self.stall_wakes_at(link, at),
-            Timer::Dial => self.dials.round == Some(at),
-        }
+        // The directory comes first: a change of view must end feeds before they say more.
+        self.gossip_step()
+            || self.keeper_step()
+            || self.ledger_step()
+            || self.transfer_step()
+            || self.to_self.pop_front().map(|frame| self.on_frame(LOCAL, frame)).is_some()
+            || self.client_step()
+            || self.streams_step()
     }
 
     fn on_wake(&mut self) {
-        self.send_gathered();
-        while let Some(&Reverse((at, timer))) =
-            self.timers.0.peek().filter(|it| it.0.0 <= self.now.instant)
-        {
-            self.timers.0.pop();
-            match timer {
-                _ if !self.still_counts(at, timer) => {}
-                Timer::Errand(number) => self.on_errand_timer(number),
-                Timer::Channel(topic) => self.on_channel_timer(topic),
-                Timer::Stall(link) => self.on_stall_timer(link),
-                Timer::Dial => self.dial_missing(),
-            }
-        }
+        self.client_wake();
+        self.streams_wake();
+        self.transfer_wake();
+        self.keeper_wake();
+        self.overlay_wake();
         if self.next_tick <= self.now.instant {
             self.next_tick = self.now.instant + TICK;
-            self.tick();
+            self.transfer_tick();
+            self.client_tick();
+            self.ledger.tick(self.now.instant);
+            self.gossip.tick(self.now.instant);
+            self.keeper_tick();
+            self.streams_tick();
+            self.overlay_tick();
         }
-    }
-
-    fn tick(&mut self) {
-        for at in 0..self.links.open.len() {
-            let (&id, link) =
-                self.links.open.get_index_mut(at).expect("no link closes in this loop");
-            link.score.fade();
-            link.backoff.tick(self.now.instant);
-            // A link that we shed everything for brings no news that its queue is gone.
-            link.delay /= 4;
-            link.hot_delay /= 4;
-            link.shrink();
-            if link.is_busy() {
-                self.send_receipts(id);
-                self.expire_jobs(id);
-                self.expire_asks(id);
-                self.expire_deliveries(id);
-            }
-        }
-        self.expire_backlog();
-        self.errands.shrink();
-        self.pace.tick(self.now.instant);
-        self.origin.tick();
-        self.tick_parts();
-        self.tend_followers();
-        self.cache.tick(self.now.instant);
-        self.run_audits();
-        self.expire_greetings();
-        self.end_visits();
-        self.dial_missing();
-        self.save_neighbours();
     }
 }

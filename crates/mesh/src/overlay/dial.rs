@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use base::{Instant, Map, NodeId};
 
-use crate::core::{Core, Timer};
+use crate::core::Core;
 use crate::machine::Output;
 use crate::overlay::Joining;
 use crate::wire::frame::{Contact, ShortId};
@@ -54,11 +54,7 @@ impl Dials {
 
 impl Core {
     pub(crate) fn dial_soon(&mut self) {
-        if self.dials.round.is_none() {
-            let at = self.now.instant + SOON;
-            self.dials.round = Some(at);
-            self.timers.set(at, Timer::Dial);
-        }
+        self.dials.round.get_or_insert(self.now.instant + SOON);
     }
 
     pub(crate) fn dial_missing(&mut self) {
@@ -70,10 +66,10 @@ impl Core {
 
         let directory = self.gossip.directory().clone();
         let asked_lately = |id: &NodeId| {
-            self.overlay.declined.get(&ShortId::from(id)).is_some_and(|&again| now < again)
+            self.links.declined.get(&ShortId::from(id)).is_some_and(|&again| now < again)
         };
-        let keepers = self.overlay.keepers.iter().copied().filter(|id| !asked_lately(id));
-        let stores = keepers.chain(self.keeper.iter().flat_map(|keeper| keeper.replica.wanted()));
+        let keepers = self.links.keepers.iter().copied().filter(|id| !asked_lately(id));
+        let stores = keepers.chain(self.keeper_wants());
         let stores = stores.filter(|id| self.links.to(id).is_none());
         let mut wanted: Vec<_> =
             stores.filter_map(|id| Some((id, directory.store(&id)?.address, DIALING))).collect();
@@ -106,7 +102,7 @@ impl Core {
         let doublings = if few { DOUBLINGS_FOR_FEW } else { DOUBLINGS };
         for cell in lacking {
             // Of two cells that start together one waits to be called, or all would link twice.
-            let waits = !self.overlay.cell.calls(cell) && self.overlay.lines.len() > FEW_CELLS;
+            let waits = !self.links.cell.calls(cell) && self.overlay.lines.len() > FEW_CELLS;
             let first = self.overlay.planned + if waits { CALLED_WITHIN } else { Duration::ZERO };
             let (tries, next) = self.dials.seeking.entry(cell).or_insert((0, first));
             if *next <= now {
@@ -135,7 +131,7 @@ impl Core {
         let free: Vec<_> = stores
             .filter(|it| cell.span().contains(it.position) && self.links.to(&it.id).is_none())
             .collect();
-        let shared = fastrand::Rng::with_seed(self.overlay.cell.index().into());
+        let shared = fastrand::Rng::with_seed(self.links.cell.index().into());
         let store = if first_try { { shared }.choice(free) } else { self.rng.choice(free) };
         store.map(|store| Contact { id: store.id, address: store.address })
     }

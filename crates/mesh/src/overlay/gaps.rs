@@ -33,7 +33,7 @@ impl Core {
             return;
         }
         self.overlay.gaps_due = self.now.instant + PAUSE;
-        let bit = |line| 1 << self.overlay.cell.line_number(line);
+        let bit = |line| 1 << self.links.cell.line_number(line);
         let gaps = Gaps(self.cells_with_fewer(1).into_iter().map(bit).fold(0, |all, it| all | it));
         let links = self.links.open.iter_mut().filter(|(_, it)| it.is_ready());
         let untold: Vec<_> = links

@@ -74,7 +74,7 @@ impl Core {
         let needed = !agreed || self.replica_wants(&peer);
         let newcomer = hello.directory == 0 && !greeting.dialed;
         if newcomer
-            && !(needed || self.overlay.keepers.contains(&peer) || self.gossip.admits_newcomer(now))
+            && !(needed || self.links.keepers.contains(&peer) || self.gossip.admits_newcomer(now))
         {
             let referrals = self.referrals();
             return self.turn_away(id, referrals);
@@ -107,9 +107,7 @@ impl Core {
         self.out.push(Output::Rank { link: id, rank: self.ledger.standing(account).rank() });
         self.send_place(id, !greeting.dialed);
         self.gossip.link_up(now, peer, hello.directory);
-        if let Some(keeper) = &mut self.keeper {
-            keeper.replica.link_up(self.now, peer);
-        }
+        self.keeper_link_up(peer);
         let mut early = &greeting.early[..];
         while let Ok((frame, rest)) = codec::decode_prefix(early) {
             early = rest;
@@ -132,28 +130,7 @@ impl Core {
         self.links.greeting.swap_remove(&id);
         let Some(mut link) = self.links.remove(id) else { return };
         let now = self.now.instant;
-        let mut reserved = 0;
-        while let Some(job) = link.jobs.pop_if(|_| true) {
-            reserved += job.reserved;
-        }
-        while let Some(delivery) = link.unconfirmed.pop_if(|_| true) {
-            reserved += delivery.price().total();
-        }
-        self.ledger.release(now, link.account, reserved, 0);
-        self.ledger.close(now, link.account);
-        while let Some(ask) = link.asks.pop_if(|_| true) {
-            self.abandon(id, ask);
-        }
-        if link.sinks > 0 {
-            self.drop_sinks_of(id);
-        }
-        if link.sourced {
-            self.drop_sources_of(id);
-        }
-        self.gossip.link_down(link.peer);
-        if let Some(keeper) = &mut self.keeper {
-            keeper.replica.link_down(self.now, link.peer);
-        }
+        self.on_link_closed(id, &mut link);
         if let Some(contact) = link.contact().filter(|_| self.is_awaited(&link)) {
             // Those whose checkpoint may differ from ours are forgotten last.
             self.overlay.former.sort_by_cached_key(|peer, _| self.ledger.doubt(peer));

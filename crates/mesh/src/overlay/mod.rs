@@ -5,7 +5,6 @@ mod gaps;
 pub mod handshake;
 mod join;
 mod room;
-pub mod route;
 
 use std::net::SocketAddr;
 use std::time::Duration;
@@ -46,15 +45,10 @@ pub enum Role {
 #[derive(Default)]
 pub struct Overlay {
     pub forced_cells: Option<u32>,
-    pub cell: Cell,
-    /// The stores that we need links to.
-    pub keepers: Set<NodeId>,
     /// The cells in line with ours that hold a store, with nodes there that we have heard of.
     pub lines: Map<Cell, Vec<Contact>>,
     /// The cells whose nodes need a link to this store.
     served: Set<Cell>,
-    /// Keepers that had no room for us, and when to ask again.
-    pub declined: Map<ShortId, Instant>,
     /// Lost neighbours, which may have a checkpoint to settle with us, and when we lost them.
     pub former: Map<NodeId, (SocketAddr, Instant)>,
     /// For each cell in line, how many of its nodes we have introduced to ours.
@@ -69,10 +63,6 @@ pub struct Overlay {
 }
 
 impl Overlay {
-    pub fn was_declined_by(&self, keeper: ShortId) -> bool {
-        self.declined.contains_key(&keeper)
-    }
-
     pub fn remember(&mut self, now: Instant, contact: Contact) {
         if self.former.len() >= MAX_FORMER {
             self.former.shift_remove_index(0);
@@ -98,7 +88,7 @@ impl Core {
         let cell =
             Cell::new(position_of(directory, &self.id), directory.len(), overlay.forced_cells);
         self.ledger.set_network_size(directory.len());
-        let moved = std::mem::replace(&mut overlay.cell, cell) != cell;
+        let moved = std::mem::replace(&mut self.links.cell, cell) != cell;
         if moved {
             overlay.planned = self.now.instant;
             overlay.gaps_due = self.now.instant + Duration::from_secs(1);
@@ -107,11 +97,12 @@ impl Core {
             cell.lines().partition(|&line| has_store(directory, line));
         let groups = bare.iter().chain([&cell]).flat_map(|cell| directory.groups_in(cell.span()));
         let groups = groups.chain(directory.groups_of(&self.id));
-        overlay.keepers = groups
+        self.links.keepers = groups
             .flat_map(|group| group.keepers.iter().copied())
             .filter(|&id| id != self.id)
             .collect();
-        overlay.declined.retain(|id, _| overlay.keepers.iter().any(|it| ShortId::from(it) == *id));
+        let keepers = &self.links.keepers;
+        self.links.declined.retain(|id, _| keepers.iter().any(|it| ShortId::from(it) == *id));
         let mut contacts = std::mem::take(&mut overlay.lines);
         overlay.lines = lines
             .into_iter()
@@ -138,16 +129,16 @@ impl Core {
 
     /// The cell of our grid that `peer` lies in.
     pub(crate) fn cell_of(&self, peer: &NodeId) -> Cell {
-        self.overlay.cell.at(position_of(self.gossip.directory(), peer))
+        self.links.cell.at(position_of(self.gossip.directory(), peer))
     }
 
     /// The role that the peer's place gives it, whether or not there is room.
     pub(crate) fn natural_role(&self, peer: &NodeId, cell: Cell) -> Role {
-        if self.overlay.keepers.contains(peer) {
+        if self.links.keepers.contains(peer) {
             Role::Keeper
         } else if self.overlay.served.contains(&cell) {
-            Role::Client { foreign: cell != self.overlay.cell }
-        } else if self.overlay.cell.distance(cell.span().first) == 1 {
+            Role::Client { foreign: cell != self.links.cell }
+        } else if self.links.cell.distance(cell.span().first) == 1 {
             Role::Grid
         } else {
             Role::Visitor
@@ -204,7 +195,7 @@ impl Core {
 
     pub(crate) fn tell_place(&mut self, id: LinkId, welcome: Welcome, contacts: Contacts) {
         self.overlay.revision += 1;
-        let (revision, cell) = (self.overlay.revision, self.overlay.cell);
+        let (revision, cell) = (self.overlay.revision, self.links.cell);
         let frame = Frame::Place(Box::new(Place { revision, cell, welcome, contacts }));
         self.out.push(Output::Send { link: id, frame });
     }
@@ -215,10 +206,9 @@ impl Core {
         if !self.overlay.lines.contains_key(&seat) {
             return Contacts::new();
         }
-        let here = |it: &&Link| {
-            it.seat == self.overlay.cell && it.member && self.ledger.trusted(it.account)
-        };
-        let lacks = |it: &&Link| it.gaps.has(self.overlay.cell, seat);
+        let here =
+            |it: &&Link| it.seat == self.links.cell && it.member && self.ledger.trusted(it.account);
+        let lacks = |it: &&Link| it.gaps.has(self.links.cell, seat);
         let any_lacks = self.links.all().filter(here).any(|it| lacks(&it));
         let known = self.links.all().filter(here).filter(|it| lacks(it) == any_lacks);
         let known: Vec<_> = known.filter_map(Link::contact).collect();
@@ -243,19 +233,21 @@ impl Core {
             (place.revision, place.cell, Some(welcome));
         let link = &self.links.open[&id];
         self.overlay.unsaved |= self.is_awaited(link);
-        let (overlay, stays) = (&mut self.overlay, place.welcome != Welcome::NoRoom);
-        let settles = stays && overlay.former.shift_remove(&link.peer).is_some();
-        // A store that has yet to get the directory does not know whom to welcome.
-        let informed = self.gossip.is_informed(&link.peer);
-        // Strangers' places change hands all the time, so a stranger keeps trying.
-        if link.role == Role::Keeper && !welcome && informed && self.credential.is_some() {
-            let keeper = ShortId::from(&link.peer);
-            let pause = if overlay.was_declined_by(keeper) { ASK_RARELY } else { ASK_AGAIN };
-            overlay.declined.insert(keeper, self.now.instant + pause.mul_f32(0.5 + self.rng.f32()));
-        } else {
-            overlay.declined.swap_remove(&ShortId::from(&link.peer));
-        }
         let Link { peer, account, role, seat, dialed, member, .. } = **link;
+        let (overlay, stays) = (&mut self.overlay, place.welcome != Welcome::NoRoom);
+        let settles = stays && overlay.former.shift_remove(&peer).is_some();
+        // A store that has yet to get the directory does not know whom to welcome.
+        let informed = self.gossip.is_informed(&peer);
+        // Strangers' places change hands all the time, so a stranger keeps trying.
+        if role == Role::Keeper && !welcome && informed && self.credential.is_some() {
+            let keeper = ShortId::from(&peer);
+            let pause = if self.links.was_declined_by(keeper) { ASK_RARELY } else { ASK_AGAIN };
+            self.links
+                .declined
+                .insert(keeper, self.now.instant + pause.mul_f32(0.5 + self.rng.f32()));
+        } else {
+            self.links.declined.swap_remove(&ShortId::from(&peer));
+        }
         if greeted && dialed && member {
             self.on_referral(stays, &place.contacts);
             if let Some(contacts) = self.overlay.lines.get_mut(&seat) {

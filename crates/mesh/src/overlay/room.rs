@@ -54,7 +54,7 @@ impl Core {
             _ if !member => true,
             Role::Keeper | Role::Visitor => true,
             Role::Client { foreign } => {
-                let others = STORE_GUESTS + self.grid_links() + self.overlay.keepers.len();
+                let others = STORE_GUESTS + self.grid_links() + self.links.keepers.len();
                 let own = self.members(|it| it == Role::Client { foreign: false });
                 // Nodes of our own cell take the places of foreign ones.
                 let foreigners = if foreign { self.members(|it| it == role) } else { 0 };
@@ -77,7 +77,7 @@ impl Core {
 
     /// The keepers that need a place. One that changes its mind takes another neighbour's.
     fn keeper_links(&self) -> usize {
-        self.overlay.keepers.len().saturating_sub(self.overlay.declined.len())
+        self.links.keepers.len().saturating_sub(self.links.declined.len())
     }
 
     /// The most neighbours in the cells of our row and column.
@@ -204,6 +204,6 @@ impl Core {
     }
 
     pub(crate) fn replica_wants(&self, peer: &NodeId) -> bool {
-        self.keeper.as_ref().is_some_and(|keeper| keeper.replica.wanted().any(|id| id == *peer))
+        self.keeper_wants().any(|id| id == *peer)
     }
 }

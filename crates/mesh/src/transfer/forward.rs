@@ -141,8 +141,8 @@ impl Core {
     /// The legs whose keepers sit in the cell after the topic's, and a position there. Such a keeper
     /// has room for few nodes of the topic's cell, so the way through its own is a hop shorter.
     fn beyond_the_cell(&self, position: u64, legs: &[Leg]) -> Option<(Legs, u64)> {
-        let (directory, cell) = (self.gossip.directory(), self.overlay.cell.at(position));
-        if legs.is_empty() || cell == self.overlay.cell || !cell.suits(directory.len()) {
+        let (directory, cell) = (self.gossip.directory(), self.links.cell().at(position));
+        if legs.is_empty() || cell == self.links.cell() || !cell.suits(directory.len()) {
             return None;
         }
         let (mut beyond, mut seat) = (Legs::new(), None);
@@ -159,11 +159,11 @@ impl Core {
     }
 
     fn relay_for(&mut self, position: u64, legs: &[Leg], ways: Ways) -> Option<(LinkId, u8)> {
-        if self.overlay.cell.distance(position) > 0 {
+        if self.links.cell().distance(position) > 0 {
             return self.next_hop(position, ways.relays, ways.avoid);
         }
         // In the topic's cell, a keeper without a link is down, unless it had no room for us.
-        let full = legs.iter().any(|leg| self.overlay.was_declined_by(leg.keeper));
+        let full = legs.iter().any(|leg| self.links.was_declined_by(leg.keeper));
         if ways.relays == 0 || !(full || ways.detour) {
             return None;
         }

@@ -7,6 +7,7 @@ pub mod forward;
 pub mod heat;
 pub mod relay;
 pub mod repute;
+pub mod score;
 pub mod shortage;
 pub mod stall;
 pub mod tariff;

@@ -53,7 +53,7 @@ impl Repute {
 impl Core {
     /// Takes in a neighbour's refusal. Returns whether it is for a debt that we believe in.
     pub(crate) fn hear_refusal(&mut self, id: LinkId, reason: Refusal) -> bool {
-        let Some(link) = self.links.open.get(&id).filter(|link| link.member) else { return false };
+        let Some(link) = self.links.get(id).filter(|link| link.member) else { return false };
         let (now, peer) = (self.now.instant, ShortId::from(&link.peer));
         if !reason.is_for_debt() {
             if reason != Refusal::Overloaded {
@@ -68,7 +68,7 @@ impl Core {
         // A stranger can be refused before it owes anything, for an empty pool.
         self.credential.is_none()
             || debt == Debt::Deep
-            || self.repute.is_bad(self.overlay.keepers.len().min(GROUP))
+            || self.repute.is_bad(self.links.keepers().len().min(GROUP))
     }
 
     /// The reason for which a neighbour ended a stream, as far as we believe it.

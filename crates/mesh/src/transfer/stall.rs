@@ -8,7 +8,7 @@ use std::time::Duration;
 use base::{Instant, Refusal};
 
 use crate::client::errand::{Purpose, Relay, State};
-use crate::core::{Core, Timer};
+use crate::core::Core;
 use crate::link::LOCAL;
 use crate::machine::LinkId;
 use crate::transfer::ask::Unanswered;
@@ -63,7 +63,7 @@ impl Core {
         if overdue {
             let wake = now + patience.wait;
             link.score.stall = Some(Stall { since: now, wake, sure: false });
-            self.timers.set(wake, Timer::Stall(id));
+            self.stall_timers.set(wake, id);
         } else if let Some(stall) = link.score.stall.take() {
             patience.learn(now - stall.since);
         }
@@ -78,7 +78,7 @@ impl Core {
         let Some(stall) = &mut link.score.stall else { return };
         if !std::mem::replace(&mut stall.sure, true) {
             stall.wake = self.now.instant + STREAM_WAIT + 2 * wait;
-            self.timers.set(stall.wake, Timer::Stall(id));
+            self.stall_timers.set(stall.wake, id);
             let unanswered: Vec<_> = link.asks.iter().map(|ask| ask.unanswered()).collect();
             unanswered.into_iter().for_each(|ask| self.go_round(id, ask));
         } else if link.sourced && !self.is_strained() {
@@ -105,7 +105,7 @@ impl Core {
             && let Some(mut errand) = self.errands.lend(number)
         {
             errand.relay = relay.map(Relay::new);
-            let wait = self.pace.hedge_after(&work, self.overlay.cell);
+            let wait = self.pace.hedge_after(&work, self.links.cell());
             self.wake_errand(number, &mut errand, wait);
             self.errands.restore(number, errand);
         }

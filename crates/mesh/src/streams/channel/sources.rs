@@ -8,7 +8,7 @@ use base::{COPIES, GROUP, NodeId, Refusal, Stamp, TopicId};
 
 use super::{Channel, KEPT_PRINTS, Outage, Source, keep_few};
 use crate::client::quorum::read_quorum;
-use crate::core::{Core, Timer};
+use crate::core::Core;
 use crate::link::LOCAL;
 use crate::machine::LinkId;
 use crate::transfer::forward::{blames_keeper, passed_on};
@@ -69,7 +69,7 @@ impl Core {
         channel.lacking = false;
         channel.outage.iter_mut().for_each(|outage| keep_few(&mut outage.have));
         // A source that is only slow has done most of the work, and the next would be as slow.
-        let hops = u32::from(self.overlay.cell.distance(topic.prefix())) + 2;
+        let hops = u32::from(self.links.cell().distance(topic.prefix())) + 2;
         let slowness = 1 + u32::from(channel.tries.saturating_sub(1).min(3));
         let slowness = if self.is_strained() { STRAINED_SLOWNESS } else { slowness };
         self.wake_channel(channel, START_PATIENCE * hops * slowness);
@@ -107,7 +107,7 @@ impl Core {
             && channel.cursor.marks.is_empty()
             && channel.relays > 0
             && self.keeper.is_none()
-            && self.overlay.cell.distance(channel.topic().prefix()) == 0
+            && self.links.cell().distance(channel.topic().prefix()) == 0
     }
 
     /// A store of the topic's cell that does not keep it, and has not failed us.
@@ -165,7 +165,7 @@ impl Core {
         let homes = linked.iter_mut().filter(|it| it.1 == Kind::Home);
         homes.skip(HOMES).for_each(|it| it.1 = Kind::FurtherHome);
         let (need, here) =
-            (read_quorum(group.keepers.len()), self.overlay.cell.distance(position) == 0);
+            (read_quorum(group.keepers.len()), self.links.cell().distance(position) == 0);
         linked.sort_unstable();
         let quorum = linked.get(..need).filter(|_| group.keepers.len() >= COPIES).unwrap_or(&[]);
         let direct: Chosen =
@@ -183,7 +183,7 @@ impl Core {
 
     fn wake_channel(&mut self, channel: &mut Channel, wait: Duration) {
         channel.wake = self.now.instant + wait;
-        self.timers.set(channel.wake, Timer::Channel(channel.topic()));
+        self.channel_timers.set(channel.wake, channel.topic());
     }
 
     pub(crate) fn channel_wakes_at(&self, topic: TopicId, at: base::Instant) -> bool {

@@ -1,4 +1,4 @@
-//! Choosing the next hop: greedy in the grid, and steered by how each neighbour has answered.
+//! How each neighbour has answered, which steers the choice of the next hop.
 
 use std::time::Duration;
 
@@ -7,7 +7,6 @@ use base::{Instant, NodeId};
 use crate::core::Core;
 use crate::link::Link;
 use crate::machine::LinkId;
-use crate::overlay::Role;
 use crate::transfer::stall::Stall;
 
 /// A link that owes us an answer and has sent nothing for this long may be frozen.
@@ -79,26 +78,11 @@ impl Core {
         relays: u8,
         avoid: &[LinkId],
     ) -> Option<(LinkId, u8)> {
-        let mut best = None;
-        let mut least = f32::MAX;
-        for (&id, link) in &self.links.open {
-            let needed = link.cell.distance(position) + 1;
-            if f32::from(needed) < least
-                && needed <= relays
-                && link.is_ready()
-                && !link.is_full()
-                && !avoid.contains(&id)
-            {
-                let detour = needed == 2 && link.gaps.has(link.cell, link.cell.at(position));
-                let cost = f32::from(needed + u8::from(detour))
-                    + self.penalty(link)
-                    + NOISE * self.rng.f32();
-                if cost < least {
-                    (best, least) = (Some((id, needed)), cost);
-                }
-            }
-        }
-        best
+        let mut rng = self.rng.fork();
+        self.links.next_hop(position, relays, |id, link| {
+            let usable = !link.is_full() && !avoid.contains(&id);
+            usable.then(|| self.penalty(link) + NOISE * rng.f32())
+        })
     }
 
     /// One of `keepers` that can pass work on to its fellows.
@@ -112,11 +96,11 @@ impl Core {
     pub(crate) fn is_relinking(&self) -> bool {
         let recent = |at: Instant| self.now.instant - at < RELINKING;
         self.overlay.former.values().any(|&(_, lost)| recent(lost))
-            || self.links.greeting.values().any(|it| self.overlay.keepers.contains(&it.peer))
+            || self.links.greeting.values().any(|it| self.links.keepers().contains(&it.peer))
             || self
                 .links
                 .all()
-                .any(|it| it.role != Role::Visitor && (recent(it.since) || it.score.is_stalled()))
+                .any(|it| it.is_neighbour() && (recent(it.since) || it.score.is_stalled()))
     }
 
     fn penalty(&self, link: &Link) -> f32 {

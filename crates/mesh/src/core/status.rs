@@ -22,8 +22,8 @@ impl Core {
             id: self.id,
             not_ready: self.not_ready().or_else(|| store.as_ref()?.replica.not_ready.clone()),
             member: self.credential.is_some() && !self.is_barred(),
-            cell: self.overlay.cell.index(),
-            cells: self.overlay.cell.count(),
+            cell: self.links.cell().index(),
+            cells: self.links.cell().count(),
             links: self.links.open.len(),
             neighbours: self.links.all().filter(|it| it.is_ready() && it.member).count(),
             inbound_links: self.links.all().filter(|link| !link.dialed).count(),
@@ -57,7 +57,7 @@ impl Core {
         let directory = self.gossip.directory();
         let keepers = directory.group(self.id.prefix()).keepers.len();
         let ready = || self.links.all().filter(|link| Link::is_ready(link));
-        let linked = self.overlay.keepers.iter().all(|id| self.links.ready_to(id).is_some())
+        let linked = self.links.keepers().iter().all(|id| self.links.ready_to(id).is_some())
             && self.overlay.lines.keys().all(|&cell| ready().any(|link| link.seat == cell));
         let reason = if self.links.open.is_empty() {
             "no other node can be reached; check the bootstrap address, and that UDP gets through"

@@ -61,10 +61,11 @@ impl Core {
     }
 
     pub(crate) fn on_saved(&mut self, count: usize) {
-        for shelf in self.saving.drain(..count.min(self.saving.len())) {
-            match (shelf, &mut self.keeper) {
-                (Shelf::Ledger, _) => self.ledger.saved(1),
-                (Shelf::Replica, Some(keeper)) => keeper.replica.saved(1),
+        for _ in 0..count {
+            let Some(shelf) = self.saving.pop_front() else { return };
+            match shelf {
+                Shelf::Ledger => self.ledger.saved(1),
+                Shelf::Replica => self.keeper_on_saved(1),
                 _ => {}
             }
         }

@@ -1,0 +1,25 @@
+//! Routes what the directory's gossip wants done.
+
+use super::Core;
+use super::saved::Shelf;
+use crate::wire::frame::Frame;
+
+impl Core {
+    pub(super) fn gossip_step(&mut self) -> bool {
+        self.gossip.poll().map(|action| self.for_gossip(action)).is_some()
+    }
+
+    fn for_gossip(&mut self, action: membership::Action) {
+        match action {
+            membership::Action::Send { peer, note } => {
+                self.send_to(&peer, Frame::Gossip(Box::new(note)))
+            }
+            membership::Action::Save { key, value } => self.save(Shelf::Directory, &key, value),
+            membership::Action::Changed => {
+                self.keeper_on_directory();
+                self.plan_overlay();
+                self.dial_soon();
+            }
+        }
+    }
+}
