@@ -16,7 +16,7 @@ pub use ids::{MessageId, NetworkId, NodeId, OperatorId, Signature, TopicId};
 pub use keys::Identity;
 pub use record::{Draft, Key, Message, Record, RecordError, Topic};
 pub use record::{MAX_PAYLOAD, MAX_RECORD, MAX_SENDER, MAX_TOPIC};
-pub use refusal::Refusal;
+pub use refusal::{Party, Refusal};
 pub use ring::Span;
 pub use time::{Instant, Now, Stamp};
 

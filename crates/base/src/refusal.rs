@@ -1,4 +1,9 @@
 //! Why work was not done. Nothing is dropped silently.
+//!
+//! A refusal is named once, where it arises, and each name has one [`Party`] and one time to wait.
+//! The texts are for users, so "this node" is the one that asked.
+
+use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
@@ -8,7 +13,30 @@ pub enum Refusal {
     Throttled,
     #[error("this node is past its hard limit with its neighbours; it must work off its debt")]
     OverQuota,
-    #[error("a node on the path is overloaded; retry shortly")]
+    #[error("this node's signature is overdue with its neighbours; check its disk")]
+    NotSigning,
+    #[error("this node has not done the work that its neighbours asked of it; check its links")]
+    NotServing,
+    #[error("this node has too much unsettled work with its neighbours; retry shortly")]
+    Unsettled,
+
+    #[error("this node has more requests than the network takes from it now; retry shortly")]
+    Backlogged,
+    #[error("this node has no link to the rest of the network; check its connection")]
+    Isolated,
+    #[error("the message's time is too far from the keepers' clocks; set this node's clock")]
+    BadClock,
+    #[error("the network has fewer than three stores; start more")]
+    TooFewStores,
+    #[error("a message came so late that this stream may have given it before; resume the stream")]
+    TooLate,
+
+    #[error("the relays on the way cannot pass on more now; retry shortly")]
+    RelayBusy,
+    #[error("the request or its answer was damaged on its way; retry")]
+    Invalid,
+
+    #[error("the topic's keepers are overloaded; retry shortly")]
     Overloaded,
     #[error("too few of the topic's keepers can be reached; retry shortly")]
     Unreachable,
@@ -18,21 +46,56 @@ pub enum Refusal {
     StaleView,
     #[error("the topic's keepers have no room; retry once older messages expire")]
     Full,
-    #[error("the message's time is too far from the keepers' clocks; set this node's clock")]
-    BadClock,
-    #[error("the request was damaged on its way; retry")]
-    Invalid,
-    #[error("a message came so late that this stream may have given it before; resume the stream")]
-    TooLate,
-    /// Between neighbours only, as is the next. Users hear of both as overload.
-    #[error("this node's signature is overdue")]
-    NotSigning,
-    #[error("this node has not done the work asked of it")]
-    NotServing,
+    #[error("the disk of one of the topic's keepers is failing; its operator must mend it")]
+    DiskFailing,
+}
+
+/// Whose trouble a refusal is, which says what may get round it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Party {
+    /// The asker's, on that one link. Another neighbour may serve it.
+    Asker,
+    /// The origin's, whichever way the work goes.
+    Origin,
+    /// That of a node on the way. Another relay may do.
+    Relay,
+    /// That of the keeper. A spare may do.
+    Keeper,
 }
 
 impl Refusal {
+    pub fn party(self) -> Party {
+        use Refusal::*;
+        match self {
+            Throttled | OverQuota | NotSigning | NotServing | Unsettled => Party::Asker,
+            Backlogged | Isolated | BadClock | TooFewStores | TooLate => Party::Origin,
+            RelayBusy | Invalid => Party::Relay,
+            Overloaded | Unreachable | CatchingUp | StaleView | Full | DiskFailing => Party::Keeper,
+        }
+    }
+
+    /// How long a user should wait before trying again.
+    pub fn retry_after(self) -> Duration {
+        Duration::from_secs(if self.is_lasting() || self == Self::OverQuota { 10 } else { 1 })
+    }
+
+    /// Whether the same keeper would say it again, however it is asked, until somebody acts.
+    pub fn is_lasting(self) -> bool {
+        matches!(self, Self::Full | Self::DiskFailing | Self::BadClock | Self::TooFewStores)
+    }
+
     pub fn is_for_debt(self) -> bool {
         matches!(self, Self::Throttled | Self::OverQuota)
+    }
+
+    /// Whether less work would cure it, through nobody's fault.
+    pub fn is_for_load(self) -> bool {
+        let held = self.party() == Party::Asker && !self.is_for_debt();
+        held || matches!(self, Self::Backlogged | Self::RelayBusy | Self::Overloaded)
+    }
+
+    /// As a relay passes it on: its own standing with the next node is not its asker's.
+    pub fn passed_on(self) -> Self {
+        if self.party() == Party::Asker { Self::RelayBusy } else { self }
     }
 }

@@ -40,7 +40,7 @@ impl Core {
             Refusal::CatchingUp | Refusal::StaleView => errand.meet(slots, Obstacle::NotReady),
             _ => {}
         }
-        let lasting = matches!(reason, Refusal::Full | Refusal::BadClock);
+        let lasting = reason.is_lasting();
         let speaker = self.links.open.get(&via).map(|link| link.peer);
         let (mut hearsay, strikes) = (false, alone || direct || is_past_blaming_relays(&errand));
         for keeper in errand.in_slots(slots).filter(|keeper| keeper.state != State::Out) {

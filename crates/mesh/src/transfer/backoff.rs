@@ -62,10 +62,13 @@ impl Backoff {
 
     pub fn on_answer(&mut self, now: Instant, kind: Kind, answer: Result<(), Refusal>) {
         match (answer, self.window(kind)) {
-            (Err(reason @ (Refusal::Overloaded | Refusal::Full)), None) => {
+            (Err(reason @ (Refusal::Overloaded | Refusal::Full | Refusal::DiskFailing)), None) => {
                 self.0.push(Window { kind, left: OPENING, reason, refused_at: now });
             }
-            (Err(reason @ (Refusal::Overloaded | Refusal::Full)), Some(window)) => {
+            (
+                Err(reason @ (Refusal::Overloaded | Refusal::Full | Refusal::DiskFailing)),
+                Some(window),
+            ) => {
                 let left = window.left.saturating_add(REFUSED);
                 *window = Window { kind, left, reason, refused_at: now };
             }
