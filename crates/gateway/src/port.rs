@@ -4,14 +4,13 @@
 //! [`Host::wake`] is called it drains [`Port::take_commands`] into the core, and after each batch
 //! of the core's outputs it calls [`Port::deliver`]. Neither call blocks.
 
+use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::path::PathBuf;
 use std::sync::Arc;
-use std::sync::atomic::AtomicU64;
 
 use base::NodeId;
 use mesh::{Call, Command, Reply};
-use serde::Serialize;
 
 use crate::service::Service;
 use crate::workers::Workers;
@@ -26,23 +25,11 @@ pub struct Host {
     /// Called from any thread when the queue of commands stops being empty. A call that comes
     /// while the event loop is busy must still wake it afterwards.
     pub wake: Box<dyn Fn() + Send + Sync>,
-    pub traffic: Arc<Traffic>,
+    pub traffic: Traffic,
 }
 
-/// The shell's totals since it started, shown among the core's in `/v1/status` and `/metrics`.
-#[derive(Debug, Default, Serialize)]
-pub struct Traffic {
-    /// UDP payload, with QUIC's overhead and retransmissions.
-    pub wire_bytes_sent: AtomicU64,
-    pub wire_bytes_received: AtomicU64,
-    /// The encoded length of the ledger's frames.
-    pub checkpoint_bytes_sent: AtomicU64,
-    /// The part of `wire_bytes_sent` that repeated a packet in case of loss.
-    pub repeated_bytes_sent: AtomicU64,
-    /// Sent on links while they carried more than 100 frames a second.
-    pub busy_wire_bytes_sent: AtomicU64,
-    pub busy_checkpoint_bytes_sent: AtomicU64,
-}
+/// Reads the shell's totals since it started, shown among the core's in `/v1/status` and `/metrics`.
+pub type Traffic = Box<dyn Fn() -> BTreeMap<String, u64> + Send + Sync>;
 
 /// The shell's end of a running gateway. Dropping it closes the API.
 pub struct Port {

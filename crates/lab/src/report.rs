@@ -19,6 +19,8 @@ pub struct Costs {
     pub honest_links: f64,
     pub wire_bytes: u64,
     pub checkpoint_bytes: u64,
+    /// Live messages sent from one node to another.
+    pub delivery_sends: u64,
     /// Links crossed, summed over `hop_publishes` publishes.
     pub hops: u64,
     pub hop_publishes: u64,
@@ -33,6 +35,7 @@ impl Costs {
         self.honest_links += other.honest_links;
         self.wire_bytes += other.wire_bytes;
         self.checkpoint_bytes += other.checkpoint_bytes;
+        self.delivery_sends += other.delivery_sends;
         self.hops += other.hops;
         self.hop_publishes += other.hop_publishes;
         self.cpu_s += other.cpu_s;
@@ -84,6 +87,7 @@ pub struct Report {
     pub adversaries: BTreeMap<AdversaryKind, Adversaries>,
     pub receipt_byte_share: f64,
     pub mean_hops: f64,
+    pub sends_per_delivery: f64,
     pub node_cpu_s: f64,
     pub publishes_per_cpu_s: u64,
     pub wire_bytes_per_publish: u64,
@@ -91,7 +95,7 @@ pub struct Report {
     /// Figures that only one kind of run has.
     #[serde(flatten)]
     pub extras: BTreeMap<String, f64>,
-    /// What the honest nodes' own counters gained, summed. Only the JSON shows them.
+    /// What the honest nodes' own counters gained, summed. The table shows only the packets.
     pub counters: BTreeMap<String, f64>,
     pub violations: Vec<String>,
 }
@@ -182,6 +186,10 @@ impl Report {
             adversaries,
             receipt_byte_share: ratio(costs.checkpoint_bytes as f64, costs.wire_bytes as f64),
             mean_hops: ratio(costs.hops as f64, costs.hop_publishes as f64),
+            sends_per_delivery: ratio(
+                costs.delivery_sends as f64,
+                tally.deliveries.successes() as f64,
+            ),
             node_cpu_s: costs.cpu_s,
             publishes_per_cpu_s: ratio(tally.acknowledged as f64, costs.cpu_s) as u64,
             wire_bytes_per_publish: costs.wire_bytes.checked_div(tally.acknowledged).unwrap_or(0),
@@ -218,6 +226,7 @@ impl Report {
             Row::share("adversaries' share of work", self.adversary_share),
             Row::share("checkpoints' share of bytes", self.receipt_byte_share),
             Row::new("mean hops", format!("{:.2}", self.mean_hops)),
+            Row::new("sends for each delivery", format!("{:.2}", self.sends_per_delivery)),
             Row::new("node CPU", format!("{:.1} s", self.node_cpu_s)),
             Row::new("publishes per CPU-second", self.publishes_per_cpu_s),
             Row::new("wire bytes per publish", self.wire_bytes_per_publish),
@@ -228,6 +237,11 @@ impl Report {
             Row::new(&name.replace('_', " "), (value * 100.0).round() / 100.0)
         };
         rows.extend(self.extras.iter().map(extra));
+        let packets = self.counters.iter().filter(|(name, _)| name.ends_with("packets_sent"));
+        rows.extend(packets.map(|(name, &count)| {
+            let each = ratio(count, publishes.offered as f64);
+            Row::new(&name.replace('_', " "), format!("{count} ({each:.2} a publish)"))
+        }));
         rows
     }
 }

@@ -9,13 +9,14 @@ use anyhow::{Context, Result, anyhow, ensure};
 use base::Identity;
 use membership::{Charter, Credential, Directory};
 use mesh::{Core, Machine, Setup, StoreSetup};
+use parking_lot::Mutex;
 use signal_hook::consts::{SIGINT, SIGTERM};
 use signal_hook::iterator::Signals;
 
 use crate::clock::Clock;
 use crate::disk::Disk;
 use crate::shell::{self, Api, Shell};
-use crate::transport::{Options, Transport};
+use crate::transport::{Options, Traffic, Transport};
 use crate::{Config, Impairment, files, handicap};
 
 /// Runs a node until SIGINT or SIGTERM. For an ordinary node `wrap` only boxes the core.
@@ -148,13 +149,14 @@ impl Launch {
 }
 
 fn start_api(config: &Config, identity: &Identity, waker: &Arc<mio::Waker>) -> Result<Api> {
-    let (traffic, waker) = (Arc::default(), Arc::clone(waker));
+    let (traffic, waker) = (Arc::<Mutex<Traffic>>::default(), Arc::clone(waker));
+    let shown = Arc::clone(&traffic);
     let host = gateway::Host {
         id: identity.id(),
         home: config.home.clone(),
         data: config.resolve(&config.data),
         wake: Box::new(move || shell::wake(&waker)),
-        traffic: Arc::clone(&traffic),
+        traffic: Box::new(move || shown.lock().counters()),
     };
     let port = gateway::start(&config.api, host).context("cannot start the API")?;
     if let Some(irc) = &config.irc {

@@ -9,6 +9,7 @@ use std::time::{Duration, Instant};
 
 use base::{Now, codec};
 use mesh::{Call, Command, Frame, Input, Lane, LinkId, Machine, Output, Reply};
+use parking_lot::Mutex;
 
 use crate::clock::Clock;
 use crate::disk::Disk;
@@ -43,19 +44,7 @@ pub fn wake(waker: &mio::Waker) {
 /// The gateway, from the event loop's side.
 pub struct Api {
     pub port: gateway::Port,
-    pub traffic: Arc<gateway::Traffic>,
-}
-
-impl Api {
-    fn show(&self, traffic: &Traffic) {
-        let shown = &self.traffic;
-        shown.wire_bytes_sent.store(traffic.all.wire_bytes, Relaxed);
-        shown.wire_bytes_received.store(traffic.wire_bytes_received, Relaxed);
-        shown.checkpoint_bytes_sent.store(traffic.all.checkpoint_bytes, Relaxed);
-        shown.repeated_bytes_sent.store(traffic.all.repeated_bytes, Relaxed);
-        shown.busy_wire_bytes_sent.store(traffic.busy.wire_bytes, Relaxed);
-        shown.busy_checkpoint_bytes_sent.store(traffic.busy.checkpoint_bytes, Relaxed);
-    }
+    pub traffic: Arc<Mutex<Traffic>>,
 }
 
 pub struct Shell {
@@ -164,7 +153,7 @@ impl Shell {
             if !self.replies.is_empty() {
                 api.port.deliver(&mut self.replies);
             }
-            api.show(self.transport.traffic());
+            *api.traffic.lock() = *self.transport.traffic();
         }
     }
 

@@ -400,7 +400,7 @@ impl Traffic {
     fn count(&mut self, frame: &Frame, bytes: usize) {
         self.frames += 1;
         self.bytes += bytes as u64;
-        if frame.is_checkpoint() {
+        if frame.purpose() == mesh::frame::Purpose::Checkpoint {
             self.checkpoint_bytes += bytes as u64;
         }
     }

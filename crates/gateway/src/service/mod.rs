@@ -55,7 +55,7 @@ pub struct Service {
     pools: Pools,
     reports: Semaphore,
     max_backlog: usize,
-    traffic: Arc<Traffic>,
+    traffic: Traffic,
     totals: Totals,
 }
 
@@ -130,7 +130,7 @@ impl Service {
     /// The core's status, with the shell's and the gateway's figures added.
     pub async fn report(&self) -> Result<serde_json::Value, Refusal> {
         let mut report = serde_json::json!(self.status().await?);
-        for more in [serde_json::json!(self.traffic), serde_json::json!(self.totals)] {
+        for more in [serde_json::json!((self.traffic)()), serde_json::json!(self.totals)] {
             for (name, value) in more.as_object().into_iter().flatten() {
                 report["counters"][name] = value.clone();
             }

@@ -233,7 +233,7 @@ impl Node {
             home: self.home.path().into(),
             data: self.home.path().join("data"),
             wake: Box::new(move || _ = wake.send(true)),
-            traffic: Arc::default(),
+            traffic: Box::new(|| [("wire_bytes_sent".into(), 0)].into()),
         };
         let (port, core) = (gateway::start(&self.config, host).unwrap(), self.core.clone());
         self.config.listen = port.address();

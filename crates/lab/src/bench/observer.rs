@@ -154,6 +154,7 @@ impl Observer {
             honest_links: books.ledgers.connected_links(),
             wire_bytes: gain("wire_bytes_sent") as u64,
             checkpoint_bytes: gain("checkpoint_bytes_sent") as u64,
+            delivery_sends: gain("deliveries_sent") as u64,
             hops: gain("publish_hops") as u64,
             hop_publishes: gain("publishes_acknowledged") as u64,
             cpu_s: gain("cpu_s"),

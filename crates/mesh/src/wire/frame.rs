@@ -177,9 +177,46 @@ impl Frame {
         }
     }
 
-    pub fn is_checkpoint(&self) -> bool {
-        matches!(self, Self::Ledger(_))
+    pub fn purpose(&self) -> Purpose {
+        match self {
+            Self::Request(Request { work: Work::Store(_), .. })
+            | Self::Done { reading: None, .. } => Purpose::Publish,
+            Self::Request(_) | Self::Done { .. } => Purpose::History,
+            Self::Refused { .. } => Purpose::Refusal,
+            Self::Item { item: Item::Message(_), .. } => Purpose::Delivery,
+            Self::Ledger(_) => Purpose::Checkpoint,
+            Self::Replica(_) => Purpose::Replica,
+            Self::Hello(_) | Self::Place(_) | Self::Gaps(_) | Self::Gossip(_) => Purpose::Overlay,
+            _ => Purpose::Subscription,
+        }
     }
+}
+
+/// What a frame is sent for, in the metrics.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Purpose {
+    Publish,
+    History,
+    Refusal,
+    Delivery,
+    Subscription,
+    Checkpoint,
+    Replica,
+    Overlay,
+}
+
+impl Purpose {
+    /// In the order of the variants.
+    pub const NAMES: [&str; 8] = [
+        "publish",
+        "history",
+        "refusal",
+        "delivery",
+        "subscription",
+        "checkpoint",
+        "replica",
+        "overlay",
+    ];
 }
 
 /// The first frame of a link. Frames that overtake it wait for it.

@@ -239,6 +239,7 @@ impl Link {
             }
             let size = transmit.size;
             total += size;
+            self.sent.packets += (size.div_ceil(mtu) << u8::from(repeat)) as u64;
             self.cadence.sent_packet(now);
             self.doze.sent_packet(now);
             if repeat {

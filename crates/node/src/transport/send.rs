@@ -3,7 +3,7 @@
 use std::time::{Duration, Instant};
 
 use base::Stamp;
-use mesh::frame::Loss;
+use mesh::frame::{Loss, Purpose};
 use mesh::{Frame, LinkId, Urgency, Wait};
 
 use super::link::Phase;
@@ -21,7 +21,7 @@ pub struct Handling {
     /// Of a live message.
     pub age: Option<Duration>,
     pub loss: Loss,
-    pub is_checkpoint: bool,
+    pub purpose: Purpose,
 }
 
 impl Handling {
@@ -31,14 +31,14 @@ impl Handling {
             wait: frame.wait(),
             age: frame.live_message().map(|record| wall - record.sent_at()),
             loss: frame.loss(),
-            is_checkpoint: frame.is_checkpoint(),
+            purpose: frame.purpose(),
         }
     }
 }
 
 impl From<Urgency> for Handling {
     fn from(urgency: Urgency) -> Self {
-        Self { urgency, wait: Wait::No, age: None, loss: Loss::Costly, is_checkpoint: false }
+        Self { urgency, wait: Wait::No, age: None, loss: Loss::Costly, purpose: Purpose::Publish }
     }
 }
 
@@ -48,7 +48,7 @@ impl Transport {
         &mut self,
         now: Instant,
         id: LinkId,
-        Handling { urgency, wait, age, loss, is_checkpoint }: Handling,
+        Handling { urgency, wait, age, loss, purpose }: Handling,
         encode: impl FnOnce(&mut Vec<u8>),
     ) {
         let Some(link) = self.links.get(id).filter(|link| link.phase == Phase::Up) else { return };
@@ -69,7 +69,8 @@ impl Transport {
             link.cadence.release();
         }
         link.sent.frames += 1;
-        if is_checkpoint {
+        self.traffic.frames[purpose as usize] += 1;
+        if purpose == Purpose::Checkpoint {
             link.sent.checkpoint_bytes += length as u64;
         }
         if link.outbox.bytes() > MAX_LINK_BACKLOG {

@@ -175,6 +175,7 @@ fn count_work(world: &mut World, alive: &[Node], costs: &mut Costs) -> u64 {
     let mut most_deliveries = 0;
     for status in world.statuses(alive) {
         most_deliveries = most_deliveries.max(status.counters.deliveries_sent);
+        costs.delivery_sends += status.counters.deliveries_sent;
         costs.hops += status.counters.publish_hops;
         costs.hop_publishes += status.counters.publishes_acknowledged;
     }
