@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use base64::prelude::{BASE64_STANDARD, Engine};
+use client::wire::{Request, Stamp};
 use client::{Client, Start, User};
 use lab::cluster::{Cluster, Member, Setting, Shape};
 use tempfile::TempDir;
@@ -249,6 +250,47 @@ async fn history_is_read_from_any_point_through_any_node() {
     }
     for query in ["LATEST #big * 90", "AFTER #big timestamp=2020-01-01T00:00:00.000Z 90"] {
         assert_eq!(irc.history(query).await.matches("binary").count(), 90);
+    }
+}
+
+#[tokio::test]
+async fn paging_by_timestamp_misses_no_message_of_a_shared_millisecond() {
+    let (cluster, _dir) = network(&[]).await;
+    let node = &cluster.nodes()[3];
+    let (mut sender, mut receiver, hello) =
+        client::connection::open(&node.endpoint()).await.unwrap();
+    let texts: Vec<_> = (0..30).map(|number| number.to_string()).collect();
+    for (tag, text) in (1..).zip(&texts) {
+        // Three milliseconds, with 11, 12 and 7 messages.
+        let sent_at = hello.now / 1000 * 1000 + tag * 1000 / 12;
+        let (stamp, payload) = (Some(Stamp { sent_at, salt: 0 }), text.as_bytes());
+        sender.push(tag, &Request::Publish { topic: "log", stamp, payload });
+        sender.flush().await.unwrap();
+        receiver.next().await.unwrap();
+    }
+    let mut irc = Irc::joined(node, &node.token, "message-tags server-time", "#a").await;
+    for (limit, forwards) in [(1, true), (5, false), (11, true), (20, false), (20, true)] {
+        let mut from = if forwards {
+            "AFTER #log timestamp=2020-01-01T00:00:00.000Z"
+        } else {
+            "LATEST #log *"
+        }
+        .to_owned();
+        let mut read = Vec::new();
+        loop {
+            let lines = irc.ask(&format!("CHATHISTORY {from} {limit}")).await;
+            let is_counted =
+                |line: &&Line| !line.tags.contains(&"draft/chathistory-context".into());
+            assert_eq!(lines.iter().filter(is_counted).count(), lines.len().min(limit));
+            let at = if forwards { read.len() } else { 0 };
+            read.splice(at..at, lines.iter().map(|line| line.text().to_owned()));
+            if lines.len() < limit {
+                break;
+            }
+            let (way, edge) = if forwards { ("AFTER", lines.len() - 1) } else { ("BEFORE", 0) };
+            from = format!("{way} #log timestamp={}", lines[edge].tag("time").unwrap());
+        }
+        assert_eq!(read, texts, "{limit} {forwards}");
     }
 }
 

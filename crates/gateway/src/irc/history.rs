@@ -43,6 +43,9 @@ struct Window {
     /// Whether the messages are the oldest of the range, not the newest.
     forwards: bool,
     limit: usize,
+    /// The client may go on from a time, which names a whole millisecond. So the answer must not
+    /// end inside one, even if that takes it past the limit.
+    by_time: bool,
 }
 
 struct Scan {
@@ -80,7 +83,7 @@ impl Point {
     fn towards(self, end: Self, limit: usize) -> Window {
         let forwards = self.first <= end.first;
         let (older, newer) = if forwards { (self, end) } else { (end, self) };
-        Window { after: older.last, before: Excluded(newer.first), forwards, limit }
+        Window { after: older.last, before: Excluded(newer.first), forwards, limit, by_time: false }
     }
 }
 
@@ -89,6 +92,7 @@ impl Window {
     fn parse(subcommand: &str, params: &[&str]) -> Option<Vec<Self>> {
         let (limit, points) = params.split_last()?;
         let limit = limit.parse::<usize>().ok().filter(|&limit| limit > 0)?.min(MAX_MESSAGES);
+        let by_time = !points.first()?.starts_with("msgid=");
         let (start, end) = match (subcommand, points) {
             ("LATEST", ["*"]) => (Point::END, Point::START),
             ("LATEST", [since]) => (Point::END, Point::parse(since)?),
@@ -98,12 +102,12 @@ impl Window {
             ("AROUND", [point]) => {
                 let point = Point::parse(point)?;
                 let older = point.towards(Point::START, limit.div_ceil(2));
-                let older = Self { before: Included(point.last), ..older };
-                return Some(vec![older, point.towards(Point::END, limit / 2)]);
+                let older = Self { before: Included(point.last), by_time, ..older };
+                return Some(vec![older, Self { by_time, ..point.towards(Point::END, limit / 2) }]);
             }
             _ => return None,
         };
-        Some(vec![start.towards(end, limit)])
+        Some(vec![Self { by_time, ..start.towards(end, limit) }])
     }
 
     fn contains(&self, key: &Key) -> bool {
@@ -179,7 +183,11 @@ impl Scan {
             return session.refuse(self.tag, refusal);
         }
         let cursor = cursor.encode();
-        let room = (self.window.limit - self.found.len()) as u32;
+        let room = match self.window.limit.saturating_sub(self.found.len()) {
+            0 => MAX_MESSAGES,
+            // One more shows where a millisecond ends.
+            room => room + usize::from(self.window.by_time),
+        } as u32;
         // A page before a cursor includes the message at it, which may be outside the window.
         let (start, limit) = match self.window.forwards {
             true => (Start::After(&cursor), room),
@@ -191,20 +199,41 @@ impl Scan {
 
     /// Returns where to read on, unless the scan is complete.
     fn take(&mut self, mut page: Page, here: &NodeId) -> Option<Cursor> {
-        let Self { window, found, channel, .. } = self;
+        let window = self.window;
         if !window.forwards {
             page.messages.reverse();
         }
-        let wanted = page.messages.iter().filter(|message| window.contains(&message.key));
-        for message in wanted.take(window.limit - found.len()) {
-            found.insert(message.key, Post::new(channel.topic(), message, here));
+        for message in page.messages.iter().filter(|message| window.contains(&message.key)) {
+            let millisecond = |key: &Key| key.sent_at.0 / 1000;
+            let is_tied = self.edge().map(millisecond) == Some(millisecond(&message.key));
+            if self.found.len() >= window.limit && !(window.by_time && is_tied) {
+                return None;
+            }
+            self.found.insert(message.key, Post::new(self.channel.topic(), message, here));
         }
         let past_the_end = page.messages.last().is_some_and(|last| match window.forwards {
             true => !(Bound::Unbounded, window.before).contains(&last.key),
             false => last.key <= window.after,
         });
         let next = if window.forwards { Some(page.newer) } else { page.older };
-        next.filter(|_| page.more && !past_the_end && found.len() < window.limit)
+        let has_room = window.by_time || self.found.len() < window.limit;
+        next.filter(|_| page.more && !past_the_end && has_room)
+    }
+
+    /// The last message found, in the direction of the scan.
+    fn edge(&self) -> Option<&Key> {
+        let mut keys = self.found.keys();
+        if self.window.forwards { keys.next_back() } else { keys.next() }
+    }
+
+    /// The standard allows messages past the limit as the context of the one before them.
+    fn write(&self, out: &mut Output) {
+        let Window { limit, forwards, .. } = self.window;
+        let first_extra = if forwards { limit } else { 1 };
+        let extra = first_extra..first_extra + self.found.len().saturating_sub(limit);
+        for (index, post) in self.found.values().enumerate() {
+            if extra.contains(&index) { out.context(post) } else { out.post(post) }
+        }
     }
 }
 
@@ -223,7 +252,7 @@ impl Query {
         };
         out.within(batch, |out| match subject {
             Subject::Messages(_) => {
-                scans.iter().flat_map(|scan| scan.found.values()).for_each(|post| out.post(post));
+                scans.iter().for_each(|scan| scan.write(out));
             }
             Subject::Targets(window) => list_targets(&scans, window, out),
         });

@@ -73,6 +73,15 @@ impl Output {
         post.write(&mut self.text, self.caps);
     }
 
+    /// A message of history that does not count towards the limit.
+    pub fn context(&mut self, post: &Post) {
+        if !self.caps.has(Cap::MessageTags) {
+            return self.post(post);
+        }
+        let ((), lines) = self.capture(|out| out.post(post));
+        self.append_tagged(&lines, "draft/chathistory-context");
+    }
+
     pub fn too_few_params(&mut self, verb: &str) {
         self.reply(numeric::NEED_MORE_PARAMS, &[verb, "Not enough parameters"]);
     }
