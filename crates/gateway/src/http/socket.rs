@@ -18,7 +18,7 @@ use tokio::time::MissedTickBehavior;
 
 use super::error::Failure;
 use super::{binary, extract, text};
-use crate::service::{Outcome, Session, invalid};
+use crate::service::{Outcome, Session, clock, invalid};
 
 /// Every connection has one, and it is cleared before each read.
 const READ_BUFFER: usize = 8 << 10;
@@ -65,7 +65,8 @@ fn accept(session: Session, upgrade: WebSocketUpgrade, Options { notices }: Opti
         .max_message_size(MAX_FRAME);
     upgrade.on_upgrade(async move |socket| {
         let is_binary = socket.protocol().is_some_and(|protocol| protocol == wire::PROTOCOL);
-        let connection = Connection { socket, session, is_binary, notices, frame: Vec::new() };
+        let (frame, greeted) = (Vec::new(), clock::now());
+        let connection = Connection { socket, session, is_binary, notices, frame, greeted };
         if let Err(error) = connection.run().await {
             tracing::debug!(%error, "a client's WebSocket failed");
         }
@@ -79,6 +80,8 @@ struct Connection {
     notices: bool,
     /// Binary answers that are not sent yet.
     frame: Vec<u8>,
+    /// The clock as the client knows it.
+    greeted: base::Now,
 }
 
 enum End {
@@ -132,6 +135,10 @@ impl Connection {
                 }
                 _ = heartbeat.tick() => self.greet().await?,
             }
+            // A client whose stamp is refused must already know the time.
+            if clock::has_stepped(self.greeted, clock::now()) {
+                self.greet().await?;
+            }
             self.write_ready().await?;
             if is_drained && self.session.unanswered() >= CROWDED {
                 if let Some((tag, outcome)) = self.session.next().now_or_never().transpose()? {
@@ -183,7 +190,8 @@ impl Connection {
     }
 
     async fn greet(&mut self) -> Result<(), axum::Error> {
-        let hello = self.session.hello();
+        self.greeted = clock::now();
+        let hello = self.session.hello(self.greeted.wall);
         if self.is_binary {
             wire::put(&mut self.frame, &(CONNECTION, wire::Answer::Hello(hello)));
         } else {

@@ -68,11 +68,14 @@ impl Activity {
 }
 
 impl Series {
-    fn add(&mut self, now_s: u64, work: Work) {
+    fn add(&mut self, now_s: u64, mut work: Work) {
         let start_s = now_s - now_s % self.step_s;
+        // What was counted while the clock was ahead moves to the present.
+        while let Some(ahead) = self.buckets.pop_back_if(|last| last.start_s > start_s) {
+            work = work.zip(ahead.work, u64::saturating_add);
+        }
         match self.buckets.back_mut() {
-            // A clock that is set back must not reorder the buckets.
-            Some(last) if last.start_s >= start_s => {
+            Some(last) if last.start_s == start_s => {
                 last.work = last.work.zip(work, u64::saturating_add);
             }
             _ => self.buckets.push_back(Bucket { start_s, work }),
@@ -123,7 +126,8 @@ mod tests {
         sample(&mut activity, 41, &[(1, 1000)]);
         sample(&mut activity, 51, &[(1, 1004), (2, 8)]);
         sample(&mut activity, 61, &[(2, 9)]);
-        sample(&mut activity, 30, &[(2, 11)]);
+        sample(&mut activity, 3671, &[(2, 10)]);
+        sample(&mut activity, 69, &[(2, 11)]);
         assert_eq!(stored(&activity.series[0]), [(40, 0), (50, 12), (60, 3)]);
         assert_eq!(stored(&activity.series[1]), [(0, 12), (60, 3)]);
     }

@@ -1,9 +1,13 @@
 //! The time that messages carry.
+//!
+//! The wall clock may be stepped at any moment, and stepped back again. So it only names times:
+//! ages and timers use the monotonic clock, and no reading outlives its correction.
 
+use std::sync::LazyLock;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
-use std::time::{Duration, SystemTime};
+use std::time::{Duration, Instant, SystemTime};
 
-use base::Stamp;
+use base::{Now, Stamp};
 use client::Refusal;
 
 use super::invalid;
@@ -12,21 +16,42 @@ use super::invalid;
 pub const RETRY_WINDOW: Duration = Duration::from_secs(600);
 /// How far a client's reckoning of this node's clock may run ahead.
 const MAX_LEAD: Duration = Duration::from_secs(2);
+/// Stamps keep rising when the clock is set back by less than this, and otherwise follow it.
+const MAX_HOLD: Duration = Duration::from_secs(60);
+/// The two clocks may part by this much before it counts as a step.
+const MAX_DRIFT: Duration = Duration::from_secs(1);
 
 pub fn wall_clock() -> Stamp {
     Stamp(0) + SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default()
 }
 
-/// Gives out strictly rising times, so that history keeps the order of each sender's messages.
+pub fn now() -> Now {
+    static START: LazyLock<Instant> = LazyLock::new(Instant::now);
+    Now { instant: base::Instant(0) + START.elapsed(), wall: wall_clock() }
+}
+
+/// What the wall clock would show at `instant`, had nobody set it since `then`.
+pub fn reckon(then: Now, instant: base::Instant) -> Stamp {
+    then.wall + (instant - then.instant)
+}
+
+pub fn has_stepped(then: Now, now: Now) -> bool {
+    distance(reckon(then, now.instant), now.wall) > MAX_DRIFT
+}
+
+pub fn distance(one: Stamp, other: Stamp) -> Duration {
+    (one - other).max(other - one)
+}
+
+/// Gives out rising times, so that history keeps the order of each sender's messages.
 #[derive(Default)]
 pub struct Stamper {
     last: AtomicU64,
 }
 
 impl Stamper {
-    pub fn next(&self) -> Stamp {
-        let now = wall_clock().0;
-        let after = |last: u64| now.max(last + 1);
+    pub fn next(&self, now: Stamp) -> Stamp {
+        let after = |last| if Stamp(last) - now < MAX_HOLD { now.0.max(last + 1) } else { now.0 };
         Stamp(after(self.last.update(Relaxed, Relaxed, after)))
     }
 }
@@ -38,4 +63,18 @@ pub fn check(sent_at: Stamp) -> Result<Stamp, Refusal> {
         return Ok(sent_at);
     }
     Err(invalid("a stamp must lie within the last 10 minutes of the clock in the node's greeting"))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn stamps_rise_through_a_small_step_back_and_follow_a_large_one() {
+        const SECOND: u64 = 1_000_000;
+        let stamper = Stamper::default();
+        let stamps = [100, 95, 95, 3700, 101].map(|at| stamper.next(Stamp(at * SECOND)).0);
+        let held = 100 * SECOND;
+        assert_eq!(stamps, [held, held + 1, held + 2, 3700 * SECOND, 101 * SECOND]);
+    }
 }

@@ -10,6 +10,7 @@
 //! | 4 | the payload's digest |
 //! | 4 | the digest of the fields above |
 
+use std::collections::VecDeque;
 use std::fs::{self, File};
 use std::io::{self, Write};
 use std::path::{Path, PathBuf};
@@ -19,12 +20,12 @@ use std::thread;
 use std::time::Duration;
 
 use anyhow::Context;
-use base::{NodeId, Record, Stamp};
+use base::{Instant, NodeId, Now, Record, Stamp};
 use client::{Code, Refusal};
 use mesh::{Call, Command};
 use parking_lot::Mutex;
 
-use super::clock::{RETRY_WINDOW, Stamper, wall_clock};
+use super::clock::{self, RETRY_WINDOW, Stamper};
 use super::invalid;
 use super::key_table::{Digest, KeyId, KeyTable, Known, digest};
 use super::switch::Switch;
@@ -50,11 +51,11 @@ struct Queued {
 
 impl Keys {
     pub fn open(folder: PathBuf, max_keys: usize, switch: Arc<Switch>) -> anyhow::Result<Self> {
-        let table = load(&folder, wall_clock())
+        let (table, written) = load(&folder, clock::now())
             .with_context(|| format!("cannot read the idempotency keys in {}", folder.display()))?;
         let table = Arc::new(Mutex::new(table));
         let (queue, queued) = mpsc::sync_channel(MAX_QUEUED);
-        let writer = Writer { folder, file: None, table: table.clone(), switch };
+        let writer = Writer { folder, file: None, written, table: table.clone(), switch };
         thread::Builder::new().name("gateway-keys".into()).spawn(move || writer.run(&queued))?;
         Ok(Self { table, max_keys, queue })
     }
@@ -67,7 +68,8 @@ impl Keys {
     pub fn claim(&self, key: KeyId, payload: &[u8], stamper: &Stamper) -> Result<Known, Refusal> {
         let digest = digest(payload);
         let mut table = self.table.lock();
-        match table.get(key, wall_clock()) {
+        let now = clock::now();
+        match table.get(key, now) {
             Some(known) if known.digest == digest => Ok(known),
             Some(_) => Err(invalid("this key was used with another payload; use a new key")),
             None if table.count() >= self.max_keys => Err(Refusal::new(
@@ -75,8 +77,8 @@ impl Keys {
                 "this node remembers too many keys; retry shortly, or use stamps on the WebSocket",
             )),
             None => {
-                let sent_at = stamper.next();
-                table.insert(key, sent_at, digest);
+                let sent_at = stamper.next(now.wall);
+                table.insert(key, sent_at, digest, now);
                 Ok(Known { sent_at, digest, copies: None })
             }
         }
@@ -92,19 +94,28 @@ impl Keys {
     pub fn acknowledge(&self, key: KeyId, copies: &[NodeId]) {
         self.table.lock().acknowledge(key, copies);
     }
+
+    /// Lets a retry take a new stamp, once this node's clock has been put right.
+    pub fn mistimed(&self, key: KeyId) {
+        self.table.lock().mistimed(key);
+    }
 }
+
+/// The files on disk, oldest first, each with when it was created or loaded.
+type Written = VecDeque<(Instant, PathBuf)>;
 
 struct Writer {
     folder: PathBuf,
-    /// The file being written, and the time in its name.
-    file: Option<(File, Stamp)>,
+    /// The file being written, and when it was created.
+    file: Option<(File, Now)>,
+    written: Written,
     table: Arc<Mutex<KeyTable>>,
     switch: Arc<Switch>,
 }
 
 impl Writer {
     fn run(mut self, queue: &mpsc::Receiver<Box<Queued>>) {
-        let mut swept = Stamp(0);
+        let mut swept = Instant(0);
         loop {
             match queue.recv_timeout(FILE_SPAN) {
                 Ok(first) => {
@@ -114,13 +125,20 @@ impl Writer {
                 Err(RecvTimeoutError::Timeout) => {}
                 Err(RecvTimeoutError::Disconnected) => return,
             }
-            let now = wall_clock();
+            let now = clock::now().instant;
             if now - swept >= FILE_SPAN {
                 swept = now;
                 self.table.lock().expire(now);
-                if let Err(error) = remove_old(&self.folder, now) {
-                    tracing::warn!(%error, "cannot remove old idempotency keys");
-                }
+                self.remove_old(now);
+            }
+        }
+    }
+
+    fn remove_old(&mut self, now: Instant) {
+        let is_old = |(created, _): &mut (Instant, _)| now - *created > RETRY_WINDOW + FILE_SPAN;
+        while let Some((_, path)) = self.written.pop_front_if(is_old) {
+            if let Err(error) = fs::remove_file(path) {
+                tracing::warn!(%error, "cannot remove old idempotency keys");
             }
         }
     }
@@ -142,13 +160,17 @@ impl Writer {
 
     /// After an error the next call starts a new file, so a torn record ends its own.
     fn append(&mut self, bytes: &[u8]) -> io::Result<()> {
-        let now = wall_clock();
-        let current = self.file.take().filter(|(_, created)| now - *created < FILE_SPAN);
+        let now = clock::now();
+        let current = self
+            .file
+            .take()
+            .filter(|(_, created)| clock::distance(now.wall, created.wall) < FILE_SPAN);
         let (mut file, created) = match current {
             Some(current) => current,
             None => {
-                let path = self.folder.join(format!("{}.{EXTENSION}", now.0));
+                let path = self.folder.join(format!("{}.{EXTENSION}", now.wall.0));
                 let file = File::create_new(&path)?;
+                self.written.push_back((now.instant, path.clone()));
                 durable::sync_name(&path)?;
                 (file, now)
             }
@@ -160,24 +182,26 @@ impl Writer {
     }
 }
 
-fn load(folder: &Path, now: Stamp) -> io::Result<KeyTable> {
+/// Only the wall clock can tell how long the node was stopped. A key's earliest stamp counts,
+/// since any later one is from a clock that was ahead.
+fn load(folder: &Path, now: Now) -> io::Result<(KeyTable, Written)> {
     durable::create_folder(folder)?;
-    remove_old(folder, now)?;
-    let mut table = KeyTable::default();
-    for (_, path) in files(folder)? {
-        for (key, sent_at, digest) in fs::read(path)?.as_chunks().0.iter().filter_map(decode) {
-            if now - sent_at <= RETRY_WINDOW && table.get(key, now).is_none() {
-                table.insert(key, sent_at, digest);
+    let (mut table, mut written) = (KeyTable::default(), Written::new());
+    for (created, path) in files(folder)? {
+        if now.wall - created > RETRY_WINDOW + FILE_SPAN {
+            fs::remove_file(path)?;
+            continue;
+        }
+        // Keys from the future last one window too.
+        let clock = Now { wall: now.wall.max(created), ..now };
+        for (key, sent_at, digest) in fs::read(&path)?.as_chunks().0.iter().filter_map(decode) {
+            if now.wall - sent_at <= RETRY_WINDOW && table.get(key, now).is_none() {
+                table.insert(key, sent_at, digest, clock);
             }
         }
+        written.push_back((now.instant, path));
     }
-    Ok(table)
-}
-
-fn remove_old(folder: &Path, now: Stamp) -> io::Result<()> {
-    let files = files(folder)?;
-    let mut old = files.iter().filter(|(created, _)| now - *created > RETRY_WINDOW + FILE_SPAN);
-    old.try_for_each(|(_, path)| fs::remove_file(path))
+    Ok((table, written))
 }
 
 /// Oldest first.
@@ -224,7 +248,8 @@ mod tests {
             let folder = release.unwrap().path().join("0/data/idempotency");
             let (then, _) = files(&folder).unwrap()[0];
             let key = KeyId::new("ada", base::Topic::new("general").unwrap().id(), b"k1");
-            let known = load(&folder, then).unwrap().get(key, then).unwrap();
+            let then = Now { instant: Instant(0), wall: then };
+            let known = load(&folder, then).unwrap().0.get(key, then).unwrap();
             assert_eq!(known.digest, digest(b"once"));
         }
     }
@@ -240,7 +265,8 @@ mod tests {
         fs::write(folder.path().join(format!("{}.v1", now.0)), bytes).unwrap();
         fs::write(folder.path().join("5.v1"), encode(key(5), Stamp(5), [5; 4])).unwrap();
 
-        let table = load(folder.path(), now).unwrap();
+        let now = Now { instant: Instant(0), wall: now };
+        let (table, _) = load(folder.path(), now).unwrap();
         let found = [1, 2, 3, 4, 5].map(|n| table.get(key(n), now).map(|known| known.digest));
         assert_eq!(found, [Some([1; 4]), None, Some([3; 4]), None, None]);
         assert_eq!(files(folder.path()).unwrap().len(), 1);

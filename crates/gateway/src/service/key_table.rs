@@ -6,10 +6,10 @@
 use std::time::Duration;
 
 use arrayvec::ArrayVec;
-use base::{COPIES, NodeId, Set, Stamp, TopicId};
+use base::{COPIES, Instant, NodeId, Now, Set, Stamp, TopicId};
 use foldhash::HashMap;
 
-use super::clock::RETRY_WINDOW;
+use super::clock::{RETRY_WINDOW, distance, has_stepped, reckon};
 
 /// Exactly fills a hash table of 2^18 slots.
 const GENERATION_KEYS: usize = (1 << 18) / 8 * 7;
@@ -17,6 +17,8 @@ const GENERATION_KEYS: usize = (1 << 18) / 8 * 7;
 const GENERATION_REACH: Duration = Duration::from_secs(120);
 /// In place of a store's index, until the message is acknowledged.
 const UNKNOWN: u16 = u16::MAX;
+/// In the same place, once keepers have refused the message for its time.
+const MISTIMED: u16 = UNKNOWN - 1;
 
 /// A hash of user, topic and key.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -62,6 +64,8 @@ pub struct KeyTable {
 }
 
 struct Generation {
+    /// Its entries age on the clock that stamped them, whatever that is set to later.
+    opened: Now,
     base: Stamp,
     newest: Stamp,
     entries: HashMap<KeyId, Entry>,
@@ -81,23 +85,32 @@ impl KeyTable {
         self.generations.iter().map(|generation| generation.entries.len()).sum()
     }
 
-    pub fn get(&self, key: KeyId, now: Stamp) -> Option<Known> {
+    pub fn get(&self, key: KeyId, now: Now) -> Option<Known> {
         let mut newest_first = self.generations.iter().rev();
-        let (base, entry) = newest_first.find_map(|g| Some((g.base, g.entries.get(&key)?)))?;
-        let sent_at = Stamp(base.0 + u64::from(u32::from_ne_bytes(entry.offset)));
+        let (generation, entry) = newest_first.find_map(|g| Some((g, g.entries.get(&key)?)))?;
+        let sent_at = Stamp(generation.base.0 + u64::from(u32::from_ne_bytes(entry.offset)));
+        let age = reckon(generation.opened, now.instant) - sent_at;
+        // A new stamp makes a new message, so both the keepers and this clock must disown the old.
+        let is_void = entry.copies[0] == MISTIMED && distance(sent_at, now.wall) > mesh::MAX_AHEAD;
         let store = |&index: &u16| self.stores.get_index(index.into()).copied();
         let copies = entry.copies.iter().map(store).collect();
-        (now - sent_at <= RETRY_WINDOW).then_some(Known { sent_at, digest: entry.digest, copies })
+        (age <= RETRY_WINDOW && !is_void).then_some(Known { sent_at, digest: entry.digest, copies })
     }
 
-    pub fn insert(&mut self, key: KeyId, sent_at: Stamp, digest: Digest) {
+    pub fn insert(&mut self, key: KeyId, sent_at: Stamp, digest: Digest, now: Now) {
         let has_room = |generation: &Generation| {
             generation.entries.len() < GENERATION_KEYS
+                && !has_stepped(generation.opened, now)
                 && (generation.base..generation.base + 2 * GENERATION_REACH).contains(&sent_at)
         };
         if !self.generations.last().is_some_and(has_room) {
             let base = sent_at - GENERATION_REACH;
-            self.generations.push(Generation { base, newest: base, entries: HashMap::default() });
+            self.generations.push(Generation {
+                opened: now,
+                base,
+                newest: base,
+                entries: HashMap::default(),
+            });
         }
         let generation = self.generations.last_mut().expect("there is one by now");
         let offset = ((sent_at.0 - generation.base.0) as u32).to_ne_bytes();
@@ -109,15 +122,24 @@ impl KeyTable {
     pub fn acknowledge(&mut self, key: KeyId, copies: &[NodeId]) {
         let mut newest_first = self.generations.iter_mut().rev();
         let Some(entry) = newest_first.find_map(|g| g.entries.get_mut(&key)) else { return };
-        if self.stores.len() + COPIES <= usize::from(UNKNOWN) {
+        if self.stores.len() + COPIES <= usize::from(MISTIMED) {
             for (index, store) in entry.copies.iter_mut().zip(copies) {
                 *index = self.stores.insert_full(*store).0 as u16;
             }
         }
     }
 
-    pub fn expire(&mut self, now: Stamp) {
-        self.generations.retain(|generation| now - generation.newest <= RETRY_WINDOW);
+    /// Notes that keepers refused the key's message for its time.
+    pub fn mistimed(&mut self, key: KeyId) {
+        let mut newest_first = self.generations.iter_mut().rev();
+        let entry = newest_first.find_map(|g| g.entries.get_mut(&key));
+        if let Some(entry) = entry.filter(|entry| entry.copies[0] == UNKNOWN) {
+            entry.copies[0] = MISTIMED;
+        }
+    }
+
+    pub fn expire(&mut self, now: Instant) {
+        self.generations.retain(|it| reckon(it.opened, now) - it.newest <= RETRY_WINDOW);
     }
 }
 
@@ -125,29 +147,47 @@ impl KeyTable {
 mod tests {
     use super::*;
 
+    const HOUR: Duration = Duration::from_secs(3600);
+
     #[test]
-    fn the_table_agrees_with_a_plain_map_and_forgets_in_time() {
+    fn the_table_agrees_with_a_plain_map_and_forgets_in_time_however_the_clock_is_stepped() {
         let mut rng = fastrand::Rng::with_seed(1);
-        let (mut table, mut model) = (KeyTable::default(), HashMap::<KeyId, Known>::default());
-        let mut now = Stamp(1 << 50);
-        for _ in 0..50_000 {
-            now = now + Duration::from_millis(rng.u64(1..2000));
+        let mut table = KeyTable::default();
+        let mut model = HashMap::<KeyId, (Instant, Known)>::default();
+        let mut now = Now { instant: Instant(0), wall: Stamp(1 << 50) };
+        for round in 0..50_000 {
+            let pause = Duration::from_millis(rng.u64(1..2000));
+            now = Now { instant: now.instant + pause, wall: now.wall + pause };
+            if round % 1000 == 0 {
+                now.wall = if rng.bool() { now.wall + HOUR } else { now.wall - HOUR };
+            }
             let key = KeyId(rng.u64(..1000).to_le_bytes());
-            model.retain(|_, known| now - known.sent_at <= RETRY_WINDOW);
-            assert_eq!(table.get(key, now).as_ref(), model.get(&key));
-            if let Some(known) = model.get_mut(&key) {
+            model.retain(|_, (at, _)| now.instant - *at <= RETRY_WINDOW);
+            assert_eq!(table.get(key, now).as_ref(), model.get(&key).map(|(_, known)| known));
+            if let Some((_, known)) = model.get_mut(&key) {
                 let copies = [(); COPIES].map(|()| NodeId([rng.u8(..); 32]));
                 table.acknowledge(key, &copies);
                 known.copies = Some(copies.into());
             } else {
                 let digest = rng.u32(..).to_le_bytes();
-                table.insert(key, now, digest);
-                model.insert(key, Known { sent_at: now, digest, copies: None });
+                table.insert(key, now.wall, digest, now);
+                model.insert(key, (now.instant, Known { sent_at: now.wall, digest, copies: None }));
             }
-            table.expire(now);
+            table.expire(now.instant);
             assert!(table.generations.len() <= 7);
         }
-        table.expire(now + 2 * RETRY_WINDOW);
+        table.expire(now.instant + 2 * RETRY_WINDOW);
         assert_eq!(table.count(), 0);
+    }
+
+    #[test]
+    fn a_stamp_is_given_up_only_when_keepers_and_the_clock_both_disown_it() {
+        let (mut table, key) = (KeyTable::default(), KeyId([1; 8]));
+        let right = Now { instant: Instant(0), wall: Stamp(1 << 50) };
+        let ahead = Now { wall: right.wall + HOUR, ..right };
+        table.insert(key, ahead.wall, [0; 4], ahead);
+        assert!(table.get(key, right).is_some());
+        table.mistimed(key);
+        assert!(table.get(key, ahead).is_some() && table.get(key, right).is_none());
     }
 }

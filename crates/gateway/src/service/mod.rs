@@ -4,7 +4,7 @@
 //! [`Outcome`]s out.
 
 mod activity;
-mod clock;
+pub mod clock;
 mod hub;
 mod key_log;
 mod key_table;

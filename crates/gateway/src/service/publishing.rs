@@ -26,7 +26,7 @@ impl Session {
         let (topic, now) = self.admit_publish(name, payload)?;
         let (sent_at, salt) = match stamp {
             Some(stamp) => (clock::check(Stamp(stamp.sent_at))?, stamp.salt),
-            None => (self.service.stamper.next(), 0),
+            None => (self.service.stamper.next(clock::wall_clock()), 0),
         };
         let record = self.seal(&topic, sent_at, salt, payload)?;
         let message = record.key();

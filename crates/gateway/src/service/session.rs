@@ -9,7 +9,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
-use base::{Key, Topic};
+use base::{Key, Stamp, Topic};
 use client::wire::{self, Hello, Receipt, Request, Tag};
 use client::{Code, Id, Refusal};
 use mesh::{Call, Command, Cursor, MAX_PAGE, Reply, Start};
@@ -21,7 +21,7 @@ use super::publishing::published;
 use super::subscriptions::Subscriptions;
 use super::switch::{Delivery, Line, Mail, fell_behind};
 use super::topics::topic;
-use super::{DEADLINE, Service, User, clock, invalid, refused, too_late};
+use super::{DEADLINE, Service, User, invalid, refused, too_late};
 
 /// The memory that a request takes in the gateway and the core, beside its payload, roughly.
 pub(super) const REQUEST_COST: usize = 512;
@@ -101,9 +101,9 @@ impl Session {
         })
     }
 
-    pub fn hello(&self) -> Hello {
-        let now = clock::wall_clock().0;
-        Hello { node: Id(self.service.id.0), user: self.user.name.clone(), now }
+    /// A greeting for when the clock reads `now`.
+    pub fn hello(&self, now: Stamp) -> Hello {
+        Hello { node: Id(self.service.id.0), user: self.user.name.clone(), now: now.0 }
     }
 
     pub fn request(&mut self, tag: Tag, request: Request<'_>) {
@@ -244,6 +244,14 @@ impl Session {
         })?;
         for (number, reply) in mail.replies {
             match reply {
+                Reply::Published(Err(refusal @ base::Refusal::BadClock)) => {
+                    if let Some(Wait::Publish { key: Some(key), .. }) =
+                        self.pending.get(&number).map(|pending| &pending.wait)
+                    {
+                        self.service.keys.mistimed(*key);
+                    }
+                    self.fail(number, refused(refusal));
+                }
                 Reply::Published(Err(refusal))
                 | Reply::Page(Err(refusal))
                 | Reply::Subscribed(Err(refusal)) => self.fail(number, refused(refusal)),
