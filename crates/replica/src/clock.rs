@@ -15,6 +15,9 @@ use std::time::Duration;
 use base::{Instant, Now, Stamp};
 use serde::{Deserialize, Serialize};
 
+/// The year 2500, which no wall clock can show. It takes two fellows to lead us beyond it, so that
+/// a liar cannot use the clock up. A limit that went by our own wall clock would split the keepers.
+pub(crate) const CEILING: Stamp = Stamp(16_725_225_600_000_000);
 /// A larger step is passed on at once.
 const NEWS: Duration = Duration::from_secs(1);
 /// The most that a wall clock is believed about an outage.

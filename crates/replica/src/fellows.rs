@@ -5,7 +5,7 @@ use std::time::Duration;
 use base::{Instant, Map, NodeId, Set, Stamp};
 use serde::{Deserialize, Serialize};
 
-use crate::clock::Basis;
+use crate::clock::{Basis, CEILING};
 use crate::memory::Epoch;
 use crate::note::{Beat, Health, Role, Status};
 
@@ -132,6 +132,12 @@ impl Fellows {
     pub fn earlier(&self, peer: &NodeId) -> Option<Stamp> {
         // Before its first beat on this link, we cannot tell which life it is in.
         self.beat(peer).and(self.seen.get(peer)?.earlier)
+    }
+
+    /// The latest time that `peer`'s word can put our arrival clock to.
+    pub fn credible(&self, now: Instant, peer: &NodeId) -> Stamp {
+        let others = self.table.iter().filter(|(id, _)| *id != peer);
+        others.map(|(_, fellow)| fellow.clock(now)).fold(CEILING, Stamp::max)
     }
 
     pub fn life(&self, id: &NodeId) -> Option<u64> {

@@ -1,7 +1,5 @@
 //! What fellows tell us, ask us and answer.
 
-use std::time::Duration;
-
 use base::{NodeId, Now};
 
 use super::Replica;
@@ -10,9 +8,6 @@ use crate::clock::Reading;
 use crate::memory::{Disk, Epoch};
 use crate::note::{Beat, Body, Integrity, Note, Question, Reply, Standing};
 use crate::share::State;
-
-/// The furthest that a fellow's word can put our arrival clock ahead of the wall clock.
-const MAX_LEAD: Duration = Duration::from_secs(24 * 3600);
 
 impl Replica {
     pub fn on_note(&mut self, now: Now, peer: NodeId, note: Note) {
@@ -32,7 +27,8 @@ impl Replica {
         }
         // This may be the first input after a long pause.
         cx.check_company();
-        let earlier = beat.earlier.map(|earlier| earlier.min(cx.now.wall + MAX_LEAD));
+        let cap = cx.fellows.credible(cx.now.instant, &peer);
+        let earlier = beat.earlier.map(|earlier| earlier.min(cap));
         cx.earlier = cx.earlier.max(earlier);
         if self.recovery.finds_loss(cx) {
             // After another start, the disk may have come as far as anyone saw.
@@ -40,7 +36,7 @@ impl Replica {
             unproven.for_each(|share| share.memory.disk = Disk::Damaged);
             cx.saves.doubts = cx.saves.request();
         }
-        let time = beat.clock.time.min(cx.now.wall + MAX_LEAD);
+        let time = beat.clock.time.min(cap);
         if self.clock.follow(cx.now.instant, Reading { time, ..beat.clock }) {
             cx.fellows.tell_all();
         }
@@ -84,7 +80,8 @@ impl Replica {
             && cx.directory.store(&peer).is_some()
         {
             let ages = records.iter_mut().map(|it| &mut it.age).collect();
-            self.clock.adapt_ages(cx.now.instant, *clock, cx.now.wall + MAX_LEAD, ages);
+            let cap = cx.fellows.credible(cx.now.instant, &peer);
+            self.clock.adapt_ages(cx.now.instant, *clock, cap, ages);
         }
         if reply == Reply::Stale {
             cx.port.actions.push_back(Action::Reconcile(peer));

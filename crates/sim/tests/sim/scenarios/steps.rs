@@ -97,3 +97,33 @@ fn spares_whose_clock_is_ahead_of_all_the_homes_stamp_nothing() {
         assert!(spares.iter().all(|&it| !world.disk(it).messages().contains(&id)), "seed {seed}");
     }
 }
+
+/// The keepers' clock is then far from every wall clock, and has to stay one clock all the same.
+#[test]
+fn a_network_that_was_founded_on_wrong_clocks_serves_through_restarts() {
+    const DAY_MS: i64 = 86_400_000;
+    let days = [2, -2, 40, 365 * 200, -365 * 50];
+    for (seed, days) in (0..15).zip(days.into_iter().cycle()) {
+        let (stores, wrong) = [(5, 1), (3, 1), (5, 5)][seed as usize / 5];
+        let mut world = World::new(Settings { seed, stores, relays: 1, ..Settings::default() });
+        let (stores, relay) = (world.stores(), world.relays()[0]);
+        stores[..wrong].iter().for_each(|&store| world.set_clock(store, days * DAY_MS));
+        world.nodes().for_each(|node| world.start(node));
+        world.settle(60 * SECOND).unwrap();
+        stores.iter().for_each(|&store| world.set_clock(store, 0));
+
+        let (case, mut sent) = (format!("seed {seed}, {days} days"), Vec::new());
+        let cursor = world.page(relay, &topic(0), Start::Latest, 1).expect(&case).newer;
+        for pause in [5 * SECOND, Duration::ZERO, 5 * SECOND] {
+            for &store in &stores {
+                world.kill(store);
+                world.start(store);
+                world.run_for(pause);
+            }
+            world.settle(20 * SECOND).expect(&case);
+            sent.push(world.publish(relay, &topic(0), b"m").expect(&case).0);
+        }
+        let page = world.page(relay, &topic(0), Start::After(cursor), 10).expect(&case);
+        assert_eq!(ids(&page.messages), sent, "{case}");
+    }
+}
