@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 use crate::book::Book;
 use crate::check::Check;
 use crate::dunning::Dunning;
-use crate::exchange::Exchange;
+use crate::exchange::{Exchange, Signer};
 use crate::gift::Claim;
 use crate::limits::{Limits, Recent};
 use crate::report::Incident;
@@ -60,6 +60,8 @@ pub(crate) struct Account {
     /// The number of its save that is on its way to disk.
     pub saving: Option<u64>,
     pub on_disk: bool,
+    /// Its saved record could not be read, and the peer has not been met since.
+    pub damaged: bool,
     /// The rank last announced, with whether it was trusted and blamed.
     pub announced: (u8, (bool, bool)),
     pub incident: Option<Box<Incident>>,
@@ -83,6 +85,7 @@ impl Account {
             traffic: 0,
             saving: None,
             on_disk: false,
+            damaged: false,
             announced: (Standing::Newcomer.rank(), (true, false)),
             incident: None,
         }
@@ -92,13 +95,24 @@ impl Account {
         codec::encode(&(FORMAT, self.admission, self.exchange.newest(), &self.state))
     }
 
-    /// `None` if `bytes` are not a record of this format.
-    pub fn decode(own: NodeId, peer: NodeId, bytes: &[u8]) -> Option<Self> {
-        let (admission, checkpoint, mut state): (_, Option<Checkpoint>, State) =
-            codec::decode(bytes.strip_prefix(&[FORMAT])?).ok()?;
-        state.book.on_close();
-        let exchange = Exchange::new(own, peer, checkpoint);
-        Some(Self { admission, state, exchange, on_disk: true, ..Self::new(own, peer) })
+    /// Of a record that cannot be read whole it keeps the checkpoint, if both signatures hold.
+    pub fn decode(signer: &Signer, peer: NodeId, bytes: &[u8]) -> Self {
+        let mut account = Self { on_disk: true, ..Self::new(signer.id, peer) };
+        let head = codec::decode_prefix::<(u8, Admission, Option<Checkpoint>)>(bytes).ok();
+        let state = head.filter(|it| it.0.0 == FORMAT).and_then(|it| codec::decode(it.1).ok());
+        account.damaged = state.is_none();
+        account.state = state.unwrap_or_default();
+        account.state.book.on_close();
+        let Some(((_, admission, checkpoint), _)) = head else { return account };
+        let checkpoint =
+            checkpoint.filter(|it| !account.damaged || it.verify(signer.network, signer.id, peer));
+        (account.admission, account.exchange) =
+            (admission, Exchange::new(signer.id, peer, checkpoint));
+        if let Some(checkpoint) = checkpoint.filter(|_| account.damaged) {
+            let (ours, theirs) = account.exchange.sides(&checkpoint);
+            account.state.book.on_checkpoint(Instant::default(), ours, theirs);
+        }
+        account
     }
 
     pub fn is_stranger(&self) -> bool {

@@ -141,6 +141,8 @@ pub struct Counters {
     pub shed: u64,
     /// Requests refused as overloaded because their peer had to wait.
     pub deferred: u64,
+    /// Saved accounts that could not be read at the start.
+    pub damaged_accounts: u64,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]

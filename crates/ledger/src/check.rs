@@ -96,7 +96,7 @@ pub(crate) struct Check {
     probes: u8,
     /// Since the peer last served.
     #[serde(skip)]
-    pub insistence: Insistence,
+    insistence: Insistence,
     /// Whether the peer has ever done anything for us.
     pub served: bool,
 }
@@ -141,6 +141,18 @@ impl Check {
     pub fn only_refused(&self) -> bool {
         let now_too = self.round.as_ref().is_some_and(Round::flatly_refused);
         !self.served && (self.flat_refusals > 0 || now_too)
+    }
+
+    /// Whether it has failed what was asked of it, and has never served.
+    pub fn has_only_failed(&self) -> bool {
+        !(self.served || self.is_untested())
+    }
+
+    /// A failing peer was told to serve. True if it has gone on asking for too long, and is blamed.
+    pub fn on_refused(&mut self, now: Instant) -> bool {
+        self.insistence.on_refused(now);
+        self.blamed |= self.insistence.is_defiant();
+        self.blamed
     }
 
     pub fn failed_audit(&self) -> bool {
@@ -224,9 +236,7 @@ impl Check {
             self.flat_refusals =
                 if round.flatly_refused() { self.flat_refusals.saturating_add(1) } else { 0 };
             self.excuses = self.excuses.saturating_add((took && self.failing).into());
-            let inexcusable = self.flat_refusals >= FLAT_REFUSALS
-                || self.excuses >= EXCUSES
-                || self.insistence.is_defiant();
+            let inexcusable = self.flat_refusals >= FLAT_REFUSALS || self.excuses >= EXCUSES;
             self.blamed |= self.failing && inexcusable;
         }
     }

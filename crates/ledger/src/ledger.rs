@@ -13,6 +13,7 @@ use crate::account::Account;
 use crate::exchange::Signer;
 use crate::gift::Gift;
 use crate::newcomers::Newcomers;
+use crate::report::DAMAGED;
 use crate::roster::Roster;
 use crate::terms::Probation;
 use crate::{AccountId, Action, Admission, Checkpoint, Config, Counters, Evidence, OpenError};
@@ -49,8 +50,8 @@ pub struct Ledger {
 }
 
 impl Ledger {
-    /// `saved` is the last value saved for each peer. One that cannot be read counts as lost, and
-    /// that peer's checkpoint is adopted when it connects.
+    /// `saved` is the last value saved for each peer. One that cannot be read is logged and
+    /// shown in its report, until that peer connects and its checkpoint is adopted.
     pub fn new(
         config: Config,
         identity: Arc<Identity>,
@@ -58,13 +59,20 @@ impl Ledger {
         saved: Vec<(NodeId, Vec<u8>)>,
         now: Instant,
     ) -> Self {
-        let id = identity.id();
+        let signer = Signer { id: identity.id(), identity, network };
         let mut accounts = Roster::default();
-        for account in saved.iter().filter_map(|(peer, bytes)| Account::decode(id, *peer, bytes)) {
+        let mut counters = Counters::default();
+        for (peer, bytes) in saved {
+            let account = Account::decode(&signer, peer, &bytes);
+            if account.damaged {
+                let kept_checkpoint = account.exchange.has_checkpoint();
+                tracing::warn!(%peer, kept_checkpoint, "{DAMAGED}");
+                counters.damaged_accounts += 1;
+            }
             accounts.insert(account);
         }
         Self {
-            signer: Signer { identity, id, network },
+            signer,
             accounts,
             gift: Gift::new(now, &config),
             newcomers: Newcomers::new(now, &config),
@@ -75,7 +83,7 @@ impl Ledger {
             strict: false,
             started: now,
             ticked: now,
-            counters: Counters::default(),
+            counters,
             config,
         }
     }
@@ -114,6 +122,7 @@ impl Ledger {
         let id = known.unwrap_or_else(|| self.accounts.insert(Account::new(own, peer)));
         let account = &mut self.accounts[id];
         (account.admission, account.connected, account.since) = (admission, true, now);
+        account.damaged = false;
         // A founding link stays exempt, or each outage would end in a storm of introductions.
         let founding = now - self.started <= FOUNDING || account.probation == Probation::None;
         let exempt = founding || account.is_stranger() || account.has_signed_and_served();

@@ -12,6 +12,8 @@ use crate::exchange::Signer;
 use crate::terms::Hold;
 use crate::{Checkpoint, Price, Standing, Tally, signed_bytes};
 
+pub(crate) const DAMAGED: &str = "The saved account is damaged, or is of a later release; the peer's checkpoint will restore it.";
+
 /// Refusals this close together are one incident.
 const LULL: Duration = Duration::from_secs(60);
 
@@ -174,6 +176,9 @@ impl Account {
 
 /// The reason for the account's standing, and its remedy.
 fn explain(now: Instant, account: &Account) -> (String, String) {
+    if account.damaged {
+        return (DAMAGED.into(), "It must connect again. Check this node's disk.".into());
+    }
     let State { book, limits, .. } = &account.state;
     let (pressure, soft) = (book.pressure(), limits.soft);
     let (conduct, amends) = conduct(now, account);

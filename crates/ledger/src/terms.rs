@@ -85,9 +85,10 @@ impl Account {
         self.blamed() || limits.cut_off || self.is_deep_in_debt() && had_its_chance
     }
 
-    /// The pressure at which a peer that is held gets no more.
-    pub fn held_at(&self, config: &Config) -> u64 {
-        self.least_limit(config) + self.growth()
+    /// Whether it has taken all that it may under `hold`.
+    pub fn is_held(&self, hold: Option<Hold>, config: &Config) -> bool {
+        let taken = || self.state.book.pressure().saturating_sub(self.state.book.wasted);
+        hold.is_some() && !self.blamed() && taken() >= self.least_limit(config) + self.growth()
     }
 
     pub fn standing(&self) -> Standing {

@@ -5,7 +5,7 @@ use std::time::Duration;
 use base::{Instant, Refusal};
 
 use super::Ledger;
-use crate::account::Account;
+use crate::account::{Account, State};
 use crate::limits::Limits;
 use crate::overload::{TOKEN_SERVICE, patience};
 use crate::terms::Hold;
@@ -110,7 +110,24 @@ impl Ledger {
             return Ok(());
         }
         self.counters.shed += 1;
-        Err(Refusal::Overloaded)
+        Err(asker.map_or(Refusal::Overloaded, |id| self.shed(now, id)))
+    }
+
+    /// Why a peer is refused under overload. If it is at its limit it hears of that instead, since
+    /// waiting would not help.
+    fn shed(&mut self, now: Instant, id: AccountId) -> Refusal {
+        let account = &self.accounts[id];
+        let refusal = match account.standing() {
+            Standing::CutOff => Refusal::OverQuota,
+            Standing::Throttled => Refusal::Throttled,
+            _ if account.blamed() => Refusal::OverQuota,
+            _ if account.is_held(account.hold(now), &self.config) => {
+                return self.name_arrears(now, id, self.is_saving(id));
+            }
+            _ => return Refusal::Overloaded,
+        };
+        self.count_refusal(id, refusal);
+        refusal
     }
 
     /// Reports how full the store is. As it fills, the share of all unpaid storage that one peer
@@ -165,9 +182,7 @@ impl Ledger {
         } else if units > 2 * soft {
             return Err(Refusal::OverQuota);
         }
-        let taken = pressure.saturating_sub(account.state.book.wasted);
-        let held = hold.is_some() && !account.blamed() && taken >= account.held_at(&self.config);
-        if held || pressure.saturating_add(units) > hard {
+        if account.is_held(hold, &self.config) || pressure.saturating_add(units) > hard {
             return Err(Refusal::Overloaded);
         }
         if price.store > 0 && account.state.book.unpaid_storage() > self.storage_cap {
@@ -189,19 +204,20 @@ impl Ledger {
     /// While we are `saving`, our own disk may be what holds a checkpoint up.
     fn name_arrears(&mut self, now: Instant, id: AccountId, saving: bool) -> Refusal {
         let account = &mut self.accounts[id];
-        if account.state.check.failing() {
-            account.state.check.insistence.on_refused(now);
-            return Refusal::NotServing;
-        }
-        if !account.is_late() {
-            return Refusal::Overloaded;
-        }
-        if !saving && !account.blamed() && account.state.dunning.on_refused(now) {
+        let (blamed, late) = (account.blamed(), account.is_late());
+        let State { check, dunning, limits, .. } = &mut account.state;
+        let (refusal, defiant) = match () {
+            () if check.failing() => (Refusal::NotServing, check.on_refused(now)),
+            () if late => (Refusal::NotSigning, !saving && !blamed && dunning.on_refused(now)),
+            () if check.has_only_failed() => (Refusal::NotServing, false),
+            () => (Refusal::Overloaded, false),
+        };
+        if defiant && !blamed {
             // It has had its notice.
-            account.state.limits.cut_off = true;
+            limits.cut_off = true;
             self.review(now, id);
         }
-        Refusal::NotSigning
+        refusal
     }
 
     fn count_refusal(&mut self, id: AccountId, refusal: Refusal) {

@@ -5,6 +5,7 @@ use std::time::Duration;
 use base::{Instant, NodeId};
 
 use super::Ledger;
+use crate::account::Account;
 use crate::exchange::Step;
 use crate::{AccountId, Action, Checkpoint, Note, Violation};
 
@@ -25,7 +26,8 @@ impl Ledger {
 
     /// Whether `peer` may show a newer checkpoint than we do. Only a link to it can tell.
     pub fn may_be_behind(&self, peer: &NodeId) -> bool {
-        self.accounts.find(peer).is_some_and(|id| self.accounts[id].exchange.may_be_behind())
+        let behind = |it: &Account| it.damaged || it.exchange.may_be_behind();
+        self.accounts.find(peer).is_some_and(|id| behind(&self.accounts[id]))
     }
 
     /// How pressing it is to meet `peer` again, least first: not at all, because our
@@ -33,11 +35,7 @@ impl Ledger {
     pub fn doubt(&self, peer: &NodeId) -> u8 {
         let Some(account) = self.accounts.find(peer).map(|id| &self.accounts[id]) else { return 0 };
         let lately = account.signed_at.is_some_and(|at| account.since - at < UNNOTICED);
-        if account.exchange.may_be_behind() {
-            2
-        } else {
-            u8::from(lately && self.signer.id > *peer)
-        }
+        if self.may_be_behind(peer) { 2 } else { u8::from(lately && self.signer.id > *peer) }
     }
 
     /// Picks up from the valid checkpoint that a peer showed on connecting.

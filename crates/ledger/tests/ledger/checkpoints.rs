@@ -1,9 +1,9 @@
 //! Promises 2 and 3: checkpoints survive crashes, and both ends come to agree.
 
 use base::{Identity, Instant};
-use ledger::{Checkpoint, Config, Price, Tally, signed_bytes};
+use ledger::{Checkpoint, Config, Ledger, Price, Tally, signed_bytes};
 
-use crate::net::{Disk, NETWORK, Net, PUBLISH, ms};
+use crate::net::{Disk, NETWORK, Net, PUBLISH, identity, ms};
 
 const BOTH_WAYS: &[(usize, usize)] = &[(0, 1), (1, 0)];
 
@@ -185,4 +185,26 @@ fn both_ends_seek_each_other_after_a_link_ends_between_their_checkpoints() {
     net.run(ms(20_000));
     net.disconnect(0, 1);
     assert_eq!(doubts(&net), [0, 0]);
+}
+
+#[test]
+fn a_damaged_account_is_reported_and_keeps_a_checkpoint_that_still_verifies() {
+    let mut net = Net::star(3, 1, Config { gift: 0, ..Config::default() });
+    net.load(&[(1, 0)], 100, ms(3_000));
+    net.run(ms(200_000));
+    let (before, peer) = (net.report(0, 1), net.nodes[1].id);
+    let whole = net.nodes[0].disk[&peer].clone();
+    let cut = whole[..whole.len() - 1].to_vec();
+    let mut forged = cut.clone();
+    forged[100] ^= 1;
+    let later_format = [&[9], &whole[1..]].concat();
+    for (bytes, kept) in [(cut, true), (later_format, true), (forged, false), (vec![], false)] {
+        let saved = vec![(peer, bytes)];
+        let ledger = Ledger::new(Config::default(), identity(0), NETWORK, saved, Instant(0));
+        let report = ledger.reports().remove(0);
+        assert!(report.reason.contains("damaged") && ledger.may_be_behind(&peer), "{report:?}");
+        assert_eq!(ledger.counters().damaged_accounts, 1);
+        assert_eq!(report.checkpoint, before.checkpoint.clone().filter(|_| kept));
+        assert_eq!(report.live.exposure, if kept { before.balance } else { 0 });
+    }
 }

@@ -21,13 +21,20 @@ pub struct Arrears {
 
 impl Arrears {
     /// Takes in the neighbour's refusal, and returns what it means for the work itself.
-    pub fn on_refused(&mut self, now: Instant, reason: Refusal) -> Refusal {
-        match reason {
-            Refusal::NotSigning => self.unsigned = true,
-            Refusal::NotServing => self.unserved = Some(now + RETRY),
+    /// A hold is a refusal for quota, unless we know of a cause that will pass.
+    pub fn on_refused(&mut self, now: Instant, reason: Refusal, saving: bool) -> Refusal {
+        let excused = match reason {
+            Refusal::NotSigning => {
+                self.unsigned = true;
+                saving
+            }
+            Refusal::NotServing => {
+                self.unserved = Some(now + RETRY);
+                self.failed_its_last
+            }
             other => return other,
-        }
-        Refusal::Overloaded
+        };
+        if excused { Refusal::Overloaded } else { Refusal::OverQuota }
     }
 
     pub fn on_proof(&mut self) {

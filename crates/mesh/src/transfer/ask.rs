@@ -165,7 +165,8 @@ impl Core {
         let Some(link) = self.links.open.get_mut(&id) else { return };
         let Some(ask) = link.asks.get_mut(number) else { return };
         let (owner, slots) = (ask.owner, ask.close(places));
-        let reason = link.arrears.on_refused(self.now.instant, reason);
+        let saving = self.ledger.is_saving(link.account);
+        let reason = link.arrears.on_refused(self.now.instant, reason, saving);
         if ask.open == 0 {
             if let Some(kind) = ask.direct() {
                 link.backoff.on_answer(self.now.instant, kind, Err(reason));

@@ -185,7 +185,8 @@ fn a_freeloader_that_was_held_at_first_ends_up_told_of_its_debt() {
     offer(&mut world, &[cheat], 200, 40 * SECOND);
     world.run_for(10 * SECOND);
     let outcomes = outcomes(&mut world, cheat);
-    assert!(outcomes.contains(&Err(Refusal::Overloaded)));
+    let misnamed = outcomes.iter().filter(|end| end.is_err_and(|it| !it.is_for_debt())).count();
+    assert!(misnamed <= 500, "{misnamed}");
     assert!(!outcomes[7_000..].contains(&Err(Refusal::Overloaded)));
 }
 

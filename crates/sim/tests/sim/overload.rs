@@ -129,3 +129,27 @@ fn repair_does_not_let_one_topic_fill_a_disk() {
     let used = world.status(small).store.unwrap().log.bytes;
     assert!((ROOM / 2..ROOM * 85 / 100).contains(&used), "{used}");
 }
+
+#[test]
+fn a_freeloader_that_is_cut_off_hears_over_quota_under_overload_too() {
+    let mut world = World::running(Settings { cells: Some(4), ..lossy(1, 8, 4) });
+    let (honest, cheat) = (world.nodes().collect::<Vec<_>>(), world.add(sim::Role::Relay));
+    world.set_build(cheat, sim::adversary(lab::workload::AdversaryKind::Freeloader));
+    world.start(cheat);
+    offer(&mut world, &[cheat], 200, 60 * SECOND);
+    for node in honest {
+        world.kill(node);
+        let queue = || Queue(Duration::from_millis(200));
+        world.set_build(
+            node,
+            Arc::new(move |setup, now| filter(Box::new(Core::new(setup, now)), queue())),
+        );
+        world.start(node);
+        world.run_for(10 * SECOND);
+    }
+    world.replies();
+    offer(&mut world, &[cheat], 200, 30 * SECOND);
+    let ends = outcomes(&mut world, cheat);
+    let told = ends.iter().filter(|end| **end == Err(base::Refusal::OverQuota)).count();
+    assert!(told > 5_500 && ends.len() - told < 60, "{told} of {}", ends.len());
+}

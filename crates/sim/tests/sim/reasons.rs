@@ -104,13 +104,17 @@ fn lapse_for(
 }
 
 #[test]
-fn a_cheat_that_imitates_slowness_is_told_over_quota() {
+fn a_cheat_that_imitates_slowness_is_told_over_quota_within_500_messages() {
     for lapse in [Lapse::Silent, Lapse::Refuses(Refusal::Overloaded), Lapse::StopsSigning] {
         let mut world = World::running(lossy(1, 5, 0));
         let cheat = add_lapsing(&mut world, lapse);
         let ends = lapse_for(&mut world, &cheat, 240);
-        let told = ends.iter().position(|end| *end == Err(Refusal::OverQuota));
-        println!("{lapse:?} was first told after {:?} s", told.map(|it| it / 200));
+        let other = |end: &&Result<(), Refusal>| end.is_err_and(|it| it != Refusal::OverQuota);
+        let others = ends.iter().filter(other).count();
+        let after_first_refusal = ends.iter().skip_while(|end| end.is_ok());
+        let told = after_first_refusal.take_while(|end| **end != Err(Refusal::OverQuota)).count();
+        println!("{lapse:?} was told after {told} messages, and {others} had another reason");
+        assert!(told <= 500 && others <= 500, "{lapse:?}");
         assert!(ends.ends_with(&[Err(Refusal::OverQuota); 1_000]), "{lapse:?}");
         for store in world.stores() {
             assert!(account(&mut world, store, cheat.0).refused_total > 0, "{lapse:?}");
