@@ -8,4 +8,5 @@ pub mod fleet;
 mod payload;
 pub mod plan;
 pub mod report;
+mod sample;
 pub mod workload;

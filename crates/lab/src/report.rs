@@ -97,6 +97,8 @@ pub struct Report {
     pub extras: BTreeMap<String, f64>,
     /// What the honest nodes' own counters gained, summed. The table shows only the packets.
     pub counters: BTreeMap<String, f64>,
+    /// What else explains the figures.
+    pub notes: Vec<String>,
     pub violations: Vec<String>,
 }
 
@@ -196,6 +198,7 @@ impl Report {
             max_rss_mb: costs.max_rss_mb.ceil() as u64,
             extras: BTreeMap::new(),
             counters: BTreeMap::new(),
+            notes: Vec::new(),
             violations: tally.violations.lines(),
         }
     }
@@ -237,6 +240,13 @@ impl Report {
             Row::new(&name.replace('_', " "), (value * 100.0).round() / 100.0)
         };
         rows.extend(self.extras.iter().map(extra));
+        for hops in 1..=3 {
+            let of = |what| self.counters.get(&format!("{what}_in_{hops}_hops")).copied();
+            if let (Some(count @ 1.0..), Some(ms)) = (of("publishes"), of("publish_ms")) {
+                let figure = format!("{count}, {:.0} ms on average", ms / count);
+                rows.push(Row::new(&format!("publishes over {hops} links"), figure));
+            }
+        }
         let packets = self.counters.iter().filter(|(name, _)| name.ends_with("packets_sent"));
         rows.extend(packets.map(|(name, &count)| {
             let each = ratio(count, publishes.offered as f64);
@@ -292,7 +302,8 @@ impl fmt::Display for Report {
                 write!(f, "\n  {name}: {}", counts.collect::<Vec<_>>().join(", "))?;
             }
         }
-        self.throttled_links.iter().try_for_each(|link| write!(f, "\n  {link}"))?;
+        let mut remarks = self.notes.iter().chain(&self.throttled_links);
+        remarks.try_for_each(|remark| write!(f, "\n  {remark}"))?;
         self.violations.iter().try_for_each(|violation| write!(f, "\nVIOLATION: {violation}"))
     }
 }

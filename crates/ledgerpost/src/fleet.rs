@@ -1,11 +1,12 @@
 //! `ledgerpost fleet`.
 
+use std::io::Write;
 use std::path::PathBuf;
 use std::time::{Duration, SystemTime};
 
 use anyhow::{Result, ensure};
 use lab::cluster::Setting;
-use lab::fleet::{self, Hosts};
+use lab::fleet::{self, Hosts, Part};
 use lab::workload::Workload;
 
 use crate::resize::Resize;
@@ -19,11 +20,15 @@ pub enum Command {
         /// When the nodes start, in seconds since 1970 [default: now]
         #[arg(long, value_name = "T", default_value_t = 0, hide_default_value = true)]
         at: u32,
+        /// Whether the nodes add the workload's delay and loss. `false` if the network has them.
+        #[arg(long, value_name = "BOOL")]
+        impair: Option<bool>,
         /// Overrides a key of every node's config, as in `--set ledger.gift=0`.
         #[arg(long = "set", value_name = "KEY=VALUE")]
         settings: Vec<Setting>,
     },
-    /// Makes this machine's share of the traffic, checks the answers, and prints its part.
+    /// Makes this machine's share of the traffic, checks the answers, and writes its part to
+    /// standard output.
     Drive {
         #[command(flatten)]
         share: Share,
@@ -40,7 +45,7 @@ pub enum Command {
         workload: PathBuf,
         #[command(flatten)]
         resize: Resize,
-        #[arg(required = true, value_name = "PART.json")]
+        #[arg(required = true, value_name = "PART")]
         parts: Vec<PathBuf>,
         /// Prints one JSON object instead of the table.
         #[arg(long)]
@@ -74,9 +79,9 @@ impl Share {
 pub fn run(command: Command) -> Result<()> {
     let moment = |at: u32| SystemTime::UNIX_EPOCH + Duration::from_secs(at.into());
     match command {
-        Command::Up { share, at, settings } => {
+        Command::Up { share, at, impair, settings } => {
             let ((workload, hosts), binary) = (share.load()?, std::env::current_exe()?);
-            let cluster = fleet::open(&binary, &share.dir, &workload, &hosts, &settings)?;
+            let cluster = fleet::open(&binary, &share.dir, &workload, &hosts, impair, &settings)?;
             crate::cluster::supervise_with(cluster, async |cluster| {
                 let took = fleet::start(cluster, &hosts, moment(at)).await?;
                 println!("ready after {took:.1?}");
@@ -88,12 +93,16 @@ pub fn run(command: Command) -> Result<()> {
             let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
             let drive = fleet::drive(&share.dir, workload, &hosts, moment(at), heal_at.map(moment));
             let part = runtime.block_on(drive)?;
-            println!("{}", serde_json::to_string(&part)?);
-            Ok(())
+            Ok(std::io::stdout().write_all(&part.encode())?)
         }
         Command::Merge { workload, resize, parts, json } => {
-            let parts = parts.iter().map(|path| node::files::read_json(path));
-            let report = fleet::merge(&resize.load(&workload)?, parts.collect::<Result<_>>()?)?;
+            let read = |path: &PathBuf| Part::decode(&std::fs::read(path)?);
+            // A machine that failed leaves an empty or broken part, which counts as missing.
+            let usable = |path: &PathBuf| {
+                read(path).inspect_err(|error| eprintln!("{}: {error}", path.display())).ok()
+            };
+            let report =
+                fleet::merge(&resize.load(&workload)?, parts.iter().filter_map(usable).collect())?;
             println!("{}", report.render(json));
             ensure!(report.violations.is_empty(), "the run broke a promise; see its violations");
             Ok(())

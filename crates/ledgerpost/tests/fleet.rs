@@ -60,6 +60,7 @@ fn two_machines_check_each_others_messages_and_make_one_report() {
         |parts| serde_json::from_slice::<Value>(&stdout(fleet(dir, "merge", parts))).unwrap();
     let (whole, half) = (merge("--json part0 part1"), merge("--json part0"));
     assert_eq!(whole["machines"], 2.0);
+    assert_eq!([&whole["parts_missing"], &half["parts_missing"]], [0.0, 1.0]);
     assert_eq!(whole["publishes"]["acknowledged"], whole["publishes"]["offered"]);
     let count = |report: &Value, group: &str, field: &str| report[group][field].as_u64().unwrap();
     assert!(count(&whole, "publishes", "offered") > count(&half, "publishes", "offered"));

@@ -17,6 +17,7 @@ use serde::{Deserialize, Serialize};
 use crate::payload;
 use crate::plan::{Lane, Op, Plan};
 pub use ledgers::{Ledgers, Newest};
+pub(crate) use tally::{Doubt, LooseEnds};
 pub use tally::{Latencies, Operation, Outcomes, Tally};
 pub use violations::{Violation, Violations};
 

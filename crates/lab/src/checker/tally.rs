@@ -1,6 +1,6 @@
 //! The end of a run: what was offered and served, how fast, and what is still owed.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use base::{Key, MessageId};
@@ -55,13 +55,17 @@ impl Latencies {
     }
 }
 
-/// Latencies in a file: how many took each number of milliseconds, rounded up, and the failures.
+/// Latencies in a file: how many took each number of milliseconds, and the failures. Times are
+/// rounded up, by less than 1 ms or 0.8%.
 type Histogram = (BTreeMap<u32, usize>, u64);
 
 impl From<Latencies> for Histogram {
     fn from(Latencies { micros, failures }: Latencies) -> Self {
         let mut counts = BTreeMap::new();
-        micros.into_iter().for_each(|it| *counts.entry(it.div_ceil(1000)).or_default() += 1);
+        for ms in micros.into_iter().map(|it| it.div_ceil(1000)) {
+            let step = 1 << ms.max(1).ilog2().saturating_sub(7);
+            *counts.entry(ms.next_multiple_of(step)).or_default() += 1;
+        }
         (counts, failures)
     }
 }
@@ -110,17 +114,27 @@ pub struct Tally {
     pub served_late: BTreeMap<AdversaryKind, u64>,
     pub honest_served_late: u64,
     pub violations: Violations,
-    /// The honest publishes that were not acknowledged, by number.
-    unacknowledged: BTreeSet<u32>,
-    doubts: Vec<Doubt>,
+    /// Only where several machines share a run.
+    #[serde(skip)]
+    pub(crate) loose_ends: LooseEnds,
 }
 
-/// A publish of another machine that never reached a subscriber here, and was perhaps refused.
+/// What only the other machines' tallies can settle.
+#[derive(Clone, Debug, Default)]
+pub(crate) struct LooseEnds {
+    /// The honest publishes that were not acknowledged, by number.
+    pub unacknowledged: Vec<u32>,
+    pub doubts: Vec<Doubt>,
+}
+
+/// A publish of another machine that missed subscribers here, and was perhaps refused.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-struct Doubt {
-    publish: u32,
-    origin: u32,
-    subscriber: u32,
+pub(crate) struct Doubt {
+    pub publish: u32,
+    pub origin: u32,
+    /// One of those that it missed, and how many they are.
+    pub subscriber: u32,
+    pub missed: u32,
 }
 
 impl Tally {
@@ -141,20 +155,6 @@ impl Tally {
         }
         self.honest_served_late += other.honest_served_late;
         self.violations.merge(other.violations);
-        self.unacknowledged.extend(other.unacknowledged);
-        self.doubts.extend(other.doubts);
-    }
-
-    /// Once the machines' tallies are merged: what was acknowledged on one had to arrive on the
-    /// others. `merged` says whether an origin's tally is among them.
-    pub fn settle_doubts(&mut self, merged: impl Fn(u32) -> bool) {
-        for Doubt { publish, origin, subscriber } in std::mem::take(&mut self.doubts) {
-            if merged(origin) && !self.unacknowledged.contains(&publish) {
-                self.deliveries.add(None);
-                let describe = || format!("publish {publish} from n{origin}, to n{subscriber}");
-                self.violations.add(Violation::NotDelivered, describe);
-            }
-        }
     }
 }
 
@@ -185,15 +185,20 @@ impl Checker {
             let honest = self.plan.is_honest(request.node);
             tally.acknowledged += u64::from(honest && request.outcome == Outcome::Ok);
             if honest && !publish.elsewhere && request.outcome != Outcome::Ok {
-                tally.unacknowledged.insert(number);
+                tally.loose_ends.unacknowledged.push(number);
             }
             for (node, delay) in self.deliveries(publish) {
                 if delay.is_none() && publish.elsewhere {
-                    tally.doubts.push(Doubt {
-                        publish: number,
-                        origin: request.node,
-                        subscriber: node,
-                    });
+                    let doubts = &mut tally.loose_ends.doubts;
+                    match doubts.last_mut().filter(|it| it.publish == number) {
+                        Some(doubt) => doubt.missed += 1,
+                        None => doubts.push(Doubt {
+                            publish: number,
+                            origin: request.node,
+                            subscriber: node,
+                            missed: 1,
+                        }),
+                    }
                     continue;
                 }
                 if delay.is_none() {

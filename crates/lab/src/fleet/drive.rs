@@ -9,6 +9,7 @@ use anyhow::{Context, Result, ensure};
 use client::Endpoint;
 
 use super::agreement::Agreement;
+use super::machine::Meter;
 use super::{Hosts, Part, READY_AFTER};
 use crate::bench::driver::{Driver, Target};
 use crate::bench::link::Link;
@@ -34,7 +35,7 @@ pub async fn drive(
     start: SystemTime,
     heal: Option<SystemTime>,
 ) -> Result<Part> {
-    let members = Manifest::load(dir)?.nodes;
+    let members = ready_nodes(dir, start).await?;
     let mut plan = Plan::new(workload)?;
     plan.keep_subscribers(|node| hosts.runs(node as usize));
     let own: Vec<usize> = hosts.own(plan.workload.network.nodes as usize).collect();
@@ -67,18 +68,20 @@ pub async fn drive(
     let relays: Vec<_> = pids.iter().filter(|(node, _)| !members[*node].is_store()).collect();
     let relay_cpu_s = || relays.iter().filter_map(|it| Some(Usage::of(it.1)?.cpu_s)).sum::<f64>();
     let relay_cpu_before = relay_cpu_s();
+    let meter = Meter::start();
     let measure = async {
         target.wait_until(duration).await;
         let relay_cpu_s = relay_cpu_s() - relay_cpu_before;
         observer.meter(&pids).await;
-        relay_cpu_s
+        let packets = observer.counters().get("packets_sent").copied().unwrap_or(0.0);
+        (relay_cpu_s, meter.read(packets))
     };
     let agree = async {
         let Some(heal) = heal else { return Default::default() };
-        Agreement::observe(&observer, own.iter().copied(), start + heal).await
+        Agreement::observe(&observer, own.iter().copied(), hosts.len(), start + heal).await
     };
     let offer = driver.clone().offer_these(schedule.into_iter());
-    let (_, relay_cpu_s, (agreement, mut failures)) = tokio::join!(offer, measure, agree);
+    let (_, (relay_cpu_s, load), (agreement, mut failures)) = tokio::join!(offer, measure, agree);
 
     let mut peaks = peaks(own.iter().map(|&node| &members[node])).await;
     driver.clone().await_deliveries().await;
@@ -101,13 +104,26 @@ pub async fn drive(
         machine: hosts.index,
         machines: hosts.len(),
         run,
+        deliveries: std::mem::take(&mut tally.loose_ends).into(),
         tally,
+        load,
+        throttled_links: observer.throttled_links().into_iter().take(2).collect(),
         costs: observer.costs(),
         agreement,
         counters: observer.counters(),
         sums: sums.into_iter().map(|(name, figure)| (name.to_owned(), figure)).collect(),
         peaks,
     })
+}
+
+/// Waits for `fleet up` to say that this machine's nodes are ready.
+async fn ready_nodes(dir: &Path, start: SystemTime) -> Result<Vec<Member>> {
+    loop {
+        match Manifest::load(dir) {
+            Err(_) if SystemTime::now() < start => tokio::time::sleep(LEAD / 4).await,
+            manifest => return Ok(manifest.context("the nodes were not ready in time")?.nodes),
+        }
+    }
 }
 
 /// The API of each node of the plan that runs here.

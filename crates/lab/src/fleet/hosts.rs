@@ -38,6 +38,10 @@ impl Hosts {
         self.first.len()
     }
 
+    pub(super) fn are_this_machine(&self) -> bool {
+        self.first.iter().all(|address| address.ip().is_loopback())
+    }
+
     pub(super) fn runs(&self, node: usize) -> bool {
         node % self.len() == self.index
     }

@@ -4,17 +4,19 @@
 //! share of the nodes, makes their users' requests from an agreed moment, and reports its [`Part`].
 
 mod agreement;
+mod deliveries;
 mod drive;
 mod hosts;
+mod machine;
 mod part;
 
 use std::path::Path;
 use std::time::{Duration, Instant, SystemTime};
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 
 use crate::cluster::{Cluster, Setting, Shape};
-use crate::workload::{Adversary, AdversaryKind, Churn, Joining, Workload};
+use crate::workload::{Adversary, AdversaryKind, Churn, Joining, Network, Workload};
 pub use drive::drive;
 pub use hosts::Hosts;
 pub use part::{Part, merge};
@@ -23,12 +25,13 @@ pub use part::{Part, merge};
 const READY_AFTER: &str = "ready-after.json";
 
 /// Lays out this machine's share of the workload's network in `dir`, or takes over the stopped one
-/// that is there. Starts nothing.
+/// that is there. Starts nothing. `impair` says whether nodes add the workload's delay and loss.
 pub fn open(
     binary: &Path,
     dir: &Path,
     workload: &Workload,
     hosts: &Hosts,
+    impair: Option<bool>,
     settings: &[Setting],
 ) -> Result<Cluster> {
     let calm = workload.faults.is_empty() && workload.churn == Churn::default();
@@ -45,7 +48,17 @@ pub fn open(
         seed: workload.seed,
     };
     let sites = hosts.sites(shape.nodes + shape.adversaries.len())?;
-    let settings = [&Setting::of(&workload.network), settings].concat();
+    let Network { cells, rtt_ms, jitter_ms, loss_percent, .. } = workload.network;
+    let plain = rtt_ms + jitter_ms + loss_percent == 0.0 || hosts.are_this_machine();
+    let impair = impair.or(plain.then_some(true)).context(
+        "say where the workload's delay and loss come from: `--impair true` if the nodes are to \
+         add them, `--impair false` if the machines' network has them already",
+    )?;
+    let network = match impair {
+        true => Setting::of(&workload.network),
+        false => Setting::network(cells, None, None, None),
+    };
+    let settings = [&network, settings].concat();
     Cluster::open_share(binary, dir, &shape, &sites, &settings)
 }
 

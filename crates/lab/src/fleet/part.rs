@@ -3,17 +3,25 @@
 use std::collections::BTreeMap;
 
 use anyhow::{Context, Result, ensure};
-use base::Set;
+use base::codec;
 use serde::{Deserialize, Serialize};
 
-use super::agreement::Agreement;
+use super::agreement::{self, Agreement};
+use super::deliveries::{self, Deliveries};
+use super::machine::Load;
 use crate::checker::Tally;
 use crate::report::{Costs, Report};
 use crate::workload::Workload;
 
+/// No part is longer, so that those of a thousand machines can be collected whatever went wrong.
+const MAX_BYTES: usize = 49_000;
+/// The most of that for missed deliveries.
+const DELIVERY_BYTES: usize = 16_000;
+const SLOWEST_SHOWN: usize = 5;
+
 type Figures = BTreeMap<String, f64>;
 
-#[derive(Serialize, Deserialize)]
+#[derive(Default, Serialize, Deserialize)]
 pub struct Part {
     pub(super) machine: usize,
     pub(super) machines: usize,
@@ -21,38 +29,129 @@ pub struct Part {
     pub(super) run: u64,
     pub(super) tally: Tally,
     pub(super) costs: Costs,
+    pub(super) load: Load,
+    pub(super) deliveries: Deliveries,
     pub(super) agreement: Agreement,
+    pub(super) throttled_links: Vec<String>,
     pub(super) counters: Figures,
     /// Figures that add up over the machines, and figures of which the largest counts.
     pub(super) sums: Figures,
     pub(super) peaks: Figures,
 }
 
+impl Part {
+    /// Thins out the lists that would make it too long.
+    pub fn encode(mut self) -> Vec<u8> {
+        self.deliveries.fit(DELIVERY_BYTES);
+        let mut agreement = std::mem::take(&mut self.agreement);
+        agreement.fit(MAX_BYTES.saturating_sub(codec::encoded_len(&self)));
+        codec::encode(&Self { agreement, ..self })
+    }
+
+    pub fn decode(bytes: &[u8]) -> Result<Self> {
+        codec::decode(bytes).context("it is not the whole output of this version's `fleet drive`")
+    }
+}
+
+/// One machine's users and core.
+struct Standing {
+    machine: usize,
+    publishes: u64,
+    p99_ms: f64,
+    load: Load,
+}
+
 /// The users of a machine whose part is not given are left out, as publishers and as subscribers.
 pub fn merge(workload: &Workload, parts: Vec<Part>) -> Result<Report> {
     let &Part { machines, run, .. } = parts.first().context("there is no part to merge")?;
     let (mut tally, mut costs) = (Tally::default(), Costs::default());
-    let (mut counters, mut extras, mut heard) = (Figures::new(), Figures::new(), Set::default());
-    let mut agreement = Agreement::default();
-    for part in parts {
-        ensure!(part.run == run, "the part of machine {} is from another run", part.machine);
-        ensure!(heard.insert(part.machine), "machine {} has two parts", part.machine);
+    let (mut counters, mut extras) = (Figures::new(), Figures::new());
+    let (mut agreements, mut deliveries) = (BTreeMap::new(), BTreeMap::new());
+    let (mut standings, mut throttled_links) = (Vec::new(), Vec::new());
+    for mut part in parts {
+        let Part { machine, load, .. } = part;
+        ensure!(part.run == run, "the part of machine {machine} is from another run");
+        let first = agreements.insert(machine, part.agreement).is_none();
+        ensure!(first, "machine {machine} has two parts");
+        deliveries.insert(machine, part.deliveries);
+        let p99_ms = part.tally.publishes.percentile_ms(99.0).unwrap_or(f64::INFINITY);
+        standings.push(Standing { machine, publishes: part.tally.publishes.count(), p99_ms, load });
         tally.merge(part.tally);
         costs.merge(part.costs);
-        agreement.merge(part.agreement);
+        throttled_links.extend(part.throttled_links);
         combine(&mut counters, part.counters, |a, b| a + b);
         combine(&mut extras, part.sums, |a, b| a + b);
         combine(&mut extras, part.peaks, f64::max);
     }
-    let heard = |node: usize| heard.contains(&(node % machines));
-    tally.settle_doubts(|origin| heard(origin as usize));
-    let compared = agreement.check(heard, &mut tally.violations);
-    extras.insert("checkpoints_compared".into(), compared as f64);
-    Ok(Report { extras, counters, ..Report::new(workload, tally, costs) })
+    let mut notes = Vec::new();
+    let missing: Vec<_> = (0..machines).filter(|it| !agreements.contains_key(it)).collect();
+    if !missing.is_empty() {
+        notes.push(format!("{} of {machines} parts are missing: {missing:?}", missing.len()));
+    }
+    if deliveries::settle(&deliveries, machines, &mut tally) {
+        notes.push("so many deliveries were in doubt that a sample of them was checked".into());
+    }
+    let (compared, skipped) = agreement::check(&agreements, machines, &mut tally.violations);
+    let median = |of: fn(&Load) -> f64| {
+        let mut all: Vec<_> = standings.iter().map(|it| of(&it.load)).collect();
+        *all.select_nth_unstable_by(standings.len() / 2, f64::total_cmp).1
+    };
+    let more = [
+        ("parts_missing", missing.len() as f64),
+        ("checkpoints_compared", compared as f64),
+        ("checkpoints_left_out", skipped as f64),
+        ("median_busy_percent", median(|load| load.busy_percent)),
+        ("median_packets_per_s", median(|load| load.packets_per_s)),
+    ];
+    extras.extend(more.map(|(name, figure)| (name.to_owned(), figure)));
+    notes.extend(worst(&mut standings, "slowest", |it| it.p99_ms));
+    notes.extend(worst(&mut standings, "busiest", |it| it.load.busy_percent));
+    throttled_links.truncate(SLOWEST_SHOWN);
+    Ok(Report { extras, counters, notes, throttled_links, ..Report::new(workload, tally, costs) })
+}
+
+fn worst(standings: &mut [Standing], word: &str, by: fn(&Standing) -> f64) -> Vec<String> {
+    standings.sort_by(|a, b| by(b).total_cmp(&by(a)));
+    let describe = |Standing { machine, publishes, p99_ms, load }: &Standing| {
+        let Load { busy_percent, packets_per_s } = load;
+        format!(
+            "{word}: machine {machine}, p99 {p99_ms:.0} ms of {publishes} publishes, \
+             {busy_percent:.0}% busy, {packets_per_s:.0} packets/s"
+        )
+    };
+    standings.iter().take(SLOWEST_SHOWN).map(describe).collect()
 }
 
 fn combine(into: &mut Figures, more: Figures, by: fn(f64, f64) -> f64) {
     for (name, figure) in more {
         into.entry(name).and_modify(|old| *old = by(*old, figure)).or_insert(figure);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::checker::{Doubt, LooseEnds};
+
+    #[test]
+    fn the_part_of_a_run_in_which_everything_failed_is_small() {
+        let mut tally = Tally::default();
+        for micros in (0..120_000_000).step_by(500) {
+            for times in [&mut tally.publishes, &mut tally.deliveries, &mut tally.reads] {
+                times.add(Some(micros));
+            }
+        }
+        let doubt = |publish| Doubt { publish, origin: 39_999, subscriber: 39_998, missed: 3 };
+        let (unacknowledged, doubts) = ((0..300_000).collect(), (0..300_000).map(doubt).collect());
+        let ends = (0..40).flat_map(|a| (0..600).map(move |b| (1000 * a, 60 * b, 1 << 30)));
+        let part = Part {
+            tally,
+            deliveries: LooseEnds { unacknowledged, doubts }.into(),
+            agreement: Agreement::new(ends.clone().collect(), ends.collect(), 1000),
+            ..Part::default()
+        };
+        let bytes = part.encode();
+        assert!(bytes.len() < 50_000, "{} bytes", bytes.len());
+        assert_eq!(Part::decode(&bytes).unwrap().tally.reads.count(), 240_000);
     }
 }
