@@ -13,6 +13,8 @@ use crate::Cursor;
 pub const DEADLINE: Duration = Duration::from_secs(8);
 /// Keepers refuse a message that is stamped further ahead of their clock than this.
 pub const MAX_AHEAD: Duration = Duration::from_secs(15 * 60);
+/// How long messages are kept, unless the stores agree on another time.
+pub const RETENTION: Duration = Duration::from_secs(30 * 24 * 3600);
 /// The most messages in one page.
 pub const MAX_PAGE: usize = 500;
 /// The same for a reader that is catching up. It reads forwards, and several stretches at once.
@@ -143,6 +145,9 @@ pub struct Status {
 #[derive(Clone, Debug, Serialize)]
 pub struct StoreStatus {
     pub leaving: bool,
+    /// How long messages are kept here, and what this store's operator asked for.
+    pub retention_seconds: u64,
+    pub retention_setting_seconds: u64,
     pub log: store::Condition,
     pub replica: replica::Report,
 }

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use base::{Identity, Instant, NodeId, Now, Stamp};
 pub use ledger::Lane;
 use membership::{Charter, Credential, Directory};
-use store::{Answer, Append, Condition, Query, StoreError};
+use store::{Answer, Append, Condition, Expiry, Query, StoreError};
 
 use crate::{Call, Command, Frame, Reply};
 
@@ -110,6 +110,8 @@ pub enum Output {
     },
     /// Appends finish in order, and later queries see them.
     Append(Append),
+    /// For [`store::Store::set_expiry`].
+    Expire(Expiry),
     Query {
         ticket: u64,
         query: Query,
@@ -148,6 +150,7 @@ pub struct Setup {
 #[derive(Clone, Debug)]
 pub struct StoreSetup {
     pub condition: Condition,
+    /// What the operator asks for. The store and its fellows agree on what applies.
     pub retention: std::time::Duration,
     pub replica: replica::Config,
 }

@@ -264,6 +264,7 @@ impl Shell {
                 }
                 Output::Reply { .. } => {}
                 Output::Append(append) => self.disk.append(append),
+                Output::Expire(expiry) => self.disk.expire(expiry),
                 Output::Query { ticket, query } => self.disk.query(ticket, query),
                 Output::Save { key, value } => self.disk.save(key, value),
             }

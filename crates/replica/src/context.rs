@@ -15,7 +15,6 @@ use crate::port::{Port, Saves, Throttle};
 pub(crate) struct Context {
     pub config: Config,
     pub me: NodeId,
-    pub retention: Duration,
     pub now: Now,
     pub directory: Directory,
     pub fellows: Fellows,

@@ -85,7 +85,7 @@ impl Founding {
             ledger: settings.ledger.clone(),
             store: stores.then(|| StoreSetup {
                 condition: store::Condition::default(),
-                retention: settings.log.retention,
+                retention: settings.retention,
                 replica: settings.replica.clone(),
             }),
             saved: Vec::new(),

@@ -124,10 +124,9 @@ impl Host {
     }
 
     pub fn crash(&mut self, around: Surroundings, how: Crash) {
-        let wall = self.wall(self.timeline.now);
         self.transport.fall_silent(&mut self.timeline.turn(around));
         self.transport.forget();
-        self.storage.crash(how, wall, &mut self.timeline.rng);
+        self.storage.crash(how, &mut self.timeline.rng);
         if how == Crash::PowerCut {
             self.storage.disk.log.power_cut(self.timeline.rng.u64(..));
         }
@@ -177,7 +176,6 @@ impl Host {
 
     fn take_event(&mut self, around: Surroundings, inputs: &mut Vec<Input>) {
         let entry = self.timeline.agenda.pop().expect("an event is due");
-        let wall = self.wall(self.timeline.now);
         let turn = &mut self.timeline.turn(around);
         match entry.event {
             Event::Packet { link, packet } => {
@@ -187,10 +185,10 @@ impl Host {
                 inputs.extend(self.transport.on_timer(turn, link, timer))
             }
             Event::Input(input) => inputs.push(*input),
-            Event::Appends => inputs.push(self.storage.finish_appends(turn, wall)),
-            Event::Query => inputs.push(self.storage.finish_query(turn, wall)),
+            Event::Appends => inputs.push(self.storage.finish_appends(turn)),
+            Event::Query => inputs.push(self.storage.finish_query(turn)),
             Event::Saves => inputs.push(self.storage.finish_saves(turn)),
-            Event::Upkeep => inputs.extend(self.storage.upkeep(turn, wall)),
+            Event::Upkeep => inputs.extend(self.storage.upkeep(turn)),
         }
     }
 
@@ -204,7 +202,6 @@ impl Host {
     }
 
     fn perform(&mut self, around: Surroundings, output: Output) {
-        let wall = self.wall(self.timeline.now);
         let turn = &mut self.timeline.turn(around);
         match output {
             Output::Dial { address, peer } => self.transport.dial(turn, address, peer),
@@ -216,7 +213,8 @@ impl Host {
                 self.heard.push(Heard { at: turn.now, node: turn.node, call, reply });
             }
             Output::Append(append) => self.storage.append(turn, append),
-            Output::Query { ticket, query } => self.storage.query(turn, wall, ticket, query),
+            Output::Expire(expiry) => self.storage.expire(expiry),
+            Output::Query { ticket, query } => self.storage.query(turn, ticket, query),
             Output::Save { key, value } => self.storage.save(turn, key, value),
         }
     }

@@ -96,7 +96,7 @@ impl Storage {
     }
 
     /// Ends the process. What was being written may have reached the disk, or part of it.
-    pub fn crash(&mut self, how: Crash, wall: Stamp, rng: &mut fastrand::Rng) {
+    pub fn crash(&mut self, how: Crash, rng: &mut fastrand::Rng) {
         if rng.bool() {
             self.commit_saves();
         }
@@ -106,7 +106,7 @@ impl Storage {
             let steps = (how == Crash::PowerCut).then(|| rng.u64(..STEPS_IN_APPEND));
             self.disk.log.fail_after(steps);
             // Nobody is left to hear the result.
-            let _ = log.store.append(wall, &log.appends[..log.syncing]);
+            let _ = log.store.append(&log.appends[..log.syncing]);
         }
         drop(log);
         self.disk.log.fail_after(None);
@@ -120,18 +120,18 @@ impl Storage {
         }
     }
 
-    pub fn finish_appends(&mut self, turn: &mut Turn, wall: Stamp) -> Input {
+    pub fn finish_appends(&mut self, turn: &mut Turn) -> Input {
         let log = self.log();
         let batch: Vec<_> = log.appends.drain(..log.syncing).collect();
         log.begin_appends(turn);
-        let result = log.store.append(wall, &batch).map(|()| log.store.last_arrival());
+        let result = log.store.append(&batch).map(|()| log.store.last_arrival());
         Input::Appended { count: batch.len(), result }
     }
 
-    pub fn query(&mut self, turn: &mut Turn, wall: Stamp, ticket: u64, query: Query) {
+    pub fn query(&mut self, turn: &mut Turn, ticket: u64, query: Query) {
         let log = self.log();
         let pending = match turn.rng.bool() {
-            true => Pending::Answered(log.store.query(wall, &query)),
+            true => Pending::Answered(log.store.query(&query)),
             false => Pending::Unread(query),
         };
         log.queries.push((ticket, pending));
@@ -140,20 +140,24 @@ impl Storage {
     }
 
     /// Answers any one of the waiting queries, as a node's several reading threads would.
-    pub fn finish_query(&mut self, turn: &mut Turn, wall: Stamp) -> Input {
+    pub fn finish_query(&mut self, turn: &mut Turn) -> Input {
         let log = self.log();
         let (ticket, pending) = log.queries.swap_remove(turn.rng.usize(..log.queries.len()));
         let result = match pending {
             Pending::Answered(result) => result,
-            Pending::Unread(query) => log.store.query(wall, &query),
+            Pending::Unread(query) => log.store.query(&query),
         };
         Input::Answered { ticket, result }
     }
 
-    pub fn upkeep(&mut self, turn: &mut Turn, wall: Stamp) -> Option<Input> {
+    pub fn expire(&mut self, expiry: store::Expiry) {
+        self.log().store.set_expiry(expiry);
+    }
+
+    pub fn upkeep(&mut self, turn: &mut Turn) -> Option<Input> {
         turn.schedule(turn.now + UPKEEP, Event::Upkeep);
         let log = self.log();
-        let condition = log.store.upkeep(wall);
+        let condition = log.store.upkeep();
         (std::mem::replace(&mut log.reported, condition) != condition)
             .then_some(Input::Condition(condition))
     }

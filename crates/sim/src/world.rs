@@ -32,6 +32,7 @@ pub struct Settings {
     pub wires: Wires,
     pub ledger: ledger::Config,
     pub log: store::Config,
+    pub retention: Duration,
     pub replica: replica::Config,
     /// Encodes and decodes every frame. Otherwise frames are only measured.
     pub encode: bool,
@@ -50,6 +51,7 @@ impl Default for Settings {
             wires: Wires::default(),
             ledger: ledger::Config::default(),
             log: store::Config::default(),
+            retention: mesh::RETENTION,
             replica: replica::Config::default(),
             encode: true,
             keep_saves: true,

@@ -12,8 +12,9 @@ use base::{Key, MessageId, Record, Span, Stamp, TopicId};
 use clap::Parser;
 use fastrand::Rng;
 use rustix::time::{ClockId, clock_gettime};
-use store::{Answer, Append, Config, Direction, FileDisk, Query, Scan, Store};
+use store::{Answer, Append, Config, Direction, Expiry, FileDisk, Query, Scan, Store};
 
+const RETENTION: Duration = Duration::from_secs(30 * 24 * 3600);
 const START: Stamp = Stamp(1_800_000_000_000_000);
 const RECORD: usize = 340;
 /// A record with its frame and its row.
@@ -139,7 +140,8 @@ fn fill(args: &Args, count: u64) -> Result<()> {
             let mut rounds = Timings::default();
             while !finished.load(Relaxed) {
                 std::thread::sleep(Duration::from_secs(1));
-                rounds.time(|| store.upkeep(Stamp(now.load(Relaxed))));
+                store.set_expiry(Expiry { now: Stamp(now.load(Relaxed)), retention: RETENTION });
+                rounds.time(|| store.upkeep());
             }
             rounds
         });
@@ -147,7 +149,7 @@ fn fill(args: &Args, count: u64) -> Result<()> {
             let numbers = first..count.min(first + args.batch as u64);
             let batch: Vec<_> = numbers.map(|number| traffic.message(number)).collect();
             now.store(traffic.time(first).0, Relaxed);
-            appends.time(|| store.append(traffic.time(first), &batch))
+            appends.time(|| store.append(&batch))
         });
         finished.store(true, Relaxed);
         appended.map(|()| upkeep.join().expect("upkeep does not panic"))
@@ -179,7 +181,7 @@ fn read(args: &Args, count: u64) -> Result<()> {
         for first in (0..5).map(|span| span * SPAN_WIDTH) {
             let span = Span { first, last: first + SPAN_WIDTH - 1 };
             let query = Query::Summary { span, sent: sent.clone(), shift };
-            if let Answer::Buckets(buckets) = timings.time(|| store.query(now, &query))? {
+            if let Answer::Buckets(buckets) = timings.time(|| store.query(&query))? {
                 total += buckets.iter().map(|bucket| bucket.count).sum::<u64>();
             }
         }
@@ -209,11 +211,9 @@ fn read(args: &Args, count: u64) -> Result<()> {
             if cold {
                 evict(&args.dir)?
             } else {
-                drop(store.query(now, &query)?)
+                drop(store.query(&query)?)
             }
-            if let Answer::Records { records: page, .. } =
-                timings.time(|| store.query(now, &query))?
-            {
+            if let Answer::Records { records: page, .. } = timings.time(|| store.query(&query))? {
                 records += page.len();
             }
         }
@@ -236,17 +236,18 @@ fn read(args: &Args, count: u64) -> Result<()> {
 
 /// Times small appends on their own, then while half of the log expires at once.
 fn expire(store: &Store, traffic: &mut Traffic, count: u64) -> Result<()> {
-    let later = traffic.time(count / 2) + Config::default().retention;
+    let later = traffic.time(count / 2) + RETENTION;
     let mut append = |timings: &mut Timings| {
         let message = Append { arrived: later, stored_at: later, ..traffic.message(count) };
-        timings.time(|| store.append(later, &[message]))
+        timings.time(|| store.append(&[message]))
     };
     let (mut alone, mut beside, before) =
         (Timings::default(), Timings::default(), store.condition());
     (0..1000).try_for_each(|_| append(&mut alone))?;
     let began = Instant::now();
     std::thread::scope(|threads| {
-        let expiry = threads.spawn(|| store.upkeep(later));
+        store.set_expiry(Expiry { now: later, retention: RETENTION });
+        let expiry = threads.spawn(|| store.upkeep());
         while !expiry.is_finished() || beside.each.is_empty() {
             append(&mut beside)?;
         }

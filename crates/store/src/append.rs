@@ -38,25 +38,25 @@ struct Planned<'a> {
 impl Store {
     /// Stores `batch` with one write and one sync, and returns once it is durable. After an
     /// [`StoreError::Io`], part of it may turn up at the next start.
-    pub fn append(&self, now: Stamp, batch: &[Append]) -> Result<(), StoreError> {
+    pub fn append(&self, batch: &[Append]) -> Result<(), StoreError> {
         if self.segments().iter().filter(|it| !it.is_sealed()).count() > MAX_UNSEALED {
             self.seal()?;
         }
         self.mending(|_| {
             let mut writer = self.writer.lock();
-            let plan = self.plan(now, batch)?;
-            Ok(if plan.is_empty() { Ok(()) } else { self.commit(&mut writer, now, &plan) })
+            let plan = self.plan(batch)?;
+            Ok(if plan.is_empty() { Ok(()) } else { self.commit(&mut writer, &plan) })
         })?
     }
 
     /// Sorts `batch` into new messages, new arrivals, and what changes nothing.
-    fn plan<'a>(&self, now: Stamp, batch: &'a [Append]) -> Result<Vec<Planned<'a>>, Fault> {
+    fn plan<'a>(&self, batch: &'a [Append]) -> Result<Vec<Planned<'a>>, Fault> {
         let mut sent = Period::default();
         batch.iter().for_each(|append| sent.add(append.record.sent_at()));
         let all = self.segments();
         let segments: Vec<_> =
             all.iter().filter(|it| it.facts.sent.overlaps(sent)).cloned().collect();
-        let horizon = self.config.horizon(now);
+        let horizon = self.horizon();
         let mut reader = Reader::new(&*self.disk, &segments, horizon);
 
         let mut plan: Vec<Planned> = Vec::with_capacity(batch.len());
@@ -89,7 +89,7 @@ impl Store {
         Ok(plan)
     }
 
-    fn commit(&self, writer: &mut Writer, now: Stamp, plan: &[Planned]) -> Result<(), StoreError> {
+    fn commit(&self, writer: &mut Writer, plan: &[Planned]) -> Result<(), StoreError> {
         let len: u64 = plan.iter().map(|it| it.len as u64).sum();
         let limit = match plan.iter().all(|it| it.copy) {
             true => self.config.max_bytes,
@@ -100,7 +100,7 @@ impl Store {
             return Err(StoreError::Full);
         }
         writer.undo_failure(&*self.disk)?;
-        let mut segment = self.segment_for(now, len)?;
+        let mut segment = self.segment_for(len)?;
         let (number, start) = (segment.facts.number, segment.facts.len);
 
         writer.frames.clear();
@@ -122,7 +122,7 @@ impl Store {
     }
 
     /// The active segment if it has room for `len` more bytes, or else a new one.
-    fn segment_for(&self, now: Stamp, len: u64) -> io::Result<Segment> {
+    fn segment_for(&self, len: u64) -> io::Result<Segment> {
         let number = {
             let state = self.state.read();
             let active = state.active.and_then(|(number, _)| state.get(number));
@@ -147,7 +147,7 @@ impl Store {
         let segment = Segment::empty(number);
         let mut state = self.state.write();
         Arc::make_mut(&mut state.segments).push(Arc::new(segment.clone()));
-        state.active = Some((number, now));
+        state.active = Some((number, state.expiry.now));
         state.history.next_segment = number.saturating_add(1);
         Ok(segment)
     }

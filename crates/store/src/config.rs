@@ -1,12 +1,8 @@
 //! The log's settings.
 
-use std::time::Duration;
-
-use base::Stamp;
-
 /// A segment takes at most this share of the cap and of the retention, which bounds the room
 /// that expired messages hold on to.
-const MIN_SEGMENTS: u32 = 16;
+pub(crate) const MIN_SEGMENTS: u32 = 16;
 /// The share of the cap that only copies may use, so that a full store can still be repaired.
 const COPY_RESERVE: u64 = 20;
 /// Keeps offsets within 32 bits.
@@ -14,8 +10,6 @@ pub(crate) const MAX_SEGMENT_BYTES: u64 = 1 << 30;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Config {
-    /// How long a message is kept, from when it was first stored anywhere.
-    pub retention: Duration,
     /// The most that the log's files may hold. Appends past it are refused.
     pub max_bytes: u64,
     /// The size at which a segment is closed, unless `max_bytes` calls for a smaller one.
@@ -26,27 +20,13 @@ pub struct Config {
 
 impl Default for Config {
     fn default() -> Self {
-        Self {
-            retention: Duration::from_secs(30 * 24 * 3600),
-            max_bytes: 20_000_000_000,
-            segment_bytes: 64 << 20,
-            scrub_bytes: 4 << 20,
-        }
+        Self { max_bytes: 20_000_000_000, segment_bytes: 64 << 20, scrub_bytes: 4 << 20 }
     }
 }
 
 impl Config {
-    /// Messages stored before this have expired.
-    pub(crate) fn horizon(&self, now: Stamp) -> Stamp {
-        (now + Duration::from_micros(1)) - self.retention
-    }
-
     pub(crate) fn segment_limit(&self) -> u64 {
         self.segment_bytes.min(self.max_bytes / u64::from(MIN_SEGMENTS)).min(MAX_SEGMENT_BYTES)
-    }
-
-    pub(crate) fn segment_age(&self) -> Duration {
-        self.retention / MIN_SEGMENTS
     }
 
     pub(crate) fn publish_limit(&self) -> u64 {

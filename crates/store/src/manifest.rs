@@ -30,7 +30,7 @@ pub struct History {
     pub next_segment: u64,
     pub last_arrival: Stamp,
     pub damage: u64,
-    /// No lost message was stored after this.
+    /// No lost message was stored after this. Zero once they would all have expired.
     pub last_lost: Stamp,
 }
 
@@ -38,7 +38,7 @@ impl History {
     pub fn count_damage(&mut self, count: u64, last_stored: Stamp) {
         if count > 0 {
             self.damage = self.damage.saturating_add(count);
-            self.last_lost = self.last_lost.max(last_stored);
+            self.last_lost = self.last_lost.max(last_stored).max(Stamp(1));
         }
     }
 }

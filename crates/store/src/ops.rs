@@ -33,6 +33,26 @@ impl Came {
     }
 }
 
+/// What has expired. The log reads no clock, and keeps everything until it is told one of these.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Expiry {
+    /// A time that has surely come.
+    pub now: Stamp,
+    /// How long a message is kept, from when it was first stored anywhere.
+    pub retention: Duration,
+}
+
+impl Expiry {
+    /// Messages stored before this have expired.
+    pub fn horizon(&self) -> Stamp {
+        if self.now == Stamp(0) {
+            self.now
+        } else {
+            Stamp(self.now.0.saturating_add(1)) - self.retention
+        }
+    }
+}
+
 #[derive(Clone, Debug)]
 pub struct Append {
     pub record: Record,
@@ -157,9 +177,11 @@ impl From<io::Error> for StoreError {
 pub struct Condition {
     /// The highest arrival ever stored, expired ones included. Zero for an empty disk.
     pub last_arrival: Stamp,
+    /// No message on the disk was stored after this.
+    pub last_stored: Stamp,
     /// Rises whenever synced data is found missing or damaged. Zero for a whole log.
     pub damage: u64,
-    /// No lost message was stored after this.
+    /// No lost message was stored after this. Zero once they would all have expired.
     pub last_lost: Stamp,
     /// Like `bytes`, this counts expired messages until their segment is dropped.
     pub messages: u64,

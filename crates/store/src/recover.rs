@@ -70,11 +70,11 @@ impl Survey {
     }
 }
 
-pub fn recover(disk: &dyn Disk, now: Stamp, horizon: Stamp) -> io::Result<Recovered> {
+pub fn recover(disk: &dyn Disk, now: Stamp) -> io::Result<Recovered> {
     let files: BTreeMap<_, _> = disk.list()?.into_iter().collect();
     let saved = Saved::load(disk, &files)?;
     let mut history = saved.manifest.history;
-    if history.last_lost < horizon {
+    if history.last_lost == Stamp(0) {
         history.damage = 0;
     }
     let lengths = segment_lengths(&files);
@@ -83,8 +83,8 @@ pub fn recover(disk: &dyn Disk, now: Stamp, horizon: Stamp) -> io::Result<Recove
     }
     for (number, extent) in &saved.manifest.segments {
         let is_short = lengths.get(number).is_none_or(|&len| len < extent.len.into());
-        history
-            .count_damage((is_short && extent.last_stored >= horizon).into(), extent.last_stored);
+        let held_any = extent.last_stored > Stamp(0);
+        history.count_damage((is_short && held_any).into(), extent.last_stored);
     }
 
     let (mut segments, mut resumes) = (Vec::new(), false);

@@ -3,35 +3,33 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
-use std::time::Duration;
-
-use base::Stamp;
 
 use crate::index::Blocks;
 use crate::segment::{Fault, Index, Segment};
 use crate::{FileName, Store, StoreError, frame};
 
-/// The least time from the start of one pass to the next, so that a small log is mostly left alone.
-const PASS_INTERVAL: Duration = Duration::from_secs(10);
+/// Rounds of upkeep from the start of one pass to the next, so that a small log is mostly left alone.
+const PASS_INTERVAL: u32 = 10;
 
 #[derive(Default)]
 pub struct Scrub {
     /// The segment and offset that this pass has reached. `None` between passes.
     next: Option<(u64, u32)>,
-    began: Option<Stamp>,
+    /// Rounds until another may start.
+    rest: u32,
 }
 
 impl Store {
-    pub(crate) fn scrub(&self, now: Stamp) -> Result<(), StoreError> {
+    pub(crate) fn scrub(&self) -> Result<(), StoreError> {
         let mut scrub = self.scrub.lock();
-        let recent = |began: Stamp| began <= now && now - began < PASS_INTERVAL;
-        if scrub.next.is_none() && scrub.began.is_some_and(recent) {
+        scrub.rest = scrub.rest.saturating_sub(1);
+        if scrub.next.is_none() && scrub.rest > 0 {
             return Ok(());
         }
         self.mending(|segments| {
             self.check_lengths(segments)?;
             if scrub.next.is_none() {
-                *scrub = Scrub { next: Some((0, 0)), began: Some(now) };
+                *scrub = Scrub { next: Some((0, 0)), rest: PASS_INTERVAL };
             }
             self.check_frames(segments, &mut scrub.next)
         })

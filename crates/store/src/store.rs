@@ -1,5 +1,6 @@
 //! The log's public face, and the state that its threads share.
 
+use std::collections::BTreeSet;
 use std::io;
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
@@ -15,7 +16,7 @@ use crate::recover::{Survey, recover, segment_lengths};
 use crate::scrub::Scrub;
 use crate::segment::{Fault, Segment};
 use crate::summary::Summaries;
-use crate::{Answer, Condition, Config, Disk, Query, StoreError, query};
+use crate::{Answer, Condition, Config, Disk, Expiry, Query, StoreError, query};
 
 /// A topic is crowding the others out once it holds this many times the room that is left...
 const CROWDING_FACTOR: u64 = 4;
@@ -49,15 +50,21 @@ pub(crate) struct State {
     /// The number of the segment that takes appends, and when it began to.
     pub active: Option<(u64, Stamp)>,
     pub history: History,
+    pub expiry: Expiry,
+    /// Expired segments that are being deleted. The manifest no longer promises them.
+    pub doomed: BTreeSet<u64>,
 }
 
 impl Store {
-    /// Recovers whatever `disk` holds. Damage does not stop it: see [`Condition::damage`].
+    /// Recovers whatever `disk` holds. Damage does not stop it: see [`Condition::damage`]. `now`
+    /// serves only to date a loss.
     pub fn open(disk: impl Disk, config: Config, now: Stamp) -> Result<Self, StoreError> {
-        let found = recover(&disk, now, config.horizon(now))?;
+        let found = recover(&disk, now)?;
         let last = found.segments.last().filter(|_| found.resumes);
-        let active = last.map(|it| (it.facts.number, now.min(it.facts.arrived.first)));
-        let state = State { segments: Arc::new(found.segments), active, history: found.history };
+        let active = last.map(|it| (it.facts.number, it.facts.stored.first.min(now)));
+        let (segments, expiry) = (Arc::new(found.segments), Expiry::default());
+        let state =
+            State { segments, active, history: found.history, expiry, doomed: BTreeSet::new() };
         let store = Self {
             reported: found.history.damage.into(),
             disk: Box::new(disk),
@@ -73,7 +80,16 @@ impl Store {
         Ok(store)
     }
 
-    pub fn query(&self, now: Stamp, query: &Query) -> Result<Answer, StoreError> {
+    /// Hides what has expired, which upkeep then deletes. It never waits for the disk.
+    pub fn set_expiry(&self, expiry: Expiry) {
+        self.state.write().expiry = expiry;
+    }
+
+    pub(crate) fn horizon(&self) -> Stamp {
+        self.state.read().expiry.horizon()
+    }
+
+    pub fn query(&self, query: &Query) -> Result<Answer, StoreError> {
         let before = self.reported.load(Relaxed);
         self.mending(|segments| {
             // An append or the scrub may have found it, and the caller must know before it
@@ -83,7 +99,7 @@ impl Store {
                 self.reported.fetch_max(damage, Relaxed);
                 return Ok(Err(StoreError::Damaged));
             }
-            let mut reader = Reader::new(&*self.disk, segments, self.config.horizon(now));
+            let mut reader = Reader::new(&*self.disk, segments, self.horizon());
             query::answer(&mut reader, &self.summaries, query).map(Ok)
         })?
     }
@@ -102,6 +118,12 @@ impl Store {
             room.saturating_mul(CROWDING_FACTOR).max(self.config.max_bytes / CROWDING_SHARE);
         Condition {
             last_arrival: state.history.last_arrival,
+            last_stored: state
+                .segments
+                .iter()
+                .map(|it| it.facts.stored.last)
+                .max()
+                .unwrap_or_default(),
             damage: state.history.damage,
             last_lost: state.history.last_lost,
             messages: state.segments.iter().map(|it| u64::from(it.facts.messages)).sum(),
@@ -168,10 +190,10 @@ impl State {
     }
 
     fn manifest(&self) -> Manifest {
-        let extents =
-            self.segments.iter().map(|it| &it.facts).map(|facts| {
-                (facts.number, Extent { len: facts.len, last_stored: facts.stored.last })
-            });
+        let kept = self.segments.iter().filter(|it| !self.doomed.contains(&it.facts.number));
+        let extents = kept
+            .map(|it| &it.facts)
+            .map(|facts| (facts.number, Extent { len: facts.len, last_stored: facts.stored.last }));
         Manifest { history: self.history, segments: extents.collect() }
     }
 

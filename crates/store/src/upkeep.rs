@@ -5,21 +5,22 @@ use std::sync::Arc;
 
 use base::Stamp;
 
+use crate::config::MIN_SEGMENTS;
 use crate::disk::unless_gone;
 use crate::recover::Survey;
 use crate::segment::{Index, Segment};
-use crate::{Condition, FileName, Store};
+use crate::{Condition, Expiry, FileName, Store, StoreError};
 
 /// How many of the newest sealed segments keep a filter of their messages in memory.
 const FILTERED_SEGMENTS: usize = 16;
 
 impl Store {
     /// Call about once a second. A step that fails is logged, and tried again in the next round.
-    pub fn upkeep(&self, now: Stamp) -> Condition {
-        let age = self.config.segment_age();
-        self.close_active(|_, began| now - began >= age);
-        report("drop expired segments", self.expire(now));
-        report("check its files", self.scrub(now));
+    pub fn upkeep(&self) -> Condition {
+        let Expiry { now, retention } = self.state.read().expiry;
+        self.close_active(|_, began| now - began > retention / MIN_SEGMENTS);
+        report("drop expired segments", self.expire());
+        report("check its files", self.scrub());
         self.upkeep_indexes();
         self.upkeep_manifest();
         self.condition()
@@ -52,30 +53,34 @@ impl Store {
         }
     }
 
-    fn expire(&self, now: Stamp) -> io::Result<()> {
-        let horizon = self.config.horizon(now);
+    fn expire(&self) -> Result<(), StoreError> {
         let _files = self.files.lock();
-        let expired: Vec<u64> = {
-            let state = self.state.read();
+        let doomed = {
+            let mut state = self.state.write();
+            let horizon = state.expiry.horizon();
+            if state.history.last_lost < horizon {
+                state.history.last_lost = Stamp(0);
+            }
             let facts = state.segments.iter().map(|it| &it.facts);
             let old = facts.filter(|facts| facts.stored.last < horizon).map(|facts| facts.number);
-            old.filter(|&number| !state.is_active(number)).collect()
+            state.doomed = old.filter(|&number| !state.is_active(number)).collect();
+            state.doomed.clone()
         };
-        if expired.is_empty() {
+        if doomed.is_empty() {
             return Ok(());
         }
-        // The manifest takes over the last arrival, and shows that these segments had expired.
-        // If even that has no room, freeing some comes first.
-        match self.save_manifest() {
-            Err(error) if error.kind() != io::ErrorKind::StorageFull => return Err(error),
-            _ => {}
+        // The manifest takes over the last arrival, and stops promising these segments. If even
+        // that has no room, freeing some comes first.
+        match self.save_manifest().map_err(StoreError::from) {
+            Ok(()) | Err(StoreError::Full) => {}
+            Err(error) => return Err(error),
         }
-        for number in expired {
+        for number in doomed {
             unless_gone(self.disk.remove(FileName::Segment(number)))?;
             Arc::make_mut(&mut self.state.write().segments).retain(|it| it.facts.number != number);
             unless_gone(self.disk.remove(FileName::Index(number)))?;
         }
-        self.disk.sync_folder()
+        Ok(self.disk.sync_folder()?)
     }
 
     /// Moves the index of each closed segment from memory to a file.

@@ -6,8 +6,8 @@ use store::Condition;
 use super::Core;
 use super::saved::Shelf;
 use crate::keeper::lookup::Lookup;
-use crate::machine::LinkId;
-use crate::wire::frame::Frame;
+use crate::machine::{LinkId, Output};
+use crate::wire::frame::{Frame, KeeperNote};
 
 impl Core {
     pub(super) fn keeper_step(&mut self) -> bool {
@@ -24,6 +24,7 @@ impl Core {
     pub(super) fn keeper_tick(&mut self) {
         self.expire_backlog();
         self.run_audits();
+        self.tick_retention();
         let (now, founder) = (self.now.instant, self.is_founder());
         let Some(keeper) = &mut self.keeper else { return };
         keeper.arrivals.raise(now, keeper.replica.arrival_floor());
@@ -46,9 +47,36 @@ impl Core {
         }
     }
 
+    fn tick_retention(&mut self) {
+        let Some(keeper) = &mut self.keeper else { return };
+        let asked = keeper.retention.tick(self.now, keeper.replica.wanted());
+        self.out.push(Output::Expire(keeper.retention.expiry()));
+        if let Some(value) = keeper.retention.take_save(self.now.instant) {
+            self.save(Shelf::Retention, &[], Some(value));
+        }
+        for peer in asked {
+            self.send_to(&peer, Frame::Keeper(Box::new(KeeperNote::AskTime(self.now.instant))));
+        }
+    }
+
+    pub(super) fn on_keeper_note(&mut self, id: LinkId, note: KeeperNote) {
+        let (Some(keeper), Some(link)) = (&mut self.keeper, self.links.get(id)) else { return };
+        match note {
+            _ if self.gossip.directory().store(&link.peer).is_none() => {}
+            KeeperNote::AskTime(asked) => {
+                let note = KeeperNote::Time(asked, keeper.retention.reckoning(self.now));
+                self.send(id, Frame::Keeper(Box::new(note)));
+            }
+            KeeperNote::Time(asked, it) => {
+                keeper.retention.on_reckoning(self.now.instant, link.peer, asked, it)
+            }
+        }
+    }
+
     pub(crate) fn keeper_link_up(&mut self, peer: NodeId) {
         if let Some(keeper) = &mut self.keeper {
             keeper.replica.link_up(self.now, peer);
+            keeper.retention.link_up(peer);
         }
     }
 

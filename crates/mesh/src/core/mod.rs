@@ -151,16 +151,10 @@ impl Core {
         );
         let keeper = setup.store.map(|store| {
             let state = saved.take_one(Shelf::Replica);
-            let replica = Replica::new(
-                store.replica,
-                id,
-                gossip.directory(),
-                store.condition,
-                store.retention,
-                state,
-                now,
-            );
-            Box::new(Keeper::new(now, replica, store.condition))
+            let replica =
+                Replica::new(store.replica, id, gossip.directory(), store.condition, state, now);
+            let counted = saved.take_one(Shelf::Retention);
+            Box::new(Keeper::new(now, replica, store.condition, store.retention, counted))
         });
         let mut rng = fastrand::Rng::with_seed(setup.seed);
         let mut core = Self {
@@ -299,6 +293,7 @@ impl Core {
                 self.gossip.on_note(self.now.instant, self.links.open[&id].peer, *note)
             }
             Frame::Replica(note) => self.on_replica_note(id, *note),
+            Frame::Keeper(note) => self.on_keeper_note(id, *note),
         }
     }
 

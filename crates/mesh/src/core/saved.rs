@@ -18,6 +18,7 @@ pub enum Shelf {
     Directory = b'd',
     Replica = b'r',
     Neighbours = b'n',
+    Retention = b't',
 }
 
 /// The saves that are not yet on disk, oldest first.

@@ -15,6 +15,8 @@ impl Core {
     pub(crate) fn status(&self) -> Status {
         let store = self.keeper.as_ref().map(|it| StoreStatus {
             leaving: it.leaving,
+            retention_seconds: it.retention.expiry().retention.as_secs(),
+            retention_setting_seconds: it.retention.setting().as_secs(),
             log: it.condition,
             replica: it.replica.report(),
         });

@@ -4,6 +4,7 @@ pub mod arrival;
 pub mod audit;
 pub mod backlog;
 pub mod lookup;
+mod retention;
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -19,6 +20,7 @@ use crate::core::Core;
 use crate::keeper::arrival::{ARRIVAL_SPREAD, ArrivalClock, Came};
 use crate::keeper::backlog::{Backlog, Depth, Line, Party};
 use crate::keeper::lookup::Lookup;
+use crate::keeper::retention::Retention;
 use crate::link::LOCAL;
 use crate::machine::Output;
 use crate::streams::feed::Feed;
@@ -39,6 +41,7 @@ pub struct Keeper {
     pub replica: Replica,
     pub condition: Condition,
     pub arrivals: ArrivalClock,
+    pub retention: Retention,
     pub lookups: Window<Lookup>,
     pub feeds: Map<TopicId, Feed>,
     /// It has left the directory on purpose, so it does not join again.
@@ -100,11 +103,18 @@ enum Cause {
 }
 
 impl Keeper {
-    pub fn new(now: Now, replica: Replica, condition: Condition) -> Self {
+    pub fn new(
+        now: Now,
+        replica: Replica,
+        condition: Condition,
+        retention: Duration,
+        saved: Option<Vec<u8>>,
+    ) -> Self {
         Self {
             replica,
             condition,
             arrivals: ArrivalClock::new(now.instant, condition.last_arrival),
+            retention: Retention::new(now, retention, condition.last_stored, saved.as_deref()),
             lookups: Window::default(),
             feeds: Map::default(),
             leaving: false,
@@ -133,7 +143,8 @@ impl Keeper {
                 self.duties.push_back((duty, Ok(())));
                 for (count, record) in (1..).zip(bundle.iter().cloned()) {
                     let arrived = self.arrivals.for_publish(now.instant);
-                    let append = Append { record, arrived, stored_at: now.wall, copy: false };
+                    let stored_at = self.retention.stamp(now, record.sent_at());
+                    let append = Append { record, arrived, stored_at, copy: false };
                     let cause = Cause::Publish { last: count == bundle.len() };
                     out.push(self.write(now.instant, append, cause));
                 }
@@ -141,6 +152,7 @@ impl Keeper {
             Task::Copy { record, age, seen, stored_at } => {
                 let age = age.saturating_add(now.instant - seen);
                 let arrived = self.arrivals.for_copy(now.instant, age);
+                let stored_at = self.retention.stamp_copy(now, record.sent_at(), stored_at);
                 let append = Append { record, arrived, stored_at, copy: true };
                 out.push(self.write(now.instant, append, Cause::Copy));
             }

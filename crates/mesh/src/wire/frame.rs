@@ -12,6 +12,7 @@ use serde::{Deserialize, Serialize};
 use crate::overlay::Gaps;
 use crate::wire::bundle::Bundle;
 use crate::wire::grid::Cell;
+pub use crate::wire::keeping::*;
 use crate::wire::proof::{Lock, Proof};
 pub use crate::wire::reading::*;
 pub use crate::wire::stream::*;
@@ -81,6 +82,7 @@ pub enum Frame {
     Ledger(Box<ledger::Note>),
     Gossip(Box<membership::Note>),
     Replica(Box<replica::Note>),
+    Keeper(Box<KeeperNote>),
 }
 
 /// How soon a transport should send a frame.
@@ -134,6 +136,8 @@ impl Frame {
                 Loss::Bearable
             }
             Self::Replica(note) if note.is_beat() => Loss::Bearable,
+            // It is asked for again.
+            Self::Keeper(_) => Loss::Harmless,
             // Receipts too: by them a subscriber finds out that its source is dead.
             _ => Loss::Costly,
         }
@@ -185,7 +189,7 @@ impl Frame {
             Self::Refused { .. } => Purpose::Refusal,
             Self::Item { item: Item::Message(_), .. } => Purpose::Delivery,
             Self::Ledger(_) => Purpose::Checkpoint,
-            Self::Replica(_) => Purpose::Replica,
+            Self::Replica(_) | Self::Keeper(_) => Purpose::Replica,
             Self::Hello(_) | Self::Place(_) | Self::Gaps(_) | Self::Gossip(_) => Purpose::Overlay,
             _ => Purpose::Subscription,
         }

@@ -4,6 +4,7 @@ pub mod bundle;
 pub mod cursor;
 pub mod frame;
 pub mod grid;
+pub mod keeping;
 pub mod proof;
 pub mod reading;
 pub mod stream;

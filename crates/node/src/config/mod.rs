@@ -97,7 +97,7 @@ impl Default for StoreConfig {
     fn default() -> Self {
         let (log, replica) = (store::Config::default(), replica::Config::default());
         Self {
-            retention: log.retention,
+            retention: mesh::RETENTION,
             max_bytes: Size(log.max_bytes),
             repair_rate: Rate(replica.repair_rate),
             repair_after: replica.repair_after,
@@ -109,7 +109,7 @@ impl Default for StoreConfig {
 
 impl StoreConfig {
     pub fn log(&self) -> store::Config {
-        store::Config { retention: self.retention, max_bytes: self.max_bytes.0, ..<_>::default() }
+        store::Config { max_bytes: self.max_bytes.0, ..<_>::default() }
     }
 
     pub fn replica(&self) -> replica::Config {

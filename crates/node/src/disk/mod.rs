@@ -15,7 +15,7 @@ use std::time::Instant;
 use anyhow::{Context, Result, bail};
 use membership::Charter;
 use mesh::Input;
-use store::{Append, Condition, FileDisk, Query, Store};
+use store::{Append, Condition, Expiry, FileDisk, Query, Store};
 
 pub use self::state::Saved;
 use self::state::{Change, State};
@@ -42,6 +42,7 @@ pub struct Disk {
 }
 
 struct Log {
+    store: Arc<Store>,
     appender: Sender<Vec<Append>>,
     readers: Sender<(u64, Query)>,
     /// Queries over whole spans can be slow, so they have a thread of their own.
@@ -105,11 +106,11 @@ impl Disk {
         let condition = store.condition();
         let share = || (Arc::clone(&store), self.reporter.clone());
 
-        let ((upkeep, closed), (store, reporter)) = (mpsc::channel(), share());
-        self.threads.spawn("upkeep", move || workers::upkeep(&store, closed, reporter))?;
-        let ((appender, queue), (store, reporter)) = (mpsc::channel(), share());
+        let ((upkeep, closed), (log, reporter)) = (mpsc::channel(), share());
+        self.threads.spawn("upkeep", move || workers::upkeep(&log, closed, reporter))?;
+        let ((appender, queue), (log, reporter)) = (mpsc::channel(), share());
         self.threads
-            .spawn("append", move || workers::append(&store, rate, queue, upkeep, reporter))?;
+            .spawn("append", move || workers::append(&log, rate, queue, upkeep, reporter))?;
         let mut pool = |name, threads| {
             let (sender, queue) = mpsc::channel();
             let queue = Arc::new(Mutex::new(queue));
@@ -123,12 +124,17 @@ impl Disk {
             readers: pool("read", READERS)?,
             surveyor: pool("survey", 1)?,
             appends: Vec::new(),
+            store,
         });
         Ok(condition)
     }
 
     pub fn append(&mut self, append: Append) {
         self.log().appends.push(append);
+    }
+
+    pub fn expire(&mut self, expiry: Expiry) {
+        self.log().store.set_expiry(expiry);
     }
 
     pub fn query(&mut self, ticket: u64, query: Query) {

@@ -9,7 +9,6 @@ use mesh::Input;
 use store::{Append, Query, Store};
 
 use super::state::{Change, State};
-use crate::clock;
 use crate::config::Rate;
 use crate::handicap::Drudge;
 
@@ -55,7 +54,7 @@ pub fn append(
             let bytes: usize = group.iter().map(|append| append.record.bytes().len()).sum();
             slow_disk.work(Duration::from_secs_f64(bytes as f64 / rate as f64));
         }
-        let result = store.append(clock::wall(), &group);
+        let result = store.append(&group);
         if let (Err(error), Ok(())) = (&result, &last_result) {
             tracing::error!(%error, "cannot write to the log");
         }
@@ -71,7 +70,7 @@ pub fn append(
 pub fn query(store: &Store, queue: &Mutex<Receiver<(u64, Query)>>, reporter: Reporter) {
     let next = || queue.lock().ok()?.recv().ok();
     while let Some((ticket, query)) = next() {
-        reporter.report(Input::Answered { ticket, result: store.query(clock::wall(), &query) });
+        reporter.report(Input::Answered { ticket, result: store.query(&query) });
     }
 }
 
@@ -86,7 +85,7 @@ pub fn upkeep(store: &Store, closed: Receiver<()>, reporter: Reporter) {
             }
             _ => {}
         }
-        let condition = store.upkeep(clock::wall());
+        let condition = store.upkeep();
         due = Instant::now() + UPKEEP_INTERVAL;
         if std::mem::replace(&mut reported, condition) != condition {
             reporter.report(Input::Condition(condition));

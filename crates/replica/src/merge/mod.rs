@@ -168,7 +168,7 @@ impl Merge {
         while self.error.is_none() {
             if let Some(at) = self.running.iter().position(|running| running.calls.is_empty()) {
                 let running = self.running.swap_remove(at);
-                self.complete(cx, memo, running);
+                self.complete(memo, running);
             } else if self.running.len() < WINDOW
                 && let Some(next) = self.queue.first_entry()
                 && may_start(cx, next.get())
@@ -233,7 +233,7 @@ impl Merge {
         self.running.push(Running { step, calls, replies: Vec::new(), answers: Vec::new() });
     }
 
-    fn complete(&mut self, cx: &Context, memo: &Memo, running: Running) {
+    fn complete(&mut self, memo: &Memo, running: Running) {
         let Running { step, replies, mut answers, .. } = running;
         let planner = Planner { sources: &self.sources, memo, learned: &mut self.learned };
         let next = match step {
@@ -265,7 +265,7 @@ impl Merge {
                 plan::fetches(entries)
             }
             Step::Fetch { entries, from } => {
-                after_fetch(cx, entries, from.and(self.alive), replies.into_iter().next())
+                after_fetch(entries, from.and(self.alive), replies.into_iter().next())
             }
             Step::Store { .. } => Vec::new(),
         };
@@ -283,22 +283,17 @@ fn may_start(cx: &Context, step: &Step) -> bool {
 
 /// Stores what came, and asks again for what did not: another holder, unless a limit cut it off.
 fn after_fetch(
-    cx: &Context,
     mut entries: Vec<Entry>,
     mut from: Sources,
     reply: Option<(usize, Reply)>,
 ) -> Vec<Step> {
     let mut next = Vec::new();
-    if let Some((at, Reply::Records { mut records, more, .. })) = reply {
-        let expired = |aged: &Aged| aged.stored_at + cx.retention <= cx.now.wall;
+    if let Some((at, Reply::Records { records, more, .. })) = reply {
         let sent: Set<MessageId> = records.iter().map(|aged| aged.record.id()).collect();
         entries.retain(|entry| !sent.contains(&entry.key.id));
         if !more || records.is_empty() {
             from = from.without(at);
         }
-        records.retain(|aged| !expired(aged));
-        // A source must not make us keep a message for longer than we would keep our own.
-        records.iter_mut().for_each(|aged| aged.stored_at = aged.stored_at.min(cx.now.wall));
         if !records.is_empty() {
             next.push(Step::Store { count: records.len(), records });
         }

@@ -51,7 +51,6 @@ impl Replica {
         me: NodeId,
         directory: &Directory,
         condition: Condition,
-        retention: Duration,
         saved: Option<Vec<u8>>,
         now: Now,
     ) -> Self {
@@ -78,7 +77,6 @@ impl Replica {
                 intake: Throttle::new(config.repair_rate),
                 config,
                 me,
-                retention,
                 now,
                 directory: Directory::default(),
                 fellows: Fellows { seen: seen.into_iter().collect(), ..Fellows::default() },

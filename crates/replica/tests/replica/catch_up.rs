@@ -300,7 +300,7 @@ fn full_stores_restart_and_serve() {
 #[test]
 fn expired_messages_stay_gone() {
     let mut world = World::stopped(6, 5);
-    world.log.retention = secs(20.0);
+    world.retention = secs(20.0);
     let mut world = world.started();
     world.load(100.0, secs(5.0));
     world.wipe(0);

@@ -46,7 +46,7 @@ fn no_saved_state_makes_a_store_ready() {
     for _ in 0..2000 {
         let saved = Some(mangle(&mut world.rng, saved.clone()));
         let (config, condition) = Default::default();
-        let mut replica = Replica::new(config, me, &directory, condition, secs(1e6), saved, now);
+        let mut replica = Replica::new(config, me, &directory, condition, saved, now);
         assert!(
             std::iter::from_fn(|| replica.poll()).any(|action| matches!(action, Action::Save(_)))
         );

@@ -3,6 +3,7 @@
 mod adversaries;
 mod circles;
 mod engine;
+mod expiry;
 mod load;
 mod notices;
 mod overlay;

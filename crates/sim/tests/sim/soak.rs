@@ -48,7 +48,7 @@ impl Soak {
     fn new(seed: u64) -> Self {
         let mut settings =
             Settings { cells: Some(4), encode: false, ..lossy(seed, STORES, RELAYS) };
-        (settings.log.retention, settings.log.scrub_bytes) = (3600 * SECOND, 0);
+        (settings.retention, settings.log.scrub_bytes) = (3600 * SECOND, 0);
         let mut world = World::new(settings);
         let honest: Vec<Node> = world.nodes().collect();
         for _ in 0..LIARS {

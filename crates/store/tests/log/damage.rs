@@ -2,8 +2,7 @@
 
 use fastrand::Rng;
 use store::{
-    Answer, Append, Config, Direction, Disk, FileName, Had, MemoryDisk, Query, Scan, Store,
-    StoreError,
+    Answer, Append, Direction, Disk, FileName, Had, MemoryDisk, Query, Scan, Store, StoreError,
 };
 
 use crate::random::seeds;
@@ -21,8 +20,8 @@ impl Log {
     fn new() -> Self {
         let log = Self { disk: MemoryDisk::new(), sent: publishes(START, COUNT as u64) };
         let store = log.open();
-        log.sent.chunks(5).for_each(|batch| store.append(START, batch).unwrap());
-        assert_eq!(store.upkeep(START).damage, 0);
+        log.sent.chunks(5).for_each(|batch| store.append(batch).unwrap());
+        assert_eq!(store.upkeep().damage, 0);
         assert_eq!(log.len(FileName::Segment(4)), 10 * log.frame());
         log
     }
@@ -52,22 +51,19 @@ impl Log {
     /// Every kind of answer lacks exactly `lost` messages, and copying brings them back.
     fn assert_lacks(&self, store: &Store, lost: usize) {
         assert_eq!(store.condition().damage > 0, lost > 0);
-        assert_eq!(
-            (listed(store, START).len(), summarised(store, START)),
-            (COUNT - lost, COUNT - lost)
-        );
+        assert_eq!((listed(store).len(), summarised(store)), (COUNT - lost, COUNT - lost));
         self.assert_repairs(store);
     }
 
     fn assert_repairs(&self, store: &Store) {
         let copies: Vec<_> =
             self.sent.iter().map(|it| Append { copy: true, ..it.clone() }).collect();
-        store.append(START, &copies).unwrap();
-        let Ok(Answer::Records { records, .. }) = store.query(START, &self.fetch_all()) else {
+        store.append(&copies).unwrap();
+        let Ok(Answer::Records { records, .. }) = store.query(&self.fetch_all()) else {
             panic!("the repaired log cannot be read");
         };
         assert!(records.iter().map(|it| &it.record).eq(self.sent.iter().map(|it| &it.record)));
-        assert_eq!(summarised(store, START), COUNT);
+        assert_eq!(summarised(store), COUNT);
     }
 }
 
@@ -76,13 +72,13 @@ fn a_read_that_meets_damage_fails_once_and_the_record_is_then_absent() {
     for segment in [1, 4] {
         let log = Log::new();
         let store = log.open();
-        assert_eq!(summarised(&store, START), COUNT);
+        assert_eq!(summarised(&store), COUNT);
         log.flip(FileName::Segment(segment), 3 * log.frame() + 100);
-        assert_eq!(store.query(START, &log.fetch_all()), Err(StoreError::Damaged));
-        store.upkeep(START);
+        assert_eq!(store.query(&log.fetch_all()), Err(StoreError::Damaged));
+        store.upkeep();
         log.assert_lacks(&store, 1);
         let reopened = log.open();
-        assert_eq!((reopened.upkeep(START).damage, summarised(&reopened, START)), (1, COUNT));
+        assert_eq!((reopened.upkeep().damage, summarised(&reopened)), (1, COUNT));
     }
 }
 
@@ -95,7 +91,7 @@ fn any_damaged_byte_of_a_frame_costs_that_frame_alone() {
             let log = Log { disk: whole.disk.snapshot(), sent: whole.sent.clone() };
             log.flip(FileName::Segment(segment), frame * log.frame() + at);
             let store = log.open();
-            assert_eq!(store.upkeep(START).damage, 1);
+            assert_eq!(store.upkeep().damage, 1);
             log.assert_lacks(&store, 1);
         }
     }
@@ -105,10 +101,10 @@ fn any_damaged_byte_of_a_frame_costs_that_frame_alone() {
 fn a_later_batch_proves_damage_that_the_manifest_has_not_reached() {
     let log = Log { disk: MemoryDisk::new(), sent: publishes(START, 10) };
     let store = log.open();
-    log.sent.chunks(5).for_each(|batch| store.append(START, batch).unwrap());
+    log.sent.chunks(5).for_each(|batch| store.append(batch).unwrap());
     log.flip(FileName::Segment(0), 4 * log.frame());
     let store = log.open();
-    assert_eq!((store.condition().damage, listed(&store, START).len()), (1, 9));
+    assert_eq!((store.condition().damage, listed(&store).len()), (1, 9));
 }
 
 #[test]
@@ -125,9 +121,9 @@ fn a_missing_or_shortened_segment_is_damage_whether_the_log_was_open_or_not() {
         }
         .unwrap();
         let store = running.unwrap_or_else(|| log.open());
-        store.upkeep(START);
+        store.upkeep();
         log.assert_lacks(&store, lost);
-        assert_eq!(log.open().upkeep(START).damage, store.condition().damage);
+        assert_eq!(log.open().upkeep().damage, store.condition().damage);
     }
 }
 
@@ -136,8 +132,9 @@ fn damage_is_forgotten_once_what_it_cost_would_have_expired() {
     let log = Log::new();
     log.disk.remove(FileName::Segment(1)).unwrap();
     assert_eq!(log.open().condition().damage, 1);
-    let later = START + Config::default().retention + seconds(1);
-    assert_eq!(Store::open(log.disk, small_segments(), later).unwrap().condition().damage, 0);
+    assert_eq!(at(&log.open(), START + seconds(19)).upkeep().damage, 1);
+    assert_eq!(at(&log.open(), START + seconds(21)).upkeep().damage, 1);
+    assert_eq!(log.open().condition().damage, 0);
 }
 
 #[test]
@@ -157,25 +154,24 @@ fn a_publish_is_not_acknowledged_on_the_strength_of_a_damaged_record() {
     let log = Log::new();
     let store = log.open();
     log.flip(FileName::Segment(0), 100);
-    store.append(START, &log.sent[..1]).unwrap();
-    assert_eq!(store.query(START, &log.fetch_all()), Err(StoreError::Damaged));
-    assert!(store.query(START, &log.fetch_all()).is_ok());
-    assert_eq!(summarised(&store, START), COUNT);
+    store.append(&log.sent[..1]).unwrap();
+    assert_eq!(store.query(&log.fetch_all()), Err(StoreError::Damaged));
+    assert!(store.query(&log.fetch_all()).is_ok());
+    assert_eq!(summarised(&store), COUNT);
 }
 
 #[test]
 fn a_later_arrival_does_not_stand_in_for_a_lost_record() {
     let log = Log::new();
     let store = log.open();
-    store.append(START, &[Append { arrived: START + seconds(9), ..log.sent[0].clone() }]).unwrap();
+    store.append(&[Append { arrived: START + seconds(9), ..log.sent[0].clone() }]).unwrap();
     log.flip(FileName::Segment(0), 100);
-    store.upkeep(START);
+    store.upkeep();
     let Entry { topic, key } = entry(&log.sent[0]);
     let (from, direction, until) = (Key::MIN, Direction::Newer, Stamp::MAX);
     let had = Some(Had { through: Key::MAX, by: Stamp(0), backdated_by: Stamp(0) });
     let late = Scan { topic, from, direction, until, had, limit: 999, max_bytes: usize::MAX };
-    let Ok(Answer::Arrivals { arrivals, more: false }) = store.query(START, &Query::Keys(late))
-    else {
+    let Ok(Answer::Arrivals { arrivals, more: false }) = store.query(&Query::Keys(late)) else {
         panic!("the log has no answer")
     };
     assert!(arrivals.iter().all(|arrival| arrival.0 != key));
@@ -237,8 +233,8 @@ fn a_mutated_disk_opens_and_keeps_every_whole_record_and_admits_any_loss() {
         store::list_ids(&log.disk, |id| intact.push(id)).unwrap();
 
         let store = running.unwrap_or_else(|| log.open());
-        let damage = store.upkeep(START).damage;
-        let mut held: Vec<_> = listed(&store, START).iter().map(|entry| entry.key.id).collect();
+        let damage = store.upkeep().damage;
+        let mut held: Vec<_> = listed(&store).iter().map(|entry| entry.key.id).collect();
         held.sort();
         intact.sort();
         assert!(held.iter().all(|id| intact.binary_search(id).is_ok()), "seed {seed}");

@@ -13,9 +13,9 @@ fn a_folder_has_one_writer_and_can_be_listed_without_change() {
     let path = dir.path().join("data/log");
     let sent = publishes(START, 200);
     let store = Store::open(FileDisk::open(&path).unwrap(), small_segments(), START).unwrap();
-    sent.chunks(20).for_each(|batch| store.append(START, batch).unwrap());
-    store.append(START, &[Append { arrived: START + seconds(9), ..sent[0].clone() }]).unwrap();
-    store.upkeep(START);
+    sent.chunks(20).for_each(|batch| store.append(batch).unwrap());
+    store.append(&[Append { arrived: START + seconds(9), ..sent[0].clone() }]).unwrap();
+    store.upkeep();
     assert!(FileDisk::open(&path).unwrap_err().to_string().contains("another process"));
     drop(store);
 
@@ -25,7 +25,7 @@ fn a_folder_has_one_writer_and_can_be_listed_without_change() {
     assert!(ids.into_iter().eq(sent.iter().map(|it| it.record.id())));
 
     let store = Store::open(FileDisk::open(&path).unwrap(), small_segments(), START).unwrap();
-    assert_eq!((store.upkeep(START).damage, listed(&store, START).len()), (0, 200));
+    assert_eq!((store.upkeep().damage, listed(&store).len()), (0, 200));
 }
 
 #[test]
@@ -33,24 +33,24 @@ fn a_folder_that_is_removed_under_the_log_takes_no_more_appends() {
     let dir = tempfile::tempdir().unwrap();
     let store = Store::open(FileDisk::open(dir.path()).unwrap(), small_segments(), START).unwrap();
     let sent = publishes(START, 10);
-    store.append(START, &sent[..5]).unwrap();
+    store.append(&sent[..5]).unwrap();
     dir.close().unwrap();
-    assert_eq!((store.upkeep(START).damage, listed(&store, START).len()), (5, 0));
-    assert!(store.append(START, &sent[5..]).is_err());
+    assert_eq!((store.upkeep().damage, listed(&store).len()), (5, 0));
+    assert!(store.append(&sent[5..]).is_err());
 }
 
 #[test]
 fn pages_are_whole_while_other_threads_append_seal_and_expire() {
     const BATCHES: u64 = 300;
     let dir = tempfile::tempdir().unwrap();
-    let config = Config { retention: seconds(40), segment_bytes: 4 << 10, ..Config::default() };
+    let config = Config { segment_bytes: 4 << 10, ..Config::default() };
     let store = Store::open(FileDisk::open(dir.path()).unwrap(), config, START).unwrap();
     let (topic, done) = (topic(0), AtomicU64::new(0));
     let time = |batch| START + seconds(batch);
     std::thread::scope(|threads| {
         let writer = threads.spawn(|| {
             for batch in 1..=BATCHES {
-                store.append(time(batch), &publishes(time(batch), 5)).unwrap();
+                store.append(&publishes(time(batch), 5)).unwrap();
                 done.store(batch, Ordering::SeqCst);
             }
         });
@@ -58,18 +58,16 @@ fn pages_are_whole_while_other_threads_append_seal_and_expire() {
         let (watched, store, done) = (writer.clone(), &store, &done);
         threads.spawn(move || {
             while !watched.is_finished() {
-                assert_eq!(store.upkeep(time(done.load(Ordering::SeqCst))).damage, 0);
+                assert_eq!(at(store, time(done.load(Ordering::SeqCst))).upkeep().damage, 0);
             }
         });
         while !writer.is_finished() {
             let before = done.load(Ordering::SeqCst);
-            let Ok(Answer::Records { records, .. }) =
-                store.query(time(before), &latest(&topic, 500))
-            else {
+            let Ok(Answer::Records { records, .. }) = store.query(&latest(&topic, 500)) else {
                 panic!("a page failed");
             };
             let after = done.load(Ordering::SeqCst);
-            for batch in after.saturating_sub(39).max(1)..=before {
+            for batch in after.saturating_sub(19).max(1)..=before {
                 assert!(records.iter().any(|it| it.record.sent_at() == time(batch)));
             }
         }

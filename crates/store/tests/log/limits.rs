@@ -1,28 +1,30 @@
 //! Expiry and the size cap.
 
-use store::{MemoryDisk, StoreError};
+use std::io;
+
+use store::{Disk, FileName, MemoryDisk, StoreError};
 
 use crate::*;
 
 const CAP: u64 = 1_000_000;
 
 fn capped(disk: &MemoryDisk) -> Store {
-    let config = Config { max_bytes: CAP, retention: seconds(20), ..Config::default() };
+    let config = Config { max_bytes: CAP, ..Config::default() };
     Store::open(disk.clone(), config, START).unwrap()
 }
 
 /// Appends until the store refuses, and returns how many it took.
 fn fill(store: &Store, appends: &[Append]) -> usize {
-    let taken = appends.chunks(10).take_while(|batch| store.append(START, batch).is_ok());
+    let taken = appends.chunks(10).take_while(|batch| store.append(batch).is_ok());
     let taken = 10 * taken.count();
-    assert_eq!(store.append(START, &appends[taken..][..10]), Err(StoreError::Full));
+    assert_eq!(store.append(&appends[taken..][..10]), Err(StoreError::Full));
     taken
 }
 
 #[test]
 fn an_unused_log_writes_nothing() {
     let disk = MemoryDisk::new();
-    assert_eq!(capped(&disk).upkeep(START).last_arrival, Stamp(0));
+    assert_eq!(capped(&disk).upkeep().last_arrival, Stamp(0));
     assert_eq!(disk.used(), 0);
 }
 
@@ -31,12 +33,12 @@ fn a_message_is_hidden_on_time_and_its_room_is_freed_soon_after() {
     let disk = MemoryDisk::new();
     let store = capped(&disk);
     let sent = publishes(START, 100);
-    store.append(START, &sent).unwrap();
+    store.append(&sent).unwrap();
     let end = START + seconds(20);
-    assert_eq!(listed(&store, Stamp(end.0 - 1)).len(), 100);
-    assert_eq!((listed(&store, end).len(), summarised(&store, end)), (99, 99));
+    assert_eq!(listed(at(&store, Stamp(end.0 - 1))).len(), 100);
+    assert_eq!((listed(at(&store, end)).len(), summarised(&store)), (99, 99));
 
-    let condition = store.upkeep(end + seconds(1));
+    let condition = at(&store, end + seconds(1)).upkeep();
     assert_eq!((condition.messages, condition.bytes, disk.used()), (0, 0, 1024));
     let reopened = capped(&disk).condition();
     assert_eq!((reopened.last_arrival, reopened.damage), (sent[99].arrived, 0));
@@ -48,8 +50,8 @@ fn steady_traffic_levels_off() {
     let store = capped(&disk);
     for second in 0..200 {
         let now = START + seconds(second);
-        store.append(now, &publishes(now, 10)).unwrap();
-        assert!(store.upkeep(now).messages <= 230);
+        at(&store, now).append(&publishes(now, 10)).unwrap();
+        assert!(store.upkeep().messages <= 230);
     }
     assert!(disk.used() < 230 * 320);
 }
@@ -64,15 +66,15 @@ fn a_full_store_refuses_publishes_then_copies_and_evicts_nothing() {
         sent[published..].iter().map(|it| Append { copy: true, ..it.clone() }).collect();
     let copied = fill(&store, &copies);
     assert!(copied > published / 25, "{copied} copies after {published} publishes");
-    assert_eq!(store.append(START, &sent[..10]), Ok(()), "these are held already");
+    assert_eq!(store.append(&sent[..10]), Ok(()), "these are held already");
 
-    store.upkeep(START);
+    store.upkeep();
     assert!((CAP * 95 / 100..=CAP).contains(&disk.used()), "{}", disk.used());
-    assert_eq!(listed(&capped(&disk), START).len(), published + copied);
+    assert_eq!(listed(&capped(&disk)).len(), published + copied);
 
     let later = START + seconds(21);
-    store.upkeep(later);
-    assert_eq!(store.append(later, &publishes(later, 1000)), Ok(()));
+    at(&store, later).upkeep();
+    assert_eq!(store.append(&publishes(later, 1000)), Ok(()));
 }
 
 #[test]
@@ -81,10 +83,60 @@ fn expiry_frees_a_disk_that_is_really_full() {
     disk.set_capacity(Some(CAP / 5));
     let taken = fill(&capped(&disk), &publishes(START, 5000));
     let store = capped(&disk);
-    assert_eq!((store.upkeep(START).damage, listed(&store, START).len()), (0, taken));
+    assert_eq!((store.upkeep().damage, listed(&store).len()), (0, taken));
     let later = START + seconds(21);
-    store.upkeep(later);
-    assert_eq!(store.append(later, &publishes(later, 100)), Ok(()));
+    at(&store, later).upkeep();
+    assert_eq!(store.append(&publishes(later, 100)), Ok(()));
+}
+
+/// A file system that copies on write: once over its quota, it refuses even writes in place.
+struct Quota(MemoryDisk, u64);
+
+impl Disk for Quota {
+    fn write(&self, name: FileName, at: u64, bytes: &[u8]) -> io::Result<()> {
+        if self.0.used() > self.1 {
+            return Err(io::ErrorKind::QuotaExceeded.into());
+        }
+        self.0.write(name, at, bytes)
+    }
+    fn list(&self) -> io::Result<Vec<(FileName, u64)>> {
+        self.0.list()
+    }
+    fn create(&self, name: FileName) -> io::Result<()> {
+        self.0.create(name)
+    }
+    fn read(&self, name: FileName, at: u64, buffer: &mut [u8]) -> io::Result<()> {
+        self.0.read(name, at, buffer)
+    }
+    fn truncate(&self, name: FileName, len: u64) -> io::Result<()> {
+        self.0.truncate(name, len)
+    }
+    fn sync(&self, name: FileName) -> io::Result<()> {
+        self.0.sync(name)
+    }
+    fn remove(&self, name: FileName) -> io::Result<()> {
+        self.0.remove(name)
+    }
+    fn sync_folder(&self) -> io::Result<()> {
+        self.0.sync_folder()
+    }
+}
+
+#[test]
+fn expiry_frees_a_disk_that_is_over_its_quota() {
+    let store = Store::open(Quota(MemoryDisk::new(), CAP / 5), small_segments(), START).unwrap();
+    fill(&store, &publishes(START, 5000));
+    let later = START + seconds(21);
+    assert_eq!(at(&store, later).upkeep().messages, 0);
+    assert_eq!(store.append(&publishes(later, 100)), Ok(()));
+}
+
+#[test]
+fn opening_with_a_wrong_clock_hides_and_deletes_nothing() {
+    let disk = MemoryDisk::new();
+    capped(&disk).append(&publishes(START, 100)).unwrap();
+    let store = Store::open(disk, Config::default(), START + seconds(40 * 24 * 3600)).unwrap();
+    assert_eq!((store.upkeep().messages, listed(&store).len()), (100, 100));
 }
 
 #[test]
@@ -93,7 +145,7 @@ fn a_hot_topic_is_named_while_there_is_still_room_for_the_others() {
     let hot = topic(99);
     let mut stamps = (START.0..).map(Stamp);
     while store.condition().crowding.is_none() {
-        store.append(START, &[publish(&hot, stamps.next().unwrap())]).unwrap();
+        store.append(&[publish(&hot, stamps.next().unwrap())]).unwrap();
     }
     let condition = store.condition();
     assert_eq!(condition.crowding, Some(hot.id()));

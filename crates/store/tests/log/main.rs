@@ -9,13 +9,19 @@ mod random;
 use std::time::Duration;
 
 use base::{Draft, Key, NodeId, Record, Span, Stamp, Topic};
-use store::{Answer, Append, Config, Direction, Entry, Query, Scan, Store};
+use store::{Answer, Append, Config, Direction, Entry, Expiry, Query, Scan, Store};
 
 const START: Stamp = Stamp(1_800_000_000_000_000);
 const ALWAYS: std::ops::Range<Stamp> = Stamp(0)..Stamp::MAX;
 
 fn seconds(count: u64) -> Duration {
     Duration::from_secs(count)
+}
+
+/// The log at the time `now`, when messages are kept for 20 seconds.
+fn at(store: &Store, now: Stamp) -> &Store {
+    store.set_expiry(Expiry { now, retention: seconds(20) });
+    store
 }
 
 fn small_segments() -> Config {
@@ -57,16 +63,16 @@ fn latest(topic: &Topic, limit: usize) -> Query {
     })
 }
 
-fn listed(store: &Store, now: Stamp) -> Vec<Entry> {
+fn listed(store: &Store) -> Vec<Entry> {
     let query = Query::List { span: Span::ALL, sent: ALWAYS, after: None, limit: usize::MAX };
-    match store.query(now, &query).unwrap() {
+    match store.query(&query).unwrap() {
         Answer::Entries { entries, more: false } => entries,
         other => panic!("not a whole list: {other:?}"),
     }
 }
 
-fn summarised(store: &Store, now: Stamp) -> usize {
-    match store.query(now, &Query::Summary { span: Span::ALL, sent: ALWAYS, shift: 32 }).unwrap() {
+fn summarised(store: &Store) -> usize {
+    match store.query(&Query::Summary { span: Span::ALL, sent: ALWAYS, shift: 32 }).unwrap() {
         Answer::Buckets(buckets) => buckets.iter().map(|bucket| bucket.count as usize).sum(),
         other => panic!("not a summary: {other:?}"),
     }

@@ -6,7 +6,7 @@ use std::time::Duration;
 use base::{Key, Span, Stamp, Topic};
 use fastrand::Rng;
 use store::{Append, Config, Direction, Disk, Entry, FileName, Had, MemoryDisk};
-use store::{Query, Scan, Store, StoreError};
+use store::{Expiry, Query, Scan, Store, StoreError};
 
 use crate::model::Model;
 use crate::{ALWAYS, START, entry, record, seconds, topic};
@@ -19,6 +19,7 @@ struct Run {
     seed: u64,
     rng: Rng,
     config: Config,
+    retention: Duration,
     disk: MemoryDisk,
     store: Store,
     model: Model,
@@ -35,12 +36,30 @@ impl Run {
         let mut rng = Rng::with_seed(seed);
         let pace = seconds([1, 20, 2000][rng.usize(..3)]);
         let retention = pace * [10, 50, 10_000][rng.usize(..3)];
-        let config = Config { retention, segment_bytes, scrub_bytes: 3000, ..Config::default() };
+        let config = Config { segment_bytes, scrub_bytes: 3000, ..Config::default() };
         let disk = MemoryDisk::new();
         let store = Store::open(disk.clone(), config, START).unwrap();
         let topics = (0..rng.u64(1..40)).map(|n| topic(seed * 100 + n)).collect();
         let (model, sent) = (Model::new(retention), Vec::new());
-        Self { seed, rng, config, disk, store, model, now: START, pace, max_batch, topics, sent }
+        Self {
+            seed,
+            rng,
+            config,
+            retention,
+            disk,
+            store,
+            model,
+            now: START,
+            pace,
+            max_batch,
+            topics,
+            sent,
+        }
+    }
+
+    fn store(&self) -> &Store {
+        self.store.set_expiry(Expiry { now: self.now, retention: self.retention });
+        &self.store
     }
 
     fn step(&mut self) {
@@ -51,11 +70,11 @@ impl Run {
                 let batch = self.batch();
                 self.commit(&batch);
             }
-            10..13 => assert_eq!(self.store.upkeep(self.now).damage, 0, "seed {}", self.seed),
+            10..13 => assert_eq!(self.store().upkeep().damage, 0, "seed {}", self.seed),
             13 => self.restart(&[]),
             14..16 => {
                 self.break_disk();
-                self.store.upkeep(self.now);
+                self.store().upkeep();
                 self.restart(&[]);
             }
             _ => self.append_to_broken_disk(),
@@ -64,7 +83,7 @@ impl Run {
     }
 
     fn commit(&mut self, batch: &[Append]) {
-        assert_eq!(self.store.append(self.now, batch), Ok(()), "seed {}", self.seed);
+        assert_eq!(self.store().append(batch), Ok(()), "seed {}", self.seed);
         batch.iter().for_each(|append| self.model.append(self.now, append));
     }
 
@@ -80,7 +99,7 @@ impl Run {
     fn append_to_broken_disk(&mut self) {
         let batch = self.batch();
         self.break_disk();
-        let result = self.store.append(self.now, &batch);
+        let result = self.store().append(&batch);
         if result.is_ok() {
             batch.iter().for_each(|append| self.model.append(self.now, append));
         }
@@ -114,7 +133,7 @@ impl Run {
 
         let entries = in_doubt.iter().map(entry).collect();
         let query = Query::Fetch { entries, max_bytes: usize::MAX };
-        let answer = self.store.query(self.now, &query).unwrap();
+        let answer = self.store().query(&query).unwrap();
         for append in in_doubt {
             if self.model.answer(&query) != answer {
                 self.model.append(self.now, append);
@@ -224,7 +243,7 @@ impl Run {
     }
 
     fn check(&self, query: &Query) {
-        let (actual, expected) = (self.store.query(self.now, query), self.model.answer(query));
+        let (actual, expected) = (self.store().query(query), self.model.answer(query));
         assert_eq!(actual, Ok(expected), "seed {}: {query:?}", self.seed);
     }
 }
@@ -253,7 +272,7 @@ fn saved_tallies_are_right_wherever_a_span_ends() {
     run.commit(&batch);
     let closing: Vec<_> = (0..8000).map(|_| run.append()).collect();
     run.commit(&closing);
-    run.store.upkeep(run.now);
+    run.store().upkeep();
     assert!(run.disk.list().unwrap().iter().any(|(name, _)| *name == FileName::Index(0)));
     for position in run.topics.iter().map(|topic| topic.id().prefix()) {
         for (first, last) in [(0, position), (position, u64::MAX)] {

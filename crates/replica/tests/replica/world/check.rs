@@ -15,14 +15,13 @@ pub(super) type Views = BTreeMap<(Span, View, usize), Vec<usize>>;
 impl World {
     /// What a running host's log holds.
     pub fn held(&mut self, host: usize) -> &BTreeSet<Entry> {
-        let wall = self.now().wall;
         self.reread |= self.life(host).held.is_none();
         let life = self.life(host);
         life.held.get_or_insert_with(|| {
             let sent = Stamp(0)..Stamp::MAX;
             let query = Query::List { span: Span::ALL, sent, after: None, limit: 1 << 30 };
             // The first attempt may be the one that finds damage.
-            match life.log.query(wall, &query).or_else(|_| life.log.query(wall, &query)) {
+            match life.log.query(&query).or_else(|_| life.log.query(&query)) {
                 Ok(Answer::Entries { entries, more: false }) => entries.into_iter().collect(),
                 other => panic!("{other:?}"),
             }
@@ -39,7 +38,7 @@ impl World {
     }
 
     fn unexpired(&self, first: usize) -> impl Iterator<Item = &Entry> {
-        let oldest = self.now().wall - self.log.retention;
+        let oldest = self.now().wall - self.retention;
         self.acknowledged[first..].iter().filter(move |entry| entry.key.sent_at > oldest)
     }
 

@@ -86,9 +86,9 @@ impl World {
         let now = self.now();
         let Host { id, data, .. } = &self.hosts[host];
         let log = Store::open(data.disk.clone(), self.log, now.wall).unwrap();
-        let (config, retention) = (self.config.clone(), self.log.retention);
+        let config = self.config.clone();
         let (condition, saved) = (log.condition(), data.saved.clone());
-        let replica = Replica::new(config, *id, &data.directory, condition, retention, saved, now);
+        let replica = Replica::new(config, *id, &data.directory, condition, saved, now);
         self.serial += 1;
         self.hosts[host].life = Some(Life {
             number: self.serial,
@@ -105,10 +105,11 @@ impl World {
     }
 
     pub(super) fn tick(&mut self, host: usize) {
-        let clock = self.now().wall;
+        let (clock, retention) = (self.now().wall, self.retention);
         let life = self.life(host);
+        life.log.set_expiry(store::Expiry { now: clock, retention });
         let before = life.log.condition();
-        let condition = life.log.upkeep(clock);
+        let condition = life.log.upkeep();
         life.held
             .take_if(|_| condition.damage != before.damage || condition.messages < before.messages);
         self.call(host, |replica, now| {
@@ -145,9 +146,8 @@ impl World {
         if appends.is_empty() {
             return;
         }
-        let wall = self.now().wall;
         let life = self.life(host);
-        let result = life.log.append(wall, &appends);
+        let result = life.log.append(&appends);
         if result.is_ok() {
             if let Some(held) = &mut life.held {
                 let records = appends.iter().map(|append| &append.record);

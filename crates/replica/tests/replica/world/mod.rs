@@ -60,6 +60,7 @@ pub struct World {
     pub hosts: Vec<Host>,
     pub config: Config,
     pub log: store::Config,
+    pub retention: Duration,
     /// Publishes a second.
     pub rate: f64,
     /// The share of publishes that go to a spare in place of a home.
@@ -99,6 +100,7 @@ impl World {
             hosts: Vec::new(),
             config: Config::default(),
             log: store::Config::default(),
+            retention: Duration::from_secs(30 * 24 * 3600),
             rate: 0.0,
             hedged: 0.05,
             payload: 20,
@@ -258,7 +260,6 @@ impl World {
     }
 
     fn handle(&mut self, host: usize, input: Input) {
-        let wall = self.now().wall;
         match input {
             Input::Tick => self.tick(host),
             Input::Note { from, link, bytes } => {
@@ -280,7 +281,7 @@ impl World {
             Input::Learn(news) => self.learn(host, &news),
             Input::Write(publish) => self.on_write(host, publish),
             Input::Query(ticket, query) => {
-                let result = self.life(host).log.query(wall, &query);
+                let result = self.life(host).log.query(&query);
                 self.call(host, |replica, now| replica.answered(now, ticket, result));
             }
             Input::Synced => self.sync(host),

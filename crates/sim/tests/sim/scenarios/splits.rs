@@ -78,7 +78,7 @@ fn a_group_does_not_go_on_twice_though_stores_join_on_both_sides() {
         let mut settings = lossy(seed, stores, 0);
         settings.replica.vote_out_after = 20 * SECOND;
         if seed >= 6 {
-            settings.log.retention = 200 * SECOND;
+            settings.retention = 200 * SECOND;
         }
         let (mut world, topic) = (World::running(settings), topic(0));
         let newcomers: Vec<_> = (0..near + far).map(|_| world.add(Role::Store)).collect();

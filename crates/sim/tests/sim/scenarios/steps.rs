@@ -46,7 +46,7 @@ fn bring_faster_clock(world: &mut World, store: Node, ahead: Duration) {
         (world.seal(store, world.now(), &topic(1), b"m"), world.wall(store, world.now()));
     let log = Store::open(world.disk(store).log.clone(), *world.log_mut(store), wall).unwrap();
     let append = Append { record, arrived: wall + ahead, stored_at: wall, copy: false };
-    log.append(wall, &[append]).unwrap();
+    log.append(&[append]).unwrap();
     drop(log);
     world.start(store);
     world.run_for(6 * SECOND);

@@ -1,0 +1,240 @@
+//! When messages expire. No clock reading, and no one operator's setting, can make that early.
+//!
+//! Each store *counts* the time while it runs, and a message expires once the store's own count and
+//! those of most of its fellows have passed its end. A wall clock moves a count in two ways only:
+//!
+//! - where most fellows' counts agree with it, which is how a store makes up for being down;
+//! - once most wall clocks have stayed ahead for a whole retention, as after an outage of the whole
+//!   network. By then every older message has had its time, and newer ones are dated by those clocks.
+
+use std::time::Duration;
+
+use base::{COPIES, Instant, Map, NodeId, Now, Stamp, codec};
+use serde::{Deserialize, Serialize};
+use store::Expiry;
+
+use super::MAX_BEHIND;
+use crate::api::{MAX_AHEAD, RETENTION};
+use crate::wire::keeping::Reckoning;
+
+/// A longer gap between ticks is not counted, since the monotonic clock too may have jumped.
+const MAX_STEP: Duration = Duration::from_secs(5);
+/// A slower answer is out of date, and is asked for again.
+const PATIENCE: Duration = Duration::from_secs(2);
+/// Fellows are asked, and the count is saved, sixteen times in a retention, within these bounds.
+const MIN_PERIOD: Duration = Duration::from_secs(1);
+const MAX_PERIOD: Duration = Duration::from_secs(300);
+/// Wall clocks that are no further ahead of the count agree with it.
+const TOLERANCE: Duration = Duration::from_secs(1);
+
+pub struct Retention {
+    setting: Duration,
+    count: Option<Stamp>,
+    lead: Option<Lead>,
+    fellows: Map<NodeId, Fellow>,
+    /// The time counted since the start, and when it was last added to.
+    ran: (Duration, Instant),
+    /// What most of the group may have counted up to, and what its middle wall clock showed, at the last
+    /// tick at which most had been heard.
+    group: Option<(Stamp, Stamp)>,
+    expiry: Expiry,
+    next_save: Instant,
+}
+
+/// How far the wall clocks have been ahead of the count at the least, and for how long.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+struct Lead {
+    least: Duration,
+    lasted: Duration,
+}
+
+#[derive(Default)]
+struct Fellow {
+    /// Kept across restarts, so that a dead fellow still has its say.
+    setting: Option<Duration>,
+    heard: Option<Heard>,
+    next_ask: Instant,
+}
+
+struct Heard {
+    count: Option<Stamp>,
+    wall: Stamp,
+    at: Instant,
+    ran: Duration,
+}
+
+#[derive(Default, Serialize, Deserialize)]
+struct Saved {
+    count: Option<Stamp>,
+    lead: Option<Lead>,
+    settings: Vec<(NodeId, Duration)>,
+}
+
+impl Retention {
+    /// `saved` is the last value of [`Self::take_save`]. Without one, the count starts when the
+    /// log's newest message was stored.
+    pub fn new(now: Now, setting: Duration, last_stored: Stamp, saved: Option<&[u8]>) -> Self {
+        let saved: Saved = saved.and_then(|bytes| codec::decode(bytes).ok()).unwrap_or_default();
+        let fellow = |setting| Fellow { setting: Some(setting), ..Fellow::default() };
+        Self {
+            setting,
+            count: saved.count.or((last_stored > Stamp(0)).then(|| last_stored.min(now.wall))),
+            lead: saved.lead,
+            fellows: saved.settings.into_iter().map(|(id, it)| (id, fellow(it))).collect(),
+            ran: (Duration::ZERO, now.instant),
+            group: None,
+            expiry: Expiry { now: Stamp(0), retention: setting.max(RETENTION) },
+            next_save: now.instant,
+        }
+    }
+
+    pub fn expiry(&self) -> Expiry {
+        self.expiry
+    }
+
+    pub fn setting(&self) -> Duration {
+        self.setting
+    }
+
+    /// The latest that the time can be, going by the counts and by most wall clocks.
+    pub fn latest(&self, now: Now) -> Stamp {
+        let (counted, wall) = self.group.unwrap_or((Stamp(0), now.wall));
+        let since = self.group.map_or(Duration::ZERO, |_| now.instant - self.ran.1);
+        self.count.unwrap_or_default().max(counted).max(wall) + since
+    }
+
+    /// When a message that is published now counts as stored. That is never before `sent_at`, so
+    /// that a cursor can tell whether anything beyond it may have expired.
+    pub fn stamp(&self, now: Now, sent_at: Stamp) -> Stamp {
+        let counted = self.count.max(self.group.map(|it| it.0)).unwrap_or_default();
+        self.latest(now).min(sent_at + MAX_BEHIND).max(counted).max(sent_at)
+    }
+
+    /// The same for a copy. Its source must not make us keep it for longer than a new message.
+    pub fn stamp_copy(&self, now: Now, sent_at: Stamp, stored_at: Stamp) -> Stamp {
+        let latest = self.latest(now);
+        stored_at.min(latest).max(sent_at.min(latest + MAX_AHEAD))
+    }
+
+    pub fn reckoning(&self, now: Now) -> Reckoning {
+        let count = self.count.map(|count| count + self.step(now.instant));
+        Reckoning { setting: self.setting, count, wall: now.wall }
+    }
+
+    /// Takes the answer to a question that was `asked` at that time.
+    pub fn on_reckoning(&mut self, now: Instant, peer: NodeId, asked: Instant, it: Reckoning) {
+        let (ran, period) = (self.ran.0 + self.step(now), self.period());
+        let Some(fellow) = self.fellows.get_mut(&peer).filter(|_| now - asked < PATIENCE) else {
+            return;
+        };
+        if fellow.setting.replace(it.setting) != Some(it.setting) {
+            self.next_save = now;
+        }
+        fellow.heard = Some(Heard { count: it.count, wall: it.wall, at: now, ran });
+        fellow.next_ask = now + if it.count.is_some() { period } else { MIN_PERIOD };
+    }
+
+    /// It may have restarted with another setting.
+    pub fn link_up(&mut self, peer: NodeId) {
+        if let Some(fellow) = self.fellows.get_mut(&peer) {
+            fellow.next_ask = Instant(0);
+        }
+    }
+
+    /// Call about twice a second, with the stores that share a span with this one. Returns those to
+    /// ask for their reckoning.
+    pub fn tick(&mut self, now: Now, fellows: impl Iterator<Item = NodeId>) -> Vec<NodeId> {
+        let step = self.step(now.instant);
+        self.ran = (self.ran.0 + step, now.instant);
+        self.count = self.count.map(|count| count + step);
+        self.group = self.group.map(|(counted, wall)| (counted + step, wall + step));
+        let fellows: Vec<_> = fellows.collect();
+        // Until the directory is known, too few fellows say nothing about the rest.
+        if fellows.len() + 1 < COPIES {
+            return Vec::new();
+        }
+        self.fellows.retain(|id, _| fellows.contains(id));
+        fellows.into_iter().for_each(|id| _ = self.fellows.entry(id).or_default());
+        self.reckon(now, step);
+        // The period may have shrunk since a fellow last answered.
+        let (latest, mut due) = (now.instant + self.period().max(PATIENCE), Vec::new());
+        for (id, fellow) in &mut self.fellows {
+            fellow.next_ask = fellow.next_ask.min(latest);
+            if fellow.next_ask <= now.instant {
+                fellow.next_ask = now.instant + PATIENCE;
+                due.push(*id);
+            }
+        }
+        due
+    }
+
+    /// What to pass at the next start, when that is due. Losing it only keeps messages for longer.
+    pub fn take_save(&mut self, now: Instant) -> Option<Vec<u8>> {
+        (self.next_save <= now && self.group.is_some()).then(|| {
+            self.next_save = now + self.period();
+            let settings = self.fellows.iter().filter_map(|(id, it)| Some((*id, it.setting?)));
+            codec::encode(&Saved {
+                count: self.count,
+                lead: self.lead,
+                settings: settings.collect(),
+            })
+        })
+    }
+
+    fn step(&self, now: Instant) -> Duration {
+        (now - self.ran.1).min(MAX_STEP)
+    }
+
+    fn period(&self) -> Duration {
+        (self.expiry.retention / 16).clamp(MIN_PERIOD, MAX_PERIOD)
+    }
+
+    fn reckon(&mut self, now: Now, step: Duration) {
+        let heard = || self.fellows.values().filter_map(|fellow| fellow.heard.as_ref());
+        if 2 * (heard().count() + 1) <= self.fellows.len() + 1 {
+            return;
+        }
+        let wall = middle(heard().map(|it| it.wall + (now.instant - it.at)).chain([now.wall]));
+        let counts = || heard().filter_map(|it| Some(it.count? + (self.ran.0 - it.ran)));
+        let mut count = self.count.unwrap_or_else(|| counts().fold(now.wall, Stamp::min));
+        // Those that have not been heard may have counted anything. Those that have nothing to count
+        // from hold nothing that could expire.
+        let unheard = self.fellows.len() - heard().count();
+        let all = || counts().chain([count]);
+        let [least, most] = [Stamp(0), all().fold(count, Stamp::max)]
+            .map(|guess| middle(all().chain(vec![guess; unheard])));
+        count = count.clamp(least.min(now.wall), most.max(now.wall));
+
+        let settings = self.fellows.values().map(|it| it.setting.unwrap_or(RETENTION));
+        let retention = agreed(settings.chain([self.setting]));
+        self.lead = Some(wall - count).filter(|lead| *lead > TOLERANCE).map(|least| {
+            // A long outage must not wait for a short one to be made up first.
+            self.lead.filter(|lead| least < 2 * lead.least).map_or(
+                Lead { least, lasted: Duration::ZERO },
+                |lead| Lead { least: lead.least.min(least), lasted: lead.lasted + step },
+            )
+        });
+        if let Some(lead) = self.lead.take_if(|lead| lead.lasted >= retention) {
+            count = count + lead.least;
+        }
+        (self.count, self.group) = (Some(count), Some((most, wall)));
+        self.expiry = Expiry { now: count.min(least), retention };
+    }
+}
+
+/// The retention of a group with these settings. It takes all to shorten the usual one, and most to
+/// lengthen it.
+fn agreed(settings: impl Iterator<Item = Duration> + Clone) -> Duration {
+    let longest = settings.clone().max().unwrap_or(RETENTION);
+    middle(settings).max(longest.min(RETENTION))
+}
+
+/// The highest value that more than half of `values` reach. There must be some.
+fn middle<T: Ord>(values: impl IntoIterator<Item = T>) -> T {
+    let mut values: Vec<_> = values.into_iter().collect();
+    values.sort_unstable();
+    values.swap_remove((values.len() - 1) / 2)
+}
+
+#[cfg(test)]
+mod tests;

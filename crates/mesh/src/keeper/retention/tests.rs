@@ -1,0 +1,204 @@
+use super::*;
+
+const SECOND: Duration = Duration::from_secs(1);
+const DAY: Duration = Duration::from_secs(24 * 3600);
+const EPOCH: Stamp = Stamp(1_800_000_000_000_000);
+const TICK: Duration = Duration::from_millis(500);
+const SHORT: Duration = Duration::from_secs(100);
+
+struct Store {
+    setting: Duration,
+    running: Option<Retention>,
+    saved: Option<Vec<u8>>,
+    /// How far its wall clock is ahead, and its monotonic one.
+    skew: i64,
+    jumped: Duration,
+}
+
+/// Fellows that all hear each other at once.
+struct Group {
+    stores: Vec<Store>,
+    time: Duration,
+}
+
+impl Group {
+    fn new(settings: &[Duration]) -> Self {
+        let store = |&setting| Store {
+            setting,
+            running: None,
+            saved: None,
+            skew: 0,
+            jumped: <_>::default(),
+        };
+        let mut group = Self { stores: settings.iter().map(store).collect(), time: Duration::ZERO };
+        (0..settings.len()).for_each(|at| group.start(at));
+        group.run(4 * SECOND);
+        group
+    }
+
+    fn now(&self, at: usize) -> Now {
+        let Store { skew, jumped, .. } = self.stores[at];
+        let wall = Stamp((EPOCH + self.time).0.saturating_add_signed(skew));
+        Now { instant: Instant(0) + self.time + jumped, wall }
+    }
+
+    fn start(&mut self, at: usize) {
+        let (now, store) = (self.now(at), &mut self.stores[at]);
+        store.running = Some(Retention::new(now, store.setting, Stamp(0), store.saved.as_deref()));
+    }
+
+    fn run(&mut self, span: Duration) {
+        let (end, count, id) = (self.time + span, self.stores.len(), |at| NodeId([at as u8; 32]));
+        while self.time < end {
+            self.time += TICK;
+            for at in 0..count {
+                let now = self.now(at);
+                let Some(mut own) = self.stores[at].running.take() else { continue };
+                for peer in own.tick(now, (0..count).filter(|it| *it != at).map(id)) {
+                    let other = usize::from(peer.0[0]);
+                    if let Some(fellow) = &self.stores[other].running {
+                        own.on_reckoning(
+                            now.instant,
+                            peer,
+                            now.instant,
+                            fellow.reckoning(self.now(other)),
+                        );
+                    }
+                }
+                let store = &mut self.stores[at];
+                store.saved = own.take_save(now.instant).or(store.saved.take());
+                store.running = Some(own);
+            }
+        }
+    }
+
+    fn of(&self, at: usize) -> &Retention {
+        self.stores[at].running.as_ref().expect("it runs")
+    }
+
+    /// The date of a message that a sender with the same clock publishes at this store now.
+    fn publish(&self, at: usize) -> Stamp {
+        self.of(at).stamp(self.now(at), self.now(at).wall)
+    }
+
+    /// How many of the running stores have let such a message expire.
+    fn expired(&self, stored_at: Stamp) -> usize {
+        let running = self.stores.iter().filter_map(|store| store.running.as_ref());
+        running.filter(|it| stored_at < it.expiry().horizon()).count()
+    }
+}
+
+fn micros(span: Duration) -> i64 {
+    span.as_micros() as i64
+}
+
+#[test]
+fn a_message_expires_on_time() {
+    let mut group = Group::new(&[SHORT; 5]);
+    let message = group.publish(0);
+    group.run(SHORT - SECOND);
+    assert_eq!(group.expired(message), 0);
+    group.run(2 * SECOND);
+    assert_eq!(group.expired(message), 5);
+}
+
+#[test]
+fn it_takes_all_to_shorten_the_retention_and_most_to_lengthen_it() {
+    let (usual, long) = (RETENTION, 90 * DAY);
+    for (settings, agreed) in [
+        (&[SHORT, usual, usual][..], usual),
+        (&[SHORT, SHORT, SHORT, SHORT, usual], usual),
+        (&[SHORT, SHORT, 2 * SHORT], 2 * SHORT),
+        (&[SHORT, SHORT, long], usual),
+        (&[usual, usual, long, long], usual),
+        (&[SHORT, long, long], long),
+    ] {
+        let group = Group::new(settings);
+        assert!((0..settings.len()).all(|at| group.of(at).expiry().retention == agreed));
+    }
+}
+
+#[test]
+fn a_dead_fellow_keeps_its_say_across_restarts() {
+    for last in [SHORT, RETENTION] {
+        let mut group = Group::new(&[SHORT, SHORT, last]);
+        let message = group.publish(0);
+        group.stores[2].running = None;
+        (0..2).for_each(|at| group.start(at));
+        group.run(2 * SHORT);
+        assert_eq!(group.expired(message), if last == SHORT { 2 } else { 0 });
+    }
+}
+
+#[test]
+fn a_store_that_was_down_learns_from_its_fellows_what_has_expired() {
+    let mut group = Group::new(&[SHORT; 3]);
+    let message = group.publish(0);
+    group.stores[0].running = None;
+    group.run(2 * SHORT);
+    group.start(0);
+    group.run(SECOND);
+    assert_eq!(group.expired(message), 3);
+}
+
+#[test]
+fn an_outage_of_all_is_not_counted_against_old_messages_nor_added_to_new_ones() {
+    let mut group = Group::new(&[SHORT; 3]);
+    let old = group.publish(0);
+    group.time += 40 * DAY;
+    (0..3).for_each(|at| group.start(at));
+    group.run(2 * SECOND);
+    let new = group.publish(0);
+    group.run(SHORT - 10 * SECOND);
+    assert_eq!(group.expired(old), 0);
+    group.run(20 * SECOND);
+    assert_eq!((group.expired(old), group.expired(new)), (3, 3));
+}
+
+#[test]
+fn one_clock_that_stays_wrong_neither_shortens_nor_lengthens() {
+    for skew in [-1, 1] {
+        let mut group = Group::new(&[SHORT; 3]);
+        (group.stores[0].skew, group.stores[0].saved) = (skew * micros(40 * DAY), None);
+        group.start(0);
+        group.run(3 * SHORT);
+        let message = group.publish(1);
+        group.run(SHORT - SECOND);
+        assert_eq!(group.expired(message), 0);
+        group.run(2 * SECOND);
+        assert_eq!(group.expired(message), 3);
+    }
+}
+
+#[test]
+fn no_message_expires_early_whatever_the_clocks_do_for_less_than_a_retention() {
+    for seed in 0..150 {
+        let mut rng = fastrand::Rng::with_seed(seed);
+        let count = rng.usize(3..=7);
+        let mut group = Group::new(&vec![SHORT; count]);
+        let mut messages = Vec::new();
+        for step in 0..120 {
+            let (at, weeks) = (rng.usize(..count), rng.i64(-8..=8) * micros(7 * DAY));
+            match rng.usize(..8) {
+                _ if step % 30 >= 20 => group.stores.iter_mut().for_each(|it| it.skew = 0),
+                0 => group.stores[at].skew = weeks,
+                1 => group.stores.iter_mut().for_each(|it| it.skew = weeks),
+                2 => group.stores[at].running = None,
+                3 | 4 => group.start(at),
+                5 => group.stores[at].jumped += 40 * DAY,
+                _ => {}
+            }
+            group.run(3 * SECOND);
+            if group.stores[at].running.as_ref().is_some_and(|it| it.group.is_some()) {
+                messages.push((group.time, at, group.publish(at)));
+            }
+            // A jump of the monotonic clock counts for one step.
+            for &(_, at, stamp) in
+                messages.iter().filter(|it| group.time - it.0 < SHORT - 4 * MAX_STEP)
+            {
+                let horizon = group.stores[at].running.as_ref().map(|it| it.expiry().horizon());
+                assert!(horizon <= Some(stamp), "seed {seed}, step {step}");
+            }
+        }
+    }
+}

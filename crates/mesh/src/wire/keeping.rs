@@ -1,0 +1,23 @@
+//! What fellow keepers say to each other about keeping messages for their time.
+
+use std::time::Duration;
+
+use base::{Instant, Stamp};
+use serde::{Deserialize, Serialize};
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum KeeperNote {
+    /// Asks for a [`Reckoning`]. The answer repeats the asker's own time.
+    AskTime(Instant),
+    Time(Instant, Reckoning),
+}
+
+/// One store's view of the time, and of how long messages are kept.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Reckoning {
+    /// Its operator's `store.retention`.
+    pub setting: Duration,
+    /// The time that it has counted up to. `None` while it has nothing to count from.
+    pub count: Option<Stamp>,
+    pub wall: Stamp,
+}
