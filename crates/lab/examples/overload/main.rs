@@ -1,4 +1,4 @@
-//! Overloads one store of a new cluster: `overload LEDGERPOST NEW_DIR cpu|uplink|disk|room`.
+//! Overloads one store of a new cluster: `overload LEDGERPOST NEW_DIR cpu|uplink|disk|room|crowd`.
 //!
 //! `docs/overload.md` describes the experiment.
 
@@ -14,10 +14,11 @@ use futures_util::future::try_join_all;
 use lab::cluster::Setting;
 
 use crate::flow::{Flow, ONSET, Work};
-use crate::rig::{CONTRIBUTORS, CREDITOR, LARGE, MINIMAL_SERVER, NEWCOMER, Rig, TARGET};
+use crate::rig::{CONTRIBUTORS, CREDITOR, CROWD, LARGE, MINIMAL_SERVER, NEWCOMER, Rig, TARGET};
 
 /// Requests a second that each handicap leaves the target.
 const CAPACITY: f64 = 500.0;
+const CROWD_CAPACITY: f64 = 200.0;
 /// The share of it that the user under observation asks for.
 const WATCHED: f64 = 0.25;
 const PHASE: Duration = Duration::from_secs(10);
@@ -34,25 +35,34 @@ struct Trial {
     work: Work,
     /// Of each phase.
     span: Duration,
+    capacity: f64,
 }
 
 #[tokio::main(worker_threads = 2)]
 async fn main() -> Result<()> {
     let args: Vec<String> = std::env::args().skip(1).collect();
     let [binary, dir, shortage] = &args[..] else {
-        bail!("usage: overload LEDGERPOST NEW_DIR cpu|uplink|disk|room");
+        bail!("usage: overload LEDGERPOST NEW_DIR cpu|uplink|disk|room|crowd");
     };
     let (key, value, work) = match shortage.as_str() {
         "cpu" => ("impairment.request_time", "2ms", Work::Publish { bytes: 250 }),
+        "crowd" => ("impairment.request_time", "5ms", Work::Publish { bytes: 250 }),
         "uplink" => ("uplink", "4MB/s", Work::Read),
         "disk" => ("impairment.disk", "4MB/s", Work::Publish { bytes: LARGE }),
         "room" => ("store.max_bytes", "40MB", Work::Publish { bytes: LARGE }),
-        other => bail!("{other:?} is not cpu, uplink, disk or room"),
+        other => bail!("{other:?} is not cpu, uplink, disk, room or crowd"),
     };
     let start = async |folder: &str, span| {
         let (dir, handicap) = (Path::new(dir).join(folder), [Setting::new(key, value)]);
-        anyhow::Ok(Trial { rig: Rig::start(Path::new(binary), &dir, &handicap).await?, work, span })
+        let (rig, capacity) = match folder {
+            "crowd" => (Rig::crowded(Path::new(binary), &dir, &handicap).await?, CROWD_CAPACITY),
+            _ => (Rig::start(Path::new(binary), &dir, &handicap).await?, CAPACITY),
+        };
+        anyhow::Ok(Trial { rig, work, span, capacity })
     };
+    if shortage == "crowd" {
+        return start(shortage, PHASE).await?.crowd().await;
+    }
     if shortage == "room" {
         let trial = start("topic", FILLING).await?;
         trial.fill("one flooded topic", trial.one_topic(CONTRIBUTORS[0], 0.25)).await?;
@@ -72,7 +82,7 @@ async fn main() -> Result<()> {
 impl Trial {
     /// Watches the creditor while all the other classes flood.
     async fn creditors(&self) -> Result<()> {
-        self.rig.run_into_debt().await?;
+        self.rig.run_into_debt(25.0).await?;
         let takers = [CONTRIBUTORS[0], CONTRIBUTORS[1], NEWCOMER];
         // The target probes whoever takes from it, which settles each one's standing.
         self.phase("warming up", takers.map(|node| self.source(node, 0.1)).into()).await?;
@@ -82,6 +92,18 @@ impl Trial {
             let floods = takers.map(|node| self.source(node, (load - WATCHED) / 3.0));
             self.phase(&format!("{load}x"), [watched()].into_iter().chain(floods).collect())
                 .await?;
+        }
+        Ok(())
+    }
+
+    /// Watches a creditor that asks for most of the capacity, while twelve others ask for half each.
+    async fn crowd(&self) -> Result<()> {
+        self.rig.run_into_debt(3.0).await?;
+        self.phase("warming up", CROWD.map(|node| self.source(node, 0.02)).collect()).await?;
+        for share in [0.7, 0.9] {
+            let crowd = CROWD.map(|node| self.source(node, 0.5));
+            let sources = [self.source(CREDITOR, share)].into_iter().chain(crowd).collect();
+            self.phase(&format!("a creditor at {share}"), sources).await?;
         }
         Ok(())
     }
@@ -116,7 +138,7 @@ impl Trial {
     /// `load` times the target's capacity, over many topics.
     fn source(&self, node: usize, load: f64) -> Source {
         let (endpoint, topics) = (self.rig.endpoint(node), self.rig.topics[1..].into());
-        (node, Flow { endpoint, work: self.work, topics, per_s: load * CAPACITY })
+        (node, Flow { endpoint, work: self.work, topics, per_s: load * self.capacity })
     }
 
     fn one_topic(&self, node: usize, load: f64) -> Source {
@@ -141,7 +163,7 @@ impl Trial {
             Work::Read => (bytes / PAGE_BYTES) as usize,
         };
         let percent =
-            |count, span: Duration| 100.0 * count as f64 / (CAPACITY * span.as_secs_f64());
+            |count, span: Duration| 100.0 * count as f64 / (self.capacity * span.as_secs_f64());
         let (all, early) = (useful(self.span, bytes), useful(ONSET, early_bytes));
         let (share, later) = (percent(all, self.span), percent(all - early, self.span - ONSET));
         let machine = std::fs::read_to_string("/proc/loadavg")?;

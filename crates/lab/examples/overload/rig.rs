@@ -2,6 +2,7 @@
 //!
 //! There are three stores, so every publish needs the target.
 
+use std::ops::Range;
 use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
@@ -21,6 +22,8 @@ pub const CONTRIBUTORS: [usize; 2] = [4, 5];
 /// A freeloader: any other member would soon be a contributor.
 pub const NEWCOMER: usize = 6;
 pub const MINIMAL_SERVER: usize = 7;
+/// In place of the last three kinds: twelve stock relays.
+pub const CROWD: Range<usize> = 4..16;
 
 /// With its envelope, just under 8 KiB.
 pub const LARGE: usize = 7900;
@@ -44,7 +47,19 @@ impl Rig {
         let limits = ["ledger.opening_limit", "ledger.base_limit"];
         settings.extend(limits.map(|key| Setting::new(key, 1_000_000_000)));
         settings.push(Setting::new("ledger.gift", 0));
-        let mut cluster = Cluster::open(binary, dir, &shape, &settings)?;
+        Self::launch(Cluster::open(binary, dir, &shape, &settings)?, handicap).await
+    }
+
+    /// The ledger's limits are the defaults. Only the creditor forgives nothing, so that it stays one.
+    pub async fn crowded(binary: &Path, dir: &Path, handicap: &[Setting]) -> Result<Self> {
+        let shape = Shape { seed: 1, ..Shape::new(CROWD.end, STORES) };
+        let settings = Setting::network(None, Some(40.0), Some(5.0), None);
+        let cluster = Cluster::open(binary, dir, &shape, &settings)?;
+        cluster.configure(CREDITOR, &[Setting::new("ledger.gift", 0)])?;
+        Self::launch(cluster, handicap).await
+    }
+
+    async fn launch(mut cluster: Cluster, handicap: &[Setting]) -> Result<Self> {
         cluster.configure(TARGET, handicap)?;
         cluster.start().await?;
         let mut rig = Self { cluster, topics: Arc::default() };
@@ -72,13 +87,13 @@ impl Rig {
     }
 
     /// Leaves the target one neighbour for a while, and publishes through it.
-    pub async fn run_into_debt(&self) -> Result<()> {
+    pub async fn run_into_debt(&self, per_s: f64) -> Result<()> {
         let manifest = self.cluster.manifest();
         manifest.separate(&[TARGET], (0..manifest.nodes.len()).filter(|&node| node != CREDITOR))?;
         sleep(SETTLE).await;
         let (endpoint, topics) = (self.endpoint(TARGET), ["debt".to_owned()].into());
         let work = Work::Publish { bytes: client::wire::MAX_PAYLOAD };
-        Flow { endpoint, work, topics, per_s: 25.0 }.run(4 * SETTLE, 0).await?;
+        Flow { endpoint, work, topics, per_s }.run(4 * SETTLE, 0).await?;
         manifest.heal()?;
         for node in (0..manifest.nodes.len()).filter(|&node| node != TARGET) {
             while !self.account(node).await?.connected {

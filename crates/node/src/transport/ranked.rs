@@ -1,7 +1,7 @@
-//! Links that wait for a turn: start-time fair queueing, weighted by rank.
+//! Links that wait for a turn: by rank, and within a rank by start-time fair queueing.
 //!
-//! A turn's cost puts off the link's next one, so a link that asks for little goes first, however
-//! large the others' batches are.
+//! A better rank goes first, however many links the worse ones have. Within a rank, a turn's cost
+//! puts off the link's next one, so a link that asks for little goes before the others' batches.
 
 use std::cmp::Reverse;
 use std::collections::BinaryHeap;
@@ -9,73 +9,100 @@ use std::hash::Hash;
 
 use base::Map;
 
-const LAST_RANK: u8 = 3;
+const RANKS: usize = 4;
 /// Links of a better rank than this are our good neighbours.
 pub const NEWCOMER: u8 = 2;
+/// A rank that is kept waiting gets one part, for all its links together, for every so many that
+/// better ranks take. Its peers must still be told that they are refused.
+const TRICKLE: i64 = 64;
 
-/// Each rank has eight times the share of the next. The last is never starved outright, because its
-/// peers must still be told that they are refused.
 pub struct Ranked<L> {
-    queue: BinaryHeap<Reverse<Turn<L>>>,
+    ranks: [Rank<L>; RANKS],
+    /// Whether the last turn passed a better rank.
+    out_of_turn: bool,
+}
+
+struct Rank<L> {
+    /// Each link with the virtual time of its turn, and its place among equals.
+    queue: BinaryHeap<Reverse<(u64, u64, L)>>,
     /// The virtual time of the turn that was taken last.
     clock: u64,
     /// When the links that have been charged may next go.
     due: Map<L, u64>,
     pushed: u64,
-    neighbours: usize,
-}
-
-#[derive(PartialEq, Eq, PartialOrd, Ord)]
-struct Turn<L> {
-    at: u64,
-    rank: u8,
-    number: u64,
-    link: L,
+    /// What better ranks took while it waited, less its trickle. Above zero, it may pass them.
+    passed_by: i64,
 }
 
 impl<L: Copy + Ord + Hash> Ranked<L> {
     pub fn new() -> Self {
-        Self { queue: BinaryHeap::new(), clock: 0, due: Map::default(), pushed: 0, neighbours: 0 }
+        let rank = |_| Rank {
+            queue: BinaryHeap::new(),
+            clock: 0,
+            due: Map::default(),
+            pushed: 0,
+            passed_by: 0,
+        };
+        Self { ranks: std::array::from_fn(rank), out_of_turn: false }
     }
 
     pub fn push(&mut self, link: L, rank: u8) {
-        self.pushed += 1;
-        self.neighbours += usize::from(rank < NEWCOMER);
-        self.queue.push(Reverse(Turn { at: self.clock, rank, number: self.pushed, link }));
+        let rank = &mut self.ranks[usize::from(rank).min(RANKS - 1)];
+        rank.pushed += 1;
+        rank.queue.push(Reverse((rank.clock, rank.pushed, link)));
     }
 
     pub fn pop(&mut self) -> Option<L> {
-        while let Some(Reverse(turn)) = self.queue.pop() {
-            if let Some(at) = self.due.swap_remove(&turn.link).filter(|&at| at > turn.at) {
-                self.queue.push(Reverse(Turn { at, ..turn }));
-                continue;
-            }
-            self.clock = turn.at;
-            self.neighbours -= usize::from(turn.rank < NEWCOMER);
-            return Some(turn.link);
-        }
-        // What a link took while nobody waited is not held against it.
-        self.clock = 0;
-        self.due.clear();
-        None
+        let mut waiting = (0..RANKS).filter(|&at| !self.ranks[at].queue.is_empty());
+        let Some(best) = waiting.next() else {
+            // What a link took while nobody waited is not held against it.
+            self.ranks.iter_mut().for_each(|rank| rank.due.clear());
+            return None;
+        };
+        let next = waiting.find(|&at| self.ranks[at].passed_by > 0).unwrap_or(best);
+        self.out_of_turn = next != best;
+        self.ranks[next].pop()
     }
 
     /// Says what the turn that was taken last has cost, in any one unit.
     pub fn charge(&mut self, link: L, rank: u8, cost: u64) {
-        self.due.insert(link, self.clock + (cost << (3 * rank.min(LAST_RANK))));
+        let (at, out_of_turn) = (usize::from(rank).min(RANKS - 1), self.out_of_turn);
+        let (rank, worse) = self.ranks[at..].split_first_mut().expect("it is a rank");
+        rank.due.insert(link, rank.clock + cost);
+        rank.passed_by = rank.passed_by.min(0) - i64::from(out_of_turn) * TRICKLE * cost as i64;
+        for rank in worse.iter_mut().filter(|it| !it.queue.is_empty() || it.passed_by < 0) {
+            rank.passed_by += cost as i64;
+        }
     }
 
     /// Forgets the charges that no longer put anything off.
     pub fn prune(&mut self) {
-        self.due.retain(|_, at| *at > self.clock);
+        for Rank { due, clock, .. } in &mut self.ranks {
+            due.retain(|_, at| at > clock);
+        }
     }
 
     pub fn is_empty(&self) -> bool {
-        self.queue.is_empty()
+        self.ranks.iter().all(|rank| rank.queue.is_empty())
     }
 
     pub fn has_neighbours(&self) -> bool {
-        self.neighbours > 0
+        self.ranks[..NEWCOMER.into()].iter().any(|rank| !rank.queue.is_empty())
+    }
+}
+
+impl<L: Copy + Ord + Hash> Rank<L> {
+    fn pop(&mut self) -> Option<L> {
+        loop {
+            let Reverse((at, number, link)) = self.queue.pop()?;
+            match self.due.swap_remove(&link).filter(|&due| due > at) {
+                Some(due) => self.queue.push(Reverse((due, number, link))),
+                None => {
+                    self.clock = at;
+                    return Some(link);
+                }
+            }
+        }
     }
 }
 
@@ -100,13 +127,22 @@ mod tests {
     }
 
     #[test]
-    fn better_ranks_get_most_and_none_starves() {
-        assert_eq!(shares([(0, 1), (1, 1), (2, 1), (3, 1)], 585), [512, 64, 8, 1]);
+    fn a_creditor_goes_before_any_number_of_others() {
+        let mut links = [(1, 5); 13];
+        links[0] = (0, 5);
+        let [creditor, others @ ..] = shares(links, 39_000);
+        assert!(creditor >= 38_400 && others.iter().all(|&share| share >= 45), "{others:?}");
+    }
+
+    #[test]
+    fn no_rank_starves() {
+        let [best, worse @ ..] = shares([(0, 1), (1, 1), (2, 1), (3, 1)], 6700);
+        assert!(best > 6350 && worse.iter().all(|share| (99..=105).contains(share)), "{worse:?}");
     }
 
     #[test]
     fn large_batches_gain_nothing() {
-        assert_eq!(shares([(1, 1), (1, 32), (0, 1)], 640), [64, 64, 512]);
+        assert_eq!(shares([(1, 1), (1, 32)], 640), [320, 320]);
     }
 
     #[test]
