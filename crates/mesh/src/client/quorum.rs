@@ -251,11 +251,11 @@ impl Core {
             // A keeper that catches up skips what three others hold by then. An answer that one of
             // them gave earlier may lack it, and with this keeper's would make a quorum with a hole.
             let ready_for = Duration::from_millis(100 * u64::from(finding.ready_for));
-            errand.floor = errand.floor.max(now - ready_for);
             if now - ready_for > proven.asked {
-                // It could say so every time, so the next attempt turns to others.
-                errand.keepers[rank].strikes = errand.keepers[rank].strikes.saturating_add(1);
+                // It could say so every time, so it is its own answer that does not count.
+                return Err(Failed { slots, reason: Refusal::CatchingUp });
             }
+            errand.floor = errand.floor.max(now - ready_for);
             errand.findings.retain(|(keeper, _)| *keeper != id);
             errand.findings.push((id, finding));
             errand.need = errand.need.max(scan_quorum(errand));

@@ -13,6 +13,7 @@ mod reasons;
 mod replays;
 mod scenarios;
 mod soak;
+mod spoilers;
 mod strangers;
 mod streams;
 mod trials;

@@ -4,7 +4,7 @@ mod rounds;
 
 use std::time::Duration;
 
-use base::{COPIES, Instant, Key, Message, NodeId, Refusal, Topic};
+use base::{COPIES, Instant, Key, MAX_RECORD, Message, NodeId, Refusal, Topic};
 use store::Direction;
 
 use crate::api::{Call, DEADLINE, MAX_PAGE, MAX_WIDE_PAGE, Reply, Start};
@@ -78,6 +78,8 @@ pub struct Paging {
     current: bool,
     /// The lap's keepers have failed a round.
     failed: bool,
+    /// Keepers whose answers would have cut off the others', so that a round was read again.
+    spoilers: Vec<NodeId>,
     /// For a stream: the keepers that feed it.
     feeding: Marks,
     /// Reading backwards: where the page ends.
@@ -195,6 +197,7 @@ impl Core {
             at,
             current: false,
             failed: false,
+            spoilers: Vec::new(),
             feeding,
             newest: None,
             messages: Vec::new(),
@@ -240,6 +243,9 @@ impl Core {
             // gain only copies that feed nothing. So a sweep reads exactly those keepers.
             Step::Scan if !matches!(paging.reader, Reader::User { .. }) => {
                 match quorum_of(&paging.feeding) {
+                    Some(_) if !paging.spoilers.is_empty() => {
+                        (paging.scan(), Whom::Prefer(Box::new(paging.feeding.clone())))
+                    }
                     Some(feeding) => (paging.scan(), feeding),
                     None => return self.give_up(*paging, Refusal::StaleView),
                 }
@@ -303,6 +309,30 @@ impl Core {
         findings: Vec<(NodeId, Finding)>,
         result: Result<(), Refusal>,
     ) {
+        let bounds = paging.bounds();
+        let merged = bounds.merge(findings.iter().filter(|_| paging.waiting.is_none()));
+        match bounds.spoiler(&findings, &merged, |it| paging.is_credible(it)) {
+            None => {}
+            // Its next message may not have fitted.
+            Some(_) if paging.budget < MAX_RECORD && paging.is_brief() => {}
+            Some(_) if paging.budget < MAX_RECORD => {
+                paging.budget = MAX_ANSWER;
+                return self.take_step(paging, Step::Scan);
+            }
+            Some(keeper) => {
+                self.pace.doubt(self.now.instant, keeper);
+                let barren = !merged.entries.iter().any(|it| paging.is_credible(it));
+                // A stream must read the keepers that feed it, unless one has shown itself false.
+                let free = barren || matches!(paging.reader, Reader::User { .. });
+                if free && !paging.spoilers.contains(&keeper) {
+                    paging.spoilers.push(keeper);
+                    paging.failed = true;
+                    return self.take_step(paging, Step::Scan);
+                } else if barren && merged.entries.iter().all(|it| it.1.is_err()) {
+                    return self.give_up(*paging, Refusal::Invalid);
+                }
+            }
+        }
         let group = &self.gossip.directory().group(paging.topic.id().prefix()).keepers;
         let given = paging.reader.stream().and_then(|call| self.followers.given(call));
         let sound = |id: &NodeId| findings.iter().any(|it| it.0 == *id) || !self.doubts(id);
@@ -314,7 +344,7 @@ impl Core {
             (Some(Waiting::Missing(round)), _) => paging.take_missing(round, &findings),
             // The group has grown since the keepers were chosen.
             (None, Ok(())) if findings.len() < read_quorum(group.len()) => Step::Scan,
-            (None, Ok(())) => paging.take_scanned(keepers(), &findings, given),
+            (None, Ok(())) => paging.take_scanned(keepers(), &findings, merged, given),
             (None, Err(reason))
                 if paging.keeps_keepers()
                     && blames_keeper(reason)
@@ -327,7 +357,7 @@ impl Core {
                 if has_page && matches!(paging.reader, Reader::User { partial: true, .. }) =>
             {
                 paging.complete = false;
-                paging.take_scanned(keepers(), &findings, given)
+                paging.take_scanned(keepers(), &findings, merged, given)
             }
             (None, Err(reason)) => return self.give_up(*paging, reason),
         };

@@ -6,7 +6,7 @@ use store::Direction;
 use super::{MAX_ROUNDS, Paging, Reader, Round, Step, USUAL_RECORD, Waiting};
 use crate::api::{Call, Page};
 use crate::client::late::Late;
-use crate::client::merge::{Merged, merge};
+use crate::client::merge::{Bounds, Entry, Merged};
 use crate::client::wide::Cut;
 use crate::streams::given::Given;
 use crate::wire::cursor::{self, Cursor, Marks, Place};
@@ -46,7 +46,7 @@ impl Paging {
         self.direction == Direction::Newer && !self.at.marks.is_empty()
     }
 
-    fn is_brief(&self) -> bool {
+    pub(super) fn is_brief(&self) -> bool {
         matches!(self.reader, Reader::Sweep { large: false, .. } | Reader::Stretch { .. })
     }
 
@@ -71,19 +71,26 @@ impl Paging {
         }
     }
 
+    pub(super) fn bounds(&self) -> Bounds {
+        let (topic, limit) = (self.topic.id(), self.listing.unwrap_or(self.room()));
+        Bounds { topic, from: self.at.through, direction: self.direction, limit }
+    }
+
+    /// Whether a message that one keeper alone has found may be real. A bare key is checked once its
+    /// record is fetched, unless every keeper was to send records.
+    pub(super) fn is_credible(&self, (_, record): &Entry) -> bool {
+        let listing = self.thrifty || self.listing.is_some();
+        record.as_ref().map_or(listing, |record| self.topic.open(record).is_some())
+    }
+
     /// `group` has the keepers that seem sound, and the others.
     pub(super) fn take_scanned(
         &mut self,
         group: (Vec<NodeId>, Vec<NodeId>),
         findings: &[(NodeId, Finding)],
+        mut merged: Merged,
         given: Option<&Given>,
     ) -> Step {
-        let limit = self.listing.unwrap_or(self.room());
-        let Some(mut merged) =
-            merge(findings, self.topic.id(), self.at.through, self.direction, limit)
-        else {
-            return self.scan_in_full();
-        };
         // Where every keeper was to send records, a bare key is a lie.
         merged.entries.retain(|entry| self.thrifty || self.listing.is_some() || entry.1.is_ok());
         let passed = self.from.through;
@@ -183,7 +190,7 @@ impl Paging {
         let entries = &mut round.merged.entries;
         for (_, finding) in findings {
             let Found::Fetched(fetched) = &finding.found else { continue };
-            for (record, _) in fetched {
+            for (record, _) in fetched.iter().filter(|it| self.topic.open(&it.0).is_some()) {
                 if let Some(entry) = entries.iter_mut().find(|entry| entry.0 == record.key()) {
                     entry.1 = Ok(record.clone());
                 }
@@ -254,9 +261,11 @@ impl Paging {
         let boundary = |through| Cursor::new(self.topic.id(), through, at.marks.clone());
         let (older, newer) = match self.direction {
             Direction::Older => {
+                // A record that does not open must not take the cursor into the future.
+                let newest = messages.first().map(|it| it.key).or(self.newest.filter(|_| more));
                 messages.reverse();
                 let older = more.then(|| boundary(cursor::previous(at.through)));
-                (older, boundary(self.newest.unwrap_or(Key::MIN)))
+                (older, boundary(newest.unwrap_or(Key::MIN)))
             }
             Direction::Newer => {
                 let before =
