@@ -27,7 +27,7 @@ remove only the second of those, at the cost of a round trip between people.
 makes nodes diverge. Having the revocation name the stores that it spares is pure and enforceable,
 and was the first plan. It was dropped because a revoker with a stale or empty directory would evict
 a whole subtree at once, with its data. So the bar stands at the first hop alone, and a revoked
-member with an accomplice can still use up its allowance.
+member with an accomplice could still use up its allowance. That proved too weak: see `revoking.md`.
 
 **Votes** have the same trouble. One record a vote allows N² records, so a store signs one ballot with
 all its votes, which also lets it withdraw one. "Three fellow keepers" is circular, since who is a

@@ -212,22 +212,40 @@ fn users_chat_until_revoked_and_their_text_stays_text() {
 }
 
 #[test]
-fn a_revoked_invitation_admits_no_new_store() {
+fn revoking_ends_a_members_standing_and_moves_its_copies() {
     let mut network = Network::running();
     network.refused(&at(0, "revoke nobody --from founder.json"), "has not invited");
-    network.ok(&at(0, "revoke op1 --from founder.json"));
+    network.refused(&at(0, "revoke op1 --from founder.json"), "add a store first");
+    let before = network.json(0, "publish general before").remove(0);
+    network.add_store(5);
+    network.await_ready(5);
     let revoked = format!("op1.json --bootstrap {}", network.address(0));
     network.join(4, &revoked);
     network.start(4);
+    network.await_ready(4);
+
+    network.ok(&at(0, "revoke op1 --from founder.json"));
     network.await_output(&at(4, "status"), |it| it.contains("as a stranger"));
+    network.await_output(&at(1, "status --json"), |it| it.contains(r#""handed_over":true"#));
+    for n in [0, 2, 5] {
+        network.await_output(&at(n, "status --json"), |it| it.contains(r#""neighbours":2,"#));
+        network.await_ready(n);
+    }
+    let after = network.json(0, "publish general after").remove(0);
     network.join_as_store(3, &revoked);
     network.await_output(&at(3, "status"), |it| it.contains("invitation was revoked"));
     assert_eq!(network.json(0, "status")[0]["stores"], 3);
-    network.ok(&at(1, "publish general still-a-store"));
 
     network.ok(&format!("found other --out other --bootstrap {}", network.address(9)));
     network.ok("invite far --from other/founder.json");
     network.refused(&at(0, "revoke far --from other/founder.json"), "this network's charter");
+
+    network.running.clear();
+    for n in [0, 1, 2, 5] {
+        let held = network.ok(&format!("inspect messages n{n}/data"));
+        let holds = |message: &Value| held.contains(message["id"].as_str().unwrap());
+        assert_eq!((holds(&before), holds(&after)), (true, n != 1), "n{n}");
+    }
 }
 
 #[test]

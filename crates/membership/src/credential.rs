@@ -133,9 +133,9 @@ impl Chain {
 
 /// A serial under a founder: the room for one node, or for one operator.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
-pub(crate) struct Seat {
-    pub founder: OperatorId,
-    pub serial: u32,
+pub struct Seat {
+    pub(crate) founder: OperatorId,
+    pub(crate) serial: u32,
 }
 
 /// Whom a node belongs to.
@@ -177,6 +177,11 @@ impl Credential {
     /// Whom the credential names, unchecked.
     pub fn member(&self) -> Member {
         Member { operator: self.chain.operator(), founder: self.chain.founder }
+    }
+
+    /// The seat of its operator, which is all that it takes to tell whether it is revoked.
+    pub fn operator_seat(&self) -> Seat {
+        Seat { founder: self.chain.founder, serial: self.chain.grant().operators.start }
     }
 
     pub(crate) fn seat(&self) -> Seat {

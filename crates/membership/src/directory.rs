@@ -11,6 +11,7 @@ use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use crate::credential::Seat;
 use crate::record::{Key, Listing};
+use crate::revoked::Revoked;
 use crate::signing::{Remembered, Verifier};
 use crate::table::Table;
 use crate::{Charter, Credential, Error, Group, Member, Record, View, eviction, placement, ring};
@@ -25,7 +26,7 @@ pub struct Store {
     pub address: SocketAddr,
     pub position: u64,
     pub incarnation: u32,
-    /// False once it has left or been voted out.
+    /// False once it has left, or been voted out or revoked.
     pub live: bool,
     pub(crate) slot: u8,
     pub(crate) serial: u32,
@@ -36,7 +37,7 @@ impl Store {
     pub(crate) fn new(listing: &Listing) -> Self {
         let &Listing { id, ref credential, address, slot, incarnation, live } = listing;
         let Member { operator, founder } = credential.member();
-        let operator_serial = credential.chain().grant().operators.start;
+        let operator_serial = credential.operator_seat().serial;
         let position = ring::position(&id, slot);
         let serial = credential.seat().serial;
         Self {
@@ -80,6 +81,7 @@ struct Snapshot {
     /// For each of `stores`, in the same order, the indexes of the groups that it is in.
     kept: Map<NodeId, Vec<u32>>,
     live: usize,
+    revoked: Revoked,
     groups: Vec<Group>,
     /// Where each group's span ends. Kept apart so that a search touches few cache lines.
     ends: Vec<u64>,
@@ -143,7 +145,7 @@ impl Directory {
         self.0.stores.iter().filter(|store| store.live)
     }
 
-    /// The stores that have left or been voted out, in ring order.
+    /// The stores that are no longer live, in ring order.
     pub fn departed(&self) -> impl Iterator<Item = &Store> + Clone {
         self.0.stores.iter().filter(|store| !store.live)
     }
@@ -189,11 +191,12 @@ impl Directory {
 
     /// Whether an invitation in the credential's chain has been revoked.
     pub fn is_revoked(&self, credential: &Credential) -> bool {
-        let founder = credential.chain().founder();
-        credential.chain().grants().any(|grant| {
-            let seat = Seat { founder, serial: grant.operators.start };
-            self.0.table.get(&Key::Revocation(seat)).is_some()
-        })
+        self.has_revoked(credential.operator_seat())
+    }
+
+    /// The same, by [`Credential::operator_seat`].
+    pub fn has_revoked(&self, operator: Seat) -> bool {
+        self.0.revoked.covers(operator)
     }
 
     /// The live store that is listed under this credential's serial. While that is another
@@ -252,7 +255,13 @@ impl Snapshot {
         stores.dedup_by_key(|store| store.id);
         stores.sort_by_cached_key(|store| store.position);
         stores.shrink_to_fit();
-        eviction::apply(&mut stores, table.records().filter_map(Record::as_ballot));
+        let revoked = Revoked::new(table.records().filter_map(Record::as_revocation));
+        for store in &mut stores {
+            store.live &= !revoked.covers(Seat { serial: store.operator_serial, ..store.seat() });
+        }
+        let ballots = table.records().filter_map(Record::as_ballot);
+        let ballots = ballots.filter(|it| !revoked.covers(it.credential.operator_seat()));
+        eviction::apply(&mut stores, ballots);
 
         let live: Vec<_> = stores.iter().filter(|store| store.live).collect();
         let groups = ring::groups(&live);
@@ -261,7 +270,7 @@ impl Snapshot {
             group.keepers.iter().for_each(|keeper| kept[keeper].push(at));
         }
         let ends = groups.iter().map(|group| group.span.last).collect();
-        Self { table, version, live: live.len(), stores, kept, groups, ends, lineage }
+        Self { table, version, live: live.len(), revoked, stores, kept, groups, ends, lineage }
     }
 }
 

@@ -18,6 +18,8 @@ pub enum Error {
     WrongKey,
     #[error("only an operator above an invitation can revoke it")]
     NotInviter,
+    #[error("that would leave fewer than three stores, and stop the network; add a store first")]
+    LastStores,
     #[error("a directory record has a field out of range")]
     Malformed,
 }

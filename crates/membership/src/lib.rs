@@ -15,6 +15,7 @@ mod invitation;
 pub mod mint;
 mod placement;
 mod record;
+mod revoked;
 mod ring;
 mod signing;
 mod table;
@@ -22,7 +23,7 @@ mod table;
 mod tests;
 
 pub use charter::Charter;
-pub use credential::{Allowance, Chain, Credential, MAX_DEPTH, Member};
+pub use credential::{Allowance, Chain, Credential, MAX_DEPTH, Member, Seat};
 pub use directory::{Directory, Store};
 pub use error::Error;
 pub use gossip::{Action, Gossip, Note};

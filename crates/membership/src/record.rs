@@ -37,7 +37,7 @@ pub(crate) struct Ballot {
     pub against: Vec<(NodeId, u32)>,
 }
 
-/// An operator's word that an invitation below it admits nobody new.
+/// An operator's word that an invitation below it, and all that hangs from it, is void.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Revocation {
     /// The signer's depth in `chain`.
@@ -52,6 +52,10 @@ impl Revocation {
         let by = chain.grants().take(chain.depth()).position(|grant| grant.operator == signer);
         let signature = sign(key, network, Purpose::Revoke, &chain);
         Ok(Self { by: by.ok_or(Error::NotInviter)?, signature, chain })
+    }
+
+    pub(crate) fn chain(&self) -> &Chain {
+        &self.chain
     }
 
     fn check(&self, verifier: &Verifier) -> Result<(), Error> {
@@ -143,6 +147,10 @@ impl Record {
 
     pub(crate) fn as_ballot(&self) -> Option<&Ballot> {
         if let Body::Ballot(ballot, _) = self.body() { Some(ballot) } else { None }
+    }
+
+    pub(crate) fn as_revocation(&self) -> Option<&Revocation> {
+        if let Body::Revocation(revocation) = self.body() { Some(revocation) } else { None }
     }
 
     /// Of two records with one key the greater stays, whichever came first.

@@ -38,6 +38,8 @@ pub struct Link {
     pub peer: NodeId,
     pub account: AccountId,
     pub member: bool,
+    /// That of a member's operator.
+    pub operator_seat: Option<membership::Seat>,
     /// Where the peer says that it can be reached.
     pub address: Option<SocketAddr>,
     /// Where its packets come from.
@@ -97,6 +99,7 @@ impl Link {
             peer: greeting.peer,
             account,
             member: false,
+            operator_seat: None,
             address: None,
             reached_at: greeting.reached_at,
             dialed: greeting.dialed,

@@ -26,5 +26,7 @@ pub async fn run(Args { name, from, target }: Args) -> Result<()> {
         bail!("{} has not invited {name:?}; its invitees are {names:?}", from.display());
     };
     target.endpoint()?.revoke_invitation(&own.invitation.revoke(invitee)?).await?;
-    Ok(say!("Revoked {name} and all below it. Its listed stores and all balances stay.")?)
+    Ok(say!(
+        "Revoked {name} and all below it. Its nodes are strangers now, and other stores take over its copies."
+    )?)
 }

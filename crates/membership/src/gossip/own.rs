@@ -2,7 +2,7 @@
 
 use std::net::SocketAddr;
 
-use base::{Instant, NodeId};
+use base::{COPIES, Instant, NodeId};
 
 use super::Gossip;
 use crate::record::{Ballot, Key, Listing, MAX_VOTES};
@@ -12,12 +12,12 @@ impl Gossip {
     /// Lists this node as a store, unless its listing is live and current.
     ///
     /// Does nothing after [`leave`](Self::leave), while another store is the serial's
-    /// [holder](crate::Directory::holder), or if the credential was revoked before its first use.
+    /// [holder](crate::Directory::holder), or if the credential is revoked.
     pub fn join(&mut self, now: Instant, credential: Credential, address: SocketAddr) {
         let id = self.identity.id();
         if self.left
             || self.directory.holder(&credential).is_some_and(|holder| holder.id != id)
-            || self.is_unadmitted(&id, &credential)
+            || self.directory.is_revoked(&credential)
         {
             return;
         }
@@ -63,17 +63,18 @@ impl Gossip {
         self.vote(now, store, false);
     }
 
-    /// Spreads a revocation made with [`crate::Invitation::revoke`].
+    /// Spreads a revocation made with [`crate::Invitation::revoke`], unless that would stop the
+    /// network for want of stores.
     pub fn revoke(&mut self, now: Instant, revocation: Revocation) -> Result<(), Error> {
         let record = Record::from(revocation);
         record.check(&self.directory.verifier(&self.charter))?;
+        let mut table = self.table.clone();
+        table.insert(record.clone());
+        if self.directory.successor(table).len() < COPIES.min(self.directory.len()) {
+            return Err(Error::LastStores);
+        }
         self.originate(now, record);
         Ok(())
-    }
-
-    /// Whether `credential` was revoked before the directory listed `id`.
-    pub fn is_unadmitted(&self, id: &NodeId, credential: &Credential) -> bool {
-        self.directory.store(id).is_none() && self.directory.is_revoked(credential)
     }
 
     fn vote(&mut self, now: Instant, store: NodeId, out: bool) {

@@ -10,7 +10,7 @@ use base::{Instant, NodeId};
 use super::note::{BATCH, MAX_OFFER};
 use super::{Gossip, Note, ROUND, ROUND_BURST};
 use crate::Record;
-use crate::record::RecordId;
+use crate::record::{Body, RecordId};
 
 /// `Want` notes in flight.
 const WINDOW: usize = 16;
@@ -102,12 +102,16 @@ impl Gossip {
         self.continue_pull(now);
     }
 
-    /// A revocation bars a store's first listing where it enters the network. Further on it must
-    /// pass, since it may be older than the revocation and all nodes must end with the same set.
+    /// What a revoked node signs changes nothing, and is kept out where it enters the network.
+    /// Further on it must pass, since it may be older than the revocation and all nodes must end
+    /// with the same set.
     fn is_barred(&self, peer: NodeId, record: &Record) -> bool {
-        record.as_listing().is_some_and(|listing| {
-            listing.id == peer && self.is_unadmitted(&listing.id, &listing.credential)
-        })
+        let (signer, credential) = match record.body() {
+            Body::Listing(listing, _) => (listing.id, &listing.credential),
+            Body::Ballot(ballot, _) => (ballot.voter, &ballot.credential),
+            Body::Revocation(_) => return false,
+        };
+        signer == peer && self.directory.is_revoked(credential)
     }
 
     fn continue_pull(&mut self, now: Instant) {

@@ -161,7 +161,7 @@ fn two_nodes_on_one_serial_do_not_fight() {
 }
 
 #[test]
-fn a_revocation_bars_new_stores_and_keeps_listed_ones() {
+fn a_revocation_removes_listed_stores_and_bars_new_ones() {
     let mut network = seeded(6, 4, 4);
     // Node 5 never hears of the revocations before it lists itself.
     (0..5).for_each(|n| network.unlink(5, n));
@@ -177,7 +177,12 @@ fn a_revocation_bars_new_stores_and_keeps_listed_ones() {
     network.link(5, 0);
     network.run(10 * SECOND);
     assert!(network.directory(1).is_revoked(&network.world.credentials[3]));
-    assert_eq!([0, 4, 5].map(|n| network.directory(n).len()), [4, 4, 5]);
+    assert_eq!([0, 3, 4, 5].map(|n| network.directory(n).len()), [3; 4]);
+    assert_eq!(network.directory(0).departed().count(), 1);
+
+    let last = network.world.mint.founder(0).revoke(network.world.credentials[0].chain()).unwrap();
+    network
+        .act(1, |gossip, now| assert_eq!(gossip.revoke(now, last), Err(crate::Error::LastStores)));
 }
 
 /// Prints the figures in `docs/membership.md`.

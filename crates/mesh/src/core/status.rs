@@ -52,7 +52,7 @@ impl Core {
 
     /// Whether neighbours take this node for a stranger, because its invitation was revoked.
     fn is_barred(&self) -> bool {
-        self.credential.as_ref().is_some_and(|it| self.gossip.is_unadmitted(&self.id, it))
+        self.credential.as_ref().is_some_and(|it| self.gossip.directory().is_revoked(it))
     }
 
     fn not_ready(&self) -> Option<String> {
@@ -78,7 +78,9 @@ impl Core {
                     "another store uses this node's serial; admit nodes from one copy of the invitation"
                 }
                 _ if self.keeper.as_ref().is_some_and(|it| it.leaving) => "this store has left",
-                _ if self.is_barred() => "its invitation was revoked, so it cannot become a store",
+                _ if self.is_barred() => {
+                    "its invitation was revoked, so it is no store; leave it running until it has handed over"
+                }
                 _ => "this store is not in the directory",
             }
         } else {

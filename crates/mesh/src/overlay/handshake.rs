@@ -80,11 +80,13 @@ impl Core {
             return self.turn_away(id, referrals);
         }
         let directory = self.gossip.directory();
-        let listed = directory.store(&peer).is_some();
-        let credential = hello.credential.filter(|it| listed || !directory.is_revoked(it));
+        let credential = hello.credential.filter(|it| !directory.is_revoked(it));
+        let operator_seat = credential.as_ref().map(|it| it.operator_seat());
         let member = credential.and_then(|it| directory.verify(&self.charter, &it, &peer).ok());
         let (role, seat) = (self.role_for(&peer, member.is_some()), self.cell_of(&peer));
         let claim = match member {
+            // A revoked store still hands its copies over.
+            None if self.replica_wants(&peer) => Claim::Needed,
             None => Claim::Stranger,
             Some(_) if role == Role::Visitor && !needed => Claim::Visitor,
             Some(_) => Claim::Needed,
@@ -102,7 +104,14 @@ impl Core {
         let link = Link { clock: hello.clock, ..Link::new(self.now, &greeting, account) };
         self.links.insert(
             id,
-            Link { member: member.is_some(), address: hello.address, role, seat, ..link },
+            Link {
+                member: member.is_some(),
+                operator_seat: member.and(operator_seat),
+                address: hello.address,
+                role,
+                seat,
+                ..link
+            },
         );
         self.out.push(Output::Rank { link: id, rank: self.ledger.standing(account).rank() });
         self.send_place(id, !greeting.dialed);

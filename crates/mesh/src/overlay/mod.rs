@@ -84,6 +84,12 @@ fn has_store(directory: &Directory, cell: Cell) -> bool {
 impl Core {
     /// Works out our place again, after the directory has changed.
     pub(crate) fn plan_overlay(&mut self) {
+        for id in self.links.open.keys().copied().collect::<Vec<_>>() {
+            let seat = self.links.open[&id].operator_seat;
+            if seat.is_some_and(|seat| self.gossip.directory().has_revoked(seat)) {
+                self.close(id, "its invitation was revoked");
+            }
+        }
         let (directory, overlay) = (self.gossip.directory(), &mut self.overlay);
         let cell =
             Cell::new(position_of(directory, &self.id), directory.len(), overlay.forced_cells);
