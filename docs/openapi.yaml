@@ -337,7 +337,7 @@ components:
     Page:
       type: object
       additionalProperties: false
-      required: [messages, older, newer, more, complete]
+      required: [messages, older, newer, more, complete, expired]
       properties:
         messages: { type: array, maxItems: 500, items: { $ref: "#/components/schemas/Message" } }
         older:
@@ -345,6 +345,7 @@ components:
         newer: { $ref: "#/components/schemas/Cursor" }
         more: { type: boolean, description: Reading on in the same direction would find more now. }
         complete: { type: boolean, description: False only with partial=true. }
+        expired: { type: boolean, description: "The `after` cursor is older than history, so unread messages may be gone." }
 
     User:
       type: object

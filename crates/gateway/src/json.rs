@@ -43,6 +43,7 @@ pub struct Page<'a> {
     newer: String,
     more: bool,
     complete: bool,
+    expired: bool,
 }
 
 impl<'a> Page<'a> {
@@ -53,6 +54,7 @@ impl<'a> Page<'a> {
             newer: page.newer.encode(),
             more: page.more,
             complete: page.complete,
+            expired: page.expired,
         }
     }
 }

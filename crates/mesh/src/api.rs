@@ -110,13 +110,15 @@ pub struct Page {
     pub more: bool,
     /// False only if `partial` was asked for and too few keepers answered.
     pub complete: bool,
+    /// The cursor that it was read from is older than history, so unread messages may be gone.
+    pub expired: bool,
 }
 
 impl Page {
     /// One that has yet to be read, from `newer` on.
     pub(crate) fn empty(newer: Cursor) -> Self {
         let (messages, cursors) = Default::default();
-        Self { messages, cursors, older: None, newer, more: true, complete: true }
+        Self { messages, cursors, older: None, newer, more: true, complete: true, expired: false }
     }
 }
 

@@ -207,6 +207,10 @@ impl Connection {
         if !self.is_binary {
             return self.socket.feed(Message::text(text::answer(tag, &outcome))).await;
         }
+        // The layout of a binary page is fixed, so a notice goes before it.
+        if self.notices && matches!(&outcome, Outcome::Page(_, page) if page.expired) {
+            binary::write(&mut self.frame, tag, Outcome::Notice(wire::Notice::Expired));
+        }
         binary::write(&mut self.frame, tag, outcome);
         if self.frame.len() >= FULL_FRAME {
             self.flush().await?;

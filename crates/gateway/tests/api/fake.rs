@@ -172,6 +172,7 @@ impl Log {
             newer: self.cursors[end].clone(),
             more: if forward { end < count } else { first > 0 },
             complete: true,
+            expired: false,
         }
     }
 }

@@ -126,6 +126,7 @@ mod tests {
                 ready_for: 0,
                 renewed: false,
                 incomplete: false,
+                reach: None,
                 late: Vec::new(),
                 found,
                 more,

@@ -106,6 +106,7 @@ impl Core {
                 page.cursors.push(cursor);
             }
             page.more = stretch.more;
+            page.expired |= stretch.expired;
             if stretch.newer.front().0 > reached {
                 (page.newer, last) = (stretch.newer, cut);
             }

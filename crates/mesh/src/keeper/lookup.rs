@@ -2,7 +2,7 @@
 
 use base::{Key, Refusal, Stamp, TopicId, codec};
 use replica::Access;
-use store::{Answer, Entry, Query, Scan, StoreError, Stored};
+use store::{Answer, Direction, Entry, Query, Scan, StoreError, Stored};
 
 use crate::api::MAX_PAGE;
 use crate::client::cache::MAX_CACHED;
@@ -66,12 +66,14 @@ impl Core {
             }
             Owner::Errand { .. } => true,
         };
+        let onward = matches!(read.question, Question::Scan { direction: Direction::Newer, .. });
         let found = Found::Page { records: Vec::new(), keys: Vec::new() };
         let finding = Finding {
             position: until,
             ready_for: u8::try_from(ready_for.as_millis() / 100).unwrap_or(u8::MAX),
             incomplete: duty.access == Access::Incomplete,
             renewed: until < mark.min(clock - ready_for),
+            reach: onward.then(|| keeper.retention.reach(self.now, clock)),
             late: Vec::new(),
             found,
             more: false,

@@ -15,6 +15,7 @@ use store::Expiry;
 
 use super::MAX_BEHIND;
 use crate::api::{MAX_AHEAD, RETENTION};
+use crate::wire::cursor::Reach;
 use crate::wire::keeping::Reckoning;
 
 /// A longer gap between ticks is not counted, since the monotonic clock too may have jumped.
@@ -114,6 +115,14 @@ impl Retention {
     pub fn stamp_copy(&self, now: Now, sent_at: Stamp, stored_at: Stamp) -> Stamp {
         let latest = self.latest(now);
         stored_at.min(latest).max(sent_at.min(latest + MAX_AHEAD))
+    }
+
+    /// What may have expired, when the arrival clock shows `clock`.
+    pub fn reach(&self, now: Now, clock: Stamp) -> Reach {
+        let latest = self.latest(now);
+        // An earlier run may have deleted messages, though this one has yet to hear its fellows.
+        let sent = self.group.map_or(latest - self.setting, |_| self.expiry.horizon());
+        Reach { sent, arrived: clock - (latest - sent) }
     }
 
     pub fn reckoning(&self, now: Now) -> Reckoning {

@@ -20,6 +20,8 @@ use store::Had;
 /// A cursor that has not been read forwards has no floor, lap or runs, and its text leaves those out.
 const PLAIN: u8 = 1;
 const FULL: u8 = 2;
+/// Added to either of those.
+const AT_END: u8 = 16;
 const CHECK_LEN: usize = 6;
 const SECOND: u64 = 1_000_000;
 
@@ -33,6 +35,15 @@ pub struct Cursor {
     pub(crate) marks: Marks,
     /// A lap that has yet to reach `through`. Without it, the reader only gets repeats.
     pub(crate) lap: Option<Box<Place>>,
+    /// Nothing lay beyond `through` when the marks were taken, so all that is unread came later.
+    pub(crate) at_end: bool,
+}
+
+/// How far a keeper's history reaches back: by its messages' own times, and by their arrivals.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Reach {
+    pub sent: Stamp,
+    pub arrived: Stamp,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -52,7 +63,16 @@ impl Cursor {
     }
 
     pub(crate) fn new(topic: TopicId, through: Key, marks: Marks) -> Self {
-        Self { topic, through, marks, lap: None }
+        Self { topic, through, marks, lap: None, at_end: false }
+    }
+
+    /// Whether a message that this cursor has yet to give can have expired. Nobody remembers what
+    /// has, so that is also true if there was none.
+    pub(crate) fn is_beyond(&self, reach: Reach) -> bool {
+        let covered = Some(self.marks.covered()).filter(|it| *it > Stamp(1));
+        let read_to = covered.unwrap_or(self.marks.newest());
+        (read_to > Stamp(0) && read_to < reach.arrived)
+            || (!self.at_end && self.through > Key::MIN && self.through.sent_at < reach.sent)
     }
 
     /// Where the lap that gave this cursor had got to.
@@ -77,6 +97,7 @@ impl Cursor {
             (None, None, Some(0)) => codec::encode(&(PLAIN, self.through, &self.marks.each)),
             _ => codec::encode(&(FULL, self.through, &self.marks, &self.lap, runs)),
         };
+        bytes[0] += if self.at_end { AT_END } else { 0 };
         bytes.extend(check(self.topic, &bytes));
         URL_SAFE_NO_PAD.encode(bytes)
     }
@@ -84,15 +105,16 @@ impl Cursor {
     pub fn decode(text: &str, topic: TopicId) -> Result<Self, CursorError> {
         let bytes = URL_SAFE_NO_PAD.decode(text).map_err(|_| CursorError)?;
         let (body, sum) = bytes.split_last_chunk().ok_or(CursorError)?;
-        let parts = match body {
+        let (form, rest) = body.split_first().ok_or(CursorError)?;
+        let parts = match form & !AT_END {
             _ if *sum != check(topic, body) => None,
-            [PLAIN, rest @ ..] => (codec::decode(rest).ok())
+            PLAIN => (codec::decode(rest).ok())
                 .map(|(through, each)| (through, Marks { each, floor: None }, None, Runs::new())),
-            [FULL, rest @ ..] => codec::decode(rest).ok(),
+            FULL => codec::decode(rest).ok(),
             _ => None,
         };
         let (through, marks, lap, runs) = parts.ok_or(CursorError)?;
-        let mut cursor = Self { topic, through, marks, lap };
+        let mut cursor = Self { topic, through, marks, lap, at_end: form & AT_END != 0 };
         let lap = cursor.lap.iter_mut().flat_map(|lap| &mut lap.marks.each);
         cursor.marks.each.iter_mut().chain(lap).zip(runs).for_each(|(mark, run)| mark.run = run);
         Ok(cursor)

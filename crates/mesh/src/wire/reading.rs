@@ -5,7 +5,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use store::Direction;
 
-use crate::wire::cursor::{Marks, Place};
+use crate::wire::cursor::{Marks, Place, Reach};
 use crate::wire::frame::{MAX_ANSWER, Print, ShortId};
 
 /// What an answer must allow for each key that it lists, since finding one is work too.
@@ -85,6 +85,8 @@ pub struct Finding {
     pub renewed: bool,
     /// The keeper has no room to catch up, so a quorum needs one more, or else the whole group.
     pub incomplete: bool,
+    /// For a page that is read forwards.
+    pub reach: Option<Reach>,
     /// The page's late messages with their arrivals; or those that were located.
     pub late: Vec<(Key, Stamp)>,
     pub found: Found,

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use base::MessageId;
+use mesh::{Cursor, Notice, Start};
 use sim::{Node, World};
 
 use crate::{SECOND, ids, lossy, topic};
@@ -87,4 +88,51 @@ fn a_network_with_a_short_retention_expires_on_time_though_stores_die_and_restar
         world.run_for(10 * SECOND);
         assert!(sent.iter().all(|id| copies(&world, id) == 0));
     }
+}
+
+#[test]
+fn a_reader_is_told_once_that_unread_messages_may_have_expired() {
+    let mut world = with_retention(1, 5, 30 * SECOND);
+    let (relay, topic) = (world.relays()[0], topic(0));
+    let read = |world: &mut World, after: &Cursor, limit| {
+        let after = Cursor::decode(&after.encode(), topic.id()).unwrap();
+        world.page(relay, &topic, Start::After(after), limit).unwrap()
+    };
+    let latest = |world: &mut World| world.page(relay, &topic, Start::Latest, 1).unwrap().newer;
+    let before_any = latest(&mut world);
+    publish_some(&mut world, relay);
+    let at_the_end = latest(&mut world);
+    world.run_for(20 * SECOND);
+    // Its marks are new, but the messages that it has yet to read are not.
+    let halfway = read(&mut world, &before_any, 10);
+    assert!(!halfway.expired && halfway.more);
+    world.publish(relay, &topic, b"unread").unwrap();
+    world.run_for(20 * SECOND);
+    let left = world.publish(relay, &topic, b"left").unwrap().0;
+
+    for cursor in [before_any, at_the_end, halfway.newer] {
+        let page = read(&mut world, &cursor, 50);
+        assert!(page.expired && page.complete && ids(&page.messages).ends_with(&[left]));
+        assert!(!read(&mut world, &page.newer, 50).expired);
+        let stream = world.subscribe(relay, &topic, Some(cursor)).unwrap();
+        world.run_for(SECOND);
+        assert_eq!(world.notices(stream), [Notice::Expired]);
+    }
+}
+
+#[test]
+fn a_reader_that_keeps_up_with_a_quiet_topic_is_never_told_that() {
+    let mut world = with_retention(2, 5, 30 * SECOND);
+    let (relay, topic) = (world.relays()[0], topic(0));
+    publish_some(&mut world, relay);
+    let mut cursor = world.page(relay, &topic, Start::Latest, 1).unwrap().newer;
+    let stream = world.subscribe(relay, &topic, Some(cursor.clone())).unwrap();
+    for _ in 0..4 {
+        world.run_for(25 * SECOND);
+        let after = Cursor::decode(&cursor.encode(), topic.id()).unwrap();
+        let page = world.page(relay, &topic, Start::After(after), 50).unwrap();
+        assert!(!page.expired && page.messages.is_empty());
+        cursor = page.newer;
+    }
+    assert_eq!(world.notices(stream), []);
 }

@@ -97,6 +97,7 @@ pub struct Paging {
     latest: bool,
     rounds: u32,
     complete: bool,
+    expired: bool,
     waiting: Option<Box<Waiting>>,
     /// The last round found mostly what the reader has had, so the next lists this many keys alone.
     listing: Option<usize>,
@@ -209,6 +210,7 @@ impl Core {
             latest,
             rounds: 0,
             complete: true,
+            expired: false,
             waiting: None,
             listing: None,
             skipped: false,

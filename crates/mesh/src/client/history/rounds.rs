@@ -93,6 +93,7 @@ impl Paging {
     ) -> Step {
         // Where every keeper was to send records, a bare key is a lie.
         merged.entries.retain(|entry| self.thrifty || self.listing.is_some() || entry.1.is_ok());
+        self.expired |= findings.iter().flat_map(|it| it.1.reach).any(|it| self.from.is_beyond(it));
         let passed = self.from.through;
         let read: Marks = findings.iter().map(|(keeper, it)| (*keeper, it.position)).collect();
         self.failed = false;
@@ -257,9 +258,9 @@ impl Paging {
 
     pub(super) fn into_page(self, more: bool) -> Page {
         let cursor = self.cursor();
-        let Self { mut messages, cursors, at, complete, .. } = self;
+        let Self { mut messages, cursors, at, complete, expired, .. } = self;
         let boundary = |through| Cursor::new(self.topic.id(), through, at.marks.clone());
-        let (older, newer) = match self.direction {
+        let (older, mut newer) = match self.direction {
             Direction::Older => {
                 // A record that does not open must not take the cursor into the future.
                 let newest = messages.first().map(|it| it.key).or(self.newest.filter(|_| more));
@@ -273,7 +274,8 @@ impl Paging {
                 ((before != Key::MIN).then(|| boundary(before)), cursor)
             }
         };
-        Page { messages, cursors, older, newer, more, complete }
+        newer.at_end |= complete && (self.latest || self.direction == Direction::Newer && !more);
+        Page { messages, cursors, older, newer, more, complete, expired }
     }
 }
 

@@ -3,7 +3,7 @@
 use base::{Key, Message};
 
 use super::{Follower, Followers, State};
-use crate::api::{Call, Event, MAX_PAGE, MAX_WIDE_PAGE, Page, Start};
+use crate::api::{Call, Event, MAX_PAGE, MAX_WIDE_PAGE, Notice, Page, Reply, Start};
 use crate::client::history::Reader;
 use crate::client::wide::{Answer, Cut};
 use crate::core::Core;
@@ -107,9 +107,12 @@ impl Core {
                 given.split(Key::first_at(self.now.wall).max(given.split_at().unwrap_or(Key::MIN)));
             }
         }
-        let Ok((Page { messages, cursors, newer, more, .. }, _)) = page else {
+        let Ok((Page { messages, cursors, newer, more, expired, .. }, _)) = page else {
             return self.followers.failed.push(call);
         };
+        if expired {
+            self.reply(call, Reply::Notice(Notice::Expired));
+        }
         messages
             .into_iter()
             .zip(cursors)
