@@ -8,6 +8,8 @@ mod keys;
 mod record;
 mod refusal;
 mod ring;
+mod size;
+mod stakes;
 mod time;
 
 pub use bucket::{Bucket, Rate};
@@ -18,6 +20,8 @@ pub use record::{Draft, Key, Message, Record, RecordError, Topic};
 pub use record::{MAX_PAYLOAD, MAX_RECORD, MAX_SENDER, MAX_TOPIC};
 pub use refusal::{Party, Refusal};
 pub use ring::Span;
+pub use size::Size;
+pub use stakes::{Lineage, Stake, Stakes};
 pub use time::{Instant, Now, Stamp};
 
 /// Copies that a publish needs before it is acknowledged.

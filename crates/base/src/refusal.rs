@@ -20,6 +20,18 @@ pub enum Refusal {
     #[error("this node has too much unsettled work with its neighbours; retry shortly")]
     Unsettled,
 
+    #[error(
+        "this node's operator has reached its allowance of other nodes' disk or traffic; use less, \
+         or run a store to earn more"
+    )]
+    NearAllowance,
+    #[error(
+        "this node's operator has used its allowance of other nodes' disk or traffic; run a store \
+         to earn more, or wait for earlier use to expire"
+    )]
+    OverAllowance,
+    #[error("this node has spent its traffic for now; raise ledger.monthly_traffic, or wait")]
+    OwnBudget,
     #[error("this node has more requests than the network takes from it now; retry shortly")]
     Backlogged,
     #[error("this node has no link to the rest of the network; check its connection")]
@@ -48,6 +60,8 @@ pub enum Refusal {
     Full,
     #[error("the disk of one of the topic's keepers is failing; its operator must mend it")]
     DiskFailing,
+    #[error("the topic's keepers have spent their traffic for now; their operators must raise it")]
+    OverBudget,
 }
 
 /// Whose trouble a refusal is, which says what may get round it.
@@ -69,6 +83,8 @@ impl Refusal {
         match self {
             Throttled | OverQuota | NotSigning | NotServing | Unsettled => Party::Asker,
             Backlogged | Isolated | BadClock | TooFewStores | TooLate => Party::Origin,
+            NearAllowance | OverAllowance | OwnBudget => Party::Origin,
+            OverBudget => Party::Keeper,
             RelayBusy | Invalid => Party::Relay,
             Overloaded | Unreachable | CatchingUp | StaleView | Full | DiskFailing => Party::Keeper,
         }
@@ -81,11 +97,18 @@ impl Refusal {
 
     /// Whether the same keeper would say it again, however it is asked, until somebody acts.
     pub fn is_lasting(self) -> bool {
-        matches!(self, Self::Full | Self::DiskFailing | Self::BadClock | Self::TooFewStores)
+        use Refusal::*;
+        self.is_for_allowance()
+            || matches!(self, Full | DiskFailing | BadClock | TooFewStores | OverBudget | OwnBudget)
+    }
+
+    /// Whether the origin's operator has taken too much. It is no fault of any node on the way.
+    pub fn is_for_allowance(self) -> bool {
+        matches!(self, Self::NearAllowance | Self::OverAllowance)
     }
 
     pub fn is_for_debt(self) -> bool {
-        matches!(self, Self::Throttled | Self::OverQuota)
+        self.is_for_allowance() || matches!(self, Self::Throttled | Self::OverQuota)
     }
 
     /// Whether less work would cure it, through nobody's fault.

@@ -4,7 +4,7 @@
 //! invitation hands down a part of each. Whoever exceeds an allowance must use a serial twice,
 //! and the directory counts a serial once.
 
-use base::{Identity, NetworkId, NodeId, OperatorId, Signature};
+use base::{Identity, Lineage, NetworkId, NodeId, OperatorId, Signature};
 use serde::{Deserialize, Serialize};
 
 use crate::signing::{Purpose, Remembered, Verifier, sign};
@@ -177,6 +177,12 @@ impl Credential {
     /// Whom the credential names, unchecked.
     pub fn member(&self) -> Member {
         Member { operator: self.chain.operator(), founder: self.chain.founder }
+    }
+
+    /// Whose allowance its node draws on, unchecked.
+    pub fn lineage(&self) -> Lineage {
+        let operator = self.chain.operator();
+        Lineage { operator, family: self.chain.grants().nth(1).map_or(operator, |it| it.operator) }
     }
 
     /// The seat of its operator, which is all that it takes to tell whether it is revoked.

@@ -6,11 +6,11 @@ use std::net::SocketAddr;
 use std::sync::{Arc, Mutex, Weak};
 
 use arrayvec::ArrayVec;
-use base::{Map, NodeId, OperatorId, Span};
+use base::{Map, NodeId, OperatorId, Span, Stakes};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use crate::credential::Seat;
-use crate::record::{Key, Listing};
+use crate::record::{Key, Listing, USUAL_BYTES};
 use crate::revoked::Revoked;
 use crate::signing::{Remembered, Verifier};
 use crate::table::Table;
@@ -23,6 +23,10 @@ pub struct Store {
     pub id: NodeId,
     pub operator: OperatorId,
     pub founder: OperatorId,
+    /// The first operator below the founder in its chain.
+    pub family: OperatorId,
+    /// The size that it claims for its disk.
+    pub bytes: u64,
     pub address: SocketAddr,
     pub position: u64,
     pub incarnation: u32,
@@ -44,6 +48,8 @@ impl Store {
             id,
             operator,
             founder,
+            family: credential.lineage().family,
+            bytes: USUAL_BYTES,
             address,
             position,
             incarnation,
@@ -82,6 +88,7 @@ struct Snapshot {
     kept: Map<NodeId, Vec<u32>>,
     live: usize,
     revoked: Revoked,
+    stakes: Arc<Stakes>,
     groups: Vec<Group>,
     /// Where each group's span ends. Kept apart so that a search touches few cache lines.
     ends: Vec<u64>,
@@ -143,6 +150,11 @@ impl Directory {
     /// The live stores, in ring order.
     pub fn stores(&self) -> impl Iterator<Item = &Store> + Clone {
         self.0.stores.iter().filter(|store| store.live)
+    }
+
+    /// Each operator's share of the live stores.
+    pub fn stakes(&self) -> Arc<Stakes> {
+        self.0.stakes.clone()
     }
 
     /// The stores that are no longer live, in ring order.
@@ -258,6 +270,8 @@ impl Snapshot {
         let revoked = Revoked::new(table.records().filter_map(Record::as_revocation));
         for store in &mut stores {
             store.live &= !revoked.covers(Seat { serial: store.operator_serial, ..store.seat() });
+            let offer = table.get(&Key::Offer(store.seat())).and_then(Record::as_offer);
+            store.bytes = offer.filter(|it| it.id == store.id).map_or(store.bytes, |it| it.bytes);
         }
         let ballots = table.records().filter_map(Record::as_ballot);
         let ballots = ballots.filter(|it| !revoked.covers(it.credential.operator_seat()));
@@ -270,7 +284,21 @@ impl Snapshot {
             group.keepers.iter().for_each(|keeper| kept[keeper].push(at));
         }
         let ends = groups.iter().map(|group| group.span.last).collect();
-        Self { table, version, live: live.len(), revoked, stores, kept, groups, ends, lineage }
+        let stake =
+            |it: &&Store| (base::Lineage { operator: it.operator, family: it.family }, it.bytes);
+        let stakes = Arc::new(Stakes::new(live.iter().map(stake)));
+        Self {
+            table,
+            version,
+            live: live.len(),
+            revoked,
+            stakes,
+            stores,
+            kept,
+            groups,
+            ends,
+            lineage,
+        }
     }
 }
 

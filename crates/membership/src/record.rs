@@ -37,6 +37,19 @@ pub(crate) struct Ballot {
     pub against: Vec<(NodeId, u32)>,
 }
 
+/// The size of a store that has no [`Offer`].
+pub const USUAL_BYTES: u64 = 20_000_000_000;
+
+/// A store's word on the size of its disk. It is apart from the listing, so that a new size changes
+/// no group's view.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Offer {
+    pub id: NodeId,
+    pub credential: Credential,
+    pub sequence: u32,
+    pub bytes: u64,
+}
+
 /// An operator's word that an invitation below it, and all that hangs from it, is void.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Revocation {
@@ -71,6 +84,7 @@ pub(crate) enum Body {
     Listing(Listing, Signature),
     Ballot(Ballot, Signature),
     Revocation(Revocation),
+    Offer(Offer, Signature),
 }
 
 /// A place in the set, which holds one record.
@@ -80,6 +94,7 @@ pub(crate) enum Key {
     Ballot(Seat),
     /// Of an operator's seat, where the others are of a node's.
     Revocation(Seat),
+    Offer(Seat),
 }
 
 impl Key {
@@ -109,6 +124,7 @@ impl Record {
         let key = match &body {
             Body::Listing(listing, _) => Key::Listing(listing.credential.seat()),
             Body::Ballot(ballot, _) => Key::Ballot(ballot.credential.seat()),
+            Body::Offer(offer, _) => Key::Offer(offer.credential.seat()),
             Body::Revocation(Revocation { chain, .. }) => Key::Revocation(Seat {
                 founder: chain.founder(),
                 serial: chain.grant().operators.start,
@@ -127,6 +143,11 @@ impl Record {
     pub(crate) fn ballot(network: &NetworkId, key: &Identity, ballot: Ballot) -> Self {
         let signature = sign(key, network, Purpose::Vote, &ballot);
         Self::new(Body::Ballot(ballot, signature))
+    }
+
+    pub(crate) fn offer(network: &NetworkId, key: &Identity, offer: Offer) -> Self {
+        let signature = sign(key, network, Purpose::Offer, &offer);
+        Self::new(Body::Offer(offer, signature))
     }
 
     pub(crate) fn id(&self) -> RecordId {
@@ -149,6 +170,10 @@ impl Record {
         if let Body::Ballot(ballot, _) = self.body() { Some(ballot) } else { None }
     }
 
+    pub(crate) fn as_offer(&self) -> Option<&Offer> {
+        if let Body::Offer(offer, _) = self.body() { Some(offer) } else { None }
+    }
+
     pub(crate) fn as_revocation(&self) -> Option<&Revocation> {
         if let Body::Revocation(revocation) = self.body() { Some(revocation) } else { None }
     }
@@ -158,6 +183,7 @@ impl Record {
         match self.body() {
             Body::Listing(listing, _) => (listing.incarnation, !listing.live, self.id()),
             Body::Ballot(ballot, _) => (ballot.sequence, false, self.id()),
+            Body::Offer(offer, _) => (offer.sequence, false, self.id()),
             Body::Revocation(_) => (0, false, self.id()),
         }
     }
@@ -180,6 +206,10 @@ impl Record {
             Body::Ballot(ballot, signature) => {
                 ballot.credential.check(verifier, &ballot.voter)?;
                 verifier.check(ballot.voter.0, Purpose::Vote, ballot, signature)
+            }
+            Body::Offer(offer, signature) => {
+                offer.credential.check(verifier, &offer.id)?;
+                verifier.check(offer.id.0, Purpose::Offer, offer, signature)
             }
             Body::Revocation(revocation) => revocation.check(verifier),
         }

@@ -18,6 +18,7 @@ pub enum Purpose {
     List,
     Vote,
     Revoke,
+    Offer,
 }
 
 pub fn sign(

@@ -1,11 +1,11 @@
-//! The records that start at this node: its listing, its ballot and its operator's revocations.
+//! The records that start at this node: its listing, offer and ballot, and its operator's revocations.
 
 use std::net::SocketAddr;
 
 use base::{COPIES, Instant, NodeId};
 
 use super::Gossip;
-use crate::record::{Ballot, Key, Listing, MAX_VOTES};
+use crate::record::{Ballot, Key, Listing, MAX_VOTES, Offer, USUAL_BYTES};
 use crate::{Credential, Error, Record, Revocation, Store};
 
 impl Gossip {
@@ -38,6 +38,18 @@ impl Gossip {
         let Some(incarnation) = latest.unwrap_or(0).checked_add(1) else { return };
         let listing = Listing { id, credential, address, slot: 0, incarnation, live: true };
         self.list(now, Listing { slot: self.directory.choose_slot(&listing), ..listing });
+    }
+
+    /// States the size of this store's disk, if the directory lists it with another.
+    pub fn offer(&mut self, now: Instant, bytes: u64) {
+        let Some(Listing { id, credential, .. }) = self.own_listing() else { return };
+        let last = self.table.get(&Key::Offer(credential.seat())).and_then(Record::as_offer);
+        if last.filter(|it| it.id == *id).map_or(USUAL_BYTES, |it| it.bytes) != bytes
+            && let Some(sequence) = last.map_or(Some(0), |it| it.sequence.checked_add(1))
+        {
+            let offer = Offer { id: *id, credential: credential.clone(), sequence, bytes };
+            self.originate(now, Record::offer(&self.charter.network(), &self.identity, offer));
+        }
     }
 
     /// Takes this store out of the directory until its process starts again.

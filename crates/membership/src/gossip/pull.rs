@@ -109,6 +109,7 @@ impl Gossip {
         let (signer, credential) = match record.body() {
             Body::Listing(listing, _) => (listing.id, &listing.credential),
             Body::Ballot(ballot, _) => (ballot.voter, &ballot.credential),
+            Body::Offer(offer, _) => (offer.id, &offer.credential),
             Body::Revocation(_) => return false,
         };
         signer == peer && self.directory.is_revoked(credential)

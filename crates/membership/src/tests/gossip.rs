@@ -211,3 +211,23 @@ fn figures() {
     let changes = network.nodes.iter().map(|node| node.changes).max();
     println!("1,000 joins: {waited:?}, {} B a node, {changes:?} snapshots", mean(&network));
 }
+
+#[test]
+fn a_store_of_unusual_size_says_so_once_and_changes_no_group() {
+    let mut network = seeded(8, 4, 4);
+    let groups = network.directory(7).groups().to_vec();
+    let operator = network.directory(7).stores().next().unwrap().operator;
+    let store = |network: &Network| network.directory(7).stores().next().unwrap().clone();
+    let node = network.world.index(&store(&network).id);
+    let usual = store(&network).bytes;
+    for (bytes, share, records) in [(usual, 0.25, 0), (usual / 5, 1.0 / 16.0, 1), (usual, 0.25, 2)]
+    {
+        for _ in 0..2 {
+            network.act(node, |gossip, now| gossip.offer(now, bytes));
+            network.run(3 * SECOND);
+        }
+        assert_eq!(network.directory(7).stakes().of_operator(&operator).share, share);
+        assert_eq!(network.nodes[7].records_received, records);
+        assert_eq!(network.directory(7).groups(), groups);
+    }
+}

@@ -1,12 +1,7 @@
 //! Sizes and rates, written with their units.
 
-use bytesize::ByteSize;
+pub use base::Size;
 use serde::{Deserialize, Serialize};
-
-/// A number of bytes, such as `"50MB"` or `"2 GiB"`.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(try_from = "String", into = "String")]
-pub struct Size(pub u64);
 
 /// Bytes a second, written as `"2MB/s"` or `"20Mbit/s"`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -14,16 +9,7 @@ pub struct Size(pub u64);
 pub struct Rate(pub u64);
 
 fn parse(text: &str) -> Option<u64> {
-    let has_unit = text.ends_with('B');
-    text.parse::<ByteSize>().ok().filter(|_| has_unit).map(|size| size.0).filter(|&size| size > 0)
-}
-
-impl TryFrom<String> for Size {
-    type Error = &'static str;
-
-    fn try_from(text: String) -> Result<Self, Self::Error> {
-        parse(&text).map(Self).ok_or(r#"expected a size above zero, such as "50MB" or "2GiB""#)
-    }
+    Size::try_from(text.to_owned()).ok().map(|size| size.0)
 }
 
 impl TryFrom<String> for Rate {
@@ -35,16 +21,6 @@ impl TryFrom<String> for Rate {
             None => text.strip_suffix("/s").and_then(parse),
         };
         bytes.map(Self).ok_or(r#"expected a rate above zero, such as "2MB/s" or "20Mbit/s""#)
-    }
-}
-
-/// Exact, unlike [`ByteSize`]'s own display, so that a file reads back as it was written.
-impl From<Size> for String {
-    fn from(Size(bytes): Size) -> Self {
-        let units = [(1 << 30, "GiB"), (1_000_000_000, "GB"), (1 << 20, "MiB"), (1_000_000, "MB")];
-        let exact = units.into_iter().find(|(unit, _)| bytes % unit == 0);
-        let (unit, name) = exact.unwrap_or((1, "B"));
-        format!("{}{name}", bytes / unit)
     }
 }
 

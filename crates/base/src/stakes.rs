@@ -1,0 +1,86 @@
+//! What each operator gives the network: its share of the listed stores.
+
+use serde::{Deserialize, Serialize};
+
+use crate::{Map, OperatorId};
+
+/// An operator, and the one that it hangs from.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Lineage {
+    pub operator: OperatorId,
+    /// The first operator below the founder in its chain of invitations, which may be itself.
+    pub family: OperatorId,
+}
+
+/// What some of the stores amount to.
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+pub struct Stake {
+    pub stores: u32,
+    /// Of all stores, from 0 to 1.
+    pub share: f64,
+}
+
+#[derive(Clone, Debug, Default)]
+pub struct Stakes {
+    stores: usize,
+    typical_bytes: u64,
+    operators: Map<OperatorId, Stake>,
+    families: Map<OperatorId, Stake>,
+}
+
+impl Stakes {
+    /// Takes each live store with its size. The ring gives every store the same load, so a store
+    /// counts for no more than the median one, whatever size it claims.
+    pub fn new(stores: impl IntoIterator<Item = (Lineage, u64)>) -> Self {
+        let stores: Vec<_> = stores.into_iter().collect();
+        let mut sizes: Vec<u64> = stores.iter().map(|store| store.1).collect();
+        sizes.sort_unstable();
+        let typical_bytes = sizes.get(sizes.len() / 2).copied().unwrap_or(0);
+        let counted = |bytes: u64| bytes.min(typical_bytes).max(1) as f64;
+        let total: f64 = sizes.into_iter().map(counted).sum();
+        let (mut operators, mut families) = (Map::default(), Map::default());
+        for &(Lineage { operator, family }, bytes) in &stores {
+            for stake in [operators.entry(operator), families.entry(family)] {
+                let stake: &mut Stake = stake.or_default();
+                stake.stores += 1;
+                stake.share += counted(bytes) / total;
+            }
+        }
+        Self { stores: stores.len(), typical_bytes, operators, families }
+    }
+
+    pub fn stores(&self) -> usize {
+        self.stores
+    }
+
+    /// The size of the median store.
+    pub fn typical_bytes(&self) -> u64 {
+        self.typical_bytes
+    }
+
+    pub fn of_operator(&self, operator: &OperatorId) -> Stake {
+        self.operators.get(operator).copied().unwrap_or_default()
+    }
+
+    /// With that of everybody whom it has invited.
+    pub fn of_family(&self, head: &OperatorId) -> Stake {
+        self.families.get(head).copied().unwrap_or_default()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_small_store_counts_for_less_and_a_huge_one_for_no_more() {
+        let id = |byte| OperatorId([byte; 32]);
+        let stores = [(1, 1, 100), (2, 1, 400), (3, 3, 400), (4, 4, u64::MAX), (4, 4, 300)];
+        let stakes = Stakes::new(
+            stores.map(|(own, head, size)| (Lineage { operator: id(own), family: id(head) }, size)),
+        );
+        let sixteenths = [1, 2, 3, 4, 5].map(|it| 16.0 * stakes.of_operator(&id(it)).share);
+        assert_eq!(sixteenths, [1.0, 4.0, 4.0, 7.0, 0.0]);
+        assert_eq!(stakes.of_family(&id(1)), Stake { stores: 2, share: 5.0 / 16.0 });
+    }
+}
