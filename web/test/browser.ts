@@ -11,11 +11,12 @@ const executablePath =
 const browser = await chromium.launch({ executablePath, args: ["--disable-quic"] });
 after(() => browser.close());
 
-export const PHONE = { viewport: { width: 360, height: 700 }, isMobile: true, hasTouch: true };
+export const PHONE = { viewport: { width: 320, height: 700 }, isMobile: true, hasTouch: true };
 
 export async function visit(t: TestContext, url: string, options: BrowserContextOptions = {}) {
-  const page = await browser.newPage({ locale: "en-US", ...options });
-  page.setDefaultTimeout(PATIENCE_MS);
+  const context = await browser.newContext({ locale: "en-US", ...options });
+  const page = await context.newPage();
+  context.setDefaultTimeout(PATIENCE_MS);
   const faults: string[] = [];
   page.on("pageerror", (error) => faults.push(error.message));
   page.on("console", (line) => {
@@ -26,7 +27,7 @@ export async function visit(t: TestContext, url: string, options: BrowserContext
     if (origin !== new URL(url).origin || search) faults.push(`requested ${request.url()}`);
   });
   t.after(async () => {
-    await page.close();
+    await context.close();
     assert.deepEqual(faults, []);
   });
   await page.goto(url);

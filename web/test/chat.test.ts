@@ -4,6 +4,7 @@ import type { Endpoint } from "ledgerpost-web";
 import type { BrowserContextOptions, Page } from "playwright-core";
 import { assertFitsWidth, PHONE, visit } from "./browser.ts";
 import { eventually, numbered, startCluster } from "./cluster.ts";
+import { startProxy } from "./proxy.ts";
 
 const cluster = await startCluster();
 const { store, relay } = cluster;
@@ -27,7 +28,7 @@ async function chat(
   options?: BrowserContextOptions,
 ) {
   const page = await visit(t, `${String(user.url)}/#token=${user.token}`, options);
-  await page.getByLabel("Message", { exact: true }).waitFor();
+  await composer(page).waitFor();
   await join(page, topic);
   return page;
 }
@@ -42,6 +43,8 @@ async function say(page: Page, text: string) {
   await page.keyboard.press("Enter");
 }
 
+const composer = (page: Page) => page.getByLabel("Message", { exact: true });
+const joined = (page: Page) => page.locator("nav .topic").allTextContents();
 const texts = (page: Page) => page.locator(".message .text").allTextContents();
 const shows = (page: Page, expected: string[]) =>
   eventually(async () => assert.deepEqual(await texts(page), expected));
@@ -77,7 +80,7 @@ test("the keyboard alone sends, switches channels and keeps drafts", async (t) =
   await page.keyboard.type("a draft");
   await page.keyboard.press("Alt+ArrowUp");
   await far.publish("keys", "from afar");
-  await page.getByLabel("1 unread").waitFor();
+  await page.locator("nav").getByLabel("1 unread").waitFor();
   await page.keyboard.press("Alt+ArrowDown");
   await page.keyboard.press("Enter");
   await shows(page, ["two\nlines", "from afar", "a draft"]);
@@ -131,7 +134,12 @@ test("scrolling back reaches the start, and the reader keeps their place", async
   await shows(page, all.slice(-100));
   await far.publish("long", "newest");
   await page.getByRole("button", { name: "1 new" }).waitFor();
-  assert(Math.abs(((await row.boundingBox())?.y ?? 0) - place) < 60, "the row has moved");
+  const assertInPlace = async () =>
+    assert(Math.abs(((await row.boundingBox())?.y ?? 0) - place) < 60, "the row has moved");
+  await assertInPlace();
+  await join(page, "lobby");
+  await join(page, "long");
+  await assertInPlace();
   await eventually(async () => {
     await page.keyboard.press("PageUp");
     assert.deepEqual(await texts(page), [...all, "newest"]);
@@ -170,23 +178,157 @@ test("a crash of the page's node leaves no gap and no duplicate", async (t) => {
   await shows(page, all);
 });
 
-test("a refusal says why, and a retry makes one message", async (t) => {
+test("a refusal says why, and waiting messages go in order after any outage", async (t) => {
   const page = await chat(t, "refusals");
   await say(page, "x".repeat(70_000));
   await page.getByText("Refused. A message holds at most 64 KiB").waitFor();
   await page.getByRole("button", { name: "Discard" }).click();
-  await page.getByLabel("Message", { exact: true }).focus();
-  await cluster.crash(store, async () => {
-    await say(page, "needs three stores");
-    await page.locator(".sending").waitFor();
-    // Past the time for which the page retries by itself.
+  await composer(page).focus();
+  await cluster.crash(relay, async () => {
+    await page.getByText("Reconnecting").waitFor();
+    for (const text of [...numbered(5), "never mind"]) await say(page, text);
+    await page.getByRole("button", { name: "Discard" }).nth(5).click();
+    // Past the time for which a client retries by default, and through another failed dial.
     await page.clock.setFixedTime(Date.now() + 60_000);
-    await page.getByText("Not confirmed.").waitFor();
+    await page.waitForEvent("requestfailed");
   });
-  await page.getByRole("button", { name: "Retry" }).click();
+  await page.getByText("Stored on 3 nodes").nth(4).waitFor();
+  await shows(page, numbered(5));
+  assert.deepEqual(await history("refusals"), numbered(5));
+});
+
+test("messages typed under a rate limit keep their order", async (t) => {
+  const user = await cluster.addUser(relay, { name: "slow", rate: 2, burst: 1 });
+  const page = await chat(t, "slow", user);
+  for (const text of numbered(5)) await say(page, text);
+  await page.getByText("Stored on 3 nodes").nth(4).waitFor();
+  assert.deepEqual(await history("slow"), numbered(5));
+});
+
+test("a message whose answer is lost is confirmed by its own copy", async (t) => {
+  const page = await chat(t, "lost");
+  let isLossy = true;
+  await page.routeWebSocket(/v1\/ws/, (socket) => {
+    const lost = '{"type":"error","error":"unavailable","message":"lost",';
+    socket.connectToServer().onMessage((frame) => {
+      const isReceipt = String(frame).startsWith('{"type":"published"');
+      socket.send(isLossy && isReceipt ? lost + /"tag":\d+/.exec(String(frame))?.[0] + "}" : frame);
+    });
+  });
+  await page.reload();
+  await page.getByText("No messages yet").waitFor();
+  await say(page, "once");
+  await page.getByText("Delivered").waitFor();
+  await shows(page, ["once"]);
+  isLossy = false;
   await page.getByText("Stored on 3 nodes").waitFor();
-  await shows(page, ["needs three stores"]);
-  assert.deepEqual(await history("refusals"), ["needs three stores"]);
+  assert.deepEqual(await history("lost"), ["once"]);
+});
+
+test("a page whose node is cut off is not live", async (t) => {
+  const page = await chat(t, "cut");
+  await page.getByText("No messages yet").waitFor();
+  await cluster.partition(relay, async () => {
+    await page.getByText("Cut off", { exact: true }).waitFor();
+    await page.getByRole("status").getByText("held up").waitFor();
+    await far.publish("cut", "meanwhile");
+  });
+  await shows(page, ["meanwhile"]);
+  await page.getByText("Live", { exact: true }).waitFor();
+});
+
+test("a stream that is over quota, or has lost messages to expiry, says so", async (t) => {
+  const page = await chat(t, "notices");
+  let tell = (fields: object): void => assert.fail(`no stream for ${JSON.stringify(fields)}`);
+  let refusal: object | undefined;
+  await page.routeWebSocket(/v1\/ws/, (socket) => {
+    const server = socket.connectToServer();
+    socket.onMessage((frame) => {
+      const { type, topic, tag } = JSON.parse(String(frame)) as Record<string, unknown>;
+      if (type !== "subscribe" || topic !== "notices") return server.send(frame);
+      tell = (fields) => socket.send(JSON.stringify({ tag, ...fields }));
+      if (refusal) tell(refusal);
+      else server.send(frame);
+    });
+  });
+  await page.reload();
+  await page.getByText("No messages yet").waitFor();
+  tell({ type: "notice", notice: "expired" });
+  await page.getByText("may have expired").waitFor();
+  tell((refusal = { type: "error", error: "over_quota", message: "past its hard limit" }));
+  await page.getByText("Over quota", { exact: true }).waitFor();
+  await page.getByRole("status").getByText("Past its hard limit").waitFor();
+  refusal = undefined;
+  await page.getByText("Live", { exact: true }).waitFor();
+});
+
+test("tabs share their channels, and sign out together", async (t) => {
+  const first = await chat(t, "one");
+  const second = await first.context().newPage();
+  await second.goto(`${String(ada.url)}/#token=${ada.token}`);
+  await composer(second).waitFor();
+  await join(second, "two");
+  await join(first, "three");
+  await second.reload();
+  for (const page of [first, second]) {
+    await eventually(async () =>
+      assert.deepEqual(await joined(page), ["lobby", "one", "two", "three"]),
+    );
+  }
+  assert.equal(await second.locator("h1").textContent(), "two");
+
+  // A tab that is away when the other signs out must not come back signed in.
+  const third = await first.context().newPage();
+  await third.goto(`${String(ada.url)}/#token=${ada.token}`);
+  await composer(third).waitFor();
+  await third.goto("about:blank");
+  await first.getByRole("button", { name: "Sign out" }).click();
+  await third.goto(String(ada.url));
+  for (const page of [first, second, third]) await page.getByLabel("Token").waitFor();
+});
+
+test("a draft outlasts a reload and Leave, and a double click leaves one channel", async (t) => {
+  const page = await chat(t, "kept");
+  await join(page, "# lobby");
+  await join(page, "left");
+  await page.keyboard.type("a draft");
+  await page.reload();
+  await page.getByRole("button", { name: "Leave" }).dblclick({ delay: 50 });
+  await eventually(async () => assert.deepEqual(await joined(page), ["lobby", "kept"]));
+  await join(page, "left");
+  assert.equal(await composer(page).inputValue(), "a draft");
+});
+
+test("with the most channels, one that is joined still opens", async (t) => {
+  const page = await chat(t, "lobby");
+  for (let number = 1; number < 50; number++) await join(page, `c${number}`);
+  await join(page, "c7");
+  assert.equal(await page.locator("h1").textContent(), "c7");
+  await join(page, "one too many");
+  assert.equal((await joined(page)).length, 50);
+});
+
+test("a phone shows unread messages, and its menu keeps the focus", async (t) => {
+  const page = await chat(t, "phone", ada, PHONE);
+  await page.getByText("No messages yet").waitFor();
+  await join(page, "lobby");
+  await far.publish("phone", "elsewhere");
+  await page.locator(".menu").getByLabel("1 unread").waitFor();
+  await assertFitsWidth(page);
+  await page.locator(".menu").tap();
+  await page.getByText("guessed is public").waitFor();
+  for (let presses = 0; presses < 12; presses++) {
+    await page.keyboard.press("Tab");
+    assert.equal(await page.locator("main > :not(.bar):focus-within").count(), 0);
+  }
+});
+
+test("the page works behind a proxy's path", async (t) => {
+  const proxy = await startProxy(t, relay);
+  const page = await chat(t, "proxied", { url: proxy.url, token: ada.token });
+  await say(page, "hello");
+  await page.getByText("Stored on 3 nodes").waitFor();
+  assert.equal(page.url(), `${proxy.url}/`);
 });
 
 test("a revoked user is told so", async (t) => {

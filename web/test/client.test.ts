@@ -4,8 +4,11 @@ import { once } from "node:events";
 import { createServer } from "node:http";
 import type { AddressInfo } from "node:net";
 import { test } from "node:test";
-import { Admin, Client, type Message } from "ledgerpost-web";
+import { setImmediate } from "node:timers/promises";
+import { Admin, Client, type Message, type Stamp } from "ledgerpost-web";
+import { Clock } from "../src/client/clock.ts";
 import { eventually, numbered, startCluster } from "./cluster.ts";
+import { startProxy } from "./proxy.ts";
 
 const cluster = await startCluster();
 const { store, relay } = cluster;
@@ -50,14 +53,59 @@ test("a proxy's own error is no lasting refusal", async (t) => {
   await assert.rejects(Client.connect({ url, token: "t" }), { code: "disconnected" });
 });
 
-test("a throttled publish is retried", async () => {
-  const client = await cluster.connect(await cluster.addUser(relay, { name: "slow", rate: 1 }));
+const stored = async (topic: string) => (await far.history(topic)).messages.map(({ text }) => text);
+
+test("throttled publishes are retried, and keep their order", async () => {
+  const client = await cluster.connect(
+    await cluster.addUser(relay, { name: "slow", rate: 5, burst: 2 }),
+  );
   const codes = new Set<string>();
-  const publish = (text: string) =>
-    client.publish("slow", text, { onRetry: ({ code }) => codes.add(code) });
-  await Promise.all(numbered(3).map(publish));
+  const publish = (text: string, index: number) =>
+    client.publish("slow", text, {
+      key: index % 2 ? text : undefined,
+      onRetry: ({ code }) => codes.add(code),
+    });
+  await Promise.all(numbered(10).map(publish));
   assert(codes.has("throttled"));
-  assert.equal((await far.history("slow")).messages.length, 3);
+  assert.deepEqual(await stored("slow"), numbered(10));
+});
+
+test("publishes do not wait for each other's answers", async (t) => {
+  const proxy = await startProxy(t, relay);
+  const client = await cluster.connect(proxy);
+  proxy.dropsAnswers = true;
+  const all = Promise.all(numbered(10).map((text) => client.publish("piped", text)));
+  await eventually(async () => assert.deepEqual(await stored("piped"), numbered(10)));
+  assert.equal(proxy.connections, 1);
+  proxy.reset();
+  await all;
+  assert.deepEqual(await stored("piped"), numbered(10));
+});
+
+test("a retry after the stamp has lapsed posts only what history lacks", async (t) => {
+  const proxy = await startProxy(t, relay);
+  const client = await cluster.connect(proxy);
+  const publish = (text: string) => client.publish("lapsed", text, { patienceMs: Infinity });
+  proxy.dropsAnswers = true;
+  const first = publish("answer lost");
+  await eventually(async () => assert.deepEqual(await stored("lapsed"), ["answer lost"]));
+  proxy.dropsRequests = true;
+  const second = publish("request lost");
+  await setImmediate();
+  // As if nine minutes had passed.
+  const lapsedBy = Date.now() * 1000 + 1000;
+  t.mock.method(Clock.prototype, "isOld", ({ sent_at }: Stamp) => sent_at < lapsedBy);
+  proxy.reset();
+  assert.deepEqual([(await first).copies.length, (await second).copies.length], [0, 3]);
+  assert.deepEqual(await stored("lapsed"), ["answer lost", "request lost"]);
+});
+
+test("a subscription's cursor resumes it through another node", async () => {
+  const stream = await near.subscribe("saved");
+  for (const text of numbered(3)) await far.publish("saved", text);
+  assert.deepEqual(await take(stream, 1), numbered(1));
+  const resumed = await far.subscribe("saved", { after: stream.cursor });
+  assert.deepEqual(await take(resumed, 2), numbered(2, 1));
 });
 
 test("a stream and its publishes outlast a crash of their node", async () => {

@@ -1,7 +1,7 @@
 // A real network for the tests: three stores and a relay, as processes.
 
 import assert from "node:assert/strict";
-import { spawn, type ChildProcess } from "node:child_process";
+import { execFileSync, spawn, type ChildProcess } from "node:child_process";
 import { once } from "node:events";
 import { mkdtemp, readFile, rm } from "node:fs/promises";
 import { tmpdir } from "node:os";
@@ -88,6 +88,15 @@ export async function startCluster(...options: string[]) {
       return { url: node.url, token: ((await response.json()) as { token: string }).token };
     },
     revokeUser: (node: Node, name: string) => call(node, "DELETE", `users/${name}`),
+    /** Cuts `node` off from the others while `meanwhile` runs. */
+    async partition(node: Node, meanwhile: () => Promise<unknown>) {
+      execFileSync(BINARY, ["cluster", "partition", "--dir", dir, node.name]);
+      try {
+        await meanwhile();
+      } finally {
+        execFileSync(BINARY, ["cluster", "heal", "--dir", dir]);
+      }
+    },
     /** Kills `node`, runs `meanwhile`, and starts it again. */
     async crash(node: Node, meanwhile: () => Promise<unknown>) {
       process.kill(node.pid, "SIGKILL");

@@ -18,6 +18,7 @@ test("the pages need no token, and carry a strict policy", async () => {
     assert.equal(response.status, 200);
     assert.match(response.headers.get("content-security-policy") ?? "", /^default-src 'none'/);
   }
+  assert.equal((await fetch(`${store.url}/console/`)).url, `${store.url}/console`);
   assert.equal((await fetch(`${store.url}/v1/activity`)).status, 401);
 });
 

@@ -145,7 +145,7 @@ impl Endpoint {
     async fn call(&self, method: Method, path: &str, body: Vec<u8>) -> Result<Bytes, Error> {
         let request = Request::builder()
             .method(method)
-            .uri(path)
+            .uri([&self.prefix, path].concat())
             .header(HOST, &self.authority)
             .header(AUTHORIZATION, &self.authorization)
             .body(Full::new(Bytes::from(body)))

@@ -1,22 +1,18 @@
 //! The client that retries and reconnects.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use tokio::sync::Mutex;
 
+use crate::backoff::{Backoff, FIRST_PAUSE};
+use crate::clock::{Clock, STAMP_LIFE};
 use crate::link::{Exchange, Link, Reply};
-use crate::wire::{MAX_PAYLOAD, MAX_TOPIC, Receipt, Request, Stamp, Start};
+use crate::outbox::{Outbox, Turn};
+use crate::wire::{MAX_PAYLOAD, MAX_TOPIC, Notice, Receipt, Request, Start};
 use crate::{Code, Endpoint, Error, Page, Refusal, Subscription};
 
 const USUAL_RETRY: Duration = Duration::from_secs(30);
-/// A node accepts a stamp for ten minutes.
-const LONGEST_RETRY: Duration = Duration::from_secs(9 * 60);
-pub(crate) const FIRST_PAUSE: Duration = Duration::from_millis(50);
-const LONGEST_PAUSE: Duration = Duration::from_secs(2);
-/// Stamps keep rising while the node's clock seems to go back by less than this, in microseconds.
-const CLOCK_SLACK: u64 = 1_000_000;
 
 /// One user's connection to one node. Clones share it, and calls on it may overlap.
 #[derive(Clone)]
@@ -29,24 +25,30 @@ struct Shared {
     endpoint: Endpoint,
     /// The link, or why the last attempt to open one failed, and when that attempt ended.
     link: Mutex<(Result<Arc<Link>, Error>, Instant)>,
-    last_stamp: AtomicU64,
+    clock: Arc<Clock>,
+    outbox: Outbox,
 }
 
 impl Client {
     /// Fails at once if the node cannot be reached. Later breaks are mended.
     pub async fn connect(endpoint: Endpoint) -> Result<Self, Error> {
-        let link = Mutex::new((Ok(Arc::new(Link::open(&endpoint).await?)), Instant::now()));
-        let shared = Arc::new(Shared { endpoint, link, last_stamp: AtomicU64::new(0) });
+        let clock = Arc::<Clock>::default();
+        let link = Arc::new(Link::open(&endpoint, clock.clone()).await?);
+        let link = Mutex::new((Ok(link), Instant::now()));
+        let shared = Arc::new(Shared { endpoint, link, clock, outbox: Outbox::default() });
         Ok(Self { shared, retry_for: USUAL_RETRY })
     }
 
     /// How long a call goes on retrying: 30 s unless set, and at most 9 minutes.
     pub fn retry_for(self, time: Duration) -> Self {
-        Self { retry_for: time.min(LONGEST_RETRY), ..self }
+        Self { retry_for: time.min(STAMP_LIFE), ..self }
     }
 
     /// Returns once three stores hold the message. However often it is retried, it is stored once.
     /// After a temporary error it may or may not be stored.
+    ///
+    /// A topic's messages are stored in the order in which the calls are first polled. They need
+    /// not wait for each other.
     pub async fn publish(&self, topic: &str, payload: impl AsRef<[u8]>) -> Result<Receipt, Error> {
         let payload = payload.as_ref();
         check_topic(topic)?;
@@ -54,14 +56,41 @@ impl Client {
             let message = format!("a payload is at most {MAX_PAYLOAD} bytes; split it");
             return Err(Refusal::new(Code::TooLarge, message).into());
         }
-        let mut stamp = None;
-        let request = |link: &Link| {
-            let stamp = Some(*stamp.get_or_insert_with(|| self.stamp(link)));
-            Request::Publish { topic, stamp, payload }
-        };
-        match self.call(request).await?.0 {
-            Reply::Published(receipt) => Ok(receipt),
-            _ => Err(Error::protocol("expected a receipt")),
+        let Shared { clock, outbox, .. } = &*self.shared;
+        let deadline = Instant::now() + self.retry_for;
+        // History is in the order of stamps, so a message takes its own before it can be held up.
+        let (mut stamp, mut place) = (Some(clock.stamp()), outbox.join(topic));
+        let (mut backoff, mut may_be_stored) = (Backoff::default(), false);
+        loop {
+            match tokio::time::timeout_at(deadline.into(), place.turn()).await {
+                Ok(Turn::Now) => {}
+                Ok(Turn::AfterPause) => backoff.pause().await,
+                Err(_) => return Err(place.trouble().expect("only a failure makes it wait")),
+            }
+            let (mut was_sent, own) = (false, *stamp.get_or_insert_with(|| clock.stamp()));
+            let attempt = async {
+                let link = self.link().await?;
+                was_sent = true;
+                link.call(&Request::Publish { topic, stamp: Some(own), payload }).await
+            };
+            let error = match attempt.await {
+                Ok((Reply::Published(receipt), _)) => {
+                    place.succeeded();
+                    return Ok(receipt);
+                }
+                Ok(_) => return Err(Error::protocol("expected a receipt")),
+                Err(error) => error,
+            };
+            // The node's clock has been set. A new stamp would make a stored message a second one.
+            let is_invalid = matches!(&error, Error::Refused(it) if it.code == Code::Invalid);
+            if is_invalid && clock.disowns(own) && !may_be_stored {
+                stamp = None;
+            } else if error.is_temporary() && Instant::now() < deadline {
+                may_be_stored |= was_sent;
+            } else {
+                return Err(error);
+            }
+            place.failed(error);
         }
     }
 
@@ -88,32 +117,31 @@ impl Client {
 
     async fn page(&self, topic: &str, request: Request<'_>) -> Result<Page, Error> {
         check_topic(topic)?;
-        match self.call(|_| request).await?.0 {
-            Reply::Page(page) => Ok(page),
+        let (mut reply, mut exchange) = self.call(&request).await?;
+        let expired = matches!(reply, Reply::Notice(Notice::Expired));
+        if expired {
+            reply = exchange.next().await?;
+        }
+        match reply {
+            Reply::Page(page) => Ok(Page { expired, ..page }),
             _ => Err(Error::protocol("expected a page")),
         }
     }
 
     /// Makes a request until it succeeds, fails for good, or has taken too long.
-    pub(crate) async fn call<'a>(
-        &self,
-        mut request: impl FnMut(&Link) -> Request<'a>,
-    ) -> Result<(Reply, Exchange), Error> {
-        let (started, mut pause) = (Instant::now(), FIRST_PAUSE);
+    pub(crate) async fn call(&self, request: &Request<'_>) -> Result<(Reply, Exchange), Error> {
+        let (started, mut backoff) = (Instant::now(), Backoff::default());
         loop {
-            let attempt = async {
-                let link = self.link().await?;
-                let request = request(&link);
-                link.call(&request).await
-            };
-            match attempt.await {
+            match self.attempt(request).await {
                 Err(error) if error.is_temporary() && started.elapsed() < self.retry_for => {}
                 result => return result,
             }
-            // Jitter keeps the clients of a node that restarts from all returning at once.
-            tokio::time::sleep(pause.mul_f64(0.5 + fastrand::f64())).await;
-            pause = LONGEST_PAUSE.min(2 * pause);
+            backoff.pause().await;
         }
+    }
+
+    pub(crate) async fn attempt(&self, request: &Request<'_>) -> Result<(Reply, Exchange), Error> {
+        self.link().await?.call(request).await
     }
 
     async fn link(&self) -> Result<Arc<Link>, Error> {
@@ -125,20 +153,11 @@ impl Client {
             Err(_) => *tried_at + FIRST_PAUSE > asked_at,
         };
         if !is_usable {
-            *link = Link::open(&self.shared.endpoint).await.map(Arc::new);
+            *link =
+                Link::open(&self.shared.endpoint, self.shared.clock.clone()).await.map(Arc::new);
             *tried_at = Instant::now();
         }
         link.clone()
-    }
-
-    fn stamp(&self, link: &Link) -> Stamp {
-        let now = link.now();
-        let after = |last: u64| match last.checked_sub(now) {
-            Some(..CLOCK_SLACK) => last.saturating_add(1),
-            _ => now,
-        };
-        let sent_at = after(self.shared.last_stamp.update(Relaxed, Relaxed, after));
-        Stamp { sent_at, salt: fastrand::u32(..) }
     }
 }
 

@@ -41,7 +41,16 @@ const READ_BUFFER: usize = 16 << 10;
 
 /// Connects, and waits for the node's greeting.
 pub async fn open(endpoint: &Endpoint) -> Result<(Sender, Receiver, Hello), Error> {
-    let url = format!("ws://{}/v1/ws", endpoint.authority);
+    open_at(endpoint, "/v1/ws").await
+}
+
+/// Like [`open`], on a connection that also gets each [`Answer::Notice`].
+pub async fn open_with_notices(endpoint: &Endpoint) -> Result<(Sender, Receiver, Hello), Error> {
+    open_at(endpoint, "/v1/ws?notices=true").await
+}
+
+async fn open_at(endpoint: &Endpoint, path: &str) -> Result<(Sender, Receiver, Hello), Error> {
+    let url = format!("ws://{}{}{path}", endpoint.authority, endpoint.prefix);
     let mut request = url.into_client_request().map_err(failure)?;
     let headers = request.headers_mut();
     headers.insert(AUTHORIZATION, endpoint.authorization.clone());

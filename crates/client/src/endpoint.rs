@@ -31,19 +31,18 @@ pub struct Endpoint {
     port: u16,
     tls: Option<Arc<ClientConfig>>,
     pub(crate) authority: String,
+    /// The path that a proxy serves the node under, with no slash at its end.
+    pub(crate) prefix: String,
     pub(crate) authorization: HeaderValue,
 }
 
 impl Endpoint {
-    /// `url` is like `http://127.0.0.1:7700`. For `https`, the system's authorities are trusted,
-    /// or those in the file that `SSL_CERT_FILE` names.
+    /// `url` is like `http://127.0.0.1:7700`, or behind a proxy `https://example.org/chat`.
+    /// For `https`, the system's authorities are trusted, or those in the file that `SSL_CERT_FILE` names.
     pub fn new(url: &str, token: &str) -> Result<Self, Error> {
         let bad = || Error::Endpoint(format!("{url:?} is not like http://HOST:PORT"));
         let uri: Uri = url.parse().map_err(|_| bad())?;
-        let authority = uri
-            .authority()
-            .filter(|_| uri.path() == "/" && uri.query().is_none())
-            .ok_or_else(bad)?;
+        let authority = uri.authority().filter(|_| uri.query().is_none()).ok_or_else(bad)?;
         let (tls, usual_port) = match uri.scheme_str() {
             Some("http") => (None, 80),
             Some("https") => (Some(SYSTEM_TRUST.clone()), 443),
@@ -62,6 +61,7 @@ impl Endpoint {
             port,
             tls,
             authority: authority.to_string(),
+            prefix: uri.path().trim_end_matches('/').to_owned(),
             authorization,
         })
     }

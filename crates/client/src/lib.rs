@@ -9,13 +9,16 @@
 //! ```
 
 mod admin;
+mod backoff;
 mod client;
+mod clock;
 pub mod connection;
 mod endpoint;
 mod error;
 mod id;
 mod link;
 mod message;
+mod outbox;
 mod subscription;
 pub mod wire;
 
@@ -25,5 +28,5 @@ pub use endpoint::Endpoint;
 pub use error::{Code, Error, Refusal};
 pub use id::{Id, MessageId, NodeId};
 pub use message::{Message, Page};
-pub use subscription::Subscription;
-pub use wire::{Receipt, Start};
+pub use subscription::{Event, Subscription};
+pub use wire::{Notice, Receipt, Start};

@@ -2,14 +2,14 @@
 
 use std::collections::HashMap;
 use std::sync::{Arc, Mutex, MutexGuard};
-use std::time::Instant;
 
 use tokio::sync::mpsc;
 use tokio::task::AbortHandle;
 
+use crate::clock::Clock;
 use crate::connection::{self, Receiver, Sender};
 use crate::endpoint::PATIENCE;
-use crate::wire::{self, Answer, CONNECTION, HEARTBEAT, Receipt, Request, Tag};
+use crate::wire::{self, Answer, CONNECTION, HEARTBEAT, Notice, Receipt, Request, Tag};
 use crate::{Endpoint, Error, Message, Page, Refusal};
 
 /// A subscription with more unread messages is ended, so that it holds up nothing else.
@@ -20,6 +20,7 @@ pub enum Reply {
     Page(Page),
     Subscribed(String),
     Event(Message, String),
+    Notice(Notice),
 }
 
 pub struct Link {
@@ -31,35 +32,28 @@ struct Shared {
     /// Encoded requests. Each has a task waiting for it, which bounds the queue.
     outbox: mpsc::UnboundedSender<Vec<u8>>,
     state: Mutex<State>,
+    clock: Arc<Clock>,
 }
 
 struct State {
     waiters: HashMap<Tag, mpsc::Sender<Result<Reply, Refusal>>>,
     last_tag: Tag,
-    /// The node's clock in its last greeting, and when that arrived.
-    clock: (u64, Instant),
     failure: Option<Error>,
 }
 
 impl Link {
-    pub async fn open(endpoint: &Endpoint) -> Result<Self, Error> {
-        let (sender, receiver, hello) = connection::open(endpoint).await?;
+    pub async fn open(endpoint: &Endpoint, clock: Arc<Clock>) -> Result<Self, Error> {
+        let (sender, receiver, hello) = connection::open_with_notices(endpoint).await?;
         let (outbox, requests) = mpsc::unbounded_channel();
-        let clock = (hello.now, Instant::now());
-        let state = State { waiters: HashMap::new(), last_tag: CONNECTION, clock, failure: None };
-        let shared = Arc::new(Shared { outbox, state: Mutex::new(state) });
+        clock.set(hello.now);
+        let state = State { waiters: HashMap::new(), last_tag: CONNECTION, failure: None };
+        let shared = Arc::new(Shared { outbox, state: Mutex::new(state), clock });
         let task = tokio::spawn(shared.clone().run(sender, receiver, requests)).abort_handle();
         Ok(Self { shared, task })
     }
 
     pub fn is_broken(&self) -> bool {
         self.shared.state().failure.is_some()
-    }
-
-    /// The node's clock, as far as it can be known.
-    pub fn now(&self) -> u64 {
-        let (then, read_at) = self.shared.state().clock;
-        then.saturating_add(read_at.elapsed().as_micros() as u64)
     }
 
     /// Sends `request`, and waits for its first reply. The exchange has those that follow.
@@ -171,16 +165,20 @@ impl Shared {
     fn dispatch(&self, (tag, answer): (Tag, Answer<'_>)) -> Result<(), Error> {
         let reply = match answer {
             Answer::Hello(hello) => {
-                self.state().clock = (hello.now, Instant::now());
+                self.clock.set(hello.now);
                 return Ok(());
             }
             Answer::Refused(refusal) if tag == CONNECTION => return Err(refusal.into()),
             Answer::Refused(refusal) => Err(refusal),
-            Answer::Notice(_) => return Ok(()),
+            Answer::Notice(notice) => Ok(Reply::Notice(notice)),
             Answer::Published(receipt) => Ok(Reply::Published(receipt)),
-            Answer::Page(page) => Ok(Reply::Page(page.into())),
+            Answer::Page(page) => {
+                page.messages.iter().for_each(|message| self.clock.witness(message.sent_at));
+                Ok(Reply::Page(page.into()))
+            }
             Answer::Subscribed { cursor } => Ok(Reply::Subscribed(cursor.to_owned())),
             Answer::Event { message, cursor } => {
+                self.clock.witness(message.sent_at);
                 Ok(Reply::Event(message.into(), cursor.to_owned()))
             }
         };

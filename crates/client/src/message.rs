@@ -46,6 +46,8 @@ pub struct Page {
     pub more: bool,
     /// False only for [`Client::partial_history`](crate::Client::partial_history).
     pub complete: bool,
+    /// Messages after the cursor that it was read from may have expired unread.
+    pub expired: bool,
 }
 
 impl From<wire::Page<'_>> for Page {
@@ -56,6 +58,7 @@ impl From<wire::Page<'_>> for Page {
             newer: page.newer.to_owned(),
             more: page.more,
             complete: page.complete,
+            expired: false,
         }
     }
 }

@@ -3,13 +3,20 @@
 use std::collections::HashSet;
 use std::mem;
 
-use crate::client::FIRST_PAUSE;
+use crate::backoff::Backoff;
 use crate::link::{Exchange, Reply};
-use crate::wire::Request;
-use crate::{Client, Error, Message, MessageId};
+use crate::wire::{Notice, Request};
+use crate::{Client, Code, Error, Message, MessageId, Refusal};
 
 /// At least this many of the latest ids are remembered. A resumed stream may repeat messages.
 const REMEMBERED: usize = 28_672;
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Event {
+    Message(Message),
+    /// A lost connection is an interruption too.
+    Notice(Notice),
+}
 
 /// Ends when dropped.
 pub struct Subscription {
@@ -18,6 +25,9 @@ pub struct Subscription {
     cursor: String,
     /// `None` while it must be resumed.
     exchange: Option<Exchange>,
+    backoff: Backoff,
+    /// The interruption that the reader was last told of, unless it is over.
+    trouble: Option<Refusal>,
     seen: HashSet<MessageId>,
     seen_earlier: HashSet<MessageId>,
 }
@@ -28,10 +38,10 @@ impl Subscription {
         topic: &str,
         after: Option<&str>,
     ) -> Result<Self, Error> {
-        let (cursor, exchange) = start(&client, topic, after).await?;
-        let (seen, seen_earlier) = Default::default();
+        let (cursor, exchange) = started(client.call(&Request::Subscribe { topic, after }).await?)?;
+        let (backoff, trouble, seen, seen_earlier) = Default::default();
         let (topic, exchange) = (topic.to_owned(), Some(exchange));
-        Ok(Self { client, topic, cursor, exchange, seen, seen_earlier })
+        Ok(Self { client, topic, cursor, exchange, backoff, trouble, seen, seen_earlier })
     }
 
     /// Resumes just after the last message returned, through any node.
@@ -42,30 +52,54 @@ impl Subscription {
     /// The next message, with no gap. Waits out temporary failures, however long. Safe to cancel.
     pub async fn next(&mut self) -> Result<Message, Error> {
         loop {
-            match self.step().await {
-                Ok(Some(message)) => return Ok(message),
-                Ok(None) => {}
-                Err(error) => {
-                    self.exchange = None;
-                    if !error.is_temporary() {
-                        return Err(error);
-                    }
-                    tokio::time::sleep(FIRST_PAUSE).await;
-                }
+            if let Event::Message(message) = self.next_event().await? {
+                return Ok(message);
             }
         }
     }
 
-    async fn step(&mut self) -> Result<Option<Message>, Error> {
+    /// Like [`Subscription::next`], but also says when messages are held up or have expired.
+    pub async fn next_event(&mut self) -> Result<Event, Error> {
+        loop {
+            let notice = match self.step().await {
+                Ok(Event::Message(message)) if !self.is_new(message.id) => continue,
+                Ok(Event::Notice(notice)) => notice,
+                Ok(message) => return Ok(message),
+                Err(error) => {
+                    self.exchange = None;
+                    Notice::Interrupted(match error {
+                        error if !error.is_temporary() => return Err(error),
+                        Error::Refused(refusal) => refusal,
+                        other => Refusal::new(Code::Unavailable, other.to_string()),
+                    })
+                }
+            };
+            let trouble = match &notice {
+                Notice::Interrupted(refusal) => Some(refusal.clone()),
+                Notice::Live => None,
+                Notice::Expired => return Ok(Event::Notice(notice)),
+            };
+            if mem::replace(&mut self.trouble, trouble) != self.trouble {
+                return Ok(Event::Notice(notice));
+            }
+        }
+    }
+
+    async fn step(&mut self) -> Result<Event, Error> {
         let Some(exchange) = &mut self.exchange else {
-            self.exchange = Some(start(&self.client, &self.topic, Some(&self.cursor)).await?.1);
-            return Ok(None);
+            self.backoff.pause().await;
+            let request = Request::Subscribe { topic: &self.topic, after: Some(&self.cursor) };
+            self.exchange = Some(started(self.client.attempt(&request).await?)?.1);
+            return Ok(Event::Notice(Notice::Live));
         };
-        let Reply::Event(message, cursor) = exchange.next().await? else {
-            return Err(Error::protocol("expected an event"));
-        };
-        self.cursor = cursor;
-        Ok(self.is_new(message.id).then_some(message))
+        match exchange.next().await? {
+            Reply::Event(message, cursor) => {
+                (self.cursor, self.backoff) = (cursor, Backoff::default());
+                Ok(Event::Message(message))
+            }
+            Reply::Notice(notice) => Ok(Event::Notice(notice)),
+            _ => Err(Error::protocol("expected an event")),
+        }
     }
 
     fn is_new(&mut self, id: MessageId) -> bool {
@@ -76,12 +110,8 @@ impl Subscription {
     }
 }
 
-async fn start(
-    client: &Client,
-    topic: &str,
-    after: Option<&str>,
-) -> Result<(String, Exchange), Error> {
-    match client.call(|_| Request::Subscribe { topic, after }).await? {
+fn started(answer: (Reply, Exchange)) -> Result<(String, Exchange), Error> {
+    match answer {
         (Reply::Subscribed(cursor), exchange) => Ok((cursor, exchange)),
         _ => Err(Error::protocol("expected the start of a subscription")),
     }

@@ -9,14 +9,21 @@ const MAX_KEPT = 1000;
 const MAX_KEPT_WHILE_READING = 10_000;
 
 export interface Outgoing {
-  /** The idempotency key, so that no retry makes a second message. */
-  key: string;
+  number: number;
   text: string;
-  state: "sending" | "refused";
-  /** Why it is refused, or is being retried. */
+  /** Why it is being retried, or if that is not `temporary`, why it was refused. */
   problem?: LedgerpostError;
-  /** The id of its live copy, which may come before the receipt and is hidden until then. */
-  echo?: string;
+  /** Its time, once it has been sent. No other message of ours has the same. */
+  sentAt?: string;
+  /** Its copy from the network, which may come before the receipt. */
+  echo?: Message;
+  discarded: AbortController;
+}
+
+/** A message, and how many pixels below the top of the window its row ends. */
+export interface Place {
+  id: string;
+  bottom: number;
 }
 
 export class Channel {
@@ -29,14 +36,18 @@ export class Channel {
   older?: string | null;
   /** Why the last read failed. */
   problem?: unknown;
-  /** Why the stream last had to be asked for again. */
-  delay?: LedgerpostError;
+  /** Why live messages are held up. */
+  trouble?: LedgerpostError;
   /** Why the stream is over for good. */
   ended?: unknown;
+  /** The messages after which others expired unread. `null` stands for the start. */
+  readonly gaps = new Set<string | null>();
   unread = 0;
-  draft = "";
-  /** Whether the reader has scrolled away from the newest message. */
-  scrolledBack = false;
+  /** Where the reader is, if they have scrolled away from the newest message. */
+  place?: Place;
+  /** Whether the stream has ever been live. */
+  private started = false;
+  private sent = 0;
   private loading = false;
   private readonly byId = new Map<string, Message>();
   private readonly leaving = new AbortController();
@@ -51,6 +62,17 @@ export class Channel {
 
   leave(): void {
     this.leaving.abort();
+    this.outgoing.forEach((outgoing) => this.discard(outgoing));
+  }
+
+  /** Our messages that the network may lack. */
+  get unsent(): Outgoing[] {
+    return this.outgoing.filter(({ echo }) => !echo);
+  }
+
+  /** History is read once the stream is live, so that nothing falls between the two. */
+  get canLoadOlder(): boolean {
+    return this.started && this.older !== null && !this.problem;
   }
 
   loadOlder(): Promise<void> {
@@ -64,36 +86,34 @@ export class Channel {
     });
   }
 
-  send(text: string): void {
-    const outgoing: Outgoing = { key: Client.freshKey(), text, state: "sending" };
+  /** Tries until the message is stored, refused for good or discarded. */
+  async send(text: string): Promise<void> {
+    const outgoing: Outgoing = { number: this.sent++, text, discarded: new AbortController() };
     this.outgoing.push(outgoing);
-    void this.publish(outgoing);
-  }
-
-  async publish(outgoing: Outgoing): Promise<void> {
-    const show = (state: Outgoing["state"], problem?: LedgerpostError) => {
-      Object.assign(outgoing, { state, problem });
+    const show = (problem: LedgerpostError) => {
+      outgoing.problem = problem;
       this.changed();
     };
-    show("sending");
-    const { key, text } = outgoing;
     try {
-      const onRetry = (refusal: LedgerpostError) => show("sending", refusal);
-      const receipt = await this.client.publish(this.topic, text, { key, onRetry });
+      const receipt = await this.client.publish(this.topic, text, {
+        patienceMs: Infinity,
+        signal: outgoing.discarded.signal,
+        onRetry: show,
+        onStamp: (sentAt) => (outgoing.sentAt = sentAt),
+      });
       const { user: sender, node: origin } = this.client.identity;
       const { id, sent_at } = receipt;
-      this.receipts.set(
-        this.add({ id, sent_at, topic: this.topic, sender, origin, text }),
-        receipt,
-      );
+      const message = { id, sent_at, topic: this.topic, sender, origin, text };
+      this.receipts.set(this.add(message), receipt);
       this.discard(outgoing);
     } catch (error) {
-      if (!(error instanceof LedgerpostError)) throw error;
-      show("refused", error);
+      if (error instanceof LedgerpostError) show(error);
+      else if (!outgoing.discarded.signal.aborted) throw error;
     }
   }
 
   discard(outgoing: Outgoing): void {
+    outgoing.discarded.abort();
     this.outgoing = this.outgoing.filter((other) => other !== outgoing);
     this.changed();
   }
@@ -103,15 +123,20 @@ export class Channel {
   }
 
   private async follow(): Promise<void> {
-    const onRetry = (refusal: LedgerpostError) => {
-      this.delay = refusal;
-      this.changed();
-    };
     try {
-      const { signal } = this.leaving;
-      const stream = await this.client.subscribe(this.topic, { signal, onRetry });
-      // History is read once the stream is live, so that nothing falls between the two.
-      void this.loadOlder();
+      const stream = await this.client.subscribe(this.topic, {
+        signal: this.leaving.signal,
+        onTrouble: (trouble) => {
+          this.trouble = trouble;
+          this.changed();
+        },
+        onExpired: () => {
+          this.gaps.add(this.messages.at(-1)?.id ?? null);
+          this.changed();
+        },
+      });
+      this.started = true;
+      this.changed();
       for await (const message of stream) {
         if (!this.byId.has(message.id)) this.arrive(message);
       }
@@ -123,13 +148,8 @@ export class Channel {
 
   private arrive(message: Message): void {
     this.add(message);
-    if (this.isMine(message)) {
-      const outgoing = this.outgoing.find(({ text, echo }) => !echo && text === message.text);
-      if (outgoing) outgoing.echo = message.id;
-    } else {
-      this.unread++;
-    }
-    const most = this.scrolledBack ? MAX_KEPT_WHILE_READING : MAX_KEPT;
+    if (!this.isMine(message)) this.unread++;
+    const most = this.place ? MAX_KEPT_WHILE_READING : MAX_KEPT;
     if (this.messages.length > most) void this.read(() => this.trim());
     this.changed();
   }
@@ -163,6 +183,8 @@ export class Channel {
     const before = this.messages.findLastIndex((other) => place(other) < place(message));
     this.messages.splice(before + 1, 0, message);
     this.byId.set(message.id, message);
+    const own = this.outgoing.find(({ sentAt }) => sentAt === message.sent_at);
+    if (own && this.isMine(message)) own.echo = message;
     return message;
   }
 }

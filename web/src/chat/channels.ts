@@ -1,47 +1,45 @@
-// The channels that this browser has joined, and which one is open.
+// The channels that this browser has joined, and which one is open in this tab.
 
 import type { Client } from "../client/index.ts";
 import { Channel } from "./channel.ts";
+import type { Saved } from "./saved.ts";
 
 const FIRST_TOPIC = "lobby";
 const MAX_TOPIC_BYTES = 255;
 const MAX_CHANNELS = 50;
 
-interface Saved {
-  topics: string[];
-  open: string;
-}
-
 export class Channels {
-  all: Channel[];
-  current: Channel;
-  private readonly key: string;
+  all: Channel[] = [];
+  current!: Channel;
 
   constructor(
     private readonly client: Client,
+    private readonly saved: Saved,
     private readonly changed: () => void,
   ) {
-    this.key = `ledgerpost.channels.v1 ${client.identity.user}`;
-    const saved = JSON.parse(localStorage.getItem(this.key) ?? "null") as Saved | null;
-    this.all = (saved?.topics ?? []).map((topic) => new Channel(client, topic, changed));
-    this.current = this.findOrAdd(saved?.open ?? FIRST_TOPIC);
+    this.load(saved.open);
+    saved.watchTopics(() => this.load(this.current.topic));
   }
 
   /** Returns why not, if it cannot be joined. */
   join(name: string): string | undefined {
-    const topic = name.trim().replace(/^#/, "");
+    const topic = name.trim().replace(/^#\s*/, "");
     const length = new TextEncoder().encode(topic).length;
     if (length === 0 || length > MAX_TOPIC_BYTES) {
       return `A channel's name is 1 to ${MAX_TOPIC_BYTES} bytes.`;
     }
-    if (this.all.length === MAX_CHANNELS) return `Leave one first; the most is ${MAX_CHANNELS}.`;
-    this.open(this.findOrAdd(topic));
+    const { topics } = this.saved;
+    if (!topics.includes(topic)) {
+      if (topics.length >= MAX_CHANNELS) return `Leave one first; the most is ${MAX_CHANNELS}.`;
+      this.saved.changeTopics((topics) => [...topics, topic]);
+    }
+    this.load(topic);
+    this.open(this.current);
   }
 
   open(channel: Channel): void {
     this.current = channel;
-    const saved: Saved = { topics: this.all.map(({ topic }) => topic), open: channel.topic };
-    localStorage.setItem(this.key, JSON.stringify(saved));
+    this.saved.open = channel.topic;
     this.changed();
   }
 
@@ -52,16 +50,27 @@ export class Channels {
   }
 
   leaveCurrent(): void {
-    this.current.leave();
-    this.all = this.all.filter((channel) => channel !== this.current);
-    this.open(this.all[0] ?? this.findOrAdd(FIRST_TOPIC));
+    const { current } = this;
+    current.leave();
+    this.all = this.all.filter((channel) => channel !== current);
+    this.saved.changeTopics((topics) => topics.filter((topic) => topic !== current.topic));
+    this.load();
+    this.open(this.current);
   }
 
-  private findOrAdd(topic: string): Channel {
-    const known = this.all.find((channel) => channel.topic === topic);
-    if (known) return known;
-    const channel = new Channel(this.client, topic, this.changed);
-    this.all.push(channel);
-    return channel;
+  /** Follows the saved list, and shows `wanted` if it is on it. */
+  private load(wanted?: string): void {
+    if (this.saved.topics.length === 0) this.saved.changeTopics(() => [FIRST_TOPIC]);
+    const { topics } = this.saved;
+    // Leaving in another tab must not discard what this one has yet to send.
+    const stays = (channel: Channel) => topics.includes(channel.topic) || channel.unsent.length > 0;
+    for (const channel of this.all) if (!stays(channel)) channel.leave();
+    this.all = this.all.filter(stays);
+    const find = (name?: string) => this.all.find(({ topic }) => topic === name);
+    for (const topic of topics) {
+      if (!find(topic)) this.all.push(new Channel(this.client, topic, this.changed));
+    }
+    this.current = find(wanted) ?? this.all[0] ?? this.current;
+    this.changed();
   }
 }

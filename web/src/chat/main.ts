@@ -1,12 +1,18 @@
 // The chat page's frame: the list of channels, the composer and the keys.
 
+import { isTemporary } from "../client/error.ts";
 import { Client, type LedgerpostError } from "../client/index.ts";
-import { button, h, render, submitted } from "../page/dom.ts";
+import { button, h, render, submitted, type Child } from "../page/dom.ts";
 import { brief, nodeId, sentence } from "../page/format.ts";
-import { brand, signIn, signOutButton } from "../page/sign-in.ts";
+import { brand, isSignedIn, signIn, signOutButton } from "../page/sign-in.ts";
 import type { Channel } from "./channel.ts";
 import { Channels } from "./channels.ts";
+import { Saved } from "./saved.ts";
 import { Transcript } from "./transcript.ts";
+
+const PUBLIC =
+  "A name that can be guessed is public: anyone on the network can read and write there. " +
+  "For a private channel, share a long random name.";
 
 let trouble: LedgerpostError | undefined;
 let drawPending = false;
@@ -21,16 +27,24 @@ const client = await signIn("Chat with the token that this node's operator gave 
     },
   }),
 );
-const channels = new Channels(client, changed);
+const saved = new Saved(client.identity.user);
+const channels = new Channels(client, saved, changed);
 const transcript = new Transcript(client.identity, changed);
 
 const list = h("ul");
 const header = h("header", "bar");
 const notice = h("div", { role: "status" });
-const composer = h("textarea", { rows: 1, dir: "auto", "aria-label": "Message", onkeydown: type });
+const composer = h("textarea", {
+  rows: 1,
+  dir: "auto",
+  "aria-label": "Message",
+  onkeydown: type,
+  oninput: keepDraft,
+});
 const joiner = h("input", {
   placeholder: "Join a channel",
   "aria-label": "Join a channel",
+  "aria-describedby": "public",
   autocapitalize: "none",
   oninput: () => joiner.setCustomValidity(""),
 });
@@ -43,7 +57,12 @@ const page = h(
     { id: "channels", "aria-label": "Channels" },
     h("div", "bar", brand("Ledgerpost")),
     list,
-    h("form", { onsubmit: submitted(join) }, joiner),
+    h(
+      "form",
+      { onsubmit: submitted(join) },
+      joiner,
+      h("small", { id: "public", class: "muted" }, PUBLIC),
+    ),
     h(
       "footer",
       {},
@@ -70,7 +89,7 @@ document.body.replaceChildren(page);
 composer.focus();
 addEventListener("keydown", shortcut);
 addEventListener("beforeunload", (event) => {
-  if (channels.all.some(({ outgoing }) => outgoing.length > 0)) event.preventDefault();
+  if (isSignedIn() && channels.all.some(({ unsent }) => unsent.length > 0)) event.preventDefault();
 });
 draw();
 
@@ -85,39 +104,56 @@ function draw(): void {
   const { current } = channels;
   transcript.show(current);
   if (drafting !== current) {
-    if (drafting) drafting.draft = composer.value;
     drafting = current;
-    composer.value = current.draft;
+    composer.value = saved.draft(current.topic);
     composer.placeholder = `Message #${current.topic}`;
   }
   render(list, channels.all.map(entry));
-  const down = trouble ?? current.ended;
+  const down = trouble ?? current.ended ?? current.trouble;
+  const elsewhere = channels.all.reduce((sum, it) => sum + (it === current ? 0 : it.unread), 0);
   const expanded = String(page.classList.contains("menu-open"));
   render(
     header,
-    button("Channels", () => showMenu(expanded === "false"), {
+    button(["Channels", badge(elsewhere)], () => showMenu(expanded === "false"), {
       class: "menu",
       "aria-controls": "channels",
       "aria-expanded": expanded,
     }),
     h("h1", {}, name(current)),
-    h("span", `dot ${down ? "warn" : "good"}`, down ? "Offline" : "Live"),
+    h("span", `dot ${down ? "warn" : "good"}`, status(current)),
     button("Leave", leave, { class: "quiet" }),
   );
-  const outlook = trouble?.temporary ? "Reconnecting; nothing will be missed." : "Sign in again.";
+  const waiting = trouble ? "Reconnecting" : "New messages are held up";
+  const outlook = isTemporary(down) ? `${waiting}; nothing will be missed.` : "Sign in again.";
   render(notice, !!down && h("p", "notice", `${sentence(down)} ${outlook}`));
+}
+
+function status({ ended, trouble: held }: Channel): string {
+  if (trouble ?? ended) return "Offline";
+  if (!held) return "Live";
+  return held.code === "over_quota"
+    ? "Over quota"
+    : held.code === "unavailable"
+      ? "Cut off"
+      : "Waiting";
 }
 
 function name({ topic }: Channel): Element {
   return h("span", "topic", h("bdi", {}, topic));
 }
 
+function badge(unread: number): Child {
+  return (
+    unread > 0 && h("span", { class: "badge", "aria-label": `${unread} unread` }, brief(unread))
+  );
+}
+
 function entry(channel: Channel): Element {
-  const { topic, unread, outgoing } = channel;
+  const { topic, unread, unsent } = channel;
   const label = [
     name(channel),
-    outgoing.some(({ state }) => state === "refused") && h("span", "badge refused", "unsent"),
-    unread > 0 && h("span", { class: "badge", "aria-label": `${unread} unread` }, brief(unread)),
+    unsent.some(({ problem }) => problem) && h("span", "badge refused", "unsent"),
+    badge(unread),
   ];
   const open = () => {
     channels.open(channel);
@@ -130,7 +166,7 @@ function entry(channel: Channel): Element {
 /** On a narrow screen, the list of channels covers the messages. */
 function showMenu(open: boolean): void {
   page.classList.toggle("menu-open", open);
-  if (!open) composer.focus();
+  (open ? list.querySelector<HTMLElement>("[aria-current=true]") : composer)?.focus();
   changed();
 }
 
@@ -142,16 +178,23 @@ function join(): void {
   draw();
 }
 
-function leave(): void {
-  const unsent = channels.current.outgoing.length > 0;
+function leave({ detail: clicks }: MouseEvent): void {
+  // The second of a double click would land on the next channel.
+  if (clicks > 1) return;
+  const unsent = channels.current.unsent.length > 0;
   if (!unsent || confirm("Some messages here are not stored yet. Leave all the same?")) {
     channels.leaveCurrent();
   }
 }
 
+function keepDraft(): void {
+  if (drafting) saved.setDraft(drafting.topic, composer.value);
+}
+
 function send(): void {
-  if (composer.value.trim()) drafting?.send(composer.value);
+  if (composer.value.trim()) void drafting?.send(composer.value);
   composer.value = "";
+  keepDraft();
   composer.focus();
   transcript.toNewest();
 }

@@ -1,6 +1,6 @@
 // A channel's messages as elements.
 
-import type { Hello, Message, Receipt } from "../client/index.ts";
+import type { Hello, Message } from "../client/index.ts";
 import { button, h, type Child } from "../page/dom.ts";
 import { bytes, nodeId, sentence, shortId, timeOfDay } from "../page/format.ts";
 import type { Channel, Outgoing } from "./channel.ts";
@@ -32,26 +32,36 @@ export function rows(channel: Channel, me: Hello): Child[] {
     return [null, sameAuthor && +said.time - +before.time < RUN_MS] as const;
   };
 
-  const stored = channel.messages
-    .filter(({ id }) => !echoes.has(id))
-    .map((message) => {
-      const said = { ...message, time: new Date(message.sent_at) };
-      const [rule, continues] = follow(said);
-      const receipt = channel.receipts.get(message);
-      const form = `${message.id} ${continues} ${!!receipt}`;
-      if (built.get(message)?.form !== form) {
-        const content = [body(message), receipt && storedOn(receipt)];
-        built.set(message, { form, row: row(form, "", !continues && heading(said, me), content) });
-      }
-      return [rule, built.get(message)?.row];
-    });
+  const stored = channel.messages.map((message) => {
+    const said = { ...message, time: new Date(message.sent_at) };
+    const [rule, continues] = follow(said);
+    const copies = channel.receipts.get(message)?.copies ?? (echoes.has(message) && []);
+    const form = `${message.id} ${continues} ${copies && copies.length}`;
+    if (built.get(message)?.form !== form) {
+      const content = [body(message), copies && storedOn(copies)];
+      built.set(message, {
+        form,
+        row: row(form, "", !continues && heading(said, me), content),
+      });
+    }
+    return [rule, built.get(message)?.row, channel.gaps.has(message.id) && gap(message.id)];
+  });
 
-  const unconfirmed = channel.outgoing.map((outgoing) => {
+  const unconfirmed = channel.unsent.map((outgoing) => {
     const said = { sender: me.user, origin: me.node, time: new Date() };
     const head = !follow(said)[1] && heading(said, me);
-    return row(outgoing.key, outgoing.state, head, [body(outgoing), progress(channel, outgoing)]);
+    const state = outgoing.problem?.temporary === false ? "refused" : "sending";
+    return row(`unsent ${outgoing.number}`, state, head, [
+      body(outgoing),
+      progress(channel, outgoing),
+    ]);
   });
-  return [stored, unconfirmed];
+  return [channel.gaps.has(null) && gap("start"), stored, unconfirmed];
+}
+
+function gap(after: string): Element {
+  const text = "Messages may have expired here before they were read";
+  return h("p", { class: "day warn", "data-key": `gap ${after}` }, text);
 }
 
 function row(key: string, state: string, head: Child, content: Child[]): Element {
@@ -76,22 +86,21 @@ function body({ text, base64 = "" }: Pick<Message, "text" | "base64">): Element 
   return h("p", "text muted", base64 ? `Binary data, ${bytes(atob(base64).length)}` : "Empty");
 }
 
-function storedOn({ copies }: Receipt): Element {
+/** With no receipt, the message's own copy shows that it has arrived, but not where. */
+function storedOn(copies: string[]): Element {
+  if (copies.length === 0) return h("p", "state stored", "Delivered");
   const title = `On the disks of ${copies.map(shortId).join(", ")}`;
   return h("p", { class: "state stored", title }, `Stored on ${copies.length} nodes`);
 }
 
 function progress(channel: Channel, outgoing: Outgoing): Element {
-  const { state, problem } = outgoing;
+  const { problem } = outgoing;
   if (!problem) return h("p", "state", "Sending…");
-  if (state === "sending") return h("p", "state explained warn", `Retrying. ${sentence(problem)}`);
-  // With no answer from the keepers, the message may have been stored all the same.
-  const inDoubt = problem.code === "unavailable" || problem.code === "disconnected";
+  const [tone, verdict] = problem.temporary ? ["warn", "Retrying. "] : ["bad", "Refused. "];
   return h(
     "p",
-    "state explained bad",
-    h("span", {}, h("strong", {}, inDoubt ? "Not confirmed. " : "Refused. "), sentence(problem)),
-    problem.temporary && button("Retry", () => void channel.publish(outgoing)),
+    `state explained ${tone}`,
+    h("span", {}, h("strong", {}, verdict), sentence(problem)),
     button("Discard", () => channel.discard(outgoing)),
   );
 }

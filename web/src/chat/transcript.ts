@@ -3,7 +3,7 @@
 import type { Hello } from "../client/index.ts";
 import { button, h, render, type Child } from "../page/dom.ts";
 import { count, sentence } from "../page/format.ts";
-import type { Channel } from "./channel.ts";
+import type { Channel, Place } from "./channel.ts";
 import { rows } from "./rows.ts";
 
 /** This close to the bottom counts as being there. */
@@ -30,7 +30,7 @@ export class Transcript {
   }
 
   toNewest(): void {
-    if (this.channel) this.channel.scrolledBack = false;
+    if (this.channel) this.channel.place = undefined;
     this.top = this.scroller.scrollTop;
     this.changed();
   }
@@ -41,38 +41,39 @@ export class Transcript {
 
   show(channel: Channel): void {
     const { scroller } = this;
-    if (channel !== this.channel) {
-      this.toNewest();
-      this.channel = channel;
-    } else if (scroller.scrollTop !== this.top) {
-      const below = scroller.scrollHeight - scroller.scrollTop - scroller.clientHeight;
-      channel.scrolledBack = below > BOTTOM_PX;
-    }
+    if (this.channel && scroller.scrollTop !== this.top) this.channel.place = this.place();
+    this.channel = channel;
 
-    const restore = channel.scrolledBack ? this.anchor() : undefined;
     render(this.start, start(channel));
     render(this.list, rows(channel, this.me));
-    if (restore) restore();
-    else scroller.scrollTop = scroller.scrollHeight;
+    // Not every browser keeps a row in its place when others are put above it.
+    const { place } = channel;
+    const row = place && this.list.querySelector(`[data-key^="${place.id} "]`);
+    if (row) scroller.scrollTop += Math.round(bottomOf(row) - place.bottom);
+    else [scroller.scrollTop, channel.place] = [scroller.scrollHeight, undefined];
     this.top = scroller.scrollTop;
 
-    if (!channel.scrolledBack) channel.unread = 0;
-    this.jump.hidden = !channel.scrolledBack;
+    if (!channel.place) channel.unread = 0;
+    this.jump.hidden = !channel.place;
     render(this.jump, channel.unread ? `${count(channel.unread)} new` : "Newest", " ↓");
-    if (this.top < LOOK_AHEAD_PX && channel.older && !channel.problem) void channel.loadOlder();
+    const needsOlder = this.top < LOOK_AHEAD_PX || channel.older === undefined;
+    if (needsOlder && channel.canLoadOlder) void channel.loadOlder();
   }
 
-  /** Returns what puts the last visible row back in its place. Not every browser does so itself. */
-  private anchor(): () => void {
-    const { bottom } = this.scroller.getBoundingClientRect();
-    const top = (row?: Element) => row?.getBoundingClientRect().top ?? 0;
-    const row = [...this.list.children].findLast((row) => top(row) < bottom);
-    const before = top(row);
-    return () => {
-      if (row?.isConnected && top(row) !== before) this.scroller.scrollTop += top(row) - before;
-    };
+  /** The last stored message in view, unless the view is at the bottom. */
+  private place(): Place | undefined {
+    const { scrollHeight, scrollTop, clientHeight } = this.scroller;
+    if (scrollHeight - scrollTop - clientHeight <= BOTTOM_PX) return;
+    const edge = bottomOf(this.scroller);
+    const row = [...this.list.querySelectorAll(".message:not(.sending, .refused)")].findLast(
+      (row) => row.getBoundingClientRect().top < edge,
+    );
+    const id = row?.getAttribute("data-key")?.split(" ")[0];
+    return row && id ? { id, bottom: bottomOf(row) } : undefined;
   }
 }
+
+const bottomOf = (element: Element) => element.getBoundingClientRect().bottom;
 
 /** What stands above the first message. */
 function start(channel: Channel): Child {
@@ -82,7 +83,7 @@ function start(channel: Channel): Child {
       button("Try again", () => void channel.loadOlder()),
     ];
   }
-  if (channel.older === undefined && channel.delay) return `Waiting. ${sentence(channel.delay)}`;
+  if (channel.older === undefined && channel.trouble) return "Waiting…";
   if (channel.older !== null) return "Loading…";
   return channel.messages.length ? "There are no earlier messages." : "No messages yet.";
 }

@@ -1,8 +1,9 @@
 // One WebSocket, and the requests that share it.
 
+import type { Clock } from "./clock.ts";
 import { disconnected, LedgerpostError, refused, type Refusal } from "./error.ts";
 import { ANSWER_TIMEOUT_MS, checkToken, get, locate } from "./http.ts";
-import type { Endpoint, Hello } from "./types.ts";
+import type { Endpoint, Hello, Message } from "./types.ts";
 
 const PROTOCOL = "ledgerpost.v1.json";
 /** The tag of frames that concern the whole connection. */
@@ -12,10 +13,17 @@ const SILENCE_MS = 35_000;
 /** A reader that falls this far behind loses its subscription, and resumes from its cursor. */
 const MAX_UNREAD = 1024;
 
+export interface Request {
+  type: string;
+  [field: string]: unknown;
+}
+
 type Frame = { tag: number } & (
-  | ({ type: "hello" } & Hello)
+  | ({ type: "hello"; now: number } & Hello)
   | ({ type: "error" } & Refusal)
-  | { type: "published" | "page" | "subscribed" | "event" }
+  | { type: "event"; message: Message }
+  | { type: "page"; messages: Message[] }
+  | { type: "published" | "subscribed" | "notice" }
 );
 
 /** The answers to one request. Those that came before a failure are read before it. */
@@ -61,9 +69,12 @@ export class Connection {
   private watchdog?: ReturnType<typeof setTimeout>;
   private onClosed!: (reason: LedgerpostError) => void;
 
-  constructor(endpoint: Endpoint) {
+  constructor(
+    endpoint: Endpoint,
+    private readonly clock: Clock,
+  ) {
     checkToken(endpoint.token);
-    const url = locate(endpoint, "ws").href.replace(/^http/, "ws");
+    const url = locate(endpoint, "ws?notices=true").href.replace(/^http/, "ws");
     this.socket = new WebSocket(url, [PROTOCOL, `bearer.${endpoint.token}`]);
     this.socket.onclose = this.socket.onerror = () => this.close();
     this.closed = new Promise((resolve) => (this.onClosed = resolve));
@@ -75,9 +86,8 @@ export class Connection {
     this.hello = greeted.catch(async () => Promise.reject(await diagnose(endpoint)));
   }
 
-  /** Sends a request. The caller must end its answers. */
-  ask(request: { type: string; [field: string]: unknown }): Answers {
-    if (this.failure) throw this.failure;
+  /** Sends a request on a connection that has not failed. The caller must end its answers. */
+  ask(request: Request): Answers {
     const tag = ++this.lastTag;
     const answers = new Answers(() => {
       this.requests.delete(tag);
@@ -108,8 +118,12 @@ export class Connection {
   private read({ tag, ...frame }: Frame, greet: (hello: Hello) => void): void {
     this.expectFrame(SILENCE_MS);
     const { type, ...fields } = frame;
-    if (frame.type === "hello") greet({ node: frame.node, user: frame.user });
-    else if (type !== "error") this.requests.get(tag)?.push(fields);
+    if (frame.type === "event") this.clock.witness(frame.message);
+    if (frame.type === "page") frame.messages.forEach((message) => this.clock.witness(message));
+    if (frame.type === "hello") {
+      this.clock.set(frame.now);
+      greet({ node: frame.node, user: frame.user });
+    } else if (type !== "error") this.requests.get(tag)?.push(fields);
     else if (tag === CONNECTION) this.close(refused(fields as Refusal));
     else this.requests.get(tag)?.end(refused(fields as Refusal));
   }

@@ -1,4 +1,6 @@
 export { Admin } from "./admin.ts";
 export { Client, type ClientOptions } from "./client.ts";
 export { LedgerpostError, type ErrorCode } from "./error.ts";
+export type { PublishOptions } from "./outbox.ts";
+export type { SubscribeOptions, Subscription } from "./subscription.ts";
 export type * from "./types.ts";

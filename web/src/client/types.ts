@@ -24,10 +24,17 @@ export interface Message {
   base64?: string;
 }
 
+/** Equal stamps make equal publishes the same message. The time is in microseconds. */
+export interface Stamp {
+  sent_at: number;
+  salt: number;
+}
+
 /** Says that a message is on the disks of `copies`. */
 export interface Receipt {
   id: string;
   sent_at: string;
+  /** Empty if the answer was lost for over 9 minutes, and the message then found in history. */
   copies: string[];
 }
 
@@ -46,6 +53,8 @@ export interface Page {
   newer: string;
   more: boolean;
   complete: boolean;
+  /** Messages after the cursor `after` may have expired unread. */
+  expired: boolean;
 }
 
 export type Kind = "relay" | "send" | "store";

@@ -82,8 +82,11 @@ function update(live: Node, fresh: Node): Node {
   return live;
 }
 
-export const button = (label: Child, onclick: () => void, attributes: Attributes = {}) =>
-  h("button", { type: "button", onclick, ...attributes }, label);
+export const button = (
+  label: Child,
+  onclick: (event: MouseEvent) => void,
+  attributes: Attributes = {},
+) => h("button", { type: "button", onclick, ...attributes }, label);
 
 /** Keeps the browser from sending a form itself. */
 export const submitted = (action: () => void) => (event: Event) => {

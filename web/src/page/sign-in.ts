@@ -5,8 +5,17 @@ import type { Endpoint } from "../client/index.ts";
 import { button, h, submitted } from "./dom.ts";
 import { sentence } from "./format.ts";
 
+/** The node's address, with the path that a proxy may have given it. */
+export const HOME = new URL(".", location.href);
 /** The two pages take different tokens, so each keeps its own. */
-const KEY = `ledgerpost.token ${location.pathname}`;
+const tokenKey = (page: string) => `ledgerpost.token ${HOME.pathname}${page}`;
+const PAGES = ["", "console"];
+const KEY = tokenKey(location.pathname.slice(HOME.pathname.length));
+/** Counts sign-outs. A tab that signed in at another count is signed out, even if it slept. */
+const SIGN_OUTS = `ledgerpost.sign-outs ${HOME.pathname}`;
+
+export const isSignedIn = () =>
+  sessionStorage.getItem(SIGN_OUTS) === localStorage.getItem(SIGN_OUTS);
 
 export const brand = (name: string) =>
   h("span", "brand", h("img", { src: "assets/icon.svg", alt: "", width: 22, height: 22 }), name);
@@ -21,14 +30,19 @@ export async function signIn<T>(
   // Following a link to the open page changes only the fragment, and loads nothing by itself.
   addEventListener("hashchange", () => location.reload());
 
+  if (!isSignedIn()) forgetSession();
   let token = linked ?? sessionStorage.getItem(KEY) ?? localStorage.getItem(KEY);
   let remember = token !== null && token === localStorage.getItem(KEY);
   for (let problem: unknown; ;) {
     if (token !== null) {
       try {
-        const opened = await open({ url: new URL(".", location.href), token });
+        const opened = await open({ url: HOME, token });
         sessionStorage.setItem(KEY, token);
         if (remember) localStorage.setItem(KEY, token);
+        const signOuts = localStorage.getItem(SIGN_OUTS);
+        if (signOuts !== null) sessionStorage.setItem(SIGN_OUTS, signOuts);
+        addEventListener("storage", followSignOut);
+        addEventListener("pageshow", followSignOut);
         return opened;
       } catch (error) {
         problem = error;
@@ -38,11 +52,21 @@ export async function signIn<T>(
   }
 }
 
+/** The site may have other pages, whose keys are not ours to remove. */
+function forgetSession(): void {
+  const ours = Object.keys(sessionStorage).filter((key) => key.startsWith("ledgerpost."));
+  ours.forEach((key) => sessionStorage.removeItem(key));
+}
+
+function followSignOut(): void {
+  if (!isSignedIn()) location.reload();
+}
+
 export function signOutButton(): Element {
   const signOut = () => {
-    sessionStorage.removeItem(KEY);
-    localStorage.removeItem(KEY);
-    location.reload();
+    for (const page of PAGES) localStorage.removeItem(tokenKey(page));
+    localStorage.setItem(SIGN_OUTS, String(Number(localStorage.getItem(SIGN_OUTS)) + 1));
+    followSignOut();
   };
   return button("Sign out", signOut, { class: "quiet" });
 }

@@ -27,7 +27,7 @@ pub async fn publish(
     let mut keys = headers.get_all("idempotency-key").iter();
     match (keys.next(), keys.next()) {
         (None, _) => session.request(ONLY, Request::Publish { topic, stamp: None, payload }),
-        (Some(key), None) => session.publish_once(ONLY, topic, key.as_bytes(), payload),
+        (Some(key), None) => session.publish_once(ONLY, topic, key.as_bytes(), None, payload),
         (Some(_), Some(_)) => return Err(invalid("send one Idempotency-Key").into()),
     }
     answer(session).await

@@ -7,6 +7,7 @@ use axum::http::HeaderName;
 use axum::http::header::{
     CACHE_CONTROL, CONTENT_SECURITY_POLICY, CONTENT_TYPE, REFERRER_POLICY, X_CONTENT_TYPE_OPTIONS,
 };
+use axum::response::Redirect;
 use axum::routing::get;
 
 const HTML: &str = "text/html; charset=utf-8";
@@ -35,7 +36,9 @@ const HEADERS: [(HeaderName, &str); 4] = [
 ];
 
 pub fn router<S: Clone + Send + Sync + 'static>() -> Router<S> {
-    FILES.into_iter().fold(Router::new(), |router, (path, kind, body)| {
+    // Relative, so that it holds behind a proxy's path.
+    let start = Router::new().route("/console/", get(async || Redirect::permanent("../console")));
+    FILES.into_iter().fold(start, |router, (path, kind, body)| {
         router.route(path, get(async move || (HEADERS, [(CONTENT_TYPE, kind)], body)))
     })
 }

@@ -64,8 +64,9 @@ fn start(incoming: Incoming, session: &mut Session) -> Result<(), Refusal> {
             let payload = &payload(text, base64)?;
             match (key, stamp) {
                 (None, stamp) => session.request(tag, Request::Publish { topic, stamp, payload }),
-                (Some(key), None) => session.publish_once(tag, topic, key.as_bytes(), payload),
-                (Some(_), Some(_)) => return Err(invalid("give key or stamp, not both")),
+                (Some(key), stamp) => {
+                    session.publish_once(tag, topic, key.as_bytes(), stamp, payload)
+                }
             }
         }
         Kind::History => {

@@ -25,7 +25,7 @@ use client::{Code, Refusal};
 use mesh::{Call, Command};
 use parking_lot::Mutex;
 
-use super::clock::{self, RETRY_WINDOW, Stamper};
+use super::clock::{self, RETRY_WINDOW};
 use super::invalid;
 use super::key_table::{Digest, KeyId, KeyTable, Known, digest};
 use super::switch::Switch;
@@ -64,8 +64,13 @@ impl Keys {
         self.table.lock().count()
     }
 
-    /// What is known of `key`, which gets a stamp if it is new.
-    pub fn claim(&self, key: KeyId, payload: &[u8], stamper: &Stamper) -> Result<Known, Refusal> {
+    /// What is known of `key`, which if it is new gets the `time` for the present.
+    pub fn claim(
+        &self,
+        key: KeyId,
+        payload: &[u8],
+        time: impl FnOnce(Stamp) -> Stamp,
+    ) -> Result<Known, Refusal> {
         let digest = digest(payload);
         let mut table = self.table.lock();
         let now = clock::now();
@@ -77,7 +82,7 @@ impl Keys {
                 "this node remembers too many keys; retry shortly, or use stamps on the WebSocket",
             )),
             None => {
-                let sent_at = stamper.next(now.wall);
+                let sent_at = time(now.wall);
                 table.insert(key, sent_at, digest, now);
                 Ok(Known { sent_at, digest, copies: None })
             }

@@ -13,8 +13,8 @@ use super::clock::{RETRY_WINDOW, distance, has_stepped, reckon};
 
 /// Exactly fills a hash table of 2^18 slots.
 const GENERATION_KEYS: usize = (1 << 18) / 8 * 7;
-/// A generation takes stamps up to this far either side of its first.
-const GENERATION_REACH: Duration = Duration::from_secs(120);
+/// A generation takes stamps up to this far either side of its first, so whichever a client chooses.
+const GENERATION_REACH: Duration = Duration::from_secs(660);
 /// In place of a store's index, until the message is acknowledged.
 const UNKNOWN: u16 = u16::MAX;
 /// In the same place, once keepers have refused the message for its time.

@@ -37,8 +37,16 @@ impl Session {
     }
 
     /// A publish that is the same message as any other with this user, topic and `key`.
-    pub fn publish_once(&mut self, tag: Tag, topic: &str, key: &[u8], payload: &[u8]) {
-        self.publish_with_key(tag, topic, key, payload)
+    /// If the key is new, `stamp` sets its time.
+    pub fn publish_once(
+        &mut self,
+        tag: Tag,
+        topic: &str,
+        key: &[u8],
+        stamp: Option<wire::Stamp>,
+        payload: &[u8],
+    ) {
+        self.publish_with_key(tag, topic, key, stamp, payload)
             .unwrap_or_else(|refusal| self.refuse(tag, refusal));
     }
 
@@ -47,6 +55,7 @@ impl Session {
         tag: Tag,
         name: &str,
         key: &[u8],
+        stamp: Option<wire::Stamp>,
         payload: &[u8],
     ) -> Result<(), Refusal> {
         if !(1..=MAX_KEY).contains(&key.len()) {
@@ -54,7 +63,9 @@ impl Session {
         }
         let (topic, now) = self.admit_publish(name, payload)?;
         let key = KeyId::new(&self.user.name, topic.id(), key);
-        let known = self.service.keys.claim(key, payload, &self.service.stamper)?;
+        let chosen = stamp.map(|stamp| clock::check(Stamp(stamp.sent_at))).transpose()?;
+        let time = |now| chosen.unwrap_or_else(|| self.service.stamper.next(now));
+        let known = self.service.keys.claim(key, payload, time)?;
         let record = self.seal(&topic, known.sent_at, key.salt(), payload)?;
         if let Some(copies) = &known.copies {
             self.ready.push_back((tag, published(record.key(), copies)));

@@ -1,11 +1,11 @@
 //! The client crate's retries and resumption.
 
 use base::Refusal;
-use client::{Client, Code, Endpoint, Error, Start};
+use client::{Client, Code, Endpoint, Error, Event, Notice, Start};
 use tokio::io::{AsyncBufReadExt, AsyncWriteExt, BufReader};
 use tokio::net::TcpListener;
 
-use crate::fake::Node;
+use crate::fake::{Node, TOKEN};
 use crate::support::eventually;
 
 #[tokio::test]
@@ -21,6 +21,82 @@ async fn a_publish_is_stored_once_however_it_is_retried() {
     let (receipt, ()) = tokio::join!(client.publish("a", "once"), faults);
     let page = client.history("a", Start::Latest, 50).await.unwrap();
     assert_eq!(page.messages.iter().map(|m| m.id).collect::<Vec<_>>(), [receipt.unwrap().id]);
+}
+
+async fn publish_all(client: &Client, count: usize) {
+    let publishes = (0..count).map(|n| client.publish("a", n.to_string()));
+    futures_util::future::try_join_all(publishes).await.unwrap();
+}
+
+/// The fake core keeps messages in their order of arrival, and a real one in that of their times.
+async fn assert_in_order(client: &Client, count: usize) {
+    let messages = client.history("a", Start::Latest, 50).await.unwrap().messages;
+    let texts: Vec<_> = messages.iter().map(|it| it.text().unwrap()).collect();
+    assert_eq!(texts, (0..count).map(|n| n.to_string()).collect::<Vec<_>>());
+    assert!(messages.is_sorted_by_key(|it| it.sent_at));
+}
+
+#[tokio::test]
+async fn publishes_during_an_outage_keep_their_order() {
+    let mut node = Node::start();
+    let client = node.client().await;
+    node.stop();
+    let hasty = client.clone().retry_for(Default::default());
+    hasty.history("a", Start::Latest, 1).await.unwrap_err();
+    let outage = async {
+        tokio::time::sleep(std::time::Duration::from_millis(300)).await;
+        node.restart();
+    };
+    tokio::join!(publish_all(&client, 20), outage);
+    assert_in_order(&client, 20).await;
+}
+
+#[tokio::test]
+async fn publishes_under_a_rate_limit_keep_their_order() {
+    let node = Node::start();
+    let user = serde_json::json!({"name": "slow", "rate": 10, "burst": 2});
+    let token = node.endpoint(TOKEN).create_user(&serde_json::from_value(user).unwrap()).await;
+    publish_all(&Client::connect(node.endpoint(&token.unwrap())).await.unwrap(), 10).await;
+    assert_in_order(&node.client().await, 10).await;
+}
+
+#[tokio::test]
+async fn publishes_do_not_wait_for_each_other() {
+    let node = Node::start();
+    node.core().black_hole = Some(base::Topic::new("a").unwrap().id());
+    let client = node.client().await;
+    tokio::select! {
+        () = publish_all(&client, 20) => panic!("nothing was answered"),
+        () = eventually(async || node.core().publishes == 20) => {}
+    }
+}
+
+#[tokio::test]
+async fn a_subscription_says_when_it_is_held_up_and_goes_on() {
+    let mut node = Node::start();
+    let client = node.client().await;
+    let mut subscription = client.subscribe("a", None).await.unwrap();
+    let mut next = async || match subscription.next_event().await.unwrap() {
+        Event::Notice(Notice::Interrupted(refusal)) => refusal.code.to_string(),
+        Event::Notice(notice) => format!("{notice:?}"),
+        Event::Message(message) => message.text().unwrap().to_owned(),
+    };
+    for (notice, expected) in [
+        (mesh::Notice::Interrupted(Refusal::Unreachable), "unavailable"),
+        (mesh::Notice::Live, "Live"),
+        (mesh::Notice::Expired, "Expired"),
+        (mesh::Notice::Interrupted(Refusal::OverQuota), "over_quota"),
+        (mesh::Notice::Live, "Live"),
+    ] {
+        node.core().notice = Some(notice);
+        client.publish("other", "x").await.unwrap();
+        assert_eq!(next().await, expected);
+    }
+    node.stop();
+    assert_eq!(next().await, "unavailable");
+    node.restart();
+    client.publish("a", "later").await.unwrap();
+    assert_eq!([next().await, next().await], ["Live", "later"]);
 }
 
 #[tokio::test]
@@ -106,10 +182,11 @@ async fn a_failure_without_the_nodes_words_is_judged_by_its_status() {
 
 #[test]
 fn an_address_is_taken_whole_or_refused() {
-    for rest in [":77000", ":x", "/v1", "/?a=b", "@b"] {
+    for rest in [":77000", ":x", "/?a=b", "@b"] {
         assert!(Endpoint::new(&format!("http://a{rest}"), "t").is_err(), "{rest}");
     }
-    for url in ["http://a", "http://a:7700/", "http://[::1]", "http://[::1]:7700"] {
+    for url in ["http://a", "http://a:7700/", "http://a/chat/", "http://[::1]", "http://[::1]:7700"]
+    {
         assert!(Endpoint::new(url, "t").is_ok(), "{url}");
     }
 }

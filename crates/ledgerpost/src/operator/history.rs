@@ -8,10 +8,12 @@ use client::{Client, Page, Start};
 use super::print::{self, Format, safe};
 use super::target::Target;
 
+pub const EXPIRED: &str = "warning: messages may have expired before they were read";
+
 #[derive(clap::Args)]
 pub struct Args {
     topic: String,
-    /// How many of the latest messages.
+    /// How many messages.
     #[arg(short = 'n', long, value_name = "N", default_value_t = 50)]
     #[arg(value_parser = clap::value_parser!(u32).range(1..))]
     limit: u32,
@@ -21,6 +23,9 @@ pub struct Args {
     /// Ends at this cursor, which an earlier call printed.
     #[arg(long, value_name = "CURSOR", allow_hyphen_values = true)]
     before: Option<String>,
+    /// Starts at this cursor, which an earlier call printed, and reads forwards.
+    #[arg(long, value_name = "CURSOR", allow_hyphen_values = true, conflicts_with = "before")]
+    after: Option<String>,
     /// Settles for what one keeper has, if too few answer.
     #[arg(long)]
     partial: bool,
@@ -33,39 +38,57 @@ pub struct Args {
 pub async fn run(args: Args) -> Result<()> {
     let client = args.target.client().await?.retry_for(mesh::DEADLINE);
     let limit = if args.all { usize::MAX } else { args.limit as usize };
-    let pages = read_back(&client, &args.topic, args.before, limit, args.partial).await?;
+    let start = match (&args.before, &args.after) {
+        (Some(cursor), _) => Start::Before(cursor),
+        (_, Some(cursor)) => Start::After(cursor),
+        _ => Start::Latest,
+    };
+    let pages = read(&client, &args.topic, start, limit, args.partial).await?;
+    if pages.iter().any(|page| page.expired) {
+        eprintln!("{EXPIRED}");
+    }
     for message in pages.iter().flat_map(|page| &page.messages) {
         print::message(&args.topic, message, args.format)?;
     }
     if pages.iter().any(|page| !page.complete) {
         eprintln!("warning: too few keepers answered, so messages may be missing");
     }
-    if let Some(cursor) = &pages[0].older {
+    if args.before.is_none() {
+        eprintln!("For newer messages, use --after {}", safe(&pages[pages.len() - 1].newer));
+    }
+    if let Some(cursor) = pages[0].older.as_ref().filter(|_| args.after.is_none()) {
         eprintln!("For older messages, add --before {}", safe(cursor));
     }
     Ok(())
 }
 
-/// The pages that hold the last `limit` messages, oldest first. There is at least one.
-pub async fn read_back(
+/// The pages that hold the `limit` messages next to `start`, oldest first. There is at least one.
+pub async fn read(
     client: &Client,
     topic: &str,
-    mut before: Option<String>,
+    start: Start<'_>,
     mut limit: usize,
     partial: bool,
 ) -> Result<VecDeque<Page>> {
-    let mut pages = VecDeque::new();
+    let (mut pages, forwards) = (VecDeque::new(), matches!(start, Start::After(_)));
+    let mut next: Option<String> = None;
     loop {
-        let start = before.as_deref().map_or(Start::Latest, Start::Before);
-        let size = limit.min(mesh::MAX_PAGE) as u32;
+        let onward = if forwards { Start::After } else { Start::Before };
+        let (start, size) =
+            (next.as_deref().map_or(start, onward), limit.min(mesh::MAX_PAGE) as u32);
         let page = match partial {
             true => client.partial_history(topic, start, size).await?,
             false => client.history(topic, start, size).await?,
         };
         limit = limit.saturating_sub(page.messages.len());
-        before.clone_from(&page.older);
-        pages.push_front(page);
-        if limit == 0 || before.is_none() {
+        if forwards {
+            next = page.more.then(|| page.newer.clone());
+            pages.push_back(page);
+        } else {
+            next.clone_from(&page.older);
+            pages.push_front(page);
+        }
+        if limit == 0 || next.is_none() {
             return Ok(pages);
         }
     }

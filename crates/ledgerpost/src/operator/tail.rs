@@ -3,9 +3,10 @@
 use std::collections::HashSet;
 
 use anyhow::Result;
+use client::{Event, Notice, Start};
 
-use super::history::read_back;
-use super::print::{self, Format};
+use super::history::{EXPIRED, read};
+use super::print::{self, Format, safe};
 use super::target::Target;
 
 #[derive(clap::Args)]
@@ -27,7 +28,7 @@ pub async fn run(Args { topic, last, count, format, target }: Args) -> Result<()
     let client = target.client().await?.retry_for(mesh::DEADLINE);
     let (mut shown, mut cursor) = (HashSet::new(), None);
     if last > 0 {
-        for page in read_back(&client, &topic, None, last, false).await? {
+        for page in read(&client, &topic, Start::Latest, last, false).await? {
             for message in &page.messages {
                 print::message(&topic, message, format)?;
                 shown.insert(message.id);
@@ -38,12 +39,25 @@ pub async fn run(Args { topic, last, count, format, target }: Args) -> Result<()
     let mut subscription = client.subscribe(&topic, cursor.as_deref()).await?;
     let mut printed = 0;
     while count != Some(printed) {
-        let message = subscription.next().await?;
-        // A cursor never skips a message, but may repeat one.
-        if !shown.contains(&message.id) {
-            print::message(&topic, &message, format)?;
-            printed += 1;
+        match subscription.next_event().await? {
+            // A cursor never skips a message, but may repeat one.
+            Event::Message(message) if shown.contains(&message.id) => {}
+            Event::Message(message) => {
+                print::message(&topic, &message, format)?;
+                printed += 1;
+            }
+            Event::Notice(notice) => eprintln!("{}", describe(&notice)),
         }
     }
     Ok(())
+}
+
+fn describe(notice: &Notice) -> String {
+    match notice {
+        Notice::Interrupted(why) => {
+            format!("warning: messages are held up: {}", safe(&why.to_string()))
+        }
+        Notice::Live => "Live again.".into(),
+        Notice::Expired => EXPIRED.into(),
+    }
 }

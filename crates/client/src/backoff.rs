@@ -1,0 +1,20 @@
+//! The pauses between tries.
+
+use std::time::Duration;
+
+pub const FIRST_PAUSE: Duration = Duration::from_millis(50);
+const LONGEST_PAUSE: Duration = Duration::from_secs(2);
+
+#[derive(Default)]
+pub struct Backoff {
+    last: Duration,
+}
+
+impl Backoff {
+    /// Longer each time. Jitter keeps the clients of a node that restarts from returning at once.
+    pub async fn pause(&mut self) {
+        let pause = (2 * self.last).clamp(FIRST_PAUSE, LONGEST_PAUSE);
+        tokio::time::sleep(pause.mul_f64(0.5 + fastrand::f64())).await;
+        self.last = pause;
+    }
+}

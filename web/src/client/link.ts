@@ -1,0 +1,102 @@
+// The way to a node: one connection after another, until the client is closed.
+
+import { Clock } from "./clock.ts";
+import { Connection, type Answers, type Request } from "./connection.ts";
+import { LedgerpostError } from "./error.ts";
+import { ANSWER_TIMEOUT_MS } from "./http.ts";
+import type { Endpoint, Hello } from "./types.ts";
+
+const FIRST_PAUSE_MS = 200;
+const LONGEST_PAUSE_MS = 4000;
+
+/** Hears the reason when something is interrupted, and no reason when it is back. */
+export type OnTrouble = (trouble?: LedgerpostError) => void;
+
+export class Link {
+  /** Settles when the present attempt to connect does. */
+  private ready: Promise<unknown> = Promise.resolve();
+  /** Why the link has stopped for good. */
+  private failure?: LedgerpostError;
+
+  private constructor(
+    readonly endpoint: Endpoint,
+    readonly clock: Clock,
+    private connection: Connection,
+    readonly identity: Hello,
+    private readonly onTrouble?: OnTrouble,
+  ) {
+    void this.stayConnected();
+  }
+
+  static async open(endpoint: Endpoint, onTrouble?: OnTrouble): Promise<Link> {
+    const clock = new Clock();
+    const connection = new Connection(endpoint, clock);
+    return new Link(endpoint, clock, connection, await connection.hello, onTrouble);
+  }
+
+  /** Sends requests in the order of the calls. Each is made only if it can be sent. */
+  async ask(request: () => Request): Promise<Answers> {
+    await this.ready;
+    const failure = this.failure ?? this.connection.failure;
+    if (failure) throw failure;
+    return this.connection.ask(request());
+  }
+
+  /** One try at a request that has one answer. */
+  async attempt<T>(request: () => Request): Promise<T> {
+    const answers = await this.ask(request);
+    const { connection } = this;
+    const overdue = setTimeout(() => connection.close(), ANSWER_TIMEOUT_MS);
+    try {
+      return await answers.next<T>();
+    } finally {
+      clearTimeout(overdue);
+      answers.end();
+    }
+  }
+
+  /** Waits until another try is worth while. */
+  async rest(failures: number): Promise<void> {
+    await (this.connection.failure ? this.ready : pause(failures));
+  }
+
+  close(): void {
+    this.failure ??= new LedgerpostError("invalid", "the client is closed");
+    this.connection.close(this.failure);
+  }
+
+  private async stayConnected(): Promise<void> {
+    let trouble = await this.connection.closed;
+    for (let failures = 0; trouble.temporary; failures++) {
+      const attempt = this.redial(failures);
+      this.ready = attempt;
+      this.onTrouble?.(trouble);
+      const failure = await attempt;
+      if (!failure) {
+        failures = 0;
+        this.onTrouble?.();
+      }
+      trouble = failure ?? (await this.connection.closed);
+    }
+    if (this.failure) return;
+    this.failure = trouble;
+    this.onTrouble?.(trouble);
+  }
+
+  /** Resolves with the reason if it fails. */
+  private async redial(failures: number): Promise<LedgerpostError | undefined> {
+    await pause(failures);
+    if (this.failure) return this.failure;
+    this.connection = new Connection(this.endpoint, this.clock);
+    return this.connection.hello.then(
+      () => undefined,
+      (error: unknown) => error as LedgerpostError,
+    );
+  }
+}
+
+/** Longer after more failures, and jittered so that a node's clients do not return together. */
+export function pause(failures: number): Promise<void> {
+  const longest = Math.min(FIRST_PAUSE_MS * 2 ** failures, LONGEST_PAUSE_MS);
+  return new Promise((resolve) => setTimeout(resolve, longest * (0.5 + Math.random() / 2)));
+}
