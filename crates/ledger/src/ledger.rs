@@ -224,6 +224,11 @@ impl Ledger {
         self.accounts[account].saving.is_some()
     }
 
+    /// The units that are reserved for the peer's unfinished work.
+    pub fn reserved(&self, account: AccountId) -> u64 {
+        self.accounts[account].state.book.reserved
+    }
+
     pub fn our_debt(&self, account: AccountId) -> Debt {
         self.accounts[account].our_debt(&self.config)
     }

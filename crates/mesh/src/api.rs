@@ -17,7 +17,9 @@ pub const MAX_AHEAD: Duration = Duration::from_secs(15 * 60);
 pub const RETENTION: Duration = Duration::from_secs(30 * 24 * 3600);
 /// The most messages in one page.
 pub const MAX_PAGE: usize = 500;
-/// The same for a reader that is catching up. It reads forwards, and several stretches at once.
+/// A page stops growing at this many bytes of records, or at the fewer that its reader asks for.
+pub const MAX_PAGE_BYTES: usize = 4 << 20;
+/// The most messages for a reader that is catching up. It reads forwards, and several stretches at once.
 pub const MAX_WIDE_PAGE: usize = 17 * MAX_PAGE;
 
 /// Ties replies to their command. The caller chooses it; both parts mean nothing to the core.
@@ -32,7 +34,8 @@ pub enum Command {
     /// A record sealed with this node as its origin. Answered by [`Reply::Published`].
     Publish(Record),
     /// Answered by [`Reply::Page`]. With `partial`, one keeper is enough if no more answer.
-    History { topic: Topic, start: Start, limit: usize, partial: bool },
+    /// A page passes `max_bytes` by one keeper's answer at most, and has a message if there is one.
+    History { topic: Topic, start: Start, limit: usize, max_bytes: usize, partial: bool },
     /// Answered by [`Reply::Subscribed`], then by a [`Reply::Event`] for each message, with no gap
     /// whatever fails. Everything after `after` comes first, as fast as it can be read.
     Subscribe { topic: Topic, after: Option<Cursor> },
@@ -161,6 +164,13 @@ pub struct Counters {
     pub publishes_refused: u64,
     /// Links between this node and the keeper, summed over the last copy of each publish.
     pub publish_hops: u64,
+    /// Acknowledged publishes by the links that they crossed, and their milliseconds in all.
+    pub publishes_in_1_hops: u64,
+    pub publishes_in_2_hops: u64,
+    pub publishes_in_3_hops: u64,
+    pub publish_ms_in_1_hops: u64,
+    pub publish_ms_in_2_hops: u64,
+    pub publish_ms_in_3_hops: u64,
     pub pages_answered: u64,
     pub pages_refused: u64,
     /// Attempts made because an earlier one was slow.

@@ -1,28 +1,19 @@
 //! The table of links. The overlay writes it, and every other part reads it through `&Links`.
 
 use std::net::SocketAddr;
-use std::time::Duration;
 
 use base::{Instant, Map, NodeId, Now, Set, Stamp};
-use ledger::{AccountId, Lane};
+use ledger::AccountId;
 
 use crate::machine::LinkId;
 use crate::overlay::{Gaps, Role};
 use crate::streams::delivery::Unconfirmed;
-use crate::transfer::arrears::Arrears;
-use crate::transfer::ask::Ask;
-use crate::transfer::backoff::Backoff;
-use crate::transfer::relay::Job;
-use crate::transfer::score::Score;
 use crate::window::Window;
 use crate::wire::frame::{Contact, ShortId};
 use crate::wire::grid::Cell;
 
 /// Stands for this node itself, where it feeds its own subscriptions. Nothing on it is billed.
 pub const LOCAL: LinkId = LinkId(0);
-/// The most request bytes that a link has unanswered. More would only wait in its queue, in front
-/// of our answers to the peer, until all were too late.
-const MAX_ASKED: usize = 8 << 20;
 
 /// A link whose peer has not said hello yet.
 pub struct Greeting {
@@ -62,23 +53,6 @@ pub struct Link {
     pub gaps: Gaps,
     pub told: Gaps,
 
-    // Transfer
-    pub score: Score,
-    pub backoff: Backoff,
-    pub arrears: Arrears,
-    /// The standing queue at our end of it.
-    pub delay: Duration,
-    /// That of hot topics' work, which waits apart.
-    pub hot_delay: Duration,
-    /// Our requests to the peer.
-    pub asks: Window<Ask>,
-    /// Their weight.
-    pub asked: usize,
-    /// The peer's requests to us.
-    pub jobs: Window<Job>,
-    /// The peer has a probe to pass back to us.
-    pub returns_probe: bool,
-
     // Streams
     /// Our deliveries to the peer that await its receipt.
     pub unconfirmed: Window<Unconfirmed>,
@@ -114,16 +88,6 @@ impl Link {
             gaps: Gaps::default(),
             told: Gaps::default(),
 
-            score: Score::default(),
-            backoff: Backoff::default(),
-            arrears: Arrears::default(),
-            delay: Duration::ZERO,
-            hot_delay: Duration::ZERO,
-            asks: Window::default(),
-            asked: 0,
-            jobs: Window::default(),
-            returns_probe: false,
-
             unconfirmed: Window::default(),
             receipts: Vec::new(),
             receipts_due: now.instant,
@@ -135,15 +99,6 @@ impl Link {
 
     pub fn contact(&self) -> Option<Contact> {
         Some(Contact { id: self.peer, address: self.address? })
-    }
-
-    /// Whether further requests must go elsewhere, or be refused.
-    pub fn is_full(&self) -> bool {
-        self.asked >= MAX_ASKED || self.asks.is_full()
-    }
-
-    pub fn delay_in(&self, lane: Lane) -> Duration {
-        if lane == Lane::Hot { self.hot_delay } else { self.delay }
     }
 
     /// The peer may ask us for work.

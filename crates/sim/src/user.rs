@@ -80,7 +80,10 @@ impl World {
         limit: usize,
     ) -> Result<Page, Refusal> {
         let topic = topic.clone();
-        match self.ask(node, Command::History { topic, start, limit, partial: false }) {
+        match self.ask(
+            node,
+            Command::History { topic, start, limit, max_bytes: usize::MAX, partial: false },
+        ) {
             Reply::Page(result) => result.map(|page| *page),
             other => unexpected(other),
         }

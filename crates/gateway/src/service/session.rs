@@ -187,7 +187,8 @@ impl Session {
         };
         let call =
             self.begin(now, page_cost(limit), Wait::History { tag, topic: topic.clone() })?;
-        self.outbox.push((call, Command::History { topic, start, limit, partial }));
+        self.outbox
+            .push((call, Command::History { topic, start, limit, max_bytes: usize::MAX, partial }));
         Ok(())
     }
 

@@ -191,7 +191,7 @@ impl Session {
             self.step(
                 number,
                 page_cost(limit),
-                Command::History { topic, start, limit, partial: false },
+                Command::History { topic, start, limit, max_bytes: usize::MAX, partial: false },
             );
         }
         any

@@ -9,7 +9,6 @@ use membership::View;
 
 use crate::api::Call;
 use crate::client::history::Paging;
-use crate::keeper::audit::Audit;
 use crate::link::LOCAL;
 use crate::machine::{Lane, LinkId};
 use crate::transfer::backoff::Kind;
@@ -26,7 +25,8 @@ pub enum Purpose {
     History(Box<Paging>),
     /// Tests this neighbour by asking through it first.
     Probe(LinkId),
-    Audit(Box<Audit>),
+    /// A read for another part, with its ticket.
+    Inquiry(u64),
 }
 
 impl Purpose {
@@ -35,7 +35,7 @@ impl Purpose {
         match self {
             Self::Publish(calls) => calls.first().copied(),
             Self::History(paging) => paging.call(),
-            Self::Probe(_) | Self::Audit(_) => None,
+            Self::Probe(_) | Self::Inquiry(_) => None,
         }
     }
 }

@@ -1,14 +1,354 @@
-//! This node's own publishes and reads: quorums, retries and hedges.
+//! This node's own publishes and reads.
+//!
+//! Publishes are bundled and pages are read in rounds. Each bundle and each round is an *errand*,
+//! which asks a topic's keepers until it has a quorum. Every call is answered once.
 
-pub mod cache;
-pub mod errand;
-pub mod hedge;
-pub mod history;
-pub mod late;
-pub mod merge;
-pub mod pace;
-pub mod probe;
-pub mod publish;
-pub mod quorum;
-pub mod shed;
-pub mod wide;
+mod errand;
+mod hedge;
+mod history;
+mod pace;
+mod probe;
+mod publish;
+mod quorum;
+mod shed;
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use arrayvec::ArrayVec;
+use base::{COPIES, Identity, Instant, Key, Message, NodeId, Now, Record, Refusal, Stamp};
+use base::{Topic, TopicId};
+use ledger::Lane;
+
+use self::errand::{Errand, Purpose, Whom};
+pub use self::history::{Answer, Cut, Reader};
+use self::history::{History, Outlook};
+use self::publish::{Bundler, Publish};
+use self::quorum::Errands;
+pub use self::quorum::read_quorum;
+use self::shed::Sessions;
+use crate::api::{Call, Counters, DEADLINE, Page, Published, Reply, Start};
+use crate::machine::LinkId;
+use crate::transfer::{Net, Outcome, Owner, Transfer, Unanswered};
+use crate::wire::bundle::Bundle;
+use crate::wire::cursor::Marks;
+use crate::wire::frame::{Finding, Read, Work};
+use crate::wire::proof::KeyCache;
+
+/// What it needs of the rest of the node.
+pub struct Context<'a> {
+    pub id: NodeId,
+    pub wall: Stamp,
+    pub net: Net<'a>,
+    pub transfer: &'a mut Transfer,
+    pub identity: &'a Identity,
+    pub keys: &'a mut KeyCache,
+}
+
+impl Context<'_> {
+    fn doubts(&self, keeper: &NodeId) -> bool {
+        self.transfer.doubts(self.net.now, self.net.links, self.net.ledger, keeper.into())
+    }
+}
+
+pub enum Action {
+    Reply {
+        call: Call,
+        reply: Reply,
+    },
+    /// A page for a [`Reader::Sweep`].
+    Swept {
+        call: Call,
+        sweep: u64,
+        large: bool,
+        page: Box<Answer>,
+    },
+    /// A user's publish was acknowledged, by these of its homes.
+    Stored {
+        bundle: Bundle,
+        homes: ArrayVec<NodeId, COPIES>,
+    },
+    /// The answer to [`Client::inquire`], if there was one.
+    Inquired {
+        ticket: u64,
+        finding: Option<Box<Finding>>,
+    },
+    /// This neighbour's directory differs from ours.
+    Reconcile(NodeId),
+}
+
+pub struct Client {
+    rng: fastrand::Rng,
+    errands: Errands,
+    bundler: Bundler,
+    history: History,
+    sessions: Sessions,
+    /// The standing queue of our own users' commands.
+    delay: Duration,
+    actions: VecDeque<Action>,
+}
+
+impl Client {
+    pub fn new(id: NodeId, mut rng: fastrand::Rng) -> Self {
+        let (bundler, history, sessions, delay, actions) = Default::default();
+        let errands = Errands::new(id, rng.fork());
+        Self { rng, errands, bundler, history, sessions, delay, actions }
+    }
+
+    pub fn publish(&mut self, cx: &mut Context, call: Call, record: Record) {
+        self.sessions.on_request(cx.net.now, call.session);
+        if let Err(reason) = self.admit(cx, record.topic()) {
+            cx.net.counters.publishes_refused += 1;
+            return self.reply(call, Reply::Published(Err(reason)));
+        }
+        let lane = self.lane(cx, record.topic(), Some(call));
+        if let Some(full) = self.bundler.add(cx.net.directory, call, record, lane) {
+            self.start_publish(cx, full, cx.net.now + DEADLINE);
+        }
+    }
+
+    /// Reads a page of up to so many messages and bytes. A stream's comes from those `feeding` it.
+    pub fn read(
+        &mut self,
+        cx: &mut Context,
+        reader: Reader,
+        topic: Topic,
+        extent: (Start, usize, usize),
+        feeding: Marks,
+    ) {
+        if let Reader::User { call, .. } = reader {
+            self.sessions.on_request(cx.net.now, call.session);
+        }
+        match self.admit(cx, topic.id()) {
+            Ok(()) => self.in_history(cx, |it, at| it.read(at, reader, topic, extent, feeding)),
+            Err(reason) => self.answer(cx, reader, Box::new(Err(reason))),
+        }
+    }
+
+    /// Reads on from `page` in several stretches at once.
+    pub fn widen(&mut self, cx: &Context, reader: Reader, topic: Topic, page: Page, cut: Cut) {
+        self.in_history(cx, |history, at| history.widen(at, reader, topic, page, cut, true));
+    }
+
+    /// Puts a question to one keeper. Answered by [`Action::Inquired`].
+    pub fn inquire(
+        &mut self,
+        cx: &mut Context,
+        ticket: u64,
+        keeper: NodeId,
+        read: Read,
+        until: Instant,
+    ) {
+        let (work, whom) = (Work::Read(Box::new(read)), Whom::Exactly(vec![keeper]));
+        self.start(cx, Errand::new(Purpose::Inquiry(ticket), work, whom, until));
+    }
+
+    /// Gives a neighbour work, to see whether it does it.
+    pub fn probe(&mut self, cx: &mut Context, link: LinkId) {
+        let strained = self.is_strained(cx.net.now);
+        let Some((decoy, patience)) = probe::plan(cx, &mut self.rng, link, strained) else {
+            return;
+        };
+        cx.net.counters.probes += 1;
+        let work = Work::Store(decoy.into());
+        self.start(cx, Errand::new(Purpose::Probe(link), work, Whom::Any, cx.net.now + patience));
+    }
+
+    /// Takes a live message, which a later page then need not be sent.
+    pub fn offer(&mut self, topic: TopicId, message: &Message) {
+        self.history.offer(topic, message);
+    }
+
+    pub fn handle_outcome(&mut self, cx: &mut Context, Outcome { owner, via, result }: Outcome) {
+        if let Owner::Errand { number, view } = owner {
+            self.errands.on_errand_outcome(cx, number, view, via, result);
+        }
+    }
+
+    pub fn handle_stranded(&mut self, cx: &mut Context, link: LinkId, ask: Unanswered) {
+        self.errands.on_stranded(cx, link, ask);
+    }
+
+    pub fn handle_delay(&mut self, delay: Duration) {
+        self.delay = delay;
+    }
+
+    pub fn handle_shortage(&mut self, now: Instant, trip: Duration) {
+        self.errands.on_shortage(now, trip);
+    }
+
+    /// Whether most of this node's own work has lately met long queues, here or on its way.
+    pub fn is_strained(&self, now: Instant) -> bool {
+        self.errands.is_strained(now)
+    }
+
+    pub fn next_wake(&self, now: Instant) -> Instant {
+        if self.bundler.is_empty() { self.errands.next_wake() } else { now }
+    }
+
+    pub fn wake(&mut self, cx: &mut Context) {
+        for publish in self.bundler.take_all() {
+            self.start_publish(cx, publish, cx.net.now + DEADLINE);
+        }
+        self.errands.wake(cx);
+    }
+
+    /// Call twice a second.
+    pub fn tick(&mut self, now: Instant) {
+        self.errands.table.shrink();
+        self.errands.origin.tick();
+        self.history.tick(now);
+    }
+
+    /// Does one piece of the work that calls have left, and returns whether there was any. `given`
+    /// says whether a stream has had a message.
+    pub fn step(&mut self, cx: &mut Context, given: &dyn Fn(Call, Key) -> bool) -> bool {
+        if let Some((errand, result)) = self.errands.ended.pop_front() {
+            self.conclude(cx, errand, result, given);
+        } else if let Some(action) = self.history.poll() {
+            match action {
+                history::Action::Ask { paging, read, whom, deadline } => {
+                    let errand =
+                        Errand::new(Purpose::History(paging), Work::Read(read), whom, deadline);
+                    self.start(cx, errand);
+                }
+                history::Action::Doubt(keeper) => cx.transfer.doubt(cx.net.now, &keeper),
+                history::Action::Answer(reader, page) => self.answer(cx, reader, page),
+            }
+        } else if !self.errands.start_waiting_errand(cx) {
+            self.errands.drop_lapsed_timers();
+            return false;
+        }
+        true
+    }
+
+    pub fn poll(&mut self) -> Option<Action> {
+        self.actions.pop_front().or_else(|| self.errands.stale.pop().map(Action::Reconcile))
+    }
+
+    /// Whether to take a user's request. Each user has a rate, so a hot topic needs no haste here.
+    fn admit(&mut self, cx: &mut Context, topic: TopicId) -> Result<(), Refusal> {
+        cx.transfer.note(topic);
+        cx.net.ledger.bears(cx.net.now, None, Lane::Ordinary, self.delay)
+    }
+
+    /// The lane of this node's own work, which a user's `call` may be waiting for.
+    fn lane(&self, cx: &Context, topic: TopicId, call: Option<Call>) -> Lane {
+        let busy = call.is_some_and(|call| self.sessions.is_busy(cx.net.now, call.session));
+        if busy { Lane::Hot } else { cx.transfer.lane(topic) }
+    }
+
+    fn start(&mut self, cx: &mut Context, mut errand: Errand) {
+        errand.lane = self.lane(cx, errand.work.topic(), errand.purpose.call());
+        self.errands.start(cx, errand);
+    }
+
+    fn start_publish(&mut self, cx: &mut Context, publish: Publish, deadline: Instant) {
+        let Publish { calls, bundle, lane } = publish;
+        let mut errand =
+            Errand::new(Purpose::Publish(calls), Work::Store(bundle), Whom::Any, deadline);
+        errand.lane = lane;
+        self.errands.start(cx, errand);
+    }
+
+    fn in_history(&mut self, cx: &Context, call: impl FnOnce(&mut History, &Outlook)) {
+        let outlook = Outlook {
+            id: cx.id,
+            now: Now { instant: cx.net.now, wall: cx.wall },
+            directory: cx.net.directory,
+            strained: self.is_strained(cx.net.now),
+            doubts: &|keeper| cx.doubts(keeper),
+        };
+        call(&mut self.history, &outlook);
+    }
+
+    fn conclude(
+        &mut self,
+        cx: &mut Context,
+        mut errand: Errand,
+        result: Result<(), Refusal>,
+        given: &dyn Fn(Call, Key) -> bool,
+    ) {
+        match errand.purpose {
+            Purpose::Publish(ref calls) => self.on_published(cx, calls, &errand, result),
+            Purpose::History(paging) => self.in_history(cx, |history, at| {
+                history.handle_findings(at, paging, errand.findings, result, given)
+            }),
+            Purpose::Inquiry(ticket) => {
+                let finding = errand.findings.pop().map(|it| Box::new(it.1));
+                self.actions.push_back(Action::Inquired { ticket, finding });
+            }
+            Purpose::Probe(_) => {}
+        }
+    }
+
+    fn on_published(
+        &mut self,
+        cx: &mut Context,
+        calls: &[Call],
+        errand: &Errand,
+        result: Result<(), Refusal>,
+    ) {
+        let Work::Store(bundle) = &errand.work else { unreachable!("a publish stores") };
+        // One record can bring these on a whole bundle, so each gets a try of its own.
+        if let Err(Refusal::Full | Refusal::BadClock | Refusal::StaleView) = result
+            && bundle.len() > 1
+            && cx.net.now < errand.deadline
+        {
+            for (&call, record) in calls.iter().zip(bundle.iter()) {
+                let (calls, bundle) = (vec![call], record.clone().into());
+                self.start_publish(
+                    cx,
+                    Publish { calls, bundle, lane: errand.lane },
+                    errand.deadline,
+                );
+            }
+            return;
+        }
+        let copies = |ranks| {
+            let keepers = errand.keepers.iter().take(ranks);
+            keepers.filter(|keeper| keeper.proven.is_some()).map(|keeper| keeper.id)
+        };
+        if result.is_ok() {
+            let took = cx.net.now - (errand.deadline - DEADLINE);
+            count_publishes(cx.net.counters, calls.len() as u64, errand.hops, took);
+            self.bundler.on_acknowledged(cx.net.now, bundle);
+            let (bundle, homes) = (bundle.clone(), copies(COPIES).collect());
+            self.actions.push_back(Action::Stored { bundle, homes });
+        } else {
+            cx.net.counters.publishes_refused += calls.len() as u64;
+        }
+        let published = result.map(|()| Published { copies: copies(usize::MAX).collect() });
+        calls.iter().for_each(|&call| self.reply(call, Reply::Published(published.clone())));
+    }
+
+    fn answer(&mut self, cx: &mut Context, reader: Reader, page: Box<Answer>) {
+        match reader {
+            Reader::Sweep { call, sweep, large } => {
+                self.actions.push_back(Action::Swept { call, sweep, large, page })
+            }
+            Reader::User { call, .. } => {
+                cx.net.counters.pages_answered += u64::from(page.is_ok());
+                cx.net.counters.pages_refused += u64::from(page.is_err());
+                self.reply(call, Reply::Page(page.map(|(page, _)| Box::new(page))));
+            }
+            Reader::Stretch { .. } => unreachable!("stretches are joined into their page"),
+        }
+    }
+
+    fn reply(&mut self, call: Call, reply: Reply) {
+        self.actions.push_back(Action::Reply { call, reply });
+    }
+}
+
+fn count_publishes(counters: &mut Counters, count: u64, hops: u8, took: Duration) {
+    counters.publishes_acknowledged += count;
+    counters.publish_hops += count * u64::from(hops);
+    let (publishes, ms) = match hops {
+        ..=1 => (&mut counters.publishes_in_1_hops, &mut counters.publish_ms_in_1_hops),
+        2 => (&mut counters.publishes_in_2_hops, &mut counters.publish_ms_in_2_hops),
+        _ => (&mut counters.publishes_in_3_hops, &mut counters.publish_ms_in_3_hops),
+    };
+    *publishes += count;
+    *ms += count * took.as_millis() as u64;
+}

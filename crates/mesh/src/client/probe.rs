@@ -10,54 +10,47 @@ use std::time::Duration;
 use base::{COPIES, Record, Span, TopicId};
 use ledger::Standing;
 
-use crate::client::errand::{Errand, Purpose, Whom};
-use crate::core::Core;
+use super::Context;
 use crate::machine::LinkId;
-use crate::wire::frame::Work;
 
 const PATIENCE: Duration = Duration::from_secs(4);
 /// Decoys are as long as the middle of real messages.
 const DECOY_BYTES: Range<usize> = 60..600;
 
-impl Core {
-    /// Publishes a decoy through `id`, to keepers that it should be linked to.
-    pub(crate) fn probe(&mut self, id: LinkId) {
-        let Some(link) = self.links.open.get(&id).filter(|link| link.is_ready()) else { return };
-        let (cell, untried) = (link.cell.span(), !link.member && !link.score.served);
-        let strained = self.is_strained();
-        if untried && strained {
-            return;
-        }
-        let limited =
-            matches!(self.ledger.standing(link.account), Standing::Throttled | Standing::CutOff);
-        let lacks_credit = untried || limited || !self.ledger.trusted(link.account);
-        let nothing_to_lose = untried || strained || self.ledger.blamed(link.account);
-        let own = if lacks_credit { self.own_position_in(cell) } else { None };
-        self.links.open[&id].returns_probe = own.is_some();
-
-        let position = own.unwrap_or_else(|| cell.pick(self.rng.u64(..)));
-        let topic =
-            TopicId((u128::from(position) << 64 | u128::from(self.rng.u64(..))).to_be_bytes());
-        let mut noise = vec![0; self.rng.usize(DECOY_BYTES)];
-        self.rng.fill(&mut noise);
-        let work = Work::Store(
-            Record::decoy(topic, self.id, self.now.wall, self.rng.u32(..), &noise).into(),
-        );
-        // A failure is held against a peer only if the decoy then succeeds another way. Those copies
-        // are not spent on a flood of strangers, on a peer that is already blamed, or while our own
-        // strain would void the evidence.
-        let patience = if nothing_to_lose { Duration::ZERO } else { PATIENCE };
-        self.counters.probes += 1;
-        self.start(Errand::new(Purpose::Probe(id), work, Whom::Any, self.now.instant + patience));
+/// A decoy for keepers that neighbour `id` should be linked to, and how long to try other ways.
+pub fn plan(
+    cx: &mut Context,
+    rng: &mut fastrand::Rng,
+    id: LinkId,
+    strained: bool,
+) -> Option<(Record, Duration)> {
+    let (link, ledger) = (cx.net.links.get(id).filter(|link| link.is_ready())?, &*cx.net.ledger);
+    let (cell, untried) = (link.cell.span(), !link.member && !cx.transfer.has_served(id));
+    if untried && strained {
+        return None;
     }
+    let limited = matches!(ledger.standing(link.account), Standing::Throttled | Standing::CutOff);
+    let lacks_credit = untried || limited || !ledger.trusted(link.account);
+    // A failure is held against a peer only if the decoy then succeeds another way. Those copies
+    // are not spent on a flood of strangers, on a peer that is already blamed, or while our own
+    // strain would void the evidence.
+    let nothing_to_lose = untried || strained || ledger.blamed(link.account);
+    let own = if lacks_credit { own_position_in(cx, rng, cell) } else { None };
+    cx.transfer.expect_probe(id, own.is_some());
 
-    /// A random position in `cell` for which this node is a home, if there is one.
-    fn own_position_in(&mut self, cell: Span) -> Option<u64> {
-        let groups = self.gossip.directory().groups_of(&self.id);
-        let homes =
-            groups.filter(|group| group.keepers.iter().take(COPIES).any(|&it| it == self.id));
-        let positions = homes.map(|group| group.span.pick(self.rng.u64(..)));
-        let inside: Vec<u64> = positions.filter(|&position| cell.contains(position)).collect();
-        self.rng.choice(inside)
-    }
+    let position = own.unwrap_or_else(|| cell.pick(rng.u64(..)));
+    let topic = TopicId((u128::from(position) << 64 | u128::from(rng.u64(..))).to_be_bytes());
+    let mut noise = vec![0; rng.usize(DECOY_BYTES)];
+    rng.fill(&mut noise);
+    let decoy = Record::decoy(topic, cx.id, cx.wall, rng.u32(..), &noise);
+    Some((decoy, if nothing_to_lose { Duration::ZERO } else { PATIENCE }))
+}
+
+/// A random position in `cell` for which this node is a home, if there is one.
+fn own_position_in(cx: &Context, rng: &mut fastrand::Rng, cell: Span) -> Option<u64> {
+    let groups = cx.net.directory.groups_of(&cx.id);
+    let homes = groups.filter(|group| group.keepers.iter().take(COPIES).any(|&it| it == cx.id));
+    let positions = homes.map(|group| group.span.pick(rng.u64(..)));
+    let inside: Vec<u64> = positions.filter(|&position| cell.contains(position)).collect();
+    rng.choice(inside)
 }

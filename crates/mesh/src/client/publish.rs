@@ -1,111 +1,99 @@
-//! A user's publish: acknowledged on three proofs from distinct keepers.
+//! Gathers publishes into bundles.
 //!
-//! Publishes that come before the next wake, and have the same keepers, go as one errand. The wake
-//! is asked for at once, so none waits for company.
+//! Those that come before the next wake, and have the same keepers, go as one errand. The wake is
+//! asked for at once, so none waits for company.
 
-use base::{Instant, Record, Refusal};
+use base::{Instant, Map, Record};
 use ledger::Lane;
+use membership::Directory;
 
-use crate::api::{Call, DEADLINE, Published, Reply};
-use crate::client::errand::{Errand, Purpose, Whom};
-use crate::core::Core;
+use super::shed::Portion;
+use crate::api::Call;
 use crate::wire::bundle::{Bundle, Filling};
 use crate::wire::frame::Work;
 
 /// Once so many bytes of a burst have left, each further bundle may be twice the last.
 const SLOW_START: usize = 2 << 10;
 
+/// A bundle, with one call for each record.
+pub struct Publish {
+    pub calls: Vec<Call>,
+    pub bundle: Bundle,
+    pub lane: Lane,
+}
+
+#[derive(Default)]
+pub struct Bundler {
+    /// By group, and whether they are hot: hot work is shed first, and must not take others with it.
+    gathered: Map<(u64, bool), Gathered>,
+    portion: Portion,
+}
+
 /// Publishes for one group that have not left yet.
-pub struct Gathered {
+struct Gathered {
     calls: Vec<Call>,
     records: Filling,
+    lane: Lane,
     /// The billed bytes that have left for this group since the last wake.
     gone: usize,
 }
 
 impl Gathered {
-    fn new(call: Call, record: Record, gone: usize) -> Self {
-        Self { calls: vec![call], records: Filling::new(record), gone }
+    fn finish(self) -> Publish {
+        Publish { calls: self.calls, bundle: self.records.finish(), lane: self.lane }
     }
 }
 
-impl Core {
-    pub(crate) fn publish(&mut self, call: Call, record: Record) {
-        if let Err(reason) = self.admit_local(record.topic()) {
-            self.counters.publishes_refused += 1;
-            return self.reply(call, Reply::Published(Err(reason)));
-        }
-        // Hot work is shed first, and must not take others with it.
-        let group = (self.group_of(&record), self.lane_of(record.topic(), Some(call)) == Lane::Hot);
+impl Bundler {
+    /// Returns the bundle that `record` did not fit into, which is to leave now.
+    pub fn add(
+        &mut self,
+        directory: &Directory,
+        call: Call,
+        record: Record,
+        lane: Lane,
+    ) -> Option<Publish> {
+        let group = (group_of(directory, &record), lane == Lane::Hot);
+        let begin = |record, gone| Gathered {
+            calls: vec![call],
+            records: Filling::new(record),
+            lane,
+            gone,
+        };
         let Some(gathered) = self.gathered.get_mut(&group) else {
-            self.gathered.insert(group, Gathered::new(call, record, 0));
-            return;
+            self.gathered.insert(group, begin(record, 0));
+            return None;
         };
         // A large burst fills its bundles before anything is acknowledged.
-        let most = self.origin.portion.billed_bytes().max(gathered.gone.saturating_sub(SLOW_START));
-        match gathered.records.add(record, most) {
-            Ok(()) => gathered.calls.push(call),
-            Err(record) => {
-                let gone = gathered.gone + gathered.records.billed_bytes();
-                let full = std::mem::replace(gathered, Gathered::new(call, record, gone));
-                self.send_off(full);
-            }
-        }
+        let most = self.portion.billed_bytes().max(gathered.gone.saturating_sub(SLOW_START));
+        let Err(record) = gathered.records.add(record, most) else {
+            gathered.calls.push(call);
+            return None;
+        };
+        let gone = gathered.gone + gathered.records.billed_bytes();
+        Some(std::mem::replace(gathered, begin(record, gone)).finish())
     }
 
-    pub(crate) fn send_gathered(&mut self) {
-        std::mem::take(&mut self.gathered).into_values().for_each(|it| self.send_off(it));
+    pub fn is_empty(&self) -> bool {
+        self.gathered.is_empty()
     }
 
-    fn send_off(&mut self, Gathered { calls, records, .. }: Gathered) {
-        self.start_publish(calls, records.finish(), self.now.instant + DEADLINE);
+    pub fn take_all(&mut self) -> impl Iterator<Item = Publish> + use<> {
+        std::mem::take(&mut self.gathered).into_values().map(Gathered::finish)
     }
 
-    fn start_publish(&mut self, calls: Vec<Call>, bundle: Bundle, deadline: Instant) {
-        self.start(Errand::new(Purpose::Publish(calls), Work::Store(bundle), Whom::Any, deadline));
+    pub fn on_acknowledged(&mut self, now: Instant, bundle: &Bundle) {
+        self.portion.on_acknowledged(now, bundle.billed_bytes());
     }
+}
 
-    /// Names a record's group by where its span starts.
-    fn group_of(&self, record: &Record) -> u64 {
-        self.gossip.directory().group(record.topic().prefix()).span.first
-    }
+/// Names a record's group by where its span starts.
+fn group_of(directory: &Directory, record: &Record) -> u64 {
+    directory.group(record.topic().prefix()).span.first
+}
 
-    /// Whether a new store has split the group that `work` was bundled for.
-    pub(crate) fn is_scattered(&self, work: &Work) -> bool {
-        let Work::Store(bundle) = work else { return false };
-        bundle.windows(2).any(|pair| self.group_of(&pair[0]) != self.group_of(&pair[1]))
-    }
-
-    pub(crate) fn on_published(
-        &mut self,
-        calls: &[Call],
-        errand: &Errand,
-        result: Result<(), Refusal>,
-    ) {
-        // One record can bring these on a whole bundle, so each gets a try of its own.
-        if let Err(Refusal::Full | Refusal::BadClock | Refusal::StaleView) = result
-            && let Work::Store(bundle) = &errand.work
-            && bundle.len() > 1
-            && self.now.instant < errand.deadline
-        {
-            for (&call, record) in calls.iter().zip(bundle.iter()) {
-                self.start_publish(vec![call], record.clone().into(), errand.deadline);
-            }
-            return;
-        }
-        let count = calls.len() as u64;
-        if result.is_ok() {
-            self.counters.publishes_acknowledged += count;
-            self.counters.publish_hops += count * u64::from(errand.hops);
-            self.sample_for_audit(errand);
-        } else {
-            self.counters.publishes_refused += count;
-        }
-        let copies = errand.keepers.iter().filter(|keeper| keeper.proven.is_some());
-        let published =
-            result.map(|()| Published { copies: copies.map(|keeper| keeper.id).collect() });
-        for &call in calls {
-            self.reply(call, Reply::Published(published.clone()));
-        }
-    }
+/// Whether a new store has split the group that `work` was bundled for.
+pub fn is_scattered(directory: &Directory, work: &Work) -> bool {
+    let Work::Store(bundle) = work else { return false };
+    bundle.windows(2).any(|pair| group_of(directory, &pair[0]) != group_of(directory, &pair[1]))
 }

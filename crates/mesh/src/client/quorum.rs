@@ -1,19 +1,25 @@
 //! This node's own work: asking a topic's keepers until enough have answered.
 
+use std::collections::VecDeque;
 use std::time::Duration;
 
 use arrayvec::ArrayVec;
-use base::{COPIES, GROUP, NodeId, Refusal, Stamp, codec};
+use base::{COPIES, GROUP, Instant, NodeId, Refusal, Stamp, codec};
 use membership::View;
 use replica::PROOF_LIFE;
 
+use crate::client::Context;
 use crate::client::errand::{Asked, Errand, Obstacle, Purpose, Relay, State, Whom};
 use crate::client::hedge::{MAX_PAUSE, QUICK_ATTEMPTS, RETRY_PAUSE};
-use crate::core::Core;
+use crate::client::pace::Pace;
+use crate::client::publish::is_scattered;
+use crate::client::shed::Origin;
 use crate::keeper::arrival::DATE_SPREAD;
 use crate::link::LOCAL;
 use crate::machine::LinkId;
-use crate::transfer::forward::{Failed, Leg, Legs, Order, Owner, Proven, Ways, slots_of};
+use crate::timers::Timers;
+use crate::transfer::{Failed, Leg, Legs, Order, Owner, Proven, Ways, slots_of};
+use crate::window::Window;
 use crate::wire::frame::{Attempt, Finding, MAX_RELAYS, Path, Question, ShortId, Work};
 use crate::wire::proof::Subject;
 
@@ -56,57 +62,103 @@ fn compare_dates(errand: &mut Errand) -> bool {
     false
 }
 
-impl Core {
-    pub(crate) fn start(&mut self, mut errand: Errand) {
-        self.follow_view(&mut errand);
-        if !self.has_room_for(&errand) {
-            return self.conclude(errand, Err(Refusal::Overloaded));
+/// This node's own work, from its admission to its quorum.
+pub struct Errands {
+    pub(super) id: NodeId,
+    pub(super) rng: fastrand::Rng,
+    pub(super) table: Window<Box<Errand>>,
+    pub(super) timers: Timers<u64>,
+    nonce: u32,
+    pub(super) pace: Pace,
+    pub(super) origin: Origin,
+    pub(super) ended: VecDeque<(Errand, Result<(), Refusal>)>,
+    /// Neighbours that have another view of some group.
+    pub(super) stale: Vec<NodeId>,
+}
+
+impl Errands {
+    pub fn new(id: NodeId, mut rng: fastrand::Rng) -> Self {
+        let (table, timers, pace, origin, ended, stale) = Default::default();
+        Self { id, nonce: rng.u32(..), rng, table, timers, pace, origin, ended, stale }
+    }
+
+    pub fn wake(&mut self, cx: &mut Context) {
+        while let Some((at, number)) = self.timers.pop_due(cx.net.now) {
+            if self.errand_wakes_at(number, at) {
+                self.on_errand_timer(cx, number);
+            }
         }
-        errand.started = self.now.instant;
-        let number = self.errands.push(Box::new(errand));
-        self.admit(number);
+    }
+
+    pub fn drop_lapsed_timers(&mut self) {
+        while self.timers.peek().is_some_and(|(at, number)| !self.errand_wakes_at(number, at)) {
+            self.timers.pop();
+        }
+    }
+
+    pub fn next_wake(&self) -> Instant {
+        self.timers.next_wake()
+    }
+
+    pub fn start(&mut self, cx: &mut Context, mut errand: Errand) {
+        self.follow_view(cx, &mut errand);
+        if !self.has_room_for(cx, &errand) {
+            return self.ended.push_back((errand, Err(Refusal::Overloaded)));
+        }
+        errand.started = cx.net.now;
+        let number = self.table.push(Box::new(errand));
+        self.admit(cx, number);
     }
 
     /// Copies that cannot make a quorum are wasted, so a full link refuses before any is sent.
-    fn has_room_for(&self, errand: &Errand) -> bool {
-        let open = |it: &Asked| self.links.to(&it.id).is_none_or(|(_, link)| !link.is_full());
+    fn has_room_for(&self, cx: &Context, errand: &Errand) -> bool {
+        let open =
+            |it: &Asked| cx.net.links.to(&it.id).is_none_or(|(id, _)| !cx.transfer.is_full(id));
         let enough = errand.keepers.iter().filter(|it| open(it)).take(errand.need).count();
-        self.errands.len() < MAX_ERRANDS && !self.errands.is_full() && enough == errand.need
+        self.table.len() < MAX_ERRANDS && !self.table.is_full() && enough == errand.need
     }
 
     /// Asks as many more keepers as the errand lacks, and sets its timer.
-    pub(crate) fn attempt(&mut self, number: u64) {
-        let Some(mut errand) = self.errands.lend(number) else { return };
-        if errand.attempts > 0 && self.is_scattered(&errand.work) {
-            self.errands.restore(number, errand);
-            return self.end(number, Err(Refusal::StaleView));
+    pub fn attempt(&mut self, cx: &mut Context, number: u64) {
+        let Some(mut errand) = self.table.lend(number) else { return };
+        if errand.attempts > 0 && is_scattered(cx.net.directory, &errand.work) {
+            self.table.restore(number, errand);
+            return self.end(cx, number, Err(Refusal::StaleView));
         }
-        self.follow_view(&mut errand);
-        let ranks = self.choose_keepers(&errand);
-        let backs_off = |&rank: &usize| self.backs_off(&errand.keepers[rank].id, errand.kind());
+        self.follow_view(cx, &mut errand);
+        let ranks = self.choose_keepers(cx, &errand);
+        let backs_off = |&rank: &usize| {
+            cx.transfer.backs_off(cx.net.links, &errand.keepers[rank].id, errand.kind())
+        };
         if let Some(reason) = ranks.iter().find_map(backs_off) {
-            return self.hold_back(number, errand, reason);
+            return self.hold_back(cx, number, errand, reason);
         }
-        let mut wait = self.pace.hedge_after(&errand.work, self.links.cell());
+        let mut wait = self.pace.hedge_after(&errand.work, cx.net.links.cell());
         if !ranks.is_empty() {
-            self.ask_keepers(number, &mut errand, &ranks);
+            self.ask_keepers(cx, number, &mut errand, &ranks);
         } else if errand.count(|keeper| keeper.state == State::Pending) == 0 {
             wait = wait.max(RETRY_PAUSE);
         }
         let backoff = (wait * u32::from(errand.attempts.max(1))).min(wait.max(MAX_PAUSE));
         (errand.attempts, errand.lost) = (errand.attempts.saturating_add(1), false);
-        self.wake_errand(number, &mut errand, backoff);
-        self.errands.restore(number, errand);
+        self.wake_errand(cx, number, &mut errand, backoff);
+        self.table.restore(number, errand);
     }
 
-    pub(crate) fn wake_errand(&mut self, number: u64, errand: &mut Errand, wait: Duration) {
-        errand.wake = errand.deadline.min(self.now.instant + wait);
-        self.errand_timers.set(errand.wake, number);
+    pub fn wake_errand(
+        &mut self,
+        cx: &mut Context,
+        number: u64,
+        errand: &mut Errand,
+        wait: Duration,
+    ) {
+        errand.wake = errand.deadline.min(cx.net.now + wait);
+        self.timers.set(errand.wake, number);
     }
 
     /// Starts afresh if the topic's group has changed: proofs count only under one view.
-    fn follow_view(&self, errand: &mut Errand) {
-        let group = self.gossip.directory().group(errand.work.topic().prefix());
+    fn follow_view(&self, cx: &Context, errand: &mut Errand) {
+        let group = cx.net.directory.group(errand.work.topic().prefix());
         if group.keepers.len() < COPIES || (errand.view == group.view && !errand.keepers.is_empty())
         {
             return;
@@ -132,7 +184,7 @@ impl Core {
         errand.findings.clear();
     }
 
-    fn choose_keepers(&self, errand: &Errand) -> ArrayVec<usize, GROUP> {
+    fn choose_keepers(&self, cx: &Context, errand: &Errand) -> ArrayVec<usize, GROUP> {
         let counted =
             errand.count(|keeper| keeper.proven.is_some() || keeper.state == State::Pending);
         let idle = |&rank: &usize| {
@@ -145,19 +197,22 @@ impl Core {
                 let Asked { id, strikes, .. } = &errand.keepers[rank];
                 let unmarked =
                     matches!(&errand.whom, Whom::Prefer(marks) if marks.get(id).is_none());
-                let busy = self.backs_off(id, errand.kind()).is_some();
-                (busy, *strikes, self.doubts(id), unmarked, self.keeper_order(rank, id))
+                let busy = cx.transfer.backs_off(cx.net.links, id, errand.kind()).is_some();
+                (busy, *strikes, cx.doubts(id), unmarked, (rank >= COPIES, *id != self.id, rank))
             });
             // The relay that swallowed a write may be one of its keepers too, so a spare goes along.
             let spare = errand.lost
                 && !errand.work.is_read()
-                && self.backs_off(&errand.keepers[ranks[lacking]].id, errand.kind()).is_none();
+                && cx
+                    .transfer
+                    .backs_off(cx.net.links, &errand.keepers[ranks[lacking]].id, errand.kind())
+                    .is_none();
             ranks.truncate(lacking + usize::from(spare));
         }
         ranks
     }
 
-    fn ask_keepers(&mut self, number: u64, errand: &mut Errand, ranks: &[usize]) {
+    fn ask_keepers(&mut self, cx: &mut Context, number: u64, errand: &mut Errand, ranks: &[usize]) {
         let first = errand.attempts == 0;
         if let Work::Read(read) = &mut errand.work {
             // One sender will do where the keepers probably agree: on a first attempt, and a home.
@@ -177,7 +232,7 @@ impl Core {
         for &rank in ranks {
             let asked = &mut errand.keepers[rank];
             let keeper = ShortId::from(&asked.id);
-            let key = self.keys.get(&self.identity, &asked.id);
+            let key = cx.keys.get(cx.identity, &asked.id);
             asked.state = if key.is_some() { State::Pending } else { State::Out };
             legs.extend(key.map(|key| Leg {
                 slot: rank as u8,
@@ -192,7 +247,7 @@ impl Core {
         };
         let relay = match errand.purpose {
             Purpose::Probe(link) if first => {
-                self.ask(link, order, &legs, Path::new(1, 2));
+                cx.transfer.ask(&mut cx.net, link, order, &legs, Path::new(1, 2));
                 Some((link, slots_of(&legs)))
             }
             _ => {
@@ -202,7 +257,8 @@ impl Core {
                 } else {
                     &errand.avoid
                 };
-                self.dispatch(
+                cx.transfer.dispatch(
+                    &mut cx.net,
                     order,
                     &legs,
                     Ways {
@@ -217,51 +273,58 @@ impl Core {
         errand.relay = relay.map(Relay::new);
     }
 
-    pub(crate) fn on_errand_outcome(
+    pub fn on_errand_outcome(
         &mut self,
+        cx: &mut Context,
         number: u64,
         view: View,
         via: LinkId,
         result: Result<Proven, Failed>,
     ) {
-        result.iter().for_each(|proven| self.pace.hear_from(proven.leg.keeper));
-        let errand = self.errands.get_mut(number).filter(|errand| errand.view == view);
+        result.iter().for_each(|proven| cx.transfer.hear_from(proven.leg.keeper));
+        let errand = self.table.get_mut(number).filter(|errand| errand.view == view);
         let Some(need) = errand.map(|errand| errand.need) else { return };
-        match result.and_then(|proven| self.take_proof(number, via, proven)) {
-            Ok(true) => self.end(number, Ok(())),
-            Ok(false) if self.errands.get_mut(number).is_some_and(|it| it.need > need) => {
-                self.attempt(number)
+        match result.and_then(|proven| self.take_proof(cx, number, via, proven)) {
+            Ok(true) => self.end(cx, number, Ok(())),
+            Ok(false) if self.table.get_mut(number).is_some_and(|it| it.need > need) => {
+                self.attempt(cx, number)
             }
             Ok(false) => {}
-            Err(failed) => self.take_refusal(number, via, failed),
+            Err(failed) => self.take_refusal(cx, number, via, failed),
         }
     }
 
     /// Returns whether the errand now has its quorum.
-    fn take_proof(&mut self, number: u64, via: LinkId, proven: Proven) -> Result<bool, Failed> {
-        let now = self.now.instant;
-        let Some(errand) = self.errands.get_mut(number) else { return Ok(false) };
+    fn take_proof(
+        &mut self,
+        cx: &mut Context,
+        number: u64,
+        via: LinkId,
+        proven: Proven,
+    ) -> Result<bool, Failed> {
+        let now = cx.net.now;
+        let Some(errand) = self.table.get_mut(number) else { return Ok(false) };
         let (rank, slots) = (usize::from(proven.leg.slot), 1 << proven.leg.slot);
         let id = errand.keepers[rank].id;
         if let Some(reading) = proven.reading {
-            let key = self.keys.get(&self.identity, &id);
+            let key = cx.keys.get(cx.identity, &id);
             let genuine = key.is_some_and(|key| reading.is_genuine(proven.leg.lock, &key));
             let finding = codec::decode::<Finding>(&reading.body).ok().filter(|_| genuine);
-            let finding = finding.ok_or(Failed { slots, reason: Refusal::Invalid })?;
+            let finding = finding.ok_or(Failed::new(slots, Refusal::Invalid))?;
             // A keeper that catches up skips what three others hold by then. An answer that one of
             // them gave earlier may lack it, and with this keeper's would make a quorum with a hole.
             let ready_for = Duration::from_millis(100 * u64::from(finding.ready_for));
             if now - ready_for > proven.asked {
                 // It could say so every time, so it is its own answer that does not count.
-                return Err(Failed { slots, reason: Refusal::CatchingUp });
+                return Err(Failed::new(slots, Refusal::CatchingUp));
             }
             errand.floor = errand.floor.max(now - ready_for);
             errand.findings.retain(|(keeper, _)| *keeper != id);
             errand.findings.push((id, finding));
             errand.need = errand.need.max(scan_quorum(errand));
         } else {
-            let date = self.keys.get(&self.identity, &id).and_then(|key| key.date_of(proven.proof));
-            let date = date.ok_or(Failed { slots, reason: Refusal::Invalid })?;
+            let date = cx.keys.get(cx.identity, &id).and_then(|key| key.date_of(proven.proof));
+            let date = date.ok_or(Failed::new(slots, Refusal::Invalid))?;
             errand.keepers[rank].date = errand.keepers[rank].date.max(date);
         }
         let keeper = &mut errand.keepers[rank];
@@ -280,48 +343,41 @@ impl Core {
         Ok(enough && (errand.work.is_read() || compare_dates(errand)))
     }
 
-    pub(crate) fn end(&mut self, number: u64, result: Result<(), Refusal>) {
-        let Some(mut errand) = self.errands.remove(number) else { return };
+    pub fn end(&mut self, cx: &mut Context, number: u64, result: Result<(), Refusal>) {
+        let Some(mut errand) = self.table.remove(number) else { return };
         let result = match result {
-            Err(Refusal::Overloaded) if self.lacks_keepers(&errand) => Err(Refusal::Unreachable),
+            Err(Refusal::Overloaded) if self.lacks_keepers(cx, &errand) => {
+                Err(Refusal::Unreachable)
+            }
             other => other,
         };
-        self.report(&mut errand, result);
+        self.report(cx, &mut errand, result);
         if result.is_ok() {
-            let now = self.now.instant;
-            self.pace.record(&errand.work, self.links.cell(), now - errand.started, errand.hops);
+            let now = cx.net.now;
+            self.pace.record(&errand.work, cx.net.links.cell(), now - errand.started, errand.hops);
             if let Some((relay, failed)) = errand.suspect
-                && !self.is_strained()
+                && !self.is_strained(cx.net.now)
                 && errand
                     .in_slots(relay.slots)
                     .any(|keeper| keeper.proven.is_some_and(|asked| asked - failed < ALIBI))
-                && let Some(link) = self.links.open.get(&relay.link)
+                && let Some(link) = cx.net.links.get(relay.link)
             {
-                self.ledger.observe(now, link.account, relay.failure);
+                cx.net.ledger.observe(now, link.account, relay.failure);
             }
         }
-        self.conclude(*errand, result);
+        self.ended.push_back((*errand, result));
     }
 
     /// Whether too many keepers are not ready, or have lost their link to us, whatever the others say.
-    pub(crate) fn lacks_keepers(&self, errand: &Errand) -> bool {
+    pub fn lacks_keepers(&self, cx: &Context, errand: &Errand) -> bool {
         let is_gone = |id: &NodeId| {
-            self.links.keepers().contains(id)
-                && self.links.to(id).is_none()
-                && !self.links.was_declined_by(id.into())
+            cx.net.links.keepers().contains(id)
+                && cx.net.links.to(id).is_none()
+                && !cx.net.links.was_declined_by(id.into())
         };
         let missing = errand.count(|it| {
             it.proven.is_none() && (it.obstacle == Some(Obstacle::NotReady) || is_gone(&it.id))
         });
         missing + errand.need > errand.keepers.len()
-    }
-
-    fn conclude(&mut self, errand: Errand, result: Result<(), Refusal>) {
-        match errand.purpose {
-            Purpose::Publish(ref calls) => self.on_published(calls, &errand, result),
-            Purpose::History(paging) => self.on_findings(paging, errand.findings, result),
-            Purpose::Audit(audit) => self.on_audited(*audit, errand.findings),
-            Purpose::Probe(_) => {}
-        }
     }
 }

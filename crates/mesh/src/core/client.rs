@@ -1,56 +1,111 @@
 //! Routes this node's own publishes and reads.
 
-use base::{Instant, Record, Topic};
+use base::{Instant, Message, NodeId, Record, Topic, TopicId};
 
 use super::Core;
-use crate::api::{Call, Start};
-use crate::client::history::Reader;
+use crate::api::{Call, Page, Start};
+use crate::client::{Action, Client, Context, Cut, Reader};
+use crate::machine::LinkId;
+use crate::streams::follow::Followers;
+use crate::transfer::{Net, Outcome, Unanswered};
 use crate::wire::cursor::Marks;
+use crate::wire::frame::Read;
 
 impl Core {
-    pub(super) fn client_step(&mut self) -> bool {
-        self.start_waiting_errand() || self.drop_lapsed_errand_timer()
+    fn client(&mut self) -> (&mut Client, Context<'_>, &Followers) {
+        let Self { id, now, links, gossip, ledger, counters, transfer, identity, keys, .. } = self;
+        let net = Net { now: now.instant, links, directory: gossip.directory(), ledger, counters };
+        let cx = Context { id: *id, wall: now.wall, net, transfer, identity, keys };
+        (&mut self.client, cx, &self.followers)
     }
 
-    fn drop_lapsed_errand_timer(&mut self) -> bool {
-        let Some((at, number)) = self.errand_timers.peek() else { return false };
-        !self.errand_wakes_at(number, at) && self.errand_timers.pop().is_some()
+    pub(super) fn client_step(&mut self) -> bool {
+        let Some(action) = self.client.poll() else {
+            let (client, mut cx, streams) = self.client();
+            let given = |call, key| streams.given(call).is_some_and(|given| given.has(key));
+            return client.step(&mut cx, &given);
+        };
+        match action {
+            Action::Reply { call, reply } => self.reply(call, reply),
+            Action::Swept { call, sweep, large, page } => self.on_swept(call, sweep, large, *page),
+            Action::Stored { bundle, homes } => self.sample_for_audit(&bundle, &homes),
+            Action::Inquired { ticket, finding } => self.on_inquired(ticket, finding.map(|it| *it)),
+            Action::Reconcile(peer) => self.gossip.reconcile(self.now.instant, peer),
+        }
+        true
     }
 
     pub(super) fn client_next_wake(&self) -> Instant {
-        if self.gathered.is_empty() { self.errand_timers.next_wake() } else { self.now.instant }
+        self.client.next_wake(self.now.instant)
     }
 
     pub(super) fn client_wake(&mut self) {
-        self.send_gathered();
-        while let Some((at, number)) = self.errand_timers.pop_due(self.now.instant) {
-            if self.errand_wakes_at(number, at) {
-                self.on_errand_timer(number);
-            }
-        }
+        let (client, mut cx, _) = self.client();
+        client.wake(&mut cx);
     }
 
     pub(super) fn client_tick(&mut self) {
-        self.errands.shrink();
-        self.pace.tick(self.now.instant);
-        self.origin.tick();
-        self.cache.tick(self.now.instant);
+        self.client.tick(self.now.instant);
+    }
+
+    pub(super) fn client_on_outcome(&mut self, outcome: Outcome) {
+        let (client, mut cx, _) = self.client();
+        client.handle_outcome(&mut cx, outcome);
+    }
+
+    pub(super) fn client_on_stranded(&mut self, link: LinkId, ask: Unanswered) {
+        let (client, mut cx, _) = self.client();
+        client.handle_stranded(&mut cx, link, ask);
     }
 
     pub(super) fn on_publish(&mut self, call: Call, record: Record) {
-        self.origin.sessions.on_request(self.now.instant, call.session);
-        self.publish(call, record);
+        let (client, mut cx, _) = self.client();
+        client.publish(&mut cx, call, record);
     }
 
     pub(super) fn on_history(
         &mut self,
         call: Call,
         topic: Topic,
-        start: Start,
-        limit: usize,
+        extent: (Start, usize, usize),
         partial: bool,
     ) {
-        self.origin.sessions.on_request(self.now.instant, call.session);
-        self.read(Reader::User { call, partial }, topic, start, limit, Marks::default());
+        let (client, mut cx, _) = self.client();
+        client.read(&mut cx, Reader::User { call, partial }, topic, extent, Marks::default());
+    }
+
+    pub(crate) fn read(
+        &mut self,
+        reader: Reader,
+        topic: Topic,
+        start: Start,
+        limit: usize,
+        feeding: Marks,
+    ) {
+        let (client, mut cx, _) = self.client();
+        client.read(&mut cx, reader, topic, (start, limit, usize::MAX), feeding);
+    }
+
+    pub(crate) fn widen(&mut self, reader: Reader, topic: Topic, page: Page, cut: Cut) {
+        let (client, cx, _) = self.client();
+        client.widen(&cx, reader, topic, page, cut);
+    }
+
+    pub(crate) fn inquire(&mut self, ticket: u64, keeper: NodeId, read: Read, until: Instant) {
+        let (client, mut cx, _) = self.client();
+        client.inquire(&mut cx, ticket, keeper, read, until);
+    }
+
+    pub(crate) fn probe(&mut self, link: LinkId) {
+        let (client, mut cx, _) = self.client();
+        client.probe(&mut cx, link);
+    }
+
+    pub(crate) fn cache_message(&mut self, topic: TopicId, message: &Message) {
+        self.client.offer(topic, message);
+    }
+
+    pub(crate) fn is_strained(&self) -> bool {
+        self.client.is_strained(self.now.instant)
     }
 }

@@ -26,12 +26,7 @@ use replica::Replica;
 pub use self::saved::is_foreign;
 use self::saved::{Saved, Saving, Shelf};
 use crate::api::{Call, Command, Counters, Reply};
-use crate::client::cache::Cache;
-use crate::client::errand::Errand;
-use crate::client::pace::Pace;
-use crate::client::publish::Gathered;
-use crate::client::shed::Origin;
-use crate::client::wide::Wide;
+use crate::client::Client;
 use crate::keeper::Keeper;
 use crate::keeper::audit::Audits;
 use crate::link::{LOCAL, Links};
@@ -42,11 +37,7 @@ use crate::streams::channel::Channel;
 use crate::streams::follow::Followers;
 use crate::streams::replay::Replays;
 use crate::timers::Timers;
-use crate::transfer::forward::Outcome;
-use crate::transfer::heat::Heat;
-use crate::transfer::repute::Repute;
-use crate::transfer::shortage::Shortage;
-use crate::window::Window;
+use crate::transfer::Transfer;
 use crate::wire::frame::Frame;
 use crate::wire::proof::KeyCache;
 
@@ -74,29 +65,15 @@ pub struct Core {
     pub(crate) dials: Dials,
 
     // Transfer
-    pub(crate) repute: Repute,
-    pub(crate) shortage: Shortage,
-    pub(crate) heat: Heat,
-    pub(crate) stall_timers: Timers<LinkId>,
-    pub(crate) outcomes: VecDeque<Outcome>,
+    pub(crate) transfer: Transfer,
 
     // Keeper
     pub(crate) keeper: Option<Box<Keeper>>,
     pub(crate) audits: Audits,
 
     // Client
-    /// By group, and whether their topics are hot.
-    pub(crate) gathered: Map<(u64, bool), Gathered>,
-    pub(crate) errands: Window<Box<Errand>>,
-    pub(crate) errand_timers: Timers<u64>,
+    client: Client,
     pub(crate) keys: KeyCache,
-    pub(crate) nonce: u32,
-    pub(crate) pace: Pace,
-    pub(crate) origin: Origin,
-    /// The standing queue of our own users' commands.
-    pub(crate) users_delay: Duration,
-    pub(crate) cache: Cache,
-    pub(crate) wides: Window<Wide>,
 
     // Streams
     pub(crate) channels: Map<TopicId, Box<Channel>>,
@@ -157,6 +134,8 @@ impl Core {
             Box::new(Keeper::new(now, replica, store.condition, store.retention, counted))
         });
         let mut rng = fastrand::Rng::with_seed(setup.seed);
+        let transfer = Transfer::new(id, setup.credential.is_some(), rng.fork());
+        let client = Client::new(id, rng.fork());
         let mut core = Self {
             id,
             identity,
@@ -164,7 +143,6 @@ impl Core {
             credential: setup.credential,
             address: setup.address,
             started: now.instant,
-            nonce: rng.u32(..),
             rng,
             counters: Counters::default(),
             ledger,
@@ -176,24 +154,13 @@ impl Core {
             overlay: Overlay::default(),
             dials: Dials::default(),
 
-            repute: Repute::default(),
-            shortage: Shortage::default(),
-            heat: Heat::default(),
-            stall_timers: Timers::default(),
-            outcomes: VecDeque::new(),
+            transfer,
 
             keeper,
             audits: Audits::default(),
 
-            gathered: Map::default(),
-            errands: Window::default(),
-            errand_timers: Timers::default(),
+            client,
             keys: KeyCache::default(),
-            pace: Pace::default(),
-            origin: Origin::default(),
-            users_delay: Duration::ZERO,
-            cache: Cache::default(),
-            wides: Window::default(),
 
             channels: Map::default(),
             channel_timers: Timers::default(),
@@ -244,7 +211,7 @@ impl Core {
                 self.on_link_up(link, peer, address, dialed)
             }
             Input::LinkDown { link } => self.on_link_down(link),
-            Input::Shortage { trip } => self.on_shortage(trip),
+            Input::Shortage { trip } => self.client.handle_shortage(now, trip),
             Input::Overdue { link, overdue } => self.on_overdue(link, overdue),
             Input::DialFailed { address } => self.dials.on_result(now, address),
             Input::Frame { link, frame } => self.on_frame(link, frame),
@@ -267,12 +234,8 @@ impl Core {
             None => return self.on_early_frame(id, frame),
         }
         match frame {
-            Frame::Request(request) => self.on_request(id, request),
-            Frame::Done { id: number, slot, relays, queued, proof, reading, .. } => {
-                self.on_done(id, number, slot, (relays, queued), proof, reading)
-            }
-            Frame::Refused { id: number, slots, reason } => {
-                self.on_refused(id, number, slots, reason)
+            Frame::Request(_) | Frame::Done { .. } | Frame::Refused { .. } => {
+                self.transfer_on_frame(id, frame)
             }
             Frame::Subscribe { topic, stream, from, since } => {
                 self.on_subscribe(id, topic, stream, from, since)
@@ -300,8 +263,8 @@ impl Core {
     fn on_command(&mut self, call: Call, command: Command) {
         match command {
             Command::Publish(record) => self.on_publish(call, record),
-            Command::History { topic, start, limit, partial } => {
-                self.on_history(call, topic, start, limit, partial)
+            Command::History { topic, start, limit, max_bytes, partial } => {
+                self.on_history(call, topic, (start, limit, max_bytes), partial)
             }
             Command::Subscribe { topic, after } => self.subscribe(call, topic, after, false),
             Command::Continue { topic, after } => self.subscribe(call, topic, Some(after), true),

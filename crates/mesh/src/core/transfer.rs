@@ -1,70 +1,114 @@
-//! Routes inputs to the transfer of requests, and its outcomes to whoever asked.
+//! Routes inputs to the transfer of requests, and its actions onward.
 
-use base::Instant;
+use std::time::Duration;
+
+use base::{Instant, NodeId, Refusal};
+use ledger::Lane;
 
 use super::Core;
 use crate::link::Link;
 use crate::machine::LinkId;
-use crate::transfer::forward::{Outcome, Owner};
+use crate::transfer::{Action, Net, Order, Owner, Transfer};
+use crate::wire::frame::Frame;
 
 impl Core {
+    fn transfer(&mut self) -> (&mut Transfer, Net<'_>) {
+        let Self { transfer, now, links, gossip, ledger, counters, .. } = self;
+        (transfer, Net { now: now.instant, links, directory: gossip.directory(), ledger, counters })
+    }
+
     pub(super) fn transfer_step(&mut self) -> bool {
-        let Some(Outcome { owner, via, result }) = self.outcomes.pop_front() else {
-            let lapsed =
-                self.stall_timers.peek().is_some_and(|(at, id)| !self.stall_wakes_at(id, at));
-            return lapsed && self.stall_timers.pop().is_some();
-        };
-        match owner {
-            Owner::Job { link, number } => self.on_job_outcome(link, number, result),
-            Owner::Errand { number, view } => self.on_errand_outcome(number, view, via, result),
+        let (transfer, mut net) = self.transfer();
+        let Some(action) = transfer.poll(&mut net) else { return false };
+        match action {
+            Action::Send { link, frame } => self.send(link, frame),
+            Action::Serve { owner, attempt, work, leg } => {
+                self.serve(Order { owner, attempt, work: &work }, leg)
+            }
+            Action::Outcome(outcome) => self.client_on_outcome(outcome),
+            Action::Stranded(link, ask) => self.client_on_stranded(link, ask),
+            Action::Dead(link) => {
+                if self.links.get(link).is_some_and(|it| it.sourced) && !self.is_strained() {
+                    self.drop_sources_of(link);
+                }
+            }
         }
         true
     }
 
     pub(super) fn transfer_next_wake(&self) -> Instant {
-        self.stall_timers.next_wake()
+        self.transfer.next_wake()
     }
 
     pub(super) fn transfer_wake(&mut self) {
-        while let Some((at, link)) = self.stall_timers.pop_due(self.now.instant) {
-            if self.stall_wakes_at(link, at) {
-                self.on_stall_timer(link);
-            }
-        }
+        let (transfer, mut net) = self.transfer();
+        transfer.wake(&mut net);
     }
 
     pub(super) fn transfer_tick(&mut self) {
-        for at in 0..self.links.open.len() {
-            let (&id, link) =
-                self.links.open.get_index_mut(at).expect("no link closes in this loop");
-            link.score.fade();
-            link.backoff.tick(self.now.instant);
-            // A link that we shed everything for brings no news that its queue is gone.
-            link.delay /= 4;
-            link.hot_delay /= 4;
-            link.asks.shrink();
-            link.jobs.shrink();
-            if !(link.asks.is_empty() && link.jobs.is_empty()) {
-                self.expire_jobs(id);
-                self.expire_asks(id);
+        let (transfer, mut net) = self.transfer();
+        transfer.tick(&mut net);
+    }
+
+    pub(super) fn transfer_on_frame(&mut self, link: LinkId, frame: Frame) {
+        let (transfer, net) = &mut self.transfer();
+        match frame {
+            Frame::Request(request) => transfer.handle_request(net, link, request),
+            Frame::Done { id, slot, relays, queued, proof, reading, .. } => {
+                transfer.handle_done(net, link, (id, slot), (relays, queued), proof, reading)
             }
+            Frame::Refused { id, slots, reason } => {
+                transfer.handle_refused(net, link, (id, slots), reason)
+            }
+            _ => unreachable!("the frame is another part's"),
         }
     }
 
-    /// A frame has come over an open link.
     pub(super) fn transfer_on_heard(&mut self, id: LinkId) {
-        self.links.open[&id].score.waiting_since = None;
+        self.transfer.handle_heard(id);
+    }
+
+    pub(super) fn on_overdue(&mut self, link: LinkId, overdue: bool) {
+        let (transfer, net) = self.transfer();
+        transfer.handle_overdue(&net, link, overdue);
+    }
+
+    pub(super) fn on_delay(&mut self, link: Option<LinkId>, lane: Lane, delay: Duration) {
+        let Some(link) = link else { return self.client.handle_delay(delay) };
+        let (transfer, net) = self.transfer();
+        transfer.handle_delay(&net, link, lane, delay);
     }
 
     /// The link has left the table. Its account closes after this.
-    pub(super) fn transfer_link_down(&mut self, id: LinkId, link: &mut Link) {
-        let mut reserved = 0;
-        while let Some(job) = link.jobs.pop_if(|_| true) {
-            reserved += job.reserved;
-        }
-        self.ledger.release(self.now.instant, link.account, reserved, 0);
-        while let Some(ask) = link.asks.pop_if(|_| true) {
-            self.abandon(id, ask);
-        }
+    pub(super) fn transfer_link_down(&mut self, id: LinkId, link: &Link) {
+        let (transfer, mut net) = self.transfer();
+        transfer.handle_link_down(&mut net, id, link);
+    }
+
+    pub(crate) fn fail(&mut self, owner: Owner, via: LinkId, slots: u8, reason: Refusal) {
+        self.transfer.fail(owner, via, slots, reason);
+    }
+
+    pub(crate) fn believed(&mut self, link: LinkId, reason: Refusal) -> Refusal {
+        let (transfer, net) = self.transfer();
+        transfer.believed(&net, link, reason)
+    }
+
+    pub(crate) fn doubts(&self, keeper: &NodeId) -> bool {
+        self.transfer.doubts(self.now.instant, &self.links, &self.ledger, keeper.into())
+    }
+
+    pub(crate) fn next_hop(
+        &mut self,
+        to: u64,
+        relays: u8,
+        avoid: &[LinkId],
+    ) -> Option<(LinkId, u8)> {
+        let (transfer, net) = self.transfer();
+        transfer.next_hop(&net, to, relays, avoid)
+    }
+
+    pub(crate) fn fellow_hop(&self, keepers: &[NodeId], avoid: &[LinkId]) -> Option<(LinkId, u8)> {
+        self.transfer.fellow_hop(self.now.instant, &self.links, &self.ledger, keepers, avoid)
     }
 }

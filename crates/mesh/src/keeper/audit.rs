@@ -2,12 +2,12 @@
 
 use std::time::Duration;
 
-use base::{COPIES, Instant, Key, MAX_RECORD, Map, NodeId, TopicId};
+use base::{Instant, Key, MAX_RECORD, Map, NodeId, TopicId};
 use ledger::Evidence;
 
-use crate::client::errand::{Errand, Purpose, Whom};
 use crate::core::Core;
-use crate::wire::frame::{Finding, Found, Question, Read, Work};
+use crate::wire::bundle::Bundle;
+use crate::wire::frame::{Finding, Found, Question, Read};
 
 const PATIENCE: Duration = Duration::from_secs(4);
 /// A message is audited within this time, and each keeper about as often.
@@ -24,6 +24,8 @@ const MAX_WATCHED: usize = 256;
 #[derive(Default)]
 pub struct Audits {
     watched: Map<NodeId, Watch>,
+    /// Those under way, by their tickets.
+    asked: Map<u64, Audit>,
     /// One publish is considered in each tick.
     sampling: bool,
 }
@@ -49,14 +51,12 @@ pub struct Audit {
 
 impl Core {
     /// Plans audits of an acknowledged publish. Only homes must keep what they acknowledge.
-    pub(crate) fn sample_for_audit(&mut self, errand: &Errand) {
+    pub(crate) fn sample_for_audit(&mut self, bundle: &Bundle, homes: &[NodeId]) {
         if !std::mem::take(&mut self.audits.sampling) {
             return;
         }
-        let Work::Store(bundle) = &errand.work else { return };
         let record = &bundle[self.rng.usize(..bundle.len())];
-        let homes =
-            || errand.keepers[..COPIES].iter().filter(|it| it.proven.is_some()).map(|it| it.id);
+        let homes = || homes.iter().copied();
         for keeper in homes().filter(|keeper| self.links.ready_to(keeper).is_some()) {
             let Some(witness) = homes().find(|&other| other != keeper) else { continue };
             if self.audits.watched.len() >= MAX_WATCHED {
@@ -95,21 +95,17 @@ impl Core {
                 only: None,
                 have: Vec::new(),
             };
-            let whom =
-                Whom::Exactly(vec![if audit.confirming { audit.witness } else { audit.keeper }]);
-            self.start(Errand::new(
-                Purpose::Audit(Box::new(audit)),
-                Work::Read(Box::new(read)),
-                whom,
-                now + PATIENCE,
-            ));
+            let whom = if audit.confirming { audit.witness } else { audit.keeper };
+            self.audits.asked.insert(audit.keeper.prefix(), audit);
+            self.inquire(audit.keeper.prefix(), whom, read, now + PATIENCE);
         }
     }
 
-    pub(crate) fn on_audited(&mut self, audit: Audit, findings: Vec<(NodeId, Finding)>) {
+    pub(crate) fn on_inquired(&mut self, ticket: u64, finding: Option<Finding>) {
+        let Some(audit) = self.audits.asked.swap_remove(&ticket) else { return };
         let now = self.now.instant;
         let Some(watch) = self.audits.watched.get_mut(&audit.keeper) else { return };
-        let held = findings.first().filter(|(_, finding)| !finding.incomplete).map(|(_, finding)| {
+        let held = finding.filter(|finding| !finding.incomplete).map(|finding| {
             matches!(&finding.found, Found::Fetched(records) if records.iter().any(|it| it.0.key() == audit.key))
         });
         if held == Some(false) && !audit.confirming {

@@ -5,14 +5,15 @@ use replica::Access;
 use store::{Answer, Direction, Entry, Query, Scan, StoreError, Stored};
 
 use crate::api::MAX_PAGE;
-use crate::client::cache::MAX_CACHED;
 use crate::core::Core;
 use crate::keeper::Duty;
 use crate::keeper::arrival;
 use crate::machine::Output;
 use crate::streams::replay::Replay;
-use crate::transfer::forward::Owner;
-use crate::wire::frame::{Finding, Found, MAX_ANSWER, Print, Question, Read, Reading, ShortId};
+use crate::transfer::Owner;
+use crate::wire::frame::{
+    Finding, Found, MAX_ANSWER, MAX_CACHED, Print, Question, Read, Reading, ShortId,
+};
 
 /// Queries that may wait for the disk.
 const MAX_WAITING: usize = 4096;

@@ -24,7 +24,7 @@ use crate::keeper::retention::Retention;
 use crate::link::LOCAL;
 use crate::machine::Output;
 use crate::streams::feed::Feed;
-use crate::transfer::forward::{Leg, Order, Outcome, Owner, Proven};
+use crate::transfer::{Leg, Order, Outcome, Owner, Proven};
 use crate::window::Window;
 use crate::wire::bundle::Bundle;
 use crate::wire::frame::{Reading, Work};
@@ -271,12 +271,7 @@ impl Core {
         }
         let link = duty.owner.link();
         let standing = self.links.open.get(&link).map(|link| self.ledger.standing(link.account));
-        let came_by = match duty.owner {
-            Owner::Job { number, .. } => (self.links.open.get_mut(&link))
-                .and_then(|link| Some(link.jobs.get_mut(number)?.lane)),
-            Owner::Errand { .. } => None,
-        };
-        let party = match (self.heat.lane(bundle[0].topic()), came_by) {
+        let party = match (self.transfer.lane(bundle[0].topic()), duty.owner.lane()) {
             (Lane::Hot, _) => Party::HotTopics,
             (_, Some(Lane::Hot)) => Party::Burst(link),
             _ => Party::Peer(link),
@@ -364,7 +359,7 @@ impl Core {
         match result {
             Ok(reading) => {
                 let proven = Proven { leg, proof, reading, asked: since, queued, relays: 0 };
-                self.outcomes.push_back(Outcome { owner, via: LOCAL, result: Ok(proven) });
+                self.transfer.finish(Outcome { owner, via: LOCAL, result: Ok(proven) });
             }
             Err(reason) => self.fail(owner, LOCAL, 1 << leg.slot, reason),
         }

@@ -162,7 +162,9 @@ impl Core {
             Role::Keeper => 5,
         };
         let links = self.links.open.iter().filter(|(_, it)| among(it));
-        links.min_by_key(|(_, it)| (need(it), it.score.served, it.since)).map(|(&id, _)| id)
+        links
+            .min_by_key(|&(&id, it)| (need(it), self.transfer.has_served(id), it.since))
+            .map(|(&id, _)| id)
     }
 
     pub(crate) fn end_visits(&mut self) {

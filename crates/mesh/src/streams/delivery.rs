@@ -66,7 +66,12 @@ impl Core {
                 return Err(Refusal::Overloaded);
             }
             // Subscribing is free, but not for a peer that could not pay for one message.
-            self.ledger.bears(self.now.instant, Some(link.account), Lane::Ordinary, link.delay)?;
+            self.ledger.bears(
+                self.now.instant,
+                Some(link.account),
+                Lane::Ordinary,
+                self.transfer.delay(id, Lane::Ordinary),
+            )?;
             self.ledger.admit(self.now.instant, link.account, Price::send(0))?;
             self.ledger.release(self.now.instant, link.account, Price::send(0).total(), 0);
             link.sinks += 1;
@@ -121,7 +126,7 @@ impl Core {
             .ok_or(Refusal::Overloaded)?;
         let (topic, key, bytes) = (record.topic(), record.key(), record.bytes().len() as u32);
         let delivery = Unconfirmed { topic, key, bytes, since: self.now.instant };
-        let delay = link.delay / DELIVERY_PATIENCE;
+        let delay = self.transfer.delay(id, Lane::Ordinary) / DELIVERY_PATIENCE;
         self.ledger.bears(self.now.instant, Some(link.account), Lane::Ordinary, delay)?;
         self.ledger.admit_delivery(self.now.instant, link.account, delivery.price())?;
         self.counters.deliveries_sent += 1;
@@ -162,7 +167,7 @@ impl Core {
     pub(crate) fn flush_receipts(&mut self, id: LinkId) {
         if let Some(link) = self.links.open.get_mut(&id).filter(|link| !link.receipts.is_empty()) {
             if link.member {
-                self.repute.on_admitted(self.now.instant, (&link.peer).into());
+                self.transfer.note_admitted(self.now.instant, (&link.peer).into());
             }
             let frame = Frame::Receipts(std::mem::take(&mut link.receipts));
             self.send(id, frame);

@@ -125,9 +125,8 @@ impl Core {
     pub(crate) fn feed_queue(&self, topic: TopicId) -> Duration {
         let feed = self.keeper.as_ref().and_then(|keeper| keeper.feeds.get(&topic));
         let fast = feed.filter(|feed| feed.due - self.now.instant > FREE_BURST);
-        let links =
-            fast.iter().flat_map(|it| &it.sinks).filter_map(|it| self.links.open.get(&it.link));
-        links.map(|link| link.delay.max(link.hot_delay)).max().unwrap_or_default()
+        let links = fast.iter().flat_map(|it| &it.sinks).map(|it| it.link);
+        links.map(|link| self.transfer.longest_delay(link)).max().unwrap_or_default()
     }
 
     /// Ends the feeds of topics that this node no longer keeps as it did.

@@ -3,13 +3,13 @@
 use std::time::Duration;
 
 use base::{Instant, Refusal};
-use ledger::Evidence;
+use ledger::{Evidence, Lane};
 
-use crate::core::Core;
+use super::backoff::Kind;
+use super::tariff::Tariff;
+use super::{Failed, Leg, Legs, Net, Order, Outcome, Owner, Proven, Transfer};
+use super::{blames_keeper, slots_of};
 use crate::machine::LinkId;
-use crate::transfer::backoff::Kind;
-use crate::transfer::forward::{Leg, Legs, Order, Outcome, Owner, Proven, blames_keeper, slots_of};
-use crate::transfer::tariff::Tariff;
 use crate::wire::frame::{
     Attempt, Frame, MAX_RELAYS, Path, Queued, Reading, Request, ShortId, Target, Work,
 };
@@ -20,6 +20,7 @@ const ASK_LIFE: Duration = Duration::from_secs(15);
 
 /// A request that a neighbour has yet to answer in full.
 pub struct Ask {
+    pub link: LinkId,
     owner: Owner,
     legs: Legs,
     /// The places in `legs` that are still unanswered.
@@ -40,6 +41,10 @@ pub struct Unanswered {
 }
 
 impl Ask {
+    pub fn weight(&self) -> usize {
+        self.tariff.weight()
+    }
+
     pub fn unanswered(&self) -> Unanswered {
         let legs = self.legs_in(self.open).copied().collect();
         Unanswered { owner: self.owner, legs, relayed: self.relayed.clone() }
@@ -62,71 +67,82 @@ impl Ask {
     }
 }
 
-impl Core {
-    pub(crate) fn ask(&mut self, id: LinkId, order: Order, legs: &[Leg], path: Path) {
-        let (now, kind) =
-            (self.now.instant, Kind { lane: path.lane(), is_read: order.work.is_read() });
-        if let Err(reason) = self.may_join(order.owner, id, kind.lane) {
-            return self.fail(order.owner, id, slots_of(legs), reason);
-        }
-        let Some(link) = self.links.open.get_mut(&id).filter(|link| !link.is_full()) else {
-            return self.fail(order.owner, id, slots_of(legs), Refusal::Overloaded);
+impl Transfer {
+    pub fn ask(&mut self, net: &mut Net, id: LinkId, order: Order, legs: &[Leg], path: Path) {
+        let kind = Kind { lane: path.lane(), is_read: order.work.is_read() };
+        let peer = match self.clear_to_ask(net, id, order.owner, kind, path) {
+            Ok(peer) => peer,
+            Err(reason) => return self.fail(order.owner, id, slots_of(legs), reason),
         };
-        // A probe that goes back the way it came is work for the neighbour, and not for us.
-        if order.owner.link() != id
-            && !link.arrears.may_ask(now, || self.ledger.is_saving(link.account))
-        {
-            link.score.failed();
-            return self.fail(order.owner, id, slots_of(legs), Refusal::Overloaded);
-        }
-        let direct = (path.paid() == 0).then_some(kind);
-        if let Some(Err(reason)) = direct.map(|kind| link.backoff.ask(kind)) {
-            return self.fail(order.owner, id, slots_of(legs), reason);
-        }
-        let peer = ShortId::from(&link.peer);
         let target = |leg: &Leg| Target {
             keeper: Some(leg.keeper).filter(|&it| it != peer),
             lock: leg.lock,
         };
-        link.score.waiting_since.get_or_insert(now);
-        let tariff = Tariff::new(order.work, path.paid());
-        link.asked += tariff.weight();
-        let number = link.asks.push(Ask {
+        let ask = Ask {
+            link: id,
             owner: order.owner,
             legs: legs.iter().copied().collect(),
             open: (1 << legs.len()) - 1,
             proven: false,
-            tariff,
+            tariff: Tariff::new(order.work, path.paid()),
             kind,
-            sent: now,
-            relayed: direct.is_none().then(|| (order.attempt, path, order.work.clone())),
-        });
-        self.pace.patience.on_ask();
+            sent: net.now,
+            relayed: (path.paid() > 0).then(|| (order.attempt, path, order.work.clone())),
+        };
+        let (number, peer) = (self.next_number(), self.peer(id));
+        peer.waiting_since.get_or_insert(net.now);
+        peer.asked += ask.weight();
+        self.asks.insert(number, ask);
+        self.patience.on_ask();
         let (targets, work) = (legs.iter().map(target).collect(), order.work.clone());
-        self.send(
-            id,
-            Frame::Request(Request { id: number, attempt: order.attempt, path, targets, work }),
-        );
+        let request = Request { id: number, attempt: order.attempt, path, targets, work };
+        self.send(id, Frame::Request(request));
     }
 
-    pub(crate) fn on_done(
+    /// Whether `owner`'s work may go over a link. Returns the peer.
+    fn clear_to_ask(
         &mut self,
+        net: &mut Net,
         id: LinkId,
-        number: u64,
-        place: u8,
+        owner: Owner,
+        kind: Kind,
+        path: Path,
+    ) -> Result<ShortId, Refusal> {
+        let asker = net.links.get(owner.link()).map(|link| link.account);
+        net.ledger.bears(net.now, asker, Lane::Ordinary, self.delay(id, kind.lane))?;
+        let link = net.links.get(id).filter(|_| !self.is_full(id)).ok_or(Refusal::Overloaded)?;
+        let peer = self.peer(id);
+        // A probe that goes back the way it came is work for the neighbour, and not for us.
+        if owner.link() != id
+            && !peer.arrears.may_ask(net.now, || net.ledger.is_saving(link.account))
+        {
+            peer.failed();
+            return Err(Refusal::Overloaded);
+        }
+        if path.paid() == 0 {
+            peer.backoff.ask(kind)?;
+        }
+        Ok(ShortId::from(&link.peer))
+    }
+
+    pub fn handle_done(
+        &mut self,
+        net: &mut Net,
+        id: LinkId,
+        (number, place): (u64, u8),
         (relays, queued): (u8, Queued),
         proof: Proof,
         reading: Option<Box<Reading>>,
     ) {
-        let now = self.now.instant;
-        let Some(link) = self.links.open.get_mut(&id) else { return };
-        let Some(ask) = link.asks.get_mut(number) else { return };
+        let (now, Some(link)) = (net.now, net.links.get(id)) else { return };
+        let Some(ask) = self.asks.get_mut(&number).filter(|ask| ask.link == id) else { return };
         let Some(&leg) = ask.legs.get(usize::from(place)) else { return };
         if ask.close(1 << place) == 0 {
             return; // A proof is paid once.
         }
+        let peer = &mut self.peers[&id];
         if let Some(kind) = ask.direct() {
-            link.backoff.on_answer(now, kind, Ok(()));
+            peer.backoff.on_answer(now, kind, Ok(()));
         }
         let (owner, asked, tariff, lane) = (ask.owner, ask.sent, ask.tariff, ask.kind.lane);
         let first_hand =
@@ -137,70 +153,75 @@ impl Core {
         let first = !ask.proven;
         ask.proven |= valid;
         if ask.open == 0 {
-            link.asked -= tariff.weight();
-            link.asks.remove(number);
+            peer.asked -= tariff.weight();
+            self.asks.swap_remove(&number);
         }
         if !valid {
-            link.score.failed();
-            self.ledger.observe(now, link.account, Evidence::Forged);
+            peer.failed();
+            net.ledger.observe(now, link.account, Evidence::Forged);
             return self.fail(owner, id, 1 << leg.slot, Refusal::Invalid);
         }
         let body = reading.as_ref().map_or(0, |it| it.body.len());
-        self.ledger.owe(now, link.account, tariff.price(leg.keeper, first, body));
+        net.ledger.owe(now, link.account, tariff.price(leg.keeper, first, body));
         if first {
-            link.score.succeeded();
-            link.arrears.on_proof();
+            peer.succeeded();
+            peer.arrears.on_proof();
             if link.member {
                 self.repute.on_admitted(now, ShortId::from(&link.peer));
             }
-            self.ledger.observe(now, link.account, Evidence::Served);
+            net.ledger.observe(now, link.account, Evidence::Served);
         }
-        let queued = queued.delay().max(link.delay_in(lane));
+        let queued = queued.delay().max(peer.delay(lane));
         let relays = relays.min(MAX_RELAYS) + u8::from(leg.keeper != ShortId::from(&link.peer));
         let proven = Proven { leg, proof, reading, asked, queued, relays };
-        self.outcomes.push_back(Outcome { owner, via: id, result: Ok(proven) });
+        self.finish(Outcome { owner, via: id, result: Ok(proven) });
     }
 
-    pub(crate) fn on_refused(&mut self, id: LinkId, number: u64, places: u8, reason: Refusal) {
-        let Some(link) = self.links.open.get_mut(&id) else { return };
-        let Some(ask) = link.asks.get_mut(number) else { return };
-        let (owner, slots) = (ask.owner, ask.close(places));
-        let saving = self.ledger.is_saving(link.account);
-        let reason = link.arrears.on_refused(self.now.instant, reason, saving);
+    pub fn handle_refused(
+        &mut self,
+        net: &mut Net,
+        id: LinkId,
+        (number, places): (u64, u8),
+        reason: Refusal,
+    ) {
+        let Some(link) = net.links.get(id) else { return };
+        let Some(ask) = self.asks.get_mut(&number).filter(|ask| ask.link == id) else { return };
+        let (owner, slots, peer) = (ask.owner, ask.close(places), &mut self.peers[&id]);
+        let reason = peer.arrears.on_refused(net.now, reason, net.ledger.is_saving(link.account));
         if ask.open == 0 {
             if let Some(kind) = ask.direct() {
-                link.backoff.on_answer(self.now.instant, kind, Err(reason));
+                peer.backoff.on_answer(net.now, kind, Err(reason));
             }
             // A keeper's own trouble says nothing of it as a relay. A relay's excuse may be false.
             if !ask.proven && (ask.tariff.relays() > 0 || !blames_keeper(reason)) {
-                link.score.failed();
+                peer.failed();
             }
-            link.asked -= ask.tariff.weight();
-            link.asks.remove(number);
+            peer.asked -= ask.weight();
+            self.asks.swap_remove(&number);
         }
-        if self.hear_refusal(id, reason)
-            && let Owner::Errand { number, view } = owner
-            && let Some(errand) = self.errands.get_mut(number).filter(|it| it.view == view)
-        {
-            errand.bar(slots, reason);
+        let believed = self.hear_refusal(net, id, reason);
+        if slots != 0 {
+            self.finish(Outcome {
+                owner,
+                via: id,
+                result: Err(Failed { slots, reason, believed }),
+            });
         }
-        self.fail(owner, id, slots, reason);
     }
 
-    /// Gives up on an ask whose link is gone or has taken too long.
-    pub(crate) fn abandon(&mut self, id: LinkId, mut ask: Ask) {
-        let slots = ask.close(u8::MAX);
-        self.fail(ask.owner, id, slots, Refusal::Unreachable);
+    /// Gives up on the asks whose link is gone, or that have taken too long.
+    pub(super) fn abandon_asks(&mut self, lost: impl Fn(&Ask) -> bool) {
+        let lost: Vec<_> = self.asks.extract_if(.., |_, ask| lost(ask)).collect();
+        for (_, mut ask) in lost {
+            if let Some(peer) = self.peers.get_mut(&ask.link) {
+                peer.failed();
+                peer.asked -= ask.weight();
+            }
+            self.fail(ask.owner, ask.link, ask.close(u8::MAX), Refusal::Unreachable);
+        }
     }
 
-    pub(crate) fn expire_asks(&mut self, id: LinkId) {
-        let now = self.now.instant;
-        while let Some(link) = self.links.open.get_mut(&id)
-            && let Some(ask) = link.asks.pop_if(|ask| now - ask.sent > ASK_LIFE)
-        {
-            link.score.failed();
-            link.asked -= ask.tariff.weight();
-            self.abandon(id, ask);
-        }
+    pub(super) fn expire_asks(&mut self, now: Instant) {
+        self.abandon_asks(|ask| now - ask.sent > ASK_LIFE);
     }
 }

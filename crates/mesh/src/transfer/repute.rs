@@ -9,9 +9,8 @@ use arrayvec::ArrayVec;
 use base::{GROUP, Instant, Refusal};
 use ledger::Debt;
 
-use crate::core::Core;
+use super::{Net, Transfer, passed_on};
 use crate::machine::LinkId;
-use crate::transfer::forward::passed_on;
 use crate::wire::frame::ShortId;
 
 const WITNESSES: usize = 8;
@@ -50,29 +49,34 @@ impl Repute {
     }
 }
 
-impl Core {
+impl Transfer {
+    /// A member has sent us a live message on credit.
+    pub fn note_admitted(&mut self, now: Instant, peer: ShortId) {
+        self.repute.on_admitted(now, peer);
+    }
+
     /// Takes in a neighbour's refusal. Returns whether it is for a debt that we believe in.
-    pub(crate) fn hear_refusal(&mut self, id: LinkId, reason: Refusal) -> bool {
-        let Some(link) = self.links.get(id).filter(|link| link.member) else { return false };
-        let (now, peer) = (self.now.instant, ShortId::from(&link.peer));
+    pub(super) fn hear_refusal(&mut self, net: &Net, id: LinkId, reason: Refusal) -> bool {
+        let Some(link) = net.links.get(id).filter(|link| link.member) else { return false };
+        let (now, peer) = (net.now, ShortId::from(&link.peer));
         if !reason.is_for_debt() {
             if reason != Refusal::Overloaded {
                 self.repute.on_admitted(now, peer);
             }
             return false;
         }
-        let debt = self.ledger.our_debt(link.account);
+        let debt = net.ledger.our_debt(link.account);
         if debt != Debt::Never {
             self.repute.on_refused(now, peer);
         }
         // A stranger can be refused before it owes anything, for an empty pool.
-        self.credential.is_none()
+        !self.member
             || debt == Debt::Deep
-            || self.repute.is_bad(self.links.keepers().len().min(GROUP))
+            || self.repute.is_bad(net.links.keepers().len().min(GROUP))
     }
 
     /// The reason for which a neighbour ended a stream, as far as we believe it.
-    pub(crate) fn believed(&mut self, id: LinkId, reason: Refusal) -> Refusal {
-        if self.hear_refusal(id, reason) { reason } else { passed_on(reason) }
+    pub fn believed(&mut self, net: &Net, id: LinkId, reason: Refusal) -> Refusal {
+        if self.hear_refusal(net, id, reason) { reason } else { passed_on(reason) }
     }
 }

@@ -7,12 +7,9 @@ use std::time::Duration;
 
 use base::{Instant, Refusal};
 
-use crate::client::errand::{Purpose, Relay, State};
-use crate::core::Core;
+use super::{Action, Net, Order, Owner, Transfer, Unanswered, Ways, slots_of};
 use crate::link::LOCAL;
 use crate::machine::LinkId;
-use crate::transfer::ask::Unanswered;
-use crate::transfer::forward::{Order, Owner, Ways, slots_of};
 
 /// Streams are dear to move, so they wait this much longer, and twice the patience.
 const STREAM_WAIT: Duration = Duration::from_millis(250);
@@ -56,80 +53,82 @@ impl Patience {
     }
 }
 
-impl Core {
-    pub(crate) fn on_overdue(&mut self, id: LinkId, overdue: bool) {
-        let (now, patience) = (self.now.instant, &mut self.pace.patience);
-        let Some(link) = self.links.open.get_mut(&id) else { return };
+impl Transfer {
+    pub fn handle_overdue(&mut self, net: &Net, id: LinkId, overdue: bool) {
+        if net.links.get(id).is_none() {
+            return;
+        }
+        let peer = self.peers.entry(id).or_default();
         if overdue {
-            let wake = now + patience.wait;
-            link.score.stall = Some(Stall { since: now, wake, sure: false });
-            self.stall_timers.set(wake, id);
-        } else if let Some(stall) = link.score.stall.take() {
-            patience.learn(now - stall.since);
+            let wake = net.now + self.patience.wait;
+            peer.stall = Some(Stall { since: net.now, wake, sure: false });
+            self.stalls.set(wake, id);
+        } else if let Some(stall) = peer.stall.take() {
+            self.patience.learn(net.now - stall.since);
         }
     }
 
-    pub(crate) fn stall_wakes_at(&self, id: LinkId, at: Instant) -> bool {
-        self.links.open.get(&id).and_then(|it| it.score.stall).is_some_and(|it| it.wake == at)
+    pub fn wake(&mut self, net: &mut Net) {
+        while let Some((at, link)) = self.stalls.pop_due(net.now) {
+            if self.wakes_at(link, at) {
+                self.on_stall_timer(net, link);
+            }
+        }
     }
 
-    pub(crate) fn on_stall_timer(&mut self, id: LinkId) {
-        let (link, wait) = (&mut self.links.open[&id], self.pace.patience.wait);
-        let Some(stall) = &mut link.score.stall else { return };
-        if !std::mem::replace(&mut stall.sure, true) {
-            stall.wake = self.now.instant + STREAM_WAIT + 2 * wait;
-            self.stall_timers.set(stall.wake, id);
-            let unanswered: Vec<_> = link.asks.iter().map(|ask| ask.unanswered()).collect();
-            unanswered.into_iter().for_each(|ask| self.go_round(id, ask));
-        } else if link.sourced && !self.is_strained() {
-            self.drop_sources_of(id);
+    pub(super) fn drop_lapsed_timers(&mut self) {
+        while self.stalls.peek().is_some_and(|(at, link)| !self.wakes_at(link, at)) {
+            self.stalls.pop();
+        }
+    }
+
+    pub fn is_stalled(&self, id: LinkId) -> bool {
+        self.peers.get(&id).is_some_and(|peer| peer.is_stalled())
+    }
+
+    fn wakes_at(&self, id: LinkId, at: Instant) -> bool {
+        self.peers.get(&id).and_then(|peer| peer.stall).is_some_and(|stall| stall.wake == at)
+    }
+
+    fn on_stall_timer(&mut self, net: &mut Net, id: LinkId) {
+        let Some(stall) = &mut self.peers[&id].stall else { return };
+        if std::mem::replace(&mut stall.sure, true) {
+            return self.actions.push_back(Action::Dead(id));
+        }
+        stall.wake = net.now + STREAM_WAIT + 2 * self.patience.wait;
+        self.stalls.set(stall.wake, id);
+        let asks = self.asks.values().filter(|ask| ask.link == id);
+        for ask in asks.map(|ask| ask.unanswered()).collect::<Vec<_>>() {
+            match ask.owner {
+                Owner::Errand { .. } => self.actions.push_back(Action::Stranded(id, ask)),
+                Owner::Job { number, .. } => {
+                    let wanted = self.jobs.get(&number).map_or(0, |job| job.open);
+                    self.go_round(net, id, ask, wanted);
+                }
+            }
         }
     }
 
     /// A keeper is reported as unreachable, so that the origin turns to a spare. A relay's work
-    /// goes to another.
-    fn go_round(&mut self, id: LinkId, mut ask: Unanswered) {
-        let (owner, wanted) = (ask.owner, self.wanted_slots(ask.owner, slots_of(&ask.legs)));
-        ask.legs.retain(|leg| wanted >> leg.slot & 1 == 1);
-        if ask.legs.is_empty() {
-            return;
+    /// goes to another, which is returned with its slots.
+    pub fn go_round(
+        &mut self,
+        net: &mut Net,
+        id: LinkId,
+        Unanswered { owner, mut legs, relayed }: Unanswered,
+        wanted: u8,
+    ) -> Option<(LinkId, u8)> {
+        legs.retain(|leg| wanted >> leg.slot & 1 == 1);
+        if legs.is_empty() {
+            return None;
         }
-        self.counters.hedges += 1;
-        let Some((attempt, path, work)) = ask.relayed else {
-            return self.fail(owner, LOCAL, slots_of(&ask.legs), Refusal::Unreachable);
+        net.counters.hedges += 1;
+        let Some((attempt, path, work)) = relayed else {
+            self.fail(owner, LOCAL, slots_of(&legs), Refusal::Unreachable);
+            return None;
         };
         let (avoid, detour) = (&[id, owner.link()], owner.link() == LOCAL);
         let ways = Ways { lane: path.lane(), relays: path.allowed(), avoid, detour };
-        let relay = self.dispatch(Order { owner, attempt, work: &work }, &ask.legs, ways);
-        if let Owner::Errand { number, .. } = owner
-            && let Some(mut errand) = self.errands.lend(number)
-        {
-            errand.relay = relay.map(Relay::new);
-            let wait = self.pace.hedge_after(&work, self.links.cell());
-            self.wake_errand(number, &mut errand, wait);
-            self.errands.restore(number, errand);
-        }
-    }
-
-    /// Those of `slots` that are still waited for. An errand spends a hedge on them.
-    fn wanted_slots(&mut self, owner: Owner, slots: u8) -> u8 {
-        match owner {
-            Owner::Job { link, number } => {
-                let job = self.links.open.get_mut(&link).and_then(|it| it.jobs.get_mut(number));
-                job.map_or(0, |job| job.open & slots)
-            }
-            Owner::Errand { number, view } => {
-                let Some(mut errand) = self.errands.lend(number) else { return 0 };
-                let keepers = errand.keepers.iter().enumerate();
-                let pending = keepers.filter(|(_, keeper)| keeper.state == State::Pending);
-                let slots = slots & pending.fold(0, |slots, (rank, _)| slots | 1 << rank);
-                let wanted = slots != 0
-                    && errand.view == view
-                    && !matches!(errand.purpose, Purpose::Probe(_))
-                    && self.may_hedge(&mut errand);
-                self.errands.restore(number, errand);
-                if wanted { slots } else { 0 }
-            }
-        }
+        self.dispatch(net, Order { owner, attempt, work: &work }, &legs, ways)
     }
 }

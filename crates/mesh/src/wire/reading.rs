@@ -8,6 +8,8 @@ use store::Direction;
 use crate::wire::cursor::{Marks, Place, Reach};
 use crate::wire::frame::{MAX_ANSWER, Print, ShortId};
 
+/// The most messages that a read may say it has.
+pub const MAX_CACHED: usize = 64;
 /// What an answer must allow for each key that it lists, since finding one is work too.
 const BYTES_A_KEY: usize = 128;
 

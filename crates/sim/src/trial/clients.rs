@@ -113,7 +113,16 @@ impl Clients {
                 let (topic, cursor) = (topic.clone(), readers[kind].cursor.clone());
                 let (purpose, command) = if kind == STREAM && self.rng.bool() {
                     let (start, limit) = (Start::After(cursor), mesh::MAX_WIDE_PAGE);
-                    (Purpose::Backlog, Command::History { topic, start, limit, partial: false })
+                    (
+                        Purpose::Backlog,
+                        Command::History {
+                            topic,
+                            start,
+                            limit,
+                            max_bytes: usize::MAX,
+                            partial: false,
+                        },
+                    )
                 } else if kind == STREAM {
                     (
                         Purpose::Stream { given: None },
@@ -121,7 +130,16 @@ impl Clients {
                     )
                 } else {
                     let (start, limit) = (Start::After(cursor), self.rng.usize(1..40));
-                    (Purpose::Follow, Command::History { topic, start, limit, partial: false })
+                    (
+                        Purpose::Follow,
+                        Command::History {
+                            topic,
+                            start,
+                            limit,
+                            max_bytes: usize::MAX,
+                            partial: false,
+                        },
+                    )
                 };
                 self.ask(world, node, channel, purpose, command);
             }
@@ -263,7 +281,8 @@ impl Clients {
 
     fn page(&mut self, world: &mut World, node: Node, channel: usize, start: Start, before: Key) {
         let (topic, limit) = (self.channels[channel].topic.clone(), self.rng.usize(1..60));
-        let command = Command::History { topic, start, limit, partial: false };
+        let command =
+            Command::History { topic, start, limit, max_bytes: usize::MAX, partial: false };
         self.ask(world, node, channel, Purpose::Page { before, limit }, command);
     }
 

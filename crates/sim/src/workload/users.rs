@@ -218,6 +218,7 @@ impl Users {
             topic: self.topics[topic as usize].clone(),
             start: Start::Latest,
             limit: self.plan.workload.traffic.history_page as usize,
+            max_bytes: usize::MAX,
             partial: false,
         }
     }

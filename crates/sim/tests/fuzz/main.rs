@@ -59,7 +59,13 @@ fn bustle(world: &mut World, rng: &mut fastrand::Rng, span: Duration) {
                 let start = if rng.bool() { Start::Latest } else { Start::After(long_ago) };
                 world.command(
                     node,
-                    Command::History { topic, start, limit: 20, partial: rng.bool() },
+                    Command::History {
+                        topic,
+                        start,
+                        limit: 20,
+                        max_bytes: usize::MAX,
+                        partial: rng.bool(),
+                    },
                 );
             }
             _ => _ = world.send(node, &topic, b"bustle"),

@@ -101,7 +101,13 @@ impl Soak {
             self.publish(self.honest[busy]);
             if second % 4 == 0 {
                 let (topic, start) = (topic(self.skewed(TOPICS)), Start::Latest);
-                let read = Command::History { topic, start, limit: 50, partial: false };
+                let read = Command::History {
+                    topic,
+                    start,
+                    limit: 50,
+                    max_bytes: usize::MAX,
+                    partial: false,
+                };
                 self.world.command(self.honest[busy], read);
             }
             if (flash..flash + FLASH_S).contains(&second) {

@@ -1,34 +1,36 @@
 //! Reading history from a quorum of keepers, in as many rounds as one page takes.
 
+mod cache;
+mod late;
+mod merge;
+mod paging;
 mod rounds;
+mod wide;
 
+use std::collections::VecDeque;
 use std::time::Duration;
 
-use base::{COPIES, Instant, Key, MAX_RECORD, Message, NodeId, Refusal, Topic};
+use base::{COPIES, Instant, Key, MAX_RECORD, Message, NodeId, Now, Refusal, Topic, TopicId};
+use membership::Directory;
 use store::Direction;
 
-use crate::api::{Call, DEADLINE, MAX_PAGE, MAX_WIDE_PAGE, Reply, Start};
-use crate::client::cache::MAX_CACHED;
-use crate::client::errand::{Errand, Purpose, Whom};
-use crate::client::late::Late;
-use crate::client::merge::Merged;
-use crate::client::quorum::read_quorum;
-use crate::client::wide::{Answer, Cut};
-use crate::core::Core;
-use crate::transfer::forward::blames_keeper;
-use crate::wire::cursor::{self, Cursor, Marks, Place};
-use crate::wire::frame::{Finding, Found, MAX_ANSWER, Print, Question, Read, ShortId, Work};
+use self::cache::Cache;
+pub use self::paging::Paging;
+use self::paging::{MAX_ROUNDS, Step, Waiting};
+use self::wide::Wide;
+pub use self::wide::{Answer, Cut};
+use super::errand::Whom;
+use super::read_quorum;
+use crate::api::{Call, Start};
+use crate::transfer::blames_keeper;
+use crate::window::Window;
+use crate::wire::cursor::{Cursor, Marks, Place};
+use crate::wire::frame::{Finding, Found, MAX_ANSWER, MAX_CACHED, Print, Question, Read, ShortId};
 
-/// A first round reserves room for messages of this size. Later ones take the most allowed.
-const USUAL_RECORD: usize = 768;
-/// And for no more than this many, since neighbours count what is reserved against our limits.
-const USUAL_PAGE: usize = 50;
-const LEAST_BUDGET: usize = 8 << 10;
 /// How long a read that may be partial waits for a quorum.
 const PARTIAL_PATIENCE: Duration = Duration::from_secs(2);
 /// How long a page waits for a keeper that it could do without.
 const BRIEF_PATIENCE: Duration = Duration::from_secs(1);
-const MAX_ROUNDS: u32 = 64;
 
 /// Who waits for a page.
 #[derive(Clone, Copy)]
@@ -62,165 +64,93 @@ impl Reader {
     }
 }
 
-pub struct Paging {
-    reader: Reader,
-    topic: Topic,
-    direction: Direction,
-    limit: usize,
-    /// More than a page was asked for.
-    wide: bool,
-    deadline: Instant,
-    /// What the reader has had.
-    from: Cursor,
-    /// The next round reads beyond `at.through`. The marks are those of the lap's first round.
-    at: Place,
-    /// This page began the lap, which has kept its keepers. So the lap's end is history's end.
-    current: bool,
-    /// The lap's keepers have failed a round.
-    failed: bool,
-    /// Keepers whose answers would have cut off the others', so that a round was read again.
-    spoilers: Vec<NodeId>,
-    /// For a stream: the keepers that feed it.
-    feeding: Marks,
-    /// Reading backwards: where the page ends.
-    newest: Option<Key>,
-    /// Nearest first.
-    messages: Vec<Message>,
-    cursors: Vec<Cursor>,
-    bytes: usize,
-    budget: usize,
-    /// Only one keeper is to send records, and none that are in `cached`.
-    thrifty: bool,
-    /// In key order.
-    cached: Vec<Message>,
-    /// It is the latest page, which the cache may keep.
-    latest: bool,
-    rounds: u32,
-    complete: bool,
-    expired: bool,
-    waiting: Option<Box<Waiting>>,
-    /// The last round found mostly what the reader has had, so the next lists this many keys alone.
-    listing: Option<usize>,
-    /// Something has been passed over, so even an empty page is progress.
-    skipped: bool,
-    /// Going by the last round that found several messages.
-    spacing: Option<Duration>,
+/// What it needs to know of the rest of the node.
+pub struct Outlook<'a> {
+    pub id: NodeId,
+    pub now: Now,
+    pub directory: &'a Directory,
+    pub strained: bool,
+    pub doubts: &'a dyn Fn(&NodeId) -> bool,
 }
 
-/// What one round found.
-struct Round {
-    merged: Merged,
-    /// How far it reaches, though some messages are taken out.
-    through: Key,
-    /// How many it had at first.
-    found: usize,
+pub enum Action {
+    /// Answered by [`History::handle_findings`].
+    Ask {
+        paging: Box<Paging>,
+        read: Box<Read>,
+        whom: Whom,
+        deadline: Instant,
+    },
+    Doubt(NodeId),
+    Answer(Reader, Box<Answer>),
 }
 
-/// A round that waits while the keepers are asked for something more.
-enum Waiting {
-    /// Whether the reader has had its late messages.
-    Located(Round, Late),
-    /// Records that were listed, but not sent.
-    Missing(Round),
+/// The pages that are being read.
+#[derive(Default)]
+pub struct History {
+    cache: Cache,
+    wides: Window<Wide>,
+    actions: VecDeque<Action>,
 }
 
-enum Step {
-    Scan,
-    Locate(Vec<Key>, Vec<NodeId>),
-    Fetch(Vec<Key>, Vec<NodeId>),
-    Finish { more: bool },
-}
-
-impl Core {
-    /// Starts reading a page. A stream's is read from the keepers in `feeding`.
-    pub(crate) fn read(
+impl History {
+    /// Starts reading a page of up to so many messages and bytes. A stream's is read from the
+    /// keepers in `feeding`.
+    pub fn read(
         &mut self,
+        at: &Outlook,
         reader: Reader,
         topic: Topic,
-        start: Start,
-        limit: usize,
+        (start, limit, max_bytes): (Start, usize, usize),
         feeding: Marks,
     ) {
-        let paging = self.paging(reader, topic, start, limit, feeding);
-        match self.admit_local(paging.topic.id()) {
-            Ok(()) => self.take_step(paging, Step::Scan),
-            Err(reason) => self.answer(reader, Err(reason)),
+        let latest = matches!(start, Start::Latest);
+        let mut paging =
+            Paging::new(at.now.instant, reader, topic, (start, limit, max_bytes), feeding);
+        if latest {
+            paging.cached = self.cache.read(at.now.instant, paging.topic.id());
         }
+        self.take_step(at, paging, Step::Scan);
+    }
+
+    /// Takes a live message, which a later page then need not be sent.
+    pub fn offer(&mut self, topic: TopicId, message: &Message) {
+        self.cache.offer(topic, message);
+    }
+
+    pub fn tick(&mut self, now: Instant) {
+        self.cache.tick(now);
+        self.wides.shrink();
+    }
+
+    pub fn poll(&mut self) -> Option<Action> {
+        self.actions.pop_front()
     }
 
     /// Reads one round of a lap, from the keepers that `at` has marks for.
-    pub(crate) fn read_stretch(
+    fn read_stretch(
         &mut self,
+        at: &Outlook,
         reader: Reader,
         topic: Topic,
-        (from, at): (Cursor, Place),
+        (from, place): (Cursor, Place),
         cut: Cut,
     ) {
-        let mut paging =
-            self.paging(reader, topic, Start::After(from), cut.limit, at.marks.clone());
-        (paging.at, paging.current) = (at, true);
-        (paging.budget, paging.listing) = (cut.budget, cut.listing);
-        self.take_step(paging, Step::Scan);
-    }
-
-    fn paging(
-        &mut self,
-        reader: Reader,
-        topic: Topic,
-        start: Start,
-        limit: usize,
-        feeding: Marks,
-    ) -> Box<Paging> {
-        let (limit, wide) = (limit.clamp(1, MAX_PAGE), limit >= MAX_WIDE_PAGE);
-        let latest = matches!(start, Start::Latest);
-        let cached =
-            if latest { self.cache.read(self.now.instant, topic.id()) } else { Vec::new() };
-        let nothing = || Cursor::new(topic.id(), Key::MIN, Marks::default());
-        let (direction, mut from, through) = match start {
-            Start::Latest => (Direction::Older, nothing(), Key::MAX),
-            Start::Before(cursor) => (Direction::Older, nothing(), cursor::next(cursor.through)),
-            Start::After(cursor) => (Direction::Newer, cursor, Key::MIN),
-        };
-        let at = from.lap.take().map_or(Place { through, marks: Marks::default() }, |lap| *lap);
-        let (expected, partial) = match reader {
-            Reader::User { partial, .. } if !wide => (limit.min(USUAL_PAGE), partial),
-            Reader::Sweep { large: false, .. } => (0, false),
-            _ => (limit, false),
-        };
-        Box::new(Paging {
+        let mut paging = Paging::new(
+            at.now.instant,
             reader,
             topic,
-            direction,
-            limit,
-            wide,
-            deadline: self.now.instant + DEADLINE,
-            from,
-            at,
-            current: false,
-            failed: false,
-            spoilers: Vec::new(),
-            feeding,
-            newest: None,
-            messages: Vec::new(),
-            cursors: Vec::new(),
-            bytes: 0,
-            budget: (LEAST_BUDGET + expected * USUAL_RECORD).min(MAX_ANSWER),
-            thrifty: !partial,
-            cached,
-            latest,
-            rounds: 0,
-            complete: true,
-            expired: false,
-            waiting: None,
-            listing: None,
-            skipped: false,
-            spacing: None,
-        })
+            (Start::After(from), cut.limit, usize::MAX),
+            place.marks.clone(),
+        );
+        (paging.at, paging.current) = (place, true);
+        (paging.budget, paging.listing) = (cut.budget, cut.listing);
+        self.take_step(at, paging, Step::Scan);
     }
 
-    fn take_step(&mut self, mut paging: Box<Paging>, step: Step) {
+    fn take_step(&mut self, at: &Outlook, mut paging: Box<Paging>, step: Step) {
         paging.rounds += 1;
-        let group = &self.gossip.directory().group(paging.topic.id().prefix()).keepers;
+        let group = &at.directory.group(paging.topic.id().prefix()).keepers;
         let quorum_of = |marks: &Marks| {
             let named: Vec<_> =
                 group.iter().copied().filter(|id| marks.get(id).is_some()).collect();
@@ -230,7 +160,7 @@ impl Core {
             Step::Finish { more: true } if let Some(cut) = paging.cut().filter(|_| paging.wide) => {
                 let (reader, topic, current) =
                     (paging.reader, paging.topic.clone(), paging.current);
-                return self.widen(reader, topic, paging.into_page(true), cut, current);
+                return self.widen(at, reader, topic, paging.into_page(true), cut, current);
             }
             Step::Finish { more } => {
                 let (topic, keep) = (paging.topic.id(), if paging.latest { MAX_CACHED } else { 0 });
@@ -257,30 +187,30 @@ impl Core {
                 let marks = if paging.is_in_lap() {
                     paging.at.marks.clone()
                 } else {
-                    self.to_keep(group, &paging.from.marks)
+                    to_keep(at, group, &paging.from.marks)
                 };
                 let kept = quorum_of(&marks).filter(|_| paging.keeps_keepers());
                 (paging.scan(), kept.unwrap_or_else(|| Whom::Prefer(Box::new(marks))))
             }
         };
         let deadline = match (&whom, paging.reader) {
-            _ if matches!(question, Question::Locate(_)) => self.now.instant + BRIEF_PATIENCE,
+            _ if matches!(question, Question::Locate(_)) => at.now.instant + BRIEF_PATIENCE,
             // Under strain the keepers are only slow, and giving up would waste what they did.
-            (Whom::Exactly(_), _) if self.is_strained() && !paging.keeps_keepers() => Instant::MAX,
+            (Whom::Exactly(_), _) if at.strained && !paging.keeps_keepers() => Instant::MAX,
             (Whom::Exactly(_), Reader::User { .. }) if paging.is_new() => {
-                self.now.instant + BRIEF_PATIENCE
+                at.now.instant + BRIEF_PATIENCE
             }
             (Whom::Exactly(_), _) | (_, Reader::User { partial: true, .. }) => {
-                self.now.instant + PARTIAL_PATIENCE
+                at.now.instant + PARTIAL_PATIENCE
             }
             _ => Instant::MAX,
         };
         // The errand names the keeper that sends the records once it has chosen whom to ask.
         let thrifty = paging.thrifty && matches!(question, Question::Scan { bare: false, .. });
-        let only = thrifty.then(|| ShortId::from(&self.id));
+        let only = thrifty.then(|| ShortId::from(&at.id));
         let have = paging.cached.iter().filter(|_| thrifty).map(|it| Print::of(it.key)).collect();
         let read = Read {
-            origin: self.id,
+            origin: at.id,
             topic: paging.topic.id(),
             question,
             max_bytes: paging.budget as u32,
@@ -288,28 +218,17 @@ impl Core {
             have,
         };
         let deadline = deadline.min(paging.deadline);
-        self.start(Errand::new(
-            Purpose::History(paging),
-            Work::Read(Box::new(read)),
-            whom,
-            deadline,
-        ));
+        self.actions.push_back(Action::Ask { paging, read: Box::new(read), whom, deadline });
     }
 
-    /// Those of a cursor's keepers that a new lap should read again. Without the last spare, most
-    /// laps read two homes, and either can tell what the reader has had.
-    fn to_keep(&self, group: &[NodeId], marks: &Marks) -> Marks {
-        let wanted = group.iter().take(group.len().saturating_sub(1).max(COPIES));
-        let marked =
-            wanted.filter(|id| !self.doubts(id)).filter_map(|id| Some((id, marks.get(id)?)));
-        marked.take(read_quorum(group.len())).collect()
-    }
-
-    pub(crate) fn on_findings(
+    /// `given` says whether a stream has had a message.
+    pub fn handle_findings(
         &mut self,
+        at: &Outlook,
         mut paging: Box<Paging>,
         findings: Vec<(NodeId, Finding)>,
         result: Result<(), Refusal>,
+        given: &dyn Fn(Call, Key) -> bool,
     ) {
         let bounds = paging.bounds();
         let merged = bounds.merge(findings.iter().filter(|_| paging.waiting.is_none()));
@@ -318,26 +237,27 @@ impl Core {
             // Its next message may not have fitted.
             Some(_) if paging.budget < MAX_RECORD && paging.is_brief() => {}
             Some(_) if paging.budget < MAX_RECORD => {
-                paging.budget = MAX_ANSWER;
-                return self.take_step(paging, Step::Scan);
+                paging.budget = paging.max_bytes.clamp(MAX_RECORD, MAX_ANSWER);
+                return self.take_step(at, paging, Step::Scan);
             }
             Some(keeper) => {
-                self.pace.doubt(self.now.instant, keeper);
+                self.actions.push_back(Action::Doubt(keeper));
                 let barren = !merged.entries.iter().any(|it| paging.is_credible(it));
                 // A stream must read the keepers that feed it, unless one has shown itself false.
                 let free = barren || matches!(paging.reader, Reader::User { .. });
                 if free && !paging.spoilers.contains(&keeper) {
                     paging.spoilers.push(keeper);
                     paging.failed = true;
-                    return self.take_step(paging, Step::Scan);
+                    return self.take_step(at, paging, Step::Scan);
                 } else if barren && merged.entries.iter().all(|it| it.1.is_err()) {
                     return self.give_up(*paging, Refusal::Invalid);
                 }
             }
         }
-        let group = &self.gossip.directory().group(paging.topic.id().prefix()).keepers;
-        let given = paging.reader.stream().and_then(|call| self.followers.given(call));
-        let sound = |id: &NodeId| findings.iter().any(|it| it.0 == *id) || !self.doubts(id);
+        let group = &at.directory.group(paging.topic.id().prefix()).keepers;
+        let stream = paging.reader.stream();
+        let given = |key| stream.is_some_and(|call| given(call, key));
+        let sound = |id: &NodeId| findings.iter().any(|it| it.0 == *id) || !(at.doubts)(id);
         let keepers = || group.iter().copied().partition(sound);
         let has_page =
             findings.iter().any(|(_, finding)| matches!(finding.found, Found::Page { .. }));
@@ -350,7 +270,7 @@ impl Core {
             (None, Err(reason))
                 if paging.keeps_keepers()
                     && blames_keeper(reason)
-                    && self.now.instant < paging.deadline =>
+                    && at.now.instant < paging.deadline =>
             {
                 paging.failed = true;
                 Step::Scan
@@ -363,7 +283,7 @@ impl Core {
             }
             (None, Err(reason)) => return self.give_up(*paging, reason),
         };
-        self.take_step(paging, step);
+        self.take_step(at, paging, step);
     }
 
     /// What earlier rounds found is still a correct page, though a short one.
@@ -375,18 +295,18 @@ impl Core {
         );
     }
 
-    pub(crate) fn answer(&mut self, reader: Reader, page: Answer) {
+    fn answer(&mut self, reader: Reader, page: Answer) {
         match reader {
-            Reader::Sweep { call, sweep, large } => self.on_swept(call, sweep, large, page),
             Reader::Stretch { wide, place, .. } => self.on_stretch(wide, place, page),
-            Reader::User { call, .. } => {
-                *if page.is_ok() {
-                    &mut self.counters.pages_answered
-                } else {
-                    &mut self.counters.pages_refused
-                } += 1;
-                self.reply(call, Reply::Page(page.map(|(page, _)| page).map(Box::new)));
-            }
+            _ => self.actions.push_back(Action::Answer(reader, Box::new(page))),
         }
     }
+}
+
+/// Those of a cursor's keepers that a new lap should read again. Without the last spare, most
+/// laps read two homes, and either can tell what the reader has had.
+fn to_keep(at: &Outlook, group: &[NodeId], marks: &Marks) -> Marks {
+    let wanted = group.iter().take(group.len().saturating_sub(1).max(COPIES));
+    let marked = wanted.filter(|id| !(at.doubts)(id)).filter_map(|id| Some((id, marks.get(id)?)));
+    marked.take(read_quorum(group.len())).collect()
 }

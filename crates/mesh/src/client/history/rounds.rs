@@ -1,19 +1,17 @@
 //! What a page makes of each round's findings, and what it asks for next.
 
-use base::{Key, Message, NodeId, Record, Stamp};
+use base::{Key, MAX_RECORD, Message, NodeId, Record, Stamp};
 use store::Direction;
 
-use super::{MAX_ROUNDS, Paging, Reader, Round, Step, USUAL_RECORD, Waiting};
+use super::Reader;
+use super::late::Late;
+use super::merge::{Bounds, Entry, Merged};
+use super::paging::{MAX_ROUNDS, Paging, Round, Step, USUAL_RECORD, Waiting};
+use super::wide::Cut;
 use crate::api::{Call, Page};
-use crate::client::late::Late;
-use crate::client::merge::{Bounds, Entry, Merged};
-use crate::client::wide::Cut;
-use crate::streams::given::Given;
 use crate::wire::cursor::{self, Cursor, Marks, Place};
 use crate::wire::frame::{Finding, Found, MAX_ANSWER, Question, Read};
 
-/// A page stops growing at this many record bytes.
-const MAX_PAGE_BYTES: usize = 4 << 20;
 /// While rounds find mostly what the reader has had, each lists this many times as much.
 const LISTING_GROWTH: usize = 16;
 
@@ -89,7 +87,7 @@ impl Paging {
         group: (Vec<NodeId>, Vec<NodeId>),
         findings: &[(NodeId, Finding)],
         mut merged: Merged,
-        given: Option<&Given>,
+        given: impl Fn(Key) -> bool,
     ) -> Step {
         // Where every keeper was to send records, a bare key is a lie.
         merged.entries.retain(|entry| self.thrifty || self.listing.is_some() || entry.1.is_ok());
@@ -132,7 +130,7 @@ impl Paging {
 
         // A cursor's own key is that of a message already read, or of none. And a stream knows what
         // it has given, which saves asking the keepers.
-        let had = |key| key == passed || (key < passed && given.is_some_and(|it| it.has(key)));
+        let had = |key| key == passed || (key < passed && given(key));
         round.merged.entries.retain(|entry| !had(entry.0));
         let late = Late::new(findings, group, |key| key <= through.min(passed) && !had(key));
         self.take_located(round, late, &[])
@@ -238,11 +236,11 @@ impl Paging {
 
     fn scan_more(&mut self) -> Step {
         let most_rounds = if self.messages.is_empty() { MAX_ROUNDS / 2 } else { MAX_ROUNDS };
-        let full = self.room() == 0 || self.bytes >= MAX_PAGE_BYTES || self.rounds >= most_rounds;
+        let full = self.room() == 0 || self.bytes >= self.max_bytes || self.rounds >= most_rounds;
         if full || self.is_brief() || (self.wide && self.cut().is_some()) {
             return Step::Finish { more: true };
         }
-        self.budget = MAX_ANSWER;
+        self.budget = (self.max_bytes - self.bytes).clamp(MAX_RECORD, MAX_ANSWER);
         Step::Scan
     }
 

@@ -2,17 +2,15 @@
 
 use std::time::Duration;
 
-use base::Refusal;
+use base::{Instant, Refusal};
 use ledger::Lane;
 
 use super::allowance::Allowance;
 use super::gate::{Gate, TARGET, Turn};
-use super::portion::Portion;
-use super::sessions::Sessions;
+use super::shortage::Shortage;
 use crate::client::errand::{Errand, Passage, Purpose};
-use crate::core::Core;
+use crate::client::{Context, Errands};
 use crate::transfer::backoff::Kind;
-use crate::wire::frame::Work;
 
 /// What a refusal for overload counts as.
 const REFUSED: Duration = Duration::from_millis(400);
@@ -23,8 +21,7 @@ pub struct Origin {
     gates: [[Gate<u64>; 2]; 2],
     /// For writes, and for reads.
     hedges: [Allowance; 2],
-    pub sessions: Sessions,
-    pub portion: Portion,
+    pub shortage: Shortage,
 }
 
 impl Origin {
@@ -37,53 +34,52 @@ impl Origin {
     }
 }
 
-impl Core {
+impl Errands {
     /// Whether most of this node's own work has lately met long queues, here or on its way.
-    pub(crate) fn is_strained(&self) -> bool {
-        self.origin.gates[0].iter().any(|gate| gate.is_limited(self.now.instant))
+    pub fn is_strained(&self, now: Instant) -> bool {
+        self.origin.gates[0].iter().any(|gate| gate.is_limited(now))
     }
 
     /// Makes the first attempt of a new errand, once its gate has room.
-    pub(crate) fn admit(&mut self, number: u64) {
-        let Some(mut errand) = self.errands.lend(number) else { return };
-        errand.lane = self.lane_of(errand.work.topic(), errand.purpose.call());
-        let (now, kind) = (self.now.instant, errand.kind());
+    pub fn admit(&mut self, cx: &mut Context, number: u64) {
+        let Some(mut errand) = self.table.lend(number) else { return };
+        let (now, kind) = (cx.net.now, errand.kind());
         let is_new = match &errand.purpose {
             Purpose::Publish(_) => true,
             Purpose::History(paging) => paging.is_new(),
-            Purpose::Probe(_) | Purpose::Audit(_) => false,
+            Purpose::Probe(_) | Purpose::Inquiry(_) => false,
         };
         let turn = if is_new { self.origin.gate(kind).enter(now, number) } else { Turn::Pass };
         if let Turn::Wait(patience) = turn {
             errand.passage = Passage::Waiting;
-            self.wake_errand(number, &mut errand, patience);
+            self.wake_errand(cx, number, &mut errand, patience);
         }
-        self.errands.restore(number, errand);
+        self.table.restore(number, errand);
         match turn {
-            Turn::Pass if is_new => self.let_through(number, kind),
-            Turn::Pass => self.attempt(number),
+            Turn::Pass if is_new => self.let_through(cx, number, kind),
+            Turn::Pass => self.attempt(cx, number),
             Turn::Wait(_) => {}
-            Turn::Refuse => self.end(number, Err(Refusal::Overloaded)),
+            Turn::Refuse => self.end(cx, number, Err(Refusal::Overloaded)),
         }
     }
 
     /// Starts an errand that waits at a gate with room. Returns whether there was one.
-    pub(crate) fn start_waiting_errand(&mut self) -> bool {
-        let next = |kind| Some((self.origin.gate(kind).next(self.now.instant)?, kind));
+    pub fn start_waiting_errand(&mut self, cx: &mut Context) -> bool {
+        let next = |kind| Some((self.origin.gate(kind).next(cx.net.now)?, kind));
         let Some((number, kind)) = Kind::ALL.into_iter().find_map(next) else { return false };
-        self.let_through(number, kind);
+        self.let_through(cx, number, kind);
         true
     }
 
-    fn let_through(&mut self, number: u64, kind: Kind) {
+    fn let_through(&mut self, cx: &mut Context, number: u64, kind: Kind) {
         let origin = &mut self.origin;
-        let Some(errand) = self.errands.get_mut(number) else { return origin.gate(kind).leave() };
-        (errand.passage, errand.started) = (Passage::Counted(kind), self.now.instant);
-        self.attempt(number);
+        let Some(errand) = self.table.get_mut(number) else { return origin.gate(kind).leave() };
+        (errand.passage, errand.started) = (Passage::Counted(kind), cx.net.now);
+        self.attempt(cx, number);
     }
 
     /// Stops counting an errand at its gate, so that those for a dead group hold up no others.
-    pub(crate) fn stop_counting(&mut self, errand: &mut Errand) {
+    pub fn stop_counting(&mut self, errand: &mut Errand) {
         if let Passage::Counted(kind) = errand.passage {
             errand.passage = Passage::Uncounted(kind);
             self.origin.gate(kind).leave();
@@ -91,28 +87,25 @@ impl Core {
     }
 
     /// Tells an errand's gate how it ended.
-    pub(crate) fn report(&mut self, errand: &mut Errand, result: Result<(), Refusal>) {
+    pub fn report(&mut self, cx: &mut Context, errand: &mut Errand, result: Result<(), Refusal>) {
         self.stop_counting(errand);
-        if let (Ok(()), Work::Store(bundle)) = (result, &errand.work) {
-            self.origin.portion.on_acknowledged(self.now.instant, bundle.billed_bytes());
-        }
         let Passage::Uncounted(kind) = errand.passage else { return };
         let queued = match result {
-            Ok(()) => errand.queued.max(self.hidden_queue(errand)),
+            Ok(()) => errand.queued.max(self.hidden_queue(cx, errand)),
             Err(Refusal::Overloaded) => REFUSED,
             // Or a gate that has closed would stay so, and hide the true cause from our users.
             Err(Refusal::Throttled | Refusal::OverQuota) => Duration::ZERO,
-            Err(_) if self.lacks_keepers(errand) => Duration::ZERO,
+            Err(_) if self.lacks_keepers(cx, errand) => Duration::ZERO,
             Err(_) => return,
         };
         self.origin.hedges[usize::from(kind.is_read)].earn(queued > TARGET / 4, errand.hedges);
-        self.origin.gate(kind).observe(self.now.instant, queued);
+        self.origin.gate(kind).observe(cx.net.now, queued);
     }
 
     /// Whether to repeat a slow errand.
-    pub(crate) fn may_hedge(&mut self, errand: &mut Errand) -> bool {
+    pub fn may_hedge(&mut self, cx: &mut Context, errand: &mut Errand) -> bool {
         // If all are slow, no answer will bring that news in time.
-        let (now, queued) = (self.now.instant, self.hidden_queue(errand));
+        let (now, queued) = (cx.net.now, self.hidden_queue(cx, errand));
         let gate = self.origin.gate(errand.kind());
         if queued >= 2 * TARGET && std::mem::replace(&mut errand.queued, queued) < 2 * TARGET {
             gate.observe(now, queued);

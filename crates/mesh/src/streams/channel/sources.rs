@@ -7,11 +7,11 @@ use arrayvec::ArrayVec;
 use base::{COPIES, GROUP, NodeId, Refusal, Stamp, TopicId};
 
 use super::{Channel, KEPT_PRINTS, Outage, Source, keep_few};
-use crate::client::quorum::read_quorum;
+use crate::client::read_quorum;
 use crate::core::Core;
 use crate::link::LOCAL;
 use crate::machine::LinkId;
-use crate::transfer::forward::{blames_keeper, passed_on};
+use crate::transfer::{blames_keeper, passed_on};
 use crate::wire::cursor::Name;
 use crate::wire::frame::{Frame, MAX_HAVE, Print, Since, Upstream};
 
@@ -213,7 +213,7 @@ impl Core {
                 && reason == Refusal::Unreachable
                 && channel.tries >= QUICK_TRIES
             {
-                core.links.open.get_mut(&link).into_iter().for_each(|link| link.score.failed());
+                core.transfer.note_failure(&core.links, link);
             }
             if declined && core.may_give_way(channel) {
                 channel.crowded = true;

@@ -14,7 +14,7 @@ use crate::api::{Call, DEADLINE, Event, Notice, Reply};
 use crate::core::Core;
 use crate::streams::channel::Channel;
 use crate::streams::given::{Given, Novelty};
-use crate::transfer::forward::blames_keeper;
+use crate::transfer::blames_keeper;
 use crate::wire::cursor::{Cursor, Marks};
 use crate::wire::frame::{Delivery, MAX_RELAYS, Print, Since};
 
@@ -220,7 +220,7 @@ impl Core {
         let Delivery { record, arrived, marks, .. } = delivery;
         let opener = self.followers.all.get(channel.followers.first()?)?;
         let Some(message) = opener.topic.open(record) else { return Some(false) };
-        self.cache.offer(record.topic(), &message);
+        self.cache_message(record.topic(), &message);
         // During an outage the marks stand still, and so must the cursor. If its key went ahead, the
         // whole gap would be late, and slow to read.
         let marks = Some(marks).filter(|marks| *arrived <= marks.newest());

@@ -4,8 +4,7 @@ use base::{Key, Message};
 
 use super::{Follower, Followers, State};
 use crate::api::{Call, Event, MAX_PAGE, MAX_WIDE_PAGE, Notice, Page, Reply, Start};
-use crate::client::history::Reader;
-use crate::client::wide::{Answer, Cut};
+use crate::client::{Answer, Cut, Reader};
 use crate::core::Core;
 use crate::wire::cursor::Marks;
 
@@ -77,7 +76,7 @@ impl Core {
             let (topic, cursor) = (follower.topic.clone(), cursor.clone());
             self.followers.sweeping += weight(sweep.large);
             match sweep.cut.filter(|_| cursor.front().1.same_keepers(&feeding)) {
-                Some(cut) => self.widen(reader, topic, Page::empty(cursor), cut, true),
+                Some(cut) => self.widen(reader, topic, Page::empty(cursor), cut),
                 None => {
                     let limit = if sweep.large { MAX_WIDE_PAGE } else { MAX_PAGE };
                     self.read(reader, topic, Start::After(cursor), limit, feeding)

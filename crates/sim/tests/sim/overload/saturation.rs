@@ -112,8 +112,16 @@ impl Trial {
                 self.world.send(node, &topic, b"load").0
             } else {
                 let start = Start::Latest;
-                self.world
-                    .command(node, Command::History { topic, start, limit: 1, partial: false })
+                self.world.command(
+                    node,
+                    Command::History {
+                        topic,
+                        start,
+                        limit: 1,
+                        max_bytes: usize::MAX,
+                        partial: false,
+                    },
+                )
             };
             self.asked.insert(call, self.world.now());
             self.world.run_for(SECOND / per_s);

@@ -98,7 +98,13 @@ fn a_wide_reader_that_changes_keepers_passes_over_what_it_has_had_in_stretches()
     // A store reads itself. The second waits a second for the first, which can then tell it all.
     let [first, second, _] = world.stores().try_into().unwrap();
     let start = Start::After(world.page(first, &topic(0), Start::Latest, 1).unwrap().newer);
-    let read = Command::History { topic: topic(0), start, limit: MAX_WIDE_PAGE, partial: false };
+    let read = Command::History {
+        topic: topic(0),
+        start,
+        limit: MAX_WIDE_PAGE,
+        max_bytes: usize::MAX,
+        partial: false,
+    };
     world.pause(first);
     let call = world.command(second, read);
     world.run_for(SECOND);

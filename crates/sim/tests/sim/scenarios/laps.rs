@@ -109,7 +109,13 @@ fn a_reader_that_leaves_a_slow_keeper_still_asks_it_what_was_read() {
         for store in world.stores() {
             world.pause(store);
             let start = Start::After(cursor.clone());
-            let read = Command::History { topic: topic(0), start, limit: 50, partial: false };
+            let read = Command::History {
+                topic: topic(0),
+                start,
+                limit: 50,
+                max_bytes: usize::MAX,
+                partial: false,
+            };
             let call = world.command(relay, read);
             world.run_for(SECOND * 3 / 4);
             world.resume(store);

@@ -133,7 +133,10 @@ fn a_far_group_serves_through_its_spares_while_two_homes_are_dead() {
         for &relay in &relays {
             world.send(relay, &topic, b"m");
             let (topic, start) = (topic.clone(), Start::Latest);
-            world.command(relay, Command::History { topic, start, limit: 10, partial: false });
+            world.command(
+                relay,
+                Command::History { topic, start, limit: 10, max_bytes: usize::MAX, partial: false },
+            );
             world.run_for(SECOND / 4);
         }
         world.run_for(10 * SECOND);

@@ -6,7 +6,7 @@ use std::time::Duration;
 use base::Instant;
 
 use crate::client::errand::Errand;
-use crate::core::Core;
+use crate::client::{Context, Errands};
 
 /// The shell says it again at each of its ticks.
 const LASTS: Duration = Duration::from_secs(2);
@@ -19,16 +19,16 @@ pub struct Shortage {
     trip: Duration,
 }
 
-impl Core {
-    pub(crate) fn on_shortage(&mut self, trip: Duration) {
-        self.shortage = Shortage { until: self.now.instant + LASTS, trip };
+impl Errands {
+    pub fn on_shortage(&mut self, now: Instant, trip: Duration) {
+        self.origin.shortage = Shortage { until: now + LASTS, trip };
     }
 
     /// A node that has CPU to spare takes lateness for a fault instead, which a hedge can mend.
-    pub(crate) fn hidden_queue(&self, errand: &Errand) -> Duration {
-        if self.now.instant >= self.shortage.until {
+    pub fn hidden_queue(&self, cx: &Context, errand: &Errand) -> Duration {
+        if cx.net.now >= self.origin.shortage.until {
             return Duration::ZERO;
         }
-        ((self.now.instant - errand.started) / HOPS).saturating_sub(self.shortage.trip)
+        ((cx.net.now - errand.started) / HOPS).saturating_sub(self.origin.shortage.trip)
     }
 }

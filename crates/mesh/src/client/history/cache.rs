@@ -5,20 +5,19 @@
 
 use std::time::Duration;
 
-use base::{Instant, Map, Message, TopicId};
+use base::{Instant, Message, TopicId};
+use hashlink::LruCache;
 
-/// The messages kept of one topic.
-pub const MAX_CACHED: usize = 64;
+use crate::wire::frame::MAX_CACHED;
+
 const MAX_WEIGHT: usize = 8 << 20;
 /// A topic that is not read for this long is dropped.
 const LIFE: Duration = Duration::from_secs(120);
 
-#[derive(Default)]
 pub struct Cache {
-    topics: Map<TopicId, Shelf>,
+    /// In the order of their last reads.
+    topics: LruCache<TopicId, Shelf>,
     weight: usize,
-    /// Goes round the topics, to find those that have lapsed.
-    hand: usize,
 }
 
 struct Shelf {
@@ -33,6 +32,12 @@ const SHELF_WEIGHT: usize = 2 * size_of::<(TopicId, Shelf)>();
 
 fn weight(message: &Message) -> usize {
     2 * size_of::<Message>() + message.payload.len()
+}
+
+impl Default for Cache {
+    fn default() -> Self {
+        Self { topics: LruCache::new_unbounded(), weight: 0 }
+    }
 }
 
 impl Cache {
@@ -50,7 +55,7 @@ impl Cache {
 
     /// Keeps a message, if its topic is wanted and it is among the newest.
     pub fn offer(&mut self, topic: TopicId, message: &Message) {
-        let Some(shelf) = self.topics.get_mut(&topic).filter(|shelf| shelf.wanted) else { return };
+        let Some(shelf) = self.topics.peek_mut(&topic).filter(|shelf| shelf.wanted) else { return };
         let Err(at) = shelf.messages.binary_search_by_key(&message.key, |it| it.key) else {
             return;
         };
@@ -63,28 +68,22 @@ impl Cache {
     }
 
     pub fn tick(&mut self, now: Instant) {
-        for _ in 0..self.topics.len().div_ceil(64) {
-            self.hand = (self.hand + 1) % self.topics.len();
-            if now - self.topics[self.hand].read > LIFE {
-                self.remove(self.hand);
+        while self.topics.iter().next().is_some_and(|(_, shelf)| now - shelf.read > LIFE) {
+            self.drop_oldest();
+            if self.topics.is_empty() {
+                *self = Self::default();
             }
         }
-        if self.topics.is_empty() {
-            self.topics.shrink_to_fit();
-        }
     }
 
-    /// Drops the least recently read of the next few topics, as often as it takes.
     fn make_room(&mut self) {
         while self.weight > MAX_WEIGHT {
-            self.hand = (self.hand + 8) % self.topics.len();
-            let few = (self.hand..self.hand + 8).map(|at| at % self.topics.len());
-            self.remove(few.min_by_key(|&at| self.topics[at].read).expect("there are eight"));
+            self.drop_oldest();
         }
     }
 
-    fn remove(&mut self, at: usize) {
-        let (_, shelf) = self.topics.swap_remove_index(at).expect("it is within the table");
+    fn drop_oldest(&mut self) {
+        let (_, shelf) = self.topics.remove_lru().expect("only shelves have weight");
         self.weight -= SHELF_WEIGHT + shelf.messages.iter().map(weight).sum::<usize>();
     }
 }
@@ -113,7 +112,7 @@ mod tests {
             let times = cache.read(now, topic).into_iter().map(|it| it.key.sent_at.0);
             assert!(times.eq(100 - MAX_CACHED as u64..100) && cache.weight <= MAX_WEIGHT);
         }
-        (0..1000).for_each(|_| cache.tick(Instant(1000) + LIFE));
+        cache.tick(Instant(1000) + LIFE);
         assert_eq!((cache.topics.len(), cache.weight), (0, 0));
     }
 }

@@ -5,39 +5,38 @@ use std::time::Duration;
 use base::{Instant, Refusal};
 use ledger::Lane;
 
-use crate::core::Core;
+use super::tariff::Tariff;
+use super::{Failed, Leg, Legs, Net, Order, Owner, Proven, Transfer, Ways, passed_on, slots_of};
 use crate::machine::LinkId;
-use crate::overlay::Role;
-use crate::transfer::forward::{
-    Failed, Leg, Legs, Order, Owner, Proven, Ways, passed_on, slots_of,
-};
-use crate::transfer::tariff::Tariff;
 use crate::wire::frame::{Frame, Queued, Request, ShortId, Work};
 
 /// A request that is still unanswered after this long is refused.
 const JOB_LIFE: Duration = Duration::from_secs(5);
 /// What an admitted request that proves nothing counts against the asker's limit.
 const FAILED_ATTEMPT: u64 = 1;
+const MAX_JOBS: usize = 1 << 20;
 
 /// An admitted request.
 pub struct Job {
+    pub link: LinkId,
     /// The asker's name for it.
     id: u64,
     /// The slots that are still unanswered.
     pub open: u8,
     proven: bool,
-    pub lane: Lane,
+    lane: Lane,
     tariff: Tariff,
     /// What is left of its reservation.
     pub reserved: u64,
     since: Instant,
 }
 
-impl Core {
-    pub(crate) fn on_request(&mut self, from: LinkId, request: Request) {
+impl Transfer {
+    pub fn handle_request(&mut self, net: &mut Net, from: LinkId, request: Request) {
         let Request { id, attempt, path, targets, work } = request;
-        let (now, me) = (self.now.instant, ShortId::from(&self.id));
-        let Some(link) = self.links.open.get_mut(&from) else { return };
+        let (now, me) = (net.now, ShortId::from(&self.id));
+        let Some(link) = net.links.get(from) else { return };
+        let peer = self.peers.entry(from).or_default();
         let legs: Legs = (0..)
             .zip(targets)
             .map(|(slot, target)| Leg {
@@ -54,59 +53,59 @@ impl Core {
         let for_us = legs.iter().all(|leg| leg.keeper == me);
         let admitted = if legs.is_empty() || (path.paid() == 0 && !for_us) {
             Err(Refusal::Invalid)
-        } else if link.role == Role::Visitor {
+        } else if !link.is_neighbour() {
             // It has yet to hear that it is no longer our neighbour. That is no debt of its own.
             Err(Refusal::Unreachable)
         } else if matches!(&work, Work::Read(read) if read.origin == self.id) && !for_us {
             // It has gone in a circle. A keeper would answer us unsigned, which no hop can pay for.
             Err(Refusal::Unreachable)
-        } else if link.jobs.is_full() {
+        } else if self.jobs.len() >= MAX_JOBS {
             Err(Refusal::Overloaded)
-        } else if link.returns_probe && work.origin() == self.id && for_us {
-            link.returns_probe = false;
-            self.ledger.admit_own(link.account, ceiling);
+        } else if peer.returns_probe && work.origin() == self.id && for_us {
+            peer.returns_probe = false;
+            net.ledger.admit_own(link.account, ceiling);
             Ok(())
         } else {
-            self.ledger
-                .bears(now, Some(link.account), haste, link.delay_in(lane))
-                .and_then(|()| self.ledger.admit(now, link.account, ceiling))
+            net.ledger
+                .bears(now, Some(link.account), haste, peer.delay(lane))
+                .and_then(|()| net.ledger.admit(now, link.account, ceiling))
         };
-        let open = slots_of(&legs);
+        let (open, reserved) = (slots_of(&legs), ceiling.total());
         if let Err(reason) = admitted {
-            self.counters.refusals_sent += 1;
-            link.arrears.on_answered(false);
+            net.counters.refusals_sent += 1;
+            peer.arrears.on_answered(false);
             return self.send(from, Frame::Refused { id, slots: open, reason });
         }
-        let job =
-            Job { id, open, proven: false, lane, tariff, reserved: ceiling.total(), since: now };
-        let owner = Owner::Job { link: from, number: link.jobs.push(job) };
-        self.counters.requests_relayed += u64::from(path.paid() > 0);
+        peer.reserved += reserved;
+        let number = self.next_number();
+        let job = Job { link: from, id, open, proven: false, lane, tariff, reserved, since: now };
+        self.jobs.insert(number, job);
+        net.counters.requests_relayed += u64::from(path.paid() > 0);
         // Only a probe names its own sender as a keeper, and then the way back is the right one.
         let back = legs.iter().any(|leg| leg.keeper == ShortId::from(&link.peer));
         let avoid = if back { &[][..] } else { &[from] };
         let ways =
             Ways { lane: heat, relays: path.allowed().saturating_sub(1), avoid, detour: false };
-        self.dispatch(Order { owner, attempt, work: &work }, &legs, ways);
+        let owner = Owner::Job { link: from, number, lane };
+        self.dispatch(net, Order { owner, attempt, work: &work }, &legs, ways);
     }
 
     /// Passes an outcome back to the neighbour that asked.
-    pub(crate) fn on_job_outcome(
+    pub(super) fn answer(
         &mut self,
-        to: LinkId,
+        net: &mut Net,
         number: u64,
         mut result: Result<Proven, Failed>,
     ) {
-        let now = self.now.instant;
         // A neighbour that reaches the keepers itself would take "unreachable" for a refusal to serve.
         if let Err(Failed { reason: reason @ Refusal::Unreachable, .. }) = &mut result
-            && self.is_relinking()
+            && self.is_relinking(net)
         {
             *reason = Refusal::CatchingUp;
         }
-        let Some(link) = self.links.open.get_mut(&to) else { return };
-        let Some(lane) = link.jobs.get_mut(number).map(|job| job.lane) else { return };
-        let delay = link.delay_in(lane);
-        let Some(job) = link.jobs.get_mut(number) else { return };
+        let Some(job) = self.jobs.get_mut(&number) else { return };
+        let (to, peer) = (job.link, &mut self.peers[&job.link]);
+        let account = net.links.get(to).expect("a job goes with its link").account;
         // Work that went round a stalled link can have two outcomes.
         let slots = result.as_ref().map_or_else(|failed| failed.slots, |it| 1 << it.leg.slot);
         if slots & job.open == 0 {
@@ -116,22 +115,16 @@ impl Core {
             Ok(Proven { leg, proof, reading, queued, relays, .. }) => {
                 let body = reading.as_ref().map_or(0, |it| it.body.len());
                 let price = job.tariff.price(leg.keeper, !job.proven, body);
-                self.ledger.earn(now, link.account, price);
+                net.ledger.earn(net.now, account, price);
                 job.reserved -= price.total();
+                peer.reserved -= price.total();
                 job.proven = true;
                 job.open &= !(1 << leg.slot);
-                let queued = Queued::new(queued.max(delay), lane);
-                Frame::Done {
-                    id: job.id,
-                    slot: leg.slot,
-                    relays,
-                    queued,
-                    proof,
-                    reading,
-                    more: job.open != 0,
-                }
+                let queued = Queued::new(queued.max(peer.delay(job.lane)), job.lane);
+                let (id, slot, more) = (job.id, leg.slot, job.open != 0);
+                Frame::Done { id, slot, relays, queued, proof, reading, more }
             }
-            Err(Failed { slots, reason }) => {
+            Err(Failed { slots, reason, .. }) => {
                 let slots = slots & job.open;
                 job.open &= !slots;
                 Frame::Refused { id: job.id, slots, reason: passed_on(reason) }
@@ -140,23 +133,19 @@ impl Core {
         if job.open == 0 {
             let wasted = if job.proven { 0 } else { FAILED_ATTEMPT };
             if job.reserved > 0 {
-                self.ledger.release(now, link.account, job.reserved, wasted);
+                net.ledger.release(net.now, account, job.reserved, wasted);
             }
-            link.arrears.on_answered(job.proven);
-            link.jobs.remove(number);
+            peer.reserved -= job.reserved;
+            peer.arrears.on_answered(job.proven);
+            self.jobs.swap_remove(&number);
         }
         self.send(to, frame);
     }
 
-    pub(crate) fn expire_jobs(&mut self, id: LinkId) {
-        while let Some((number, job)) = self.links.open.get(&id).and_then(|link| link.jobs.oldest())
-            && self.now.instant - job.since > JOB_LIFE
-        {
-            self.on_job_outcome(
-                id,
-                number,
-                Err(Failed { slots: u8::MAX, reason: Refusal::Unreachable }),
-            );
+    pub(super) fn expire_jobs(&mut self, net: &mut Net) {
+        let old = self.jobs.iter().filter(|(_, job)| net.now - job.since > JOB_LIFE);
+        for number in old.map(|(&number, _)| number).collect::<Vec<_>>() {
+            self.answer(net, number, Err(Failed::new(u8::MAX, Refusal::Unreachable)));
         }
     }
 }

@@ -7,9 +7,8 @@ use std::time::Duration;
 
 use base::{Key, Refusal, Topic};
 
+use super::{History, Outlook, Reader};
 use crate::api::{MAX_PAGE, MAX_WIDE_PAGE, Page};
-use crate::client::history::Reader;
-use crate::core::Core;
 use crate::wire::cursor::Place;
 use crate::wire::frame::{MAX_ANSWER, Read};
 
@@ -53,10 +52,11 @@ impl Cut {
     }
 }
 
-impl Core {
+impl History {
     /// Extends a page, which may be empty, along its lap.
-    pub(crate) fn widen(
+    pub fn widen(
         &mut self,
+        outlook: &Outlook,
         reader: Reader,
         topic: Topic,
         page: Page,
@@ -66,8 +66,8 @@ impl Core {
         let (had, Cut { stride, budget, .. }) = (page.newer.clone(), cut);
         let (at, marks) = had.front();
         let starts = (1..).map(|n| Key::first_at(at.sent_at + stride.saturating_mul(n)));
-        let starts = starts.take_while(|key| at < *key && key.sent_at < self.now.wall);
-        let most = if self.is_strained() { 1 } else { MAX_STRETCHES.min(MAX_BYTES / budget) };
+        let starts = starts.take_while(|key| at < *key && key.sent_at < outlook.now.wall);
+        let most = if outlook.strained { 1 } else { MAX_STRETCHES.min(MAX_BYTES / budget) };
         let starts: Vec<_> = std::iter::once(at).chain(starts).take(most).collect();
         let stretches = starts.iter().map(|&from| (from, Err(Refusal::Unreachable))).collect();
         let unanswered = starts.len();
@@ -75,11 +75,11 @@ impl Core {
         for (place, through) in starts.into_iter().enumerate() {
             let from = (had.clone(), Place { through, marks: marks.clone() });
             let stretch = Reader::Stretch { wide, place, stream: reader.stream() };
-            self.read_stretch(stretch, topic.clone(), from, cut);
+            self.read_stretch(outlook, stretch, topic.clone(), from, cut);
         }
     }
 
-    pub(crate) fn on_stretch(&mut self, number: u64, place: usize, page: Answer) {
+    pub(super) fn on_stretch(&mut self, number: u64, place: usize, page: Answer) {
         let wide = self.wides.get_mut(number).expect("it waits for every stretch");
         (wide.stretches[place].1, wide.unanswered) = (page, wide.unanswered - 1);
         if wide.unanswered > 0 {

@@ -1,0 +1,147 @@
+//! The state of one page, across its rounds.
+
+use std::time::Duration;
+
+use base::{Instant, Key, Message, NodeId, Topic};
+use store::Direction;
+
+use super::Reader;
+use super::late::Late;
+use super::merge::Merged;
+use crate::api::{DEADLINE, MAX_PAGE, MAX_PAGE_BYTES, MAX_WIDE_PAGE, Start};
+use crate::wire::cursor::{self, Cursor, Marks, Place};
+use crate::wire::frame::MAX_ANSWER;
+
+/// A first round reserves room for messages of this size. Later ones take the most allowed.
+pub const USUAL_RECORD: usize = 768;
+/// And for no more than this many, since neighbours count what is reserved against our limits.
+const USUAL_PAGE: usize = 50;
+const LEAST_BUDGET: usize = 8 << 10;
+pub const MAX_ROUNDS: u32 = 64;
+
+pub struct Paging {
+    pub(super) reader: Reader,
+    pub(super) topic: Topic,
+    pub(super) direction: Direction,
+    pub(super) limit: usize,
+    /// It stops growing at this many record bytes.
+    pub(super) max_bytes: usize,
+    /// More than a page was asked for.
+    pub(super) wide: bool,
+    pub(super) deadline: Instant,
+    /// What the reader has had.
+    pub(super) from: Cursor,
+    /// The next round reads beyond `at.through`. The marks are those of the lap's first round.
+    pub(super) at: Place,
+    /// This page began the lap, which has kept its keepers. So the lap's end is history's end.
+    pub(super) current: bool,
+    /// The lap's keepers have failed a round.
+    pub(super) failed: bool,
+    /// Keepers whose answers would have cut off the others', so that a round was read again.
+    pub(super) spoilers: Vec<NodeId>,
+    /// For a stream: the keepers that feed it.
+    pub(super) feeding: Marks,
+    /// Reading backwards: where the page ends.
+    pub(super) newest: Option<Key>,
+    /// Nearest first.
+    pub(super) messages: Vec<Message>,
+    pub(super) cursors: Vec<Cursor>,
+    pub(super) bytes: usize,
+    pub(super) budget: usize,
+    /// Only one keeper is to send records, and none that are in `cached`.
+    pub(super) thrifty: bool,
+    /// In key order.
+    pub(super) cached: Vec<Message>,
+    /// It is the latest page, which the cache may keep.
+    pub(super) latest: bool,
+    pub(super) rounds: u32,
+    pub(super) complete: bool,
+    pub(super) expired: bool,
+    pub(super) waiting: Option<Box<Waiting>>,
+    /// The last round found mostly what the reader has had, so the next lists this many keys alone.
+    pub(super) listing: Option<usize>,
+    /// Something has been passed over, so even an empty page is progress.
+    pub(super) skipped: bool,
+    /// Going by the last round that found several messages.
+    pub(super) spacing: Option<Duration>,
+}
+
+/// What one round found.
+pub(super) struct Round {
+    pub(super) merged: Merged,
+    /// How far it reaches, though some messages are taken out.
+    pub(super) through: Key,
+    /// How many it had at first.
+    pub(super) found: usize,
+}
+
+/// A round that waits while the keepers are asked for something more.
+pub(super) enum Waiting {
+    /// Whether the reader has had its late messages.
+    Located(Round, Late),
+    /// Records that were listed, but not sent.
+    Missing(Round),
+}
+
+pub(super) enum Step {
+    Scan,
+    Locate(Vec<Key>, Vec<NodeId>),
+    Fetch(Vec<Key>, Vec<NodeId>),
+    Finish { more: bool },
+}
+
+impl Paging {
+    pub(super) fn new(
+        now: Instant,
+        reader: Reader,
+        topic: Topic,
+        (start, limit, max_bytes): (Start, usize, usize),
+        feeding: Marks,
+    ) -> Box<Self> {
+        let (limit, wide) = (limit.clamp(1, MAX_PAGE), limit >= MAX_WIDE_PAGE);
+        let max_bytes = max_bytes.min(MAX_PAGE_BYTES);
+        let latest = matches!(start, Start::Latest);
+        let nothing = || Cursor::new(topic.id(), Key::MIN, Marks::default());
+        let (direction, mut from, through) = match start {
+            Start::Latest => (Direction::Older, nothing(), Key::MAX),
+            Start::Before(cursor) => (Direction::Older, nothing(), cursor::next(cursor.through)),
+            Start::After(cursor) => (Direction::Newer, cursor, Key::MIN),
+        };
+        let at = from.lap.take().map_or(Place { through, marks: Marks::default() }, |lap| *lap);
+        let (expected, partial) = match reader {
+            Reader::User { partial, .. } if !wide => (limit.min(USUAL_PAGE), partial),
+            Reader::Sweep { large: false, .. } => (0, false),
+            _ => (limit, false),
+        };
+        Box::new(Self {
+            reader,
+            topic,
+            direction,
+            limit,
+            max_bytes,
+            wide,
+            deadline: now + DEADLINE,
+            from,
+            at,
+            current: false,
+            failed: false,
+            spoilers: Vec::new(),
+            feeding,
+            newest: None,
+            messages: Vec::new(),
+            cursors: Vec::new(),
+            bytes: 0,
+            budget: (LEAST_BUDGET + expected * USUAL_RECORD).min(MAX_ANSWER),
+            thrifty: !partial,
+            cached: Vec::new(),
+            latest,
+            rounds: 0,
+            complete: true,
+            expired: false,
+            waiting: None,
+            listing: None,
+            skipped: false,
+            spacing: None,
+        })
+    }
+}
