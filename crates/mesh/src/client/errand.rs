@@ -75,7 +75,7 @@ pub struct Errand {
     pub rebuffs: u8,
     /// The most telling refusal so far, other than for debt.
     pub reason: Refusal,
-    /// The latest for a debt that we believe in.
+    /// The gravest for a debt that we believe in.
     debt: Option<Refusal>,
     /// First hops that have let this errand down.
     pub avoid: ArrayVec<LinkId, 4>,
@@ -205,7 +205,7 @@ impl Errand {
     }
 
     pub fn bar(&mut self, slots: u8, debt: Refusal) {
-        self.debt = Some(debt);
+        self.debt = self.debt.filter(|&it| it == Refusal::OverQuota).or(Some(debt));
         self.meet(slots, Obstacle::Debt);
     }
 
