@@ -20,6 +20,11 @@ impl Span {
         self.contains(other.first) || other.contains(self.first)
     }
 
+    pub fn covers(&self, other: &Self) -> bool {
+        let distance = |position: u64| position.wrapping_sub(self.first);
+        distance(other.first) <= distance(other.last) && self.contains(other.last)
+    }
+
     /// Maps any number into the span, evenly.
     pub fn pick(&self, random: u64) -> u64 {
         let width = u128::from(self.last.wrapping_sub(self.first)) + 1;

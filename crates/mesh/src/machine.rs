@@ -150,6 +150,8 @@ pub struct Setup {
 #[derive(Clone, Debug)]
 pub struct StoreSetup {
     pub condition: Condition,
+    /// The log and the saved values hold all that the last process to use them had synced.
+    pub intact: bool,
     /// What the operator asks for. The store and its fellows agree on what applies.
     pub retention: std::time::Duration,
     pub replica: replica::Config,

@@ -95,6 +95,7 @@ impl Launch {
             let condition = disk.open_log(&data, store.log(), disk_rate)?;
             anyhow::Ok(StoreSetup {
                 condition,
+                intact: disk.intact,
                 retention: store.retention,
                 replica: store.replica(),
             })

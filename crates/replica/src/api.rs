@@ -1,10 +1,11 @@
 //! What a [`Replica`](crate::Replica) is told, and what it asks for.
 
+use std::sync::Arc;
 use std::time::Duration;
 
-use base::{NodeId, Record, Stamp};
+use base::{Identity, NodeId, Record, Stamp};
 use serde::{Deserialize, Serialize};
-use store::Query;
+use store::{Condition, Query};
 
 use crate::Note;
 
@@ -33,6 +34,21 @@ impl Default for Config {
             dead: Vec::new(),
         }
     }
+}
+
+/// What a store starts from.
+#[derive(Debug)]
+pub struct Setup {
+    pub config: Config,
+    pub identity: Arc<Identity>,
+    pub condition: Condition,
+    /// The value of the last [`Action::Save`] that is on disk.
+    pub saved: Option<Vec<u8>>,
+    /// The log and `saved` hold all that the process which saved it had synced. It need not have
+    /// been the store's latest process: fellows check that.
+    pub intact: bool,
+    /// Must differ at every start.
+    pub seed: u64,
 }
 
 /// A span may answer reads before it can take writes.
@@ -80,6 +96,8 @@ pub enum Action {
     Pardon(NodeId),
     /// This peer's directory differs from ours.
     Reconcile(NodeId),
+    /// Another process seems to be running with our key.
+    Overtaken,
     /// The readiness of some span has changed, or the stores that we want links to.
     Changed,
 }
@@ -98,6 +116,8 @@ pub struct Report {
     pub copied_bytes: u64,
     /// Fellow keepers that have been silent for long enough to be repaired around.
     pub silent: Vec<NodeId>,
+    /// Those of them that no span needs any more, even after a restart of all the others.
+    pub excused: Vec<NodeId>,
     /// This store is retiring, and three other keepers hold everything of each of its spans.
     pub drained: bool,
     /// This store has left, and every span that it kept is served without it.

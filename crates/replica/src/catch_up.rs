@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use base::{GROUP, Instant, Map, NodeId, Refusal, Set, Stamp};
+use base::{COPIES, GROUP, Instant, Map, NodeId, Refusal, Set, Stamp};
 use store::StoreError;
 
 use crate::context::Context;
@@ -38,6 +38,8 @@ pub(crate) struct CatchUp {
     readable: bool,
     /// We have no room for what we lack, all of which is on today's keepers.
     cramped: bool,
+    /// We were ready in this epoch when our last life ended, and the disk is as that life left it.
+    resuming: bool,
 }
 
 /// Our question about one store's standing.
@@ -66,7 +68,27 @@ impl CatchUp {
             trouble: None,
             readable: false,
             cramped: false,
+            resuming: false,
         }
+    }
+
+    pub fn resume(&mut self) {
+        self.resuming = true;
+    }
+
+    /// Whether we can go on as after a pause, with no merge. Our disk is the latest unless a later
+    /// life used another. That life would be on record with three fellows, and we would have heard.
+    pub fn may_resume(&self, cx: &Context, memory: &Memory) -> bool {
+        if !self.resuming || memory.disk == Disk::Damaged {
+            return false;
+        }
+        let Quorum { sources, .. } = self.quorum(cx, memory);
+        let heard = |id: &NodeId| memory.keepers.contains(id) && cx.fellows.beat(id).is_some();
+        let (heard, fellows) =
+            (sources.iter().filter(|(id, _)| heard(id)).count(), memory.keepers.len() - 1);
+        // Short of that, a fellow's clock may be a little ahead of all that we know.
+        let timed = heard == fellows && cx.clock_in_use;
+        heard >= COPIES.min(fellows) && (timed || cx.now.instant >= cx.hold_until)
     }
 
     pub fn merge(&mut self) -> Option<&mut Merge> {
@@ -101,7 +123,7 @@ impl CatchUp {
             (Some(error), _) => format!("cannot catch up: {error}"),
             (None, Some(awaited)) => format!(
                 "{}waiting for the stores {awaited:?}; if one has lost its disk, start it with its \
-                 key and an empty data folder; if its key is lost too, list it in store.dead",
+                 key and an empty data folder; if its key is lost too, run `ledgerpost give-up`",
                 if self.readable { "refusing writes while " } else { "" },
             ),
             (None, None) => "catching up with the other keepers".to_owned(),
@@ -141,7 +163,7 @@ impl CatchUp {
             let mut named = standing.history.iter().flat_map(|past| &past.keepers);
             if named.all(|id| cx.directory.store(id).is_some()) {
                 cx.pledge(memory);
-                probe.standing = Some((standing, losses));
+                probe.standing = Some((*standing, losses));
             } else {
                 cx.port.actions.push_back(Action::Reconcile(peer));
             }
@@ -153,7 +175,9 @@ impl CatchUp {
         let prompts = match self.probes.get_mut(peer) {
             Some(probe) => {
                 // A store that refused us beats when its directory changes.
-                probe.outdated |= probe.status != status || probe.standing.is_none();
+                let current = |(standing, _): &(Standing, _)| is_current(cx, peer, standing);
+                probe.outdated |=
+                    probe.status != status || !probe.standing.as_ref().is_some_and(current);
                 probe.outdated
             }
             None => status.is_some() || self.candidates.contains(peer),
@@ -186,7 +210,7 @@ impl CatchUp {
         self.probe(cx, memory);
         if self.may_merge(cx, memory) {
             let sources = self.probes.iter().filter_map(|(&id, probe)| {
-                let vouches = memory.keepers.contains(&id) && cx.fellows.vouches(&id);
+                let vouches = memory.keepers.contains(&id) && cx.vouches(&id);
                 Some(Source { id, vouches, losses: Some(probe.standing.as_ref()?.1) })
             });
             let mut merge = Merge::new(cx, memory.epoch, Stamp(0)..Stamp::MAX, sources);
@@ -199,12 +223,13 @@ impl CatchUp {
     fn quorum<'a>(&'a self, cx: &'a Context, memory: &'a Memory) -> Quorum<'a> {
         let probes = self.probes.iter();
         let sources = probes.filter_map(|(id, probe)| Some((*id, &probe.standing.as_ref()?.0)));
+        let sources = sources.filter(|(id, standing)| is_current(cx, id, standing));
         Quorum { cx, memory, sources: sources.collect() }
     }
 
     fn probe(&mut self, cx: &mut Context, memory: &Memory) {
         let earlier = self.quorum(cx, memory).earlier_groups();
-        let earlier = earlier.into_iter().flatten();
+        let earlier = earlier.into_iter().flat_map(|past| &past.keepers);
         // A former keeper speaks up, in case every keeper is too new to know of it.
         let former = cx.fellows.table.keys();
         let former = former.filter(|id| cx.fellows.role(id, &memory.epoch) == Some(Role::Former));
@@ -218,7 +243,8 @@ impl CatchUp {
             let due = known.is_none_or(|probe| probe.pending.is_none() && probe.outdated);
             if due && id != cx.me && cx.fellows.linked.contains(&id) {
                 let probe = self.probes.entry(id).or_default();
-                probe.pending = Some(cx.port.ask(id, memory.epoch, Question::Standing));
+                probe.pending =
+                    Some(cx.port.ask(id, memory.epoch, Question::Standing(cx.lives.own())));
                 (probe.status, probe.outdated) = (cx.fellows.status(&id, &memory.epoch), false);
             }
         }
@@ -239,6 +265,7 @@ impl CatchUp {
         let for_reads = !self.readable && now >= self.since + GRACE;
         let access = if for_reads { Access::Read } else { Access::Write };
         now >= self.next_merge
+            && (now >= cx.hold_until || !self.resuming)
             && gathered
             && timed
             && self.quorum(cx, memory).awaited(access).is_none()
@@ -275,4 +302,9 @@ impl CatchUp {
             }
         }
     }
+}
+
+/// Whether `standing` comes from the latest life of `id` that we know of.
+fn is_current(cx: &Context, id: &NodeId, standing: &Standing) -> bool {
+    standing.own.life == cx.lives.of(id).life
 }

@@ -6,7 +6,9 @@ use base::{COPIES, Instant, NodeId, Now, Stamp};
 use membership::Directory;
 
 use crate::Config;
+use crate::absent::Absent;
 use crate::fellows::Fellows;
+use crate::lives::{Known, Lives};
 use crate::memory::{Disk, Memory, Stage};
 use crate::note::{Health, Integrity};
 use crate::port::{Port, Saves, Throttle};
@@ -18,6 +20,8 @@ pub(crate) struct Context {
     pub now: Now,
     pub directory: Directory,
     pub fellows: Fellows,
+    pub lives: Lives,
+    pub absent: Absent,
     pub port: Port,
     pub saves: Saves,
     pub intake: Throttle,
@@ -45,6 +49,18 @@ impl Context {
         self.silence(id) >= self.config.repair_after
     }
 
+    /// Whether the copies of `id` count towards three.
+    pub fn vouches(&self, id: &NodeId) -> bool {
+        !self.fellows.distrusted.contains(id)
+            && self.fellows.health(id) != Health::Retiring
+            && self.lives.of(id).fenced().is_none()
+    }
+
+    /// Whether we want a link to `id`, and have none.
+    pub fn is_missing(&self, id: &NodeId) -> bool {
+        self.fellows.is_wanted(id) && !self.fellows.linked.contains(id)
+    }
+
     pub fn has_departed(&self, id: &NodeId) -> bool {
         self.directory.store(id).is_some_and(|store| !store.live)
     }
@@ -63,7 +79,15 @@ impl Context {
 
     /// Whether the operator has given `id` up for good. It then stands for an empty disk.
     pub fn is_dead(&self, id: &NodeId) -> bool {
-        self.config.dead.contains(id) && !self.fellows.linked.contains(id)
+        (self.config.dead.contains(id) || self.absent.is_given_up(id))
+            && !self.fellows.linked.contains(id)
+    }
+
+    /// Takes what somebody knows of another store. See [`Saves::pledges`].
+    pub fn learn(&mut self, id: NodeId, known: Known) {
+        if id != self.me && self.directory.store(&id).is_some() && self.lives.learn(id, known) {
+            self.saves.pledges = self.saves.request();
+        }
     }
 
     /// Whether a fellow knows of more than a disk that started at `mark`. An empty one is whole

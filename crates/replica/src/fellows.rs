@@ -6,8 +6,10 @@ use base::{Instant, Map, NodeId, Set, Stamp};
 use serde::{Deserialize, Serialize};
 
 use crate::clock::{Basis, CEILING};
+use crate::lives::Known;
 use crate::memory::Epoch;
 use crate::note::{Beat, Health, Role, Status};
+use crate::terms::Term;
 
 /// How far a fellow's disk is known to have come.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -26,12 +28,16 @@ pub(crate) struct Fellow {
     pub heard_at: Instant,
     /// From its latest beat on any link.
     pub horizon: Stamp,
+    /// The latest term of ours that it has saved.
+    pub recorded: Term,
     /// The least that its arrival clock showed at some moment, however slow its beats were.
     clock: (Stamp, Instant),
     /// When its beats last showed new messages.
     pub changed_at: Instant,
     /// When we last sent it a beat. `None` if one is due now.
     pub told_at: Option<Instant>,
+    /// What that beat said of its own life, and of ours.
+    pub told: Option<((Known, bool), Known)>,
     pub voted_at: Option<Instant>,
 }
 
@@ -61,15 +67,21 @@ impl Fellows {
             beat: None,
             heard_at: now,
             horizon: Stamp(0),
+            recorded: Term::default(),
             clock: (Stamp(0), now),
             changed_at: now,
             told_at: None,
+            told: None,
             voted_at: None,
         })
     }
 
     pub fn wanted(&self) -> impl Iterator<Item = NodeId> {
         self.table.iter().filter(|(_, fellow)| fellow.wanted).map(|(id, _)| *id)
+    }
+
+    pub fn is_wanted(&self, id: &NodeId) -> bool {
+        self.table.get(id).is_some_and(|fellow| fellow.wanted)
     }
 
     /// Returns whether that changed anything.
@@ -103,8 +115,9 @@ impl Fellows {
     }
 
     /// Returns whether the beat shows a life that we did not know.
-    pub fn on_beat(&mut self, now: Instant, peer: NodeId, beat: Beat) -> bool {
-        let Beat { number, life, arrival, copies, .. } = beat;
+    pub fn on_beat(&mut self, now: Instant, peer: NodeId, beat: Beat, own: Known) -> bool {
+        let Beat { number, arrival, copies, yours: (ours, saved), .. } = beat;
+        let life = beat.own.life.process;
         let caught_up = beat.news.caught_up();
         let fellow = self.entry(now, peer);
         match &fellow.beat {
@@ -113,6 +126,9 @@ impl Fellows {
             Some(_) => fellow.changed_at = now,
             // It may have missed ours, and ours could not yet say what we saw of it.
             None => (fellow.changed_at, fellow.told_at) = (now, None),
+        }
+        if saved && ours.life == own.life {
+            fellow.recorded = ours.term().min(own.term());
         }
         let known = fellow.beat.as_ref().map(|_| fellow.clock(now));
         let told = (beat.clock.basis == Basis::InUse).then_some(beat.clock.time);
@@ -159,11 +175,6 @@ impl Fellows {
 
     pub fn health(&self, id: &NodeId) -> Health {
         self.beat(id).map_or(Health::Able, |beat| beat.news.health)
-    }
-
-    /// Whether its copies count towards three.
-    pub fn vouches(&self, id: &NodeId) -> bool {
-        !self.distrusted.contains(id) && self.health(id) != Health::Retiring
     }
 
     pub fn silence(&self, now: Instant, id: &NodeId) -> Duration {

@@ -2,10 +2,12 @@
 
 use std::time::Duration;
 
-use base::{Instant, Now, Stamp};
+use base::{Instant, NodeId, Now, Stamp};
 
+use crate::absent::MAX_ABSENT;
 use crate::clock::Clock;
 use crate::context::Context;
+use crate::fellows::Fellow;
 use crate::note::{Beat, Body, MAX_STATUSES, News};
 use crate::share::Share;
 
@@ -16,7 +18,6 @@ const IDLE_BEATS: u32 = 3;
 
 #[derive(Debug)]
 pub(crate) struct Heart {
-    pub life: u64,
     arrival: Stamp,
     news: News,
     /// `arrival` and the count of copies, when they were last announced.
@@ -26,13 +27,7 @@ pub(crate) struct Heart {
 
 impl Heart {
     pub fn new(now: Now, arrival: Stamp) -> Self {
-        Self {
-            life: now.wall.0 ^ now.instant.0.rotate_left(32),
-            arrival,
-            news: News::default(),
-            announced: (arrival, 0),
-            announced_at: now.instant,
-        }
+        Self { arrival, news: News::default(), announced: (arrival, 0), announced_at: now.instant }
     }
 
     pub fn reached(&mut self, arrival: Stamp) {
@@ -42,6 +37,7 @@ impl Heart {
     pub fn advance(&mut self, cx: &mut Context, shares: &[Share], clock: &Clock, witness: bool) {
         let now = cx.now.instant;
         let (clock, horizon) = (clock.read(now), clock.horizon);
+        let silent = cx.fellows.wanted().filter(|id| cx.is_silent(id));
         let news = News {
             witness,
             health: cx.health,
@@ -50,6 +46,8 @@ impl Heart {
                 .filter_map(|share| share.status(cx))
                 .take(MAX_STATUSES)
                 .collect(),
+            silent: silent.map(|id| (id, cx.lives.of(&id))).take(MAX_ABSENT).collect(),
+            given_up: cx.absent.given_up().to_vec(),
         };
         let (arrival, copies) = (self.arrival, cx.port.copied_messages);
         let stored = (arrival, copies) != self.announced && now - self.announced_at >= BUSY;
@@ -58,20 +56,28 @@ impl Heart {
             (self.news, self.announced, self.announced_at) = (news, (arrival, copies), now);
         }
         let idle = cx.config.repair_after / IDLE_BEATS;
+        let (own, pledged) = (cx.lives.own(), cx.saves.has_finished(cx.saves.pledges));
+        let yours = |id: &NodeId, fellow: &Fellow| {
+            let known = cx.lives.of(id);
+            (known, pledged || fellow.told.is_some_and(|(yours, _)| yours == (known, true)))
+        };
         let due = cx.fellows.table.iter().filter(|(id, fellow)| {
-            (everyone || fellow.told_at.is_none_or(|at| now - at >= idle))
+            (everyone
+                || fellow.told_at.is_none_or(|at| now - at >= idle)
+                || fellow.told != Some((yours(id, fellow), own)))
                 && cx.fellows.linked.contains(*id)
         });
-        for peer in due.map(|(id, _)| *id).collect::<Vec<_>>() {
+        for (peer, yours) in due.map(|(id, it)| (*id, yours(id, it))).collect::<Vec<_>>() {
             let earlier = cx.fellows.earlier(&peer);
             let fellow = &mut cx.fellows.table[&peer];
-            fellow.told_at = Some(now);
-            let (number, life, wants) = (cx.port.next_id(), self.life, fellow.wanted);
+            (fellow.told_at, fellow.told) = (Some(now), Some((yours, own)));
+            let (number, wants) = (cx.port.next_id(), fellow.wanted);
             // We cannot bear witness to a store before we know which life it is in.
             let news =
                 News { witness: self.news.witness && fellow.beat.is_some(), ..self.news.clone() };
-            let beat = Beat { number, life, clock, horizon, arrival, copies, earlier, wants, news };
-            cx.port.send(peer, Body::Beat(beat));
+            let beat =
+                Beat { number, own, yours, clock, horizon, arrival, copies, earlier, wants, news };
+            cx.port.send(peer, Body::Beat(Box::new(beat)));
         }
     }
 }

@@ -9,12 +9,14 @@
 //! merge in the background, to keep every message on three live stores. `docs/replication.md` has
 //! the rules and what they assume.
 
+mod absent;
 mod api;
 mod catch_up;
 mod clock;
 mod context;
 mod fellows;
 mod heart;
+mod lives;
 mod memory;
 mod merge;
 mod note;
@@ -25,12 +27,15 @@ mod repair;
 mod replica;
 mod serve;
 mod share;
+mod terms;
+mod vote;
 
 use std::time::Duration;
 
-pub use api::{Access, Action, Arrival, Config, Report};
+pub use api::{Access, Action, Arrival, Config, Report, Setup};
 pub use note::Note;
 pub use replica::Replica;
+pub use terms::Terms;
 
 /// A publisher must count a keeper's proof only within this long of asking for it. A store that
 /// may have lost its disk waits this long before the merge that makes it ready.

@@ -5,10 +5,14 @@ use membership::{Directory, Group, Store, View};
 use serde::{Deserialize, Serialize};
 use store::Condition;
 
+use crate::absent::Absent;
 use crate::clock::Anchor;
 use crate::fellows::Seen;
+use crate::lives::Known;
 
-const FORMAT: u8 = 1;
+const FORMAT: u8 = 2;
+/// It ends before [`Saved::roll`].
+const FIRST_FORMAT: u8 = 1;
 
 /// Groups that a span may pass through while a store is never ready in it.
 pub(crate) const MAX_HISTORY: usize = 1024;
@@ -51,10 +55,7 @@ impl Epoch {
 
     /// Whether `next` is the same group, in charge of all or part of the same span.
     pub fn continues_as(&self, next: &Self) -> bool {
-        let distance = |position: u64| position.wrapping_sub(self.span.first);
-        (self.view, self.departures) == (next.view, next.departures)
-            && distance(next.span.first) <= distance(next.span.last)
-            && self.span.contains(next.span.last)
+        (self.view, self.departures) == (next.view, next.departures) && self.span.covers(&next.span)
     }
 }
 
@@ -188,6 +189,15 @@ pub(crate) struct Saved {
     /// The log's damage when we last caught up.
     pub mended: Damage,
     pub anchor: Option<Anchor>,
+    pub roll: Roll,
+}
+
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Roll {
+    /// The number of our own life.
+    pub life: u32,
+    pub others: Vec<(NodeId, Known)>,
+    pub absent: Absent,
 }
 
 impl Saved {
@@ -199,6 +209,9 @@ impl Saved {
     pub fn decode(bytes: &[u8]) -> Option<Self> {
         match bytes {
             [FORMAT, rest @ ..] => codec::decode(rest).ok(),
+            [FIRST_FORMAT, rest @ ..] => {
+                codec::decode(&[rest, &codec::encode(&Roll::default())].concat()).ok()
+            }
             _ => None,
         }
     }

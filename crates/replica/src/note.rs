@@ -3,11 +3,13 @@
 use std::ops::Range;
 use std::time::Duration;
 
-use base::{Record, Stamp};
+use base::{NodeId, Record, Span, Stamp};
 use serde::{Deserialize, Serialize};
 use store::{Bucket, Entry};
 
+use crate::absent::Absence;
 use crate::clock::Reading;
+use crate::lives::Known;
 use crate::memory::{Departure, Epoch, Past};
 
 /// These limits keep a note under 300 KB.
@@ -15,7 +17,8 @@ pub(crate) const MAX_BUCKETS: usize = 4096;
 pub(crate) const MAX_ENTRIES: usize = 2048;
 pub(crate) const MAX_FETCH: usize = 256;
 pub(crate) const MAX_FETCH_BYTES: usize = 256 << 10;
-pub(crate) const MAX_STATUSES: usize = 4096;
+pub(crate) const MAX_STATUSES: usize = 2048;
+pub(crate) const MAX_LIVES: usize = 256;
 const _: () = assert!(MAX_FETCH_BYTES >= base::MAX_RECORD);
 
 /// The widths of buckets, in bits of microseconds: 72 minutes, 4 seconds and 4 milliseconds.
@@ -38,7 +41,7 @@ impl Note {
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) enum Body {
-    Beat(Beat),
+    Beat(Box<Beat>),
     Ask {
         id: u64,
         epoch: Epoch,
@@ -57,8 +60,9 @@ pub(crate) enum Body {
 pub(crate) struct Beat {
     /// Orders the beats on one link.
     pub number: u64,
-    /// Differs at every start.
-    pub life: u64,
+    pub own: Known,
+    /// What the sender knows of the receiver, and whether it has saved that.
+    pub yours: (Known, bool),
     pub clock: Reading,
     /// The sender has saved that its clock will not start again before this.
     pub horizon: Stamp,
@@ -80,6 +84,8 @@ pub(crate) struct News {
     pub witness: bool,
     pub health: Health,
     pub statuses: Vec<Status>,
+    pub silent: Vec<(NodeId, Known)>,
+    pub given_up: Vec<Absence>,
 }
 
 impl News {
@@ -106,6 +112,8 @@ pub(crate) struct Status {
     pub epoch: Epoch,
     pub role: Role,
     pub integrity: Integrity,
+    /// It is a home, and has compared everything since all the others fenced this keeper.
+    pub without: Option<Absence>,
 }
 
 /// What a store can tell of its own disk, in one span.
@@ -141,8 +149,9 @@ impl Role {
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) enum Question {
-    /// Also the fence: the reply comes once the source has saved that it is in this epoch.
-    Standing,
+    /// Also the fence: the reply comes once the source has saved that it is in this epoch, and
+    /// that the asker is in this life.
+    Standing(Known),
     Summary {
         sent: Range<Stamp>,
         shift: u32,
@@ -156,7 +165,7 @@ pub(crate) enum Question {
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) enum Reply {
-    Standing(Standing),
+    Standing(Box<Standing>),
     /// The first [`MAX_BUCKETS`].
     Buckets(Vec<Bucket>),
     Entries {
@@ -182,6 +191,10 @@ pub(crate) struct Standing {
     pub settled: bool,
     pub history: Vec<Past>,
     pub outlived: Vec<Departure>,
+    pub own: Known,
+    /// What it knows of the asker, and of the span's other keepers, past and present.
+    pub lives: Vec<(NodeId, Known)>,
+    pub cleared: Vec<(Span, Absence)>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

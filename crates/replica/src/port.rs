@@ -106,7 +106,8 @@ pub(crate) struct Saves {
     pub due: bool,
     pub started: u64,
     pub finished: u64,
-    /// The save that holds our latest pledge. No one may rely on the pledge before it.
+    /// The save that holds our latest pledge, of an epoch or to a life. No one may rely on the
+    /// pledge before it.
     pub pledges: u64,
     /// The save that says that our disk is in doubt. Copies wait for it, or a disk that is half
     /// refilled could pass for whole after another restart.

@@ -1,11 +1,11 @@
 //! Which sources are enough. A message was acknowledged by three keepers of some group, so any
 //! set that lacks only two of that group holds it.
 
-use base::{COPIES, NodeId};
+use base::{COPIES, GROUP, NodeId};
 
 use crate::Access;
 use crate::context::Context;
-use crate::memory::{Departure, Disk, Memory, Stage};
+use crate::memory::{Departure, Disk, Memory, Past, Stage};
 use crate::note::{Integrity, Standing};
 
 /// The keepers of a group that a merge can do without.
@@ -20,7 +20,7 @@ pub(crate) struct Quorum<'a> {
 
 impl<'a> Quorum<'a> {
     /// The earlier groups that must be merged from.
-    pub fn earlier_groups(&self) -> Vec<&'a [NodeId]> {
+    pub fn earlier_groups(&self) -> Vec<&'a Past> {
         // A store that has been ready in this epoch has already merged from them all. Even an old
         // disk that says so still has those copies.
         let settled = self.sources.iter().filter(|(_, standing)| standing.settled);
@@ -31,14 +31,15 @@ impl<'a> Quorum<'a> {
         }
         let reported = self.sources.iter().flat_map(|(_, standing)| &standing.history);
         let reported = reported.filter(|past| !past.keepers.iter().any(|id| self.is_outlived(id)));
-        self.memory.history.iter().chain(reported).map(|past| &past.keepers[..]).collect()
+        self.memory.history.iter().chain(reported).collect()
     }
 
     /// The stores to wait for, of the first group that is short of sources. `None` if none is.
     pub fn awaited(&self, access: Access) -> Option<Vec<NodeId>> {
-        let current = (&self.memory.keepers[..], false);
-        let earlier = self.earlier_groups().into_iter().map(|group| (group, true));
-        [current].into_iter().chain(earlier).find_map(|(group, replaced)| {
+        let current = (&self.memory.keepers, self.memory.epoch.span, false);
+        let earlier =
+            self.earlier_groups().into_iter().map(|past| (&past.keepers, past.span, true));
+        [current].into_iter().chain(earlier).find_map(|(group, span, replaced)| {
             let absent = group.iter().filter(|id| self.integrity(id).is_none());
             let awaited: Vec<_> = absent.copied().collect();
             let covered = group.iter().filter(|id| !self.counts(id)).count() <= SPARED;
@@ -48,8 +49,15 @@ impl<'a> Quorum<'a> {
             // Neither a group of three nor any successor of it can write behind a keeper's back.
             let frozen = group.len() == COPIES && group.contains(&self.cx.me);
             let enough = covered && (fenced || (frozen && access == Access::Read));
-            // Once everyone has answered, there is nothing more to be had.
-            (!enough && !awaited.is_empty()).then_some(awaited)
+            // Once everyone has answered, there is nothing more to be had. A keeper that was cleared
+            // writes again only when three fellows have saved its return, so one of them would say.
+            let Context { absent, lives, .. } = self.cx;
+            let everyone = match &awaited[..] {
+                [] => true,
+                [id] => group.len() == GROUP && absent.is_cleared(lives, id, [span, current.1]),
+                _ => false,
+            };
+            (!enough && !everyone).then_some(awaited)
         })
     }
 

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use base::{COPIES, Instant, NodeId, Stamp};
 
+use crate::absent::Absence;
 use crate::context::Context;
 use crate::memory::Memory;
 use crate::merge::{Memo, Merge, Source};
@@ -30,7 +31,9 @@ const STEADY: Duration = Duration::from_secs(1);
 pub(crate) struct Repair {
     /// Empty unless we are an acting home.
     basis: Vec<Footing>,
-    /// The basis has changed since everything was last compared.
+    /// A keeper that all the others have fenced.
+    fenced: Option<Absence>,
+    /// The basis or that has changed since everything was last compared.
     behind: bool,
     pass: Option<Pass>,
     memo: Memo,
@@ -49,8 +52,8 @@ type Footing = (NodeId, Option<u64>, bool);
 struct Pass {
     merge: Merge,
     started: Instant,
-    /// The basis that it started on, if it compares everything.
-    full: Option<Vec<Footing>>,
+    /// It compares everything, and neither the basis nor a fence has changed since it began.
+    full: bool,
 }
 
 impl Repair {
@@ -70,16 +73,24 @@ impl Repair {
         }
     }
 
-    pub fn advance(&mut self, cx: &mut Context, memory: &Memory) {
+    /// The fenced keeper, once we have compared everything without it.
+    pub fn without(&self) -> Option<Absence> {
+        self.fenced.filter(|_| !self.behind)
+    }
+
+    pub fn advance(&mut self, cx: &mut Context, memory: &Memory, fenced: Option<Absence>) {
         if !acting_homes(cx, memory).any(|id| *id == cx.me) {
             *self = Self::default();
             return;
         }
         let live = memory.keepers.iter().filter(|id| !cx.is_silent(id));
-        let basis = live.map(|id| (*id, cx.fellows.life(id), cx.fellows.vouches(id)));
-        if !basis.clone().eq(self.basis.iter().copied()) {
-            self.basis = basis.collect();
-            (self.behind, self.next_pass) = (true, cx.now.instant + STEADY);
+        let basis = live.map(|id| (*id, cx.fellows.life(id), cx.vouches(id)));
+        let moved = !basis.clone().eq(self.basis.iter().copied());
+        if moved || fenced != self.fenced {
+            let steady = cx.now.instant + STEADY;
+            self.next_pass = if moved { steady } else { self.next_pass.min(steady) };
+            (self.basis, self.fenced, self.behind) = (basis.collect(), fenced, true);
+            self.pass.iter_mut().for_each(|pass| pass.full = false);
         }
         if self.pass.is_none() && cx.now.instant >= self.next_pass {
             self.start(cx, memory);
@@ -109,9 +120,9 @@ impl Repair {
         self.collected = !self.collected && !full && !standing_in;
         let homes: Vec<_> = acting_homes(cx, memory).collect();
         let sources = (memory.keepers.iter())
-            .filter(|id| fellows.role(id, &memory.epoch).is_some())
+            .filter(|id| fellows.role(id, &memory.epoch).is_some() && !cx.is_silent(id))
             .filter(|id| !self.collected || !homes.contains(id))
-            .map(|&id| Source { id, vouches: standing_in && fellows.vouches(&id), losses: None });
+            .map(|&id| Source { id, vouches: standing_in && cx.vouches(&id), losses: None });
 
         let floor = |stamp: Stamp, shift: u32| Stamp(stamp.0 >> shift << shift);
         let start = if full { Stamp(0) } else { floor(now.wall - RECENT, SHIFTS[0]) };
@@ -123,7 +134,7 @@ impl Repair {
         };
         let (merge, started) = (Merge::new(cx, memory.epoch, start..end, sources), now.instant);
         self.next_pass = started + PERIOD;
-        self.pass = Some(Pass { merge, started, full: full.then(|| self.basis.clone()) });
+        self.pass = Some(Pass { merge, started, full });
     }
 
     fn conclude(&mut self, cx: &Context, pass: Pass) {
@@ -131,7 +142,7 @@ impl Repair {
         let everyone = self.basis.iter().all(|(id, ..)| *id == cx.me || merged.contains(id));
         if everyone && !self.collected {
             self.compared_at = pass.started;
-            if pass.full.is_some_and(|basis| basis == self.basis) {
+            if pass.full {
                 (self.behind, self.next_full) = (false, pass.started + FULL_PERIOD);
             }
         }
@@ -144,7 +155,7 @@ fn acting_homes<'a>(cx: &'a Context, memory: &'a Memory) -> impl Iterator<Item =
     let crowded = move |id: &NodeId| {
         let answers = || {
             !cx.is_silent(id)
-                && cx.fellows.vouches(id)
+                && cx.vouches(id)
                 && cx.fellows.role(id, &memory.epoch) != Some(Role::Stuck)
         };
         match if *id == cx.me { cx.health } else { answers().then(|| cx.fellows.health(id))? } {

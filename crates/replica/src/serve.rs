@@ -114,7 +114,7 @@ impl Server {
         while let Some((_, (peer, id), standing, losses)) =
             self.held.pop_front_if(|(save, ..)| cx.saves.has_finished(*save))
         {
-            cx.port.send(peer, Body::Reply { id, losses, reply: Reply::Standing(standing) });
+            cx.port.send(peer, Body::Reply { id, losses, reply: Reply::Standing(standing.into()) });
         }
         let open = self.throttle.is_open(cx.now.instant);
         while self.running.len() < MAX_RUNNING
@@ -129,7 +129,7 @@ impl Server {
 /// `None` for a question that strays outside `span` or the limits.
 fn query(span: Span, question: Question) -> Option<Query> {
     match question {
-        Question::Standing => None,
+        Question::Standing(_) => None,
         Question::Summary { sent, shift } => {
             let width = sent.end.0.checked_sub(sent.start.0)?;
             let bounded = SHIFTS.contains(&shift)

@@ -2,11 +2,12 @@
 
 use base::{COPIES, GROUP, NodeId, Set};
 
+use crate::absent::{self, Absence};
 use crate::catch_up::CatchUp;
 use crate::context::Context;
 use crate::memory::{Disk, Epoch, Memory, Stage};
 use crate::merge::Merge;
-use crate::note::{Role, Standing, Status};
+use crate::note::{MAX_LIVES, Role, Standing, Status};
 use crate::repair::Repair;
 
 #[derive(Debug)]
@@ -104,11 +105,21 @@ impl Share {
 
     pub fn status(&self, cx: &Context) -> Option<Status> {
         let role = self.role(cx)?;
-        Some(Status { epoch: self.memory.epoch, role, integrity: cx.integrity(&self.memory) })
+        let (epoch, integrity) = (self.memory.epoch, cx.integrity(&self.memory));
+        Some(Status { epoch, role, integrity, without: self.without() })
+    }
+
+    fn without(&self) -> Option<Absence> {
+        if let State::Ready(repair) = &self.state { repair.without() } else { None }
     }
 
     pub fn standing(&self, cx: &Context) -> Standing {
+        let members: Set<_> = self.memory.members().copied().collect();
+        let cleared = cx.absent.cleared().iter();
         Standing {
+            own: cx.lives.own(),
+            lives: members.into_iter().map(|id| (id, cx.lives.of(&id))).take(MAX_LIVES).collect(),
+            cleared: cleared.filter(|it| it.0.overlaps(&self.memory.epoch.span)).copied().collect(),
             integrity: cx.integrity(&self.memory),
             settled: self.memory.stage == Stage::Settled,
             history: self.memory.history.clone(),
@@ -124,6 +135,17 @@ impl Share {
             State::Former => wanted.extend(self.memory.members()),
             State::Ready(_) => wanted.extend(&self.memory.keepers),
         }
+    }
+
+    /// See [`CatchUp::may_resume`].
+    pub fn resume(&mut self) {
+        if let State::CatchingUp(catch_up) = &mut self.state {
+            catch_up.resume();
+        }
+    }
+
+    pub fn awaits_standing(&self, peer: &NodeId, id: u64) -> bool {
+        matches!(&self.state, State::CatchingUp(catch_up) if catch_up.awaits(peer, id))
     }
 
     pub fn on_beat(&mut self, cx: &Context, peer: &NodeId) {
@@ -150,18 +172,31 @@ impl Share {
 
     /// Returns whether the share has become ready.
     pub fn advance(&mut self, cx: &mut Context) -> bool {
-        let caught_up = match &mut self.state {
-            State::CatchingUp(catch_up) => catch_up.advance(cx, &self.memory),
-            _ => false,
-        };
-        if caught_up {
-            self.memory.settle(&cx.directory);
+        let was_ready = self.is_ready();
+        if let State::CatchingUp(catch_up) = &mut self.state {
+            if catch_up.may_resume(cx, &self.memory) {
+                self.memory.disk = Disk::Sound;
+            } else if catch_up.advance(cx, &self.memory) {
+                self.memory.settle(&cx.directory);
+            } else {
+                return false;
+            }
             self.state = State::Ready(Repair::default());
         }
-        if let State::Ready(repair) = &mut self.state {
-            repair.advance(cx, &self.memory);
+        let State::Ready(repair) = &mut self.state else { return false };
+        let silent = absent::silent_to_all(cx, &self.memory);
+        if silent.is_some_and(|(id, _)| cx.lives.fence(id)) {
+            cx.saves.request();
         }
-        caught_up
+        let fenced = silent.and_then(|(id, term)| Some((id, term?)));
+        repair.advance(cx, &self.memory, fenced);
+        if let Some(absence) = fenced
+            && absent::is_made_good(cx, &self.memory, absence, repair.without().is_some())
+            && cx.absent.clear(&cx.lives, self.memory.epoch.span, absence)
+        {
+            cx.saves.request();
+        }
+        !was_ready
     }
 
     /// Whether three keepers other than `id` are acting homes that lack nothing.
@@ -177,7 +212,7 @@ impl Share {
     /// Whether a store that retires has nothing more to wait for. If too few keepers stay to take
     /// its place, only its leaving can bring in others.
     pub fn is_drained(&self, cx: &Context) -> bool {
-        let stays = |id: &&NodeId| **id != cx.me && cx.fellows.vouches(id) && !cx.is_silent(id);
+        let stays = |id: &&NodeId| **id != cx.me && cx.vouches(id) && !cx.is_silent(id);
         let staying = self.memory.keepers.iter().filter(stays).count();
         self.is_safe_without(cx, &cx.me) || (staying < COPIES && cx.directory.len() > GROUP)
     }

@@ -22,6 +22,11 @@ impl World {
         host.start(around).unwrap_or_else(|error| panic!("{node} cannot open its log: {error}"));
     }
 
+    /// Ends the process cleanly, as SIGTERM does.
+    pub fn stop(&mut self, node: Node) {
+        self.crash(node, Crash::Stop);
+    }
+
     /// Ends the process at once. What it had written still reaches the disk.
     pub fn kill(&mut self, node: Node) {
         self.crash(node, Crash::Kill);

@@ -85,6 +85,7 @@ impl Founding {
             ledger: settings.ledger.clone(),
             store: stores.then(|| StoreSetup {
                 condition: store::Condition::default(),
+                intact: false,
                 retention: settings.retention,
                 replica: settings.replica.clone(),
             }),

@@ -112,6 +112,7 @@ impl Host {
         setup.seed = self.timeline.rng.u64(..);
         setup.saved = self.storage.disk.saved.clone().into_iter().collect();
         if let Some(store) = &mut setup.store {
+            store.intact = std::mem::take(&mut self.storage.disk.stopped);
             let turn = &mut self.timeline.turn(around);
             store.condition = self.storage.open_log(turn, self.log, wall)?;
         }
@@ -124,6 +125,11 @@ impl Host {
     }
 
     pub fn crash(&mut self, around: Surroundings, how: Crash) {
+        if how == Crash::Stop {
+            for (link, _) in self.transport.links().collect::<Vec<_>>() {
+                self.transport.close(&mut self.timeline.turn(around), link);
+            }
+        }
         self.transport.fall_silent(&mut self.timeline.turn(around));
         self.transport.forget();
         self.storage.crash(how, &mut self.timeline.rng);

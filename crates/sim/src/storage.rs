@@ -25,12 +25,14 @@ const STEPS_IN_APPEND: u64 = 4;
 pub struct Disk {
     pub log: MemoryDisk,
     pub saved: BTreeMap<Vec<u8>, Vec<u8>>,
+    /// A clean stop left its marker, and no process has started since.
+    pub stopped: bool,
 }
 
 impl Disk {
     /// A separate copy.
     pub fn snapshot(&self) -> Self {
-        Self { log: self.log.snapshot(), saved: self.saved.clone() }
+        Self { log: self.log.snapshot(), saved: self.saved.clone(), stopped: self.stopped }
     }
 
     /// Every sound message in the log.
@@ -44,6 +46,7 @@ impl Disk {
 /// How a process ends.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Crash {
+    Stop,
     Kill,
     PowerCut,
 }
@@ -97,6 +100,7 @@ impl Storage {
 
     /// Ends the process. What was being written may have reached the disk, or part of it.
     pub fn crash(&mut self, how: Crash, rng: &mut fastrand::Rng) {
+        self.disk.stopped = how == Crash::Stop;
         if rng.bool() {
             self.commit_saves();
         }

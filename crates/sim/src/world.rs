@@ -114,6 +114,18 @@ impl World {
         self.install(setup)
     }
 
+    /// Adds a machine with the key of `node` and a copy of its disk, yet to be started. Unless it
+    /// is `relisted`, it gives out the other's address for its own.
+    pub fn add_twin(&mut self, node: Node, relisted: bool) -> Node {
+        let (mut setup, disk) = (self.setup(node).clone(), self.disk(node).snapshot());
+        if relisted {
+            setup.address = Some(Node(self.hosts.len() as u32).address());
+        }
+        let twin = self.install(setup);
+        self.swap_disk(twin, disk);
+        twin
+    }
+
     /// Chooses what the node runs from its next start.
     pub fn set_build(&mut self, node: Node, build: Build) {
         self.hosts[node.index()].build = build;

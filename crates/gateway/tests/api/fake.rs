@@ -104,6 +104,7 @@ impl Core {
                 return;
             }
             Command::Status => Reply::Status(Box::new(Status {
+                twin: None,
                 id: ID,
                 not_ready: self.refusal.map(|refusal| refusal.to_string()),
                 member: true,

@@ -129,6 +129,7 @@ pub struct Asked {
     pub denied: bool,
     /// When a write last reached it, by its arrival clock.
     pub date: Stamp,
+    pub terms: replica::Terms,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]

@@ -6,7 +6,7 @@ use std::time::Duration;
 use arrayvec::ArrayVec;
 use base::{COPIES, GROUP, Instant, NodeId, Refusal, Stamp, codec};
 use membership::View;
-use replica::PROOF_LIFE;
+use replica::{PROOF_LIFE, Terms};
 
 use crate::client::Context;
 use crate::client::errand::{Asked, Errand, Obstacle, Purpose, Relay, State, Whom};
@@ -60,6 +60,19 @@ fn compare_dates(errand: &mut Errand) -> bool {
     proven.into_iter().for_each(|keeper| keeper.proven = None);
     errand.reason = Refusal::CatchingUp;
     false
+}
+
+/// Drops the answers of keepers that their fellows know to be stale. Fails if too few are left.
+fn compare_terms(errand: &mut Errand) -> Result<(), Failed> {
+    let terms: ArrayVec<_, GROUP> =
+        errand.keepers.iter().map(|it| it.proven.and(Some(it.terms))).collect();
+    let slots = Terms::disputed(&terms);
+    for (_, keeper) in errand.keepers.iter_mut().enumerate().filter(|it| slots >> it.0 & 1 == 1) {
+        keeper.proven = None;
+        errand.findings.retain(|(id, _)| *id != keeper.id);
+    }
+    let enough = errand.count(|keeper| keeper.proven.is_some()) >= errand.need;
+    enough.then_some(()).ok_or(Failed::new(slots, Refusal::CatchingUp))
 }
 
 /// This node's own work, from its admission to its quorum.
@@ -173,6 +186,7 @@ impl Errands {
             obstacle: None,
             denied: false,
             date: Stamp(0),
+            terms: Terms::default(),
         };
         errand.keepers = group.keepers.iter().map(asked).collect();
         errand.need = match (&errand.whom, &errand.work) {
@@ -306,6 +320,8 @@ impl Errands {
         let Some(errand) = self.table.get_mut(number) else { return Ok(false) };
         let (rank, slots) = (usize::from(proven.leg.slot), 1 << proven.leg.slot);
         let id = errand.keepers[rank].id;
+        let dated = cx.keys.get(cx.identity, &id).and_then(|key| key.date_of(proven.proof));
+        let (date, terms) = dated.ok_or(Failed::new(slots, Refusal::Invalid))?;
         if let Some(reading) = proven.reading {
             let key = cx.keys.get(cx.identity, &id);
             let genuine = key.is_some_and(|key| reading.is_genuine(proven.leg.lock, &key));
@@ -322,12 +338,9 @@ impl Errands {
             errand.findings.retain(|(keeper, _)| *keeper != id);
             errand.findings.push((id, finding));
             errand.need = errand.need.max(scan_quorum(errand));
-        } else {
-            let date = cx.keys.get(cx.identity, &id).and_then(|key| key.date_of(proven.proof));
-            let date = date.ok_or(Failed::new(slots, Refusal::Invalid))?;
-            errand.keepers[rank].date = errand.keepers[rank].date.max(date);
         }
         let keeper = &mut errand.keepers[rank];
+        (keeper.date, keeper.terms) = (keeper.date.max(date), terms);
         (keeper.proven, keeper.state) = (keeper.proven.max(Some(proven.asked)), State::Idle);
         errand.hops = errand.hops.max(proven.relays + u8::from(via != LOCAL));
         errand.queued = errand.queued.max(proven.queued);
@@ -340,6 +353,9 @@ impl Errands {
             keeper.proven.take_if(|asked| *asked < errand.floor);
         }
         let enough = errand.count(|keeper| keeper.proven.is_some()) >= errand.need;
+        if enough {
+            compare_terms(errand)?;
+        }
         Ok(enough && (errand.work.is_read() || compare_dates(errand)))
     }
 

@@ -87,6 +87,7 @@ impl Core {
     }
 
     pub(super) fn keeper_on_directory(&mut self) {
+        self.look_for_twin(false);
         if let Some(keeper) = &mut self.keeper {
             keeper.replica.set_directory(self.now, self.gossip.directory());
         }
@@ -128,6 +129,7 @@ impl Core {
             replica::Action::VoteOut(store) => self.gossip.vote_out(now, store),
             replica::Action::Pardon(store) => self.gossip.pardon(now, store),
             replica::Action::Reconcile(peer) => self.gossip.reconcile(now, peer),
+            replica::Action::Overtaken => self.look_for_twin(true),
             replica::Action::Changed => {
                 if let Some(keeper) = &mut self.keeper {
                     keeper.changed = now;

@@ -12,6 +12,7 @@ mod saved;
 mod status;
 mod streams;
 mod transfer;
+mod twin;
 
 use std::collections::VecDeque;
 use std::net::SocketAddr;
@@ -33,6 +34,7 @@ use crate::link::{LOCAL, Links};
 use crate::machine::{Input, LinkId, Machine, Output, Setup};
 use crate::overlay::Overlay;
 use crate::overlay::dial::Dials;
+use crate::overlay::twin::Twin;
 use crate::streams::channel::Channel;
 use crate::streams::follow::Followers;
 use crate::streams::replay::Replays;
@@ -63,6 +65,7 @@ pub struct Core {
     pub(crate) links: Links,
     pub(crate) overlay: Overlay,
     pub(crate) dials: Dials,
+    twin: Twin,
 
     // Transfer
     pub(crate) transfer: Transfer,
@@ -93,8 +96,11 @@ impl Machine for Core {
     fn handle(&mut self, now: Now, input: Input, out: &mut Vec<Output>) {
         self.now = now;
         std::mem::swap(&mut self.out, out);
-        self.on_input(input);
+        if let Some(input) = self.twin_takes(input) {
+            self.route(input);
+        }
         while self.step() {}
+        self.withhold_dials();
         std::mem::swap(&mut self.out, out);
     }
 
@@ -127,12 +133,21 @@ impl Core {
             now.instant,
         );
         let keeper = setup.store.map(|store| {
-            let state = saved.take_one(Shelf::Replica);
-            let replica =
-                Replica::new(store.replica, id, gossip.directory(), store.condition, state, now);
+            let start = replica::Setup {
+                config: store.replica,
+                identity: identity.clone(),
+                condition: store.condition,
+                saved: saved.take_one(Shelf::Replica),
+                intact: store.intact,
+                seed: setup.seed,
+            };
+            let replica = Replica::new(start, gossip.directory(), now);
             let counted = saved.take_one(Shelf::Retention);
             Box::new(Keeper::new(now, replica, store.condition, store.retention, counted))
         });
+        let listed = gossip.directory().store(&id).filter(|it| it.live && keeper.is_some());
+        let elsewhere = listed.map(|it| it.address).filter(|it| setup.address != Some(*it));
+        let twin = Twin::new(now, setup.seed, elsewhere);
         let mut rng = fastrand::Rng::with_seed(setup.seed);
         let transfer = Transfer::new(id, setup.credential.is_some(), rng.fork());
         let client = Client::new(id, rng.fork());
@@ -153,6 +168,7 @@ impl Core {
             links: Links::default(),
             overlay: Overlay::default(),
             dials: Dials::default(),
+            twin,
 
             transfer,
 
@@ -203,7 +219,7 @@ impl Core {
         self.out.push(Output::Reply { call, reply });
     }
 
-    fn on_input(&mut self, input: Input) {
+    fn route(&mut self, input: Input) {
         let now = self.now.instant;
         match input {
             Input::Wake => self.on_wake(),
@@ -249,6 +265,7 @@ impl Core {
             Frame::Unsubscribe { topic, stream } => self.on_unsubscribe(id, topic, stream),
             Frame::Receipts(numbers) => self.on_receipts(id, numbers),
             Frame::Hello(_) => self.close(id, "a second hello"),
+            Frame::Twin(_) => self.close(id, "a claim to our key"),
             Frame::Place(place) => self.on_place(id, *place),
             Frame::Gaps(gaps) => self.on_gaps(id, gaps),
             Frame::Ledger(note) => self.on_ledger_note(id, *note),
@@ -283,6 +300,7 @@ impl Core {
     fn step(&mut self) -> bool {
         // The directory comes first: a change of view must end feeds before they say more.
         self.gossip_step()
+            || self.twin_step()
             || self.keeper_step()
             || self.ledger_step()
             || self.transfer_step()
@@ -306,6 +324,7 @@ impl Core {
             self.keeper_tick();
             self.streams_tick();
             self.overlay_tick();
+            self.twin.tick(self.now.instant);
         }
     }
 }

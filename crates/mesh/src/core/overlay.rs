@@ -24,6 +24,11 @@ impl Core {
         self.save_neighbours();
     }
 
+    pub(super) fn close_all(&mut self, why: &str) {
+        let links = self.links.greeting.keys().chain(self.links.open.keys());
+        links.copied().collect::<Vec<_>>().into_iter().for_each(|id| self.close(id, why));
+    }
+
     /// Whether this node has no address to join through.
     pub(super) fn is_founder(&self) -> bool {
         self.dials.joining.bootstrap.is_empty()

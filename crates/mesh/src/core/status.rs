@@ -22,7 +22,9 @@ impl Core {
         });
         Status {
             id: self.id,
-            not_ready: self.not_ready().or_else(|| store.as_ref()?.replica.not_ready.clone()),
+            not_ready: (self.twin.not_ready().or_else(|| self.not_ready()))
+                .or_else(|| store.as_ref()?.replica.not_ready.clone()),
+            twin: self.twin.other(),
             member: self.credential.is_some() && !self.is_barred(),
             cell: self.links.cell().index(),
             cells: self.links.cell().count(),

@@ -63,6 +63,8 @@ pub struct Duty {
     pub leg: Leg,
     pub key: SharedKey,
     proof: Proof,
+    /// When a write began, by the arrival clock.
+    arrived: Stamp,
     pub view: View,
     pub access: Access,
     since: Instant,
@@ -139,7 +141,7 @@ impl Keeper {
     fn begin(&mut self, now: Now, task: Task, out: &mut Vec<Output>) {
         match task {
             Task::Publish(mut duty, bundle) => {
-                duty.proof = duty.key.dated(duty.proof, self.arrivals.read(now.instant));
+                duty.arrived = self.arrivals.read(now.instant);
                 self.duties.push_back((duty, Ok(())));
                 for (count, record) in (1..).zip(bundle.iter().cloned()) {
                     let arrived = self.arrivals.for_publish(now.instant);
@@ -228,6 +230,7 @@ impl Core {
             leg,
             key,
             proof,
+            arrived: Stamp(0),
             view: attempt.view,
             access,
             since: self.now.instant,
@@ -337,7 +340,7 @@ impl Core {
             .and(result.clone().map(drop).map_err(refusal_for));
         *so_far = so_far.and(this);
         if let Some((duty, result)) = duties.pop_front_if(|_| last) {
-            self.prove(duty, result.map(|()| None));
+            self.prove(duty, topic, result.map(|()| None));
         }
     }
 
@@ -350,14 +353,18 @@ impl Core {
     ) {
         self.prove(
             duty,
+            topic,
             self.keeps(duty.access, topic, duty.view).and(result.map_err(refusal_for)),
         );
     }
 
-    fn prove(&mut self, duty: Duty, result: Result<Option<Box<Reading>>, Refusal>) {
+    fn prove(&mut self, duty: Duty, topic: TopicId, result: Result<Option<Box<Reading>>, Refusal>) {
         let Duty { owner, leg, proof, since, queued, .. } = duty;
         match result {
             Ok(reading) => {
+                let replica = &self.keeper.as_ref().expect("only a keeper has duties").replica;
+                let terms = replica.terms(duty.access, topic.prefix());
+                let proof = duty.key.dated(proof, duty.arrived, terms);
                 let proven = Proven { leg, proof, reading, asked: since, queued, relays: 0 };
                 self.transfer.finish(Outcome { owner, via: LOCAL, result: Ok(proven) });
             }

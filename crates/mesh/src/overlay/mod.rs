@@ -5,6 +5,7 @@ mod gaps;
 pub mod handshake;
 mod join;
 mod room;
+pub mod twin;
 
 use std::net::SocketAddr;
 use std::time::Duration;

@@ -83,6 +83,16 @@ pub enum Frame {
     Gossip(Box<membership::Note>),
     Replica(Box<replica::Note>),
     Keeper(Box<KeeperNote>),
+    /// All that two processes with one key say to each other.
+    Twin(Claim),
+}
+
+/// The lesser of two serves: one that is serving already, and else the elder.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Claim {
+    pub stands_by: bool,
+    pub started: Stamp,
+    pub process: u64,
 }
 
 /// How soon a transport should send a frame.
@@ -190,7 +200,9 @@ impl Frame {
             Self::Item { item: Item::Message(_), .. } => Purpose::Delivery,
             Self::Ledger(_) => Purpose::Checkpoint,
             Self::Replica(_) | Self::Keeper(_) => Purpose::Replica,
-            Self::Hello(_) | Self::Place(_) | Self::Gaps(_) | Self::Gossip(_) => Purpose::Overlay,
+            Self::Hello(_) | Self::Place(_) | Self::Gaps(_) | Self::Gossip(_) | Self::Twin(_) => {
+                Purpose::Overlay
+            }
             _ => Purpose::Subscription,
         }
     }

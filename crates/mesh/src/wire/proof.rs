@@ -1,6 +1,7 @@
 //! Hash-lock proofs: a keeper shows that it did the work, and any relay can check with one hash.
 
-use base::{Identity, Key, Map, NodeId, Record, Stamp, codec, short_hash};
+use base::{GROUP, Identity, Key, Map, NodeId, Record, Stamp, codec, short_hash};
+use replica::Terms;
 use serde::{Deserialize, Serialize};
 
 use crate::wire::frame::{Attempt, Reading, Seal, ShortId, Work};
@@ -16,14 +17,14 @@ const KEYS_KEPT: usize = 8192;
 pub struct Proof {
     /// Known only to an origin and one keeper, until the keeper has done the work.
     secret: [u8; 16],
-    /// For a write: when it arrived.
     date: Option<Date>,
 }
 
-/// A coarse reading of a keeper's arrival clock, which only the origin can check.
+/// A coarse reading of a keeper's arrival clock, and its terms. Only the origin can check them.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 struct Date {
     ticks: [u8; 4],
+    terms: Terms,
     mac: [u8; 4],
 }
 
@@ -64,20 +65,22 @@ impl SharedKey {
         short_hash(&bytes).into()
     }
 
-    pub fn dated(&self, proof: Proof, arrived: Stamp) -> Proof {
+    pub fn dated(&self, proof: Proof, arrived: Stamp, terms: Terms) -> Proof {
         let ticks = ((arrived.0 >> TICK_SHIFT) as u32).to_le_bytes();
-        let mut bytes = [0; 36];
+        let mut bytes = [0; 36 + 8 * GROUP];
         bytes[..16].copy_from_slice(&self.0[16..]);
         bytes[16..32].copy_from_slice(&proof.secret);
-        bytes[32..].copy_from_slice(&ticks);
+        bytes[32..36].copy_from_slice(&ticks);
+        bytes[36..].copy_from_slice(&terms.to_bytes());
         let mac = *short_hash(&bytes).first_chunk().expect("a hash is longer");
-        Proof { date: Some(Date { ticks, mac }), ..proof }
+        Proof { date: Some(Date { ticks, terms, mac }), ..proof }
     }
 
-    /// The arrival that the keeper put on `proof`, rounded down by up to a second.
-    pub(crate) fn date_of(&self, proof: Proof) -> Option<Stamp> {
-        let arrived = Stamp(u64::from(u32::from_le_bytes(proof.date?.ticks)) << TICK_SHIFT);
-        (self.dated(proof, arrived) == proof).then_some(arrived)
+    /// The arrival that the keeper put on `proof`, rounded down by up to a second, and its terms.
+    pub(crate) fn date_of(&self, proof: Proof) -> Option<(Stamp, Terms)> {
+        let Date { ticks, terms, .. } = proof.date?;
+        let arrived = Stamp(u64::from(u32::from_le_bytes(ticks)) << TICK_SHIFT);
+        (self.dated(proof, arrived, terms) == proof).then_some((arrived, terms))
     }
 
     fn mac(&self, lock: Lock, body: &[u8]) -> [u8; 16] {
@@ -187,10 +190,15 @@ mod tests {
     #[test]
     fn a_date_cannot_be_changed_removed_or_moved_to_another_proof() {
         let (bare, arrived) = (Proof::from([4; 16]), Stamp(5 << 40));
-        let dated = KEY.dated(bare, arrived);
-        assert_eq!((dated.lock(), KEY.date_of(dated)), (bare.lock(), Some(arrived)));
+        let dated = KEY.dated(bare, arrived, Terms::default());
+        assert_eq!(
+            (dated.lock(), KEY.date_of(dated)),
+            (bare.lock(), Some((arrived, Terms::default())))
+        );
         let changed = Proof { date: dated.date.map(|it| Date { ticks: [0; 4], ..it }), ..dated };
-        for forged in [bare, changed, Proof { secret: [5; 16], ..dated }] {
+        let terms = codec::decode(&[1; 2 * GROUP]).unwrap();
+        let later = Proof { date: dated.date.map(|it| Date { terms, ..it }), ..dated };
+        for forged in [bare, changed, later, Proof { secret: [5; 16], ..dated }] {
             assert_eq!(KEY.date_of(forged), None);
         }
     }

@@ -1,6 +1,7 @@
 //! The data folder, and the threads that keep its IO off the event loop.
 
 mod label;
+mod marker;
 mod state;
 mod workers;
 
@@ -17,6 +18,7 @@ use membership::Charter;
 use mesh::Input;
 use store::{Append, Condition, Expiry, FileDisk, Query, Store};
 
+use self::marker::Marker;
 pub use self::state::Saved;
 use self::state::{Change, State};
 use self::workers::Reporter;
@@ -25,6 +27,7 @@ use crate::config::Rate;
 
 /// The folder of the message log, within a node's data folder.
 pub const LOG_FOLDER: &str = "log";
+const STATE_FILE: &str = "state.redb";
 /// Threads for queries that a user may be waiting for.
 const READERS: usize = 2;
 const ALIVE: &str = "a disk thread runs until its queue is closed";
@@ -38,7 +41,10 @@ pub struct Disk {
     reporter: Reporter,
     results: Receiver<Input>,
     threads: Threads,
+    marker: Option<Marker>,
     lock: Option<File>,
+    /// The folder was found as a clean stop had left it.
+    pub intact: bool,
 }
 
 struct Log {
@@ -78,14 +84,17 @@ impl Disk {
             reporter: Reporter { results: sender, waker },
             results,
             threads: Threads::default(),
+            marker: None,
             lock: None,
+            intact: false,
         }
     }
 
     /// Locks the data folder, reads what was saved there, and keeps later saves.
     pub fn open_state(&mut self, data: &Path, charter: &Charter) -> Result<Saved> {
         self.lock = Some(lock(data)?);
-        let (state, saved) = State::open(data.join("state.redb"))?;
+        self.intact = Marker::take(data);
+        let (state, saved) = State::open(data.join(STATE_FILE))?;
         label::claim(data, charter, &saved)?;
         let ((saver, queue), reporter) = (mpsc::channel(), self.reporter.clone());
         self.threads.spawn("save", || workers::save(state, queue, reporter))?;
@@ -119,6 +128,7 @@ impl Disk {
             }
             io::Result::Ok(sender)
         };
+        self.marker = self.saver.as_ref().map(|_| Marker::new(data));
         self.log = Some(Log {
             appender,
             readers: pool("read", READERS)?,
@@ -164,12 +174,19 @@ impl Disk {
 
     /// The next piece of finished work.
     pub fn poll(&mut self) -> Option<Input> {
-        self.results.try_recv().ok()
+        self.results.try_recv().ok().inspect(|input| self.note(input))
     }
 
     /// The same, but waits for it. `None` from `until` on.
     pub fn wait(&mut self, until: Instant) -> Option<Input> {
-        self.results.recv_timeout(until.checked_duration_since(Instant::now())?).ok()
+        let input = self.results.recv_timeout(until.checked_duration_since(Instant::now())?);
+        input.ok().inspect(|input| self.note(input))
+    }
+
+    fn note(&mut self, input: &Input) {
+        if let (Input::Saved { .. }, Some(marker)) = (input, &mut self.marker) {
+            marker.has_saved = true;
+        }
     }
 
     fn log(&mut self) -> &mut Log {

@@ -12,17 +12,17 @@ use crate::clock::{Basis, COPY_MARGIN, Clock, MAX_LAG, Reading};
 use crate::context::Context;
 use crate::fellows::Fellows;
 use crate::heart::Heart;
-use crate::memory::Saved;
+use crate::lives::Lives;
+use crate::memory::{Disk, Roll, Saved, Stage};
 use crate::note::Health;
 use crate::port::{Port, Saves, Throttle};
 use crate::recovery::Recovery;
 use crate::serve::Server;
 use crate::share::{self, Share, State};
-use crate::{Access, Action, Arrival, Config, PROOF_LIFE, Report};
+use crate::{Access, Action, Arrival, PROOF_LIFE, Report, Setup, Terms, vote};
 
 /// The least time between saves that only record how far fellows have come.
 const SAVE_PERIOD: Duration = Duration::from_secs(1);
-const VOTE_PERIOD: Duration = Duration::from_secs(60);
 /// How long a failed copy makes us say that we can take no more.
 const UNABLE_FOR: Duration = Duration::from_secs(30);
 /// A store counts as full once less than one part in this many of its room is left. Repair
@@ -42,21 +42,20 @@ pub struct Replica {
     saved_at: Instant,
     unable_until: Instant,
     retiring: bool,
+    /// We have met a life of our key that our disk knew nothing of.
+    overtaken: bool,
 }
 
 impl Replica {
-    /// `saved` is the value of the last [`Action::Save`] that is on disk.
-    pub fn new(
-        config: Config,
-        me: NodeId,
-        directory: &Directory,
-        condition: Condition,
-        saved: Option<Vec<u8>>,
-        now: Now,
-    ) -> Self {
+    pub fn new(setup: Setup, directory: &Directory, now: Now) -> Self {
+        let Setup { config, identity, condition, saved, intact, seed } = setup;
         let saved = saved.as_deref().and_then(Saved::decode);
         let recovery = Recovery::new(&condition, saved.as_ref());
-        let Saved { memories, seen, anchor, .. } = saved.unwrap_or_default();
+        let Saved { memories, seen, anchor, roll, .. } = saved.unwrap_or_default();
+        let served =
+            memories.iter().filter(|it| (it.stage, it.disk) == (Stage::Settled, Disk::Sound));
+        let resumed: Vec<_> =
+            served.filter(|_| intact && roll.life > 0).map(|it| it.epoch).collect();
         let shares = memories.into_iter().map(|mut memory| {
             memory.disk = memory.disk.min(recovery.disk(false));
             Share { memory, state: State::Dormant }
@@ -73,10 +72,13 @@ impl Replica {
             saved_at: now.instant,
             unable_until: now.instant,
             retiring: false,
+            overtaken: false,
             cx: Context {
                 intake: Throttle::new(config.repair_rate),
                 config,
-                me,
+                me: identity.id(),
+                lives: Lives::new(identity, roll.life, seed, roll.others),
+                absent: roll.absent,
                 now,
                 directory: Directory::default(),
                 fellows: Fellows { seen: seen.into_iter().collect(), ..Fellows::default() },
@@ -92,14 +94,16 @@ impl Replica {
             },
         };
         replica.set_directory(now, directory);
+        let resuming = replica.shares.iter_mut().filter(|it| resumed.contains(&it.memory.epoch));
+        resuming.for_each(Share::resume);
         replica
     }
 
     /// Whether to take a write or answer a read at `position`. Ask before the work, and again
     /// before releasing its result: that second check is what a fence relies on.
     pub fn admits(&self, access: Access, position: u64, view: View) -> Result<(), Refusal> {
-        let share = self.shares.iter().find(|share| share.memory.epoch.span.contains(position));
-        let share = share.filter(|it| it.memory.epoch.view == view).ok_or(Refusal::StaleView)?;
+        let share = self.share_at(position).filter(|it| it.memory.epoch.view == view);
+        let share = share.ok_or(Refusal::StaleView)?;
         match &share.state {
             State::Ready(_) => Ok(()),
             State::CatchingUp(catch_up) => catch_up.admits(access),
@@ -112,13 +116,18 @@ impl Replica {
     pub fn may_stamp(&self, now: Instant, position: u64, arrival: Stamp) -> bool {
         let agrees = |id: &&NodeId| match self.cx.fellows.table.get(*id) {
             Some(fellow) => {
-                fellow.horizon >= arrival + COPY_MARGIN && arrival - fellow.clock(now) <= MAX_LAG
+                fellow.recorded.life == self.cx.lives.own().life.number
+                    && fellow.horizon >= arrival + COPY_MARGIN
+                    && arrival - fellow.clock(now) <= MAX_LAG
             }
             None => **id == self.cx.me && self.clock.horizon >= arrival + COPY_MARGIN,
         };
-        let share = self.shares.iter().find(|share| share.memory.epoch.span.contains(position));
-        let keepers = share.iter().flat_map(|share| &share.memory.keepers);
-        keepers.filter(agrees).nth(COPIES - 1).is_some()
+        self.keepers_at(position).iter().filter(agrees).nth(COPIES - 1).is_some()
+    }
+
+    /// What to send with a proof for `position`. Ask as the proof is released.
+    pub fn terms(&self, access: Access, position: u64) -> Terms {
+        Terms::of(&self.cx, self.keepers_at(position), access)
     }
 
     /// The stores that we need links to. Some may have departed.
@@ -182,6 +191,20 @@ impl Replica {
     pub fn retire(&mut self, now: Now) {
         (self.cx.now, self.retiring) = (now, true);
         self.advance();
+    }
+
+    /// Takes the operator's word that `store` will never run again, and passes it on. Returns false
+    /// unless it is a fellow that we cannot reach.
+    pub fn give_up(&mut self, now: Now, store: NodeId) -> bool {
+        let cx = &mut self.cx;
+        cx.now = now;
+        if cx.is_missing(&store)
+            && cx.absent.give_up(&cx.lives, (store, cx.lives.of(&store).term()))
+        {
+            cx.saves.request();
+            self.advance();
+        }
+        self.cx.is_dead(&store)
     }
 
     /// While `distrusted`, the peer's copies are not counted.
@@ -260,7 +283,7 @@ impl Replica {
         if self.cx.fellows.unsaved && now.instant - self.saved_at >= SAVE_PERIOD {
             self.cx.saves.request();
         }
-        self.vote();
+        vote::cast(&mut self.cx, &self.shares);
         self.advance();
     }
 
@@ -278,6 +301,12 @@ impl Replica {
             }
             Some(_) => catching_up,
         };
+        let excused = |id: &NodeId| {
+            let spans =
+                kept().filter(|it| it.memory.keepers.contains(id)).map(|it| it.memory.epoch.span);
+            let mut cleared = spans.map(|span| cx.absent.is_cleared(&cx.lives, id, [span; 2]));
+            cx.is_dead(id) || (cx.is_silent(id) && cleared.all(|is| is))
+        };
         Report {
             not_ready,
             spans: kept().count(),
@@ -286,15 +315,29 @@ impl Replica {
             copied_messages: cx.port.copied_messages,
             copied_bytes: cx.port.copied_bytes,
             silent: self.wanted().filter(|id| cx.is_silent(id)).collect(),
+            excused: self.wanted().filter(excused).collect(),
             drained: self.retiring && kept().all(|share| share.is_drained(cx)),
             handed_over: cx.has_departed(&cx.me) && self.shares.is_empty(),
         }
     }
 
+    fn share_at(&self, position: u64) -> Option<&Share> {
+        self.shares.iter().find(|share| share.memory.epoch.span.contains(position))
+    }
+
+    fn keepers_at(&self, position: u64) -> &[NodeId] {
+        self.share_at(position).map_or(&[], |share| &share.memory.keepers)
+    }
+
+    /// We may have proved a record that we have now lost.
     fn doubt(&mut self) {
+        self.cx.hold_until = self.cx.now.instant + PROOF_LIFE;
+        self.distrust_disk();
+    }
+
+    fn distrust_disk(&mut self) {
         self.server.losses += 1;
         self.recovery.lossy = true;
-        self.cx.hold_until = self.cx.now.instant + PROOF_LIFE;
         self.cx.saves.doubts = self.cx.saves.request();
         self.shares.iter_mut().for_each(|share| share.damaged(&self.cx));
         self.cx.port.actions.push_back(Action::Changed);
@@ -318,22 +361,6 @@ impl Replica {
             Health::Unable
         } else {
             self.condition.crowding.map_or(Health::Able, |topic| Health::Crowded(topic.prefix()))
-        }
-    }
-
-    /// Votes against each long-silent fellow whose spans no longer need it.
-    fn vote(&mut self) {
-        let (now, cx) = (self.cx.now.instant, &mut self.cx);
-        let due = cx.fellows.table.iter().filter(|(id, fellow)| {
-            let shared = || self.shares.iter().filter(|share| share.memory.keepers.contains(id));
-            cx.is_long_gone(id)
-                && fellow.voted_at.is_none_or(|at| now - at >= VOTE_PERIOD)
-                && shared().any(Share::is_kept)
-                && shared().all(|share| !share.is_kept() || share.is_safe_without(cx, id))
-        });
-        for id in due.map(|(id, _)| *id).collect::<Vec<_>>() {
-            cx.fellows.table[&id].voted_at = Some(now);
-            cx.port.actions.push_back(Action::VoteOut(id));
         }
     }
 
@@ -366,6 +393,9 @@ impl Replica {
         if changed {
             cx.port.actions.push_back(Action::Changed);
         }
+        if cx.absent.prune(&cx.lives, |id| cx.fellows.beat(id).is_none()) {
+            cx.saves.request();
+        }
         self.server.advance(cx);
         if self.shares.iter_mut().any(|share| share.is_ready() || share.merge().is_some()) {
             self.clock.start_using();
@@ -377,10 +407,12 @@ impl Replica {
     }
 
     fn save(&mut self) {
-        let Context { fellows, saves, port, now, .. } = &mut self.cx;
+        let Context { fellows, lives, absent, saves, port, now, .. } = &mut self.cx;
         // While the directory may be incomplete, so may the list of our fellows.
         if !self.shares.is_empty() && self.shares.iter().all(Share::is_ready) {
             fellows.seen.retain(|id, _| fellows.table.contains_key(id));
+            lives.retain(|id| fellows.table.contains_key(id));
+            absent.prune(lives, |id| fellows.table.contains_key(id));
         }
         let saved = Saved {
             memories: self.shares.iter().map(|share| share.memory.clone()).collect(),
@@ -388,6 +420,11 @@ impl Replica {
             witness: self.recovery.witness,
             mended: self.recovery.mended,
             anchor: self.clock.anchor(*now),
+            roll: Roll {
+                life: lives.own().life.number,
+                others: lives.others(),
+                absent: absent.clone(),
+            },
         };
         port.actions.push_back(Action::Save(saved.encode()));
         saves.started += 1;

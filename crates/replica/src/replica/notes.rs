@@ -1,19 +1,21 @@
 //! What fellows tell us, ask us and answer.
 
-use base::{NodeId, Now};
+use base::{COPIES, NodeId, Now};
 
 use super::Replica;
 use crate::Action;
+use crate::absent::{Absence, MAX_ABSENT};
 use crate::clock::Reading;
+use crate::lives::Known;
 use crate::memory::{Disk, Epoch};
-use crate::note::{Beat, Body, Integrity, Note, Question, Reply, Standing};
+use crate::note::{Beat, Body, Integrity, MAX_LIVES, Note, Question, Reply, Standing};
 use crate::share::State;
 
 impl Replica {
     pub fn on_note(&mut self, now: Now, peer: NodeId, note: Note) {
         self.cx.now = now;
         match note.0 {
-            Body::Beat(beat) => self.on_beat(peer, beat),
+            Body::Beat(beat) => self.on_beat(peer, *beat),
             Body::Ask { id, epoch, question } => self.on_ask(peer, id, epoch, question),
             Body::Reply { id, losses, reply } => self.on_reply(peer, id, losses, reply),
         }
@@ -21,9 +23,18 @@ impl Replica {
     }
 
     fn on_beat(&mut self, peer: NodeId, beat: Beat) {
+        if self.cx.directory.store(&peer).is_none() {
+            return self.cx.port.actions.push_back(Action::Reconcile(peer));
+        }
+        self.hear_of_us(beat.yours.0);
+        beat.news.given_up.iter().take(MAX_ABSENT).for_each(|it| self.hear_of_death(&peer, *it));
         let cx = &mut self.cx;
-        if cx.directory.store(&peer).is_none() {
-            return cx.port.actions.push_back(Action::Reconcile(peer));
+        cx.learn(peer, beat.own);
+        for &(id, known) in beat.news.silent.iter().take(MAX_ABSENT) {
+            // To fence a store, we must find it silent ourselves.
+            if cx.fellows.table.contains_key(&id) {
+                cx.learn(id, Known { floor: 0, ..known });
+            }
         }
         // This may be the first input after a long pause.
         cx.check_company();
@@ -43,10 +54,34 @@ impl Replica {
         if cx.fellows.beat(&peer).is_none() {
             cx.port.actions.push_back(Action::Pardon(peer));
         }
-        if cx.fellows.on_beat(cx.now.instant, peer, beat) {
+        if cx.fellows.on_beat(cx.now.instant, peer, beat, cx.lives.own()) {
             cx.saves.request();
         }
         self.shares.iter_mut().for_each(|share| share.on_beat(cx, &peer));
+    }
+
+    fn hear_of_us(&mut self, known: Known) {
+        if self.cx.lives.answer(known) {
+            // Once is to be expected of a start on an old disk.
+            if std::mem::replace(&mut self.overtaken, true) || self.cx.caught_up {
+                self.cx.port.actions.push_back(Action::Overtaken);
+            }
+            self.distrust_disk();
+        }
+    }
+
+    /// Takes a fellow's word that an operator has given a store up, for up to two of a group.
+    fn hear_of_death(&mut self, peer: &NodeId, absence @ (id, _): Absence) {
+        let cx = &mut self.cx;
+        let groups = self.shares.iter().map(|share| &share.memory.keepers);
+        let mut groups = groups.filter(|group| group.contains(&id));
+        if cx.fellows.is_wanted(peer)
+            && cx.is_missing(&id)
+            && groups.all(|group| group.iter().filter(|it| cx.is_dead(it)).count() < COPIES - 1)
+            && cx.absent.give_up(&cx.lives, absence)
+        {
+            cx.saves.request();
+        }
     }
 
     fn on_ask(&mut self, peer: NodeId, id: u64, epoch: Epoch, question: Question) {
@@ -59,11 +94,20 @@ impl Replica {
             self.server.reply(cx, asker, Reply::Stale);
         } else if self.server.is_busy_with(&peer) {
             self.server.reply(cx, asker, Reply::Failed);
-        } else if question == Question::Standing {
+        } else if let Question::Standing(theirs) = question {
+            let keepers = group.keepers.clone();
+            cx.learn(peer, theirs);
             let lossy = self.recovery.disk(cx.caught_up) == Disk::Damaged;
             let integrity = if lossy { Integrity::Lossy } else { Integrity::Unknown };
-            let blank =
-                Standing { integrity, settled: false, history: Vec::new(), outlived: Vec::new() };
+            let blank = Standing {
+                integrity,
+                settled: false,
+                history: Vec::new(),
+                outlived: Vec::new(),
+                own: cx.lives.own(),
+                lives: keepers.iter().map(|id| (*id, cx.lives.of(id))).collect(),
+                cleared: Vec::new(),
+            };
             let standing = share.map_or(blank, |share| {
                 cx.pledge(&mut share.memory);
                 share.standing(cx)
@@ -74,7 +118,23 @@ impl Replica {
         }
     }
 
+    /// Our own memory of lives and fences may have gone back with the disk.
+    fn hear_of_lives(&mut self, peer: NodeId, standing: &Standing) {
+        self.cx.learn(peer, standing.own);
+        for &(id, known) in standing.lives.iter().take(MAX_LIVES) {
+            if id == self.cx.me { self.hear_of_us(known) } else { self.cx.learn(id, known) }
+        }
+        for &(span, absence) in standing.cleared.iter().take(MAX_ABSENT) {
+            self.cx.absent.clear(&self.cx.lives, span, absence);
+        }
+    }
+
     fn on_reply(&mut self, peer: NodeId, id: u64, losses: u64, mut reply: Reply) {
+        if let Reply::Standing(standing) = &reply
+            && self.shares.iter().any(|share| share.awaits_standing(&peer, id))
+        {
+            self.hear_of_lives(peer, standing);
+        }
         let cx = &mut self.cx;
         if let Reply::Records { records, clock, .. } = &mut reply
             && cx.directory.store(&peer).is_some()

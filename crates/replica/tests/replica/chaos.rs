@@ -25,8 +25,17 @@ fn run(seed: u64) {
             let listed = world.hosts[host].data.directory.store(&world.hosts[host].id).is_some();
             match world.rng.u8(..10) {
                 0..=3 if !running => world.start(host),
+                0 if world.rng.bool() => world.stop(host),
                 0 => world.kill(host),
-                1 => world.restart(host),
+                1 if world.rng.bool() => world.restart(host),
+                1 => {
+                    // A copy that carries the marker of a clean stop may be restored later.
+                    world.stop(host);
+                    if let Some(snapshot) = snapshots.get_mut(host) {
+                        *snapshot = Some(world.hosts[host].data.snapshot());
+                    }
+                    world.start(host);
+                }
                 2 | 3 if losses < LOSSES && host < snapshots.len() && !leaving.contains(&host) => {
                     losses += 1;
                     if world.rng.bool() {

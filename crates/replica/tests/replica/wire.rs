@@ -1,7 +1,7 @@
 //! Notes and saved state that are not what they should be.
 
 use base::codec;
-use replica::{Action, Note, Replica};
+use replica::{Action, Note, Replica, Setup};
 
 use crate::world::{World, secs};
 
@@ -41,12 +41,13 @@ fn mangled_notes_from_one_store_stop_nothing() {
 #[test]
 fn no_saved_state_makes_a_store_ready() {
     let mut world = World::new(2, 6);
-    let (directory, me, now) = (world.directory(), world.hosts[0].id, world.now());
+    let (directory, me, now) = (world.directory(), world.hosts[0].identity.clone(), world.now());
     let saved = world.hosts[0].data.saved.clone().unwrap();
     for _ in 0..2000 {
         let saved = Some(mangle(&mut world.rng, saved.clone()));
         let (config, condition) = Default::default();
-        let mut replica = Replica::new(config, me, &directory, condition, saved, now);
+        let setup = Setup { config, identity: me.clone(), condition, saved, intact: true, seed: 1 };
+        let mut replica = Replica::new(setup, &directory, now);
         assert!(
             std::iter::from_fn(|| replica.poll()).any(|action| matches!(action, Action::Save(_)))
         );

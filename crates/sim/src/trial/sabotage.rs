@@ -94,7 +94,8 @@ impl Unfenced {
         let key = SharedKey(self.identity.shared_key(&record.origin())?);
         let proof = key.proof(Subject::of(work), ShortId::from(&self.identity.id()), *attempt);
         (proof.lock() == targets[0].lock).then(|| {
-            let frame = claim(id, 0, key.dated(proof, self.arrived.max(now.wall)));
+            let frame =
+                claim(id, 0, key.dated(proof, self.arrived.max(now.wall), Default::default()));
             self.appends.push_back(Some(Output::Send { link, frame }));
             Append {
                 record: record.clone(),

@@ -5,8 +5,10 @@ mod hot;
 mod laps;
 mod losses;
 mod marks;
+mod restarts;
 mod splits;
 mod steps;
+mod twins;
 
 use std::time::Duration;
 

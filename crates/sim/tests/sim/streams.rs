@@ -223,7 +223,9 @@ fn one_keeper_cannot_withhold_a_message() {
 
 #[test]
 fn a_page_that_is_read_often_is_current_and_its_records_are_not_sent_again() {
-    let mut world = World::running(lossy(7, 5, 2));
+    // A hedged read asks for the records again, and stores that have just started say much.
+    let mut world = World::running(Settings { stores: 5, relays: 2, ..Settings::default() });
+    world.run_for(5 * SECOND);
     let (writer, reader) = (world.relays()[0], world.relays()[1]);
     let sent_by_stores =
         |world: &World| world.stores().into_iter().map(|it| world.traffic(it).bytes).sum::<u64>();
@@ -233,7 +235,7 @@ fn a_page_that_is_read_often_is_current_and_its_records_are_not_sent_again() {
         let before = sent_by_stores(&world);
         let page = world.page(reader, &topic(0), Start::Latest, 4).unwrap();
         assert_eq!(ids(&page.messages), sent[sent.len().saturating_sub(4)..]);
-        assert!(turn < 2 || sent_by_stores(&world) - before < 39_000);
+        assert!(turn < 2 || sent_by_stores(&world) - before < 25_000);
     }
 }
 

@@ -14,6 +14,11 @@ impl World {
         }
     }
 
+    pub fn stop(&mut self, host: usize) {
+        self.hosts[host].data.stopped |= self.hosts[host].life.is_some();
+        self.kill(host);
+    }
+
     pub fn restart(&mut self, host: usize) {
         self.kill(host);
         self.start(host);
@@ -30,10 +35,15 @@ impl World {
         self.hosts[host].data = data;
     }
 
-    /// Lists `hosts` as dead, and restarts the others to have them know.
+    /// Gives each of `hosts` up, at the first store that misses it.
     pub fn give_up(&mut self, hosts: &[usize]) {
-        self.config.dead = hosts.iter().map(|&host| self.hosts[host].id).collect();
-        self.running().into_iter().for_each(|host| self.restart(host));
+        for &dead in hosts {
+            let (dead, mut done) = (self.hosts[dead].id, false);
+            for host in self.running() {
+                self.call(host, |replica, now| done = done || replica.give_up(now, dead));
+            }
+            assert!(done);
+        }
     }
 
     /// Cuts `hosts` off from the rest. With none, it ends the cut.

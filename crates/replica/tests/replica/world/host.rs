@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use base::{Identity, NodeId, Stamp};
 use membership::{Credential, Directory, Gossip, mint};
-use replica::{Arrival, Replica};
+use replica::{Arrival, Replica, Setup};
 use store::{Append, Entry, MemoryDisk, Store};
 
 use super::{Input, TICK, World};
@@ -19,7 +19,7 @@ pub struct Host {
     /// The first notes that it received.
     pub notes: VecDeque<Vec<u8>>,
     pub(super) life: Option<Life>,
-    identity: Arc<Identity>,
+    pub identity: Arc<Identity>,
     credential: Credential,
 }
 
@@ -29,6 +29,8 @@ pub struct Data {
     pub disk: MemoryDisk,
     pub directory: Directory,
     pub saved: Option<Vec<u8>>,
+    /// A clean stop left its marker.
+    pub stopped: bool,
 }
 
 impl Data {
@@ -37,6 +39,7 @@ impl Data {
             disk: self.disk.snapshot(),
             directory: self.directory.clone(),
             saved: self.saved.clone(),
+            stopped: self.stopped,
         }
     }
 }
@@ -84,11 +87,17 @@ impl World {
 
     pub fn start(&mut self, host: usize) {
         let now = self.now();
-        let Host { id, data, .. } = &self.hosts[host];
+        let Host { identity, data, .. } = &mut self.hosts[host];
         let log = Store::open(data.disk.clone(), self.log, now.wall).unwrap();
-        let config = self.config.clone();
-        let (condition, saved) = (log.condition(), data.saved.clone());
-        let replica = Replica::new(config, *id, &data.directory, condition, saved, now);
+        let setup = Setup {
+            config: self.config.clone(),
+            identity: identity.clone(),
+            condition: log.condition(),
+            saved: data.saved.clone(),
+            intact: std::mem::take(&mut data.stopped),
+            seed: self.serial,
+        };
+        let replica = Replica::new(setup, &data.directory, now);
         self.serial += 1;
         self.hosts[host].life = Some(Life {
             number: self.serial,

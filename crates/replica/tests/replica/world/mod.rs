@@ -12,7 +12,7 @@ use std::time::Duration;
 use base::{Instant, NodeId, Now, Stamp, Topic, codec};
 use membership::Directory;
 use membership::mint::Mint;
-use replica::{Action, Config, Note, Replica, Report};
+use replica::{Action, Config, Note, Replica, Report, Terms};
 use store::{Append, Entry, Query};
 
 use host::{Host, Job};
@@ -36,6 +36,7 @@ enum Event {
     Proof {
         publish: usize,
         keeper: usize,
+        terms: Terms,
     },
     /// Dropped if the host has restarted since.
     At {
@@ -188,7 +189,7 @@ impl World {
                     self.schedule(CHECK, Event::Check);
                 }
                 Event::Traffic => self.traffic(),
-                Event::Proof { publish, keeper } => self.on_proof(publish, keeper),
+                Event::Proof { publish, keeper, terms } => self.on_proof(publish, keeper, terms),
                 Event::At { host, life, input } => {
                     if self.hosts[host].life.as_ref().is_some_and(|now| now.number == life) {
                         self.handle(host, input);
@@ -314,6 +315,7 @@ impl World {
             Action::VoteOut(peer) => _ = self.votes.insert((host, self.index(&peer))),
             Action::Pardon(peer) => _ = self.votes.remove(&(host, self.index(&peer))),
             Action::Reconcile(peer) => self.reconcile(host, self.index(&peer)),
+            Action::Overtaken => {}
             Action::Changed => self.dial(host),
         }
     }

@@ -2,10 +2,9 @@
 
 use std::time::Duration;
 
-use base::{COPIES, Draft, Instant, NodeId, Record};
+use base::{COPIES, Draft, GROUP, Instant, NodeId, Record};
 use membership::View;
-use replica::Access;
-use replica::PROOF_LIFE;
+use replica::{Access, PROOF_LIFE, Terms};
 use store::{Append, Entry};
 
 use super::{CHECK, Event, Input, Job, World};
@@ -14,7 +13,8 @@ pub(super) struct Publish {
     record: Record,
     view: View,
     sent: Instant,
-    proofs: Vec<usize>,
+    group: Vec<NodeId>,
+    proofs: [Option<Terms>; GROUP],
 }
 
 impl World {
@@ -50,7 +50,8 @@ impl World {
         if self.rng.f64() < self.hedged {
             self.rng.shuffle(&mut keepers);
         }
-        let publish = Publish { record, view: group.view, sent: self.instant, proofs: Vec::new() };
+        let (view, group) = (group.view, group.keepers.to_vec());
+        let publish = Publish { record, view, sent: self.instant, group, proofs: [None; GROUP] };
         self.publishes.push(publish);
         for keeper in keepers.into_iter().take(COPIES) {
             // Some writes are slow enough to straddle a restart or a change of view.
@@ -62,7 +63,9 @@ impl World {
 
     fn admits(&self, host: usize, publish: usize) -> bool {
         let Publish { record, view, .. } = &self.publishes[publish];
-        self.replica(host).admits(Access::Write, record.topic().prefix(), *view).is_ok()
+        let (replica, position) = (self.replica(host), record.topic().prefix());
+        replica.admits(Access::Write, position, *view).is_ok()
+            && replica.may_stamp(self.instant, position, replica.arrival_floor())
     }
 
     pub(super) fn on_write(&mut self, host: usize, publish: usize) {
@@ -78,14 +81,19 @@ impl World {
     pub(super) fn on_written(&mut self, keeper: usize, publish: usize) {
         if self.admits(keeper, publish) {
             let delay = self.latency(0);
-            self.schedule(delay, Event::Proof { publish, keeper });
+            let position = self.publishes[publish].record.topic().prefix();
+            let terms = self.replica(keeper).terms(Access::Write, position);
+            self.schedule(delay, Event::Proof { publish, keeper, terms });
         }
     }
 
-    pub(super) fn on_proof(&mut self, publish: usize, keeper: usize) {
-        let Publish { record, sent, proofs, .. } = &mut self.publishes[publish];
-        proofs.push(keeper);
-        if proofs.len() == COPIES && self.instant - *sent <= PROOF_LIFE {
+    pub(super) fn on_proof(&mut self, publish: usize, keeper: usize, terms: Terms) {
+        let Publish { record, sent, group, proofs, .. } = &mut self.publishes[publish];
+        proofs[group.iter().position(|id| *id == self.hosts[keeper].id).unwrap()] = Some(terms);
+        if proofs.iter().flatten().count() == COPIES
+            && Terms::disputed(proofs) == 0
+            && self.instant - *sent <= PROOF_LIFE
+        {
             self.acknowledged.push(Entry { topic: record.topic(), key: record.key() });
         }
     }

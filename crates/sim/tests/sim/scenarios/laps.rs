@@ -62,14 +62,20 @@ impl Reader {
 fn late_messages_are_read_about_as_fast_as_others() {
     for (seed, limit, backlog) in [(1, 50, 2000), (2, MAX_PAGE, 10_000), (3, MAX_WIDE_PAGE, 30_000)]
     {
-        let [(usual, pages), (late, late_pages)] = [0, 240_000].map(|ahead_ms| {
-            let mut reader = Reader::behind(lossy(seed, 6, 3), ahead_ms, backlog);
-            let took = reader.catch_up(limit);
-            assert_eq!(reader.repeats, 0);
-            (took, reader.pages)
-        });
-        assert!(late_pages <= pages + 2, "{late_pages} pages of {limit}, against {pages}");
-        assert!(late < usual * 3 / 2, "{late:?} in pages of {limit}, against {usual:?}");
+        // Under loss, the time of one run is mostly luck.
+        for loss in [0.0, 0.02] {
+            let [(usual, pages), (late, late_pages)] = [0, 240_000].map(|ahead_ms| {
+                let mut settings = lossy(seed, 6, 3);
+                settings.wires.loss = loss;
+                let mut reader = Reader::behind(settings, ahead_ms, backlog);
+                let took = reader.catch_up(limit);
+                assert_eq!(reader.repeats, 0);
+                (took, reader.pages)
+            });
+            assert!(late_pages <= pages + 2, "{late_pages} pages of {limit}, against {pages}");
+            let most = if loss == 0.0 { usual * 5 / 4 } else { usual * 2 };
+            assert!(late < most, "{late:?} in pages of {limit}, against {usual:?}");
+        }
     }
 }
 
@@ -77,6 +83,7 @@ fn late_messages_are_read_about_as_fast_as_others() {
 /// and those messages may come again.
 #[test]
 fn keepers_that_fail_in_the_middle_of_a_backlog_repeat_only_what_the_others_lack() {
+    let mut repeats = 0;
     for (seed, loss) in (0..20).flat_map(|seed| [(seed, 0.0), (seed, 0.02)]) {
         let (mut settings, emptied) = (lossy(seed, 6, 3), seed % 2 == 1);
         settings.wires.loss = loss;
@@ -93,9 +100,10 @@ fn keepers_that_fail_in_the_middle_of_a_backlog_repeat_only_what_the_others_lack
             reader.world.settle(30 * SECOND).unwrap();
         }
         reader.catch_up(MAX_PAGE);
-        let most = if loss == 0.0 { 0 } else { 2000 };
-        assert!(reader.repeats <= most, "seed {seed}: {} repeats", reader.repeats);
+        assert!(loss > 0.0 || reader.repeats == 0, "seed {seed}: {} repeats", reader.repeats);
+        repeats += reader.repeats;
     }
+    assert!(repeats <= 20 * 700, "{repeats} repeats");
 }
 
 /// A keeper that was slow once is passed over for a time, yet it alone knows what the reader has had.

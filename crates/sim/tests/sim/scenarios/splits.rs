@@ -174,7 +174,7 @@ fn dead_stores_of_a_small_network_are_replaced_on_the_operators_word() {
             join(&mut world, newcomer, survivor);
         }
         assert_eq!(write_and_read(&mut world, [survivor; 2], &topic), []);
-        assert!(world.status(survivor).not_ready.unwrap().contains("store.dead"));
+        assert!(world.status(survivor).not_ready.unwrap().contains("give-up"));
 
         let dead_ids: Vec<_> = all[..dead].iter().map(|&store| world.id(store)).collect();
         for &store in &world.stores()[dead..] {

@@ -24,14 +24,19 @@ impl Filter for Deaf {
     }
 }
 
+/// Returns the switch, which works from the store's next start.
+pub fn deafen(world: &mut World, store: Node) -> Arc<AtomicBool> {
+    let switch = Arc::<AtomicBool>::default();
+    let own = switch.clone();
+    let build = move |setup, now| filter(Box::new(Core::new(setup, now)), Deaf(own.clone()));
+    world.set_build(store, Arc::new(build));
+    switch
+}
+
 /// A network, each store's switch, and the homes of the first topic.
 fn network(seed: u64, stores: usize) -> (World, Vec<Arc<AtomicBool>>, [Node; 3]) {
     let mut world = World::new(Settings { seed, stores, relays: 1, ..Settings::default() });
-    let switches: Vec<Arc<AtomicBool>> = (0..stores).map(|_| Arc::default()).collect();
-    for (store, switch) in world.stores().into_iter().zip(switches.clone()) {
-        let build = move |setup, now| filter(Box::new(Core::new(setup, now)), Deaf(switch.clone()));
-        world.set_build(store, Arc::new(build));
-    }
+    let switches = world.stores().into_iter().map(|store| deafen(&mut world, store)).collect();
     world.nodes().for_each(|node| world.start(node));
     world.settle(60 * SECOND).unwrap();
     let (_, published) = world.publish(world.relays()[0], &topic(0), b"first").unwrap();

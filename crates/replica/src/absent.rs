@@ -1,0 +1,96 @@
+//! The keepers that a group can do without when all the others restart.
+//!
+//! An absent keeper may hold the last copy of a message, so a group that has restarted waits for
+//! it. It need not once the keeper is *excused*, in one of two ways:
+//!
+//! - Its four fellows found it silent and *fenced* it, so that its proofs no longer count. Three of
+//!   them then compared everything, which left each message on three disks besides its own.
+//! - An operator gave it up.
+
+use base::{COPIES, GROUP, NodeId, Span};
+use serde::{Deserialize, Serialize};
+
+use crate::context::Context;
+use crate::lives::Lives;
+use crate::memory::Memory;
+use crate::terms::Term;
+
+/// Entries in each list of absent stores that is kept or sent.
+pub(crate) const MAX_ABSENT: usize = 64;
+
+/// A store, and the term in which it fell silent.
+pub(crate) type Absence = (NodeId, Term);
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Absent {
+    /// Spans in which three other keepers hold whatever a fenced store does.
+    cleared: Vec<(Span, Absence)>,
+    given_up: Vec<Absence>,
+}
+
+impl Absent {
+    pub fn cleared(&self) -> &[(Span, Absence)] {
+        &self.cleared
+    }
+
+    pub fn given_up(&self) -> &[Absence] {
+        &self.given_up
+    }
+
+    /// Whether `id` is fenced still, and was cleared in all that the two spans have in common.
+    pub fn is_cleared(&self, lives: &Lives, id: &NodeId, spans: [Span; 2]) -> bool {
+        let absence = lives.of(id).fenced().map(|term| (*id, term));
+        let covers = |outer: &Span| spans.iter().any(|inner| outer.covers(inner));
+        self.cleared.iter().any(|(span, it)| Some(*it) == absence && covers(span))
+    }
+
+    pub fn is_given_up(&self, id: &NodeId) -> bool {
+        self.given_up.iter().any(|(store, _)| store == id)
+    }
+
+    /// Returns whether that was news.
+    pub fn clear(&mut self, lives: &Lives, span: Span, (id, term): Absence) -> bool {
+        let news = lives.of(&id).fenced() == Some(term) && !self.is_cleared(lives, &id, [span; 2]);
+        news && push(&mut self.cleared, (span, (id, term)))
+    }
+
+    /// Returns whether that was news. It is not if we have met the store since.
+    pub fn give_up(&mut self, lives: &Lives, (id, term): Absence) -> bool {
+        let news = !self.is_given_up(&id) && term.life >= lives.of(&id).life.number;
+        news && push(&mut self.given_up, (id, term))
+    }
+
+    /// Forgets the stores that are back, or that `matter` no more. Returns whether any was given up.
+    pub fn prune(&mut self, lives: &Lives, matter: impl Fn(&NodeId) -> bool) -> bool {
+        self.cleared.retain(|(_, (id, term))| lives.of(id).fenced() == Some(*term) && matter(id));
+        let before = self.given_up.len();
+        self.given_up.retain(|(id, term)| term.life >= lives.of(id).life.number && matter(id));
+        self.given_up.len() < before
+    }
+}
+
+fn push<T>(list: &mut Vec<T>, entry: T) -> bool {
+    let fits = list.len() < MAX_ABSENT;
+    list.extend(fits.then_some(entry));
+    fits
+}
+
+/// The keeper of a group of five that is silent to all four others, and whether all have fenced it.
+pub(crate) fn silent_to_all(cx: &Context, memory: &Memory) -> Option<(NodeId, Option<Term>)> {
+    let mut silent = memory.keepers.iter().filter(|id| cx.is_silent(id));
+    let (&id, None) = (silent.next()?, silent.next()) else { return None };
+    let (mut fenced, mut agreeing) = (cx.lives.of(&id).fenced(), 1);
+    for beat in memory.keepers.iter().filter_map(|fellow| cx.fellows.beat(fellow)) {
+        if let Some((_, theirs)) = beat.news.silent.iter().find(|(store, _)| *store == id) {
+            fenced = fenced.filter(|term| theirs.fenced() == Some(*term));
+            agreeing += 1;
+        }
+    }
+    (agreeing == GROUP - 1).then_some((id, fenced))
+}
+
+/// Whether three homes have compared everything since `absence` was fenced. `own` says that we have.
+pub(crate) fn is_made_good(cx: &Context, memory: &Memory, absence: Absence, own: bool) -> bool {
+    let statuses = memory.keepers.iter().filter_map(|id| cx.fellows.status(id, &memory.epoch));
+    statuses.filter(|it| it.without == Some(absence)).count() + usize::from(own) >= COPIES
+}

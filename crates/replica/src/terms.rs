@@ -1,0 +1,94 @@
+//! What each answer says of the keepers' lives, so that an origin can tell a stale keeper.
+//!
+//! A store that was fenced, or whose key has started again elsewhere, may not know it and go on
+//! answering. Enough of its fellows do know that every quorum holds one of them. So each answer
+//! carries what its keeper knows of all five, and a quorum counts only if nobody in it is behind
+//! what another knows. These are the crash vectors of Michael, Ports, Sharma and Szekeres.
+
+use base::{COPIES, GROUP, NodeId};
+use serde::{Deserialize, Serialize};
+
+use crate::Access;
+use crate::context::Context;
+
+/// A stretch of one store's service. A start begins a new life, and a fence ends a round.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) struct Term {
+    pub life: u32,
+    pub round: u32,
+}
+
+/// By rank in the group: the answering keeper's own term, and the least that it accepts of each other.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Terms(pub(crate) [Term; GROUP]);
+
+impl Terms {
+    /// A fence ends only writes, so a read's terms have no rounds.
+    pub(crate) fn of(cx: &Context, keepers: &[NodeId], access: Access) -> Self {
+        let mut terms = Self::default();
+        for (term, id) in terms.0.iter_mut().zip(keepers) {
+            let known = if *id == cx.me { cx.lives.own() } else { cx.lives.of(id) };
+            let round = match access {
+                Access::Write if *id == cx.me => recorded_round(cx, keepers),
+                Access::Write => known.floor,
+                Access::Read | Access::Incomplete => 0,
+            };
+            *term = Term { life: known.life.number, round };
+        }
+        terms
+    }
+
+    /// Which of these answers, by rank, must not count together with the rest: one bit for each.
+    ///
+    /// As few as possible are named, so one that lies about all the others is named alone. Where
+    /// it is one keeper's word against another's, both are.
+    pub fn disputed(answers: &[Option<Self>]) -> u8 {
+        let given = || (0..GROUP).zip(answers).filter_map(|(rank, it)| Some((rank, it.as_ref()?)));
+        let agrees = |left_out: &u8| {
+            let kept = || given().filter(|(rank, _)| left_out >> rank & 1 == 0);
+            kept().all(|(rank, own)| kept().all(|(_, other)| other.0[rank] <= own.0[rank]))
+        };
+        if agrees(&0) {
+            return 0;
+        }
+        let choices = || (0..1 << GROUP).filter(agrees);
+        let fewest = choices().map(u8::count_ones).min();
+        choices().filter(|it| Some(it.count_ones()) == fewest).fold(0, |all, it| all | it)
+    }
+
+    pub fn to_bytes(self) -> [u8; 8 * GROUP] {
+        let words = self.0.map(|term| [term.life.to_le_bytes(), term.round.to_le_bytes()]);
+        words.as_flattened().as_flattened().try_into().expect("two words for each keeper")
+    }
+}
+
+/// Our latest round that so many fellows have saved that two lost disks cannot hide it. A smaller
+/// group does without no keeper, so it need not be as sure.
+fn recorded_round(cx: &Context, keepers: &[NodeId]) -> u32 {
+    let (life, mut rounds) = (cx.lives.own().life.number, [0; GROUP]);
+    for (round, id) in rounds.iter_mut().zip(keepers) {
+        let recorded = cx.fellows.table.get(id).map(|fellow| fellow.recorded);
+        *round = recorded.filter(|term| term.life == life).map_or(0, |term| term.round);
+    }
+    rounds.sort_unstable();
+    rounds[GROUP - if keepers.len() == GROUP { COPIES } else { COPIES - 1 }]
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn knowing(lives: [u32; GROUP]) -> Option<Terms> {
+        Some(Terms(lives.map(|life| Term { life, round: 0 })))
+    }
+
+    #[test]
+    fn the_stale_keeper_or_the_liar_is_named() {
+        let (old, new) = (knowing([1, 1, 1, 1, 1]), knowing([2, 1, 1, 1, 1]));
+        assert_eq!(Terms::disputed(&[new, old, old]), 0, "a fellow may be behind");
+        assert_eq!(Terms::disputed(&[None, new, old, old]), 0, "so may one that was not asked");
+        assert_eq!(Terms::disputed(&[old, new, new]), 0b001);
+        assert_eq!(Terms::disputed(&[old, new, old]), 0b011);
+        assert_eq!(Terms::disputed(&[old, knowing([9; GROUP]), None, old, old]), 0b010);
+    }
+}

@@ -1,0 +1,123 @@
+//! Routine restarts beside a dead store, which need no operator, and those that must still wait.
+
+use std::time::Duration;
+
+use base::MessageId;
+use sim::{Blocks, Node, World};
+
+use crate::{SECOND, ids, lossy, topic};
+
+const TOPICS: usize = 30;
+
+fn publish_to_all(world: &mut World, sent: &mut [Vec<MessageId>]) {
+    for (number, sent) in sent.iter_mut().enumerate() {
+        sent.push(world.publish(world.relays()[0], &topic(number), b"m").unwrap().0);
+    }
+}
+
+fn assert_whole(world: &mut World, sent: &[Vec<MessageId>]) {
+    for (number, sent) in sent.iter().enumerate() {
+        assert_eq!(&ids(&world.history(world.relays()[0], &topic(number)).unwrap()), sent);
+    }
+}
+
+/// A network with a message on each topic, and a store that has just died.
+fn bereaved(seed: u64, stores: usize) -> (World, Vec<Vec<MessageId>>, Vec<Node>) {
+    let (mut world, mut sent) = (World::running(lossy(seed, stores, 1)), vec![Vec::new(); TOPICS]);
+    publish_to_all(&mut world, &mut sent);
+    let mut stores = world.stores();
+    world.power_cut(stores.remove(0));
+    (world, sent, stores)
+}
+
+#[test]
+fn clean_restarts_beside_a_dead_store_are_served_again_within_10_s() {
+    for (seed, (after_s, count)) in (0..8).zip([(15, 2), (0, 2), (0, 4), (8, 3)].repeat(2)) {
+        let (mut world, mut sent, stores) = bereaved(seed, 5);
+        world.run_for(after_s * SECOND);
+        stores[..count].iter().for_each(|&store| world.stop(store));
+        stores[..count].iter().for_each(|&store| world.start(store));
+        world.settle(10 * SECOND).unwrap();
+        publish_to_all(&mut world, &mut sent);
+        assert_whole(&mut world, &sent);
+    }
+}
+
+#[test]
+fn a_power_cut_20_s_after_a_death_needs_no_operator() {
+    for (seed, stores) in (0..8).zip([5, 5, 6, 20].repeat(2)) {
+        let (mut world, mut sent, stores) = bereaved(seed, stores);
+        world.run_for(20 * SECOND);
+        for _ in 0..2 {
+            stores.iter().for_each(|&store| world.power_cut(store));
+            stores.iter().for_each(|&store| world.start(store));
+            world.settle(10 * SECOND).unwrap();
+            publish_to_all(&mut world, &mut sent);
+        }
+        assert_whole(&mut world, &sent);
+    }
+}
+
+#[test]
+fn one_of_three_takes_writes_within_a_second_of_a_clean_start() {
+    for seed in 0..9 {
+        let (mut world, mut sent) = (World::running(lossy(seed, 3, 1)), [Vec::new()]);
+        publish_to_all(&mut world, &mut sent);
+        let store = Node(seed as u32 % 3);
+        world.stop(store);
+        world.run_for(seed as u32 * Duration::from_millis(700));
+        world.start(store);
+        let started = world.now();
+        publish_to_all(&mut world, &mut sent);
+        assert!(world.now() - started < SECOND, "seed {seed}: {:?}", world.now() - started);
+        assert_whole(&mut world, &sent);
+    }
+}
+
+/// It bears the marker of a clean stop, and the only fellows to hold what it lacks are gone.
+#[test]
+fn an_old_copy_of_a_stopped_store_does_not_count() {
+    for seed in 0..6 {
+        let mut world = World::running(lossy(seed, 5, 1));
+        let relay = world.relays()[0];
+        let (_, published) = world.publish(relay, &topic(0), b"first").unwrap();
+        let [store, second, third] = [0, 1, 2].map(|at| world.node(published.copies[at]).unwrap());
+        world.stop(store);
+        let copy = world.disk(store).snapshot();
+        world.start(store);
+        world.settle(10 * SECOND).unwrap();
+        world.publish(relay, &topic(0), b"second").unwrap();
+
+        [store, second, third].into_iter().for_each(|node| world.kill(node));
+        world.swap_disk(store, copy);
+        world.start(store);
+        world.run_for(30 * SECOND);
+        assert!(world.history(relay, &topic(0)).is_err(), "seed {seed}");
+    }
+}
+
+/// Its return is all that tells the others to wait for it again.
+#[test]
+fn a_store_that_was_fenced_and_came_back_is_waited_for() {
+    for seed in 0..6 {
+        let mut world = World::running(lossy(seed, 5, 1));
+        let relay = world.relays()[0];
+        let (_, published) = world.publish(relay, &topic(0), b"first").unwrap();
+        let [store, homes @ ..] = [0, 1, 2].map(|at| world.node(published.copies[at]).unwrap());
+        let cut = world.partition(&[store], Blocks::Both);
+        world.run_for(20 * SECOND);
+        let old = homes.map(|home| world.disk(home).snapshot());
+        world.heal(cut);
+        world.run_for(20 * SECOND);
+        let (second, _) = world.publish(store, &topic(0), b"second").unwrap();
+
+        world.stores().into_iter().for_each(|node| world.power_cut(node));
+        homes.into_iter().zip(old).for_each(|(home, disk)| _ = world.swap_disk(home, disk));
+        world.stores().into_iter().filter(|&it| it != store).for_each(|node| world.start(node));
+        world.run_for(30 * SECOND);
+        assert!(world.history(relay, &topic(0)).is_err(), "seed {seed}");
+        world.start(store);
+        world.settle(20 * SECOND).unwrap();
+        assert!(ids(&world.history(relay, &topic(0)).unwrap()).contains(&second));
+    }
+}

@@ -1,0 +1,71 @@
+//! A store's folder is copied, and both copies run.
+
+use base::MessageId;
+use sim::{Blocks, Node, World};
+
+use crate::{SECOND, ids, lossy, topic};
+
+/// Publishes and reads through each of `nodes` in turn. Any page must be whole.
+fn exercise(world: &mut World, nodes: &[Node], rounds: usize, acknowledged: &mut Vec<MessageId>) {
+    for &node in nodes.iter().cycle().take(rounds) {
+        acknowledged.extend(world.publish(node, &topic(0), b"m").map(|(id, _)| id));
+        for &reader in nodes {
+            let Ok(history) = world.history(reader, &topic(0)) else { continue };
+            let found = ids(&history);
+            let lost = acknowledged.iter().find(|id| !found.contains(id));
+            assert_eq!(lost, None, "through {reader}");
+        }
+    }
+}
+
+fn first_home(world: &mut World, acknowledged: &mut Vec<MessageId>) -> Node {
+    let (id, published) = world.publish(world.relays()[0], &topic(0), b"first").unwrap();
+    acknowledged.push(id);
+    world.node(published.copies[0]).unwrap()
+}
+
+#[test]
+fn the_copy_stands_by_and_says_so_until_the_other_has_gone() {
+    for (seed, stores) in (0..12).zip([3, 4, 5].into_iter().cycle()) {
+        let (mut world, mut acknowledged) = (World::running(lossy(seed, stores, 3)), Vec::new());
+        let (relays, store) = (world.relays(), first_home(&mut world, &mut acknowledged));
+        let copy = world.add_twin(store, seed % 2 == 0);
+        world.start(copy);
+        exercise(&mut world, &relays, 60, &mut acknowledged);
+
+        let [first, second] = [store, copy].map(|node| world.status(node));
+        assert!(second.not_ready.unwrap().contains("running twice"), "seed {seed}");
+        assert_eq!((first.not_ready, first.twin), (None, Some(copy.address())), "seed {seed}");
+        assert!(acknowledged.len() > 55, "seed {seed}");
+        if seed % 2 == 0 {
+            world.kill(store);
+            world.settle(20 * SECOND).unwrap();
+            exercise(&mut world, &relays, 6, &mut acknowledged);
+        }
+    }
+}
+
+/// The first does not know that it was replaced, and meets the spares before anybody tells it.
+#[test]
+fn a_store_that_was_replaced_behind_its_back_makes_no_quorum() {
+    for seed in 0..8 {
+        let (mut world, mut acknowledged) = (World::running(lossy(seed, 5, 1)), Vec::new());
+        let (relay, store) = (world.relays()[0], first_home(&mut world, &mut acknowledged));
+        let group = world.setup(relay).directory.group(topic(0).id().prefix()).keepers.clone();
+        let homes = [1, 2].map(|rank| world.node(group[rank]).unwrap());
+        world.kill(store);
+        let deaf = super::steps::deafen(&mut world, store);
+        world.start(store);
+        world.settle(20 * SECOND).unwrap();
+
+        deaf.store(true, std::sync::atomic::Ordering::Relaxed);
+        let copy = world.add_twin(store, false);
+        let cut = world.partition(&[store], Blocks::Both);
+        world.start(copy);
+        world.run_for(8 * SECOND);
+        exercise(&mut world, &[relay], 5, &mut acknowledged);
+        [copy].into_iter().chain(homes).for_each(|node| world.kill(node));
+        world.heal(cut);
+        exercise(&mut world, &[store], 2, &mut acknowledged);
+    }
+}
