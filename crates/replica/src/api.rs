@@ -60,6 +60,16 @@ pub enum Access {
     Write,
 }
 
+/// What a home says that it holds of a span.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Holding {
+    /// It is out of reach, catching up, short of room or retiring.
+    Unknown,
+    /// It has yet to compare everything with its fellows.
+    Repairing,
+    All,
+}
+
 /// Two readings of this store's arrival clock.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Arrival {

@@ -32,7 +32,7 @@ mod vote;
 
 use std::time::Duration;
 
-pub use api::{Access, Action, Arrival, Config, Report, Setup};
+pub use api::{Access, Action, Arrival, Config, Holding, Report, Setup};
 pub use note::Note;
 pub use replica::Replica;
 pub use terms::Terms;

@@ -14,7 +14,7 @@ use crate::{Disk, Entry, FileName};
 
 pub const HEADER: usize = size_of::<Header>();
 pub const REARRIVAL_FRAME: usize = HEADER + size_of::<Rearrival>();
-const MAX_FRAME: usize = HEADER + MAX_RECORD;
+pub const MAX_FRAME: usize = HEADER + MAX_RECORD;
 const CHECKSUM: usize = size_of::<U32>();
 
 /// The top byte of a header's `shape`: format 1, and whether the frame opens a batch.

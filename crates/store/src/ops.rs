@@ -140,6 +140,9 @@ pub enum Query {
     Summary { span: Span, sent: Range<Stamp>, shift: u32 },
     /// Up to `limit` entries after `after`, in order. Answered by [`Answer::Entries`].
     List { span: Span, sent: Range<Stamp>, after: Option<Entry>, limit: usize },
+    /// The message at the byte that `lot` picks, if it was stored in this time. Answered by
+    /// [`Answer::Records`].
+    Draw { stored: Range<Stamp>, lot: u64 },
 }
 
 /// `more` says that a limit cut the answer short.

@@ -9,7 +9,7 @@ use crate::reader::{Held, Reader};
 use crate::row::{Period, Row, Selection};
 use crate::segment::Fault;
 use crate::summary::Summaries;
-use crate::{Answer, Direction, Entry, Had, Query, Scan};
+use crate::{Answer, Direction, Entry, Had, Query, Scan, frame};
 
 pub fn answer(
     reader: &mut Reader<'_>,
@@ -40,7 +40,29 @@ pub fn answer(
         Query::List { span, ref sent, after, limit } => {
             list(reader, span, Period::of(sent), after, limit)?
         }
+        Query::Draw { ref stored, lot } => {
+            let drawn = draw(reader, Period::of(stored), lot)?;
+            Answer::Records { records: reader.records(drawn.as_slice())?, more: false }
+        }
     })
+}
+
+fn draw(reader: &mut Reader<'_>, stored: Period, lot: u64) -> Result<Option<Held>, Fault> {
+    let candidates =
+        reader.segments.iter().map(|it| &it.facts).filter(|it| it.stored.overlaps(stored));
+    let bytes: u64 = candidates.clone().map(|facts| u64::from(facts.len)).sum();
+    let mut left = lot.checked_rem(bytes).unwrap_or_default();
+    for facts in candidates {
+        let Some(at) = u32::try_from(left).ok().filter(|at| *at < facts.len) else {
+            left -= u64::from(facts.len);
+            continue;
+        };
+        let (before, mut last) = (at.saturating_sub(frame::MAX_FRAME as u32)..at + 1, None);
+        frame::scan(reader.blocks.disk, facts.number, before, facts.len, |it| last = Some(it.row))?;
+        let row = last.filter(|row| stored.contains(row.stored_at()));
+        return row.map_or(Ok(None), |row| reader.find(row.entry()));
+    }
+    Ok(None)
 }
 
 fn arrivals(found: &[Held]) -> Vec<(Key, Stamp)> {

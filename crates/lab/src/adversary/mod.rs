@@ -2,6 +2,7 @@
 //! or answers some of its frames, so the same adversary runs in a real process and in simulation.
 
 mod discarder;
+mod forgetter;
 mod liar;
 mod miser;
 mod non_signer;
@@ -40,6 +41,11 @@ pub fn wrap(kind: AdversaryKind, core: Core) -> Box<dyn Machine> {
 /// Makes a store acknowledge every message and keep none.
 pub fn discarder(core: Core) -> Box<dyn Machine> {
     filter(Box::new(core), discarder::Discarder)
+}
+
+/// Makes a store keep each message for only this long.
+pub fn forgetter(core: Core, keeps: std::time::Duration) -> Box<dyn Machine> {
+    filter(Box::new(core), forgetter::Forgetter(keeps))
 }
 
 /// Stands between a machine and its shell. By default it passes everything on.

@@ -3,6 +3,7 @@
 use std::net::{Ipv4Addr, SocketAddr};
 use std::num::NonZero;
 use std::sync::Arc;
+use std::time::Duration;
 
 use anyhow::{Context, Result};
 use base::Identity;
@@ -12,9 +13,11 @@ use tokio::sync::Semaphore;
 use tokio::task::spawn_blocking;
 
 use super::manifest::ADVERSARY;
-use crate::adversary::wrap;
+use crate::adversary::{forgetter, wrap};
 use crate::workload::AdversaryKind;
 
+/// Beside a store's config: the seconds after which it discards messages, to test audits.
+const FORGETS_AFTER: &str = "forgets-after.json";
 /// Identities that one process runs at once. Each lasts about 4 s.
 const MAX_SYBILS: usize = 512;
 /// The kernel shares the CPU by threads, and sybils have hundreds. A real flood has its own machines,
@@ -24,6 +27,11 @@ const SYBIL_NICENESS: i32 = 10;
 /// Runs the node of `config` until SIGINT or SIGTERM. It is honest unless a cluster made it
 /// otherwise, so one command restarts any of a cluster's nodes.
 pub fn serve(config: Config) -> Result<()> {
+    let forgets = config.home.join(FORGETS_AFTER);
+    if forgets.exists() {
+        let keeps = Duration::from_secs(node::files::read_json(&forgets)?);
+        return node::run(config, |core| forgetter(core, keeps));
+    }
     let marker = config.home.join(ADVERSARY);
     match marker.exists().then(|| node::files::read_json(&marker)).transpose()? {
         None => node::run(config, |core| Box::new(core)),

@@ -12,7 +12,7 @@ use crate::wire::frame::{Frame, KeeperNote};
 impl Core {
     pub(super) fn keeper_step(&mut self) -> bool {
         let action = self.keeper.as_mut().and_then(|keeper| keeper.replica.poll());
-        action.map(|action| self.for_replica(action)).is_some()
+        action.map(|action| self.for_replica(action)).is_some() || self.inspections_step()
     }
 
     pub(super) fn keeper_next_wake(&self) -> Instant {
@@ -50,6 +50,7 @@ impl Core {
     fn tick_retention(&mut self) {
         let Some(keeper) = &mut self.keeper else { return };
         let asked = keeper.retention.tick(self.now, keeper.replica.wanted());
+        keeper.inspections.tick(self.now.instant, keeper.retention.owed(self.now), &keeper.replica);
         self.out.push(Output::Expire(keeper.retention.expiry()));
         if let Some(value) = keeper.retention.take_save(self.now.instant) {
             self.save(Shelf::Retention, &[], Some(value));
@@ -69,6 +70,24 @@ impl Core {
             }
             KeeperNote::Time(asked, it) => {
                 keeper.retention.on_reckoning(self.now.instant, link.peer, asked, it)
+            }
+            KeeperNote::Challenge { entry, nonce } => {
+                let peer = link.peer;
+                if keeper.replica.keepers(entry.topic.prefix()).contains(&peer)
+                    && keeper.challengers.insert(peer)
+                {
+                    let query =
+                        store::Query::Fetch { entries: vec![entry], max_bytes: base::MAX_RECORD };
+                    self.query(Lookup::Challenge { peer, nonce }, query);
+                }
+            }
+            KeeperNote::Shown(digest) => keeper.inspections.on_shown(link.peer, digest),
+            KeeperNote::Inspect(record) => {
+                let keepers = keeper.replica.keepers(record.topic().prefix());
+                let is_home = |id| keepers.iter().take(base::COPIES).any(|it| *it == id);
+                if is_home(link.peer) && !is_home(self.id) {
+                    keeper.inspections.on_lead(record, &keeper.replica);
+                }
             }
         }
     }
@@ -91,6 +110,8 @@ impl Core {
         if let Some(keeper) = &mut self.keeper {
             keeper.replica.set_directory(self.now, self.gossip.directory());
         }
+        let directory = self.gossip.directory();
+        self.audits.forget(|id| directory.store(id).is_none_or(|store| !store.live));
         self.review_feeds();
     }
 

@@ -3,6 +3,7 @@
 //! A part has one file here. `*_step` carries out one of its actions, `*_wake` runs its timers that
 //! are due, and `*_tick` comes twice a second.
 
+mod audits;
 mod client;
 mod gossip;
 mod keeper;
@@ -143,7 +144,14 @@ impl Core {
             };
             let replica = Replica::new(start, gossip.directory(), now);
             let counted = saved.take_one(Shelf::Retention);
-            Box::new(Keeper::new(now, replica, store.condition, store.retention, counted))
+            Box::new(Keeper::new(
+                now,
+                replica,
+                store.condition,
+                store.retention,
+                counted,
+                !setup.seed,
+            ))
         });
         let listed = gossip.directory().store(&id).filter(|it| it.live && keeper.is_some());
         let elsewhere = listed.map(|it| it.address).filter(|it| setup.address != Some(*it));

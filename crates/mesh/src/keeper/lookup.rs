@@ -8,11 +8,13 @@ use crate::api::MAX_PAGE;
 use crate::core::Core;
 use crate::keeper::Duty;
 use crate::keeper::arrival;
+use crate::keeper::inspection::digest;
 use crate::machine::Output;
 use crate::streams::replay::Replay;
 use crate::transfer::Owner;
 use crate::wire::frame::{
-    Finding, Found, MAX_ANSWER, MAX_CACHED, Print, Question, Read, Reading, ShortId,
+    Finding, Found, Frame, KeeperNote, MAX_ANSWER, MAX_CACHED, Print, Question, Read, Reading,
+    ShortId,
 };
 
 /// Queries that may wait for the disk.
@@ -24,6 +26,11 @@ pub enum Lookup {
     Replay(Box<Replay>),
     /// The replica's, with its own ticket.
     Replica(u64),
+    Draw,
+    Challenge {
+        peer: base::NodeId,
+        nonce: u64,
+    },
 }
 
 pub struct Answering {
@@ -67,7 +74,10 @@ impl Core {
             }
             Owner::Errand { .. } => true,
         };
-        let onward = matches!(read.question, Question::Scan { direction: Direction::Newer, .. });
+        let onward = matches!(
+            read.question,
+            Question::Scan { direction: Direction::Newer, .. } | Question::Fetch(_)
+        );
         let found = Found::Page { records: Vec::new(), keys: Vec::new() };
         let finding = Finding {
             position: until,
@@ -134,6 +144,17 @@ impl Core {
                 keeper.replica.answered(self.now, ticket, result)
             }
             (Some(Lookup::Replay(replay)), result) => self.on_replay_answered(*replay, result),
+            (Some(Lookup::Draw), result) => first(result)
+                .into_iter()
+                .for_each(|it| keeper.inspections.on_drawn(it, &keeper.replica)),
+            (Some(Lookup::Challenge { peer, nonce }), result) => {
+                keeper.challengers.swap_remove(&peer);
+                if let Some(Stored { record, .. }) = first(result) {
+                    let note = KeeperNote::Shown(digest(self.id, nonce, &record));
+                    let Some((link, _)) = self.links.to(&peer) else { return };
+                    self.send(link, Frame::Keeper(Box::new(note)));
+                }
+            }
             (Some(Lookup::Read(read)), Err(error)) => {
                 self.finish(read.duty, read.topic, Err(error))
             }
@@ -151,6 +172,11 @@ impl Core {
             (None, _) => {}
         }
     }
+}
+
+fn first(result: Result<Answer, StoreError>) -> Option<Stored> {
+    let Ok(Answer::Records { records, .. }) = result else { return None };
+    records.into_iter().next()
 }
 
 impl Answering {

@@ -3,6 +3,7 @@
 pub mod arrival;
 pub mod audit;
 pub mod backlog;
+pub mod inspection;
 pub mod lookup;
 mod retention;
 
@@ -19,6 +20,7 @@ use crate::api::MAX_AHEAD;
 use crate::core::Core;
 use crate::keeper::arrival::{ARRIVAL_SPREAD, ArrivalClock, Came};
 use crate::keeper::backlog::{Backlog, Depth, Line, Party};
+use crate::keeper::inspection::Inspections;
 use crate::keeper::lookup::Lookup;
 use crate::keeper::retention::Retention;
 use crate::link::LOCAL;
@@ -42,6 +44,9 @@ pub struct Keeper {
     pub condition: Condition,
     pub arrivals: ArrivalClock,
     pub retention: Retention,
+    pub inspections: Inspections,
+    /// The fellows whose challenges are with the disk.
+    pub challengers: base::Set<base::NodeId>,
     pub lookups: Window<Lookup>,
     pub feeds: Map<TopicId, Feed>,
     /// It has left the directory on purpose, so it does not join again.
@@ -111,12 +116,15 @@ impl Keeper {
         condition: Condition,
         retention: Duration,
         saved: Option<Vec<u8>>,
+        seed: u64,
     ) -> Self {
         Self {
             replica,
             condition,
             arrivals: ArrivalClock::new(now.instant, condition.last_arrival),
             retention: Retention::new(now, retention, condition.last_stored, saved.as_deref()),
+            inspections: Inspections::new(now.instant, seed),
+            challengers: <_>::default(),
             lookups: Window::default(),
             feeds: Map::default(),
             leaving: false,

@@ -93,6 +93,12 @@ impl Retention {
         self.expiry
     }
 
+    /// What no honest fellow has let expire: it may count time better, and need not know our other
+    /// fellows' settings.
+    pub fn owed(&self, now: Now) -> Expiry {
+        Expiry { now: self.latest(now), retention: self.setting.min(RETENTION) }
+    }
+
     pub fn setting(&self) -> Duration {
         self.setting
     }

@@ -2,14 +2,24 @@
 
 use std::time::Duration;
 
-use base::{Instant, Stamp};
+use base::{Instant, Record, Stamp};
 use serde::{Deserialize, Serialize};
+use store::Entry;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum KeeperNote {
     /// Asks for a [`Reckoning`]. The answer repeats the asker's own time.
     AskTime(Instant),
     Time(Instant, Reckoning),
+    /// Asks a home to show that it holds a message. One that cannot says nothing.
+    Challenge {
+        entry: Entry,
+        nonce: u64,
+    },
+    /// The hash of the home's id, the nonce and the record.
+    Shown([u8; 16]),
+    /// Gives a spare a message to challenge the homes with.
+    Inspect(Record),
 }
 
 /// One store's view of the time, and of how long messages are kept.

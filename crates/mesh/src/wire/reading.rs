@@ -87,13 +87,30 @@ pub struct Finding {
     pub renewed: bool,
     /// The keeper has no room to catch up, so a quorum needs one more, or else the whole group.
     pub incomplete: bool,
-    /// For a page that is read forwards.
+    /// For a fetch, and for a page that is read forwards.
     pub reach: Option<Reach>,
     /// The page's late messages with their arrivals; or those that were located.
     pub late: Vec<(Key, Stamp)>,
     pub found: Found,
     /// A limit cut `found` short.
     pub more: bool,
+}
+
+#[cfg(test)]
+impl Finding {
+    pub fn of(found: Found) -> Self {
+        let (position, late) = Default::default();
+        Self {
+            position,
+            ready_for: 0,
+            renewed: false,
+            incomplete: false,
+            reach: None,
+            late,
+            found,
+            more: false,
+        }
+    }
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

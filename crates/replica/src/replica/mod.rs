@@ -1,5 +1,6 @@
 //! The state machine: its inputs, and what follows each of them.
 
+mod homes;
 mod notes;
 
 use std::time::Duration;

@@ -1,12 +1,13 @@
 //! Messages are kept for the network's time, whatever clocks and operators say.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use base::MessageId;
-use mesh::{Cursor, Notice, Start};
+use mesh::{Core, Cursor, Notice, Start};
 use sim::{Node, World};
 
-use crate::{SECOND, ids, lossy, topic};
+use crate::{SECOND, account, ids, lossy, topic};
 
 const FORTY_DAYS_MS: i64 = 40 * 24 * 3600 * 1000;
 
@@ -135,4 +136,30 @@ fn a_reader_that_keeps_up_with_a_quiet_topic_is_never_told_that() {
         cursor = page.newer;
     }
     assert_eq!(world.notices(stream), []);
+}
+
+/// Nobody publishes or reads meanwhile, and the messages' origin is gone.
+#[test]
+fn a_store_that_discards_old_messages_loses_its_standing_and_its_copies_are_made_again() {
+    const MINUTE: Duration = Duration::from_secs(60);
+    let (mut world, cheat) = (World::new(lossy(1, 5, 1)), Node(0));
+    let build = |setup, now| lab::adversary::forgetter(Core::new(setup, now), 30 * MINUTE);
+    world.set_build(cheat, Arc::new(build));
+    world.nodes().for_each(|node| world.start(node));
+    world.settle(60 * SECOND).unwrap();
+    let relay = world.relays()[0];
+    let sent: Vec<_> = (0..100).map(|n| world.publish(relay, &topic(n), b"m").unwrap().0).collect();
+    world.kill(relay);
+    let honest = world.stores()[1..].to_vec();
+    let blamers = |world: &mut World, store| {
+        let others = honest.iter().filter(|it| **it != store);
+        others.filter(|&&judge| !account(world, judge, store).trusted).count()
+    };
+
+    world.run_for(35 * MINUTE);
+    assert!(sent.iter().any(|id| copies(&world, id) == 2));
+    world.run_for(25 * MINUTE);
+    assert!(blamers(&mut world, cheat) >= 2);
+    assert!(honest.iter().all(|&store| blamers(&mut world, store) == 0));
+    assert_eq!(sent.iter().filter(|id| copies(&world, id) < 3).count(), 0);
 }

@@ -1,5 +1,6 @@
 //! Expiry and the size cap.
 
+use std::collections::BTreeSet;
 use std::io;
 
 use store::{Disk, FileName, MemoryDisk, StoreError};
@@ -150,4 +151,21 @@ fn a_hot_topic_is_named_while_there_is_still_room_for_the_others() {
     let condition = store.condition();
     assert_eq!(condition.crowding, Some(hot.id()));
     assert!((CAP * 70 / 100..CAP * 80 / 100).contains(&condition.bytes));
+}
+
+#[test]
+fn a_draw_can_pick_any_message_of_the_time_asked_for_and_no_other() {
+    let store = Store::open(MemoryDisk::new(), small_segments(), START).unwrap();
+    let sent = publishes(START, 200);
+    sent.chunks(7).for_each(|batch| store.append(batch).unwrap());
+    store.upkeep();
+    let drawn = (0..1000).flat_map(|step| {
+        let stored = sent[50].stored_at..sent[150].stored_at;
+        match store.query(&Query::Draw { stored, lot: 97 * step }) {
+            Ok(Answer::Records { records, .. }) => records,
+            other => panic!("{other:?}"),
+        }
+    });
+    let drawn: BTreeSet<_> = drawn.map(|it| it.stored_at).collect();
+    assert!(drawn.into_iter().eq(sent[50..150].iter().map(|it| it.stored_at)));
 }

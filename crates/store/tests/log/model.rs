@@ -76,6 +76,7 @@ impl Model {
                     cut(self.fetch(entries.iter().copied()), usize::MAX, *max_bytes);
                 Answer::Records { records, more }
             }
+            Query::Draw { .. } => unreachable!("what is drawn depends on the layout"),
             Query::Summary { span, sent, shift } => {
                 let mut buckets = BTreeMap::new();
                 for (Entry { topic, key }, _) in all {

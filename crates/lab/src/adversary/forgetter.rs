@@ -1,0 +1,19 @@
+//! A store that deletes messages long before their time, and tells nobody.
+
+use std::time::Duration;
+
+use base::Now;
+use mesh::Output;
+
+use super::{Filter, Pass};
+
+pub(super) struct Forgetter(pub Duration);
+
+impl Filter for Forgetter {
+    fn on_output(&mut self, _: Now, mut output: Output, pass: &mut Pass) {
+        if let Output::Expire(expiry) = &mut output {
+            expiry.retention = self.0;
+        }
+        pass.outward(output);
+    }
+}
