@@ -21,11 +21,14 @@ pub struct Config {
     pub admin_name: String,
     /// The most threads that serve clients. They start as connections need them.
     pub threads: NonZero<usize>,
-    pub max_connections: usize,
-    pub max_subscriptions: usize,
-    /// Memory for unanswered requests.
+    pub max_connections: NonZero<usize>,
+    pub max_subscriptions: NonZero<usize>,
+    /// Memory for unanswered requests and unread pages.
     pub max_in_flight: ByteSize,
-    /// A client that falls this far behind its subscriptions is disconnected.
+    /// Memory for large messages on their way in from, or out to, users other than the admin.
+    pub max_buffers: ByteSize,
+    /// A client that falls this far behind its subscriptions is disconnected. So is the one that is
+    /// furthest behind, when all together hold twice this.
     pub max_backlog: ByteSize,
     /// A client that reads nothing of what it is sent for this long is disconnected.
     #[serde(with = "humantime_serde")]
@@ -34,27 +37,49 @@ pub struct Config {
     pub max_keys: usize,
     /// Requests a second for a user who is created without a rate.
     pub user_rate: NonZero<u32>,
+    /// The most that one user has at once, unless their rate is higher. The admin has no such limits.
+    pub user_connections: NonZero<usize>,
+    pub user_subscriptions: NonZero<usize>,
     pub tls: Option<Tls>,
 }
 
 impl Default for Config {
     fn default() -> Self {
-        const THREADS: NonZero<usize> = NonZero::new(4).unwrap();
+        let count = |count| NonZero::new(count).expect("it is not zero");
         const USER_RATE: NonZero<u32> = NonZero::new(100).unwrap();
         Self {
             listen: (Ipv4Addr::LOCALHOST, 7700).into(),
             token: None,
             token_file: "admin.token".into(),
             admin_name: "admin".into(),
-            threads: THREADS,
-            max_connections: 50_000,
-            max_subscriptions: 1_000_000,
+            threads: count(4),
+            max_connections: count(50_000),
+            max_subscriptions: count(1_000_000),
             max_in_flight: ByteSize::mib(256),
+            max_buffers: ByteSize::mib(128),
             max_backlog: ByteSize::mib(32),
             write_timeout: Duration::from_secs(30),
             max_keys: 4_000_000,
             user_rate: USER_RATE,
+            user_connections: count(512),
+            user_subscriptions: count(10_000),
             tls: None,
+        }
+    }
+}
+
+impl Config {
+    /// An error starts with the key whose value cannot work.
+    pub fn validate(&self) -> Result<(), String> {
+        let amounts = [
+            ("max_in_flight", self.max_in_flight.as_u64()),
+            ("max_buffers", self.max_buffers.as_u64()),
+            ("max_backlog", self.max_backlog.as_u64()),
+            ("write_timeout", self.write_timeout.as_millis() as u64),
+        ];
+        match amounts.into_iter().find(|&(_, amount)| amount == 0) {
+            Some((key, _)) => Err(format!("api.{key} must be above zero")),
+            None => Ok(()),
         }
     }
 }

@@ -1,5 +1,6 @@
 //! The JSON shapes that HTTP, server-sent events and the WebSocket share.
 
+use std::ops::Deref;
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use base::{MessageId, NodeId, Topic};
@@ -36,26 +37,54 @@ impl<'a> Message<'a> {
     }
 }
 
-#[derive(Serialize)]
-pub struct Page<'a> {
-    messages: Vec<Message<'a>>,
-    older: Option<String>,
-    newer: String,
-    more: bool,
-    complete: bool,
-    expired: bool,
+/// A page as JSON, in pieces. Whole, it could be six times the size of its messages.
+pub struct PagePieces<P> {
+    topic: Topic,
+    page: P,
+    /// Empty once it has been given.
+    start: Vec<u8>,
+    /// The next message. `None` after the last piece.
+    next: Option<usize>,
 }
 
-impl<'a> Page<'a> {
-    pub fn new(topic: &'a Topic, page: &'a mesh::Page) -> Self {
-        Self {
-            messages: page.messages.iter().map(|message| Message::new(topic, message)).collect(),
-            older: page.older.as_ref().map(mesh::Cursor::encode),
-            newer: page.newer.encode(),
-            more: page.more,
-            complete: page.complete,
-            expired: page.expired,
+impl<P: Deref<Target = mesh::Page>> PagePieces<P> {
+    /// `start` opens the object, and may give it fields of its own, each with its comma.
+    pub fn new(start: &str, topic: Topic, page: P) -> Self {
+        Self { topic, page, start: [start, r#""messages":["#].concat().into(), next: Some(0) }
+    }
+
+    pub fn is_done(&self) -> bool {
+        self.next.is_none()
+    }
+}
+
+impl<P: Deref<Target = mesh::Page>> Iterator for PagePieces<P> {
+    type Item = Vec<u8>;
+
+    fn next(&mut self) -> Option<Vec<u8>> {
+        #[derive(Serialize)]
+        struct End {
+            older: Option<String>,
+            newer: String,
+            more: bool,
+            complete: bool,
+            expired: bool,
         }
+        let (first, mut piece) = (self.next.take()?, std::mem::take(&mut self.start));
+        for (index, message) in self.page.messages.iter().enumerate().skip(first) {
+            if piece.len() >= wire::FULL_FRAME {
+                self.next = Some(index);
+                return Some(piece);
+            }
+            piece.extend((index > 0).then_some(b','));
+            serde_json::to_writer(&mut piece, &Message::new(&self.topic, message))
+                .expect("our types encode without error");
+        }
+        let mesh::Page { ref older, ref newer, more, complete, expired, .. } = *self.page;
+        let (older, newer) = (older.as_ref().map(mesh::Cursor::encode), newer.encode());
+        let end = encode(&End { older, newer, more, complete, expired });
+        piece.extend(end.replacen('{', "],", 1).bytes());
+        Some(piece)
     }
 }
 

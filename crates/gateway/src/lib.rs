@@ -6,9 +6,10 @@
 //! | `service` | everything that does not depend on the protocol: users, limits, subscriptions |
 //! | `http` | HTTP, server-sent events and WebSocket over that service |
 //! | `irc` | IRCv3 over the same service |
-//! | `listener`, `tcp`, `workers` | sockets, TLS and threads |
+//! | `door`, `listener`, `tcp`, `workers` | connections, sockets, TLS and threads |
 
 mod config;
+mod door;
 mod http;
 mod irc;
 mod json;
@@ -26,20 +27,23 @@ pub use config::{Config, Tls, Token};
 pub use irc::IrcConfig;
 pub use port::{Host, Port, Traffic};
 
+use door::Door;
 use listener::Listener;
 use service::Service;
 use workers::Workers;
 
 /// Opens the API on threads of its own. It serves until the [`Port`] is dropped.
 pub fn start(config: &Config, host: Host) -> anyhow::Result<Port> {
-    rlimit::increase_nofile_limit(u64::MAX).context("cannot raise the limit on open files")?;
+    let files =
+        rlimit::increase_nofile_limit(u64::MAX).context("cannot raise the limit on open files")?;
+    let door = Door::new(config.max_connections.get(), files.try_into().unwrap_or(usize::MAX));
     let listener = Listener::bind(config.listen, config, &host.home).context("api.listen")?;
-    let service = Arc::new(Service::open(config, host)?);
+    let service = Arc::new(Service::open(config, host, door.capacity_for_users())?);
     let workers = Arc::new(Workers::start(config.threads)?);
-    let port =
-        Port { service: service.clone(), workers: workers.clone(), address: listener.address()? };
-    workers.spawn(service.clone().run());
+    let address = listener.address()?;
+    let port = Port { service: service.clone(), workers, door, address };
+    port.workers.spawn(service.clone().run());
     let router = http::router(service);
-    listener.serve(&workers, move |stream| http::serve(router.clone(), stream))?;
+    listener.serve(&port, move |stream, seat| http::serve(router.clone(), stream, seat))?;
     Ok(port)
 }

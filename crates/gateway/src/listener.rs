@@ -9,7 +9,6 @@ use std::time::Duration;
 
 use anyhow::Context;
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
-use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio_io_timeout::TimeoutWriter;
 use tokio_rustls::TlsAcceptor;
 use tokio_rustls::rustls::pki_types::pem::PemObject;
@@ -17,13 +16,17 @@ use tokio_rustls::rustls::pki_types::{CertificateDer, PrivateKeyDer};
 use tokio_rustls::rustls::{ServerConfig, crypto};
 use tokio_util::either::Either;
 
+use crate::door::Seat;
 use crate::tcp::Socket;
 use crate::workers::{Placement, Workers};
-use crate::{Config, Tls};
+use crate::{Config, Port, Tls};
 
 /// Lets thousands of clients reconnect at once.
 const ACCEPT_QUEUE: u32 = 4096;
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
+/// What the kernel keeps for a client that does not read. Left to itself, it keeps megabytes.
+#[cfg(target_os = "linux")]
+const MAX_UNSENT: u32 = 128 << 10;
 /// Accepting fails when files run out, and would then fail again at once.
 const PAUSE_AFTER_ERROR: Duration = Duration::from_millis(100);
 
@@ -32,7 +35,6 @@ pub type Stream = Pin<Box<TimeoutWriter<Socket>>>;
 
 pub struct Listener {
     socket: TcpSocket,
-    seats: Arc<Semaphore>,
     transport: Transport,
 }
 
@@ -51,36 +53,36 @@ impl Listener {
         if tls.is_none() && !address.ip().is_loopback() {
             tracing::warn!(%address, "tokens will cross the network in the clear; set api.tls");
         }
-        let seats = Arc::new(Semaphore::new(config.max_connections.min(Semaphore::MAX_PERMITS)));
-        Ok(Self {
-            socket,
-            seats,
-            transport: Transport { tls, write_timeout: config.write_timeout },
-        })
+        Ok(Self { socket, transport: Transport { tls, write_timeout: config.write_timeout } })
     }
 
     pub fn address(&self) -> io::Result<SocketAddr> {
         self.socket.local_addr()
     }
 
-    /// Starts to run `protocol` on each connection, on one of `workers`.
-    pub fn serve<P, F>(self, workers: &Arc<Workers>, protocol: P) -> io::Result<()>
+    /// Starts to run `protocol` on each connection, on one of `port`'s threads.
+    pub fn serve<P, F>(self, port: &Port, protocol: P) -> io::Result<()>
     where
-        P: Fn(Stream) -> F + Clone + Send + Sync + 'static,
+        P: Fn(Stream, Arc<Seat>) -> F + Clone + Send + Sync + 'static,
         F: Future<Output = ()> + Send,
     {
-        let Self { socket, seats, transport } = self;
-        let _runtime = workers.first().enter();
+        let Self { socket, transport } = self;
+        let _runtime = port.workers.first().enter();
         let listener = socket.listen(ACCEPT_QUEUE)?;
-        let pool = workers.clone();
-        workers.spawn(async move {
-            while let Ok(seat) = seats.clone().acquire_owned().await {
-                let (tcp, placement) = accept(&listener, &pool).await;
+        let (workers, door) = (port.workers.clone(), port.door.clone());
+        port.workers.spawn(async move {
+            loop {
+                let (tcp, placement) = accept(&listener, &workers).await;
+                let seat = door.enter().await;
                 let (transport, protocol) = (transport.clone(), protocol.clone());
                 placement.runtime.clone().spawn(async move {
-                    match transport.open(tcp, placement, seat).await {
-                        Ok(stream) => protocol(stream).await,
-                        Err(error) => tracing::debug!(%error, "a client's handshake failed"),
+                    let open = transport.open(tcp, placement, seat.clone());
+                    match seat.keep_for(open).await {
+                        Some(Ok(stream)) => {
+                            seat.keep_for(Box::pin(protocol(stream, seat.clone()))).await;
+                        }
+                        Some(Err(error)) => tracing::debug!(%error, "a client's handshake failed"),
+                        None => {}
                     }
                 });
             }
@@ -105,10 +107,12 @@ impl Transport {
         self,
         tcp: std::net::TcpStream,
         placement: Placement,
-        seat: OwnedSemaphorePermit,
+        seat: Arc<Seat>,
     ) -> io::Result<Stream> {
         let tcp = TcpStream::from_std(tcp)?;
         tcp.set_nodelay(true)?;
+        #[cfg(target_os = "linux")]
+        socket2::SockRef::from(&tcp).set_tcp_notsent_lowat(MAX_UNSENT)?;
         let tcp = match self.tls {
             None => Either::Left(tcp),
             Some(tls) => {

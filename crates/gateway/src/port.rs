@@ -12,6 +12,7 @@ use std::sync::Arc;
 use base::NodeId;
 use mesh::{Call, Command, Reply};
 
+use crate::door::Door;
 use crate::service::Service;
 use crate::workers::Workers;
 
@@ -35,6 +36,7 @@ pub type Traffic = Box<dyn Fn() -> BTreeMap<String, u64> + Send + Sync>;
 pub struct Port {
     pub(crate) service: Arc<Service>,
     pub(crate) workers: Arc<Workers>,
+    pub(crate) door: Arc<Door>,
     pub(crate) address: SocketAddr,
 }
 

@@ -5,15 +5,16 @@
 
 use std::io::{self, IoSlice};
 use std::pin::Pin;
+use std::sync::Arc;
 use std::task::{Context, Poll};
 use std::time::Duration;
 
 use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt, ReadBuf};
 use tokio::net::TcpStream;
-use tokio::sync::OwnedSemaphorePermit;
 use tokio_rustls::server::TlsStream;
 use tokio_util::either::Either;
 
+use crate::door::Seat;
 use crate::workers::Placement;
 
 /// How long a client has to finish sending and close its own end.
@@ -27,13 +28,13 @@ pub struct Socket(Option<Open>);
 struct Open {
     tcp: Tcp,
     placement: Placement,
-    _seat: OwnedSemaphorePermit,
+    seat: Arc<Seat>,
 }
 
 impl Socket {
     /// The connection keeps its `seat` until it is fully closed.
-    pub fn new(tcp: Tcp, placement: Placement, seat: OwnedSemaphorePermit) -> Self {
-        Self(Some(Open { tcp, placement, _seat: seat }))
+    pub fn new(tcp: Tcp, placement: Placement, seat: Arc<Seat>) -> Self {
+        Self(Some(Open { tcp, placement, seat }))
     }
 
     fn tcp(&mut self) -> Pin<&mut Tcp> {
@@ -44,10 +45,10 @@ impl Socket {
 impl Drop for Socket {
     fn drop(&mut self) {
         if let Some(open) = self.0.take() {
-            open.placement
-                .runtime
-                .clone()
-                .spawn(async { tokio::time::timeout(LINGER, open.close()).await });
+            let (runtime, seat) = (open.placement.runtime.clone(), open.seat.clone());
+            runtime.spawn(async move {
+                seat.keep_for(tokio::time::timeout(LINGER, open.close())).await
+            });
         }
     }
 }

@@ -1,43 +1,40 @@
 //! The WebSocket's binary form, whose types are in [`client::wire`].
 
-use client::wire::{self, Answer, Tag};
+use client::wire::{self, Answer, Request, Tag};
 use client::{Id, Refusal};
 
-use crate::service::{Outcome, Session, invalid};
+use crate::service::{Outcome, invalid};
 
 // The client crate stands alone, so it repeats these.
 const _: () = assert!(wire::MAX_TOPIC == base::MAX_TOPIC && wire::MAX_PAYLOAD == base::MAX_PAYLOAD);
 const _: () = assert!(wire::MAX_COPIES == base::GROUP);
 
 /// An error ends the connection, since nothing after it can be found.
-pub fn read(frame: &[u8], session: &mut Session) -> Result<(), Refusal> {
-    for item in wire::items(frame) {
-        let (tag, request) = item.map_err(|error| invalid(format!("bad request: {error}")))?;
-        if tag == wire::CONNECTION {
-            return Err(invalid("tags start at 1"));
-        }
-        session.request(tag, request);
-    }
-    Ok(())
+pub fn read(frame: &[u8]) -> impl Iterator<Item = Result<(Tag, Request<'_>), Refusal>> {
+    wire::items(frame).map(|item| match item {
+        Ok((wire::CONNECTION, _)) => Err(invalid("tags start at 1")),
+        Ok(item) => Ok(item),
+        Err(error) => Err(invalid(format!("bad request: {error}"))),
+    })
 }
 
-pub fn write(frame: &mut Vec<u8>, tag: Tag, outcome: Outcome) {
+pub fn write(frame: &mut Vec<u8>, tag: Tag, outcome: &Outcome) {
     let mut put = |answer: Answer<'_>| wire::put(frame, &(tag, answer));
     match outcome {
-        Outcome::Published(receipt) => put(Answer::Published(receipt)),
-        Outcome::Page(_, page) => put(Answer::Page(wire::Page {
+        Outcome::Published(receipt) => put(Answer::Published(receipt.clone())),
+        Outcome::Page(_, page, _) => put(Answer::Page(wire::Page {
             messages: page.messages.iter().map(message).collect(),
             older: page.older.as_ref().map(mesh::Cursor::encode).as_deref(),
             newer: &page.newer.encode(),
             more: page.more,
             complete: page.complete,
         })),
-        Outcome::Subscribed(cursor) => put(Answer::Subscribed { cursor: &cursor }),
+        Outcome::Subscribed(cursor) => put(Answer::Subscribed { cursor }),
         Outcome::Event(event) => {
             put(Answer::Event { message: message(&event.message), cursor: &event.cursor });
         }
-        Outcome::Notice(notice) => put(Answer::Notice(notice)),
-        Outcome::Refused(refusal) => put(Answer::Refused(refusal)),
+        Outcome::Notice(notice) => put(Answer::Notice(notice.clone())),
+        Outcome::Refused(refusal) => put(Answer::Refused(refusal.clone())),
     }
 }
 

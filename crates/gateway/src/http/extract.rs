@@ -13,6 +13,7 @@ use http_body_util::BodyExt;
 use serde::de::DeserializeOwned;
 
 use super::error::{Failure, Result};
+use crate::door::Seat;
 use crate::service::{Service, Session, User, invalid, too_large};
 
 /// A browser cannot set a WebSocket's headers, so it offers its token as a subprotocol.
@@ -24,7 +25,9 @@ impl FromRequestParts<Arc<Service>> for Session {
     type Rejection = Failure;
 
     async fn from_request_parts(parts: &mut Parts, service: &Arc<Service>) -> Result<Self> {
-        Ok(Session::open(service.clone(), user(&parts.headers, service)?)?)
+        let user = user(&parts.headers, service)?;
+        seat(parts).claim(&user)?;
+        Ok(Session::open(service.clone(), user)?)
     }
 }
 
@@ -35,11 +38,18 @@ impl FromRequestParts<Arc<Service>> for Admin {
     type Rejection = Failure;
 
     async fn from_request_parts(parts: &mut Parts, service: &Arc<Service>) -> Result<Self> {
-        if !user(&parts.headers, service)?.is_admin {
+        let user = user(&parts.headers, service)?;
+        // A guest is served too, so the operator can always look.
+        _ = seat(parts).claim(&user);
+        if !user.is_admin {
             return Err(Refusal::new(Code::Forbidden, "this call needs the admin token").into());
         }
         Ok(Self(service.clone()))
     }
+}
+
+fn seat(parts: &Parts) -> &Seat {
+    parts.extensions.get::<Arc<Seat>>().expect("every request is given its connection's")
 }
 
 fn user(headers: &HeaderMap, service: &Service) -> Result<Arc<User>> {

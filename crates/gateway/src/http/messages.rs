@@ -9,7 +9,7 @@ use client::wire::{Request, Start, Tag};
 use serde::Deserialize;
 
 use super::error::Result;
-use super::extract;
+use super::{extract, pieces};
 use crate::json;
 use crate::service::{Outcome, Session, invalid};
 
@@ -65,17 +65,17 @@ pub async fn history(mut session: Session, uri: Uri) -> Result<Response> {
 }
 
 async fn answer(mut session: Session) -> Result<Response> {
-    let (status, body) = match session.next().await?.1 {
+    match session.next().await?.1 {
         Outcome::Published(receipt) => {
-            (StatusCode::CREATED, json::encode(&json::Receipt::new(&receipt)))
+            let body = json::encode(&json::Receipt::new(&receipt));
+            Ok((StatusCode::CREATED, [(CONTENT_TYPE, "application/json")], body).into_response())
         }
-        Outcome::Page(topic, page) => {
-            (StatusCode::OK, json::encode(&json::Page::new(&topic, &page)))
+        Outcome::Page(topic, page, memory) => {
+            Ok(pieces::json(json::PagePieces::new("{", topic, page), vec![memory]))
         }
-        Outcome::Refused(refusal) => return Err(refusal.into()),
+        Outcome::Refused(refusal) => Err(refusal.into()),
         Outcome::Subscribed(_) | Outcome::Event(_) | Outcome::Notice(_) => {
             unreachable!("nothing was subscribed to")
         }
-    };
-    Ok((status, [(CONTENT_TYPE, "application/json")], body).into_response())
+    }
 }

@@ -5,10 +5,12 @@ mod binary;
 mod error;
 mod events;
 mod extract;
+mod framing;
 mod head;
 mod messages;
 mod metrics;
 mod pages;
+mod pieces;
 mod socket;
 mod text;
 
@@ -26,6 +28,7 @@ use hyper::service::{Service as _, service_fn};
 use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::service::TowerToHyperService;
 
+use crate::door::Seat;
 use crate::listener::Stream;
 use crate::service::Service;
 use error::Failure;
@@ -35,7 +38,7 @@ const IDLE_TIMEOUT: Duration = Duration::from_secs(120);
 /// Covers a slow body as well as the work.
 const REQUEST_TIMEOUT: Duration = Duration::from_millis(9700);
 /// Bounds a request's head, and what is buffered for a client that does not read.
-const MAX_BUFFER: usize = 128 << 10;
+const MAX_BUFFER: usize = 32 << 10;
 
 pub fn router(service: Arc<Service>) -> Router {
     let messages = get(messages::history).post(messages::publish);
@@ -59,9 +62,10 @@ pub fn router(service: Arc<Service>) -> Router {
 }
 
 /// Serves one connection.
-pub async fn serve(router: Router, stream: Stream) {
+pub async fn serve(router: Router, stream: Stream, seat: Arc<Seat>) {
     let router = TowerToHyperService::new(router);
-    let service = service_fn(move |request: hyper::Request<_>| {
+    let service = service_fn(move |mut request: hyper::Request<_>| {
+        request.extensions_mut().insert(seat.clone());
         let is_cacheable = request.method().is_safe();
         let work = head::check(&request).map(|()| router.call(request));
         async move {

@@ -4,32 +4,28 @@ use std::convert::Infallible;
 use std::mem;
 use std::time::Duration;
 
-use axum::extract::ws::rejection::WebSocketUpgradeRejection;
-use axum::extract::ws::{CloseFrame, Message, WebSocket, WebSocketUpgrade, close_code};
-use axum::http::header::{SEC_WEBSOCKET_KEY, SEC_WEBSOCKET_VERSION};
-use axum::http::{HeaderMap, Uri};
+use axum::extract::Request;
+use axum::http::header::{SEC_WEBSOCKET_PROTOCOL, SEC_WEBSOCKET_VERSION};
 use axum::response::{IntoResponse, Response};
-use base64::prelude::{BASE64_STANDARD, Engine};
 use client::Refusal;
-use client::wire::{self, CONNECTION, FULL_FRAME, HEARTBEAT, MAX_FRAME, Tag};
-use futures_util::{FutureExt, SinkExt};
+use client::wire::{self, CONNECTION, FULL_FRAME, HEARTBEAT, Tag};
+use futures_util::FutureExt;
 use serde::Deserialize;
 use tokio::time::MissedTickBehavior;
+use tokio_tungstenite::tungstenite::protocol::CloseFrame;
+use tokio_tungstenite::tungstenite::protocol::frame::coding::{CloseCode, Data};
 
-use super::error::Failure;
+use super::error::{Failure, Result as Answer};
+use super::framing::{self, Error, FRAME_HEADER, Framed, Message};
 use super::{binary, extract, text};
 use crate::service::{Outcome, Session, clock, invalid};
 
-/// Every connection has one, and it is cleared before each read.
-const READ_BUFFER: usize = 8 << 10;
-const FRAME_HEADER: usize = 6;
-const NONCE: usize = 16;
 /// With this many requests under way, each waits longer than a [`REST`] anyway.
 const CROWDED: usize = 256;
 /// Lets requests and answers gather, which saves most of a busy connection's wakes.
 const REST: Duration = Duration::from_millis(1);
 
-type Received = Option<Result<Message, axum::Error>>;
+type Received = Option<Result<Message, Refusal>>;
 
 #[derive(Deserialize)]
 struct Options {
@@ -38,43 +34,32 @@ struct Options {
     notices: bool,
 }
 
-pub async fn upgrade(
-    session: Session,
-    uri: Uri,
-    headers: HeaderMap,
-    upgrade: Result<WebSocketUpgrade, WebSocketUpgradeRejection>,
-) -> Response {
-    let nonce = headers.get(SEC_WEBSOCKET_KEY).and_then(|key| BASE64_STANDARD.decode(key).ok());
-    let problem = match upgrade {
-        Ok(upgrade) if nonce.is_some_and(|it| it.len() == NONCE) => {
-            return extract::query(&uri).map(|it| accept(session, upgrade, it)).into_response();
+pub async fn upgrade(session: Session, request: Request) -> Answer<Response> {
+    let response = match framing::handshake(&request, &[wire::PROTOCOL, text::PROTOCOL]) {
+        Ok(response) => response,
+        Err(problem) => {
+            let failure = Failure(invalid(format!("this path takes a WebSocket: {problem}")));
+            return Ok(([(SEC_WEBSOCKET_VERSION, "13")], failure).into_response());
         }
-        Ok(_) => format!("`Sec-WebSocket-Key` must be {NONCE} bytes in base64"),
-        Err(error) => error.body_text(),
     };
-    let failure = Failure(invalid(format!("this path takes a WebSocket: {problem}")));
-    ([(SEC_WEBSOCKET_VERSION, "13")], failure).into_response()
-}
-
-fn accept(session: Session, upgrade: WebSocketUpgrade, Options { notices }: Options) -> Response {
-    let upgrade = upgrade
-        .protocols([wire::PROTOCOL, text::PROTOCOL])
-        .read_buffer_size(READ_BUFFER)
-        .write_buffer_size(FULL_FRAME)
-        .max_frame_size(MAX_FRAME)
-        .max_message_size(MAX_FRAME);
-    upgrade.on_upgrade(async move |socket| {
-        let is_binary = socket.protocol().is_some_and(|protocol| protocol == wire::PROTOCOL);
+    let Options { notices } = extract::query(request.uri())?;
+    let is_binary =
+        response.headers().get(SEC_WEBSOCKET_PROTOCOL).is_some_and(|it| it == wire::PROTOCOL);
+    let upgrade = hyper::upgrade::on(request);
+    tokio::spawn(async move {
+        let Ok(upgraded) = upgrade.await else { return };
+        let socket = Framed::new(upgraded, session.buffer_lease()).await;
         let (frame, greeted) = (Vec::new(), clock::now());
         let connection = Connection { socket, session, is_binary, notices, frame, greeted };
-        if let Err(error) = connection.run().await {
+        if let Err(error) = Box::pin(connection.run()).await {
             tracing::debug!(%error, "a client's WebSocket failed");
         }
-    })
+    });
+    Ok(response)
 }
 
 struct Connection {
-    socket: WebSocket,
+    socket: Framed,
     session: Session,
     is_binary: bool,
     notices: bool,
@@ -88,7 +73,7 @@ enum End {
     /// By the client.
     Closed,
     Refused(Refusal),
-    Broken(axum::Error),
+    Broken(Error),
 }
 
 impl From<Refusal> for End {
@@ -97,26 +82,26 @@ impl From<Refusal> for End {
     }
 }
 
-impl From<axum::Error> for End {
-    fn from(error: axum::Error) -> Self {
+impl From<Error> for End {
+    fn from(error: Error) -> Self {
         Self::Broken(error)
     }
 }
 
 impl Connection {
-    async fn run(mut self) -> Result<(), axum::Error> {
+    async fn run(mut self) -> Result<(), Error> {
         let Err(end) = self.converse().await;
         let refusal = match end {
             // This sends the answer to its close.
-            End::Closed => return self.socket.close().await,
+            End::Closed => return self.socket.close(None).await,
             End::Broken(error) => return Err(error),
             End::Refused(refusal) => refusal,
         };
-        let code = if refusal.code.is_temporary() { close_code::AGAIN } else { close_code::POLICY };
+        let code = if refusal.code.is_temporary() { CloseCode::Again } else { CloseCode::Policy };
         let close = CloseFrame { code, reason: refusal.code.to_string().into() };
         self.write(CONNECTION, Outcome::Refused(refusal)).await?;
         self.flush().await?;
-        self.socket.send(Message::Close(Some(close))).await
+        self.socket.close(Some(close)).await
     }
 
     /// Nothing is read while a write waits, so a client that does not read cannot pile up work.
@@ -128,16 +113,12 @@ impl Connection {
         loop {
             let mut is_drained = false;
             tokio::select! {
-                message = self.socket.recv() => is_drained = self.read_batch(message)?,
+                message = self.socket.receive() => is_drained = self.read_batch(message).await?,
                 first = self.session.next() => {
                     let (tag, outcome) = first?;
                     self.write(tag, outcome).await?;
                 }
                 _ = heartbeat.tick() => self.greet().await?,
-            }
-            // A client whose stamp is refused must already know the time.
-            if clock::has_stepped(self.greeted, clock::now()) {
-                self.greet().await?;
             }
             self.write_ready().await?;
             if is_drained && self.session.unanswered() >= CROWDED {
@@ -150,7 +131,11 @@ impl Connection {
         }
     }
 
-    async fn write_ready(&mut self) -> Result<(), axum::Error> {
+    async fn write_ready(&mut self) -> Result<(), Error> {
+        // A client whose stamp is refused must already know the time.
+        if clock::has_stepped(self.greeted, clock::now()) {
+            self.greet().await?;
+        }
         while let Some((tag, outcome)) = self.session.next_ready() {
             self.write(tag, outcome).await?;
         }
@@ -159,68 +144,98 @@ impl Connection {
 
     /// Reads `first` and whatever else has arrived, and hands it all to the core at once. False if
     /// there may be more.
-    fn read_batch(&mut self, first: Received) -> Result<bool, End> {
-        let mut length = self.read(first)?;
+    async fn read_batch(&mut self, first: Received) -> Result<bool, End> {
+        let mut length = self.read(first).await?;
         while length < FULL_FRAME
-            && let Some(message) = self.socket.recv().now_or_never()
+            && let Some(message) = self.socket.receive().now_or_never()
         {
-            length += self.read(message)?;
+            length += self.read(message).await?;
         }
         self.session.flush();
         Ok(length < FULL_FRAME)
     }
 
     /// Returns roughly how many bytes the message took.
-    fn read(&mut self, message: Received) -> Result<usize, End> {
-        let message = message.ok_or(End::Closed)?.map_err(|error| {
-            invalid(format!("expected a well-formed message of at most {MAX_FRAME} bytes: {error}"))
-        })?;
+    async fn read(&mut self, message: Received) -> Result<usize, End> {
+        let message = message.ok_or(End::Closed)??;
         match &message {
-            Message::Binary(frame) if self.is_binary => binary::read(frame, &mut self.session)?,
-            Message::Text(frame) if !self.is_binary => text::read(frame, &mut self.session),
+            Message::Binary(frame) if self.is_binary => {
+                for request in binary::read(frame) {
+                    let (tag, request) = request?;
+                    self.session.request(tag, request);
+                    self.make_room().await?;
+                }
+            }
+            Message::Text(frame) if !self.is_binary => {
+                text::read(frame, &mut self.session);
+                self.make_room().await?;
+            }
             Message::Binary(_) | Message::Text(_) => {
                 let message = format!("{} takes binary messages, all else text", wire::PROTOCOL);
                 return Err(invalid(message).into());
             }
             Message::Close(_) => return Err(End::Closed),
             // The library answers pings.
-            Message::Ping(_) | Message::Pong(_) => {}
+            Message::Ping(_) | Message::Pong(_) | Message::Frame(_) => {}
         }
-        Ok(FRAME_HEADER + message.into_data().len())
+        Ok(FRAME_HEADER + message.len())
     }
 
-    async fn greet(&mut self) -> Result<(), axum::Error> {
+    /// A request of six bytes may get a refusal of hundreds, so these must not gather.
+    async fn make_room(&mut self) -> Result<(), Error> {
+        if self.session.is_full() {
+            self.session.flush();
+            Box::pin(self.write_ready()).await?;
+        }
+        Ok(())
+    }
+
+    async fn greet(&mut self) -> Result<(), Error> {
         self.greeted = clock::now();
         let hello = self.session.hello(self.greeted.wall);
         if self.is_binary {
             wire::put(&mut self.frame, &(CONNECTION, wire::Answer::Hello(hello)));
         } else {
-            self.socket.feed(Message::text(text::hello(&hello))).await?;
+            self.socket.feed(Data::Text, text::hello(&hello)).await?;
         }
         self.flush().await
     }
 
-    async fn write(&mut self, tag: Tag, outcome: Outcome) -> Result<(), axum::Error> {
+    async fn write(&mut self, tag: Tag, outcome: Outcome) -> Result<(), Error> {
         if matches!(outcome, Outcome::Notice(_)) && !self.notices {
             return Ok(());
         }
         if !self.is_binary {
-            return self.socket.feed(Message::text(text::answer(tag, &outcome))).await;
+            return self.write_text(tag, &outcome).await;
         }
         // The layout of a binary page is fixed, so a notice goes before it.
-        if self.notices && matches!(&outcome, Outcome::Page(_, page) if page.expired) {
-            binary::write(&mut self.frame, tag, Outcome::Notice(wire::Notice::Expired));
+        if self.notices && matches!(&outcome, Outcome::Page(_, page, _) if page.expired) {
+            binary::write(&mut self.frame, tag, &Outcome::Notice(wire::Notice::Expired));
         }
-        binary::write(&mut self.frame, tag, outcome);
+        binary::write(&mut self.frame, tag, &outcome);
         if self.frame.len() >= FULL_FRAME {
             self.flush().await?;
         }
         Ok(())
     }
 
-    async fn flush(&mut self) -> Result<(), axum::Error> {
+    async fn write_text(&mut self, tag: Tag, outcome: &Outcome) -> Result<(), Error> {
+        let Outcome::Page(topic, page, _) = outcome else {
+            return self.socket.feed(Data::Text, text::answer(tag, outcome)).await;
+        };
+        let mut pieces = text::page(tag, topic, page);
+        let first = pieces.next().unwrap_or_default();
+        if pieces.is_done() {
+            return self.socket.feed(Data::Text, first).await;
+        }
+        // The length goes first, so a long page is encoded twice, and never held whole.
+        let length = [first].into_iter().chain(pieces).map(|piece| piece.len()).sum();
+        self.socket.write(Data::Text, length, text::page(tag, topic, page)).await
+    }
+
+    async fn flush(&mut self) -> Result<(), Error> {
         if !self.frame.is_empty() {
-            self.socket.feed(Message::binary(mem::take(&mut self.frame))).await?;
+            self.socket.feed(Data::Binary, mem::take(&mut self.frame)).await?;
         }
         self.socket.flush().await
     }

@@ -1,8 +1,10 @@
 //! The WebSocket's text form: one JSON object in each message.
 
+use base::Topic;
 use base64::prelude::{BASE64_STANDARD, Engine};
 use client::Refusal;
 use client::wire::{CONNECTION, Hello, Request, Stamp, Tag};
+use mesh::Page;
 use serde::{Deserialize, Serialize};
 
 use super::messages::PageQuery;
@@ -94,10 +96,15 @@ pub fn hello(hello: &Hello) -> String {
     frame("hello", CONNECTION, hello)
 }
 
+pub fn page<'a>(tag: Tag, topic: &Topic, page: &'a Page) -> json::PagePieces<&'a Page> {
+    json::PagePieces::new(&format!(r#"{{"type":"page","tag":{tag},"#), topic.clone(), page)
+}
+
+/// Any answer but a page.
 pub fn answer(tag: Tag, outcome: &Outcome) -> String {
     match outcome {
         Outcome::Published(receipt) => frame("published", tag, json::Receipt::new(receipt)),
-        Outcome::Page(topic, page) => frame("page", tag, json::Page::new(topic, page)),
+        Outcome::Page(..) => unreachable!("a page is written in pieces"),
         Outcome::Subscribed(cursor) => {
             frame("subscribed", tag, serde_json::json!({ "cursor": cursor }))
         }

@@ -78,7 +78,7 @@ impl Client {
             Outcome::Subscribed(_) => self.channels.on_live(tag, out),
             Outcome::Notice(notice) => self.channels.on_notice(tag, &notice, out),
             Outcome::Published(_) => self.on_published(tag, Ok(()), out),
-            Outcome::Page(_, page) => self.on_page(tag, Ok(*page), out),
+            Outcome::Page(_, page, _) => self.on_page(tag, Ok(*page), out),
             Outcome::Refused(refusal) if self.channels.has(tag) => {
                 self.channels.on_refused(tag, &refusal, out);
             }

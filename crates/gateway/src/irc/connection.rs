@@ -13,6 +13,7 @@ use super::client::Client;
 use super::guest::Guest;
 use super::input::{Command, Input};
 use super::output::Output;
+use crate::door::Seat;
 use crate::listener::Stream;
 use crate::service::Service;
 
@@ -22,10 +23,10 @@ const CLOSE_TIMEOUT: Duration = Duration::from_secs(2);
 /// Output is written once there is this much, even if more is ready.
 const FULL_OUTPUT: usize = 64 << 10;
 
-pub async fn serve(service: Arc<Service>, ping_after: Duration, stream: Stream) {
+pub async fn serve(service: Arc<Service>, ping_after: Duration, stream: Stream, seat: Arc<Seat>) {
     let mut connection =
         Connection { stream, input: Input::default(), out: Output::new(service.id) };
-    let Err(Goodbye(reason)) = connection.run(Guest::new(service), ping_after).await;
+    let Err(Goodbye(reason)) = connection.run(Guest::new(service, seat), ping_after).await;
     tracing::debug!(user = connection.out.nick, reason, "an IRC client left");
     // A client that is gone, or still not reading, cannot be told.
     let _ = timeout(CLOSE_TIMEOUT, connection.close(&reason)).await;
@@ -118,7 +119,9 @@ impl Connection {
     async fn flush(&mut self) -> std::io::Result<()> {
         let unsent = self.out.take();
         self.stream.write_all(unsent.as_bytes()).await?;
-        self.stream.flush().await
+        self.stream.flush().await?;
+        self.out.held.clear();
+        Ok(())
     }
 
     async fn close(&mut self, reason: &str) -> std::io::Result<()> {

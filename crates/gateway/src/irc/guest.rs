@@ -8,6 +8,7 @@ use super::caps::{self, Cap};
 use super::input::{Command, Flaw};
 use super::output::Output;
 use super::{Goodbye, info, numeric};
+use crate::door::Seat;
 use crate::service::{Service, Session, User};
 
 /// A piece of a SASL response. One of just this length is followed by another.
@@ -20,6 +21,7 @@ const NO_TOKEN: &str = "Log in with your token, as the SASL PLAIN password or th
 
 pub struct Guest {
     service: Arc<Service>,
+    seat: Arc<Seat>,
     negotiating: bool,
     sent_nick: bool,
     sent_user: bool,
@@ -32,9 +34,10 @@ pub struct Guest {
 }
 
 impl Guest {
-    pub fn new(service: Arc<Service>) -> Self {
+    pub fn new(service: Arc<Service>, seat: Arc<Seat>) -> Self {
         Self {
             service,
+            seat,
             negotiating: false,
             sent_nick: false,
             sent_user: false,
@@ -91,6 +94,7 @@ impl Guest {
         };
         let user = user.inspect_err(|cause| out.reply(numeric::PASSWORD_MISMATCH, &[cause]))?;
         out.nick.clone_from(&user.name);
+        self.seat.claim(&user)?;
         let session = Session::open(self.service.clone(), user)?;
         info::welcome(out);
         Ok(session)

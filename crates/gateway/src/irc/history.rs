@@ -14,11 +14,13 @@ use super::Post;
 use super::client::Client;
 use super::names::{self, CHANNEL_RULE, Channel};
 use super::output::{Label, Output};
-use crate::service::{Session, topic};
+use crate::service::{Lease, Session, topic};
 
 pub const MAX_MESSAGES: usize = 200;
 /// Clients take a short answer for the end of history, so a short page is followed by more.
 const MAX_PAGES: u32 = 16;
+/// A message is held as found, as written, and while it is tagged.
+const COPIES: usize = 3;
 const VERB: &str = "CHATHISTORY";
 const USAGE: &str = "Expected a subcommand, a channel, msgid=ID or timestamp=TIME, and a limit";
 
@@ -53,6 +55,8 @@ struct Scan {
     channel: Channel,
     window: Window,
     found: BTreeMap<Key, Post>,
+    /// For `found`, and the lines that it becomes.
+    memory: Vec<Lease>,
     pages: u32,
     result: Option<Result<(), Refusal>>,
 }
@@ -151,7 +155,13 @@ impl Client {
     pub(super) fn on_page(&mut self, tag: Tag, page: Result<Page, Refusal>, out: &mut Output) {
         let mut scans = self.queries.iter_mut().flat_map(|query| &mut query.scans);
         let Some(scan) = scans.find(|scan| scan.tag == tag) else { return };
-        match page.map(|page| scan.take(page, &out.node)) {
+        let before = scan.size();
+        let next = page.map(|page| scan.take(page, &out.node)).and_then(|next| {
+            let memory = self.session.hold(COPIES * (scan.size() - before));
+            scan.memory.extend(memory.inspect_err(|_| scan.found.clear())?);
+            Ok(next)
+        });
+        match next {
             Ok(None) => scan.result = Some(Ok(())),
             Ok(Some(cursor)) => scan.read(&cursor, &mut self.session),
             Err(refusal) => scan.result = Some(Err(refusal)),
@@ -170,8 +180,15 @@ impl Client {
 impl Scan {
     fn start(tag: Tag, channel: Channel, window: Window, session: &mut Session) -> Self {
         let topic = topic(channel.topic()).expect("a channel's name is a valid topic");
-        let mut scan =
-            Self { tag, channel, window, found: BTreeMap::new(), pages: 0, result: None };
+        let mut scan = Self {
+            tag,
+            channel,
+            window,
+            found: BTreeMap::new(),
+            memory: Vec::new(),
+            pages: 0,
+            result: None,
+        };
         scan.read(&Cursor::at(topic.id(), window.start()), session);
         scan
     }
@@ -220,6 +237,10 @@ impl Scan {
         next.filter(|_| page.more && !past_the_end && has_room)
     }
 
+    fn size(&self) -> usize {
+        self.found.values().map(Post::size).sum()
+    }
+
     /// The last message found, in the direction of the scan.
     fn edge(&self) -> Option<&Key> {
         let mut keys = self.found.keys();
@@ -257,6 +278,7 @@ impl Query {
             Subject::Targets(window) => list_targets(&scans, window, out),
         });
         out.close(batch);
+        out.held.extend(scans.into_iter().flat_map(|scan| scan.memory));
     }
 }
 

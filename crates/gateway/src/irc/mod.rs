@@ -30,7 +30,7 @@ use std::time::Duration;
 use anyhow::Context;
 use serde::{Deserialize, Serialize};
 
-pub(crate) use post::Post;
+pub(crate) use post::{MAX_LINES, Post};
 
 use crate::listener::Listener;
 use crate::{Config, Port, Tls};
@@ -69,8 +69,8 @@ impl Port {
         let listener = Listener::bind(irc.listen, &config, home).context("irc.listen")?;
         let address = listener.address()?;
         let (service, ping_after) = (self.service.clone(), irc.ping_after);
-        listener.serve(&self.workers, move |stream| {
-            connection::serve(service.clone(), ping_after, stream)
+        listener.serve(self, move |stream, seat| {
+            connection::serve(service.clone(), ping_after, stream, seat)
         })?;
         Ok(address)
     }

@@ -7,6 +7,7 @@ use super::caps::{Cap, Caps};
 use super::input::{Command, Flaw};
 use super::post::Post;
 use super::{MAX_LINE, names, numeric};
+use crate::service::Lease;
 
 /// A client's own word, quoted in a reply, is cut to leave room for the explanation.
 const MAX_WORD: usize = names::MAX_CHANNEL;
@@ -17,6 +18,8 @@ pub struct Output {
     pub nick: String,
     pub node: NodeId,
     pub server: String,
+    /// The memory of the history in `text`, until that is written.
+    pub held: Vec<Lease>,
     text: String,
     batches: u64,
 }
@@ -31,8 +34,8 @@ pub struct Batch(Option<u64>);
 
 impl Output {
     pub fn new(node: NodeId) -> Self {
-        let (caps, text, batches) = Default::default();
-        Self { caps, nick: "*".into(), node, server: names::server(&node), text, batches }
+        let (caps, held, text, batches) = Default::default();
+        Self { caps, nick: "*".into(), node, server: names::server(&node), held, text, batches }
     }
 
     pub fn unsent(&self) -> usize {

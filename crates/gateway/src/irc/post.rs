@@ -6,7 +6,7 @@ use super::caps::{Cap, Caps};
 use super::{MAX_LINE, names};
 
 /// One payload of short lines must not flood a channel.
-const MAX_LINES: usize = 50;
+pub const MAX_LINES: usize = 50;
 /// How an action is stored, so that it reads well outside IRC.
 const STORED_ACTION: &str = "/me ";
 const ACTION: &str = "\x01ACTION ";
@@ -40,6 +40,12 @@ impl Post {
             },
         };
         Self { time: names::time(message.key.sent_at), msgid: names::msgid(message.key), lines }
+    }
+
+    /// Roughly the bytes that it takes, or that it is written as.
+    pub(super) fn size(&self) -> usize {
+        const TAGS: usize = 128;
+        self.lines.iter().map(|line| TAGS + line.len()).sum()
     }
 
     pub(super) fn write(&self, text: &mut String, caps: Caps) {

@@ -26,8 +26,12 @@ pub fn wall_clock() -> Stamp {
 }
 
 pub fn now() -> Now {
+    Now { instant: monotonic(Instant::now()), wall: wall_clock() }
+}
+
+pub fn monotonic(instant: Instant) -> base::Instant {
     static START: LazyLock<Instant> = LazyLock::new(Instant::now);
-    Now { instant: base::Instant(0) + START.elapsed(), wall: wall_clock() }
+    base::Instant(0) + instant.saturating_duration_since(*START)
 }
 
 /// What the wall clock would show at `instant`, had nobody set it since `then`.

@@ -13,8 +13,9 @@ use mesh::{Call, Command, Cursor, Given, Notice, Novelty, Reply};
 use parking_lot::Mutex;
 use tokio::time::{MissedTickBehavior, interval};
 
+use super::mailbox::{Delivery, Mailbox};
 use super::refused;
-use super::switch::{Delivery, Line, Mailbox, Switch};
+use super::switch::{Line, Switch};
 
 /// If the hub itself falls this far behind, its subscribers are told to resume.
 const MAX_BACKLOG: usize = 128 << 20;
@@ -116,7 +117,7 @@ impl Hub {
                 mail = self.line.mailbox.take() => match mail {
                     Ok(mail) => {
                         let now = base::Instant::default() + self.began.elapsed();
-                        self.state.lock().spread(now, mail.replies)
+                        self.state.lock().spread(now, mail.replies())
                     }
                     Err(reason) => self.end_all(&reason),
                 },
@@ -124,6 +125,7 @@ impl Hub {
             }
             // This thread's connections must get to write what they were just given.
             tokio::task::yield_now().await;
+            self.switch.trim();
         }
     }
 
@@ -147,7 +149,7 @@ impl Hub {
 }
 
 impl State {
-    fn spread(&mut self, now: base::Instant, replies: Vec<(u64, Reply)>) {
+    fn spread(&mut self, now: base::Instant, replies: impl Iterator<Item = (u64, Reply)>) {
         let mut touched = Vec::new();
         for (number, reply) in replies {
             let Some(feed) = self.feeds.get_mut(&number) else { continue };

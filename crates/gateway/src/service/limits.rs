@@ -3,8 +3,8 @@
 use std::num::NonZero;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
-use std::time::{Duration, Instant};
 
+use base::{Bucket, Instant, Rate};
 use bytesize::ByteSize;
 use parking_lot::Mutex;
 
@@ -25,42 +25,82 @@ impl Pool {
         self.used.load(Relaxed)
     }
 
-    pub fn share(self: &Arc<Self>) -> Arc<Share> {
-        Arc::new(Share { pool: self.clone(), used: AtomicUsize::new(0) })
+    /// Counts what is held already, whatever the capacity.
+    pub fn add(&self, amount: usize) {
+        self.used.fetch_add(amount, Relaxed);
+    }
+
+    pub fn remove(&self, amount: usize) {
+        self.used.fetch_sub(amount, Relaxed);
+    }
+
+    pub fn is_overdrawn(&self) -> bool {
+        self.used() > self.capacity
+    }
+
+    pub fn quarter(&self) -> usize {
+        self.capacity.div_ceil(4)
+    }
+
+    pub fn share(self: &Arc<Self>, ceiling: usize) -> Arc<Share> {
+        Arc::new(Share { pool: self.clone(), ceiling, used: AtomicUsize::new(0) })
     }
 }
 
 #[derive(Clone)]
 pub struct Pools {
-    pub sessions: Arc<Pool>,
+    pub connections: Arc<Pool>,
     pub subscriptions: Arc<Pool>,
+    /// Bytes of requests that wait for the core, and of pages until they are written.
     pub in_flight: Arc<Pool>,
+    /// Bytes by which large messages have swollen connections' buffers.
+    pub buffers: Arc<Pool>,
+    /// Bytes of live messages that some client has yet to read. Each counts once.
+    pub unread: Arc<Pool>,
 }
 
 impl Pools {
-    pub fn new(config: &Config) -> Self {
+    pub fn new(config: &Config, connections: usize) -> Self {
         Self {
-            sessions: Pool::new(config.max_connections),
-            subscriptions: Pool::new(config.max_subscriptions),
+            connections: Pool::new(connections),
+            subscriptions: Pool::new(config.max_subscriptions.get()),
             in_flight: Pool::new(bytes(config.max_in_flight)),
+            buffers: Pool::new(bytes(config.max_buffers)),
+            unread: Pool::new(bytes(config.max_backlog).saturating_mul(2)),
         }
     }
 }
 
 /// One user's part of a pool. A user may take more only while holding less than is left free,
-/// so one greedy user gets half, two get a third each, and a newcomer always finds room.
+/// so one greedy user gets half at most, two a third each, and a newcomer always finds room.
 pub struct Share {
     pool: Arc<Pool>,
+    ceiling: usize,
     used: AtomicUsize,
 }
 
 impl Share {
+    /// An empty one.
     pub fn lease(self: &Arc<Self>) -> Lease {
         Lease { share: self.clone(), held: 0 }
     }
+
+    pub fn take(self: &Arc<Self>, amount: usize) -> Option<Lease> {
+        let mut lease = self.lease();
+        lease.take(amount).then_some(lease)
+    }
+
+    /// Whether the user holds less than a quarter of what they could.
+    pub fn is_ample(&self) -> bool {
+        self.used.load(Relaxed) < self.limit() / 4
+    }
+
+    fn limit(&self) -> usize {
+        self.ceiling.min(self.pool.capacity.saturating_sub(self.pool.used()))
+    }
 }
 
-/// One session's part of a share, returned when dropped.
+/// A part of a share, returned when dropped.
 pub struct Lease {
     share: Arc<Share>,
     held: usize,
@@ -70,20 +110,29 @@ impl Lease {
     /// Threads that race may each pass the limit by one `amount`.
     #[must_use]
     pub fn take(&mut self, amount: usize) -> bool {
-        let Share { pool, used } = &*self.share;
-        if used.load(Relaxed) >= pool.capacity.saturating_sub(pool.used()) {
-            return false;
+        let allowed = self.share.used.load(Relaxed) < self.share.limit();
+        if allowed {
+            self.add(amount);
         }
-        used.fetch_add(amount, Relaxed);
-        pool.used.fetch_add(amount, Relaxed);
+        allowed
+    }
+
+    fn add(&mut self, amount: usize) {
         self.held += amount;
-        true
+        self.share.used.fetch_add(amount, Relaxed);
+        self.share.pool.add(amount);
     }
 
     pub fn give_back(&mut self, amount: usize) {
         self.held -= amount;
         self.share.used.fetch_sub(amount, Relaxed);
-        self.share.pool.used.fetch_sub(amount, Relaxed);
+        self.share.pool.remove(amount);
+    }
+
+    /// Puts the true amount in the place of an estimate.
+    pub fn settle(&mut self, amount: usize) {
+        self.give_back(self.held);
+        self.add(amount);
     }
 }
 
@@ -93,25 +142,22 @@ impl Drop for Lease {
     }
 }
 
-/// A token bucket, kept as the time at which it will be full again.
 pub struct RateLimit {
-    interval: Duration,
-    depth: Duration,
-    full_at: Mutex<Instant>,
+    rate: Rate,
+    bucket: Mutex<Bucket>,
 }
 
 impl RateLimit {
-    pub fn new(rate: NonZero<u32>, burst: NonZero<u32>, now: Instant) -> Self {
-        let interval = Duration::from_secs(1) / rate.get();
-        Self { interval, depth: interval * burst.get(), full_at: Mutex::new(now) }
+    pub fn new(rate: NonZero<u32>, burst: NonZero<u32>) -> Self {
+        Self { rate: Rate::new(rate.get().into(), burst.get().into()), bucket: Mutex::default() }
     }
 
-    pub fn allow(&self, now: Instant) -> bool {
-        let mut full_at = self.full_at.lock();
-        let later = now.max(*full_at) + self.interval;
-        let allowed = later - now <= self.depth;
+    /// Whoever may make one request may make `count` at once, and waits longer for the next.
+    pub fn allow(&self, now: Instant, count: usize) -> bool {
+        let mut bucket = self.bucket.lock();
+        let allowed = bucket.left(now, self.rate) >= 1.0;
         if allowed {
-            *full_at = later;
+            bucket.spend(now, self.rate, count as f64);
         }
         allowed
     }
@@ -128,19 +174,17 @@ mod tests {
     #[test]
     fn each_greedy_user_leaves_room_for_the_next() {
         let pool = Pool::new(1024);
-        let mut leases = [(); 3].map(|()| pool.share().lease());
+        let mut leases = [1024, 1024, 100].map(|ceiling| pool.share(ceiling).lease());
         let taken = leases.each_mut().map(|lease| (0..).take_while(|_| lease.take(1)).count());
-        assert_eq!(taken, [512, 256, 128]);
+        assert_eq!(taken, [512, 256, 100]);
         drop(leases);
         assert_eq!(pool.used(), 0);
     }
 
     #[test]
     fn a_rate_allows_its_burst_and_then_its_rate() {
-        let start = Instant::now();
-        let limit = RateLimit::new(NonZero::new(10).unwrap(), NonZero::new(5).unwrap(), start);
-        let allowed_at =
-            |ms| (0..).take_while(|_| limit.allow(start + Duration::from_millis(ms))).count();
-        assert_eq!([0, 99, 300, 60_000].map(allowed_at), [5, 0, 3, 5]);
+        let limit = RateLimit::new(NonZero::new(10).unwrap(), NonZero::new(5).unwrap());
+        let allowed_at = |ms: u64| (0..).take_while(|_| limit.allow(Instant(ms * 1000), 1)).count();
+        assert_eq!([0, 99, 301, 60_000].map(allowed_at), [5, 0, 3, 5]);
     }
 }

@@ -9,7 +9,9 @@ mod hub;
 mod key_log;
 mod key_table;
 mod limits;
+mod mailbox;
 mod publishing;
+mod reads;
 mod session;
 mod subscriptions;
 mod switch;
@@ -27,8 +29,10 @@ use parking_lot::Mutex;
 use serde::Serialize;
 use tokio::sync::Semaphore;
 
+pub use limits::Lease;
+pub use mailbox::Delivery;
 pub use session::{Outcome, Session};
-pub use switch::{Delivery, Switch};
+pub use switch::Switch;
 pub use topics::topic;
 pub use users::{Profile, User, Users};
 
@@ -54,7 +58,6 @@ pub struct Service {
     stamper: Stamper,
     pools: Pools,
     reports: Semaphore,
-    max_backlog: usize,
     traffic: Traffic,
     totals: Totals,
 }
@@ -71,16 +74,21 @@ struct Totals {
 /// What users hold now.
 #[derive(Serialize)]
 struct Usage {
+    connections: usize,
     sessions: usize,
     subscriptions: usize,
     in_flight_bytes: usize,
+    buffer_bytes: usize,
+    unread_bytes: usize,
     idempotency_keys: usize,
 }
 
 impl Service {
-    pub fn open(config: &Config, host: Host) -> anyhow::Result<Self> {
-        let switch = Arc::new(Switch::new(host.wake));
-        let pools = Pools::new(config);
+    /// Users share `connections` among them.
+    pub fn open(config: &Config, host: Host, connections: usize) -> anyhow::Result<Self> {
+        let pools = Pools::new(config, connections);
+        let max_backlog = limits::bytes(config.max_backlog);
+        let switch = Arc::new(Switch::new(host.wake, max_backlog, pools.unread.clone()));
         Ok(Self {
             id: host.id,
             users: Users::open(config, &host.home, pools.clone())?,
@@ -91,7 +99,6 @@ impl Service {
             stamper: Stamper::default(),
             pools,
             reports: Semaphore::new(MAX_REPORTS),
-            max_backlog: limits::bytes(config.max_backlog),
             traffic: host.traffic,
             totals: Totals::default(),
         })
@@ -136,9 +143,12 @@ impl Service {
             }
         }
         report["api"] = serde_json::json!(Usage {
-            sessions: self.pools.sessions.used(),
+            connections: self.pools.connections.used(),
+            sessions: self.switch.sessions(),
             subscriptions: self.pools.subscriptions.used(),
             in_flight_bytes: self.pools.in_flight.used(),
+            buffer_bytes: self.pools.buffers.used(),
+            unread_bytes: self.pools.unread.used(),
             idempotency_keys: self.keys.count(),
         });
         Ok(report)
@@ -175,7 +185,7 @@ impl Service {
             let _turn = self.reports.acquire().await;
             let line = self.switch.connect(usize::MAX);
             self.switch.submit([(line.call(0), command)]);
-            let (_, reply) = line.mailbox.take().await.ok()?.replies.pop()?;
+            let (_, reply) = line.mailbox.take().await.ok()?.replies().next()?;
             Some(reply)
         };
         tokio::time::timeout(DEADLINE, answer).await.ok().flatten().ok_or_else(too_late)
@@ -196,6 +206,13 @@ pub fn too_late() -> Refusal {
     Refusal::new(Code::Unavailable, "no answer came in time; retry, a publish with the same key")
 }
 
+pub fn no_buffers() -> Refusal {
+    Refusal::new(
+        Code::Overloaded,
+        "this user's connections hold too many large messages; close some",
+    )
+}
+
 pub fn too_large() -> Refusal {
     Refusal::new(Code::TooLarge, format!("{}; split it", base::RecordError::Payload))
 }
@@ -205,7 +222,7 @@ fn refused(refusal: base::Refusal) -> Refusal {
     let code = match refusal {
         base::Refusal::Throttled => Code::Throttled,
         base::Refusal::OverQuota => Code::OverQuota,
-        base::Refusal::Overloaded => Code::Overloaded,
+        _ if refusal.is_for_load() => Code::Overloaded,
         _ => Code::Unavailable,
     };
     Refusal::new(code, refusal.to_string())

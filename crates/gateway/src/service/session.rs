@@ -17,11 +17,12 @@ use tokio::time::Sleep;
 
 use super::key_table::KeyId;
 use super::limits::Lease;
+use super::mailbox::{BITE, Delivery, Item, Letter, Mail, fell_behind};
 use super::publishing::published;
 use super::subscriptions::Subscriptions;
-use super::switch::{Delivery, Line, Mail, fell_behind};
+use super::switch::Line;
 use super::topics::topic;
-use super::{DEADLINE, Service, User, invalid, refused, too_late};
+use super::{DEADLINE, Service, User, clock, invalid, no_buffers, refused, too_late};
 
 /// The memory that a request takes in the gateway and the core, beside its payload, roughly.
 pub(super) const REQUEST_COST: usize = 512;
@@ -32,7 +33,8 @@ const IDLE_CAPACITY: usize = 256;
 
 pub enum Outcome {
     Published(Receipt),
-    Page(Topic, Box<mesh::Page>),
+    /// With the memory that it takes, to be kept until it is written.
+    Page(Topic, Box<mesh::Page>, Lease),
     /// No message after this cursor will be missed.
     Subscribed(String),
     Event(Arc<Delivery>),
@@ -54,7 +56,8 @@ pub struct Session {
     /// Never later than the earliest deadline, but for the sweep interval.
     sweep: Pin<Box<Sleep>>,
     in_flight: Lease,
-    _seat: Lease,
+    /// The memory of the large messages among the last outcomes, until the client has taken them.
+    unwritten: Vec<Lease>,
 }
 
 struct Pending {
@@ -80,11 +83,7 @@ pub(super) enum Wait {
 
 impl Session {
     pub fn open(service: Arc<Service>, user: Arc<User>) -> Result<Self, Refusal> {
-        let mut seat = user.sessions.lease();
-        if !seat.take(1) {
-            return Err(service.shed(Code::Overloaded, "this user has too many connections"));
-        }
-        let line = service.switch.connect(service.max_backlog);
+        let line = service.switch.connect_user(&user);
         user.enrol(&line.mailbox)?;
         Ok(Self {
             subscriptions: Subscriptions::new(user.subscriptions.lease()),
@@ -94,7 +93,7 @@ impl Session {
             ready: VecDeque::new(),
             sweep: Box::pin(tokio::time::sleep(DEADLINE)),
             in_flight: user.in_flight.lease(),
-            _seat: seat,
+            unwritten: Vec::new(),
             service,
             user,
             line,
@@ -127,6 +126,11 @@ impl Session {
 
     /// Hands the requests made so far to the core.
     pub fn flush(&mut self) {
+        let is_read =
+            |(_, command): &mut (Call, Command)| matches!(command, Command::History { .. });
+        for (call, read) in self.outbox.extract_if(.., is_read) {
+            self.service.switch.read(&self.user, call, read);
+        }
         if !self.outbox.is_empty() {
             self.service.switch.submit(self.outbox.drain(..));
         }
@@ -142,16 +146,13 @@ impl Session {
                 return Ok(outcome);
             }
             self.ready.shrink_to(IDLE_CAPACITY);
+            self.unwritten.clear();
             if self.read_backlogs() {
                 continue;
             }
             tokio::select! {
                 biased;
-                () = &mut self.sweep, if !self.pending.is_empty() => {
-                    // An answer that has only waited for a slow client is not overdue.
-                    self.line.mailbox.try_take().map(|mail| self.read(mail)).transpose()?;
-                    self.expire(Instant::now());
-                }
+                () = &mut self.sweep, if !self.pending.is_empty() => self.expire(Instant::now()),
                 mail = self.line.mailbox.take() => self.read(mail)?,
             }
         }
@@ -160,6 +161,21 @@ impl Session {
     /// The requests that wait for the core.
     pub fn unanswered(&self) -> usize {
         self.pending.len()
+    }
+
+    /// Whether outcomes must be written before more requests are made.
+    pub fn is_full(&self) -> bool {
+        self.ready.len() >= IDLE_CAPACITY
+    }
+
+    /// An empty lease for large messages in buffers. `None` for the admin, who needs none.
+    pub fn buffer_lease(&self) -> Option<Lease> {
+        self.user.buffers.as_ref().map(|share| share.lease())
+    }
+
+    /// Counts `bytes` of a buffer against the user, until the result is dropped.
+    pub fn hold(&self, bytes: usize) -> Result<Option<Lease>, Refusal> {
+        self.user.buffers.as_ref().map(|share| share.take(bytes).ok_or_else(no_buffers)).transpose()
     }
 
     /// An outcome that came with the last one from [`Session::next`].
@@ -185,8 +201,7 @@ impl Session {
             wire::Start::Before(text) => Start::Before(cursor(text, &topic)?),
             wire::Start::After(text) => Start::After(cursor(text, &topic)?),
         };
-        let call =
-            self.begin(now, page_cost(limit), Wait::History { tag, topic: topic.clone() })?;
+        let call = self.begin(now, REQUEST_COST, Wait::History { tag, topic: topic.clone() })?;
         self.outbox
             .push((call, Command::History { topic, start, limit, max_bytes: usize::MAX, partial }));
         Ok(())
@@ -195,7 +210,7 @@ impl Session {
     /// Charges one request to the user's rate. Returns the time.
     pub(super) fn admit(&self) -> Result<Instant, Refusal> {
         let now = Instant::now();
-        if self.user.rate.as_ref().is_some_and(|rate| !rate.allow(now)) {
+        if self.user.rate.as_ref().is_some_and(|rate| !rate.allow(clock::monotonic(now), 1)) {
             return Err(self
                 .service
                 .shed(Code::Throttled, "this user is past their rate; slow down"));
@@ -243,31 +258,54 @@ impl Session {
             let dropped = u64::from(*reason == fell_behind());
             self.service.totals.api_clients_dropped.fetch_add(dropped, Relaxed);
         })?;
-        for (number, reply) in mail.replies {
-            match reply {
-                Reply::Published(Err(refusal @ base::Refusal::BadClock)) => {
-                    if let Some(Wait::Publish { key: Some(key), .. }) =
-                        self.pending.get(&number).map(|pending| &pending.wait)
-                    {
-                        self.service.keys.mistimed(*key);
-                    }
-                    self.fail(number, refused(refusal));
-                }
-                Reply::Published(Err(refusal))
-                | Reply::Page(Err(refusal))
-                | Reply::Subscribed(Err(refusal)) => self.fail(number, refused(refusal)),
-                Reply::Event(event) => self.on_event(number, event.message, &event.cursor),
-                Reply::Notice(notice) => self.on_notice(number, notice),
-                reply => self.succeed(number, reply),
+        if mail.weight > BITE {
+            self.unwritten.extend(self.hold(2 * mail.weight)?);
+        }
+        for Letter { number, item, .. } in mail.letters {
+            match item {
+                Item::Reply(reply) => self.on_reply(number, reply),
+                Item::Page(page, memory) => self.on_page(number, page, memory),
+                Item::Delivery(delivery) => self.on_delivery(number, delivery),
+                Item::Refusal(refusal) => self.fail(number, refusal),
             }
         }
-        for (number, delivery) in mail.deliveries {
-            self.on_delivery(number, delivery);
-        }
-        for (number, refusal) in mail.refusals {
-            self.fail(number, refusal);
-        }
         Ok(())
+    }
+
+    fn on_reply(&mut self, number: u64, reply: Reply) {
+        match reply {
+            Reply::Published(Err(refusal)) => self.on_unpublished(number, refusal),
+            Reply::Page(Err(refusal)) | Reply::Subscribed(Err(refusal)) => {
+                self.fail(number, refused(refusal));
+            }
+            Reply::Event(event) => self.on_event(number, event.message, &event.cursor),
+            Reply::Notice(notice) => self.on_notice(number, notice),
+            reply => self.succeed(number, reply),
+        }
+    }
+
+    fn on_unpublished(&mut self, number: u64, refusal: base::Refusal) {
+        if refusal == base::Refusal::BadClock
+            && let Some(Pending { wait: Wait::Publish { key: Some(key), .. }, .. }) =
+                self.pending.get(&number)
+        {
+            self.service.keys.mistimed(*key);
+        }
+        self.fail(number, refused(refusal));
+    }
+
+    fn on_page(&mut self, number: u64, page: Box<mesh::Page>, memory: Lease) {
+        match self.finish(number) {
+            Some(Wait::History { tag, topic }) => {
+                self.ready.push_back((tag, Outcome::Page(topic, page, memory)));
+            }
+            Some(Wait::Subscription) => {
+                self.unwritten.push(memory);
+                self.on_backlog(number, *page);
+            }
+            Some(Wait::Publish { .. }) => unreachable!("the core answered a publish with a page"),
+            None => {}
+        }
     }
 
     fn succeed(&mut self, number: u64, reply: Reply) {
@@ -280,10 +318,6 @@ impl Session {
                 }
                 self.ready.push_back((tag, published(message, &receipt.copies)));
             }
-            (Wait::History { tag, topic }, Reply::Page(Ok(page))) => {
-                self.ready.push_back((tag, Outcome::Page(topic, page)));
-            }
-            (Wait::Subscription, Reply::Page(Ok(page))) => self.on_backlog(number, *page),
             (Wait::Subscription, Reply::Subscribed(Ok(cursor))) => self.on_live(number, &cursor),
             (_, reply) => unreachable!("the core answered another command with {reply:?}"),
         }
@@ -300,7 +334,12 @@ impl Session {
     }
 
     fn expire(&mut self, now: Instant) {
-        let overdue = self.pending.iter().filter(|(_, pending)| pending.deadline <= now);
+        // An answer that has only waited for a slow client is not overdue.
+        let answered = self.line.mailbox.answered();
+        let overdue = self
+            .pending
+            .iter()
+            .filter(|(number, it)| it.deadline <= now && !answered.contains(number));
         for number in overdue.map(|(number, _)| *number).collect::<Vec<_>>() {
             self.fail(number, too_late());
         }
@@ -319,8 +358,4 @@ impl Drop for Session {
 
 pub(super) fn cursor(text: &str, topic: &Topic) -> Result<Cursor, Refusal> {
     Cursor::decode(text, topic.id()).map_err(invalid)
-}
-
-pub(super) fn page_cost(limit: usize) -> usize {
-    REQUEST_COST * (1 + limit)
 }

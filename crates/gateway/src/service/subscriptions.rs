@@ -16,8 +16,8 @@ use mesh::{Command, Cursor, Given, MAX_WIDE_PAGE, Notice, Novelty, Page, Start};
 
 use super::hub::AtEnd;
 use super::limits::Lease;
-use super::session::{Outcome, Session, Wait, cursor, page_cost};
-use super::switch::Delivery;
+use super::mailbox::Delivery;
+use super::session::{Outcome, Session, Wait, cursor};
 use super::topics::topic;
 use super::{clock, invalid, refused};
 
@@ -190,7 +190,7 @@ impl Session {
             let limit = if wide { MAX_WIDE_PAGE } else { BACKLOG_PAGE };
             self.step(
                 number,
-                page_cost(limit),
+                0,
                 Command::History { topic, start, limit, max_bytes: usize::MAX, partial: false },
             );
         }

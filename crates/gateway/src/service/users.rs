@@ -3,8 +3,8 @@
 use std::collections::HashMap;
 use std::num::NonZero;
 use std::path::{Path, PathBuf};
+use std::sync::atomic::{AtomicU32, AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, Weak};
-use std::time::Instant;
 use std::{fs, io};
 
 use anyhow::{Context, ensure};
@@ -13,8 +13,8 @@ use parking_lot::{Mutex, RwLock};
 use serde::{Deserialize, Serialize};
 
 use super::invalid;
-use super::limits::{Pools, RateLimit, Share};
-use super::switch::Mailbox;
+use super::limits::{Pool, Pools, RateLimit, Share};
+use super::mailbox::Mailbox;
 use crate::{Config, Token};
 
 const FILE: &str = "users.json";
@@ -38,23 +38,34 @@ pub struct User {
     pub name: String,
     pub is_admin: bool,
     pub(super) rate: Option<RateLimit>,
-    pub(super) sessions: Arc<Share>,
+    /// From 1 up. It means nothing after a restart.
+    pub number: u32,
+    pub connections: Arc<Share>,
     pub(super) subscriptions: Arc<Share>,
     pub(super) in_flight: Arc<Share>,
+    /// `None` for the admin.
+    pub(super) buffers: Option<Arc<Share>>,
+    /// The bytes of the longest page lately.
+    pub(super) recent_page: AtomicUsize,
     /// The mailboxes of open sessions. `None` once revoked.
     mailboxes: Mutex<Option<Vec<Weak<Mailbox>>>>,
 }
 
 impl User {
-    fn new(profile: &Profile, is_admin: bool, pools: &Pools) -> Arc<Self> {
-        let limit = |(rate, burst)| RateLimit::new(rate, burst, Instant::now());
+    fn new(profile: &Profile, is_admin: bool, config: &Config, pools: &Pools) -> Arc<Self> {
+        static MADE: AtomicU32 = AtomicU32::new(0);
+        let share = |pool: &Arc<Pool>, most| pool.share(if is_admin { usize::MAX } else { most });
+        let rate = profile.rate.map_or(0, |rate| rate.get() as usize);
         Arc::new(Self {
             name: profile.name.clone(),
             is_admin,
-            rate: profile.rate.zip(profile.burst).map(limit),
-            sessions: pools.sessions.share(),
-            subscriptions: pools.subscriptions.share(),
-            in_flight: pools.in_flight.share(),
+            rate: profile.rate.zip(profile.burst).map(|(rate, burst)| RateLimit::new(rate, burst)),
+            number: MADE.fetch_add(1, Relaxed) + 1,
+            connections: share(&pools.connections, config.user_connections.get().max(rate)),
+            subscriptions: share(&pools.subscriptions, config.user_subscriptions.get().max(rate)),
+            in_flight: share(&pools.in_flight, pools.in_flight.quarter()),
+            buffers: (!is_admin).then(|| pools.buffers.share(pools.buffers.quarter())),
+            recent_page: AtomicUsize::new(0),
             mailboxes: Mutex::new(Some(Vec::new())),
         })
     }
@@ -92,7 +103,7 @@ struct Account {
 pub struct Users {
     path: PathBuf,
     admin_name: String,
-    usual_rate: NonZero<u32>,
+    config: Config,
     pools: Pools,
     /// Locked while the file is written, which never holds up `by_token_hash`.
     accounts: Mutex<Vec<Account>>,
@@ -110,14 +121,15 @@ impl Users {
                 !profile.name.eq_ignore_ascii_case(&config.admin_name),
                 "api.admin_name is also a user's name; choose another"
             );
-            by_token_hash.insert(token_hash.clone(), User::new(profile, false, &pools));
+            by_token_hash.insert(token_hash.clone(), User::new(profile, false, config, &pools));
         }
         let admin = Profile { name: config.admin_name.clone(), rate: None, burst: None };
-        by_token_hash.insert(hash(&config.admin_token(home)?.0), User::new(&admin, true, &pools));
+        by_token_hash
+            .insert(hash(&config.admin_token(home)?.0), User::new(&admin, true, config, &pools));
         Ok(Self {
             path,
             admin_name: admin.name,
-            usual_rate: config.user_rate,
+            config: config.clone(),
             pools,
             accounts: Mutex::new(accounts),
             by_token_hash: RwLock::new(by_token_hash),
@@ -147,12 +159,14 @@ impl Users {
         if accounts.len() >= MAX_USERS {
             return Err(invalid(format!("a node has at most {MAX_USERS} users; revoke some")));
         }
-        profile.rate = profile.rate.or(Some(self.usual_rate));
+        profile.rate = profile.rate.or(Some(self.config.user_rate));
         profile.burst = profile.burst.or(profile.rate);
         let token = Token::generate();
         let account = Account { profile: profile.clone(), token_hash: hash(&token.0) };
         *accounts = self.save(accounts.iter().cloned().chain([account]).collect())?;
-        self.by_token_hash.write().insert(hash(&token.0), User::new(&profile, false, &self.pools));
+        self.by_token_hash
+            .write()
+            .insert(hash(&token.0), User::new(&profile, false, &self.config, &self.pools));
         Ok((profile, token))
     }
 

@@ -129,8 +129,10 @@ async fn damaged_binary_frames_do_no_harm_and_leave_nothing_behind() {
             }
         }
     }
-    let idle =
-        json!({"sessions": 0, "subscriptions": 0, "in_flight_bytes": 0, "idempotency_keys": 0});
+    let idle = json!({
+        "connections": 1, "sessions": 0, "subscriptions": 0, "idempotency_keys": 0,
+        "in_flight_bytes": 0, "buffer_bytes": 0, "unread_bytes": 0,
+    });
     eventually(async || {
         let status = node.endpoint(TOKEN).status().await.unwrap();
         status.other["api"] == idle && status.subscriptions == 0

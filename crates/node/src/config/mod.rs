@@ -218,6 +218,7 @@ impl Config {
         }
         let patient = self.irc.as_ref().is_none_or(|irc| !irc.ping_after.is_zero());
         require(patient, "irc.ping_after must be above zero")?;
+        self.api.validate()?;
         self.ledger.validate()
     }
 }
@@ -248,6 +249,8 @@ mod tests {
             ("[store]\nretention = 30", 2, "duration"),
             ("[store]\n\nmax_bytes = 'lots'", 3, "50MB"),
             ("[ledger]\n\n\ncheckpoint_interval = '0s'", 4, "above zero"),
+            ("[api]\nmax_connections = 0", 2, "nonzero"),
+            ("[api]\nmax_in_flight = '0B'", 2, "above zero"),
             ("[impairment]\nloss_percent = nan", 2, "0 to 100"),
         ] {
             let error = Config::parse(text).unwrap_err().to_string();

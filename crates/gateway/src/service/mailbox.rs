@@ -1,0 +1,244 @@
+//! What waits for one caller, and the memory that this takes.
+//!
+//! A client takes its mail a bite at a time. So all that a stalled client holds is still in its
+//! mailbox, and closing that frees it.
+
+use std::collections::VecDeque;
+use std::mem;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::sync::{Arc, OnceLock};
+
+use base::{Message, NodeId, Topic};
+use client::{Code, Refusal};
+use mesh::{Cursor, Reply};
+use parking_lot::Mutex;
+use tokio::sync::Notify;
+
+use super::limits::{Lease, Pool};
+use crate::{irc, json};
+
+/// A client takes this weight of live messages at a time, or one message that is heavier.
+pub const BITE: usize = 64 << 10;
+/// The memory that a message takes beside its payload, roughly.
+pub const MESSAGE_OVERHEAD: usize = 256;
+
+/// The most memory that a message takes together with its encodings.
+pub fn weight(message: &Message) -> usize {
+    /// What a byte may become in JSON, and a line break in IRC.
+    const ESCAPE: usize = 6;
+    const LINE: usize = 256;
+    let is_special = |&byte: &u8| usize::from((byte < b' ') | (byte == b'"') | (byte == b'\\'));
+    let special: usize = message.payload.iter().map(is_special).sum();
+    let inflation = ESCAPE * special + LINE * special.min(irc::MAX_LINES);
+    2 * (MESSAGE_OVERHEAD + message.payload.len()) + inflation
+}
+
+/// A live message, shared by all of its local subscribers.
+pub struct Delivery {
+    pub topic: Topic,
+    pub message: Message,
+    /// Resumes just after the message.
+    pub cursor: String,
+    weight: usize,
+    /// The mailboxes that it waits in.
+    waiting: AtomicUsize,
+    json: OnceLock<String>,
+    irc: OnceLock<irc::Post>,
+}
+
+impl Delivery {
+    pub(super) fn new(topic: &Topic, message: Message, cursor: &Cursor) -> Arc<Self> {
+        let (topic, cursor, weight) = (topic.clone(), cursor.encode(), weight(&message));
+        let (waiting, json, irc) = Default::default();
+        Arc::new(Self { topic, message, cursor, weight, waiting, json, irc })
+    }
+
+    /// The message as IRC lines for users of the node `here`, rendered once.
+    pub fn irc(&self, here: &NodeId) -> &irc::Post {
+        self.irc.get_or_init(|| irc::Post::new(self.topic.name(), &self.message, here))
+    }
+
+    /// The message as JSON, encoded once.
+    pub fn json(&self) -> &str {
+        self.json.get_or_init(|| {
+            let mut json = json::encode(&json::Message::new(&self.topic, &self.message));
+            json.shrink_to_fit();
+            json
+        })
+    }
+}
+
+pub enum Item {
+    Reply(Reply),
+    /// With the memory that it takes, in its reader's share.
+    Page(Box<mesh::Page>, Lease),
+    Delivery(Arc<Delivery>),
+    /// Ends a call that the core has not answered.
+    Refusal(Refusal),
+}
+
+pub struct Letter {
+    /// That of the call.
+    pub number: u64,
+    pub item: Item,
+    weight: usize,
+}
+
+/// Oldest first.
+#[derive(Default)]
+pub struct Mail {
+    pub letters: VecDeque<Letter>,
+    /// That of its live messages.
+    pub weight: usize,
+}
+
+impl Mail {
+    pub fn replies(self) -> impl Iterator<Item = (u64, Reply)> {
+        self.letters.into_iter().filter_map(|letter| match letter.item {
+            Item::Reply(reply) => Some((letter.number, reply)),
+            _ => None,
+        })
+    }
+
+    fn bite(&mut self) -> Self {
+        if self.weight <= BITE {
+            return mem::take(self);
+        }
+        let mut bite = Self::default();
+        while let Some(letter) =
+            self.letters.pop_front_if(|next| bite.weight == 0 || bite.weight + next.weight <= BITE)
+        {
+            bite.weight += letter.weight;
+            bite.letters.push_back(letter);
+        }
+        self.weight -= bite.weight;
+        bite
+    }
+}
+
+pub struct Mailbox {
+    max_backlog: usize,
+    /// Where a client's unread messages count. `None` for the node's own mailboxes.
+    unread: Option<Arc<Pool>>,
+    state: Mutex<State>,
+    bell: Notify,
+}
+
+#[derive(Default)]
+struct State {
+    mail: Mail,
+    closed: Option<Refusal>,
+}
+
+impl Mailbox {
+    pub(super) fn new(max_backlog: usize, unread: Option<Arc<Pool>>) -> Arc<Self> {
+        Arc::new(Self { max_backlog, unread, state: Mutex::default(), bell: Notify::new() })
+    }
+
+    pub fn reply(&self, number: u64, reply: Reply) {
+        self.post([(number, Item::Reply(reply))]);
+    }
+
+    pub fn refuse(&self, number: u64, refusal: Refusal) {
+        self.post([(number, Item::Refusal(refusal))]);
+    }
+
+    pub fn deliver(&self, number: u64, deliveries: &[Arc<Delivery>]) {
+        self.post(deliveries.iter().map(|delivery| (number, Item::Delivery(delivery.clone()))));
+    }
+
+    /// The weight of what a client has left unread.
+    pub(super) fn backlog(&self) -> usize {
+        self.unread.as_ref().map_or(0, |_| self.state.lock().mail.weight)
+    }
+
+    /// Discards all mail until the owner has been told `reason`.
+    pub fn close(&self, reason: Refusal) {
+        let closed = State { mail: Mail::default(), closed: Some(reason) };
+        let State { mail, .. } = mem::replace(&mut *self.state.lock(), closed);
+        self.release(&mail);
+        self.ring();
+    }
+
+    /// Waits for mail. An error means that some was lost. If cancelled, it loses nothing.
+    pub async fn take(&self) -> Result<Mail, Refusal> {
+        loop {
+            if let Some(mail) = self.try_take() {
+                return mail;
+            }
+            self.bell.notified().await;
+        }
+    }
+
+    pub fn try_take(&self) -> Option<Result<Mail, Refusal>> {
+        let mut state = self.state.lock();
+        if let Some(reason) = state.closed.take() {
+            return Some(Err(reason));
+        }
+        let mail =
+            if self.unread.is_some() { state.mail.bite() } else { mem::take(&mut state.mail) };
+        drop(state);
+        self.release(&mail);
+        (!mail.letters.is_empty()).then_some(Ok(mail))
+    }
+
+    /// The calls that have an answer waiting.
+    pub(super) fn answered(&self) -> foldhash::HashSet<u64> {
+        self.state.lock().mail.letters.iter().map(|letter| letter.number).collect()
+    }
+
+    pub(super) fn ring(&self) {
+        self.bell.notify_one();
+    }
+
+    fn post(&self, items: impl IntoIterator<Item = (u64, Item)>) {
+        if self.put(items) {
+            self.ring();
+        }
+    }
+
+    /// Returns whether the bell must ring.
+    pub(super) fn put(&self, items: impl IntoIterator<Item = (u64, Item)>) -> bool {
+        let mut state = self.state.lock();
+        if state.closed.is_some() {
+            return false;
+        }
+        if state.mail.weight > self.max_backlog {
+            drop(state);
+            self.close(fell_behind());
+            return false;
+        }
+        let (was_empty, mut added) = (state.mail.letters.is_empty(), 0);
+        for (number, item) in items {
+            let (weight, is_first) = match &item {
+                Item::Delivery(it) => (it.weight, it.waiting.fetch_add(1, Relaxed) == 0),
+                Item::Reply(Reply::Event(event)) => (weight(&event.message), true),
+                _ => (0, false),
+            };
+            added += if is_first { weight } else { 0 };
+            state.mail.weight += weight;
+            state.mail.letters.push_back(Letter { number, item, weight });
+        }
+        self.unread.iter().filter(|_| added > 0).for_each(|unread| unread.add(added));
+        was_empty
+    }
+
+    fn release(&self, mail: &Mail) {
+        let Some(unread) = self.unread.as_ref().filter(|_| mail.weight > 0) else { return };
+        let is_last = |letter: &&Letter| match &letter.item {
+            Item::Delivery(delivery) => delivery.waiting.fetch_sub(1, Relaxed) == 1,
+            _ => true,
+        };
+        unread.remove(mail.letters.iter().filter(is_last).map(|letter| letter.weight).sum());
+    }
+}
+
+impl Drop for Mailbox {
+    fn drop(&mut self) {
+        self.release(&self.state.lock().mail);
+    }
+}
+
+pub fn fell_behind() -> Refusal {
+    Refusal::new(Code::Overloaded, "too much was left unread; reconnect and resume")
+}

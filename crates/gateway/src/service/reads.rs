@@ -1,0 +1,107 @@
+//! Gives each user's pages their turn at the core.
+//!
+//! A page's size is unknown until it has been read, and may be megabytes. So a page starts only with
+//! memory reserved for it, a user has only a few under way, and the rest wait here at no cost to others.
+//! A client that leaves frees nothing until the core has answered.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Instant;
+
+use base::MAX_RECORD;
+use client::{Code, Refusal};
+use foldhash::HashMap;
+use mesh::{Call, Command, Page};
+
+use super::User;
+use super::limits::Lease;
+use super::mailbox::{MESSAGE_OVERHEAD, weight};
+
+/// A user has as many pages under way as would fill this, going by their last ones.
+const WINDOW: usize = 512 << 10;
+const MAX_RUNNING: usize = 32;
+const MAX_WAITING: usize = 1024;
+const MAX_PAGE_BYTES: usize = 4 << 20;
+/// A user who already holds much memory gets pages of this size, or of so much a message.
+const SHORT_PAGE_BYTES: usize = 128 << 10;
+const SHORT_PAGE_RECORD: usize = 1 << 10;
+
+#[derive(Default)]
+pub struct Reads {
+    running: HashMap<Call, (Arc<User>, Lease)>,
+    /// By user, while they have a page under way.
+    queues: HashMap<u32, Queue>,
+}
+
+#[derive(Default)]
+struct Queue {
+    running: usize,
+    waiting: VecDeque<(Instant, Call, Command)>,
+}
+
+/// What has had its turn.
+#[derive(Default)]
+pub struct Turns {
+    pub started: Vec<(Call, Command)>,
+    pub refused: Vec<(Call, Refusal)>,
+}
+
+impl Reads {
+    /// `command` is a [`Command::History`].
+    pub fn ask(&mut self, user: &Arc<User>, call: Call, command: Command, turns: &mut Turns) {
+        let queue = self.queues.entry(user.number).or_default();
+        if queue.waiting.len() >= MAX_WAITING {
+            return turns.refused.push((call, too_many()));
+        }
+        queue.waiting.push_back((Instant::now(), call, command));
+        self.advance(user, turns);
+    }
+
+    /// Takes the core's answer to `call`. Returns the memory for it, if it was a user's page.
+    pub fn finish(&mut self, call: Call, page: Option<&Page>, turns: &mut Turns) -> Option<Lease> {
+        let (user, mut memory) = self.running.remove(&call)?;
+        let messages = page.map_or(&[][..], |page| &page.messages);
+        let size: usize = messages.iter().map(|it| MESSAGE_OVERHEAD + it.payload.len()).sum();
+        // A page is encoded a few messages at a time.
+        let longest = messages.iter().max_by_key(|it| it.payload.len());
+        memory.settle(2 * size + longest.map_or(0, weight));
+        user.recent_page.store(size.max(user.recent_page.load(Relaxed) / 8 * 7), Relaxed);
+        self.queues.get_mut(&user.number).expect("it has a page under way").running -= 1;
+        self.advance(&user, turns);
+        Some(memory)
+    }
+
+    fn advance(&mut self, user: &Arc<User>, turns: &mut Turns) {
+        let queue = self.queues.get_mut(&user.number).expect("the caller has just seen it");
+        let most = match user.is_admin {
+            true => usize::MAX,
+            false => (WINDOW / user.recent_page.load(Relaxed).max(1)).clamp(1, MAX_RUNNING),
+        };
+        while queue.running < most
+            && let Some((asked, call, mut command)) = queue.waiting.pop_front()
+        {
+            let Command::History { limit, max_bytes, .. } = &mut command else { unreachable!() };
+            let each = if user.in_flight.is_ample() { MAX_RECORD } else { SHORT_PAGE_RECORD };
+            *max_bytes = (*limit * each).clamp(SHORT_PAGE_BYTES, MAX_PAGE_BYTES);
+            match user.in_flight.take(*max_bytes).filter(|_| asked.elapsed() < mesh::DEADLINE) {
+                Some(memory) => {
+                    queue.running += 1;
+                    self.running.insert(call, (user.clone(), memory));
+                    turns.started.push((call, command));
+                }
+                None => turns.refused.push((call, too_many())),
+            }
+        }
+        if queue.running == 0 {
+            self.queues.remove(&user.number);
+        }
+    }
+}
+
+fn too_many() -> Refusal {
+    Refusal::new(
+        Code::Overloaded,
+        "this user has too many pages unanswered or unread; retry shortly",
+    )
+}
