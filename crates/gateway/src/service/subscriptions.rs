@@ -209,6 +209,9 @@ impl Session {
         let outrun = subscription.note_page(&page);
         self.subscriptions.end_read(number);
         self.on_live(number, &from);
+        if page.expired {
+            self.on_notice(number, Notice::Expired);
+        }
         for (message, cursor) in page.messages.into_iter().zip(&page.cursors) {
             self.on_event(number, message, cursor);
         }
