@@ -13,6 +13,8 @@ use crate::Cursor;
 pub const DEADLINE: Duration = Duration::from_secs(8);
 /// Keepers refuse a message that is stamped further ahead of their clock than this.
 pub const MAX_AHEAD: Duration = Duration::from_secs(15 * 60);
+/// The same for one that is behind it.
+pub const MAX_BEHIND: Duration = Duration::from_secs(24 * 3600);
 /// How long messages are kept, unless the stores agree on another time.
 pub const RETENTION: Duration = Duration::from_secs(30 * 24 * 3600);
 /// The most messages in one page.

@@ -14,12 +14,12 @@ use crate::client::hedge::{MAX_PAUSE, QUICK_ATTEMPTS, RETRY_PAUSE};
 use crate::client::pace::Pace;
 use crate::client::publish::is_scattered;
 use crate::client::shed::Origin;
-use crate::keeper::arrival::DATE_SPREAD;
 use crate::link::LOCAL;
 use crate::machine::LinkId;
 use crate::timers::Timers;
 use crate::transfer::{Failed, Leg, Legs, Order, Owner, Proven, Ways, slots_of};
 use crate::window::Window;
+use crate::wire::arrival::DATE_SPREAD;
 use crate::wire::frame::{Attempt, Finding, MAX_RELAYS, Path, Question, ShortId, Work};
 use crate::wire::proof::Subject;
 

@@ -6,10 +6,8 @@ use base::{COPIES, MAX_RECORD, NodeId};
 use ledger::Evidence;
 
 use super::Core;
-use crate::keeper::inspection::Action;
-use crate::keeper::lookup::Lookup;
 use crate::wire::bundle::Bundle;
-use crate::wire::frame::{Finding, Frame, Question, Read};
+use crate::wire::frame::{Finding, Question, Read};
 
 const PATIENCE: Duration = Duration::from_secs(4);
 
@@ -66,25 +64,15 @@ impl Core {
         self.on_verdict(audit.home, evidence);
     }
 
-    pub(super) fn inspections_step(&mut self) -> bool {
-        let Some(action) = self.keeper.as_mut().and_then(|it| it.inspections.poll()) else {
-            return false;
-        };
-        match action {
-            Action::Draw(query) => self.query(Lookup::Draw, query),
-            Action::Send(peer, note) => self.send_to(&peer, Frame::Keeper(Box::new(note))),
-            Action::Verdict { home, blame } => {
-                self.counters.audits += u64::from(blame);
-                self.counters.audits_failed += u64::from(blame);
-                self.on_verdict(home, blame.then_some(Evidence::AuditFailed))
-            }
-        }
-        true
+    /// The keeper has a verdict on a fellow.
+    pub(super) fn on_inspected(&mut self, home: NodeId, blame: bool) {
+        self.counters.audits += u64::from(blame);
+        self.counters.audits_failed += u64::from(blame);
+        self.on_verdict(home, blame.then_some(Evidence::AuditFailed));
     }
 
     fn convicts(&self, home: &NodeId) -> bool {
-        self.audits.convicts(home)
-            || self.keeper.as_ref().is_some_and(|it| it.inspections.convicts(home))
+        self.audits.convicts(home) || self.keeper.as_ref().is_some_and(|it| it.convicts(home))
     }
 
     fn on_verdict(&mut self, home: NodeId, evidence: Option<Evidence>) {
@@ -93,7 +81,7 @@ impl Core {
         }
         let convicted = self.convicts(&home);
         if let Some(keeper) = &mut self.keeper {
-            keeper.replica.distrust(self.now, home, convicted);
+            keeper.replica_mut().distrust(self.now, home, convicted);
         }
     }
 }

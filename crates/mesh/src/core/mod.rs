@@ -23,7 +23,6 @@ use std::time::Duration;
 use ::ledger::Ledger;
 use base::{Identity, Instant, Map, NodeId, Now, TopicId};
 use membership::{Charter, Credential, Gossip};
-use replica::Replica;
 
 pub use self::saved::is_foreign;
 use self::saved::{Saved, Saving, Shelf};
@@ -86,6 +85,7 @@ pub struct Core {
     /// Streams asked for so far.
     pub(crate) streams: u64,
     pub(crate) replays: Replays,
+    pub(crate) feeds: Map<TopicId, crate::streams::feed::Feed>,
 
     // What one call of `handle` works with. Queues keep modules from calling back into each other.
     pub(crate) now: Now,
@@ -109,7 +109,6 @@ impl Machine for Core {
         (self.next_tick)
             .min(self.overlay_next_wake())
             .min(self.transfer_next_wake())
-            .min(self.keeper_next_wake())
             .min(self.client_next_wake())
             .min(self.streams_next_wake())
     }
@@ -134,23 +133,17 @@ impl Core {
             now.instant,
         );
         let keeper = setup.store.map(|store| {
-            let start = replica::Setup {
-                config: store.replica,
-                identity: identity.clone(),
-                condition: store.condition,
-                saved: saved.take_one(Shelf::Replica),
-                intact: store.intact,
-                seed: setup.seed,
+            let saved = crate::keeper::Saved {
+                replica: saved.take_one(Shelf::Replica),
+                count: saved.take_one(Shelf::Retention),
             };
-            let replica = Replica::new(start, gossip.directory(), now);
-            let counted = saved.take_one(Shelf::Retention);
             Box::new(Keeper::new(
                 now,
-                replica,
-                store.condition,
-                store.retention,
-                counted,
-                !setup.seed,
+                store,
+                identity.clone(),
+                gossip.directory(),
+                saved,
+                setup.seed,
             ))
         });
         let listed = gossip.directory().store(&id).filter(|it| it.live && keeper.is_some());
@@ -191,6 +184,7 @@ impl Core {
             followers: Followers::default(),
             streams: 0,
             replays: Replays::default(),
+            feeds: Map::default(),
 
             now,
             out: Vec::new(),
@@ -321,7 +315,6 @@ impl Core {
         self.client_wake();
         self.streams_wake();
         self.transfer_wake();
-        self.keeper_wake();
         self.overlay_wake();
         if self.next_tick <= self.now.instant {
             self.next_tick = self.now.instant + TICK;

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use base::COPIES;
 
-use crate::api::{Status, StoreStatus};
+use crate::api::Status;
 use crate::core::Core;
 use crate::link::Link;
 
@@ -13,13 +13,7 @@ const LINKING: Duration = Duration::from_secs(4);
 
 impl Core {
     pub(crate) fn status(&self) -> Status {
-        let store = self.keeper.as_ref().map(|it| StoreStatus {
-            leaving: it.leaving,
-            retention_seconds: it.retention.expiry().retention.as_secs(),
-            retention_setting_seconds: it.retention.setting().as_secs(),
-            log: it.condition,
-            replica: it.replica.report(),
-        });
+        let store = self.keeper.as_ref().map(|it| it.status());
         Status {
             id: self.id,
             not_ready: (self.twin.not_ready().or_else(|| self.not_ready()))
@@ -79,7 +73,9 @@ impl Core {
                 Some(holder) if holder.id != self.id => {
                     "another store uses this node's serial; admit nodes from one copy of the invitation"
                 }
-                _ if self.keeper.as_ref().is_some_and(|it| it.leaving) => "this store has left",
+                _ if self.keeper.as_ref().is_some_and(|it| it.is_leaving()) => {
+                    "this store has left"
+                }
                 _ if self.is_barred() => {
                     "its invitation was revoked, so it is no store; leave it running until it has handed over"
                 }

@@ -8,7 +8,7 @@ use ledger::Lane;
 use super::Core;
 use crate::link::Link;
 use crate::machine::LinkId;
-use crate::transfer::{Action, Net, Order, Owner, Transfer};
+use crate::transfer::{Action, Net, Order, Transfer};
 use crate::wire::frame::Frame;
 
 impl Core {
@@ -83,10 +83,6 @@ impl Core {
     pub(super) fn transfer_link_down(&mut self, id: LinkId, link: &Link) {
         let (transfer, mut net) = self.transfer();
         transfer.handle_link_down(&mut net, id, link);
-    }
-
-    pub(crate) fn fail(&mut self, owner: Owner, via: LinkId, slots: u8, reason: Refusal) {
-        self.transfer.fail(owner, via, slots, reason);
     }
 
     pub(crate) fn believed(&mut self, link: LinkId, reason: Refusal) -> Refusal {

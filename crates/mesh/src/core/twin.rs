@@ -38,7 +38,7 @@ impl Core {
             Action::Yield => {
                 self.close_all("another process has our key");
                 // The other may acknowledge what we lack.
-                self.keeper.iter_mut().for_each(|keeper| keeper.replica.damaged(self.now));
+                self.keeper.iter_mut().for_each(|keeper| keeper.replica_mut().damaged(self.now));
             }
         }
         true

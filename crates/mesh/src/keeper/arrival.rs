@@ -4,32 +4,18 @@ use std::time::Duration;
 
 use base::{Instant, Stamp};
 
-use replica::PROOF_LIFE;
-pub use store::Came;
-
-/// How far apart the dates on a publish's proofs may be. They are rounded to about a second.
-pub const DATE_SPREAD: Duration = PROOF_LIFE.saturating_add(Duration::from_millis(1500));
-/// The three arrivals that acknowledge a message lie at most this far apart, whatever the clocks do.
-pub const ARRIVAL_SPREAD: Duration =
-    DATE_SPREAD.saturating_add(Duration::from_millis(1100)).saturating_add(store::REARRIVAL);
-
-/// The arrival that a copy was dated by. Copies of copies would otherwise drift later and later.
-pub fn original(arrival: Stamp) -> Stamp {
-    if Came::of(arrival) == Came::Backdated { arrival - ARRIVAL_SPREAD } else { arrival }
-}
+use crate::wire::arrival::{ARRIVAL_SPREAD, Came};
 
 /// It keeps up with the clock that the keepers share, and never steps back.
 pub struct ArrivalClock {
     /// A reading, and when it was made.
     origin: (Stamp, Instant),
     last: Stamp,
-    /// The highest arrival that is on disk.
-    pub durable: Stamp,
 }
 
 impl ArrivalClock {
     pub fn new(now: Instant, last: Stamp) -> Self {
-        Self { origin: (last, now), last, durable: last }
+        Self { origin: (last, now), last }
     }
 
     pub fn read(&self, now: Instant) -> Stamp {

@@ -8,9 +8,9 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use base::{COPIES, Instant, Map, NodeId, Record, Stamp, TopicId};
+use base::{COPIES, Instant, MAX_RECORD, Map, NodeId, Record, Set, Stamp, TopicId};
 use replica::{Holding, Replica};
-use store::{Entry, Expiry, Query, Stored};
+use store::{Answer, Entry, Expiry, Query, Stored};
 
 use crate::wire::keeping::KeeperNote;
 
@@ -27,7 +27,8 @@ const REPAIR_GRACES: u32 = 8;
 pub trait Keepers {
     /// The other homes. Empty unless this store serves the topic.
     fn homes(&self, topic: TopicId) -> Vec<(NodeId, Holding)>;
-    fn spares(&self, topic: TopicId) -> Vec<NodeId>;
+    /// All of them, homes first.
+    fn all(&self, topic: TopicId) -> &[NodeId];
 }
 
 impl Keepers for Replica {
@@ -35,15 +36,15 @@ impl Keepers for Replica {
         self.other_homes(topic.prefix()).collect()
     }
 
-    fn spares(&self, topic: TopicId) -> Vec<NodeId> {
-        self.keepers(topic.prefix()).iter().skip(COPIES).copied().collect()
+    fn all(&self, topic: TopicId) -> &[NodeId] {
+        self.keepers(topic.prefix())
     }
 }
 
 #[derive(Debug)]
 pub enum Action {
-    /// Answered by [`Inspections::on_drawn`].
-    Draw(Query),
+    /// Answered by [`Inspections::on_answer`].
+    Query(Ticket, Query),
     Send(NodeId, KeeperNote),
     /// [`Inspections::convicts`] may have changed. With `blame`, we have just seen the home fail on a
     /// message of our own, which nobody can have made up for the purpose.
@@ -53,7 +54,16 @@ pub enum Action {
     },
 }
 
+#[derive(Debug)]
+pub enum Ticket {
+    Draw,
+    Challenge { peer: NodeId, nonce: u64 },
+}
+
 pub struct Inspections {
+    me: NodeId,
+    /// The fellows whose challenges are with the disk.
+    challengers: Set<NodeId>,
     /// At most one for each fellow.
     cases: Map<NodeId, Case>,
     /// When each conviction lapses.
@@ -75,7 +85,7 @@ struct Case {
 }
 
 /// What only a holder of `record` can answer to a challenge.
-pub fn digest(keeper: NodeId, nonce: u64, record: &Record) -> [u8; 16] {
+fn digest(keeper: NodeId, nonce: u64, record: &Record) -> [u8; 16] {
     base::short_hash(&[&keeper.0[..], &nonce.to_le_bytes(), record.bytes()].concat())
 }
 
@@ -84,10 +94,12 @@ fn grace(expiry: Expiry) -> Duration {
 }
 
 impl Inspections {
-    pub fn new(now: Instant, seed: u64) -> Self {
+    pub fn new(now: Instant, me: NodeId, seed: u64) -> Self {
         let mut rng = fastrand::Rng::with_seed(seed);
         let next_round = now + PERIOD.mul_f32(rng.f32());
         Self {
+            me,
+            challengers: Set::default(),
             cases: Map::default(),
             convicted: Map::default(),
             next_round,
@@ -136,7 +148,7 @@ impl Inspections {
             }
             if case.first_hand && holding == Holding::All && !case.missing.is_zero() {
                 let lead = |spare| Action::Send(spare, KeeperNote::Inspect(case.record.clone()));
-                actions.extend(keepers.spares(topic).into_iter().map(lead));
+                actions.extend(keepers.all(topic).iter().skip(COPIES).copied().map(lead));
             }
             actions.push_back(case.challenge(home));
             true
@@ -144,17 +156,42 @@ impl Inspections {
         // Old enough to have reached every home, and young enough to outlast a case.
         let stored = owed.horizon() + 2 * grace..owed.now - grace;
         if stored.start < stored.end && owed.now > Stamp(0) {
-            self.actions.push_back(Action::Draw(Query::Draw { stored, lot: self.rng.u64(..) }));
+            self.actions.push_back(Action::Query(
+                Ticket::Draw,
+                Query::Draw { stored, lot: self.rng.u64(..) },
+            ));
         }
     }
 
-    pub fn on_drawn(&mut self, Stored { record, .. }: Stored, keepers: &impl Keepers) {
-        self.open(record, true, keepers);
+    pub fn on_answer(&mut self, ticket: Ticket, answer: Option<Answer>, keepers: &impl Keepers) {
+        let found = match answer {
+            Some(Answer::Records { mut records, .. }) => records.pop(),
+            _ => None,
+        };
+        match (ticket, found) {
+            (Ticket::Draw, Some(Stored { record, .. })) => self.open(record, true, keepers),
+            (Ticket::Draw, None) => {}
+            (Ticket::Challenge { peer, nonce }, found) => {
+                self.challengers.swap_remove(&peer);
+                let shown = found.map(|it| KeeperNote::Shown(digest(self.me, nonce, &it.record)));
+                self.actions.extend(shown.map(|note| Action::Send(peer, note)));
+            }
+        }
     }
 
-    /// A home has sent this spare a message to inspect.
-    pub fn on_lead(&mut self, record: Record, keepers: &impl Keepers) {
-        self.open(record, false, keepers);
+    pub fn on_challenge(&mut self, peer: NodeId, entry: Entry, nonce: u64, keepers: &impl Keepers) {
+        if keepers.all(entry.topic).contains(&peer) && self.challengers.insert(peer) {
+            let query = Query::Fetch { entries: vec![entry], max_bytes: MAX_RECORD };
+            self.actions.push_back(Action::Query(Ticket::Challenge { peer, nonce }, query));
+        }
+    }
+
+    /// Only a spare takes a message to inspect, and only from a home.
+    pub fn on_lead(&mut self, peer: NodeId, record: Record, keepers: &impl Keepers) {
+        let is_home = |id| keepers.all(record.topic()).iter().take(COPIES).any(|it| *it == id);
+        if is_home(peer) && !is_home(self.me) {
+            self.open(record, false, keepers);
+        }
     }
 
     pub fn on_shown(&mut self, home: NodeId, shown: [u8; 16]) {
@@ -198,8 +235,8 @@ mod tests {
             vec![(HOME, *self)]
         }
 
-        fn spares(&self, _: TopicId) -> Vec<NodeId> {
-            vec![SPARE]
+        fn all(&self, _: TopicId) -> &[NodeId] {
+            &[HOME, NodeId([0; 32]), NodeId([3; 32]), SPARE]
         }
     }
 
@@ -214,7 +251,7 @@ mod tests {
     impl Rig {
         fn new(age: Duration, first_hand: bool) -> Self {
             let record = Record::decoy(TopicId([1; 16]), HOME, EPOCH - age, 0, &[0; 20]);
-            let mut inspections = Inspections::new(Instant(0), 1);
+            let mut inspections = Inspections::new(Instant(0), NodeId([0; 32]), 1);
             inspections.open(record.clone(), first_hand, &Holding::All);
             Self { inspections, now: Instant(0), record, blamed: false, leads: 0 }
         }

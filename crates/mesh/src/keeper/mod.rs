@@ -1,390 +1,348 @@
 //! A store's side of a request: check the lock, use the disk, and only then give the proof.
+//!
+//! A proof leaves only if the [`Replica`] admits the work both before the disk does it and after.
+//! After any call that takes `&mut self`, drain [`Keeper::poll`].
 
-pub mod arrival;
+mod answer;
+mod arrival;
 pub mod audit;
-pub mod backlog;
-pub mod inspection;
-pub mod lookup;
+mod backlog;
+mod inspection;
 mod retention;
+mod serve;
+mod writes;
 
 use std::collections::VecDeque;
+use std::sync::Arc;
 use std::time::Duration;
 
-use base::{Instant, Map, Now, Record, Refusal, Stamp, TopicId};
-use ledger::{Lane, Standing};
-use membership::View;
+use base::{Identity, Instant, NodeId, Now, Record, Refusal, Stamp, TopicId};
+use membership::{Directory, View};
 use replica::{Access, Replica};
-use store::{Append, Condition, StoreError};
+use store::{Answer, Append, Condition, Expiry, Query, StoreError};
 
-use crate::api::MAX_AHEAD;
-use crate::core::Core;
-use crate::keeper::arrival::{ARRIVAL_SPREAD, ArrivalClock, Came};
-use crate::keeper::backlog::{Backlog, Depth, Line, Party};
-use crate::keeper::inspection::Inspections;
-use crate::keeper::lookup::Lookup;
-use crate::keeper::retention::Retention;
-use crate::link::LOCAL;
-use crate::machine::Output;
-use crate::streams::feed::Feed;
-use crate::transfer::{Leg, Order, Outcome, Owner, Proven};
+use self::answer::Answering;
+use self::inspection::Inspections;
+use self::retention::Retention;
+use self::serve::Duty;
+pub use self::serve::Host;
+use self::writes::Writes;
+use crate::api::StoreStatus;
+use crate::machine::StoreSetup;
+use crate::transfer::Outcome;
 use crate::window::Window;
-use crate::wire::bundle::Bundle;
-use crate::wire::frame::{Reading, Work};
-use crate::wire::proof::{Proof, SharedKey, Subject};
+use crate::wire::arrival::original;
+use crate::wire::frame::KeeperNote;
 
-/// How far a message's time may be ahead of a keeper's clock, and how far behind.
-const MAX_BEHIND: Duration = Duration::from_secs(24 * 3600);
-/// Record bytes that may wait for the disk.
-const MAX_UNSYNCED: usize = 32 << 20;
-/// Origins slow down well before this, unless they are too many.
-const MAX_FEED_QUEUE: Duration = Duration::from_millis(400);
+pub enum Action {
+    /// Answered by [`Keeper::handle_appended`].
+    Append(Append),
+    /// Answered by [`Keeper::handle_answer`].
+    Query {
+        ticket: u64,
+        query: Box<Query>,
+    },
+    Expire(Expiry),
+    /// Replaces [`Saved::count`].
+    SaveCount(Vec<u8>),
+    Send(NodeId, KeeperNote),
+    /// A leg that [`Keeper::serve`] took has ended.
+    Served(Outcome),
+    /// A message is on disk. No mark has passed it yet.
+    Stored {
+        topic: TopicId,
+        record: Record,
+        arrived: Stamp,
+    },
+    /// The answer to [`Keeper::query`].
+    Answered {
+        ticket: u64,
+        result: Result<Answer, StoreError>,
+    },
+    /// [`Keeper::convicts`] may have changed. With `blame`, the ledger should hear of it.
+    Verdict {
+        home: NodeId,
+        blame: bool,
+    },
+    /// Any of the replica's, but for its queries and copies.
+    Replica(Box<replica::Action>),
+}
+
+/// What an earlier run saved.
+#[derive(Default)]
+pub struct Saved {
+    pub replica: Option<Vec<u8>>,
+    pub count: Option<Vec<u8>>,
+}
 
 pub struct Keeper {
-    pub replica: Replica,
-    pub condition: Condition,
-    pub arrivals: ArrivalClock,
-    pub retention: Retention,
-    pub inspections: Inspections,
-    /// The fellows whose challenges are with the disk.
-    pub challengers: base::Set<base::NodeId>,
-    pub lookups: Window<Lookup>,
-    pub feeds: Map<TopicId, Feed>,
+    identity: Arc<Identity>,
+    id: NodeId,
+    replica: Replica,
+    retention: Retention,
+    inspections: Inspections,
+    writes: Writes,
+    /// How the bundle that is now finishing has fared so far.
+    so_far: Result<(), Refusal>,
+    /// Copies that are on disk, of which the replica has yet to hear.
+    copied: usize,
+    lookups: Window<Lookup>,
+    condition: Condition,
     /// It has left the directory on purpose, so it does not join again.
-    pub leaving: bool,
+    leaving: bool,
     /// No span has become ready since this time.
-    pub changed: Instant,
-    writes: VecDeque<Write>,
-    unsynced_bytes: usize,
-    depth: Depth,
-    backlog: Backlog<Task>,
-    /// The bundles among `writes`, in order, and how each has fared so far.
-    duties: VecDeque<(Duty, Result<(), Refusal>)>,
+    changed: Instant,
+    actions: VecDeque<Action>,
 }
 
-/// A leg whose lock we could open.
-#[derive(Clone, Copy)]
-pub struct Duty {
-    pub owner: Owner,
-    pub leg: Leg,
-    pub key: SharedKey,
-    proof: Proof,
-    /// When a write began, by the arrival clock.
-    arrived: Stamp,
-    pub view: View,
-    pub access: Access,
-    since: Instant,
-    /// The queue that its work will join.
-    queued: Duration,
-}
-
-/// Work for the disk.
-enum Task {
-    Publish(Duty, Bundle),
-    /// It had been at its source for `age` at the time `seen`.
-    Copy {
-        record: Record,
-        age: Duration,
-        seen: Instant,
-        stored_at: Stamp,
-    },
-}
-
-/// An append that is not yet on disk.
-struct Write {
-    record: Record,
-    /// The record's, whose bytes will have left the cache.
-    topic: TopicId,
-    arrived: Stamp,
-    cause: Cause,
-    since: Instant,
-    /// The bytes that were unsynced then.
-    ahead: usize,
-}
-
-enum Cause {
-    /// `last`: it ends its bundle.
-    Publish {
-        last: bool,
-    },
-    Copy,
+/// Whose query the disk is working on. The numbers are the asker's own tickets.
+enum Lookup {
+    Read(Box<Answering>),
+    Replica(u64),
+    Inspections(inspection::Ticket),
+    Caller(u64),
 }
 
 impl Keeper {
     pub fn new(
         now: Now,
-        replica: Replica,
-        condition: Condition,
-        retention: Duration,
-        saved: Option<Vec<u8>>,
+        setup: StoreSetup,
+        identity: Arc<Identity>,
+        directory: &Directory,
+        saved: Saved,
         seed: u64,
     ) -> Self {
-        Self {
-            replica,
+        let StoreSetup { condition, retention, replica: config, intact } = setup;
+        let replica = replica::Setup {
+            config,
+            identity: identity.clone(),
             condition,
-            arrivals: ArrivalClock::new(now.instant, condition.last_arrival),
-            retention: Retention::new(now, retention, condition.last_stored, saved.as_deref()),
-            inspections: Inspections::new(now.instant, seed),
-            challengers: <_>::default(),
+            saved: saved.replica,
+            intact,
+            seed,
+        };
+        Self {
+            id: identity.id(),
+            replica: Replica::new(replica, directory, now),
+            retention: Retention::new(
+                now,
+                retention,
+                condition.last_stored,
+                saved.count.as_deref(),
+            ),
+            inspections: Inspections::new(now.instant, identity.id(), !seed),
+            writes: Writes::new(now.instant, condition.last_arrival),
+            so_far: Ok(()),
+            copied: 0,
             lookups: Window::default(),
-            feeds: Map::default(),
+            condition,
             leaving: false,
             changed: now.instant,
-            writes: VecDeque::new(),
-            unsynced_bytes: 0,
-            depth: Depth::default(),
-            backlog: Backlog::new(),
-            duties: VecDeque::new(),
+            actions: VecDeque::new(),
+            identity,
         }
     }
 
-    /// The latest mark that we can give. It must be on some disk, or the keepers could start again
-    /// behind it. If we have been idle, the one that a fellow has `reached` will do.
-    pub fn mark(&self, now: Instant, reached: Stamp) -> Stamp {
-        let next = self.writes.iter().find(|write| Came::of(write.arrived) != Came::Backdated);
-        let next = next.map_or(self.arrivals.read(now), |write| write.arrived);
-        let settled = reached.min(next - Duration::from_micros(1));
-        self.arrivals.durable.max(if reached - next < ARRIVAL_SPREAD { settled } else { Stamp(0) })
-    }
-
-    fn begin(&mut self, now: Now, task: Task, out: &mut Vec<Output>) {
-        match task {
-            Task::Publish(mut duty, bundle) => {
-                duty.arrived = self.arrivals.read(now.instant);
-                self.duties.push_back((duty, Ok(())));
-                for (count, record) in (1..).zip(bundle.iter().cloned()) {
-                    let arrived = self.arrivals.for_publish(now.instant);
-                    let stored_at = self.retention.stamp(now, record.sent_at());
-                    let append = Append { record, arrived, stored_at, copy: false };
-                    let cause = Cause::Publish { last: count == bundle.len() };
-                    out.push(self.write(now.instant, append, cause));
+    pub fn poll(&mut self, now: Now) -> Option<Action> {
+        loop {
+            if let Some(action) = self.actions.pop_front() {
+                return Some(action);
+            } else if let Some(append) = self.writes.take_append() {
+                return Some(Action::Append(append));
+            } else if let Some(finished) = self.writes.take_finished(now, &self.retention) {
+                self.on_finished(now, finished);
+            } else if self.copied > 0 {
+                self.report_copies(now);
+            } else if let Some(action) = self.replica.poll() {
+                self.for_replica(now, action);
+            } else {
+                match self.inspections.poll()? {
+                    inspection::Action::Query(ticket, query) => {
+                        self.look_up(Lookup::Inspections(ticket), query)
+                    }
+                    inspection::Action::Send(peer, note) => return Some(Action::Send(peer, note)),
+                    inspection::Action::Verdict { home, blame } => {
+                        return Some(Action::Verdict { home, blame });
+                    }
                 }
             }
-            Task::Copy { record, age, seen, stored_at } => {
-                let age = age.saturating_add(now.instant - seen);
-                let arrived = self.arrivals.for_copy(now.instant, age);
-                let stored_at = self.retention.stamp_copy(now, record.sent_at(), stored_at);
-                let append = Append { record, arrived, stored_at, copy: true };
-                out.push(self.write(now.instant, append, Cause::Copy));
+        }
+    }
+
+    /// Call about twice a second.
+    pub fn tick(&mut self, now: Now) {
+        for duty in self.writes.take_overdue(now.instant) {
+            self.refuse(duty.owner, duty.leg, Refusal::Overloaded);
+        }
+        let asked = self.retention.tick(now, self.replica.wanted());
+        self.actions.push_back(Action::Expire(self.retention.expiry()));
+        self.actions.extend(self.retention.take_save(now.instant).map(Action::SaveCount));
+        let ask = |peer| Action::Send(peer, KeeperNote::AskTime(now.instant));
+        self.actions.extend(asked.into_iter().map(ask));
+        self.inspections.tick(now.instant, self.retention.owed(now), &self.replica);
+        self.follow_clock(now.instant);
+        let (clock, durable) = (self.writes.clock(now.instant), self.writes.durable());
+        self.replica.tick(now, replica::Arrival { clock, durable });
+    }
+
+    /// For the inputs that only the replica takes.
+    pub fn replica_mut(&mut self) -> &mut Replica {
+        &mut self.replica
+    }
+
+    pub fn replica(&self) -> &Replica {
+        &self.replica
+    }
+
+    pub fn handle_link_up(&mut self, now: Now, peer: NodeId) {
+        self.replica.link_up(now, peer);
+        self.retention.link_up(peer);
+    }
+
+    pub fn handle_replica_note(&mut self, now: Now, peer: NodeId, note: replica::Note) {
+        self.replica.on_note(now, peer, note);
+        self.follow_clock(now.instant);
+    }
+
+    /// `peer` must be a store.
+    pub fn handle_note(&mut self, now: Now, peer: NodeId, note: KeeperNote) {
+        match note {
+            KeeperNote::AskTime(asked) => {
+                let answer = KeeperNote::Time(asked, self.retention.reckoning(now));
+                self.actions.push_back(Action::Send(peer, answer));
             }
+            KeeperNote::Time(asked, it) => {
+                self.retention.on_reckoning(now.instant, peer, asked, it)
+            }
+            KeeperNote::Challenge { entry, nonce } => {
+                self.inspections.on_challenge(peer, entry, nonce, &self.replica)
+            }
+            KeeperNote::Shown(digest) => self.inspections.on_shown(peer, digest),
+            KeeperNote::Inspect(record) => self.inspections.on_lead(peer, record, &self.replica),
         }
     }
 
-    fn write(&mut self, since: Instant, append: Append, cause: Cause) -> Output {
-        let (record, arrived, ahead) = (append.record.clone(), append.arrived, self.unsynced_bytes);
-        self.unsynced_bytes += record.bytes().len();
-        self.writes.push_back(Write {
-            topic: record.topic(),
-            record,
-            arrived,
-            cause,
-            since,
-            ahead,
-        });
-        Output::Append(append)
+    pub fn handle_condition(&mut self, now: Now, condition: Condition) {
+        self.condition = condition;
+        self.replica.set_condition(now, condition);
     }
 
-    /// Begins as much of the backlog as the disk has room for.
-    fn release(&mut self, now: Now, out: &mut Vec<Output>) {
-        while self.depth.has_room(self.unsynced_bytes)
-            && let Some(task) = self.backlog.pop()
-        {
-            self.begin(now, task, out);
-        }
-    }
-
-    /// Stores a record from a fellow keeper, where it arrived `age` ago.
-    pub fn copy(
+    pub fn handle_appended(
         &mut self,
-        now: Now,
-        record: Record,
-        age: Duration,
-        stored_at: Stamp,
-        out: &mut Vec<Output>,
+        now: Instant,
+        count: usize,
+        result: Result<Stamp, StoreError>,
     ) {
-        let bytes = record.bytes().len();
-        let task = Task::Copy { record, age, seen: now.instant, stored_at };
-        let line = Line { class: Standing::Contributor.rank(), party: Party::Repair };
-        self.backlog.push(now.instant, line, bytes, task);
-        self.release(now, out);
-    }
-}
-
-impl Core {
-    /// Does the leg of `order` that names this node.
-    pub(crate) fn serve(&mut self, order: Order, leg: Leg) {
-        let result = self.accept(order, leg).and_then(|duty| match order.work {
-            Work::Store(bundle) => self.store(duty, bundle),
-            Work::Read(read) => self.look_up(duty, read),
-        });
-        if let Err(reason) = result {
-            self.fail(order.owner, LOCAL, 1 << leg.slot, reason);
-        }
+        self.writes.on_appended(now, count, result);
     }
 
-    fn accept(&mut self, order: Order, leg: Leg) -> Result<Duty, Refusal> {
-        let Order { owner, attempt, work } = order;
-        let admitted = |access| self.keeps(access, work.topic(), attempt.view).map(|()| access);
-        let access = match work {
-            Work::Store(_) => admitted(Access::Write),
-            Work::Read(_) => admitted(Access::Read).or_else(|_| admitted(Access::Incomplete)),
-        }?;
-        let key = self.keys.get(&self.identity, &work.origin()).ok_or(Refusal::Invalid)?;
-        let proof = key.proof(Subject::of(work), leg.keeper, attempt);
-        if proof.lock() != leg.lock {
-            return Err(Refusal::Invalid);
+    pub fn handle_answer(&mut self, now: Now, ticket: u64, mut result: Result<Answer, StoreError>) {
+        if result == Err(StoreError::Damaged) {
+            self.replica.damaged(now);
         }
-        Ok(Duty {
-            owner,
-            leg,
-            key,
-            proof,
-            arrived: Stamp(0),
-            view: attempt.view,
-            access,
-            since: self.now.instant,
-            queued: Duration::ZERO,
-        })
-    }
-
-    /// Whether this node is a caught-up keeper of `topic` under `view`.
-    pub(crate) fn keeps(&self, access: Access, topic: TopicId, view: View) -> Result<(), Refusal> {
-        self.keeper.as_ref().ok_or(Refusal::StaleView)?.replica.admits(access, topic.prefix(), view)
-    }
-
-    fn store(&mut self, mut duty: Duty, bundle: &Bundle) -> Result<(), Refusal> {
-        duty.queued = self.feed_queue(bundle[0].topic());
-        let Now { instant, wall } = self.now;
-        let keeper = self.keeper.as_mut().ok_or(Refusal::StaleView)?;
-        for record in bundle.iter() {
-            keeper.replica.admits(duty.access, record.topic().prefix(), duty.view)?;
-            if !(wall - MAX_BEHIND..=wall + MAX_AHEAD).contains(&record.sent_at()) {
-                return Err(Refusal::BadClock);
-            }
-            if keeper.condition.crowding == Some(record.topic()) {
-                return Err(Refusal::Full);
-            }
-        }
-        if !keeper.replica.may_stamp(
-            instant,
-            bundle[0].topic().prefix(),
-            keeper.arrivals.read(instant),
-        ) {
-            return Err(Refusal::CatchingUp);
-        }
-        if keeper.unsynced_bytes + keeper.backlog.bytes() >= MAX_UNSYNCED
-            || duty.queued > MAX_FEED_QUEUE
-        {
-            return Err(Refusal::Overloaded);
-        }
-        if keeper.depth.has_room(keeper.unsynced_bytes) {
-            keeper.begin(self.now, Task::Publish(duty, bundle.clone()), &mut self.out);
-            return Ok(());
-        }
-        let link = duty.owner.link();
-        let standing = self.links.open.get(&link).map(|link| self.ledger.standing(link.account));
-        let party = match (self.transfer.lane(bundle[0].topic()), duty.owner.lane()) {
-            (Lane::Hot, _) => Party::HotTopics,
-            (_, Some(Lane::Hot)) => Party::Burst(link),
-            _ => Party::Peer(link),
-        };
-        let line = Line { class: standing.unwrap_or(Standing::Contributor).rank(), party };
-        if keeper.backlog.is_long(instant, line, &keeper.depth) {
-            return Err(Refusal::Overloaded);
-        }
-        keeper.backlog.push(instant, line, bundle.bytes(), Task::Publish(duty, bundle.clone()));
-        Ok(())
-    }
-
-    pub(crate) fn expire_backlog(&mut self) {
-        let Some(keeper) = &mut self.keeper else { return };
-        for task in keeper.backlog.expire(self.now.instant) {
-            if let Task::Publish(Duty { owner, leg, .. }, _) = task {
-                self.fail(owner, LOCAL, 1 << leg.slot, Refusal::Overloaded);
-            }
-        }
-    }
-
-    pub(crate) fn on_appended(&mut self, count: usize, result: Result<Stamp, StoreError>) {
-        let Some(keeper) = &mut self.keeper else { return };
-        if let Some(last) = keeper.writes.iter().take(count).next_back() {
-            let (own, took) = (last.record.bytes().len(), self.now.instant - last.since);
-            keeper.depth.on_synced(last.ahead, own, took);
-            keeper.backlog.on_synced();
-        }
-        let mut copies = 0;
-        for _ in 0..count {
-            let Some(keeper) = &mut self.keeper else { return };
-            let Some(Write { record, topic, arrived, cause, .. }) = keeper.writes.pop_front()
-            else {
-                break;
-            };
-            keeper.unsynced_bytes -= record.bytes().len();
-            if let Ok(logged) = result {
-                // A repeat writes nothing, and a restart must not fall behind what we have claimed.
-                keeper.arrivals.durable = keeper.arrivals.durable.max(arrived.min(logged));
-                self.counters.copies_stored += 1;
-                if Came::of(arrived) != Came::Backdated {
-                    self.feed(topic, &record, arrived);
+        match self.lookups.remove(ticket) {
+            Some(Lookup::Read(read)) => self.on_read(*read, result),
+            Some(Lookup::Replica(ticket)) => {
+                if let Ok(Answer::Records { records, .. }) = &mut result {
+                    records.iter_mut().for_each(|it| it.arrived = original(it.arrived));
                 }
+                self.replica.answered(now, ticket, result)
             }
-            match cause {
-                Cause::Publish { last } => self.on_written(topic, last, &result),
-                Cause::Copy => copies += 1,
+            Some(Lookup::Inspections(ticket)) => {
+                self.inspections.on_answer(ticket, result.ok(), &self.replica)
             }
-        }
-        let Some(keeper) = &mut self.keeper else { return };
-        if copies > 0 {
-            keeper.replica.copied(self.now, copies, result.map(drop));
-        }
-        keeper.release(self.now, &mut self.out);
-    }
-
-    /// A bundle is proven only if every one of its records is on disk under the same view.
-    fn on_written(&mut self, topic: TopicId, last: bool, result: &Result<Stamp, StoreError>) {
-        let Some(Keeper { replica, duties, .. }) = self.keeper.as_deref_mut() else { return };
-        let (duty, so_far) = duties.front_mut().expect("each publish has a duty");
-        let this = replica
-            .admits(duty.access, topic.prefix(), duty.view)
-            .and(result.clone().map(drop).map_err(refusal_for));
-        *so_far = so_far.and(this);
-        if let Some((duty, result)) = duties.pop_front_if(|_| last) {
-            self.prove(duty, topic, result.map(|()| None));
+            Some(Lookup::Caller(ticket)) => {
+                self.actions.push_back(Action::Answered { ticket, result })
+            }
+            None => {}
         }
     }
 
-    /// Gives the proof of a read, unless the view was fenced while the disk worked.
-    pub(crate) fn finish(
-        &mut self,
-        duty: Duty,
-        topic: TopicId,
-        result: Result<Option<Box<Reading>>, StoreError>,
-    ) {
-        self.prove(
-            duty,
-            topic,
-            self.keeps(duty.access, topic, duty.view).and(result.map_err(refusal_for)),
-        );
+    /// Reads the log for another part. Answered by [`Action::Answered`].
+    pub fn query(&mut self, ticket: u64, query: Query) {
+        self.look_up(Lookup::Caller(ticket), query);
     }
 
-    fn prove(&mut self, duty: Duty, topic: TopicId, result: Result<Option<Box<Reading>>, Refusal>) {
-        let Duty { owner, leg, proof, since, queued, .. } = duty;
-        match result {
-            Ok(reading) => {
-                let replica = &self.keeper.as_ref().expect("only a keeper has duties").replica;
-                let terms = replica.terms(duty.access, topic.prefix());
-                let proof = duty.key.dated(proof, duty.arrived, terms);
-                let proven = Proven { leg, proof, reading, asked: since, queued, relays: 0 };
-                self.transfer.finish(Outcome { owner, via: LOCAL, result: Ok(proven) });
+    /// If it may answer for `topic` under `view`: the arrival since which it has been caught up, and
+    /// the latest mark that it can give.
+    pub fn log(&self, now: Instant, topic: TopicId, view: View) -> Result<(Stamp, Stamp), Refusal> {
+        self.replica.admits(Access::Read, topic.prefix(), view)?;
+        Ok((self.writes.clock(now) - (now - self.changed), self.mark(now, topic, Stamp(0))))
+    }
+
+    /// The highest arrival that is on disk.
+    pub fn durable(&self) -> Stamp {
+        self.writes.durable()
+    }
+
+    /// The latest mark that it can give, if a fellow has `reached` this.
+    pub fn settled(&self, now: Instant, reached: Stamp) -> Stamp {
+        self.writes.mark(now, reached)
+    }
+
+    pub fn ready_for(&self, now: Instant) -> Duration {
+        now - self.changed
+    }
+
+    /// Has the spares take its place.
+    pub fn leave(&mut self, now: Now) {
+        self.leaving = true;
+        self.replica.retire(now);
+    }
+
+    pub fn is_leaving(&self) -> bool {
+        self.leaving
+    }
+
+    /// Whether this fellow has been found to discard messages.
+    pub fn convicts(&self, home: &NodeId) -> bool {
+        self.inspections.convicts(home)
+    }
+
+    pub fn status(&self) -> StoreStatus {
+        StoreStatus {
+            leaving: self.leaving,
+            retention_seconds: self.retention.expiry().retention.as_secs(),
+            retention_setting_seconds: self.retention.setting().as_secs(),
+            log: self.condition,
+            replica: self.replica.report(),
+        }
+    }
+
+    /// Our own clock will do for `reached` while the fellows share it.
+    fn mark(&self, now: Instant, topic: TopicId, reached: Stamp) -> Stamp {
+        let clock = self.writes.clock(now);
+        let shared = self.replica.may_stamp(now, topic.prefix(), clock);
+        self.writes.mark(now, if shared { clock } else { reached })
+    }
+
+    fn follow_clock(&mut self, now: Instant) {
+        self.writes.raise(now, self.replica.arrival_floor());
+    }
+
+    fn look_up(&mut self, lookup: Lookup, query: Query) {
+        let (ticket, query) = (self.lookups.push(lookup), Box::new(query));
+        self.actions.push_back(Action::Query { ticket, query });
+    }
+
+    fn for_replica(&mut self, now: Now, action: replica::Action) {
+        match action {
+            replica::Action::Query { ticket, query } => {
+                self.look_up(Lookup::Replica(ticket), query)
             }
-            Err(reason) => self.fail(owner, LOCAL, 1 << leg.slot, reason),
+            replica::Action::Copy { record, age, stored_at } => {
+                self.writes.copy(now, &self.retention, record, age, stored_at)
+            }
+            other => {
+                if matches!(other, replica::Action::Changed) {
+                    self.changed = now.instant;
+                    self.follow_clock(now.instant);
+                }
+                self.actions.push_back(Action::Replica(Box::new(other)));
+            }
         }
     }
 }
 
-fn refusal_for(error: StoreError) -> Refusal {
-    match error {
-        StoreError::Full => Refusal::Full,
-        StoreError::Damaged => Refusal::CatchingUp,
-        StoreError::Io(_) => Refusal::Unreachable,
-    }
-}
+#[cfg(test)]
+mod tests;

@@ -13,8 +13,7 @@ use base::{COPIES, Instant, Map, NodeId, Now, Stamp, codec};
 use serde::{Deserialize, Serialize};
 use store::Expiry;
 
-use super::MAX_BEHIND;
-use crate::api::{MAX_AHEAD, RETENTION};
+use crate::api::{MAX_AHEAD, MAX_BEHIND, RETENTION};
 use crate::wire::cursor::Reach;
 use crate::wire::keeping::Reckoning;
 

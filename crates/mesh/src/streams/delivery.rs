@@ -184,12 +184,10 @@ impl Core {
     }
 
     pub(crate) fn drop_sinks_of(&mut self, id: LinkId) {
-        if let Some(keeper) = &mut self.keeper {
-            keeper.feeds.retain(|_, feed| {
-                feed.sinks.retain(|sink| sink.link != id);
-                !feed.sinks.is_empty()
-            });
-        }
+        self.feeds.retain(|_, feed| {
+            feed.sinks.retain(|sink| sink.link != id);
+            !feed.sinks.is_empty()
+        });
         self.drop_channel_sinks_of(id);
     }
 }

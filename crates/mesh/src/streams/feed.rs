@@ -4,7 +4,6 @@ use std::time::Duration;
 
 use base::{Instant, Key, Record, Refusal, Stamp, TopicId};
 use membership::View;
-use replica::Access;
 use store::Stored;
 
 use crate::core::Core;
@@ -41,7 +40,7 @@ impl Core {
         view: View,
         since: Option<Box<Since>>,
     ) -> Result<(), Refusal> {
-        self.keeps(Access::Read, topic, view)?;
+        self.keeper.as_ref().ok_or(Refusal::StaleView)?.log(self.now.instant, topic, view)?;
         let opened = self.with_feed(topic, view, |core, feed| {
             let newest = core.retire_sink(topic, feed, link, stream);
             if newest {
@@ -60,14 +59,14 @@ impl Core {
 
     /// Tells a sink that it has been sent every arrival so far, or else that there is a gap.
     pub(crate) fn start_sink(&mut self, link: LinkId, topic: TopicId, stream: u64, whole: bool) {
-        if let Some(mark) = self.keeper.as_ref().map(|keeper| keeper.arrivals.durable) {
+        if let Some(mark) = self.keeper.as_ref().map(|keeper| keeper.durable()) {
             self.send_start(link, topic, stream, mark, whole);
         }
     }
 
     pub(crate) fn on_poll(&mut self, link: LinkId, topic: TopicId, stream: u64, reached: Stamp) {
         let Some(keeper) = &self.keeper else { return };
-        self.send_start(link, topic, stream, keeper.mark(self.now.instant, reached), true);
+        self.send_start(link, topic, stream, keeper.settled(self.now.instant, reached), true);
     }
 
     fn send_start(&mut self, link: LinkId, topic: TopicId, stream: u64, mark: Stamp, whole: bool) {
@@ -123,7 +122,7 @@ impl Core {
     /// The longest queue on the way to a topic's subscribers, if it is past the free rate. Publishes
     /// come over many links and a subscriber has one, so a topic could outrun any subscriber.
     pub(crate) fn feed_queue(&self, topic: TopicId) -> Duration {
-        let feed = self.keeper.as_ref().and_then(|keeper| keeper.feeds.get(&topic));
+        let feed = self.feeds.get(&topic);
         let fast = feed.filter(|feed| feed.due - self.now.instant > FREE_BURST);
         let links = fast.iter().flat_map(|it| &it.sinks).map(|it| it.link);
         links.map(|link| self.transfer.longest_delay(link)).max().unwrap_or_default()
@@ -133,9 +132,9 @@ impl Core {
     pub(crate) fn review_feeds(&mut self) {
         let Some(keeper) = &self.keeper else { return };
         let lapsed = |(&topic, feed): (&TopicId, &Feed)| {
-            Some((topic, feed.view, self.keeps(Access::Read, topic, feed.view).err()?))
+            Some((topic, feed.view, keeper.log(self.now.instant, topic, feed.view).err()?))
         };
-        for (topic, view, reason) in keeper.feeds.iter().filter_map(lapsed).collect::<Vec<_>>() {
+        for (topic, view, reason) in self.feeds.iter().filter_map(lapsed).collect::<Vec<_>>() {
             self.with_feed(topic, view, |core, feed| {
                 feed.sinks.drain(..).for_each(|sink| core.close_sink(topic, &sink, Some(reason)));
             });
@@ -160,7 +159,7 @@ impl Core {
     }
 
     fn view_of_feed(&self, topic: TopicId) -> Option<View> {
-        Some(self.keeper.as_ref()?.feeds.get(&topic)?.view)
+        Some(self.feeds.get(&topic)?.view)
     }
 
     /// Works on a topic's feed, which exists only while it has sinks.
@@ -170,11 +169,11 @@ impl Core {
         view: View,
         work: impl FnOnce(&mut Self, &mut Feed) -> R,
     ) -> R {
-        let taken = self.keeper.as_mut().and_then(|keeper| keeper.feeds.swap_remove(&topic));
+        let taken = self.feeds.swap_remove(&topic);
         let mut feed = taken.unwrap_or(Feed { view, sinks: Vec::new(), due: Instant::default() });
         let result = work(self, &mut feed);
-        if let Some(keeper) = self.keeper.as_mut().filter(|_| !feed.sinks.is_empty()) {
-            keeper.feeds.insert(topic, feed);
+        if !feed.sinks.is_empty() {
+            self.feeds.insert(topic, feed);
         }
         result
     }

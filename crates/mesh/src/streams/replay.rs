@@ -7,8 +7,8 @@ use base::{Key, Set, TopicId};
 use store::{Answer, Direction, Entry, Query, Scan, StoreError};
 
 use crate::core::Core;
-use crate::keeper::lookup::Lookup;
 use crate::machine::LinkId;
+use crate::window::Window;
 use crate::wire::frame::{MAX_ANSWER, MAX_HAVE, Print, Since};
 
 /// A larger gap is left to the subscribers, who read it at their own pace.
@@ -28,7 +28,7 @@ const USUAL_BYTES: usize = 2048;
 #[derive(Default)]
 pub struct Replays {
     waiting: VecDeque<(Replay, Query)>,
-    at_disk: usize,
+    at_disk: Window<Replay>,
     weight: usize,
 }
 
@@ -47,9 +47,9 @@ impl Core {
         let Since { marks, have, outage } = since;
         // What we skipped in catching up, the subscriber's other keepers may hold only as repaired
         // copies, which they do not feed.
-        let ready_for = self.now.instant - keeper.changed;
+        let ready_for = keeper.ready_for(self.now.instant);
         let sure = outage <= SHORT_OUTAGE || ready_for.saturating_sub(MARGIN) > outage;
-        let (had, until) = (marks.had(self.id, Key::MAX), keeper.arrivals.durable);
+        let (had, until) = (marks.had(self.id, Key::MAX), keeper.durable());
         if !sure || had.backdated_by >= until {
             return self.start_sink(link, topic, stream, sure);
         }
@@ -61,14 +61,13 @@ impl Core {
         self.go_on(Replay { link, topic, stream, have, weight }, query);
     }
 
-    pub(crate) fn on_replay_answered(
-        &mut self,
-        replay: Replay,
-        answer: Result<Answer, StoreError>,
-    ) {
-        let Replay { link, topic, stream, have, weight } = replay;
+    pub(crate) fn on_replay_answered(&mut self, ticket: u64, answer: Result<Answer, StoreError>) {
+        let Some(Replay { link, topic, stream, have, weight }) =
+            self.replays.at_disk.remove(ticket)
+        else {
+            return;
+        };
         self.replays.weight -= weight;
-        self.replays.at_disk -= 1;
         let whole = match answer {
             Ok(Answer::Arrivals { arrivals, more: false }) => {
                 let have: Set<_> = have.into_iter().collect();
@@ -105,13 +104,13 @@ impl Core {
     }
 
     fn run_replays(&mut self) {
-        while self.replays.at_disk < MAX_AT_DISK
+        while self.replays.at_disk.len() < MAX_AT_DISK
             && let Some((replay, query)) = self.replays.waiting.pop_front()
         {
-            self.replays.at_disk += 1;
-            self.query(Lookup::Replay(Box::new(replay)), query);
+            let ticket = self.replays.at_disk.push(replay);
+            self.query(ticket, query);
         }
-        if self.replays.at_disk == 0 {
+        if self.replays.at_disk.is_empty() {
             self.replays.waiting.shrink_to_fit();
         }
     }

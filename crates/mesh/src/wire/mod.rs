@@ -1,5 +1,6 @@
 //! Plain types that cross a link, which every part may use.
 
+pub mod arrival;
 pub mod bundle;
 pub mod cursor;
 pub mod frame;

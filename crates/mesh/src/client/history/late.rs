@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use base::{Key, NodeId, Set, Stamp};
 
-use crate::keeper::arrival::{ARRIVAL_SPREAD, Came, original};
+use crate::wire::arrival::{ARRIVAL_SPREAD, Came, original};
 use crate::wire::cursor::{LOOK_BACK, Marks};
 use crate::wire::frame::Finding;
 

@@ -248,7 +248,7 @@ impl Core {
     }
 
     fn feeds_a_crowd(&self, topic: TopicId) -> bool {
-        let feed = self.keeper.as_ref().and_then(|keeper| keeper.feeds.get(&topic));
+        let feed = self.feeds.get(&topic);
         feed.is_some_and(|feed| feed.sinks.len() >= CROWD)
     }
 

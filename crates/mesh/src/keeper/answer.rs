@@ -1,0 +1,143 @@
+//! A keeper's answer to a read, from one query of its log.
+
+use std::time::Duration;
+
+use base::{Identity, Key, NodeId, Refusal, Stamp, codec};
+use replica::Access;
+use store::{Answer, Direction, Entry, Query, Scan, Stored};
+
+use super::Duty;
+use crate::api::MAX_PAGE;
+use crate::wire::cursor::Reach;
+use crate::wire::frame::{
+    Finding, Found, MAX_ANSWER, MAX_CACHED, Print, Question, Read, Reading, ShortId,
+};
+
+/// Where a keeper's log stands when a read comes.
+#[derive(Clone, Copy)]
+pub struct Position {
+    /// Every arrival up to this one is on disk.
+    pub mark: Stamp,
+    pub clock: Stamp,
+    /// It has been caught up for this long.
+    pub ready_for: Duration,
+    pub reach: Reach,
+}
+
+/// A read whose query is with the disk.
+pub struct Answering {
+    pub duty: Duty,
+    /// The origin asked us itself.
+    first_hand: bool,
+    fetch: bool,
+    /// The records that the reader has.
+    have: Vec<Print>,
+    finding: Finding,
+    /// Messages up to this key are late.
+    passed: Option<Key>,
+}
+
+/// The arrival that the reader has seen some keeper reach.
+pub fn reached(me: NodeId, read: &Read) -> Stamp {
+    match &read.question {
+        Question::Scan { as_of: Some(marks), .. } => marks.until(me),
+        Question::Scan { late: Some(late), .. } => late.marks.newest(),
+        _ => Stamp(0),
+    }
+}
+
+fn query_for(me: NodeId, read: &Read, until: Stamp) -> Result<Query, Refusal> {
+    let (topic, max_bytes) = (read.topic, (read.max_bytes as usize).min(MAX_ANSWER));
+    match &read.question {
+        Question::Fetch(keys) if keys.len() <= MAX_PAGE => {
+            let entries = keys.iter().map(|&key| Entry { topic, key }).collect();
+            Ok(Query::Fetch { entries, max_bytes })
+        }
+        Question::Locate(keys) if keys.len() <= Read::most_keys(max_bytes) => {
+            Ok(Query::Locate { topic, keys: keys.clone() })
+        }
+        &Question::Scan { from, direction, limit, bare, ref late, .. }
+            if usize::from(limit) <= if bare { Read::most_keys(max_bytes) } else { MAX_PAGE } =>
+        {
+            let had = late.as_ref().map(|it| it.marks.had(me, it.through));
+            let (limit, max_bytes) = (limit.into(), if bare { usize::MAX } else { max_bytes });
+            let scan = Scan { topic, from, direction, until, had, limit, max_bytes };
+            let sends = !bare && read.only.is_none_or(|only| only == ShortId::from(&me));
+            Ok(if sends { Query::Page(scan) } else { Query::Keys(scan) })
+        }
+        _ => Err(Refusal::Invalid),
+    }
+}
+
+impl Answering {
+    pub fn begin(
+        me: NodeId,
+        duty: Duty,
+        read: &Read,
+        first_hand: bool,
+        at: Position,
+    ) -> Result<(Self, Query), Refusal> {
+        if read.have.len() > MAX_CACHED {
+            return Err(Refusal::Invalid);
+        }
+        let (until, passed, onward) = match &read.question {
+            Question::Scan { late, as_of, direction, .. } => (
+                as_of.as_ref().map_or(at.mark, |marks| marks.until(me).min(at.mark)),
+                late.as_ref().map(|late| late.through),
+                *direction == Direction::Newer,
+            ),
+            Question::Locate(_) => (at.mark, Some(Key::MAX), false),
+            Question::Fetch(_) => (at.mark, None, false),
+        };
+        let fetch = matches!(read.question, Question::Fetch(_));
+        let finding = Finding {
+            position: until,
+            ready_for: u8::try_from(at.ready_for.as_millis() / 100).unwrap_or(u8::MAX),
+            incomplete: duty.access == Access::Incomplete,
+            renewed: until < at.mark.min(at.clock - at.ready_for),
+            reach: (onward || fetch).then_some(at.reach),
+            late: Vec::new(),
+            found: Found::Page { records: Vec::new(), keys: Vec::new() },
+            more: false,
+        };
+        let query = query_for(me, read, until)?;
+        Ok((Self { duty, first_hand, fetch, have: read.have.clone(), finding, passed }, query))
+    }
+
+    pub fn finish(&mut self, me: &Identity, answer: Answer) -> Reading {
+        self.add(answer);
+        let signer = (!self.first_hand).then_some(me);
+        Reading::new(codec::encode(&self.finding), self.duty.leg.lock, &self.duty.key, signer)
+    }
+
+    fn add(&mut self, answer: Answer) {
+        let (mut records, mut keys, mut late) = (Vec::new(), Vec::new(), Vec::new());
+        let mut list = |key, arrived, sent: bool| match Some(key) <= self.passed {
+            true => late.push((key, arrived)),
+            false => keys.extend((!sent).then_some(key)),
+        };
+        self.finding.more = match answer {
+            Answer::Records { records, more } if self.fetch => {
+                let fetched = records.into_iter().map(|it| (it.record, it.arrived)).collect();
+                (self.finding.found, self.finding.more) = (Found::Fetched(fetched), more);
+                return;
+            }
+            Answer::Records { records: found, more } => {
+                for Stored { record, arrived, .. } in found {
+                    let sent = !self.have.contains(&Print::of(record.key()));
+                    list(record.key(), arrived, sent);
+                    records.extend(sent.then_some(record));
+                }
+                more
+            }
+            Answer::Arrivals { arrivals, more } => {
+                arrivals.into_iter().for_each(|(key, arrived)| list(key, arrived, false));
+                more
+            }
+            Answer::Buckets(_) | Answer::Entries { .. } => {
+                unreachable!("only the replica asks for these")
+            }
+        };
+        (self.finding.found, self.finding.late) = (Found::Page { records, keys }, late);
+    }
+}

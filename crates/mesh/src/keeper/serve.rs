@@ -1,0 +1,211 @@
+//! A leg of a request, from its lock to its proof.
+
+use std::time::Duration;
+
+use base::{Instant, NodeId, Now, Refusal, Stamp, TopicId};
+use ledger::{Lane, Standing};
+use membership::View;
+use replica::Access;
+use store::{Answer, StoreError};
+
+use super::answer::{self, Answering, Position};
+use super::backlog::{Line, Party};
+use super::writes::{Cause, Finished};
+use super::{Action, Keeper, Lookup};
+use crate::api::{MAX_AHEAD, MAX_BEHIND};
+use crate::link::LOCAL;
+use crate::machine::LinkId;
+use crate::transfer::{Failed, Leg, Order, Outcome, Owner, Proven};
+use crate::wire::bundle::Bundle;
+use crate::wire::frame::{Read, Reading, Work};
+use crate::wire::proof::{Proof, SharedKey, Subject};
+
+/// Origins slow down well before this, unless they are too many.
+const MAX_FEED_QUEUE: Duration = Duration::from_millis(400);
+/// Queries that may wait for the disk.
+const MAX_WAITING: usize = 4096;
+
+/// What a keeper asks of the rest of the node about a request.
+pub trait Host {
+    fn shared_key(&mut self, origin: &NodeId) -> Option<SharedKey>;
+    fn peer(&self, link: LinkId) -> Option<NodeId>;
+    fn standing(&self, link: LinkId) -> Option<Standing>;
+    fn lane(&self, topic: TopicId) -> Lane;
+}
+
+/// A leg whose lock we could open.
+#[derive(Clone, Copy)]
+pub struct Duty {
+    pub owner: Owner,
+    pub leg: Leg,
+    pub key: SharedKey,
+    pub access: Access,
+    /// When a write began, by the arrival clock.
+    pub arrived: Stamp,
+    proof: Proof,
+    topic: TopicId,
+    view: View,
+    since: Instant,
+    queued: Duration,
+}
+
+impl Keeper {
+    /// Does the leg of `order` that names this node. It ends in one [`Action::Served`]. `queued` is
+    /// the queue that a publish will join on its way to subscribers.
+    pub fn serve(
+        &mut self,
+        now: Now,
+        host: &mut impl Host,
+        order: Order,
+        leg: Leg,
+        queued: Duration,
+    ) {
+        let result = self.accept(now.instant, host, order, leg).and_then(|duty| match order.work {
+            Work::Store(bundle) => self.store(now, host, Duty { queued, ..duty }, bundle),
+            Work::Read(read) => self.read(now, host, duty, read),
+        });
+        if let Err(reason) = result {
+            self.refuse(order.owner, leg, reason);
+        }
+    }
+
+    fn accept(
+        &self,
+        now: Instant,
+        host: &mut impl Host,
+        order: Order,
+        leg: Leg,
+    ) -> Result<Duty, Refusal> {
+        let Order { owner, attempt, work } = order;
+        let (topic, view) = (work.topic(), attempt.view);
+        let admitted = |access| self.replica.admits(access, topic.prefix(), view).map(|()| access);
+        let access = match work {
+            Work::Store(_) => admitted(Access::Write),
+            Work::Read(_) => admitted(Access::Read).or_else(|_| admitted(Access::Incomplete)),
+        }?;
+        let key = host.shared_key(&work.origin()).ok_or(Refusal::Invalid)?;
+        let proof = key.proof(Subject::of(work), leg.keeper, attempt);
+        if proof.lock() != leg.lock {
+            return Err(Refusal::Invalid);
+        }
+        let (arrived, queued) = Default::default();
+        Ok(Duty { owner, leg, key, access, arrived, proof, topic, view, since: now, queued })
+    }
+
+    fn store(
+        &mut self,
+        now: Now,
+        host: &impl Host,
+        duty: Duty,
+        bundle: &Bundle,
+    ) -> Result<(), Refusal> {
+        for record in bundle.iter() {
+            self.replica.admits(duty.access, record.topic().prefix(), duty.view)?;
+            if !(now.wall - MAX_BEHIND..=now.wall + MAX_AHEAD).contains(&record.sent_at()) {
+                return Err(Refusal::BadClock);
+            }
+            if self.condition.crowding == Some(record.topic()) {
+                return Err(Refusal::Full);
+            }
+        }
+        if !self.replica.may_stamp(now.instant, duty.topic.prefix(), self.writes.clock(now.instant))
+        {
+            return Err(Refusal::CatchingUp);
+        }
+        if duty.queued > MAX_FEED_QUEUE {
+            return Err(Refusal::Overloaded);
+        }
+        self.writes.publish(now, &self.retention, (duty, bundle), || {
+            let link = duty.owner.link();
+            let party = match (host.lane(duty.topic), duty.owner.lane()) {
+                (Lane::Hot, _) => Party::HotTopics,
+                (_, Some(Lane::Hot)) => Party::Burst(link),
+                _ => Party::Peer(link),
+            };
+            Line { class: host.standing(link).unwrap_or(Standing::Contributor).rank(), party }
+        })
+    }
+
+    fn read(&mut self, now: Now, host: &impl Host, duty: Duty, read: &Read) -> Result<(), Refusal> {
+        if self.lookups.width() >= MAX_WAITING {
+            return Err(Refusal::Overloaded);
+        }
+        let clock = self.writes.clock(now.instant);
+        let position = Position {
+            mark: self.mark(now.instant, read.topic, answer::reached(self.id, read)),
+            clock,
+            ready_for: now.instant - self.changed,
+            reach: self.retention.reach(now, clock),
+        };
+        let link = duty.owner.link();
+        let first_hand = link == LOCAL || host.peer(link) == Some(read.origin);
+        let (answering, query) = Answering::begin(self.id, duty, read, first_hand, position)?;
+        self.look_up(Lookup::Read(Box::new(answering)), query);
+        Ok(())
+    }
+
+    pub(super) fn on_read(&mut self, mut read: Answering, result: Result<Answer, StoreError>) {
+        let duty = read.duty;
+        let result = self.still_admits(&duty, duty.topic).and(result.map_err(refusal_for));
+        self.prove(duty, result.map(|answer| Some(Box::new(read.finish(&self.identity, answer)))));
+    }
+
+    /// A bundle is proven only if every one of its records is on disk under the same view.
+    pub(super) fn on_finished(&mut self, now: Now, finished: Finished) {
+        let Finished { record, topic, arrived, result, cause } = finished;
+        if result.is_ok() {
+            self.actions.push_back(Action::Stored { topic, record, arrived });
+        }
+        match (cause, result) {
+            (Cause::Copy, Ok(())) => self.copied += 1,
+            (Cause::Copy, failed) => {
+                self.report_copies(now);
+                self.replica.copied(now, 1, failed);
+            }
+            (Cause::Publish { duty, last }, result) => {
+                let this = self.still_admits(&duty, topic).and(result.map_err(refusal_for));
+                self.so_far = self.so_far.and(this);
+                if last {
+                    let result = std::mem::replace(&mut self.so_far, Ok(()));
+                    self.prove(duty, result.map(|()| None));
+                }
+            }
+        }
+    }
+
+    pub(super) fn report_copies(&mut self, now: Now) {
+        if self.copied > 0 {
+            self.replica.copied(now, std::mem::take(&mut self.copied), Ok(()));
+        }
+    }
+
+    /// Fails if the view was fenced while the disk worked.
+    fn still_admits(&self, duty: &Duty, topic: TopicId) -> Result<(), Refusal> {
+        self.replica.admits(duty.access, topic.prefix(), duty.view)
+    }
+
+    fn prove(&mut self, duty: Duty, result: Result<Option<Box<Reading>>, Refusal>) {
+        let Duty { owner, leg, since, queued, .. } = duty;
+        let reading = match result {
+            Ok(reading) => reading,
+            Err(reason) => return self.refuse(owner, leg, reason),
+        };
+        let terms = self.replica.terms(duty.access, duty.topic.prefix());
+        let proof = duty.key.dated(duty.proof, duty.arrived, terms);
+        let result = Ok(Proven { leg, proof, reading, asked: since, queued, relays: 0 });
+        self.actions.push_back(Action::Served(Outcome { owner, via: LOCAL, result }));
+    }
+
+    pub(super) fn refuse(&mut self, owner: Owner, leg: Leg, reason: Refusal) {
+        let result = Err(Failed::new(1 << leg.slot, reason));
+        self.actions.push_back(Action::Served(Outcome { owner, via: LOCAL, result }));
+    }
+}
+
+fn refusal_for(error: StoreError) -> Refusal {
+    match error {
+        StoreError::Full => Refusal::Full,
+        StoreError::Damaged => Refusal::CatchingUp,
+        StoreError::Io(_) => Refusal::DiskFailing,
+    }
+}

@@ -1,0 +1,246 @@
+//! Three keepers with real logs, whose notes arrive at once and whose appends wait for the test.
+
+use base::{COPIES, Draft, Key, Topic, codec};
+use ledger::{Lane, Standing};
+use membership::mint::{self, Mint};
+use store::{Direction, MemoryDisk, Store};
+
+use super::*;
+use crate::api::RETENTION;
+use crate::machine::LinkId;
+use crate::transfer::{Leg, Order, Owner};
+use crate::wire::bundle::Filling;
+use crate::wire::frame::{Attempt, Finding, Found, Question, Read, Work};
+use crate::wire::proof::{SharedKey, Subject};
+
+const KEY: SharedKey = SharedKey([7; 32]);
+const ORIGIN: NodeId = NodeId([9; 32]);
+
+struct Origin;
+
+impl Host for Origin {
+    fn shared_key(&mut self, _: &NodeId) -> Option<SharedKey> {
+        Some(KEY)
+    }
+
+    fn peer(&self, _: LinkId) -> Option<NodeId> {
+        None
+    }
+
+    fn standing(&self, _: LinkId) -> Option<Standing> {
+        None
+    }
+
+    fn lane(&self, _: TopicId) -> Lane {
+        Lane::Ordinary
+    }
+}
+
+/// The first keeper is the one under test.
+struct Rig {
+    keepers: Vec<(Keeper, Store)>,
+    view: View,
+    now: Now,
+    topic: Topic,
+    unsynced: Vec<Append>,
+    served: Vec<Result<Option<Finding>, Refusal>>,
+    /// Each message's arrival, and the keeper's mark when it was announced.
+    stored: Vec<(Stamp, Stamp)>,
+}
+
+impl Rig {
+    fn new() -> Self {
+        let mut mint = Mint::new("test", 1, COPIES);
+        let keys: Vec<_> = (0..COPIES).map(|n| Arc::new(mint::identity(1, "store", n))).collect();
+        let address = |n| ([10, 0, 0, n], 1).into();
+        let listed =
+            (1..).zip(&keys).map(|(n, key)| (&**key, mint.credential(&key.id()), address(n)));
+        let listed: Vec<_> = listed.collect();
+        let directory = mint::provision(mint.charter(), listed);
+        let now = Now { instant: Instant(0), wall: Stamp(1 << 50) };
+        let keepers = (0..).zip(&keys).map(|(seed, key)| {
+            let log = Store::open(MemoryDisk::new(), <_>::default(), now.wall).unwrap();
+            let setup = StoreSetup {
+                condition: log.condition(),
+                retention: RETENTION,
+                replica: <_>::default(),
+                intact: false,
+            };
+            let mut keeper =
+                Keeper::new(now, setup, key.clone(), &directory, Saved::default(), seed);
+            keys.iter()
+                .filter(|it| it.id() != key.id())
+                .for_each(|it| keeper.handle_link_up(now, it.id()));
+            (keeper, log)
+        });
+        let topic = Topic::new("t").unwrap();
+        let view = directory.group(topic.id().prefix()).view;
+        let (unsynced, served, stored) = Default::default();
+        let mut rig =
+            Self { keepers: keepers.collect(), view, now, topic, unsynced, served, stored };
+        rig.run(Duration::from_secs(10));
+        assert_eq!(rig.keeper().status().replica.not_ready, None);
+        rig
+    }
+
+    fn keeper(&mut self) -> &mut Keeper {
+        &mut self.keepers[0].0
+    }
+
+    fn run(&mut self, span: Duration) {
+        let (end, tick) = (self.now.instant + span, Duration::from_millis(500));
+        while self.now.instant < end {
+            self.now = Now { instant: self.now.instant + tick, wall: self.now.wall + tick };
+            self.keepers.iter_mut().for_each(|(keeper, _)| keeper.tick(self.now));
+            self.drain();
+        }
+    }
+
+    fn drain(&mut self) {
+        let now = self.now;
+        while let Some((at, action)) =
+            self.keepers.iter_mut().enumerate().find_map(|(at, it)| Some((at, it.0.poll(now)?)))
+        {
+            let (keeper, log) = &mut self.keepers[at];
+            let from = keeper.id;
+            match action {
+                Action::Append(append) if at == 0 => self.unsynced.push(append),
+                Action::Query { ticket, query } => {
+                    keeper.handle_answer(now, ticket, log.query(&query))
+                }
+                Action::Send(peer, note) => self.find(peer).handle_note(now, from, note),
+                Action::Served(outcome) => {
+                    let finding = |it: Box<crate::frame::Reading>| codec::decode(&it.body).unwrap();
+                    self.served.push(
+                        outcome.result.map(|it| it.reading.map(finding)).map_err(|it| it.reason),
+                    );
+                }
+                Action::Stored { topic, arrived, .. } => {
+                    self.stored.push((arrived, keeper.mark(now.instant, topic, Stamp(0))))
+                }
+                Action::Replica(action) => match *action {
+                    replica::Action::Send { peer, note } => {
+                        self.find(peer).handle_replica_note(now, from, note)
+                    }
+                    replica::Action::Save(_) => keeper.replica_mut().saved(1),
+                    _ => {}
+                },
+                _ => {}
+            }
+        }
+    }
+
+    fn find(&mut self, id: NodeId) -> &mut Keeper {
+        self.keepers.iter_mut().map(|it| &mut it.0).find(|it| it.id == id).expect("a fellow")
+    }
+
+    /// Asks with a lock that is made with `key`.
+    fn ask(&mut self, work: Work, key: SharedKey) {
+        let (attempt, keeper) =
+            (Attempt { view: self.view, nonce: [0; 4] }, (&self.keeper().id).into());
+        let leg =
+            Leg { slot: 0, keeper, lock: key.proof(Subject::of(&work), keeper, attempt).lock() };
+        let (order, now) = (
+            Order { owner: Owner::Errand { number: 0, view: self.view }, attempt, work: &work },
+            self.now,
+        );
+        self.keeper().serve(now, &mut Origin, order, leg, Duration::ZERO);
+        self.drain();
+    }
+
+    fn bundle(&self, count: u32, sent_at: Stamp) -> Work {
+        let seal = |salt| {
+            self.topic.seal(Draft { origin: ORIGIN, sent_at, salt, sender: "ada", payload: b"m" })
+        };
+        let mut bundle = Filling::new(seal(0).unwrap());
+        (1..count).for_each(|salt| bundle.add(seal(salt).unwrap(), usize::MAX).unwrap());
+        Work::Store(bundle.finish())
+    }
+
+    fn publish(&mut self, count: u32) {
+        self.ask(self.bundle(count, self.now.wall), KEY);
+    }
+
+    /// Ends the oldest `count` appends, with `error` or on the disk.
+    fn sync(&mut self, count: usize, error: Option<StoreError>) {
+        let (batch, (keeper, log)) =
+            (self.unsynced.drain(..count).collect::<Vec<_>>(), &mut self.keepers[0]);
+        let result = error.map_or_else(|| log.append(&batch), Err).map(|()| log.last_arrival());
+        keeper.handle_appended(self.now.instant, count, result);
+        self.drain();
+    }
+
+    fn read(&mut self) -> Finding {
+        let question = Question::Scan {
+            from: Key::MAX,
+            direction: Direction::Older,
+            limit: 50,
+            bare: false,
+            late: None,
+            as_of: None,
+        };
+        let read = Read {
+            origin: ORIGIN,
+            topic: self.topic.id(),
+            question,
+            max_bytes: 1 << 16,
+            only: None,
+            have: Vec::new(),
+        };
+        self.ask(Work::Read(Box::new(read)), KEY);
+        self.served.pop().unwrap().unwrap().unwrap()
+    }
+
+    fn outcomes(&mut self) -> Vec<Result<(), Refusal>> {
+        self.served.drain(..).map(|it| it.map(drop)).collect()
+    }
+}
+
+#[test]
+fn a_bundle_is_proven_only_once_all_of_it_is_on_disk() {
+    let mut rig = Rig::new();
+    rig.publish(3);
+    rig.sync(2, None);
+    assert_eq!(rig.outcomes(), []);
+    rig.sync(1, None);
+    assert_eq!(rig.outcomes(), [Ok(())]);
+
+    rig.run(Duration::from_secs(1));
+    rig.publish(2);
+    rig.sync(1, Some(StoreError::Full));
+    rig.sync(1, None);
+    assert_eq!(rig.outcomes(), [Err(Refusal::Full)]);
+}
+
+#[test]
+fn a_loss_while_the_disk_works_withholds_the_proof() {
+    let mut rig = Rig::new();
+    rig.publish(1);
+    let now = rig.now;
+    rig.keeper().replica_mut().damaged(now);
+    rig.sync(1, None);
+    assert_eq!(rig.outcomes(), [Err(Refusal::CatchingUp)]);
+}
+
+#[test]
+fn a_wrong_lock_or_clock_is_refused_before_the_disk_is_used() {
+    let mut rig = Rig::new();
+    rig.ask(rig.bundle(1, rig.now.wall), SharedKey([8; 32]));
+    rig.ask(rig.bundle(1, rig.now.wall + Duration::from_secs(3600)), KEY);
+    assert_eq!(rig.outcomes(), [Err(Refusal::Invalid), Err(Refusal::BadClock)]);
+    assert!(rig.unsynced.is_empty());
+}
+
+#[test]
+fn no_mark_passes_a_message_that_is_not_yet_on_disk_or_announced() {
+    let mut rig = Rig::new();
+    rig.publish(3);
+    let arrivals: Vec<_> = rig.unsynced.iter().map(|it| it.arrived).collect();
+    rig.run(Duration::from_secs(1));
+    assert!(rig.read().position < arrivals[0]);
+    rig.sync(3, None);
+    assert!(rig.stored.iter().map(|it| it.0).eq(arrivals.iter().copied()));
+    assert!(rig.stored.windows(2).all(|pair| pair[0].1 < pair[1].0));
+    let Finding { position, found: Found::Page { records, .. }, .. } = rig.read() else { panic!() };
+    assert!(position >= arrivals[2] && records.len() == 3);
+}

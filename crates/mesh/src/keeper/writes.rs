@@ -1,0 +1,251 @@
+//! The way of publishes and copies to the disk, and their arrivals.
+//!
+//! Appends finish in the order in which they began, and new arrivals rise in that order too. So the
+//! oldest unfinished one bounds the mark that a keeper can give.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use base::{Instant, Now, Record, Refusal, Stamp, TopicId};
+use ledger::Standing;
+use store::{Append, StoreError};
+
+use super::Duty;
+use super::arrival::ArrivalClock;
+use super::backlog::{Backlog, Depth, Line, Party};
+use super::retention::Retention;
+use crate::wire::arrival::{ARRIVAL_SPREAD, Came};
+use crate::wire::bundle::Bundle;
+
+/// Record bytes that may wait for the disk.
+const MAX_UNSYNCED: usize = 32 << 20;
+
+pub struct Writes {
+    clock: ArrivalClock,
+    /// The highest arrival that is on disk.
+    durable: Stamp,
+    backlog: Backlog<Task>,
+    depth: Depth,
+    /// Begun, and not yet handed to the shell.
+    appends: VecDeque<Append>,
+    /// Begun, and not yet taken by [`Self::take_finished`].
+    writes: VecDeque<Write>,
+    unsynced_bytes: usize,
+    /// The bundles among `writes`, in order.
+    duties: VecDeque<Duty>,
+    /// How many of the first `writes` have ended in each way.
+    ended: VecDeque<(usize, Result<Stamp, StoreError>)>,
+}
+
+enum Task {
+    Publish(Duty, Bundle),
+    /// It had been at its source for `age` at the time `seen`.
+    Copy {
+        record: Record,
+        age: Duration,
+        seen: Instant,
+        stored_at: Stamp,
+    },
+}
+
+struct Write {
+    record: Record,
+    /// The record's, whose bytes will have left the cache.
+    topic: TopicId,
+    arrived: Stamp,
+    /// For a publish: whether it ends its bundle.
+    last: Option<bool>,
+    since: Instant,
+    /// The bytes that were unsynced then.
+    ahead: usize,
+}
+
+/// An append that has ended.
+pub struct Finished {
+    pub record: Record,
+    pub topic: TopicId,
+    pub arrived: Stamp,
+    pub result: Result<(), StoreError>,
+    pub cause: Cause,
+}
+
+#[expect(clippy::large_enum_variant, reason = "it is never kept")]
+pub enum Cause {
+    Copy,
+    /// `last`: it ends its bundle.
+    Publish {
+        duty: Duty,
+        last: bool,
+    },
+}
+
+impl Writes {
+    pub fn new(now: Instant, last_arrival: Stamp) -> Self {
+        Self {
+            clock: ArrivalClock::new(now, last_arrival),
+            durable: last_arrival,
+            backlog: Backlog::new(),
+            depth: Depth::default(),
+            appends: VecDeque::new(),
+            writes: VecDeque::new(),
+            unsynced_bytes: 0,
+            duties: VecDeque::new(),
+            ended: VecDeque::new(),
+        }
+    }
+
+    pub fn clock(&self, now: Instant) -> Stamp {
+        self.clock.read(now)
+    }
+
+    pub fn durable(&self) -> Stamp {
+        self.durable
+    }
+
+    /// Moves the arrival clock up to `floor`, if it is behind.
+    pub fn raise(&mut self, now: Instant, floor: Stamp) {
+        self.clock.raise(now, floor);
+    }
+
+    /// The latest mark that we can give. It must be on some disk, or the keepers could start again
+    /// behind it. If we have been idle, the one that a fellow has `reached` will do.
+    pub fn mark(&self, now: Instant, reached: Stamp) -> Stamp {
+        let next = self.writes.iter().find(|write| Came::of(write.arrived) != Came::Backdated);
+        let next = next.map_or(self.clock.read(now), |write| write.arrived);
+        let settled = reached.min(next - Duration::from_micros(1));
+        self.durable.max(if reached - next < ARRIVAL_SPREAD { settled } else { Stamp(0) })
+    }
+
+    /// `line` is asked for only if the disk is busy.
+    pub fn publish(
+        &mut self,
+        now: Now,
+        retention: &Retention,
+        (duty, bundle): (Duty, &Bundle),
+        line: impl FnOnce() -> Line,
+    ) -> Result<(), Refusal> {
+        if self.unsynced_bytes + self.backlog.bytes() >= MAX_UNSYNCED {
+            return Err(Refusal::Overloaded);
+        }
+        if self.depth.has_room(self.unsynced_bytes) {
+            self.begin_publish(now, retention, duty, bundle);
+            return Ok(());
+        }
+        let line = line();
+        if self.backlog.is_long(now.instant, line, &self.depth) {
+            return Err(Refusal::Overloaded);
+        }
+        self.backlog.push(now.instant, line, bundle.bytes(), Task::Publish(duty, bundle.clone()));
+        Ok(())
+    }
+
+    /// Stores a record from a fellow keeper, where it arrived `age` ago.
+    pub fn copy(
+        &mut self,
+        now: Now,
+        retention: &Retention,
+        record: Record,
+        age: Duration,
+        stored_at: Stamp,
+    ) {
+        let bytes = record.bytes().len();
+        let task = Task::Copy { record, age, seen: now.instant, stored_at };
+        let line = Line { class: Standing::Contributor.rank(), party: Party::Repair };
+        self.backlog.push(now.instant, line, bytes, task);
+        self.release(now, retention);
+    }
+
+    /// Takes out the publishes that have waited too long, for the caller to refuse.
+    pub fn take_overdue(&mut self, now: Instant) -> impl Iterator<Item = Duty> + use<> {
+        debug_assert_eq!(
+            self.unsynced_bytes,
+            self.writes.iter().map(|it| it.record.bytes().len()).sum::<usize>()
+        );
+        debug_assert_eq!(
+            self.duties.len(),
+            self.writes.iter().filter(|it| it.last == Some(true)).count()
+        );
+        debug_assert!(
+            self.backlog.bytes() == 0 || !self.writes.is_empty(),
+            "the disk idles beside a backlog"
+        );
+        self.backlog.expire(now).into_iter().filter_map(|task| match task {
+            Task::Publish(duty, _) => Some(duty),
+            Task::Copy { .. } => None,
+        })
+    }
+
+    pub fn take_append(&mut self) -> Option<Append> {
+        self.appends.pop_front()
+    }
+
+    /// The oldest `count` unfinished appends have ended. The stamp is the highest arrival on disk.
+    pub fn on_appended(&mut self, now: Instant, count: usize, result: Result<Stamp, StoreError>) {
+        let before: usize = self.ended.iter().map(|it| it.0).sum();
+        let count = count.min(self.writes.len() - before);
+        let Some(last) = count.checked_sub(1).map(|at| &self.writes[before + at]) else { return };
+        self.depth.on_synced(last.ahead, last.record.bytes().len(), now - last.since);
+        self.backlog.on_synced();
+        self.ended.push_back((count, result));
+    }
+
+    /// One at a time, so that no mark passes a message which the caller has yet to announce.
+    pub fn take_finished(&mut self, now: Now, retention: &Retention) -> Option<Finished> {
+        let (left, result) = self.ended.front_mut()?;
+        let result = result.clone();
+        *left -= 1;
+        let Write { record, topic, arrived, last, .. } = self.writes.pop_front()?;
+        self.unsynced_bytes -= record.bytes().len();
+        if let Ok(logged) = result {
+            // A repeat writes nothing, and a restart must not fall behind what we have claimed.
+            self.durable = self.durable.max(arrived.min(logged));
+        }
+        let cause = last.map_or(Cause::Copy, |last| {
+            let duty = if last { self.duties.pop_front() } else { self.duties.front().copied() };
+            Cause::Publish { duty: duty.expect("each publish has a duty"), last }
+        });
+        if self.ended.pop_front_if(|it| it.0 == 0).is_some() {
+            self.release(now, retention);
+        }
+        Some(Finished { record, topic, arrived, result: result.map(drop), cause })
+    }
+
+    /// Begins as much of the backlog as the disk has room for.
+    fn release(&mut self, now: Now, retention: &Retention) {
+        while self.depth.has_room(self.unsynced_bytes)
+            && let Some(task) = self.backlog.pop()
+        {
+            match task {
+                Task::Publish(duty, bundle) => self.begin_publish(now, retention, duty, &bundle),
+                Task::Copy { record, age, seen, stored_at } => {
+                    let age = age.saturating_add(now.instant - seen);
+                    let arrived = self.clock.for_copy(now.instant, age);
+                    let stored_at = retention.stamp_copy(now, record.sent_at(), stored_at);
+                    self.begin(
+                        now.instant,
+                        Append { record, arrived, stored_at, copy: true },
+                        None,
+                    );
+                }
+            }
+        }
+    }
+
+    fn begin_publish(&mut self, now: Now, retention: &Retention, mut duty: Duty, bundle: &Bundle) {
+        duty.arrived = self.clock.read(now.instant);
+        self.duties.push_back(duty);
+        for (count, record) in (1..).zip(bundle.iter().cloned()) {
+            let arrived = self.clock.for_publish(now.instant);
+            let stored_at = retention.stamp(now, record.sent_at());
+            let append = Append { record, arrived, stored_at, copy: false };
+            self.begin(now.instant, append, Some(count == bundle.len()));
+        }
+    }
+
+    fn begin(&mut self, since: Instant, append: Append, last: Option<bool>) {
+        let (record, arrived, ahead) = (append.record.clone(), append.arrived, self.unsynced_bytes);
+        self.unsynced_bytes += record.bytes().len();
+        self.writes.push_back(Write { topic: record.topic(), record, arrived, last, since, ahead });
+        self.appends.push_back(append);
+    }
+}
