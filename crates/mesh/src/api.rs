@@ -41,9 +41,15 @@ pub enum Command {
     /// Answered by [`Reply::Subscribed`], then by a [`Reply::Event`] for each message, with no gap
     /// whatever fails. Everything after `after` comes first, as fast as it can be read.
     Subscribe { topic: Topic, after: Option<Cursor> },
-    /// The same, from the `newer` of a page that has just found no more. Of an idle topic, it reads
-    /// nothing.
-    Continue { topic: Topic, after: Cursor },
+    /// The same at the user's pace. Nothing happens until [`Command::More`].
+    Resume { topic: Topic, after: Cursor },
+    /// Reads on in the backlog of the [`Command::Resume`] with the same [`Call`]. Always answered by
+    /// one [`Reply::Page`], which has no repeats. After one without `more` come events, and a refusal
+    /// ends the subscription. The first page follows [`Reply::Subscribed`].
+    More { limit: usize, max_bytes: usize },
+    /// Subscribes from now on, for users who have no cursor. Where another stream would end with
+    /// [`Refusal::TooLate`], this one gives the message.
+    Listen { topic: Topic },
     /// Ends the subscription that was made with the same [`Call`]. Not answered.
     Unsubscribe,
     /// Answered by [`Reply::Status`].

@@ -17,7 +17,6 @@ mod wire;
 
 pub use api::*;
 pub use machine::*;
-pub use streams::given::{Given, Novelty};
 pub use wire::bundle::Bundle;
 pub use wire::cursor::{Cursor, CursorError, Marks};
 pub use wire::frame::{Frame, MAX_FRAME, Urgency, Wait};

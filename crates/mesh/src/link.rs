@@ -7,8 +7,6 @@ use ledger::AccountId;
 
 use crate::machine::LinkId;
 use crate::overlay::{Gaps, Role};
-use crate::streams::delivery::Unconfirmed;
-use crate::window::Window;
 use crate::wire::frame::{Contact, ShortId};
 use crate::wire::grid::Cell;
 
@@ -52,19 +50,6 @@ pub struct Link {
     /// The peer's gaps, and ours as it last heard them.
     pub gaps: Gaps,
     pub told: Gaps,
-
-    // Streams
-    /// Our deliveries to the peer that await its receipt.
-    pub unconfirmed: Window<Unconfirmed>,
-    /// The peer's deliveries that we have yet to send a receipt for.
-    pub receipts: Vec<u64>,
-    pub receipts_due: Instant,
-    /// Streams that we send to the peer.
-    pub sinks: usize,
-    /// Whether we ever took a stream from the peer.
-    pub sourced: bool,
-    /// The weight of its items that wait for an earlier one.
-    pub early: usize,
 }
 
 impl Link {
@@ -87,13 +72,6 @@ impl Link {
             revision_heard: 0,
             gaps: Gaps::default(),
             told: Gaps::default(),
-
-            unconfirmed: Window::default(),
-            receipts: Vec::new(),
-            receipts_due: now.instant,
-            sinks: 0,
-            sourced: false,
-            early: 0,
         }
     }
 

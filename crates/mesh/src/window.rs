@@ -65,6 +65,10 @@ impl<T> Window<T> {
         *self.slot(number).expect("the entry was lent") = Some(entry);
     }
 
+    pub fn iter(&self) -> impl Iterator<Item = &T> {
+        self.entries.iter().flatten()
+    }
+
     pub fn oldest(&self) -> Option<(u64, &T)> {
         Some((self.first, self.entries.front()?.as_ref()?))
     }

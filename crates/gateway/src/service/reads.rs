@@ -48,7 +48,7 @@ pub struct Turns {
 }
 
 impl Reads {
-    /// `command` is a [`Command::History`].
+    /// `command` is a [`Command::History`] or a [`Command::More`].
     pub fn ask(&mut self, user: &Arc<User>, call: Call, command: Command, turns: &mut Turns) {
         let queue = self.queues.entry(user.number).or_default();
         if queue.waiting.len() >= MAX_WAITING {
@@ -81,7 +81,11 @@ impl Reads {
         while queue.running < most
             && let Some((asked, call, mut command)) = queue.waiting.pop_front()
         {
-            let Command::History { limit, max_bytes, .. } = &mut command else { unreachable!() };
+            let (Command::History { limit, max_bytes, .. } | Command::More { limit, max_bytes }) =
+                &mut command
+            else {
+                unreachable!()
+            };
             let each = if user.in_flight.is_ample() { MAX_RECORD } else { SHORT_PAGE_RECORD };
             *max_bytes = (*limit * each).clamp(SHORT_PAGE_BYTES, MAX_PAGE_BYTES);
             match user.in_flight.take(*max_bytes).filter(|_| asked.elapsed() < mesh::DEADLINE) {

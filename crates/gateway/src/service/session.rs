@@ -126,14 +126,15 @@ impl Session {
 
     /// Hands the requests made so far to the core.
     pub fn flush(&mut self) {
-        let is_read =
-            |(_, command): &mut (Call, Command)| matches!(command, Command::History { .. });
-        for (call, read) in self.outbox.extract_if(.., is_read) {
-            self.service.switch.read(&self.user, call, read);
-        }
+        let is_read = |(_, command): &mut (Call, Command)| {
+            matches!(command, Command::History { .. } | Command::More { .. })
+        };
+        // Reads go last, since a backlog's first must follow its subscription.
+        let reads: Vec<_> = self.outbox.extract_if(.., is_read).collect();
         if !self.outbox.is_empty() {
             self.service.switch.submit(self.outbox.drain(..));
         }
+        reads.into_iter().for_each(|(call, read)| self.service.switch.read(&self.user, call, read));
     }
 
     /// Flushes, and waits for an outcome. An error ends the session. Safe to cancel.
@@ -278,6 +279,7 @@ impl Session {
             Reply::Page(Err(refusal)) | Reply::Subscribed(Err(refusal)) => {
                 self.fail(number, refused(refusal));
             }
+            Reply::Subscribed(Ok(cursor)) => self.on_subscribed(number, &cursor),
             Reply::Event(event) => self.on_event(number, event.message, &event.cursor),
             Reply::Notice(notice) => self.on_notice(number, notice),
             reply => self.succeed(number, reply),
@@ -318,7 +320,6 @@ impl Session {
                 }
                 self.ready.push_back((tag, published(message, &receipt.copies)));
             }
-            (Wait::Subscription, Reply::Subscribed(Ok(cursor))) => self.on_live(number, &cursor),
             (_, reply) => unreachable!("the core answered another command with {reply:?}"),
         }
     }

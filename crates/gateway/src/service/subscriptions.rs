@@ -1,31 +1,29 @@
 //! A session's subscriptions.
 //!
-//! A fresh one listens to the [hub](super::hub). One that resumes first reads its backlog, a page
-//! at a time and no faster than the client, and then subscribes in the core from where it got to.
+//! A fresh one listens to the [hub](super::hub). One that resumes has its own in the core, which
+//! gives its backlog a page at a time. Each is asked for only once the client has taken the last.
 
 use std::collections::VecDeque;
 use std::mem;
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use base::{Message, Topic};
 use client::wire::{self, Tag};
 use client::{Code, Refusal};
 use foldhash::HashMap;
-use mesh::{Command, Cursor, Given, MAX_WIDE_PAGE, Notice, Novelty, Page, Start};
+use mesh::{Command, Cursor, MAX_WIDE_PAGE, Notice, Page};
 
-use super::hub::AtEnd;
+use super::hub::Listener;
 use super::limits::Lease;
 use super::mailbox::Delivery;
 use super::session::{Outcome, Session, Wait, cursor};
 use super::topics::topic;
-use super::{clock, invalid, refused};
+use super::{invalid, refused};
 
 const BACKLOG_PAGE: usize = 200;
 /// A client that has taken this many pages of a backlog gets wide ones.
 const NARROW_PAGES: u32 = 3;
-/// A backlog must get shorter over this many pages.
-const TRIAL_PAGES: u32 = 8;
 /// Backlogs of one session that are read at once. The others wait their turn.
 const MAX_READING: usize = 64;
 
@@ -33,54 +31,35 @@ pub struct Subscriptions {
     /// By the number that all of a subscription's calls carry.
     all: HashMap<u64, Subscription>,
     numbers: HashMap<Tag, u64>,
-    /// Backlogs to read on, and from where.
-    waiting: VecDeque<(u64, Cursor)>,
+    /// Backlogs to read on.
+    waiting: VecDeque<u64>,
     reading: usize,
     /// The one backlog that is being read a wide page at a time, having proved long.
     wide: Option<u64>,
-    began: Instant,
     lease: Lease,
-    at_end: AtEnd,
+    listener: Listener,
 }
 
 struct Subscription {
     tag: Tag,
     topic: Topic,
     stage: Stage,
-    /// The client has been told [`Outcome::Subscribed`].
-    announced: bool,
+    /// The pages of its backlog that have been asked for.
     pages: u32,
-    /// How far behind its backlog was, when that was last looked at.
-    lag: Duration,
-    /// Once it has read a backlog. The next page, or the core's first sweep, may ask other keepers,
-    /// and those can take a message that the cursor has passed for a late one.
-    given: Option<Box<Given>>,
 }
 
 enum Stage {
     Shared,
     Waiting,
-    Reading(Box<Cursor>),
+    Reading,
     Own,
-}
-
-impl Subscription {
-    /// Counts a page of the backlog, and returns whether the topic grows faster than it is read.
-    fn note_page(&mut self, page: &Page) -> bool {
-        self.pages += 1;
-        let last = page.messages.last().filter(|_| self.pages.is_multiple_of(TRIAL_PAGES));
-        let Some(lag) = last.map(|message| clock::wall_clock() - message.key.sent_at) else {
-            return false;
-        };
-        lag >= mem::replace(&mut self.lag, lag)
-    }
 }
 
 impl Subscriptions {
     pub fn new(lease: Lease) -> Self {
         let (all, numbers, waiting) = Default::default();
-        let (began, at_end) = (Instant::now(), AtEnd::Tell);
-        Self { all, numbers, waiting, reading: 0, wide: None, began, lease, at_end }
+        let listener = Listener::WithCursor;
+        Self { all, numbers, waiting, reading: 0, wide: None, lease, listener }
     }
 
     fn end_read(&mut self, number: u64) {
@@ -92,7 +71,7 @@ impl Subscriptions {
 impl Session {
     /// For a client that has no cursors: its fresh subscriptions, once live, never end by themselves.
     pub fn resume_for_client(&mut self) {
-        self.subscriptions.at_end = AtEnd::Resume;
+        self.subscriptions.listener = Listener::WithoutCursor;
     }
 
     pub(super) fn subscribe(
@@ -115,26 +94,23 @@ impl Session {
         }
         let call = self.new_call();
         let stage = match after {
-            Some(cursor) => {
-                self.subscriptions.waiting.push_back((call.number, cursor));
+            Some(after) => {
+                self.outbox.push((call, Command::Resume { topic: topic.clone(), after }));
+                self.subscriptions.waiting.push_back(call.number);
                 Stage::Waiting
             }
             None => {
                 self.expect(call.number, now, 0, Wait::Subscription)?;
-                self.service.hub.join(&topic, call, &self.line.mailbox, self.subscriptions.at_end);
+                self.service.hub.join(
+                    &topic,
+                    self.subscriptions.listener,
+                    call,
+                    &self.line.mailbox,
+                );
                 Stage::Shared
             }
         };
-        let subscription = Subscription {
-            tag,
-            topic,
-            stage,
-            announced: false,
-            pages: 0,
-            lag: Duration::MAX,
-            given: None,
-        };
-        self.subscriptions.all.insert(call.number, subscription);
+        self.subscriptions.all.insert(call.number, Subscription { tag, topic, stage, pages: 0 });
         self.subscriptions.numbers.insert(tag, call.number);
         Ok(())
     }
@@ -153,15 +129,16 @@ impl Session {
         subscriptions.numbers.remove(&tag);
         subscriptions.lease.give_back(1);
         let call = self.line.call(number);
+        self.outbox
+            .extend((!matches!(stage, Stage::Shared)).then_some((call, Command::Unsubscribe)));
         match stage {
-            Stage::Shared => self.service.hub.leave(&topic, call),
-            Stage::Reading(_) => subscriptions.end_read(number),
-            Stage::Own => self.outbox.push((call, Command::Unsubscribe)),
+            Stage::Shared => self.service.hub.leave(&topic, subscriptions.listener, call),
+            Stage::Reading => subscriptions.end_read(number),
             // Ended ones are skipped in their turn, and cleared out before they can pile up.
             Stage::Waiting if subscriptions.waiting.len() > 2 * subscriptions.all.len() => {
-                subscriptions.waiting.retain(|(number, _)| subscriptions.all.contains_key(number));
+                subscriptions.waiting.retain(|number| subscriptions.all.contains_key(number));
             }
-            Stage::Waiting => {}
+            Stage::Waiting | Stage::Own => {}
         }
         Some(tag)
     }
@@ -176,91 +153,56 @@ impl Session {
     pub(super) fn read_backlogs(&mut self) -> bool {
         let mut any = false;
         while self.subscriptions.reading < MAX_READING
-            && let Some((number, cursor)) = self.subscriptions.waiting.pop_front()
+            && let Some(number) = self.subscriptions.waiting.pop_front()
         {
             let Some(subscription) = self.subscriptions.all.get_mut(&number) else { continue };
             any = true;
-            subscription.stage = Stage::Reading(Box::new(cursor.clone()));
+            subscription.stage = Stage::Reading;
             self.subscriptions.reading += 1;
-            let (topic, start) = (subscription.topic.clone(), Start::After(cursor));
             let wide = subscription.pages >= NARROW_PAGES && self.subscriptions.wide.is_none();
             if wide {
                 self.subscriptions.wide = Some(number);
             }
             let limit = if wide { MAX_WIDE_PAGE } else { BACKLOG_PAGE };
-            self.step(
-                number,
-                0,
-                Command::History { topic, start, limit, max_bytes: usize::MAX, partial: false },
-            );
+            subscription.pages += 1;
+            let command = Command::More { limit, max_bytes: usize::MAX };
+            match self.expect(number, Instant::now(), 0, Wait::Subscription) {
+                Ok(()) => self.outbox.push((self.line.call(number), command)),
+                Err(refusal) => self.fail(number, refusal),
+            }
         }
         any
     }
 
     pub(super) fn on_backlog(&mut self, number: u64, page: Page) {
         let subscription = self.subscriptions.all.get_mut(&number).expect("it was pending");
-        let Stage::Reading(from) = mem::replace(&mut subscription.stage, Stage::Waiting) else {
-            unreachable!("only a backlog that is being read gets a page")
-        };
-        if !page.messages.is_empty() {
-            subscription.given.get_or_insert_default();
-        }
-        let topic = subscription.topic.clone();
-        let outrun = subscription.note_page(&page);
+        subscription.stage = if page.more { Stage::Waiting } else { Stage::Own };
         self.subscriptions.end_read(number);
-        self.on_live(number, &from);
-        if page.expired {
-            self.on_notice(number, Notice::Expired);
-        }
+        self.subscriptions.waiting.extend(page.more.then_some(number));
         for (message, cursor) in page.messages.into_iter().zip(&page.cursors) {
             self.on_event(number, message, cursor);
         }
-        let Some(subscription) = self.subscriptions.all.get_mut(&number) else { return };
-        let command = match (page.more, outrun) {
-            (true, false) => return self.subscriptions.waiting.push_back((number, page.newer)),
-            // The core can give live messages while it reads the rest.
-            (true, true) => Command::Subscribe { topic, after: Some(page.newer) },
-            (false, _) => Command::Continue { topic, after: page.newer },
-        };
-        subscription.stage = Stage::Own;
-        self.step(number, 0, command);
     }
 
-    pub(super) fn on_live(&mut self, number: u64, cursor: &Cursor) {
-        let subscription = self.subscriptions.all.get_mut(&number).expect("it was pending");
-        if !mem::replace(&mut subscription.announced, true) {
-            self.ready.push_back((subscription.tag, Outcome::Subscribed(cursor.encode())));
+    pub(super) fn on_subscribed(&mut self, number: u64, cursor: &Cursor) {
+        let Some(subscription) = self.subscriptions.all.get(&number) else { return };
+        self.ready.push_back((subscription.tag, Outcome::Subscribed(cursor.encode())));
+        // One that resumes waits on, for its first page.
+        if matches!(subscription.stage, Stage::Shared) {
+            self.finish(number);
         }
     }
 
     pub(super) fn on_event(&mut self, number: u64, message: Message, cursor: &Cursor) {
-        let Subscriptions { all, began, .. } = &mut self.subscriptions;
-        let Some(Subscription { tag, topic, given, stage, .. }) = all.get_mut(&number) else {
-            return;
-        };
-        let now = || base::Instant::default() + began.elapsed();
-        let novelty = match given {
-            None => Novelty::New,
-            // The core remembers what it gives itself.
-            Some(given) if matches!(stage, Stage::Own) => {
-                given.age(now());
-                given.judge(&message)
-            }
-            Some(given) => given.admit(now(), &message),
-        };
-        match novelty {
-            Novelty::New => {
-                self.ready.push_back((*tag, Outcome::Event(Delivery::new(topic, message, cursor))))
-            }
-            Novelty::Repeat => {}
-            Novelty::Unsure => self.fail(number, refused(base::Refusal::TooLate)),
+        if let Some(Subscription { tag, topic, .. }) = self.subscriptions.all.get(&number) {
+            self.ready.push_back((*tag, Outcome::Event(Delivery::new(topic, message, cursor))));
         }
     }
 
     pub(super) fn on_notice(&mut self, number: u64, notice: Notice) {
         let Some(subscription) = self.subscriptions.all.get(&number) else { return };
         let notice = match notice {
-            Notice::Interrupted(reason) if self.subscriptions.at_end.is_ended_by(reason) => {
+            Notice::Interrupted(reason) if self.subscriptions.listener.is_ended_by(reason) => {
                 return self.fail(number, refused(reason));
             }
             Notice::Interrupted(reason) => wire::Notice::Interrupted(refused(reason)),
@@ -273,13 +215,6 @@ impl Session {
     pub(super) fn on_delivery(&mut self, number: u64, delivery: Arc<Delivery>) {
         if let Some(subscription) = self.subscriptions.all.get(&number) {
             self.ready.push_back((subscription.tag, Outcome::Event(delivery)));
-        }
-    }
-
-    fn step(&mut self, number: u64, cost: usize, command: Command) {
-        match self.expect(number, Instant::now(), cost, Wait::Subscription) {
-            Ok(()) => self.outbox.push((self.line.call(number), command)),
-            Err(refusal) => self.fail(number, refusal),
         }
     }
 }

@@ -24,15 +24,13 @@ pub struct Core {
     pub forgetful: bool,
     /// A read from a cursor starts one message early, as it may when other keepers answer it.
     pub repetitive: bool,
-    /// The next publish is delivered, and then every stream ends.
-    pub ending: bool,
     /// The next publish is delivered, and then every stream gets this.
     pub notice: Option<mesh::Notice>,
     pub publishes: usize,
     pub pages: usize,
-    pub subscribes: usize,
     subscribers: HashMap<TopicId, (Topic, Vec<Call>)>,
     subscribed: HashMap<Call, TopicId>,
+    backlogs: HashMap<Call, (Topic, Cursor, bool)>,
     logs: HashMap<TopicId, Log>,
     replies: Vec<(Call, Reply)>,
 }
@@ -48,13 +46,7 @@ struct Log {
 
 impl Core {
     pub fn subscriptions(&self) -> usize {
-        self.subscribed.len()
-    }
-
-    fn end_streams(&mut self) {
-        self.subscribers.clear();
-        let ended = |(call, _)| (call, Reply::Subscribed(Err(Refusal::TooLate)));
-        self.replies.extend(self.subscribed.drain().map(ended));
+        self.subscribed.len() + self.backlogs.len()
     }
 
     fn log(&mut self, topic: TopicId) -> &mut Log {
@@ -65,7 +57,6 @@ impl Core {
     }
 
     fn handle(&mut self, call: Call, command: Command) {
-        self.subscribes += usize::from(matches!(command, Command::Subscribe { .. }));
         let verdict = self.refusal.map_or(Ok(()), Err);
         let reply = match command {
             Command::Publish(record) => {
@@ -74,9 +65,6 @@ impl Core {
                     return;
                 }
                 self.store(record);
-                if std::mem::take(&mut self.ending) {
-                    self.end_streams();
-                }
                 if let Some(notice) = self.notice.take() {
                     let told = self.subscribed.keys().map(|&call| (call, Reply::Notice(notice)));
                     self.replies.extend(told);
@@ -94,10 +82,31 @@ impl Core {
                 Ok(()) => return self.subscribe(call, topic, after),
                 Err(refusal) => Reply::Subscribed(Err(refusal)),
             },
-            Command::Continue { topic, after } => {
-                return self.handle(call, Command::Subscribe { topic, after: Some(after) });
+            Command::Listen { topic } => {
+                return self.handle(call, Command::Subscribe { topic, after: None });
+            }
+            Command::Resume { topic, after } => {
+                self.backlogs.insert(call, (topic, after, true));
+                return;
+            }
+            Command::More { limit, .. } => {
+                self.pages += 1;
+                let backlog = verdict.and(self.backlogs.remove(&call).ok_or(Refusal::Invalid));
+                let (topic, after, is_first) = match backlog {
+                    Ok(backlog) => backlog,
+                    Err(refusal) => return self.replies.push((call, Reply::Page(Err(refusal)))),
+                };
+                let subscribed = (call, Reply::Subscribed(Ok(after.clone().into())));
+                self.replies.extend(is_first.then_some(subscribed));
+                let page = self.log(topic.id()).page(&topic, Start::After(after), limit);
+                match page.more {
+                    true => _ = self.backlogs.insert(call, (topic, page.newer.clone(), false)),
+                    false => self.enrol(call, topic),
+                }
+                Reply::Page(Ok(page.into()))
             }
             Command::Unsubscribe => {
+                self.backlogs.remove(&call);
                 if let Some(topic) = self.subscribed.remove(&call) {
                     self.subscribers.get_mut(&topic).unwrap().1.retain(|other| *other != call);
                 }
@@ -150,6 +159,10 @@ impl Core {
         for (message, cursor) in missed.messages.into_iter().zip(missed.cursors) {
             self.replies.push((call, Reply::Event(Box::new(Event { message, cursor }))));
         }
+        self.enrol(call, topic);
+    }
+
+    fn enrol(&mut self, call: Call, topic: Topic) {
         self.subscribed.insert(call, topic.id());
         self.subscribers.entry(topic.id()).or_insert((topic, Vec::new())).1.push(call);
     }

@@ -2,7 +2,6 @@
 
 mod fake;
 mod http;
-mod irc;
 mod limits;
 mod notices;
 mod rust_client;

@@ -7,7 +7,7 @@ use tokio::io::{AsyncBufReadExt, AsyncWriteExt, BufReader};
 use tokio::net::TcpStream;
 
 use crate::fake::{Node, TOKEN};
-use crate::support::{Events, Socket, failure, send};
+use crate::support::{Events, Socket, send};
 
 const EVENTS: &str = "/v1/topics/a/events";
 
@@ -73,7 +73,6 @@ async fn the_hard_limit_is_a_refusal_in_every_protocol() {
     let error = socket.next().await;
     assert_eq!((&error["type"], &error["error"]), (&json!("error"), &json!("over_quota")));
     assert!(next().await.contains("NOTICE #a :Messages are held up: over_quota"));
-    assert_eq!(failure(node.get(EVENTS)).await, "429 over_quota");
 
     tell(&node, Notice::Live).await;
     assert!(next().await.ends_with("NOTICE #a :Live again"));

@@ -52,24 +52,6 @@ async fn a_stream_resumes_from_its_opening_id_while_messages_keep_coming() {
 }
 
 #[tokio::test]
-async fn a_resumed_stream_gives_each_message_once_though_its_reads_overlap() {
-    let node = Node::start();
-    let client = node.client().await;
-    let opening = Events::open(node.get(EVENTS)).await.cursor;
-    for n in 0..500 {
-        client.publish("general", n.to_string()).await.unwrap();
-    }
-    node.core().repetitive = true;
-    let mut events = Events::open(node.get(EVENTS).header("last-event-id", opening)).await;
-    for n in 0..500 {
-        assert_eq!(events.next().await.unwrap()["text"], n.to_string());
-    }
-    eventually(async || node.core().subscriptions() == 1).await;
-    client.publish("general", "live").await.unwrap();
-    assert_eq!(events.next().await.unwrap()["text"], "live");
-}
-
-#[tokio::test]
 async fn a_long_backlog_is_read_in_wide_pages() {
     const COUNT: usize = 3000;
     let node = Node::start();

@@ -71,7 +71,9 @@ impl Filter for Liar {
     fn on_output(&mut self, _: Now, mut output: Output, pass: &mut Pass) {
         if let Output::Send { frame, .. } = &mut output {
             match frame {
-                Frame::Item { item: Item::Message(it), .. } => self.falsify(&mut it.record),
+                Frame::Item { item: Item::Batch(batch), .. } => {
+                    batch.deliveries.iter_mut().for_each(|it| self.falsify(&mut it.record))
+                }
                 Frame::Hello(hello) => {
                     hello.checkpoint.iter_mut().for_each(|shown| self.inflate(&mut shown.totals));
                 }

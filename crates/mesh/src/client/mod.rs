@@ -56,11 +56,10 @@ pub enum Action {
         call: Call,
         reply: Reply,
     },
-    /// A page for a [`Reader::Sweep`].
+    /// A page for a subscription.
     Swept {
         call: Call,
-        sweep: u64,
-        large: bool,
+        ticket: u64,
         page: Box<Answer>,
     },
     /// A user's publish was acknowledged, by these of its homes.
@@ -324,8 +323,9 @@ impl Client {
 
     fn answer(&mut self, cx: &mut Context, reader: Reader, page: Box<Answer>) {
         match reader {
-            Reader::Sweep { call, sweep, large } => {
-                self.actions.push_back(Action::Swept { call, sweep, large, page })
+            Reader::Sweep { call, sweep: ticket, .. }
+            | Reader::User { call, ticket: Some(ticket), .. } => {
+                self.actions.push_back(Action::Swept { call, ticket, page })
             }
             Reader::User { call, .. } => {
                 cx.net.counters.pages_answered += u64::from(page.is_ok());

@@ -1,22 +1,22 @@
 //! Routes this node's own publishes and reads.
 
-use base::{Instant, Message, NodeId, Record, Topic, TopicId};
+use base::{Instant, NodeId, Record, Topic};
 
 use super::Core;
 use crate::api::{Call, Page, Start};
 use crate::client::{Action, Client, Context, Cut, Reader};
 use crate::machine::LinkId;
-use crate::streams::follow::Followers;
+use crate::streams::Streams;
 use crate::transfer::{Net, Outcome, Unanswered};
 use crate::wire::cursor::Marks;
 use crate::wire::frame::Read;
 
 impl Core {
-    fn client(&mut self) -> (&mut Client, Context<'_>, &Followers) {
+    fn client(&mut self) -> (&mut Client, Context<'_>, &Streams) {
         let Self { id, now, links, gossip, ledger, counters, transfer, identity, keys, .. } = self;
         let net = Net { now: now.instant, links, directory: gossip.directory(), ledger, counters };
         let cx = Context { id: *id, wall: now.wall, net, transfer, identity, keys };
-        (&mut self.client, cx, &self.followers)
+        (&mut self.client, cx, &self.streams)
     }
 
     pub(super) fn client_step(&mut self) -> bool {
@@ -27,7 +27,7 @@ impl Core {
         };
         match action {
             Action::Reply { call, reply } => self.reply(call, reply),
-            Action::Swept { call, sweep, large, page } => self.on_swept(call, sweep, large, *page),
+            Action::Swept { call, ticket, page } => self.on_swept(call, ticket, *page),
             Action::Stored { bundle, homes } => self.sample_for_audit(&bundle, &homes),
             Action::Inquired { ticket, finding } => self.on_inquired(ticket, finding.map(|it| *it)),
             Action::Reconcile(peer) => self.gossip.reconcile(self.now.instant, peer),
@@ -71,19 +71,24 @@ impl Core {
         partial: bool,
     ) {
         let (client, mut cx, _) = self.client();
-        client.read(&mut cx, Reader::User { call, partial }, topic, extent, Marks::default());
+        client.read(
+            &mut cx,
+            Reader::User { call, partial, ticket: None },
+            topic,
+            extent,
+            Marks::default(),
+        );
     }
 
     pub(crate) fn read(
         &mut self,
         reader: Reader,
         topic: Topic,
-        start: Start,
-        limit: usize,
+        extent: (Start, usize, usize),
         feeding: Marks,
     ) {
         let (client, mut cx, _) = self.client();
-        client.read(&mut cx, reader, topic, (start, limit, usize::MAX), feeding);
+        client.read(&mut cx, reader, topic, extent, feeding);
     }
 
     pub(crate) fn widen(&mut self, reader: Reader, topic: Topic, page: Page, cut: Cut) {
@@ -99,10 +104,6 @@ impl Core {
     pub(crate) fn probe(&mut self, link: LinkId) {
         let (client, mut cx, _) = self.client();
         client.probe(&mut cx, link);
-    }
-
-    pub(crate) fn cache_message(&mut self, topic: TopicId, message: &Message) {
-        self.client.offer(topic, message);
     }
 
     pub(crate) fn is_strained(&self) -> bool {

@@ -12,7 +12,6 @@ use crate::keeper::{Action, Host};
 use crate::link::{LOCAL, Links};
 use crate::machine::{LinkId, Output};
 use crate::transfer::{Leg, Order, Transfer};
-use crate::wire::arrival::Came;
 use crate::wire::frame::{Frame, KeeperNote, Work};
 use crate::wire::proof::{KeyCache, SharedKey};
 
@@ -59,11 +58,9 @@ impl Core {
             Action::Served(outcome) => self.transfer.finish(outcome),
             Action::Stored { topic, record, arrived } => {
                 self.counters.copies_stored += 1;
-                if Came::of(arrived) != Came::Backdated {
-                    self.feed(topic, &record, arrived);
-                }
+                self.streams.handle_stored(self.now.instant, topic, &record, arrived);
             }
-            Action::Answered { ticket, result } => self.on_replay_answered(ticket, result),
+            Action::Answered { ticket, result } => self.streams_on_answer(ticket, result),
             Action::Verdict { home, blame } => self.on_inspected(home, blame),
             Action::Replica(action) => self.for_replica(*action),
         }
@@ -82,7 +79,7 @@ impl Core {
             replica::Action::Reconcile(peer) => self.gossip.reconcile(now, peer),
             replica::Action::Overtaken => self.look_for_twin(true),
             replica::Action::Changed => {
-                self.review_feeds();
+                self.streams_on_regrouping();
                 self.dial_soon();
             }
             replica::Action::Query { .. } | replica::Action::Copy { .. } => {
@@ -182,7 +179,7 @@ impl Core {
             keeper.replica_mut().set_directory(self.now, directory);
         }
         self.audits.forget(|id| directory.store(id).is_none_or(|store| !store.live));
-        self.review_feeds();
+        self.streams_on_regrouping();
     }
 
     /// `count` of the replica's saves are on disk.

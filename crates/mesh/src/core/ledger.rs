@@ -15,8 +15,6 @@ impl Core {
             ledger::Action::Save { peer, value } => self.save(Shelf::Ledger, &peer.0, value),
             ledger::Action::Send { account, note } => {
                 if let Some(link) = self.links.of_account(account) {
-                    // Receipts go first, so that the peer has earned what we are about to sign for.
-                    self.flush_receipts(link);
                     self.send(link, Frame::Ledger(Box::new(note)));
                 }
             }

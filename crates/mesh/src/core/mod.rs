@@ -15,13 +15,12 @@ mod streams;
 mod transfer;
 mod twin;
 
-use std::collections::VecDeque;
 use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
 use ::ledger::Ledger;
-use base::{Identity, Instant, Map, NodeId, Now, TopicId};
+use base::{Identity, Instant, NodeId, Now};
 use membership::{Charter, Credential, Gossip};
 
 pub use self::saved::is_foreign;
@@ -30,15 +29,12 @@ use crate::api::{Call, Command, Counters, Reply};
 use crate::client::Client;
 use crate::keeper::Keeper;
 use crate::keeper::audit::Audits;
-use crate::link::{LOCAL, Links};
+use crate::link::Links;
 use crate::machine::{Input, LinkId, Machine, Output, Setup};
 use crate::overlay::Overlay;
 use crate::overlay::dial::Dials;
 use crate::overlay::twin::Twin;
-use crate::streams::channel::Channel;
-use crate::streams::follow::Followers;
-use crate::streams::replay::Replays;
-use crate::timers::Timers;
+use crate::streams::Streams;
 use crate::transfer::Transfer;
 use crate::wire::frame::Frame;
 use crate::wire::proof::KeyCache;
@@ -79,18 +75,11 @@ pub struct Core {
     pub(crate) keys: KeyCache,
 
     // Streams
-    pub(crate) channels: Map<TopicId, Box<Channel>>,
-    pub(crate) channel_timers: Timers<TopicId>,
-    pub(crate) followers: Followers,
-    /// Streams asked for so far.
-    pub(crate) streams: u64,
-    pub(crate) replays: Replays,
-    pub(crate) feeds: Map<TopicId, crate::streams::feed::Feed>,
+    pub(crate) streams: Streams,
 
     // What one call of `handle` works with. Queues keep modules from calling back into each other.
     pub(crate) now: Now,
     pub(crate) out: Vec<Output>,
-    to_self: VecDeque<Frame>,
 }
 
 impl Machine for Core {
@@ -179,16 +168,10 @@ impl Core {
             client,
             keys: KeyCache::default(),
 
-            channels: Map::default(),
-            channel_timers: Timers::default(),
-            followers: Followers::default(),
-            streams: 0,
-            replays: Replays::default(),
-            feeds: Map::default(),
+            streams: Streams::default(),
 
             now,
             out: Vec::new(),
-            to_self: VecDeque::new(),
         };
         (core.overlay.forced_cells, core.dials.joining.bootstrap) = (setup.cells, setup.bootstrap);
         saved
@@ -204,10 +187,9 @@ impl Core {
     }
 
     pub(crate) fn send(&mut self, link: LinkId, frame: Frame) {
-        if link == LOCAL {
-            self.to_self.push_back(frame);
-        } else if self.links.open.contains_key(&link) || self.links.greeting.contains_key(&link) {
-            self.out.push(Output::Send { link, frame });
+        if self.links.open.contains_key(&link) || self.links.greeting.contains_key(&link) {
+            let riders = self.streams.riders(self.now.instant, link, &frame).into_iter();
+            self.out.extend(riders.chain([frame]).map(|frame| Output::Send { link, frame }));
         }
     }
 
@@ -248,24 +230,20 @@ impl Core {
                 link.last_heard = self.now.instant;
                 self.transfer_on_heard(id);
             }
-            None if id == LOCAL => {}
             None => return self.on_early_frame(id, frame),
         }
         match frame {
             Frame::Request(_) | Frame::Done { .. } | Frame::Refused { .. } => {
                 self.transfer_on_frame(id, frame)
             }
-            Frame::Subscribe { topic, stream, from, since } => {
-                self.on_subscribe(id, topic, stream, from, since)
-            }
-            Frame::Poll { topic, stream, reached } => self.on_poll(id, topic, stream, reached),
-            Frame::Item { stream, seq, item } => self.on_item(id, stream, seq, item),
-            Frame::Ended { topic, stream, reason } => {
-                let reason = self.believed(id, reason);
-                self.on_ended(id, topic, stream, reason)
-            }
-            Frame::Unsubscribe { topic, stream } => self.on_unsubscribe(id, topic, stream),
-            Frame::Receipts(numbers) => self.on_receipts(id, numbers),
+            Frame::Subscribe { .. }
+            | Frame::Item { .. }
+            | Frame::Poll { .. }
+            | Frame::Want { .. }
+            | Frame::Crowded { .. }
+            | Frame::Ended { .. }
+            | Frame::Unsubscribe { .. }
+            | Frame::Receipts(_) => self.on_stream_frame(id, frame),
             Frame::Hello(_) => self.close(id, "a second hello"),
             Frame::Twin(_) => self.close(id, "a claim to our key"),
             Frame::Place(place) => self.on_place(id, *place),
@@ -285,9 +263,11 @@ impl Core {
             Command::History { topic, start, limit, max_bytes, partial } => {
                 self.on_history(call, topic, (start, limit, max_bytes), partial)
             }
-            Command::Subscribe { topic, after } => self.subscribe(call, topic, after, false),
-            Command::Continue { topic, after } => self.subscribe(call, topic, Some(after), true),
-            Command::Unsubscribe => self.unsubscribe(call),
+            Command::Subscribe { .. }
+            | Command::Resume { .. }
+            | Command::More { .. }
+            | Command::Listen { .. }
+            | Command::Unsubscribe => self.on_stream_command(call, command),
             Command::Status => self.reply(call, Reply::Status(Box::new(self.status()))),
             Command::Peers => self.reply(call, Reply::Peers(self.ledger.reports())),
             Command::Leave => self.leave(),
@@ -306,7 +286,6 @@ impl Core {
             || self.keeper_step()
             || self.ledger_step()
             || self.transfer_step()
-            || self.to_self.pop_front().map(|frame| self.on_frame(LOCAL, frame)).is_some()
             || self.client_step()
             || self.streams_step()
     }

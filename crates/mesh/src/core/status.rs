@@ -27,7 +27,7 @@ impl Core {
             inbound_links: self.links.all().filter(|link| !link.dialed).count(),
             clock_ahead_seconds: self.clock_ahead_ms().map(|ms| ms as f64 / 1000.0),
             stores: self.gossip.directory().len(),
-            subscriptions: self.followers.len(),
+            subscriptions: self.streams.subscriptions(),
             store,
             counters: self.counters,
         }

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use base::{Instant, NodeId, Refusal};
+use base::Instant;
 use ledger::Lane;
 
 use super::Core;
@@ -27,11 +27,7 @@ impl Core {
             }
             Action::Outcome(outcome) => self.client_on_outcome(outcome),
             Action::Stranded(link, ask) => self.client_on_stranded(link, ask),
-            Action::Dead(link) => {
-                if self.links.get(link).is_some_and(|it| it.sourced) && !self.is_strained() {
-                    self.drop_sources_of(link);
-                }
-            }
+            Action::Dead(link) => self.streams_on_stall(link),
         }
         true
     }
@@ -83,28 +79,5 @@ impl Core {
     pub(super) fn transfer_link_down(&mut self, id: LinkId, link: &Link) {
         let (transfer, mut net) = self.transfer();
         transfer.handle_link_down(&mut net, id, link);
-    }
-
-    pub(crate) fn believed(&mut self, link: LinkId, reason: Refusal) -> Refusal {
-        let (transfer, net) = self.transfer();
-        transfer.believed(&net, link, reason)
-    }
-
-    pub(crate) fn doubts(&self, keeper: &NodeId) -> bool {
-        self.transfer.doubts(self.now.instant, &self.links, &self.ledger, keeper.into())
-    }
-
-    pub(crate) fn next_hop(
-        &mut self,
-        to: u64,
-        relays: u8,
-        avoid: &[LinkId],
-    ) -> Option<(LinkId, u8)> {
-        let (transfer, net) = self.transfer();
-        transfer.next_hop(&net, to, relays, avoid)
-    }
-
-    pub(crate) fn fellow_hop(&self, keepers: &[NodeId], avoid: &[LinkId]) -> Option<(LinkId, u8)> {
-        self.transfer.fellow_hop(self.now.instant, &self.links, &self.ledger, keepers, avoid)
     }
 }

@@ -14,7 +14,6 @@ mod writes;
 
 use std::collections::VecDeque;
 use std::sync::Arc;
-use std::time::Duration;
 
 use base::{Identity, Instant, NodeId, Now, Record, Refusal, Stamp, TopicId};
 use membership::{Directory, View};
@@ -268,20 +267,6 @@ impl Keeper {
     pub fn log(&self, now: Instant, topic: TopicId, view: View) -> Result<(Stamp, Stamp), Refusal> {
         self.replica.admits(Access::Read, topic.prefix(), view)?;
         Ok((self.writes.clock(now) - (now - self.changed), self.mark(now, topic, Stamp(0))))
-    }
-
-    /// The highest arrival that is on disk.
-    pub fn durable(&self) -> Stamp {
-        self.writes.durable()
-    }
-
-    /// The latest mark that it can give, if a fellow has `reached` this.
-    pub fn settled(&self, now: Instant, reached: Stamp) -> Stamp {
-        self.writes.mark(now, reached)
-    }
-
-    pub fn ready_for(&self, now: Instant) -> Duration {
-        now - self.changed
     }
 
     /// Has the spares take its place.

@@ -1,5 +1,7 @@
 //! Three keepers with real logs, whose notes arrive at once and whose appends wait for the test.
 
+use std::time::Duration;
+
 use base::{COPIES, Draft, Key, Topic, codec};
 use ledger::{Lane, Standing};
 use membership::mint::{self, Mint};

@@ -89,13 +89,6 @@ impl Given {
         novelty
     }
 
-    /// For a memory that is no longer added to: keeps only the floors, once it is old.
-    pub fn age(&mut self, now: Instant) {
-        if !self.newer.is_empty() && now - self.began > 2 * LIFE {
-            self.forget_all();
-        }
-    }
-
     /// Remembers the messages up to `through` apart, so that forgetting later ones casts no doubt
     /// on them.
     pub(crate) fn split(&mut self, through: Key) {

@@ -1,9 +1,240 @@
-//! Live messages: feeds, the subscription tree, resuming and catching up.
+//! Live messages. A subscriber gets each once, and its cursor never skips one.
+//!
+//! | piece | job |
+//! |---|---|
+//! | [`feed`] | a keeper's signed reports of what it stores |
+//! | [`channel`] | the tree that carries a topic from one keeper to its subscribers |
+//! | [`follow`] | a user's subscription, which checks the reports and reads what is missing |
+//! | [`billing`], [`outbox`] | receipts, and the frames that wait for company |
 
-pub mod channel;
-pub mod delivery;
-pub mod feed;
-pub mod follow;
+mod billing;
+mod channel;
+mod feed;
+mod follow;
 pub mod given;
-pub mod recent;
-pub mod replay;
+mod host;
+mod outbox;
+mod recent;
+mod sink;
+
+use base::{Instant, Record, Stamp, Topic, TopicId};
+use store::{Answer, StoreError};
+
+use self::billing::Billing;
+use self::channel::{Channels, News};
+use self::feed::Feeds;
+pub use self::follow::Manner;
+use self::follow::{Followers, Wish};
+use self::given::Given;
+use self::host::Cx;
+pub use self::host::{Action, Host, Log, Reading, Way};
+use self::outbox::Outbox;
+use self::sink::Sink;
+use crate::api::Call;
+use crate::client;
+use crate::link::LOCAL;
+use crate::machine::LinkId;
+use crate::wire::frame::{Frame, Upstream};
+
+#[derive(Default)]
+pub struct Streams {
+    feeds: Feeds,
+    channels: Channels,
+    followers: Followers,
+    billing: Billing,
+    out: Outbox,
+}
+
+impl Streams {
+    pub fn subscriptions(&self) -> usize {
+        self.followers.len()
+    }
+
+    /// What a subscription has given, which its reads need not fetch.
+    pub fn given(&self, call: Call) -> Option<&Given> {
+        self.followers.given(call)
+    }
+
+    /// The links to a topic's subscribers, if it is faster than anybody must be allowed to publish.
+    /// Publishes come over many links and a subscriber has one, so a topic could outrun them all.
+    pub fn pressed_links(&self, now: Instant, topic: TopicId) -> impl Iterator<Item = LinkId> {
+        let is_fast = self.feeds.is_past_free_rate(now, topic);
+        is_fast.then(|| self.channels.sinks(topic)).into_iter().flatten()
+    }
+
+    /// The frames that have waited for one that leaves on `link`, and go ahead of it.
+    pub fn riders(&mut self, now: Instant, link: LinkId, frame: &Frame) -> Vec<Frame> {
+        self.out.riders(now, link, frame)
+    }
+
+    pub fn subscribe(&mut self, host: &mut dyn Host, call: Call, topic: Topic, manner: Manner) {
+        let (cx, _, _, followers) = &mut self.split(host);
+        followers.add(cx, call, topic, manner);
+    }
+
+    pub fn read_backlog(&mut self, host: &mut dyn Host, call: Call, size: (usize, usize)) {
+        let (cx, _, _, followers) = &mut self.split(host);
+        followers.read_backlog(cx, call, size);
+    }
+
+    pub fn unsubscribe(&mut self, call: Call) {
+        self.followers.remove(call);
+    }
+
+    pub fn handle_frame(&mut self, host: &mut dyn Host, link: LinkId, frame: Frame) {
+        let (cx, feeds, channels, _) = &mut self.split(host);
+        match frame {
+            Frame::Subscribe { topic, stream, from: Upstream::Witness { view, eager } } => {
+                if let Err(reason) = feeds.open(cx, topic, Sink::new(link, stream), (view, eager)) {
+                    cx.out.send(link, Frame::Ended { topic, stream, reason });
+                }
+            }
+            Frame::Subscribe { topic, stream, from } => {
+                channels.on_subscribe(cx, topic, Sink::new(link, stream), from)
+            }
+            Frame::Unsubscribe { topic, stream } => {
+                feeds.close(link, topic, stream);
+                channels.on_unsubscribe(cx, link, topic, stream);
+            }
+            Frame::Item { stream, seq, item } => channels.on_item(cx, link, (stream, seq), item),
+            Frame::Ended { topic, stream, reason } => {
+                channels.on_ended(cx, link, (topic, stream), reason)
+            }
+            Frame::Crowded { topic, stream } => channels.on_crowded(cx, link, topic, stream),
+            Frame::Poll { topic, stream } => feeds.on_poll(cx, link, topic, stream),
+            Frame::Want { topic, stream, prints } => feeds.on_want(link, topic, stream, prints),
+            Frame::Receipts(numbers) => cx.billing.on_receipts(cx.host, cx.out, link, numbers),
+            _ => debug_assert!(false, "not a frame of a stream"),
+        }
+    }
+
+    /// This keeper has synced a record.
+    pub fn handle_stored(&mut self, now: Instant, topic: TopicId, record: &Record, arrived: Stamp) {
+        self.feeds.on_stored(now, topic, record, arrived);
+    }
+
+    pub fn handle_answer(
+        &mut self,
+        host: &mut dyn Host,
+        ticket: u64,
+        answer: Result<Answer, StoreError>,
+    ) {
+        let (cx, feeds, ..) = &mut self.split(host);
+        feeds.on_answer(cx, ticket, answer);
+    }
+
+    pub fn handle_page(
+        &mut self,
+        host: &mut dyn Host,
+        call: Call,
+        ticket: u64,
+        page: client::Answer,
+    ) {
+        let (cx, _, _, followers) = &mut self.split(host);
+        followers.on_page(cx, call, ticket, page);
+    }
+
+    /// The directory has changed, or what this keeper has caught up on.
+    pub fn handle_regrouping(&mut self, host: &mut dyn Host) {
+        let (cx, feeds, channels, _) = &mut self.split(host);
+        feeds.review(cx);
+        channels.review(cx);
+    }
+
+    /// The neighbour seems dead.
+    pub fn handle_stall(&mut self, host: &mut dyn Host, link: LinkId) {
+        self.handle_distrust(host, link);
+        self.out.alarm(host.now().instant);
+    }
+
+    pub fn handle_distrust(&mut self, host: &mut dyn Host, link: LinkId) {
+        let (cx, _, channels, _) = &mut self.split(host);
+        if cx.out.has_sources(link) {
+            channels.leave(cx, |source| source == link);
+        }
+    }
+
+    /// Returns the units that were reserved on the link.
+    pub fn handle_link_down(&mut self, host: &mut dyn Host, link: LinkId) -> u64 {
+        let (cx, feeds, channels, _) = &mut self.split(host);
+        feeds.on_link_down(link);
+        if cx.billing.has_streams(link) {
+            channels.drop_sinks_of(cx, link);
+        }
+        // A keeper can be its own read quorum, and must not look live when it is cut off.
+        if cx.host.is_isolated() {
+            channels.leave(cx, |source| source == LOCAL);
+        }
+        self.handle_distrust(host, link);
+        self.out.remove(link);
+        self.billing.remove(link)
+    }
+
+    pub fn next_wake(&self) -> Instant {
+        self.channels.next_wake()
+    }
+
+    pub fn wake(&mut self, host: &mut dyn Host) {
+        let (cx, _, channels, _) = &mut self.split(host);
+        channels.wake(cx);
+    }
+
+    /// Twice a second.
+    pub fn tick(&mut self, host: &mut dyn Host) {
+        let (cx, feeds, channels, followers) = &mut self.split(host);
+        feeds.tick(cx);
+        channels.tick(cx);
+        followers.tick(cx);
+        cx.billing.tick(cx.host);
+        cx.out.tick(cx.now);
+    }
+
+    /// The next thing to do. Call it until there is none, after each input.
+    pub fn poll(&mut self, host: &mut dyn Host) -> Option<Action> {
+        loop {
+            if let Some(action) = self.out.pop() {
+                return Some(action);
+            }
+            if !self.step(host) {
+                let frame = self.out.pop_local()?;
+                self.handle_frame(host, LOCAL, frame);
+            }
+        }
+    }
+
+    /// Passes one thing from piece to piece. Returns whether there was any.
+    fn step(&mut self, host: &mut dyn Host) -> bool {
+        let (cx, feeds, channels, followers) = &mut self.split(host);
+        if let Some(news) = channels.news().pop_front() {
+            match news {
+                News::Started(start) => followers.on_start(cx, &start, None),
+                News::Passed(topic, reports, parcels) => {
+                    followers.on_batch(cx, topic, reports, &parcels)
+                }
+                News::Failed(topic, reason) => followers.on_failure(cx, topic, reason),
+            }
+        } else if let Some(wish) = followers.next_wish() {
+            match wish {
+                Wish::Follow(topic, call) => match channels.follow(cx, topic) {
+                    Ok(start) => start.iter().for_each(|it| followers.on_start(cx, it, Some(call))),
+                    Err(reason) => followers.end(cx, call, reason),
+                },
+                Wish::Unfollow(topic) => channels.unfollow(cx, topic),
+                Wish::Doubt(topic) => channels.doubt(cx, topic),
+            }
+        } else {
+            return feeds.step(cx)
+                || channels.step(cx)
+                || followers.step(cx, |topic| channels.keepers(topic));
+        }
+        true
+    }
+
+    fn split<'a>(
+        &'a mut self,
+        host: &'a mut dyn Host,
+    ) -> (Cx<'a>, &'a mut Feeds, &'a mut Channels, &'a mut Followers) {
+        let Self { feeds, channels, followers, billing, out } = self;
+        (Cx { now: host.now().instant, host, out, billing }, feeds, channels, followers)
+    }
+}

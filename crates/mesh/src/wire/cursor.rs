@@ -196,7 +196,7 @@ impl Marks {
     }
 
     /// Any three marks cover what was acknowledged before the oldest of them.
-    fn covered(&self) -> Stamp {
+    pub(crate) fn covered(&self) -> Stamp {
         let mut marks: ArrayVec<_, GROUP> = self.each.iter().map(|it| Reverse(it.at)).collect();
         marks.sort_unstable();
         let covered = marks.iter().take(COPIES).next_back().map_or(Stamp(0), |mark| mark.0);
@@ -239,9 +239,8 @@ impl Marks {
         self.floor.is_some()
     }
 
-    /// Where to start reading all the keepers that `other` names.
-    pub(crate) fn least_since(&self, other: &Self) -> Stamp {
-        other.each.iter().map(|mark| self.since(mark.name)).min().unwrap_or_default()
+    pub(crate) fn len(&self) -> usize {
+        self.each.len()
     }
 
     pub(crate) fn same_keepers(&self, other: &Self) -> bool {
@@ -249,13 +248,19 @@ impl Marks {
             && self.each.iter().all(|mark| other.find(mark.name).is_some())
     }
 
-    /// Makes a stream's marks go on from those `before` them, which a sweep may have taken further.
-    pub(crate) fn raise(&mut self, before: &Self) {
-        let start = self.newest() - LOOK_BACK;
-        for mark in &mut self.each {
-            mark.at = mark.at.max(before.get(mark.name).unwrap_or_default());
-            mark.follow(before.find(mark.name), start);
-        }
+    /// Notes that `keeper` has been read without a gap from `start` up to `at`.
+    pub(crate) fn advance(&mut self, keeper: Name, start: Stamp, at: Stamp) {
+        let old = self.find(keeper).copied();
+        self.set(keeper, at.max(old.map_or(at, |old| old.at)));
+        let mark = self.each.iter_mut().find(|mark| mark.name == keeper).expect("it was just set");
+        mark.follow(old.as_ref(), start);
+    }
+
+    /// Drops the marks that lie too far behind the newest `count` to be of use.
+    pub(crate) fn trim(&mut self, count: usize) {
+        let all = self.each.clone();
+        let far_ahead = |mark: &Mark| all.iter().filter(|it| it.at - mark.at > LOOK_BACK).count();
+        self.each.retain(|mark| far_ahead(mark) < count);
     }
 
     /// The marks of a lap that reads on from those `before` it.

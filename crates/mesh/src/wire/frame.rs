@@ -50,7 +50,6 @@ pub enum Frame {
         topic: TopicId,
         stream: u64,
         from: Upstream,
-        since: Option<Box<Since>>,
     },
     /// Item number `seq` of a stream, counted from zero.
     Item {
@@ -58,11 +57,21 @@ pub enum Frame {
         seq: u64,
         item: Item,
     },
-    /// Asks a keeper to say again how far a stream has got. One of its fellows has `reached` this.
+    /// Asks a witness for a report.
     Poll {
         topic: TopicId,
         stream: u64,
-        reached: Stamp,
+    },
+    /// Asks a witness for messages that it has reported.
+    Want {
+        topic: TopicId,
+        stream: u64,
+        prints: Vec<Print>,
+    },
+    /// Turns a subscription down, since the sender feeds enough others.
+    Crowded {
+        topic: TopicId,
+        stream: u64,
     },
     Ended {
         topic: TopicId,
@@ -74,6 +83,7 @@ pub enum Frame {
         stream: u64,
     },
     /// These deliveries reached a subscriber that could open them, so the sender owes for them.
+    /// An empty list only shows whether the receiver is still there.
     Receipts(Vec<u64>),
     Hello(Box<Hello>),
     Place(Box<Place>),
@@ -140,8 +150,6 @@ pub enum Loss {
 impl Frame {
     pub fn loss(&self) -> Loss {
         match self {
-            // Only a relay sends marks. What a keeper sends, a second one sends too.
-            Self::Item { item: Item::Message(it), .. } if it.marks.is_empty() => Loss::Harmless,
             Self::Item { .. } | Self::Done { reading: Some(_), .. } | Self::Refused { .. } => {
                 Loss::Bearable
             }
@@ -158,14 +166,17 @@ impl Frame {
             Self::Done { more: true, .. } => Wait::ForRest,
             Self::Item { .. }
             | Self::Receipts(_)
+            | Self::Poll { .. }
             | Self::Subscribe { .. }
             | Self::Unsubscribe { .. } => Wait::ForCompany,
             _ => Wait::No,
         }
     }
 
-    pub fn live_message(&self) -> Option<&Record> {
-        if let Self::Item { item: Item::Message(it), .. } = self { Some(&it.record) } else { None }
+    pub fn live_messages(&self) -> impl Iterator<Item = &Record> {
+        let batch =
+            if let Self::Item { item: Item::Batch(it), .. } = self { Some(it) } else { None };
+        batch.into_iter().flat_map(|batch| &batch.deliveries).map(|delivery| &delivery.record)
     }
 
     /// Whether the receiver answers it without asking another node.
@@ -197,7 +208,7 @@ impl Frame {
             | Self::Done { reading: None, .. } => Purpose::Publish,
             Self::Request(_) | Self::Done { .. } => Purpose::History,
             Self::Refused { .. } => Purpose::Refusal,
-            Self::Item { item: Item::Message(_), .. } => Purpose::Delivery,
+            Self::Item { .. } if self.live_messages().next().is_some() => Purpose::Delivery,
             Self::Ledger(_) => Purpose::Checkpoint,
             Self::Replica(_) | Self::Keeper(_) => Purpose::Replica,
             Self::Hello(_) | Self::Place(_) | Self::Gaps(_) | Self::Gossip(_) | Self::Twin(_) => {

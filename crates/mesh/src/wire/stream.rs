@@ -1,35 +1,30 @@
 //! The parts of the frames that carry live messages.
+//!
+//! A subscriber takes no relay's word. Each keeper signs [`Report`]s, which list what has arrived
+//! there and join up end to end. So a message that is left out shows, whoever leaves it out.
 
-use std::time::Duration;
-
-use base::{Key, Record, Stamp, TopicId};
+use base::{Identity, Key, NodeId, Record, Signature, Stamp, TopicId, codec};
 use membership::View;
 use serde::{Deserialize, Serialize};
 
-use crate::wire::cursor::Marks;
+use crate::wire::cursor::Name;
 
-/// The most prints in one frame.
-pub const MAX_HAVE: usize = 48 << 10;
+/// The most arrivals in one report.
+pub const MAX_ARRIVALS: usize = 1024;
+/// The most reports in one item.
+pub const MAX_REPORTS: usize = 12;
 
-/// Where a subscription's messages are to come from.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+/// What a subscription asks its receiver to be.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Upstream {
-    /// What the receiver stores as a keeper under this view.
-    Keeper(View),
-    /// The same, unless it feeds a crowd already. It then says that it is overloaded.
-    UncrowdedKeeper(View),
-    /// All of the topic, through at most this many relays, the receiver included.
+    /// Between keepers: a witness, which reports its own arrivals. An `eager` one sends each at once.
+    Witness { view: View, eager: bool },
+    /// The root of a tree, as a keeper under this view. Unless we `insist`, it may be too crowded.
+    Root { view: View, insist: bool },
+    /// A store of the topic's cell that takes part of a crowd off the keepers.
+    Spreader { insist: bool },
+    /// The first of at most this many relays.
     Relay(u8),
-}
-
-/// How far a stream had got when it lost a source.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Since {
-    pub marks: Marks,
-    /// Messages that it has had, though they may lie beyond the marks.
-    pub have: Vec<Print>,
-    /// How long ago the source was lost.
-    pub outage: Duration,
 }
 
 /// The start of a message's id.
@@ -44,9 +39,9 @@ impl Print {
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Item {
-    /// Said once the stream is live, and again when any of it has changed.
+    /// Said once the stream is live, and again when it may have missed something.
     Started(Start),
-    Message(Delivery),
+    Batch(Batch),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -54,30 +49,86 @@ pub struct Start {
     pub topic: TopicId,
     /// Nothing known is newer.
     pub through: Key,
-    /// Everything that arrives after these will follow.
-    pub marks: Marks,
-    /// The relays between the sender and the keepers.
+    /// The relays between the sender and the root.
     pub depth: u8,
-    /// Everything between the stream's last marks and these has been sent.
-    pub whole: bool,
+    /// Those of a read quorum, oldest first. The stream goes on from each keeper's last.
+    pub reports: Vec<Report>,
+    /// Messages that went by earlier, and that reports to come may list.
+    pub passed: Vec<Print>,
+}
+
+/// New messages, with the reports that list them. From a witness, one report, or the records that
+/// were asked for and no report.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Batch {
+    pub topic: TopicId,
+    pub reports: Vec<Report>,
+    pub deliveries: Vec<Delivery>,
+    /// Keepers that report no more.
+    pub retired: Vec<Name>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Delivery {
     pub record: Record,
-    /// When it came to a keeper. In a keeper's own stream, once started, this is the new mark.
-    pub arrived: Stamp,
-    /// How far a relay's stream has got with it.
-    pub marks: Marks,
-    /// Names it in a receipt. `None` is free, and may be a repeat.
+    /// Names it in a receipt. `None` is free.
     pub number: Option<u64>,
+}
+
+/// A keeper's word: "after `from`, and up to `to`, just these messages of the topic arrived here."
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Report {
+    pub keeper: Name,
+    pub from: Stamp,
+    pub to: Stamp,
+    /// Oldest first.
+    pub arrivals: Vec<(Stamp, Print)>,
+    pub signature: Signature,
+}
+
+impl Report {
+    pub fn sign(
+        keeper: &Identity,
+        (topic, view): (TopicId, View),
+        (from, to): (Stamp, Stamp),
+        arrivals: Vec<(Stamp, Print)>,
+    ) -> Self {
+        let (name, signature) = (keeper.id().into(), Signature([0; 64]));
+        let unsigned = Self { keeper: name, from, to, arrivals, signature };
+        Self { signature: keeper.sign(&unsigned.signed_bytes(topic, view)), ..unsigned }
+    }
+
+    pub fn is_signed_by(&self, keeper: &NodeId, topic: TopicId, view: View) -> bool {
+        keeper.verify(&self.signed_bytes(topic, view), &self.signature)
+    }
+
+    /// The arrivals that are news to one who has got as far as `mark`.
+    pub fn after(&self, mark: Stamp) -> impl Iterator<Item = (Stamp, Print)> {
+        self.arrivals.iter().copied().filter(move |&(arrived, _)| arrived > mark)
+    }
+
+    fn signed_bytes(&self, topic: TopicId, view: View) -> Vec<u8> {
+        codec::encode(&(b"ledgerpost 2 report", topic, view, self.from, self.to, &self.arrivals))
+    }
 }
 
 impl Item {
     pub fn topic(&self) -> TopicId {
         match self {
-            Self::Started(start) => start.topic,
-            Self::Message(delivery) => delivery.record.topic(),
+            Self::Started(Start { topic, .. }) | Self::Batch(Batch { topic, .. }) => *topic,
         }
+    }
+}
+
+impl Batch {
+    /// A keeper's own, for which nobody pays.
+    pub fn free(
+        topic: TopicId,
+        report: Option<Report>,
+        records: impl IntoIterator<Item = Record>,
+    ) -> Self {
+        let deliveries = records.into_iter().map(|record| Delivery { record, number: None });
+        let reports = report.into_iter().collect();
+        Self { topic, reports, deliveries: deliveries.collect(), retired: Vec::new() }
     }
 }

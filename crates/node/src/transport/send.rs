@@ -29,7 +29,7 @@ impl Handling {
         Self {
             urgency: frame.urgency(),
             wait: frame.wait(),
-            age: frame.live_message().map(|record| wall - record.sent_at()),
+            age: frame.live_messages().next().map(|record| wall - record.sent_at()),
             loss: frame.loss(),
             purpose: frame.purpose(),
         }

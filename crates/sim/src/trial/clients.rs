@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use base::{Instant, Key, Map, MessageId, Refusal, Set, Topic};
 use lab::checker::PATIENCE;
-use mesh::{Call, Command, Cursor, Page, Published, Reply, Start};
+use mesh::{Call, Command, Cursor, Input, Page, Published, Reply, Start};
 
 use super::findings::{Breach, Findings, seconds};
 use crate::{Heard, Node, World};
@@ -37,8 +37,6 @@ enum Purpose {
         limit: usize,
     },
     Follow,
-    /// A stream that resumes as the gateway has it do: by pages, until one finds no more.
-    Backlog,
     /// `given` is what it has given since it went live.
     Stream {
         given: Option<Set<MessageId>>,
@@ -112,17 +110,7 @@ impl Clients {
                 readers[kind].due = Instant::MAX;
                 let (topic, cursor) = (topic.clone(), readers[kind].cursor.clone());
                 let (purpose, command) = if kind == STREAM && self.rng.bool() {
-                    let (start, limit) = (Start::After(cursor), mesh::MAX_WIDE_PAGE);
-                    (
-                        Purpose::Backlog,
-                        Command::History {
-                            topic,
-                            start,
-                            limit,
-                            max_bytes: usize::MAX,
-                            partial: false,
-                        },
-                    )
+                    (Purpose::Stream { given: None }, Command::Resume { topic, after: cursor })
                 } else if kind == STREAM {
                     (
                         Purpose::Stream { given: None },
@@ -152,7 +140,7 @@ impl Clients {
             let readers = &mut self.channels[open.channel].readers;
             match open.purpose {
                 Purpose::Follow => readers[FOLLOWER].due = now,
-                Purpose::Backlog | Purpose::Stream { .. } => readers[STREAM].due = now,
+                Purpose::Stream { .. } => readers[STREAM].due = now,
                 Purpose::Publish(_) | Purpose::Page { .. } => {}
             }
         }
@@ -194,22 +182,22 @@ impl Clients {
                         reader.due = if page.more { at } else { reader.due };
                     }
                 }
-                (Purpose::Backlog, Reply::Page(Ok(page))) => {
-                    page.messages
-                        .iter()
-                        .for_each(|it| channel.show(STREAM, it.key.id, at, findings));
-                    channel.readers[STREAM].cursor = page.newer.clone();
-                    if page.more || !world.is_running(node) {
-                        channel.readers[STREAM].due = at;
-                        continue;
+                (Purpose::Stream { given: Some(given) }, Reply::Page(Ok(page))) => {
+                    for message in &page.messages {
+                        channel.stream(given, message.key.id, (node, at), findings);
                     }
-                    let command =
-                        Command::Continue { topic: channel.topic.clone(), after: page.newer };
-                    self.ask(world, node, open.channel, Purpose::Stream { given: None }, command);
+                    channel.readers[STREAM].cursor = page.newer;
+                    if page.more {
+                        self.read_backlog(world, node, call);
+                    }
+                    self.open.insert(call, open);
                 }
-                (Purpose::Backlog, Reply::Page(Err(_)))
-                | (Purpose::Stream { given: None }, Reply::Subscribed(Err(_)))
-                | (Purpose::Stream { .. }, Reply::Subscribed(Err(Refusal::TooLate))) => {
+                // One that is live ends only for a message that came too late.
+                (Purpose::Stream { given: None }, Reply::Subscribed(Err(_)))
+                | (
+                    Purpose::Stream { .. },
+                    Reply::Page(Err(_)) | Reply::Subscribed(Err(Refusal::TooLate)),
+                ) => {
                     channel.readers[STREAM].due = at + FOLLOWER_PACE;
                 }
                 (Purpose::Stream { given: given @ None }, Reply::Subscribed(Ok(_))) => {
@@ -217,11 +205,7 @@ impl Clients {
                     self.open.insert(call, open);
                 }
                 (Purpose::Stream { given: Some(given) }, Reply::Event(event)) => {
-                    if !given.insert(event.message.key.id) {
-                        let detail = format!("{:?} through {node}", event.message.key.id);
-                        findings.breach(Breach::RepeatInStream, at, detail);
-                    }
-                    channel.show(STREAM, event.message.key.id, at, findings);
+                    channel.stream(given, event.message.key.id, (node, at), findings);
                     channel.readers[STREAM].cursor = event.cursor;
                     self.open.insert(call, open);
                 }
@@ -287,12 +271,36 @@ impl Clients {
     }
 
     fn ask(&mut self, world: &mut World, node: Node, channel: usize, why: Purpose, ask: Command) {
+        let is_reading = matches!(ask, Command::Resume { .. });
         let open = Open { node, channel, sent: world.now(), purpose: why };
-        self.open.insert(world.command(node, ask), open);
+        let call = world.command(node, ask);
+        self.open.insert(call, open);
+        if is_reading {
+            self.read_backlog(world, node, call);
+        }
+    }
+
+    fn read_backlog(&mut self, world: &mut World, node: Node, call: Call) {
+        let limit = if self.rng.bool() { mesh::MAX_WIDE_PAGE } else { self.rng.usize(20..200) };
+        let command = Command::More { limit, max_bytes: usize::MAX };
+        world.inject(node, world.now(), Input::Command { call, command });
     }
 }
 
 impl Channel {
+    fn stream(
+        &mut self,
+        given: &mut Set<MessageId>,
+        id: MessageId,
+        (node, at): (Node, Instant),
+        findings: &mut Findings,
+    ) {
+        if !given.insert(id) {
+            findings.breach(Breach::RepeatInStream, at, format!("{id:?} through {node}"));
+        }
+        self.show(STREAM, id, at, findings);
+    }
+
     /// A repeat is only counted: when keepers fail, a reader may get one, and drops it by its id.
     fn show(&mut self, reader: usize, id: MessageId, at: Instant, findings: &mut Findings) {
         if !self.sent.contains(&id) {

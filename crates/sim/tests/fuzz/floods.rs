@@ -2,7 +2,7 @@
 
 use base::{Key, Now, Record, Stamp, TopicId, codec};
 use lab::adversary::{Filter, Pass};
-use mesh::frame::{Delivery, Finding, Item};
+use mesh::frame::{Batch, Finding, Item};
 use mesh::{Frame, Output, Start};
 use sim::{Node, Role, Settings, World};
 
@@ -38,12 +38,7 @@ fn growth(run: impl FnOnce()) -> i64 {
 
 fn large_item(topic: TopicId) -> Item {
     let record = Record::decoy(topic, base::NodeId([1; 32]), Stamp(1), 0, &[0; 60_000]);
-    Item::Message(Delivery {
-        record,
-        arrived: Stamp(1),
-        marks: Default::default(),
-        number: Some(0),
-    })
+    Item::Batch(Batch::free(topic, None, [record]))
 }
 
 #[test]

@@ -17,6 +17,7 @@ mod spoilers;
 mod strangers;
 mod streams;
 mod trials;
+mod withholding;
 
 use std::time::Duration;
 

@@ -31,7 +31,9 @@ fn a_stream_says_when_its_node_is_cut_off_and_when_it_is_live_again() {
     let cut = world.partition(&[reader], Blocks::Both);
     let (missed, _) = world.publish(writer, &topic(0), b"meanwhile").unwrap();
     world.run_for(20 * SECOND);
-    assert_eq!(world.notices(stream), [Notice::Interrupted(Refusal::Unreachable)]);
+    let notices = world.notices(stream);
+    assert!(!notices.contains(&Notice::Live));
+    assert_eq!(notices.last(), Some(&Notice::Interrupted(Refusal::Isolated)));
     world.heal(cut);
     world.run_for(15 * SECOND);
     assert_eq!(world.notices(stream), [Notice::Live]);

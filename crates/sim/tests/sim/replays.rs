@@ -2,10 +2,10 @@
 
 use std::sync::{Arc, Mutex};
 
-use base::{Map, Now, Record, TopicId};
+use base::{Map, Now, TopicId};
 use lab::adversary::{Filter, Pass, claim, filter};
 use ledger::Note;
-use mesh::frame::{Delivery, Item};
+use mesh::frame::{Batch, Item};
 use mesh::proof::Proof;
 use mesh::{Core, Frame, LinkId, Output};
 use sim::{Node, World};
@@ -26,7 +26,7 @@ struct Tape {
     replaying: Replaying,
     replayed: usize,
     proofs: Map<LinkId, (u64, Proof)>,
-    deliveries: Map<(LinkId, TopicId), Record>,
+    deliveries: Map<(LinkId, TopicId), Batch>,
     notes: Map<LinkId, Note>,
 }
 
@@ -48,16 +48,16 @@ impl Filter for Replayer {
                 return send(claim(id, slot, proof));
             }
             (Frame::Done { .. }, _) => return,
-            (
-                Frame::Item { item: Item::Message(Delivery { record, .. }), .. },
-                Replaying::Nothing,
-            ) => {
-                tape.deliveries.insert((link, record.topic()), record.clone());
+            (Frame::Item { item: Item::Batch(batch), .. }, _) if batch.deliveries.is_empty() => {}
+            (Frame::Item { item: Item::Batch(batch), .. }, Replaying::Nothing) => {
+                tape.deliveries.insert((link, batch.topic), batch.clone());
             }
-            (Frame::Item { item: Item::Message(Delivery { record, .. }), .. }, replaying) => {
-                let Some(old) = tape.deliveries.get(&(link, record.topic())) else { return };
+            (Frame::Item { item: Item::Batch(batch), .. }, replaying) => {
+                let Some(old) = tape.deliveries.get(&(link, batch.topic)) else { return };
                 tape.replayed += usize::from(replaying == Replaying::Deliveries);
-                *record = old.clone();
+                let number = batch.deliveries[0].number;
+                *batch = old.clone();
+                batch.deliveries[0].number = number;
             }
             (Frame::Ledger(note), Replaying::Nothing) => {
                 if matches!(**note, Note::Propose { .. } | Note::Accept { .. }) {

@@ -105,9 +105,6 @@ fn one_keepers_false_answer_shortens_no_page_and_stops_no_stream() {
         let after = page(Start::After(first.newer.clone()));
         assert_eq!(ids(&after.messages), sent[20..70], "{lie:?}");
 
-        if lie == JustCaughtUp {
-            continue; // A stream waits for a keeper that feeds it, as for one that is slow.
-        }
         world.run_for(5 * SECOND);
         let stream = world.subscribe(user, &topic(0), Some(first.newer)).unwrap();
         world.run_for(10 * SECOND);

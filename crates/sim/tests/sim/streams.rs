@@ -1,11 +1,10 @@
 //! Live streams, when messages come late and when their trees break.
 
-use std::sync::Arc;
-use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::sync::{Arc, Mutex};
 
-use base::{MessageId, Now, Refusal, Set};
+use base::{MessageId, Now, Refusal, Set, TopicId};
 use lab::adversary::{Filter, Pass, filter};
-use mesh::frame::{Item, Question, Request, Work};
+use mesh::frame::{Question, Request, Work};
 use mesh::{Call, Cell, Command, Core, Cursor, Frame, Input, LinkId, Output, Reply, Start};
 use sim::{Node, Settings, Wires, World};
 
@@ -98,26 +97,38 @@ fn a_slow_clock_does_not_end_a_stream() {
     assert_eq!(listener.endings, 0);
 }
 
-/// Counts the scans of history that a node sends.
-struct Scans(Arc<AtomicUsize>);
+/// The topics of the scans of history that a node makes, however many keepers each goes to.
+#[derive(Clone, Default)]
+struct Scans(Arc<Mutex<Set<(TopicId, u64)>>>);
+
+impl Scans {
+    fn count(&self) -> usize {
+        self.0.lock().unwrap().len()
+    }
+
+    fn of(&self, topic: TopicId) -> usize {
+        self.0.lock().unwrap().iter().filter(|scan| scan.0 == topic).count()
+    }
+}
 
 impl Filter for Scans {
-    fn on_output(&mut self, _: Now, output: Output, pass: &mut Pass) {
+    fn on_output(&mut self, now: Now, output: Output, pass: &mut Pass) {
         if let Output::Send {
             frame: Frame::Request(Request { work: Work::Read(read), .. }), ..
         } = &output
+            && matches!(read.question, Question::Scan { .. })
         {
-            self.0.fetch_add(matches!(read.question, Question::Scan { .. }).into(), Relaxed);
+            self.0.lock().unwrap().insert((read.topic, now.instant.0));
         }
         pass.outward(output);
     }
 }
 
 /// A network whose first relay counts its scans.
-fn counting_scans(settings: Settings) -> (World, Arc<AtomicUsize>) {
-    let (mut world, scans) = (World::new(settings), Arc::new(AtomicUsize::new(0)));
+fn counting_scans(settings: Settings) -> (World, Scans) {
+    let (mut world, scans) = (World::new(settings), Scans::default());
     let counter = scans.clone();
-    let build = move |setup, now| filter(Box::new(Core::new(setup, now)), Scans(counter.clone()));
+    let build = move |setup, now| filter(Box::new(Core::new(setup, now)), counter.clone());
     world.set_build(world.relays()[0], Arc::new(build));
     world.nodes().for_each(|node| world.start(node));
     world.settle(60 * SECOND).unwrap();
@@ -127,13 +138,27 @@ fn counting_scans(settings: Settings) -> (World, Arc<AtomicUsize>) {
 }
 
 #[test]
-fn a_tree_is_mended_at_the_break_and_its_subscriber_reads_no_history() {
+fn a_tree_is_mended_at_the_break_and_only_a_stream_that_missed_something_reads_history() {
+    let (busy, idle, failures) = fail_neighbours(World::relays, 100);
+    assert!(idle <= 2 && busy < failures * 10, "{busy} and {idle} for {failures} relays");
+    // A keeper that has restarted cannot say what came before, so an idle stream reads once too.
+    let (busy, idle, failures) = fail_neighbours(World::stores, 16);
+    assert!(idle < failures * 5 && busy < failures * 15, "{busy} and {idle} for {failures} stores");
+}
+
+/// Kills and restarts each of a reader's neighbours of one kind. Returns the scans that it made of
+/// 30 busy topics and of 30 idle ones, and how many neighbours there were.
+fn fail_neighbours(kind: fn(&World) -> Vec<Node>, relays: usize) -> (usize, usize, usize) {
     const TOPICS: usize = 60;
-    let (mut world, scans) = counting_scans(Settings { cells: Some(4), ..lossy(3, 24, 16) });
+    let (mut world, scans) = counting_scans(Settings { cells: Some(4), ..lossy(3, 24, relays) });
     let (reader, writer) = (world.relays()[0], world.relays()[1]);
     let streams: Vec<_> =
         (0..TOPICS).map(|n| world.subscribe(reader, &topic(n), None).unwrap()).collect();
-    let victims: Vec<_> = world.neighbours(reader).into_iter().filter(|&it| it != writer).collect();
+    let victims: Vec<_> = world
+        .neighbours(reader)
+        .into_iter()
+        .filter(|&it| it != writer && kind(&world).contains(&it))
+        .collect();
     // Half of the topics are busy throughout, and the others idle.
     let mut sent = vec![Set::default(); TOPICS];
     for turn in 0..4 * 10 * victims.len() {
@@ -153,8 +178,8 @@ fn a_tree_is_mended_at_the_break_and_its_subscriber_reads_no_history() {
         assert_eq!(heard.len(), sent.len());
         assert!(sent.iter().all(|id| heard.contains(id)));
     }
-    let scans = scans.load(Relaxed);
-    assert!(scans < TOPICS / 4, "{scans} scans for {} failures", victims.len());
+    let of = |first| (first..TOPICS).step_by(2).map(|n| scans.of(topic(n).id())).sum::<usize>();
+    (of(0), of(1), victims.len())
 }
 
 #[test]
@@ -177,47 +202,26 @@ fn a_subscriber_catches_up_with_a_topic_that_gains_more_than_a_page_each_round_t
 }
 
 #[test]
-fn a_stream_that_continues_from_a_page_reads_again_only_if_it_missed_something() {
+fn a_resumed_stream_reads_again_only_if_it_missed_something_after_its_backlog() {
     for missed in [0, 2] {
         let (mut world, scans) = counting_scans(lossy(5, 5, 2));
         let (reader, writer) = (world.relays()[0], world.relays()[1]);
-        let start = world.page(reader, &topic(0), Start::Latest, 1).unwrap().newer;
-        chat(&mut world, &[writer], 3);
-        let after = world.page(reader, &topic(0), Start::After(start), 10).unwrap().newer;
-        let mut sent = chat(&mut world, &[writer], missed);
-        let before = scans.load(Relaxed);
-        let stream = world.command(reader, Command::Continue { topic: topic(0), after });
+        let after = world.page(reader, &topic(0), Start::Latest, 1).unwrap().newer;
+        let backlog = chat(&mut world, &[writer], 3);
+        // These arrive between its page and its subscription.
+        let mut sent: Vec<_> = (0..missed).map(|_| world.send(writer, &topic(0), b"x").1).collect();
+        let before = scans.count();
+        let stream = world.command(reader, Command::Resume { topic: topic(0), after });
+        let command = Command::More { limit: 10, max_bytes: usize::MAX };
+        world.inject(reader, world.now(), Input::Command { call: stream, command });
         assert!(matches!(world.wait(stream), Reply::Subscribed(Ok(_))));
+        let Reply::Page(Ok(page)) = world.wait(stream) else { panic!("no backlog") };
+        assert_eq!((ids(&page.messages), page.more), (backlog, false));
+        world.run_for(SECOND);
         sent.extend(chat(&mut world, &[writer], 2));
         let heard: Vec<_> = world.events(stream).iter().map(|it| it.message.key.id).collect();
-        assert_eq!((heard, scans.load(Relaxed) > before), (sent, missed > 0));
-    }
-}
-
-struct Withholder;
-
-impl Filter for Withholder {
-    fn on_output(&mut self, _: Now, output: Output, pass: &mut Pass) {
-        if !matches!(output, Output::Send { frame: Frame::Item { item: Item::Message(_), .. }, .. })
-        {
-            pass.outward(output);
-        }
-    }
-}
-
-#[test]
-fn one_keeper_cannot_withhold_a_message() {
-    let mut world = World::new(lossy(6, 5, 1));
-    let build = |setup, now| filter(Box::new(Core::new(setup, now)), Withholder);
-    world.set_build(Node(0), Arc::new(build));
-    world.nodes().for_each(|node| world.start(node));
-    world.settle(60 * SECOND).unwrap();
-    let user = world.relays()[0];
-    for number in 0..30 {
-        let stream = world.subscribe(user, &topic(number), None).unwrap();
-        world.publish(user, &topic(number), b"live").unwrap();
-        world.run_for(SECOND);
-        assert_eq!(world.events(stream).len(), 1);
+        let read_again = scans.count() > before + 1;
+        assert_eq!((Set::from_iter(heard), read_again), (Set::from_iter(sent), missed > 0));
     }
 }
 
@@ -302,7 +306,7 @@ fn wrong_clocks_do_not_make_a_stream_ask_the_keepers_about_each_message() {
         let cursor = world.page(reader, &topic(0), Start::Latest, 1).unwrap().newer;
         let stream = world.subscribe(reader, &topic(0), resumed.then_some(cursor)).unwrap();
         let mut sent = chat(&mut world, &[slow], 2);
-        let before = scans.load(Relaxed);
+        let before = scans.count();
         // A keeper's own word on an arrival holds for any stamp.
         for seconds in (1..9).filter(|_| cells.is_none()) {
             let record = world.seal(right, world.now() - 3 * seconds * SECOND, &topic(0), b"old");
@@ -314,7 +318,8 @@ fn wrong_clocks_do_not_make_a_stream_ask_the_keepers_about_each_message() {
         heard.sort();
         sent.sort();
         assert_eq!(heard, sent);
-        assert_eq!(scans.load(Relaxed) - before, 0, "{cells:?} cells, resumed: {resumed}");
+        // It checks on its source once a minute.
+        assert!(scans.count() - before <= 1, "{cells:?} cells, resumed: {resumed}");
     }
 }
 

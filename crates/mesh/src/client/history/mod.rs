@@ -38,26 +38,20 @@ pub enum Reader {
     User {
         call: Call,
         partial: bool,
+        /// It is for a subscription, which reads as a user does.
+        ticket: Option<u64>,
     },
     /// A subscription that is closing a gap. Most are empty, so only a `large` one reads much.
-    Sweep {
-        call: Call,
-        sweep: u64,
-        large: bool,
-    },
+    Sweep { call: Call, sweep: u64, large: bool },
     /// One part of a wide page.
-    Stretch {
-        wide: u64,
-        place: usize,
-        stream: Option<Call>,
-    },
+    Stretch { wide: u64, place: usize, stream: Option<Call> },
 }
 
 impl Reader {
     /// The subscription that the page is for.
     pub fn stream(self) -> Option<Call> {
         match self {
-            Self::User { .. } => None,
+            Self::User { call, ticket, .. } => ticket.map(|_| call),
             Self::Sweep { call, .. } => Some(call),
             Self::Stretch { stream, .. } => stream,
         }

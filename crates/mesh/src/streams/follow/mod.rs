@@ -1,40 +1,91 @@
-//! The subscriptions of this node's own users: live messages, with any gap filled from history.
+//! The subscriptions of this node's own users: every message once, with any gap filled from history.
 
-mod clocks;
+mod follower;
 mod sweep;
+mod tally;
+mod watch;
 
 use std::collections::VecDeque;
-use std::time::Duration;
 
-use base::{Instant, Key, Map, Message, Refusal, Stamp, Topic};
+use base::{Instant, Map, Refusal, Topic, TopicId};
 
-use self::clocks::Clocks;
-use self::sweep::Sweep;
-use crate::api::{Call, DEADLINE, Event, Notice, Reply};
-use crate::core::Core;
-use crate::streams::channel::Channel;
-use crate::streams::given::{Given, Novelty};
-use crate::transfer::blames_keeper;
+use self::follower::{Follower, Outcome, Stage};
+use self::sweep::{Cause, Turn};
+use self::tally::Opened;
+use self::watch::{Verdict, Watch, usual_interval};
+use super::billing::Parcel;
+use super::given::Given;
+use super::host::{Action, Cx, Reading, Way};
+use crate::api::{Call, DEADLINE, Reply};
+use crate::client::Answer;
+use crate::timers::Timers;
 use crate::wire::cursor::{Cursor, Marks};
-use crate::wire::frame::{Delivery, MAX_RELAYS, Print, Since};
+use crate::wire::frame::{Print, Report, Start};
 
-/// A page that a subscription continues from is no older than this.
-const PAGE_AGE: Duration = Duration::from_secs(20);
-/// The arrivals of one message at its keepers, by their clocks, are seldom further apart.
-const SPREAD: Duration = Duration::from_secs(2);
+/// Reads that fill gaps at one time. A lost relay can open thousands of gaps at once.
+const MAX_SWEEPS: usize = 64;
+/// One that has proved large counts as this many, which keeps what they reserve within our credit.
+const LARGE_SWEEP: usize = 32;
+/// Under strain they would add to the queues that make them slow.
+const STRAINED_SWEEPS: usize = 4;
+/// The weight of the live messages that all sweeps together hold back.
+const MAX_ALL_HELD: usize = 64 << 20;
+
+/// How a subscription starts.
+pub enum Manner {
+    /// From now, or with all that follows a cursor as fast as it can be read.
+    Prompt(Option<Cursor>),
+    /// From a cursor, a page at a time.
+    Paced(Cursor),
+    /// From now, and it repeats a message where another would end.
+    Endless,
+}
+
+/// What followers ask of their channels.
+pub enum Wish {
+    Follow(TopicId, Call),
+    Unfollow(TopicId),
+    Doubt(TopicId),
+}
 
 #[derive(Default)]
 pub struct Followers {
     all: Map<Call, Box<Follower>>,
-    /// Those that wait for their turn to sweep.
-    queue: VecDeque<Call>,
-    /// Those whose sweep failed, which wait for the next tick.
-    failed: Vec<Call>,
+    /// Those that are past their backlog.
+    audiences: Map<TopicId, Vec<Call>>,
+    wishes: VecDeque<Wish>,
     /// Those not yet answered, in the order of their deadlines.
     starting: VecDeque<(Instant, Call)>,
-    sweeping: usize,
-    sweeps_begun: u64,
+    checks: Timers<Call>,
+    queue: Queue,
+    /// What each sweep's read counts as, by its ticket.
+    reading: Map<u64, usize>,
+    tickets: u64,
+}
+
+/// Sweeps that wait for their turn.
+#[derive(Default)]
+pub struct Queue {
+    /// The urgent, and the rest.
+    waiting: [VecDeque<Call>; 2],
+    failed: Vec<Call>,
     held: usize,
+}
+
+impl Queue {
+    fn join(&mut self, call: Call, urgent: bool) -> Turn {
+        self.waiting[usize::from(!urgent)].push_back(call);
+        Turn::Queued { urgent }
+    }
+
+    fn fail(&mut self, call: Call) -> Turn {
+        self.failed.push(call);
+        Turn::Failed
+    }
+
+    fn is_full(&self) -> bool {
+        self.held > MAX_ALL_HELD
+    }
 }
 
 impl Followers {
@@ -43,249 +94,208 @@ impl Followers {
     }
 
     pub fn given(&self, call: Call) -> Option<&Given> {
-        Some(&self.all.get(&call)?.given)
-    }
-}
-
-struct Follower {
-    topic: Topic,
-    /// Everything behind it has been given to the user. `None` until the first start.
-    cursor: Option<Cursor>,
-    /// Why the channel last failed.
-    reason: Refusal,
-    /// The user has been told of that, and not yet that it is over.
-    interrupted: bool,
-    state: State,
-    given: Given,
-    /// Up to here, messages may have been given elsewhere.
-    resumed_at: Key,
-    /// But not those that arrived after this.
-    resumed_mark: Stamp,
-    /// Where it went live.
-    began_at: Key,
-    clocks: Clocks,
-    /// It has left something to a sweep since the channel last changed keepers. If a relay was just
-    /// changing them, that may be on the new ones alone.
-    has_swept: bool,
-}
-
-enum State {
-    /// The channel has not been live since it joined, so it has had no answer.
-    Waiting {
-        gap: bool,
-    },
-    Sweeping(Box<Sweep>),
-    Live,
-}
-
-/// What a channel knows of a message that it passes on.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub enum Age {
-    /// It is recent, or a keeper has just sent it.
-    Current,
-    /// It is older than the channel remembers, so a relay may be replaying it.
-    Old { billed: bool },
-}
-
-impl Follower {
-    /// Whether a live message can be given or dropped. If not, only the keepers can tell.
-    fn may_take(&self, now: Instant, message: &Message, arrived: Stamp, age: Age) -> bool {
-        let of_the_present = || self.clocks.have_shown(now, message.key.sent_at);
-        let arrived_since = || {
-            arrived - self.resumed_mark > SPREAD || arrived > self.resumed_mark && of_the_present()
-        };
-        (message.key > self.resumed_at || arrived_since())
-            && match (self.given.judge(message), age) {
-                (Novelty::Unsure, _) => false,
-                (_, Age::Current) => true,
-                (Novelty::New, Age::Old { .. }) => message.key > self.began_at || of_the_present(),
-                // One that a relay charges for may stand in a real message's place.
-                (Novelty::Repeat, Age::Old { billed }) => !billed,
-            }
+        Some(self.all.get(&call)?.tally.as_ref()?.given())
     }
 
-    fn is_answered(&self) -> bool {
-        !matches!(self.state, State::Waiting { .. })
+    pub fn next_wish(&mut self) -> Option<Wish> {
+        self.wishes.pop_front()
     }
-}
 
-impl Core {
-    /// `exhausted`: everything that had arrived by the marks of `after` lies behind it.
-    pub(crate) fn subscribe(
-        &mut self,
-        call: Call,
-        topic: Topic,
-        after: Option<Cursor>,
-        exhausted: bool,
-    ) {
-        self.unsubscribe(call);
-        let since = after.as_ref().filter(|_| exhausted).map(|cursor| Since {
-            marks: cursor.marks.clone(),
-            have: vec![Print::of(cursor.through)],
-            outage: PAGE_AGE,
-        });
-        let id = topic.id();
-        let follower = Follower {
-            topic,
-            resumed_at: after.as_ref().map_or(Key::MIN, |cursor| cursor.through),
-            reason: Refusal::Unreachable,
-            interrupted: false,
-            state: State::Waiting { gap: after.is_some() },
-            began_at: Key::MAX,
-            resumed_mark: after.as_ref().map_or(Stamp(0), |cursor| cursor.marks.newest()),
-            clocks: Clocks::new(self.now),
-            given: Given::default(),
-            has_swept: false,
-            cursor: after,
-        };
-        self.followers.all.insert(call, Box::new(follower));
-        self.followers.starting.push_back((self.now.instant + DEADLINE, call));
-        let joined = self.join_channel(id, MAX_RELAYS, |core, channel| {
-            let seamless = since.is_some_and(|since| channel.takes_up(core.now.instant, since));
-            if seamless && let Some(follower) = core.followers.all.get_mut(&call) {
-                follower.state = State::Waiting { gap: false };
-            }
-            channel.followers.push(call);
-            if channel.is_live() {
-                core.resume_follower(call, &channel.cursor, false, false);
-            }
-            Ok(())
-        });
-        if let Err(reason) = joined {
-            self.followers.all.swap_remove(&call);
-            self.reply(call, Reply::Subscribed(Err(reason)));
+    pub fn add(&mut self, cx: &mut Cx, call: Call, topic: Topic, manner: Manner) {
+        self.remove(call);
+        let wait = usual_interval(self.all.len() + 1).mul_f32(0.5 + cx.host.rng().f32() / 2.0);
+        let (id, is_paced) = (topic.id(), matches!(manner, Manner::Paced(_)));
+        self.all.insert(call, Follower::new(call, topic, manner, Watch::new(cx.now + wait)));
+        self.checks.set(cx.now + wait, call);
+        if !is_paced {
+            self.starting.push_back((cx.now + DEADLINE, call));
+            self.join(id, call);
         }
     }
 
-    pub(crate) fn unsubscribe(&mut self, call: Call) {
-        if let Some(follower) = self.followers.all.swap_remove(&call) {
-            if let State::Sweeping(sweep) = &follower.state {
-                self.followers.held -= sweep.held_weight;
+    pub fn remove(&mut self, call: Call) {
+        let Some(follower) = self.all.swap_remove(&call) else { return };
+        self.queue.held -= follower.held_weight();
+        let topic = follower.topic.id();
+        if let Some(audience) = self.audiences.get_mut(&topic) {
+            audience.retain(|&other| other != call);
+            if audience.is_empty() {
+                self.audiences.swap_remove(&topic);
+                self.wishes.push_back(Wish::Unfollow(topic));
             }
-            self.with_channel(follower.topic.id(), |_, channel| {
-                channel.followers.retain(|&it| it != call)
+        }
+        debug_assert!(!self.all.is_empty() || self.queue.held == 0 && self.audiences.is_empty());
+    }
+
+    pub fn end(&mut self, cx: &mut Cx, call: Call, reason: Refusal) {
+        self.remove(call);
+        cx.out.reply(call, Reply::Subscribed(Err(reason)));
+    }
+
+    /// The user is ready for the next page of its backlog.
+    pub fn read_backlog(&mut self, cx: &mut Cx, call: Call, (limit, max_bytes): (usize, usize)) {
+        if let Some(follower) = self.all.get_mut(&call)
+            && let Stage::Backlog { ticket: ticket @ None, .. } = &mut follower.stage
+        {
+            self.tickets += 1;
+            *ticket = Some(self.tickets);
+            return read(cx, follower, self.tickets, Way::Any { limit, max_bytes });
+        }
+        cx.out.reply(call, Reply::Page(Err(Refusal::Invalid)));
+    }
+
+    /// The channel is live from `start`, which is news to all its followers or `only` to one.
+    pub fn on_start(&mut self, cx: &mut Cx, start: &Start, only: Option<Call>) {
+        for call in only.map_or_else(|| self.audience(start.topic), |call| vec![call]) {
+            self.update(cx, call, |cx, follower, queue| {
+                follower.on_start(cx, queue, start);
+                Ok(())
             });
         }
     }
 
-    /// The follower's channel is live from `start`, perhaps after a `gap`, or `moved` to other keepers.
-    pub(crate) fn resume_follower(
-        &mut self,
-        call: Call,
-        start: &Cursor,
-        mut gap: bool,
-        moved: bool,
-    ) {
-        let Some(follower) = self.followers.all.get_mut(&call) else { return };
-        if let State::Waiting { gap: own } = follower.state {
-            (follower.state, gap) = (State::Live, follower.cursor.is_some() && (gap || own));
-            let cursor = follower.cursor.get_or_insert_with(|| start.clone()).clone();
-            follower.began_at = cursor.through;
-            self.reply(call, Reply::Subscribed(Ok(Box::new(cursor))));
-        }
-        if std::mem::take(&mut self.followers.all[&call].interrupted) {
-            self.reply(call, Reply::Notice(Notice::Live));
-        }
-        if gap || (moved && self.followers.all[&call].has_swept) {
-            self.begin_sweep(call);
-            self.followers.all[&call].has_swept = !moved;
+    pub fn on_failure(&mut self, cx: &mut Cx, topic: TopicId, reason: Refusal) {
+        for call in self.audience(topic) {
+            self.update(cx, call, |cx, follower, _| follower.on_failure(cx, reason));
         }
     }
 
-    /// The channel has failed. Followers that have had no answer wait only for the keepers.
-    pub(crate) fn refuse_new_followers(&mut self, channel: &mut Channel, reason: Refusal) {
-        channel.followers.retain(|&call| {
-            let Some(follower) = self.followers.all.get_mut(&call) else { return false };
-            let news = std::mem::replace(&mut follower.reason, reason) != reason;
-            let refused = !follower.is_answered() && !blames_keeper(reason);
-            if follower.is_answered()
-                && (!std::mem::replace(&mut follower.interrupted, true) || news)
+    pub fn on_batch(&mut self, cx: &mut Cx, id: TopicId, reports: Vec<Report>, parcels: &[Parcel]) {
+        let audience = self.audience(id);
+        let Some(opener) = audience.first().map(|call| &self.all[call].topic) else { return };
+        let open = |it: &Parcel| (Print::of(it.record.key()), opener.open(&it.record));
+        let batch = Opened { reports, messages: parcels.iter().map(open).collect() };
+        let bills: Map<_, _> =
+            parcels.iter().filter_map(|it| Some((Print::of(it.record.key()), it.bill?))).collect();
+        for (arrived, print) in batch.reports.iter().flat_map(|report| &report.arrivals) {
+            let Some(Some(message)) = batch.messages.get(print) else { continue };
+            cx.out.push(Action::Cache(id, message.clone()));
+            let values = |it: &Follower| {
+                *arrived > it.began && it.tally.as_ref().is_some_and(|tally| tally.values(message))
+            };
+            if let Some(&bill) = bills.get(print)
+                && audience.iter().any(|call| values(&self.all[call]))
             {
-                self.reply(call, Reply::Notice(Notice::Interrupted(reason)));
-            } else if refused {
-                self.followers.all.swap_remove(&call);
-                self.reply(call, Reply::Subscribed(Err(reason)));
-            }
-            !refused
-        });
-    }
-
-    /// Gives a live record to the channel's followers, if any, and returns whether it opens.
-    pub(crate) fn offer_to_followers(
-        &mut self,
-        channel: &Channel,
-        delivery: &Delivery,
-        age: Age,
-    ) -> Option<bool> {
-        let Delivery { record, arrived, marks, .. } = delivery;
-        let opener = self.followers.all.get(channel.followers.first()?)?;
-        let Some(message) = opener.topic.open(record) else { return Some(false) };
-        self.cache_message(record.topic(), &message);
-        // During an outage the marks stand still, and so must the cursor. If its key went ahead, the
-        // whole gap would be late, and slow to read.
-        let marks = Some(marks).filter(|marks| *arrived <= marks.newest());
-        for &call in &channel.followers {
-            let Some(follower) = self.followers.all.get_mut(&call) else { continue };
-            let new = follower.may_take(self.now.instant, &message, *arrived, age);
-            let ahead = follower.given.split_at().is_some_and(|through| message.key > through);
-            match &mut follower.state {
-                State::Live if new => self.give_live(call, message.clone(), marks),
-                State::Sweeping(_) if new && ahead => self.give_live(call, message.clone(), None),
-                State::Sweeping(_) if new => self.hold(call, message.clone(), marks.cloned()),
-                State::Waiting { gap } => *gap = true,
-                _ => self.begin_sweep(call),
+                cx.billing.pay(cx.host, cx.out, bill);
             }
         }
-        Some(true)
+        for call in audience {
+            self.update(cx, call, |cx, follower, queue| follower.on_batch(cx, queue, &batch));
+        }
     }
 
-    fn give_live(&mut self, call: Call, message: Message, marks: Option<&Marks>) {
-        let Some(cursor) = self.followers.all.get(&call).and_then(|it| it.cursor.as_ref()) else {
-            return;
+    /// Starts the next waiting sweep, if there is room. Returns whether the queue moved.
+    pub fn step(&mut self, cx: &mut Cx, keepers: impl Fn(TopicId) -> Option<Marks>) -> bool {
+        let Some(waiting) = self.queue.waiting.iter_mut().find(|it| !it.is_empty()) else {
+            return false;
         };
-        let mut cursor = cursor.clone();
-        if let Some(marks) = marks {
-            // A sweep may have read the same keepers further than the stream has got.
-            let swept = std::mem::replace(&mut cursor.marks, marks.clone());
-            cursor.marks.raise(&swept);
-            cursor.through = cursor.through.max(message.key);
-        }
-        self.give(call, Event { message, cursor });
-    }
-
-    fn give(&mut self, call: Call, event: Event) {
-        let Some(follower) = self.followers.all.get_mut(&call) else { return };
-        follower.cursor = Some(event.cursor.clone());
-        match follower.given.admit(self.now.instant, &event.message) {
-            Novelty::New => {
-                if event.message.key <= follower.began_at {
-                    follower.clocks.learn(self.now.instant, event.message.key.sent_at);
-                }
-                self.reply(call, Reply::Event(Box::new(event)))
-            }
-            Novelty::Repeat => {}
-            Novelty::Unsure => self.end_follower(call, Refusal::TooLate),
-        }
-    }
-
-    fn end_follower(&mut self, call: Call, reason: Refusal) {
-        self.unsubscribe(call);
-        self.reply(call, Reply::Subscribed(Err(reason)));
-    }
-
-    pub(crate) fn tend_followers(&mut self) {
-        self.followers.queue.extend(self.followers.failed.drain(..));
-        while let Some((_, call)) =
-            self.followers.starting.pop_front_if(|(at, _)| *at <= self.now.instant)
+        let room = if cx.host.is_strained() { STRAINED_SWEEPS } else { MAX_SWEEPS };
+        let has_room = self.reading.values().sum::<usize>() < room;
+        let Some(call) = waiting.pop_front_if(|_| has_room) else { return false };
+        if let Some(follower) = self.all.get_mut(&call)
+            && let (Stage::Sweeping(sweep), Some(tally)) = (&mut follower.stage, &follower.tally)
+            && matches!(sweep.turn, Turn::Queued { .. })
         {
-            if let Some(reason) =
-                self.followers.all.get(&call).filter(|it| !it.is_answered()).map(|it| it.reason)
-            {
-                self.end_follower(call, reason);
+            sweep.turn = Turn::Parked;
+            if let Some(keepers) = keepers(follower.topic.id()) {
+                self.tickets += 1;
+                self.reading.insert(self.tickets, if sweep.is_large() { LARGE_SWEEP } else { 1 });
+                sweep.turn = Turn::Reading(self.tickets);
+                let way = sweep.way(tally.cursor(), keepers);
+                read(cx, follower, self.tickets, way);
             }
         }
-        if self.followers.starting.is_empty() {
-            self.followers.starting.shrink_to_fit();
+        true
+    }
+
+    pub fn on_page(&mut self, cx: &mut Cx, call: Call, ticket: u64, page: Answer) {
+        let is_for_sweep = self.reading.swap_remove(&ticket).is_some();
+        match (self.all.get_mut(&call).filter(|it| it.awaits(ticket)), page) {
+            (None, _) if is_for_sweep => {}
+            (Some(_), page) if is_for_sweep => {
+                self.update(cx, call, |cx, follower, queue| follower.on_swept(cx, queue, page))
+            }
+            (Some(follower), Ok((page, _))) => {
+                let topic = follower.topic.id();
+                match follower.on_backlog(cx, page) {
+                    Ok(true) => {}
+                    Ok(false) => self.join(topic, call),
+                    Err(reason) => self.end(cx, call, reason),
+                }
+            }
+            (Some(_), Err(reason)) => {
+                self.remove(call);
+                cx.out.reply(call, Reply::Page(Err(reason)));
+            }
+            (None, _) => cx.out.reply(call, Reply::Page(Err(Refusal::Invalid))),
         }
     }
+
+    pub fn tick(&mut self, cx: &mut Cx) {
+        for call in std::mem::take(&mut self.queue.failed) {
+            if let Some(Stage::Sweeping(sweep)) = self.all.get_mut(&call).map(|it| &mut it.stage)
+                && sweep.turn == Turn::Failed
+            {
+                sweep.turn = self.queue.join(call, sweep.weight() > 0);
+            }
+        }
+        while let Some((_, call)) = self.starting.pop_front_if(|(at, _)| *at <= cx.now) {
+            if let Some(follower) = self.all.get(&call).filter(|it| !it.is_answered) {
+                self.end(cx, call, follower.outage.map_or(Refusal::Unreachable, |it| it.0));
+            }
+        }
+        let usual = usual_interval(self.all.len());
+        while let Some((at, call)) = self.checks.pop_due(cx.now) {
+            let Some(follower) = self.all.get_mut(&call).filter(|it| it.watch.due == at) else {
+                continue;
+            };
+            let verdict = follower.watch.on_due(cx.now, usual);
+            self.checks.set(follower.watch.due, call);
+            if verdict == Verdict::Withheld {
+                self.wishes.push_back(Wish::Doubt(follower.topic.id()));
+            }
+            if verdict != Verdict::Nothing && follower.outage.is_none() && !cx.host.is_strained() {
+                follower.sweep(&mut self.queue, Cause::Check, false);
+            }
+        }
+        if self.starting.is_empty() {
+            self.starting.shrink_to_fit();
+        }
+    }
+
+    fn join(&mut self, topic: TopicId, call: Call) {
+        let audience = self.audiences.entry(topic).or_default();
+        audience.reserve_exact(base::growth(audience.len(), audience.capacity()));
+        audience.push(call);
+        self.wishes.push_back(Wish::Follow(topic, call));
+    }
+
+    fn audience(&self, topic: TopicId) -> Vec<Call> {
+        self.audiences.get(&topic).cloned().unwrap_or_default()
+    }
+
+    /// Lets a follower act, keeps the totals and its timer right, and ends it if it must.
+    fn update(
+        &mut self,
+        cx: &mut Cx,
+        call: Call,
+        act: impl FnOnce(&mut Cx, &mut Follower, &mut Queue) -> Outcome,
+    ) {
+        let Some(follower) = self.all.get_mut(&call) else { return };
+        let (held, due) = (follower.held_weight(), follower.watch.due);
+        let outcome = act(cx, follower, &mut self.queue);
+        self.queue.held = self.queue.held + follower.held_weight() - held;
+        if follower.watch.due != due {
+            self.checks.set(follower.watch.due, call);
+        }
+        if let Err(reason) = outcome {
+            self.end(cx, call, reason);
+        }
+    }
+}
+
+fn read(cx: &mut Cx, follower: &Follower, ticket: u64, way: Way) {
+    let (call, topic) = (follower.call, follower.topic.clone());
+    let after = follower.cursor().expect("only one with a cursor reads").clone();
+    cx.out.push(Action::Read(Box::new(Reading { call, ticket, topic, after, way })));
 }

@@ -1,162 +1,158 @@
-//! Sweeps: reading a subscriber's gap from history, while its live messages wait.
+//! A *sweep*: reading a follower's gap from history, while its live messages wait.
 
-use base::{Key, Message};
+use base::{Instant, Key, Message, Now};
 
-use super::{Follower, Followers, State};
-use crate::api::{Call, Event, MAX_PAGE, MAX_WIDE_PAGE, Notice, Page, Reply, Start};
-use crate::client::{Answer, Cut, Reader};
-use crate::core::Core;
-use crate::wire::cursor::Marks;
+use super::tally::{Opened, Tally};
+use crate::api::{MAX_PAGE, MAX_WIDE_PAGE};
+use crate::client::Cut;
+use crate::streams::host::Way;
+use crate::wire::cursor::{Cursor, Marks};
+use crate::wire::frame::Print;
 
-/// Reads that fill gaps at one time. A lost relay can open thousands of gaps at once.
-const MAX_SWEEPS: usize = 64;
-/// One that has proved large counts as this many, which keeps what they reserve within our credit.
-const LARGE_SWEEP: usize = 32;
-/// Under strain they would add to the queues that make them slow.
-const STRAINED_SWEEPS: usize = 4;
-/// The weight of the live messages held back during sweeps: by one, and by all together. Beyond
-/// either, a sweep drops them and starts again.
+/// The weight of the live messages that one sweep holds back. Beyond it, it starts again.
 const MAX_HELD: usize = 16 << 20;
-const MAX_ALL_HELD: usize = 64 << 20;
 
-#[derive(Default)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Cause {
+    /// The user has come back, or has been cut off for long. Messages may have expired meanwhile.
+    Absence,
+    /// A new source starts after our marks.
+    Move,
+    /// A source has skipped something.
+    Skip,
+    /// Nothing is known to be missing, so it may fail.
+    Check,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Turn {
+    Queued {
+        urgent: bool,
+    },
+    Reading(u64),
+    /// Until the channel is live.
+    Parked,
+    /// Until the next tick.
+    Failed,
+}
+
 pub struct Sweep {
-    /// Tells this sweep's pages from those of one that it replaced.
-    number: u64,
+    pub cause: Cause,
+    pub turn: Turn,
+    pub failures: u8,
+    /// Where a check began.
+    before: Option<Cursor>,
     large: bool,
+    /// The page that is being read was asked for too early to show that the gap is closed.
+    is_stale: bool,
     /// Its marks are late enough, as what follows them is held. So it has only to read on up to them.
     cut: Option<Cut>,
-    held: Vec<(Message, Option<Marks>)>,
-    pub held_weight: usize,
+    held: Vec<Opened>,
+    weight: usize,
     /// Messages went out of turn before it had a cut, so it will read some of them again.
     overlaps: bool,
 }
 
-fn weight(large: bool) -> usize {
-    if large { LARGE_SWEEP } else { 1 }
-}
+impl Sweep {
+    pub fn new(cause: Cause, cursor: Option<&Cursor>) -> Box<Self> {
+        let (failures, large, is_stale, cut, held, weight, overlaps) = Default::default();
+        let (turn, before) = (Turn::Parked, cursor.filter(|_| cause == Cause::Check).cloned());
+        Box::new(Self {
+            cause,
+            turn,
+            failures,
+            before,
+            large,
+            is_stale,
+            cut,
+            held,
+            weight,
+            overlaps,
+        })
+    }
 
-impl Core {
-    pub(crate) fn begin_sweep(&mut self, call: Call) {
-        let Some(follower) = self.followers.all.get_mut(&call).filter(|it| it.is_answered()) else {
-            return;
-        };
-        follower.has_swept = true;
-        self.followers.sweeps_begun += 1;
-        let number = self.followers.sweeps_begun;
-        if let State::Sweeping(sweep) = &mut follower.state {
-            // One read at a time: the one that is under way queues the next when its page comes.
-            (sweep.number, sweep.cut) = (number, None);
-        } else {
-            follower.state = State::Sweeping(Box::new(Sweep { number, ..Sweep::default() }));
-            self.followers.queue.push_back(call);
+    pub fn is_large(&self) -> bool {
+        self.large
+    }
+
+    pub fn weight(&self) -> usize {
+        self.weight
+    }
+
+    pub fn holds(&self, print: Print) -> bool {
+        self.held.iter().any(|batch| batch.messages.contains_key(&print))
+    }
+
+    /// More may have been missed since it began.
+    pub fn restart(&mut self, cause: Cause) {
+        (self.is_stale, self.cut, self.before) = (true, None, None);
+        if self.cause != Cause::Absence {
+            self.cause = cause;
         }
     }
 
-    /// Starts the next waiting sweep, if there is room. Returns whether the queue moved.
-    pub(crate) fn start_sweep(&mut self) -> bool {
-        if self.followers.queue.is_empty() {
-            return false;
-        }
-        let room = if self.is_strained() { STRAINED_SWEEPS } else { MAX_SWEEPS };
-        let Some(call) = self.followers.queue.pop_front_if(|_| self.followers.sweeping < room)
-        else {
-            return false;
-        };
-        if let Some(follower) = self.followers.all.get(&call)
-            && let (State::Sweeping(sweep), Some(cursor)) = (&follower.state, &follower.cursor)
-        {
-            // The keepers that feed the channel hold whatever it has seen.
-            let channel = self.channels.get(&cursor.topic).filter(|channel| channel.is_live());
-            let Some(feeding) = channel.map(|channel| channel.cursor.marks.clone()) else {
-                self.followers.failed.push(call);
-                return true;
-            };
-            let reader = Reader::Sweep { call, sweep: sweep.number, large: sweep.large };
-            let (topic, cursor) = (follower.topic.clone(), cursor.clone());
-            self.followers.sweeping += weight(sweep.large);
-            match sweep.cut.filter(|_| cursor.front().1.same_keepers(&feeding)) {
-                Some(cut) => self.widen(reader, topic, Page::empty(cursor), cut),
-                None => {
-                    let limit = if sweep.large { MAX_WIDE_PAGE } else { MAX_PAGE };
-                    self.read(reader, topic, Start::After(cursor), limit, feeding)
-                }
-            }
-        }
-        true
+    /// The cursor to go on from, if the sweep is not needed.
+    pub fn give_up(&mut self) -> Option<Cursor> {
+        self.before.take()
     }
 
-    pub(crate) fn on_swept(&mut self, call: Call, number: u64, large: bool, page: Answer) {
-        self.followers.sweeping -= weight(large);
-        let Some(State::Sweeping(sweep)) = self.followers.all.get(&call).map(|it| &it.state) else {
-            return;
-        };
-        // A page asked for before the sweep began is still good, but does not show that it is over.
-        let current = sweep.number == number;
+    /// How to read the next page. Best are the `keepers` whose reports it must join up with.
+    pub fn way(&mut self, cursor: &Cursor, keepers: Marks) -> Way {
+        self.is_stale = false;
+        match self.cut {
+            Some(cut) if self.failures == 0 => Way::Wide(cut),
+            _ if self.failures % 2 == 1 || cursor.lap.is_some() && self.failures > 0 => Way::Any {
+                limit: if self.large { MAX_WIDE_PAGE } else { MAX_PAGE },
+                max_bytes: usize::MAX,
+            },
+            _ => Way::From { keepers, large: self.large },
+        }
+    }
+
+    /// Takes in a page that `tally` has yet to get. Returns whether it is the last.
+    pub fn on_page(&mut self, now: Now, tally: &mut Tally, more: bool, cut: Option<Cut>) -> bool {
         // A lap that was under way may have marks from before the sweep.
-        let in_lap = self.followers.all[&call].cursor.as_ref().is_some_and(|it| it.lap.is_some());
-        let late_enough = current && (sweep.cut.is_some() || !in_lap);
-        let cut = page.as_ref().ok().filter(|_| late_enough).and_then(|page| page.1);
-        if let Some(Follower { state: State::Sweeping(sweep), given, .. }) =
-            self.followers.all.get_mut(&call).map(Box::as_mut)
-        {
-            sweep.cut = if page.is_ok() { cut } else { sweep.cut };
-            // Those must be remembered until then, however many follow.
-            if cut.is_some() && std::mem::take(&mut sweep.overlaps) {
-                given.split(Key::first_at(self.now.wall).max(given.split_at().unwrap_or(Key::MIN)));
-            }
+        let late_enough = !self.is_stale && (self.cut.is_some() || tally.cursor().lap.is_none());
+        (self.cut, self.large) = (cut.filter(|_| late_enough), more);
+        self.failures = if more { self.failures % 2 } else { 0 };
+        // What went out of turn must be remembered until then, however much follows.
+        if self.cut.is_some() && std::mem::take(&mut self.overlaps) {
+            let given = tally.given_mut();
+            given.split(Key::first_at(now.wall).max(given.split_at().unwrap_or(Key::MIN)));
         }
-        let Ok((Page { messages, cursors, newer, more, expired, .. }, _)) = page else {
-            return self.followers.failed.push(call);
-        };
-        if expired {
-            self.reply(call, Reply::Notice(Notice::Expired));
-        }
-        messages
-            .into_iter()
-            .zip(cursors)
-            .for_each(|(message, cursor)| self.give(call, Event { message, cursor }));
-        let Some(follower) = self.followers.all.get_mut(&call) else { return };
-        let swept = follower.cursor.insert(newer).marks.clone();
-        if let State::Sweeping(sweep) = &mut follower.state {
-            sweep.large = more;
-        }
-        if more || !current {
-            return self.followers.queue.push_back(call);
-        }
-        if let State::Sweeping(sweep) = std::mem::replace(&mut follower.state, State::Live) {
-            self.followers.held -= sweep.held_weight;
-            for (message, marks) in sweep.held {
-                // Other keepers' marks may cover what was left to the sweep, and only they hold.
-                let marks = marks.filter(|marks| marks.same_keepers(&swept));
-                self.give_live(call, message, marks.as_ref());
-            }
-            self.followers.all.get_mut(&call).into_iter().for_each(|it| it.given.join());
-        }
+        !more && !self.is_stale
     }
 
-    /// Keeps a live message until the sweep is over, so that the user gets them in order.
-    pub(super) fn hold(&mut self, call: Call, message: Message, marks: Option<Marks>) {
-        let Followers { all, held, .. } = &mut self.followers;
-        let Some(Follower { state: State::Sweeping(sweep), given, .. }) =
-            all.get_mut(&call).map(Box::as_mut)
-        else {
-            return;
-        };
-        let added = size_of::<(Message, Option<Marks>)>() + message.payload.len();
-        let key = message.key;
-        sweep.held.push((message, marks));
-        sweep.held_weight += added;
-        *held += added;
-        if sweep.held_weight > MAX_HELD || *held > MAX_ALL_HELD {
-            *held -= std::mem::take(&mut sweep.held_weight);
-            sweep.held = Vec::new();
-            self.begin_sweep(call);
-        } else if sweep.held_weight > MAX_HELD / 2 && given.split_at().is_none() {
-            sweep.overlaps = sweep.cut.is_none();
+    /// Keeps a batch until the sweep is over, so that the user gets messages in order. If the node
+    /// `is_full` of such, it drops them all.
+    pub fn hold(&mut self, now: Now, tally: &mut Tally, mut batch: Opened, is_full: bool) {
+        let mut newest = Key::MIN;
+        let arrived = batch.reports.last().map(|report| report.to).unwrap_or_default();
+        for slot in batch.messages.values_mut() {
+            let split = tally.given().split_at();
+            if let Some(ahead) = slot.take_if(|it| split.is_some_and(|through| it.key > through)) {
+                tally.give_out_of_turn(now.instant, &ahead, arrived);
+            }
+            newest = newest.max(slot.as_ref().map_or(Key::MIN, |message| message.key));
+            self.weight += size_of::<Message>() + slot.as_ref().map_or(0, |it| it.payload.len());
+        }
+        let listed: usize = batch.reports.iter().map(|report| 8 + report.arrivals.len()).sum();
+        self.weight += size_of::<Opened>() + 16 * listed;
+        self.held.push(batch);
+        if self.weight > MAX_HELD || is_full {
+            (self.held, self.weight) = (Vec::new(), 0);
+            self.restart(Cause::Move);
+        } else if self.weight > MAX_HELD / 2 && tally.given().split_at().is_none() {
+            self.overlaps = self.cut.is_none();
             // The topic may be faster than any reading. Later messages go out of turn, and the gap
             // grows no more.
-            given.split(key.min(Key::first_at(self.now.wall)));
+            tally.given_mut().split(newest.min(Key::first_at(now.wall)));
         }
+    }
+
+    /// Gives what it held.
+    pub fn finish(self, now: Instant, tally: &mut Tally, keep: usize) {
+        self.held.iter().for_each(|batch| _ = tally.take(now, batch, true, keep));
+        tally.given_mut().join();
     }
 }

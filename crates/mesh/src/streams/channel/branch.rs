@@ -1,0 +1,171 @@
+//! The lower half of a channel: who gets its messages, and where a newcomer starts.
+
+use std::time::Duration;
+
+use base::{Instant, Key, Refusal, Stamp, TopicId};
+
+use crate::api::MAX_AHEAD;
+use crate::machine::LinkId;
+use crate::streams::billing::Parcel;
+use crate::streams::host::Cx;
+use crate::streams::recent::Recent;
+use crate::streams::sink::Sink;
+use crate::wire::cursor::{Marks, Name};
+use crate::wire::frame::{Batch, Delivery, Item, Report, Start};
+
+/// The arrivals of one message at its keepers are seldom further apart.
+const USUAL_SPREAD: Duration = Duration::from_secs(3);
+/// A newcomer to a topic that is busier than this reads history once.
+const MAX_PASSED: usize = 16 << 10;
+
+pub struct Branch {
+    sinks: Vec<Sink>,
+    /// They start when the channel is live.
+    waiting: Vec<Sink>,
+    is_followed: bool,
+    /// The last report of each keeper that has gone down.
+    standing: Vec<Report>,
+    pub recent: Recent,
+    through: Key,
+    pub depth: u8,
+    pub last_message: Option<Instant>,
+}
+
+impl Default for Branch {
+    fn default() -> Self {
+        let (sinks, waiting, standing, recent, last_message) = Default::default();
+        let (is_followed, through, depth) = (false, Key::MIN, 0);
+        Self { sinks, waiting, is_followed, standing, recent, through, depth, last_message }
+    }
+}
+
+impl Branch {
+    pub fn is_unused(&self) -> bool {
+        self.sinks.is_empty() && self.waiting.is_empty() && !self.is_followed
+    }
+
+    pub fn is_followed(&self) -> bool {
+        self.is_followed
+    }
+
+    /// Whether a sink waits for it to start.
+    pub fn is_awaited(&self) -> bool {
+        !self.waiting.is_empty()
+    }
+
+    pub fn forget_reports(&mut self) {
+        self.standing.clear();
+    }
+
+    pub fn follow(&mut self, followed: bool) {
+        self.is_followed = followed;
+    }
+
+    pub fn links(&self) -> impl Iterator<Item = LinkId> {
+        self.sinks.iter().chain(&self.waiting).map(|sink| sink.link)
+    }
+
+    pub fn marks(&self) -> Marks {
+        self.standing.iter().map(|report| (report.keeper, report.to)).collect()
+    }
+
+    pub fn add(&mut self, cx: &mut Cx, sink: Sink) -> Result<(), Refusal> {
+        cx.billing.open_stream(cx.host, sink.link)?;
+        self.waiting.push(sink);
+        Ok(())
+    }
+
+    /// Removes the sink of `link` if it is no newer than `stream`. Returns false if a newer stays.
+    pub fn retire(&mut self, cx: &mut Cx, link: LinkId, stream: u64) -> bool {
+        for sinks in [&mut self.sinks, &mut self.waiting] {
+            let old = sinks.extract_if(.., |sink| sink.link == link && sink.stream <= stream);
+            old.for_each(|_| cx.billing.close_stream(link));
+        }
+        self.links().all(|other| other != link)
+    }
+
+    /// Ends the sinks that have yet to start, or `all`.
+    pub fn end(&mut self, cx: &mut Cx, topic: TopicId, reason: Refusal, all: bool) {
+        for sink in self.waiting.drain(..).chain(self.sinks.extract_if(.., |_| all)) {
+            cx.billing.close_stream(sink.link);
+            sink.end(cx, topic, reason.passed_on());
+        }
+    }
+
+    /// No real message is stamped far ahead, and a source that says so must not make all that
+    /// follow look late.
+    pub fn advance(&mut self, wall: Stamp, key: Key) {
+        self.through = self.through.max(key.min(Key::first_at(wall + MAX_AHEAD)));
+    }
+
+    /// `later`: reports that have yet to go down.
+    pub fn start(&self, topic: TopicId, retired: &[Name], later: &[Report]) -> Start {
+        let standing = self.standing.iter().filter(|report| !retired.contains(&report.keeper));
+        let reports: Vec<_> = standing.chain(later).cloned().collect();
+        let marks: Marks = reports.iter().map(|report| (report.keeper, report.to)).collect();
+        let passed = self.recent.after(marks.oldest() - USUAL_SPREAD).take(MAX_PASSED).collect();
+        Start { topic, through: self.through, depth: self.depth, reports, passed }
+    }
+
+    pub fn start_waiting(&mut self, cx: &mut Cx, start: &Start) {
+        for mut sink in std::mem::take(&mut self.waiting) {
+            sink.send(cx, Item::Started(start.clone()));
+            self.sinks.reserve_exact(base::growth(self.sinks.len(), self.sinks.capacity()));
+            self.sinks.push(sink);
+        }
+    }
+
+    /// Has every sink check whether it has missed something.
+    pub fn start_again(&mut self, cx: &mut Cx, start: &Start) {
+        self.forget_reports();
+        self.note(&start.reports, &[]);
+        self.sinks.iter_mut().for_each(|sink| sink.send(cx, Item::Started(start.clone())));
+    }
+
+    /// Takes reports as gone down.
+    pub fn note(&mut self, reports: &[Report], retired: &[Name]) {
+        self.standing.retain(|report| !retired.contains(&report.keeper));
+        for report in reports {
+            match self.standing.iter().position(|it| it.keeper == report.keeper) {
+                Some(at) => self.standing[at].clone_from(report),
+                None if self.standing.len() < base::GROUP => {
+                    self.standing.reserve_exact(1);
+                    self.standing.push(report.clone());
+                }
+                None => {}
+            }
+        }
+        self.recent.forget(self.standing.iter().map(|it| it.to).min().unwrap_or_default());
+    }
+
+    /// Sends a batch to every sink, and ends those that cannot pay.
+    pub fn pass(
+        &mut self,
+        cx: &mut Cx,
+        topic: TopicId,
+        (reports, retired): (&[Report], &[Name]),
+        parcels: &[Parcel],
+    ) {
+        self.note(reports, retired);
+        for parcel in parcels {
+            self.advance(cx.host.now().wall, parcel.record.key());
+            self.last_message = Some(cx.now);
+        }
+        self.sinks.retain_mut(|sink| match cx.billing.charge(cx.host, sink.link, parcels) {
+            Ok(numbers) => {
+                let records = parcels.iter().map(|parcel| parcel.record.clone());
+                let deliveries =
+                    records.zip(numbers).map(|(record, number)| Delivery { record, number });
+                let (reports, retired) = (reports.to_vec(), retired.to_vec());
+                let batch = Batch { topic, reports, deliveries: deliveries.collect(), retired };
+                sink.send(cx, Item::Batch(batch));
+                true
+            }
+            Err(reason) => {
+                cx.billing.close_stream(sink.link);
+                sink.end(cx, topic, reason);
+                false
+            }
+        });
+    }
+}

@@ -1,0 +1,153 @@
+//! Where a channel's messages should come from.
+//!
+//! Everybody prefers the same home as a topic's root. A crowd spreads over the other stores of the
+//! cell, which everybody ranks alike for that topic. Each of those takes from one of higher rank,
+//! so they form a tree.
+
+use arrayvec::ArrayVec;
+use base::{COPIES, GROUP, NodeId, TopicId};
+
+use super::source::Source;
+use crate::client::read_quorum;
+use crate::link::LOCAL;
+use crate::machine::LinkId;
+use crate::streams::host::Host;
+use crate::wire::cursor::Name;
+use crate::wire::frame::Upstream;
+
+/// One that has been sent away this often insists.
+pub const MOST_CROWDED: u8 = 4;
+/// The stores that take from one of higher rank.
+const BRANCHING: usize = 5;
+
+pub enum Choice {
+    One(LinkId, Upstream),
+    /// Be the root, with these further witnesses. Each is eager or not.
+    Root(ArrayVec<(LinkId, Name, bool), GROUP>),
+}
+
+/// A read quorum, and where that is the root alone, a second to keep it honest.
+pub fn enough_witnesses(keepers: usize) -> usize {
+    if keepers > COPIES { 3 } else { 2 }
+}
+
+pub struct Chooser<'a> {
+    pub host: &'a mut dyn Host,
+    pub topic: TopicId,
+    pub reach: u8,
+    pub crowding: u8,
+    pub failed: &'a [LinkId],
+    pub sinks: Vec<LinkId>,
+}
+
+impl Chooser<'_> {
+    /// `witnesses`: those that the channel has, if it is a root.
+    pub fn choose(mut self, witnesses: &[Source]) -> Option<Choice> {
+        let group = self.host.group(self.topic);
+        let (mut keepers, view) = (group.keepers.clone(), group.view);
+        keepers.get_mut(..COPIES)?.rotate_left(usize::from(self.topic.0[15]) % COPIES);
+        let (homes, spares) = keepers.split_at(COPIES);
+        let is_home = homes.contains(&self.host.id());
+        let root = self.as_root(&keepers, witnesses);
+        if self.reach == 0 || root.is_some() && (is_home || !witnesses.is_empty()) {
+            return root;
+        }
+        let is_near = self.host.distance(self.topic) == 0;
+        if is_near
+            && self.reach > 1
+            && self.crowding > 0
+            && let Some(store) = self.spread(homes)
+        {
+            return Some(store);
+        }
+        let insist = !is_near || self.reach == 1 || self.crowding > 0;
+        if let Some(home) = self.first_of(homes) {
+            return Some(Choice::One(home, Upstream::Root { view, insist }));
+        }
+        // A spare may be linked to a home, and otherwise is a root itself.
+        let role = match self.reach {
+            1 => Upstream::Root { view, insist: true },
+            _ => Upstream::Relay(1),
+        };
+        let spare = self.first_of(spares).map(|spare| Choice::One(spare, role));
+        let spare = root.or(spare.filter(|_| is_near || self.reach == 1));
+        spare.or_else(|| {
+            let (relays, avoid) = (self.reach - 1, [self.failed, &self.sinks].concat());
+            let hop = self.host.next_hop(self.topic, relays, &avoid)?;
+            Some(Choice::One(hop, Upstream::Relay(relays)))
+        })
+    }
+
+    /// Those of `stores` that have not failed us, the doubtful ones last.
+    fn linked(&self, stores: &[NodeId]) -> Vec<(LinkId, NodeId)> {
+        let linked = stores.iter().filter_map(|store| Some((self.host.link_to(store)?, *store)));
+        let mut linked: Vec<_> = linked.filter(|(link, _)| !self.failed.contains(link)).collect();
+        linked.sort_by_key(|&(link, _)| self.host.is_doubtful(link));
+        linked
+    }
+
+    fn first_of(&self, stores: &[NodeId]) -> Option<LinkId> {
+        self.linked(stores).into_iter().map(|it| it.0).find(|link| !self.sinks.contains(link))
+    }
+
+    fn as_root(&self, keepers: &[NodeId], have: &[Source]) -> Option<Choice> {
+        let (me, view) = (self.host.id(), self.host.group(self.topic).view);
+        self.host.log(self.topic, view).ok().filter(|_| !self.host.is_isolated())?;
+        let mut added = ArrayVec::new();
+        if have.is_empty() {
+            added.push((LOCAL, Name::from(me), true));
+        }
+        let is_home = |keeper: &NodeId| keepers[..COPIES].contains(keeper);
+        let is_lazy = |it: &Source| matches!(it.role, Upstream::Witness { eager: false, .. });
+        let mut needs_lazy = is_home(&me) && !have.iter().any(is_lazy);
+        let mut fellows = self.linked(keepers);
+        fellows.retain(|(link, _)| have.iter().all(|source| source.link != *link));
+        while have.len() + added.len() < enough_witnesses(keepers.len()) {
+            let order =
+                |it: &(LinkId, NodeId)| (self.host.is_doubtful(it.0), is_home(&it.1) != needs_lazy);
+            let Some(best) = (0..fellows.len()).min_by_key(|&at| order(&fellows[at])) else {
+                break;
+            };
+            let (link, fellow) = fellows.remove(best);
+            let lazy = needs_lazy && is_home(&fellow);
+            needs_lazy &= !lazy;
+            added.push((link, fellow.into(), !lazy));
+        }
+        let has_quorum = have.len() + added.len() >= read_quorum(keepers.len());
+        (has_quorum && !self.failed.contains(&LOCAL)).then_some(Choice::Root(added))
+    }
+
+    /// Another store for one that has been sent away from a crowd.
+    fn spread(&mut self, homes: &[NodeId]) -> Option<Choice> {
+        let (me, view) = (self.host.id(), self.host.group(self.topic).view);
+        let mut ranked = self.host.stores_near(self.topic);
+        ranked.retain(|store| !homes.contains(store));
+        ranked.sort_by_key(|store| (store.prefix() ^ self.topic.prefix()).wrapping_mul(SCRAMBLE));
+        ranked.splice(..0, homes.iter().copied());
+        let (range, insist) = match ranked.iter().position(|&store| store == me) {
+            Some(own) => (0..own / BRANCHING + 1, true),
+            None if self.crowding == MOST_CROWDED => (0..ranked.len(), true),
+            // Ranks 1 and 2, then 3 to 8, then 9 to 26.
+            None => {
+                (3usize.pow(u32::from(self.crowding) - 1)..3usize.pow(self.crowding.into()), false)
+            }
+        };
+        let (range, insist) = match range.start < ranked.len() {
+            true => (range.start..range.end.min(ranked.len()), insist),
+            false => (0..ranked.len(), true),
+        };
+        let mut candidates = ranked[range].to_vec();
+        match ranked.contains(&me) {
+            true => candidates.reverse(),
+            false => self.host.rng().shuffle(&mut candidates),
+        }
+        let link = self.first_of(&candidates)?;
+        let is_home = self.host.peer(link).is_some_and(|peer| homes.contains(&peer));
+        let role =
+            if is_home { Upstream::Root { view, insist } } else { Upstream::Spreader { insist } };
+        Some(Choice::One(link, role))
+    }
+}
+
+/// An odd number with its bits well mixed: 2^64 over the golden ratio.
+const SCRAMBLE: u64 = 0x9e37_79b9_7f4a_7c15;

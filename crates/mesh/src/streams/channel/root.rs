@@ -1,0 +1,243 @@
+//! The root of a tree: a keeper that feeds a topic, with two fellows as its *witnesses*.
+//!
+//! The three are a read quorum, so together they see every acknowledged message. A spare has only
+//! what a home missed, and sends that at once. A second home has what the root has, and only
+//! reports on it now and then. Those reports ride down on the next message, so subscribers see
+//! whether the root left anything out.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use base::{Instant, Map, Refusal, Stamp};
+use store::{Came, REARRIVAL};
+
+use super::Channel;
+use super::search::Agenda;
+use super::source::fit;
+use crate::link::LOCAL;
+use crate::machine::LinkId;
+use crate::streams::billing::Parcel;
+use crate::streams::host::Cx;
+use crate::streams::sink::weight;
+use crate::wire::cursor::{Marks, Name};
+use crate::wire::frame::{Batch, Frame, Item, Print, Report};
+
+/// Witnesses are polled this long after a message,
+const POLL_AFTER: Duration = Duration::from_secs(10);
+/// or after this many, though at most once a second.
+const POLL_MESSAGES: usize = 64;
+const POLL_PAUSE: Duration = Duration::from_secs(1);
+/// A poll may come too soon for a message that is younger than this.
+const UNSETTLED: Duration = Duration::from_secs(3);
+/// A witness that has not answered a poll by then is replaced.
+const PATIENCE: Duration = Duration::from_secs(9);
+/// Reports that wait for a message to ride on. More go down alone.
+const MAX_UNSENT: usize = 4;
+/// The weight of a witness's batches that wait for records that we have asked it for.
+const MAX_BLOCKED: usize = 1 << 20;
+
+#[derive(Default)]
+pub struct Root {
+    witnesses: Map<LinkId, Witness>,
+    /// How far each has reported.
+    marks: Marks,
+    unsent: Vec<Report>,
+    retired: Vec<Name>,
+    /// It has been live, so what it gathers goes down.
+    begun: bool,
+    /// Subscribers may have missed something that they must read from history.
+    has_gap: bool,
+    polled: Instant,
+    unpolled: usize,
+    poll_is_due: bool,
+}
+
+/// This node's own log is one too.
+struct Witness {
+    name: Name,
+    /// The first lists records that we have asked for.
+    blocked: VecDeque<Batch>,
+    blocked_weight: usize,
+    /// Since when it has owed an answer.
+    asked: Option<Instant>,
+}
+
+impl Root {
+    pub fn enrol(&mut self, link: LinkId, name: Name) {
+        let witness = Witness { name, blocked: VecDeque::new(), blocked_weight: 0, asked: None };
+        self.witnesses.reserve_exact(1);
+        self.witnesses.insert(link, witness);
+    }
+
+    pub fn dismiss(&mut self, link: LinkId) {
+        let Some(Witness { name, .. }) = self.witnesses.swap_remove(&link) else { return };
+        self.unsent.retain(|report| report.keeper != name);
+        if !self.retired.contains(&name) {
+            self.retired.push(name);
+        }
+    }
+
+    /// The keepers that have been dismissed, and the reports, that have yet to go down.
+    pub fn unsent(&self) -> (&[Name], &[Report]) {
+        (&self.retired, &self.unsent)
+    }
+
+    fn take_unsent(&mut self) -> (Vec<Report>, Vec<Name>) {
+        (std::mem::take(&mut self.unsent), std::mem::take(&mut self.retired))
+    }
+}
+
+impl Channel {
+    fn root(&mut self) -> &mut Root {
+        self.root.as_mut().expect("only a root has witnesses")
+    }
+
+    pub(super) fn gather(
+        &mut self,
+        cx: &mut Cx,
+        agenda: &mut Agenda,
+        link: LinkId,
+        batch: Batch,
+    ) -> Result<(), Refusal> {
+        let (topic, view, peer) = (self.topic, self.search.view, cx.host.peer(link));
+        let witness = &mut self.root().witnesses[&link];
+        let is_its = |it: &Report| {
+            it.keeper == witness.name && peer.is_none_or(|id| it.is_signed_by(&id, topic, view))
+        };
+        if batch.reports.len() > 1 || !fit(&batch.reports) || !batch.reports.iter().all(is_its) {
+            return Err(Refusal::Invalid);
+        }
+        let mut is_answer = batch.reports.is_empty();
+        match witness.blocked.front_mut() {
+            Some(first) if is_answer => first.deliveries.extend(batch.deliveries),
+            Some(_) => {
+                witness.blocked_weight += weight(&Item::Batch(batch.clone()));
+                witness.blocked.push_back(batch);
+                let room = witness.blocked_weight <= MAX_BLOCKED;
+                return if room { Ok(()) } else { Err(Refusal::Overloaded) };
+            }
+            None if is_answer => return Err(Refusal::Invalid),
+            None => witness.blocked.push_back(batch),
+        }
+        let mut blocked = std::mem::take(&mut witness.blocked);
+        (witness.asked, witness.blocked_weight) = (None, 0);
+        while let Some(batch) = blocked.pop_front() {
+            let lacking = self.lacking(link, &batch);
+            if !lacking.is_empty() && !is_answer {
+                let stream = self.source(link).expect("it has sent this").stream;
+                cx.out.send(link, Frame::Want { topic, stream, prints: lacking });
+                blocked.push_front(batch);
+                let witness = &mut self.root().witnesses[&link];
+                (witness.blocked, witness.asked) = (blocked, Some(cx.now));
+                self.plan_poll(cx, agenda);
+                return Ok(());
+            }
+            self.root().has_gap |= !lacking.is_empty();
+            self.take_report(cx, agenda, link, batch);
+            is_answer = false;
+        }
+        self.settle(cx, agenda);
+        Ok(())
+    }
+
+    /// What a witness lists, and has neither gone by nor come with its report.
+    fn lacking(&self, link: LinkId, batch: &Batch) -> Vec<Print> {
+        let Some(root) = self.root.as_ref().filter(|root| root.begun && link != LOCAL) else {
+            return Vec::new();
+        };
+        let report = &batch.reports[0];
+        let sent = |print| batch.deliveries.iter().any(|it| Print::of(it.record.key()) == print);
+        let listed = report.after(root.marks.since(report.keeper)).map(|(_, print)| print);
+        listed.filter(|&print| !self.branch.recent.has(print) && !sent(print)).collect()
+    }
+
+    fn take_report(&mut self, cx: &mut Cx, agenda: &mut Agenda, link: LinkId, mut batch: Batch) {
+        let (report, mut parcels) = (batch.reports.remove(0), Vec::new());
+        let (root, recent) = (self.root.as_mut().expect("as above"), &mut self.branch.recent);
+        let since = if root.begun { root.marks.since(report.keeper) } else { Stamp(0) };
+        root.has_gap |= root.begun && report.from > since;
+        for (arrived, print) in report.after(since) {
+            let first = recent.add(print, arrived);
+            // A publish that is tried again may have failed before a subscriber came.
+            let is_retry =
+                |first| arrived - first > REARRIVAL && Came::of(arrived) == Came::Published;
+            let mut records = batch.deliveries.iter().map(|delivery| &delivery.record);
+            let record =
+                records.find(|it| Print::of(it.key()) == print && it.topic() == self.topic);
+            let record = record.filter(|_| first.is_none_or(is_retry)).cloned();
+            parcels.extend(record.map(|record| Parcel {
+                record,
+                new: first.is_none(),
+                bill: None,
+            }));
+        }
+        root.marks.set(report.keeper, report.to);
+        root.retired.retain(|&name| name != report.keeper);
+        root.unsent.push(report);
+        root.unpolled += parcels.len();
+        if !root.begun {
+            let (reports, retired) = root.take_unsent();
+            self.branch.note(&reports, &retired);
+        } else if !parcels.is_empty() || root.unsent.len() > MAX_UNSENT {
+            let unsent = root.take_unsent();
+            self.pass(cx, agenda, unsent, parcels);
+        }
+        self.source(link).expect("it has sent this").started = true;
+        if self.root().unpolled >= POLL_MESSAGES && cx.now - self.root().polled >= POLL_PAUSE {
+            self.poll(cx);
+        }
+        if self.branch.last_message == Some(cx.now) || self.root().unpolled > 0 {
+            self.plan_poll(cx, agenda);
+        }
+    }
+
+    /// Goes live once every witness has started. Sinks hear of a new one only if there is a gap.
+    pub(super) fn settle(&mut self, cx: &mut Cx, agenda: &mut Agenda) {
+        if !self.search.may_end() || self.sources.iter().any(|source| !source.started) {
+            return;
+        }
+        let root = self.root();
+        if !std::mem::replace(&mut root.begun, true) | std::mem::take(&mut root.has_gap) {
+            self.branch.advance(cx.host.now().wall, base::Key::first_at(cx.host.now().wall));
+            self.branch.depth = 0;
+            let start = self.start();
+            self.root().take_unsent();
+            self.branch.start_again(cx, &start);
+        } else if self.search.is_over() {
+            return;
+        }
+        self.go_live(cx, agenda);
+    }
+
+    fn plan_poll(&mut self, cx: &mut Cx, agenda: &mut Agenda) {
+        if !std::mem::replace(&mut self.root().poll_is_due, true) {
+            agenda.polls.push_back((cx.now + POLL_AFTER, self.topic));
+        }
+    }
+
+    fn poll(&mut self, cx: &mut Cx) {
+        let root = self.root.as_mut().expect("only a root polls");
+        (root.polled, root.unpolled) = (cx.now, 0);
+        for source in self.sources.iter().filter(|it| it.link != LOCAL && it.started) {
+            root.witnesses[&source.link].asked.get_or_insert(cx.now);
+            let poll = Frame::Poll { topic: self.topic, stream: source.stream };
+            cx.out.send_later(cx.now, source.link, poll);
+        }
+    }
+
+    pub(super) fn on_poll_due(&mut self, cx: &mut Cx, agenda: &mut Agenda) {
+        let Some(root) = self.root.as_mut().filter(|root| root.poll_is_due) else { return };
+        root.poll_is_due = false;
+        let is_late = |witness: &Witness| witness.asked.is_some_and(|at| cx.now - at > PATIENCE);
+        let late = root.witnesses.iter().find(|it| is_late(it.1)).map(|it| *it.0);
+        let uncovered = self.branch.last_message.is_some_and(|at| at + UNSETTLED > root.polled);
+        if uncovered || root.unpolled > 0 {
+            self.poll(cx);
+            self.plan_poll(cx, agenda);
+        }
+        match late {
+            Some(link) => self.lose(cx, agenda, link, Refusal::Unreachable),
+            None => self.add_witnesses(cx, agenda),
+        }
+    }
+}

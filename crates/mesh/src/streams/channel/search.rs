@@ -1,0 +1,347 @@
+//! Finding a source, and finding another when it fails, within one budget for the whole node.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use arrayvec::ArrayVec;
+use base::{GROUP, Instant, Map, Party, Refusal, TopicId};
+use membership::View;
+
+use super::choice::{Choice, Chooser, MOST_CROWDED, enough_witnesses};
+use super::{Channel, News};
+use crate::link::LOCAL;
+use crate::machine::LinkId;
+use crate::streams::host::Cx;
+use crate::timers::Timers;
+use crate::wire::frame::Upstream;
+
+/// Channels that may wait for an answer at one time. A lost neighbour can move a million.
+const BUDGET: usize = 256;
+/// A channel with a message this lately goes before the idle ones.
+const ACTIVE: Duration = Duration::from_secs(60);
+/// How long each node on the way may take to start a stream.
+const START_PATIENCE: Duration = Duration::from_millis(700);
+const STRAINED_SLOWNESS: u32 = 6;
+/// Tries with other sources that follow a failure at once.
+const QUICK_TRIES: u8 = 3;
+const RETRY_PAUSE: Duration = Duration::from_millis(250);
+/// Sinks are ended when an outage has lasted this long, as they may have a better way than we do.
+const SINK_PATIENCE: Duration = Duration::from_secs(2);
+/// A stream that is ended for overload or debt twice within this time pauses before it rejoins.
+const REBUFF_MEMORY: Duration = Duration::from_secs(10);
+/// The fault may be the root's, which every source leads to. So doubt moves a channel rarely.
+const LEAVE_PAUSE: Duration = Duration::from_secs(10);
+
+/// What all channels share.
+#[derive(Default)]
+pub struct Agenda {
+    pub news: VecDeque<News>,
+    pub timers: Timers<TopicId>,
+    pub polls: VecDeque<(Instant, TopicId)>,
+    /// Channels that wait for the budget: the urgent, and the rest.
+    queues: [VecDeque<TopicId>; 2],
+    asking: usize,
+    streams: u64,
+    /// The weight of each link's items that wait for earlier ones.
+    early: Map<LinkId, usize>,
+}
+
+impl Agenda {
+    pub fn new_stream(&mut self) -> u64 {
+        self.streams += 1;
+        self.streams
+    }
+
+    pub fn next_turn(&mut self) -> Option<TopicId> {
+        let has_room = self.asking < BUDGET;
+        self.queues.iter_mut().find_map(|queue| queue.pop_front_if(|_| has_room))
+    }
+
+    pub fn early(&self, link: LinkId) -> usize {
+        self.early.get(&link).copied().unwrap_or(0)
+    }
+
+    pub fn weigh(&mut self, link: LinkId, before: usize, after: usize) {
+        if before != after {
+            match self.early(link) + after - before {
+                0 => self.early.swap_remove(&link),
+                weight => self.early.insert(link, weight),
+            };
+        }
+    }
+
+    /// Whether all that channels took has been given back.
+    pub fn is_settled(&self) -> bool {
+        self.asking == 0 && self.early.is_empty()
+    }
+
+    pub fn shrink(&mut self) {
+        self.queues.iter_mut().filter(|it| it.is_empty()).for_each(VecDeque::shrink_to_fit);
+    }
+}
+
+pub struct Search {
+    /// The keepers that its sources were asked under.
+    pub view: View,
+    /// How many further nodes it may go through, the root included.
+    pub reach: u8,
+    /// How often it has been sent away from a crowd.
+    crowding: u8,
+    /// `None` while it is live.
+    outage: Option<Box<Outage>>,
+    rebuffed: Option<Instant>,
+    may_leave: Instant,
+}
+
+struct Outage {
+    began: Instant,
+    phase: Phase,
+    tries: u8,
+    avoid: ArrayVec<LinkId, { GROUP + 1 }>,
+    /// A neighbour has refused us at our hard limit, which explains whatever else fails.
+    over_quota: bool,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Phase {
+    Queued,
+    /// Until `deadline`. It is `budgeted` unless it asks for a sink whose own budget has paid.
+    Asking {
+        deadline: Instant,
+        budgeted: bool,
+    },
+    Paused(Instant),
+}
+
+impl Search {
+    pub fn new(now: Instant) -> Self {
+        let (outage, may_leave) = (Some(Outage::new(now)), now);
+        Self { view: View(0), reach: 0, crowding: 0, outage, rebuffed: None, may_leave }
+    }
+
+    pub fn is_over(&self) -> bool {
+        self.outage.is_none()
+    }
+
+    /// Whether it has asked for all the sources that it lacks.
+    pub fn may_end(&self) -> bool {
+        self.outage.as_ref().is_none_or(|it| matches!(it.phase, Phase::Asking { .. }))
+    }
+
+    fn enter(&mut self, agenda: &mut Agenda, phase: Phase) {
+        let Some(outage) = &mut self.outage else { return };
+        let cost = |phase| usize::from(matches!(phase, Phase::Asking { budgeted: true, .. }));
+        agenda.asking = agenda.asking + cost(phase) - cost(outage.phase);
+        outage.phase = phase;
+    }
+
+    fn end(&mut self, agenda: &mut Agenda) {
+        self.enter(agenda, Phase::Queued);
+        self.outage = None;
+    }
+
+    fn outage(&mut self, now: Instant) -> &mut Outage {
+        self.outage.get_or_insert_with(|| Outage::new(now))
+    }
+}
+
+impl Outage {
+    fn new(began: Instant) -> Box<Self> {
+        let (phase, avoid) = (Phase::Paused(began), ArrayVec::new());
+        Box::new(Self { began, phase, tries: 0, avoid, over_quota: false })
+    }
+
+    fn shun(&mut self, link: LinkId) {
+        if !self.avoid.contains(&link) {
+            if self.avoid.is_full() {
+                self.avoid.remove(0);
+            }
+            self.avoid.push(link);
+        }
+    }
+}
+
+impl Channel {
+    /// Joins the queue of those that need a source.
+    pub(super) fn seek(&mut self, agenda: &mut Agenda, urgent: bool) {
+        if self.search.outage.as_ref().is_some_and(|outage| outage.phase != Phase::Queued) {
+            self.search.enter(agenda, Phase::Queued);
+            agenda.queues[usize::from(!urgent)].push_back(self.topic);
+        }
+    }
+
+    fn seek_again(&mut self, now: Instant, agenda: &mut Agenda) {
+        let is_active = self.branch.last_message.is_some_and(|at| now - at < ACTIVE);
+        self.seek(agenda, is_active || self.branch.is_awaited());
+    }
+
+    pub(super) fn take_turn(&mut self, cx: &mut Cx, agenda: &mut Agenda) {
+        if self.search.outage.as_ref().is_some_and(|outage| outage.phase == Phase::Queued) {
+            self.ask_sources(cx, agenda, true);
+        }
+    }
+
+    pub(super) fn connect(&mut self, cx: &mut Cx, agenda: &mut Agenda) {
+        self.ask_sources(cx, agenda, false);
+    }
+
+    fn choose(&self, cx: &mut Cx) -> Option<Choice> {
+        let Search { reach, crowding, .. } = self.search;
+        let failed = self.search.outage.as_ref().map_or(&[][..], |outage| &outage.avoid);
+        let sinks = self.branch.links().collect();
+        let witnesses = if self.root.is_some() { &self.sources[..] } else { &[] };
+        Chooser { host: cx.host, topic: self.topic, reach, crowding, failed, sinks }
+            .choose(witnesses)
+    }
+
+    fn ask_sources(&mut self, cx: &mut Cx, agenda: &mut Agenda, budgeted: bool) {
+        let view = cx.host.group(self.topic).view;
+        if std::mem::replace(&mut self.search.view, view) != view {
+            self.drop_sources(cx, agenda, |_| true);
+        }
+        match self.choose(cx) {
+            Some(Choice::One(link, role)) => {
+                self.drop_sources(cx, agenda, |_| true);
+                self.ask(cx, agenda, link, role);
+            }
+            Some(Choice::Root(witnesses)) => {
+                if self.root.is_none() {
+                    self.drop_sources(cx, agenda, |_| true);
+                    self.branch.forget_reports();
+                }
+                for (link, name, eager) in witnesses {
+                    self.root.get_or_insert_default().enrol(link, name);
+                    self.ask(cx, agenda, link, Upstream::Witness { view, eager });
+                }
+            }
+            None => {
+                let outage = self.search.outage(cx.now);
+                outage.avoid.clear();
+                outage.tries = outage.tries.max(QUICK_TRIES);
+                let reason = cx.host.log(self.topic, view).err().filter(|_| self.search.reach == 0);
+                return self.try_again(cx, agenda, reason.unwrap_or(Refusal::Unreachable));
+            }
+        }
+        // A source that is only slow has done most of the work, and the next would be as slow.
+        let hops =
+            if self.root.is_some() { 2 } else { u32::from(cx.host.distance(self.topic)) + 3 };
+        let slowness = 1 + u32::from(self.search.outage(cx.now).tries.saturating_sub(1).min(3));
+        let slowness = if cx.host.is_strained() { STRAINED_SLOWNESS } else { slowness };
+        let deadline = cx.now + START_PATIENCE * hops * slowness;
+        self.search.enter(agenda, Phase::Asking { deadline, budgeted });
+        agenda.timers.set(deadline, self.topic);
+        if self.root.is_some() {
+            self.settle(cx, agenda);
+        }
+    }
+
+    /// A root that went live with few witnesses takes more when it can.
+    pub(super) fn add_witnesses(&mut self, cx: &mut Cx, agenda: &mut Agenda) {
+        let keepers = cx.host.group(self.topic).keepers.len();
+        if self.search.is_over() && self.sources.len() < enough_witnesses(keepers) {
+            self.search.outage(cx.now);
+            self.seek(agenda, true);
+        }
+    }
+
+    pub(super) fn go_live(&mut self, cx: &mut Cx, agenda: &mut Agenda) {
+        self.search.end(agenda);
+        if self.branch.is_awaited() || self.branch.is_followed() {
+            let start = self.start();
+            self.branch.start_waiting(cx, &start);
+            agenda.news.extend(self.branch.is_followed().then_some(News::Started(start)));
+        }
+    }
+
+    /// Either a pause is over, or a source has been too slow to start.
+    pub(super) fn on_timer(&mut self, cx: &mut Cx, agenda: &mut Agenda, at: Instant) {
+        let Some(outage) = &mut self.search.outage else { return };
+        match outage.phase {
+            Phase::Paused(until) if until == at => self.seek_again(cx.now, agenda),
+            Phase::Asking { deadline, .. } if deadline == at => {
+                self.sources.iter().filter(|it| !it.started).for_each(|it| outage.shun(it.link));
+                let is_own = self.source(LOCAL).is_some_and(|source| !source.started);
+                self.drop_sources(cx, agenda, |source| !source.started || is_own);
+                self.try_again(cx, agenda, Refusal::Unreachable);
+            }
+            _ => {}
+        }
+    }
+
+    /// The source on `link` has sent us away from its crowd.
+    pub(super) fn give_way(&mut self, cx: &mut Cx, agenda: &mut Agenda, link: LinkId) {
+        let may_refuse = self.source(link).is_some_and(|source| {
+            use Upstream::{Root, Spreader};
+            !source.started
+                && matches!(source.role, Root { insist: false, .. } | Spreader { insist: false })
+        });
+        if !may_refuse {
+            return self.lose(cx, agenda, link, Refusal::Invalid);
+        }
+        self.search.crowding = MOST_CROWDED.min(self.search.crowding + 1);
+        self.drop_sources(cx, agenda, |_| true);
+        self.seek(agenda, true);
+    }
+
+    pub(super) fn doubt(&mut self, cx: &mut Cx, agenda: &mut Agenda) {
+        if self.root.is_none() && self.search.is_over() && cx.now >= self.search.may_leave {
+            self.search.may_leave = cx.now + LEAVE_PAUSE;
+            self.lose(cx, agenda, self.sources[0].link, Refusal::Unreachable);
+        }
+    }
+
+    pub(super) fn lose(&mut self, cx: &mut Cx, agenda: &mut Agenda, link: LinkId, reason: Refusal) {
+        let (now, was_live) = (cx.now, self.search.is_over());
+        // When the group changes, the other sources are ending too, and nobody is at fault.
+        let regrouping = self.search.view != cx.host.group(self.topic).view;
+        self.drop_sources(cx, agenda, |source| source.link == link || link == LOCAL || regrouping);
+        let is_rebuff = reason.is_for_debt() || reason.is_for_load() || reason == Refusal::Invalid;
+        let again = |last| now - last < REBUFF_MEMORY;
+        let pauses = was_live && is_rebuff && self.search.rebuffed.replace(now).is_some_and(again);
+        let outage = self.search.outage(now);
+        outage.over_quota |= reason == Refusal::OverQuota;
+        outage.tries = if pauses { 2 * QUICK_TRIES - 1 } else { outage.tries };
+        if !regrouping {
+            outage.shun(link);
+        }
+        // A queued channel has yet to try anything.
+        if outage.phase != Phase::Queued {
+            self.try_again(cx, agenda, reason);
+        }
+    }
+
+    fn try_again(&mut self, cx: &mut Cx, agenda: &mut Agenda, reason: Refusal) {
+        let outage = self.search.outage(cx.now);
+        outage.tries = outage.tries.saturating_add(1);
+        let Outage { began, tries, over_quota, .. } = *outage;
+        if tries < QUICK_TRIES {
+            return self.seek_again(cx.now, agenda);
+        }
+        // Ways that failed get another turn, but not every turn, or the others would get none.
+        if cx.host.rng().u8(..4) == 0 {
+            outage.avoid.clear();
+        }
+        let reason = match reason.party() {
+            _ if cx.host.is_isolated() => Refusal::Isolated,
+            _ if over_quota => Refusal::OverQuota,
+            Party::Origin => Refusal::Unreachable,
+            _ => reason,
+        };
+        self.branch.end(cx, self.topic, reason, cx.now - began >= SINK_PATIENCE);
+        agenda.news.extend(self.branch.is_followed().then_some(News::Failed(self.topic, reason)));
+        let pause = RETRY_PAUSE * u32::from(tries - QUICK_TRIES + 1).min(8);
+        let until = cx.now + pause.mul_f32(0.5 + cx.host.rng().f32());
+        self.search.enter(agenda, Phase::Paused(until));
+        agenda.timers.set(until, self.topic);
+    }
+
+    pub(super) fn close_if_unused(&mut self, cx: &mut Cx, agenda: &mut Agenda) -> bool {
+        debug_assert!(self.root.is_some() || self.sources.len() <= 1);
+        debug_assert!(!self.search.is_over() || self.sources.iter().all(|source| source.started));
+        if self.branch.is_unused() {
+            self.drop_sources(cx, agenda, |_| true);
+            self.search.end(agenda);
+        }
+        self.branch.is_unused()
+    }
+}

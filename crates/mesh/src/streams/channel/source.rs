@@ -1,0 +1,204 @@
+//! The upper half of a channel: taking a source's items, and checking whose word they are.
+
+use base::{NodeId, Refusal, Stamp};
+
+use super::search::Agenda;
+use super::{Channel, News};
+use crate::client::read_quorum;
+use crate::machine::LinkId;
+use crate::streams::billing::Parcel;
+use crate::streams::host::Cx;
+use crate::streams::sink::Inbox;
+use crate::wire::cursor::{Marks, Name};
+use crate::wire::frame::{
+    Batch, Delivery, Frame, Item, MAX_ARRIVALS, MAX_RELAYS, MAX_REPORTS, Print, Report, Start,
+    Upstream,
+};
+
+/// A channel that mends may join one that hangs below it. Depths then rise until they pass this.
+const MAX_DEPTH: u8 = 3 * MAX_RELAYS;
+/// A relay checks one batch in this many. Subscribers check all, but only it can leave its source.
+const SAMPLING: u8 = 16;
+
+pub struct Source {
+    pub link: LinkId,
+    pub stream: u64,
+    pub role: Upstream,
+    pub started: bool,
+    inbox: Inbox,
+}
+
+impl Source {
+    pub fn put(&mut self, agenda: &mut Agenda, seq: u64, item: Item) -> Option<Item> {
+        let before = self.inbox.weight();
+        let next = self.inbox.put(seq, item);
+        agenda.weigh(self.link, before, self.inbox.weight());
+        next
+    }
+
+    pub fn take(&mut self, agenda: &mut Agenda) -> Option<Item> {
+        let before = self.inbox.weight();
+        let next = self.inbox.take();
+        agenda.weigh(self.link, before, self.inbox.weight());
+        next
+    }
+}
+
+impl Channel {
+    pub(super) fn has(&self, link: LinkId, stream: u64) -> bool {
+        self.sources.iter().any(|source| source.link == link && source.stream == stream)
+    }
+
+    pub(super) fn source(&mut self, link: LinkId) -> Option<&mut Source> {
+        self.sources.iter_mut().find(|source| source.link == link)
+    }
+
+    pub(super) fn ask(&mut self, cx: &mut Cx, agenda: &mut Agenda, link: LinkId, role: Upstream) {
+        let (topic, stream) = (self.topic, agenda.new_stream());
+        self.sources.reserve_exact(1);
+        self.sources.push(Source { link, stream, role, started: false, inbox: Inbox::default() });
+        cx.out.add_source(cx.now, link);
+        cx.out.send(link, Frame::Subscribe { topic, stream, from: role });
+    }
+
+    pub(super) fn drop_sources(
+        &mut self,
+        cx: &mut Cx,
+        agenda: &mut Agenda,
+        test: impl Fn(&Source) -> bool,
+    ) {
+        for Source { link, stream, inbox, .. } in self.sources.extract_if(.., |it| test(it)) {
+            agenda.weigh(link, inbox.weight(), 0);
+            cx.out.remove_source(link);
+            cx.out.send(link, Frame::Unsubscribe { topic: self.topic, stream });
+            self.root.iter_mut().for_each(|root| root.dismiss(link));
+        }
+        self.root.take_if(|_| self.sources.is_empty());
+    }
+
+    /// An error loses the source.
+    pub(super) fn take(
+        &mut self,
+        cx: &mut Cx,
+        agenda: &mut Agenda,
+        link: LinkId,
+        item: Item,
+    ) -> Result<(), Refusal> {
+        match item {
+            Item::Batch(batch) if self.root.is_some() => self.gather(cx, agenda, link, batch),
+            Item::Batch(batch) if self.search.is_over() => self.relay(cx, agenda, link, batch),
+            Item::Started(start) if self.root.is_none() => self.take_start(cx, agenda, start),
+            _ => Err(Refusal::Invalid),
+        }
+    }
+
+    fn take_start(
+        &mut self,
+        cx: &mut Cx,
+        agenda: &mut Agenda,
+        start: Start,
+    ) -> Result<(), Refusal> {
+        if start.depth >= MAX_DEPTH {
+            return Err(Refusal::Unreachable);
+        }
+        // The root's signature is checked too, for those who will get it at second hand.
+        let has_sinks = self.branch.links().next().is_some();
+        self.check_start(cx, &start, !has_sinks)?;
+        let newest = start.reports.iter().map(|report| report.to).max().unwrap_or_default();
+        start.passed.iter().for_each(|&print| _ = self.branch.recent.add(print, newest));
+        self.branch.advance(cx.host.now().wall, start.through);
+        self.branch.depth = start.depth + 1;
+        self.sources[0].started = true;
+        let start = Start { reports: start.reports, ..self.start() };
+        self.branch.start_again(cx, &start);
+        self.go_live(cx, agenda);
+        Ok(())
+    }
+
+    fn relay(
+        &mut self,
+        cx: &mut Cx,
+        agenda: &mut Agenda,
+        link: LinkId,
+        Batch { topic, reports, deliveries, retired }: Batch,
+    ) -> Result<(), Refusal> {
+        let is_sampled = cx.host.rng().u8(..SAMPLING) == 0;
+        let is_checked = self.branch.is_followed() || is_sampled;
+        let foreign = deliveries.iter().any(|it| it.record.topic() != topic);
+        if foreign || !fit(&reports) || is_checked && !self.are_genuine(cx, &reports, !is_sampled) {
+            return Err(Refusal::Invalid);
+        }
+        let arrived = reports.last().map_or(Stamp(0), |report| report.to);
+        let mut parcel = |Delivery { record, number }| {
+            let new = self.branch.recent.add(Print::of(record.key()), arrived).is_none();
+            let number = number.filter(|_| new);
+            let bill = number.map(|number| cx.billing.receive(cx.now, link, number, &record));
+            Parcel { record, new: bill.is_some(), bill }
+        };
+        let parcels: Vec<_> = deliveries.into_iter().map(&mut parcel).collect();
+        cx.out.on_message(cx.now, link);
+        self.pass(cx, agenda, (reports, retired), parcels);
+        Ok(())
+    }
+
+    pub(super) fn pass(
+        &mut self,
+        cx: &mut Cx,
+        agenda: &mut Agenda,
+        (reports, retired): (Vec<Report>, Vec<Name>),
+        parcels: Vec<Parcel>,
+    ) {
+        self.branch.pass(cx, self.topic, (&reports, &retired), &parcels);
+        if self.branch.is_followed() {
+            agenda.news.push_back(News::Passed(self.topic, reports, parcels));
+        }
+    }
+
+    /// Where a newcomer to a live channel starts.
+    pub(super) fn start(&self) -> Start {
+        let (retired, later) = self.root.as_deref().map(|root| root.unsent()).unwrap_or_default();
+        self.branch.start(self.topic, retired, later)
+    }
+
+    /// A channel that only relayed has taken its reports on trust.
+    pub(super) fn start_for_followers(
+        &mut self,
+        cx: &mut Cx,
+        agenda: &mut Agenda,
+    ) -> Option<Start> {
+        let start = self.search.is_over().then(|| self.start())?;
+        if self.root.is_none()
+            && let Err(reason) = self.check_start(cx, &start, true)
+        {
+            self.lose(cx, agenda, self.sources[0].link, reason);
+            return None;
+        }
+        Some(start)
+    }
+
+    fn check_start(&self, cx: &Cx, start: &Start, first_hand: bool) -> Result<(), Refusal> {
+        let marks: Marks = start.reports.iter().map(|it| (it.keeper, it.to)).collect();
+        let enough = marks.len() >= read_quorum(cx.host.group(self.topic).keepers.len()).max(1);
+        // A signature also fails if one of us has yet to hear that the keepers have changed.
+        let sound =
+            enough && fit(&start.reports) && self.are_genuine(cx, &start.reports, first_hand);
+        if sound { Ok(()) } else { Err(Refusal::StaleView) }
+    }
+
+    /// With `first_hand`, the link vouches for the reports of the keeper at its other end.
+    fn are_genuine(&self, cx: &Cx, reports: &[Report], first_hand: bool) -> bool {
+        let asked = self.sources.first().filter(|it| matches!(it.role, Upstream::Root { .. }));
+        let direct = asked.filter(|_| first_hand).and_then(|source| cx.host.peer(source.link));
+        let group = cx.host.group(self.topic);
+        reports.iter().all(|report| {
+            let signed = |keeper: &NodeId| {
+                Some(*keeper) == direct || report.is_signed_by(keeper, self.topic, group.view)
+            };
+            group.keepers.iter().filter(|&keeper| Name::from(keeper) == report.keeper).any(signed)
+        })
+    }
+}
+
+pub fn fit(reports: &[Report]) -> bool {
+    reports.len() <= MAX_REPORTS && reports.iter().all(|it| it.arrivals.len() <= MAX_ARRIVALS)
+}

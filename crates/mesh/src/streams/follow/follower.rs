@@ -1,0 +1,290 @@
+//! One subscription of this node's users.
+
+use std::time::Duration;
+
+use base::{Instant, Key, Refusal, Stamp, Topic};
+
+use super::sweep::{Cause, Sweep, Turn};
+use super::tally::{Gap, Opened, Tally};
+use super::watch::Watch;
+use super::{Manner, Queue};
+use crate::api::{Call, Notice, Page, Reply};
+use crate::client::Cut;
+use crate::streams::channel::enough_witnesses;
+use crate::streams::host::Cx;
+use crate::wire::cursor::Cursor;
+use crate::wire::frame::{Print, Start};
+
+/// After an interruption this long, messages may have come and expired with no report left to say so.
+const LONG_ABSENCE: Duration = Duration::from_secs(15);
+/// A backlog must get shorter over this many pages. Otherwise live messages come beside it.
+const TRIAL_PAGES: u32 = 8;
+/// A report seldom lists a message that was sent longer ago.
+const LATELY: Duration = Duration::from_secs(60);
+
+pub struct Follower {
+    pub call: Call,
+    pub topic: Topic,
+    pub stage: Stage,
+    /// `None` until a stream without a cursor has started.
+    pub tally: Option<Tally>,
+    pub watch: Watch,
+    may_repeat: bool,
+    /// The user has been told that it is subscribed.
+    pub is_answered: bool,
+    /// Why its channel is down, and since when.
+    pub outage: Option<(Refusal, Instant)>,
+    /// The interruption that the user last heard of, unless it is over.
+    told: Option<Refusal>,
+    told_of_expiry: bool,
+    /// It pays for nothing that arrived before.
+    pub began: Stamp,
+}
+
+pub enum Stage {
+    /// Reading history at the user's pace, with no channel yet.
+    Backlog {
+        ticket: Option<u64>,
+        pages: u32,
+        lag: Duration,
+    },
+    /// For its channel to start. With a `gap` it has a cursor that is not at history's end.
+    Waiting {
+        gap: bool,
+    },
+    Sweeping(Box<Sweep>),
+    Live,
+}
+
+/// An error ends the follower.
+pub type Outcome = Result<(), Refusal>;
+
+impl Follower {
+    pub fn new(call: Call, topic: Topic, manner: Manner, watch: Watch) -> Box<Self> {
+        let may_repeat = matches!(manner, Manner::Endless);
+        let (stage, after) = match manner {
+            Manner::Endless => (Stage::Waiting { gap: false }, None),
+            Manner::Prompt(after) => (Stage::Waiting { gap: after.is_some() }, after),
+            Manner::Paced(after) => {
+                (Stage::Backlog { ticket: None, pages: 0, lag: Duration::MAX }, Some(after))
+            }
+        };
+        let tally = after.map(|cursor| Tally::resume(cursor, may_repeat));
+        let (is_answered, outage, told, told_of_expiry, began) = Default::default();
+        Box::new(Self {
+            call,
+            topic,
+            stage,
+            tally,
+            watch,
+            may_repeat,
+            is_answered,
+            outage,
+            told,
+            told_of_expiry,
+            began,
+        })
+    }
+
+    pub fn cursor(&self) -> Option<&Cursor> {
+        self.tally.as_ref().map(Tally::cursor)
+    }
+
+    /// Whether it has asked for the page with this ticket.
+    pub fn awaits(&self, ticket: u64) -> bool {
+        match &self.stage {
+            Stage::Backlog { ticket: asked, .. } => *asked == Some(ticket),
+            Stage::Sweeping(sweep) => sweep.turn == Turn::Reading(ticket),
+            _ => false,
+        }
+    }
+
+    pub fn held_weight(&self) -> usize {
+        if let Stage::Sweeping(sweep) = &self.stage { sweep.weight() } else { 0 }
+    }
+
+    pub fn on_start(&mut self, cx: &mut Cx, queue: &mut Queue, start: &Start) {
+        let (keep, may_repeat) = (self.marks_needed(cx), self.may_repeat);
+        let tally = self.tally.get_or_insert_with(|| Tally::begin(start.topic, start, may_repeat));
+        let was_absent = self.outage.take().is_some_and(|(_, since)| cx.now - since > LONG_ABSENCE);
+        let cursor = tally.cursor().clone();
+        let gap = match self.stage {
+            Stage::Waiting { gap: true } => Some((Cause::Absence, true)),
+            _ if was_absent && self.is_answered => Some((Cause::Absence, false)),
+            Stage::Sweeping(_) => Some((Cause::Move, false)),
+            _ => (tally.rejoin(cx.now, &start.reports, keep).err())
+                .map(|gap| (Cause::Move, gap == Gap::Certain)),
+        };
+        if matches!(self.stage, Stage::Waiting { .. }) {
+            self.began = start.reports.iter().map(|report| report.to).min().unwrap_or_default();
+            self.stage = Stage::Live;
+        }
+        self.answer(cx, cursor);
+        self.watch.on_start();
+        match gap {
+            Some((cause, urgent)) => self.sweep(queue, cause, urgent),
+            None => self.tell(cx, None),
+        }
+    }
+
+    pub fn on_batch(&mut self, cx: &mut Cx, queue: &mut Queue, batch: &Opened) -> Outcome {
+        let keep = self.marks_needed(cx);
+        let Some(tally) = &mut self.tally else { return Ok(()) };
+        self.watch.on_batch(batch);
+        if matches!(self.stage, Stage::Live) {
+            if tally.take(cx.now, batch, false, keep).is_ok() {
+                if self.watch.lacks_witnesses(cx.now, &tally.cursor().marks) {
+                    self.sweep(queue, Cause::Check, true);
+                }
+                return self.give(cx);
+            }
+            self.sweep(queue, Cause::Skip, true);
+        }
+        if let (Stage::Sweeping(sweep), Some(tally)) = (&mut self.stage, &mut self.tally) {
+            sweep.hold(cx.host.now(), tally, batch.clone(), queue.is_full());
+            if sweep.turn == (Turn::Queued { urgent: false }) {
+                sweep.turn = queue.join(self.call, true);
+            }
+        }
+        self.give(cx)
+    }
+
+    /// The channel has no source. One that has had no answer waits only for the keepers.
+    pub fn on_failure(&mut self, cx: &mut Cx, reason: Refusal) -> Outcome {
+        self.outage = Some((reason, self.outage.map_or(cx.now, |(_, since)| since)));
+        if self.is_answered {
+            self.tell(cx, Some(reason));
+        } else if reason.is_for_debt() || reason.is_for_load() {
+            return Err(reason);
+        }
+        Ok(())
+    }
+
+    pub fn sweep(&mut self, queue: &mut Queue, cause: Cause, urgent: bool) {
+        match &mut self.stage {
+            Stage::Live => self.stage = Stage::Sweeping(Sweep::new(cause, self.cursor())),
+            Stage::Sweeping(sweep) if cause != Cause::Check => sweep.restart(cause),
+            _ => return,
+        }
+        if let Stage::Sweeping(sweep) = &mut self.stage
+            && sweep.turn == Turn::Parked
+        {
+            sweep.turn = queue.join(self.call, urgent);
+        }
+    }
+
+    pub fn on_swept(
+        &mut self,
+        cx: &mut Cx,
+        queue: &mut Queue,
+        page: Result<(Page, Option<Cut>), Refusal>,
+    ) -> Outcome {
+        let (Stage::Sweeping(sweep), Some(tally)) = (&mut self.stage, &mut self.tally) else {
+            return Ok(());
+        };
+        let cause = sweep.cause;
+        // History can repeat what is long forgotten, which is no reason to end a sound stream.
+        let is_clear = |page: &Page| !page.messages.iter().any(|message| tally.is_unsure(message));
+        if !page.as_ref().is_ok_and(|(page, _)| is_clear(page))
+            && let Some(cursor) = sweep.give_up()
+        {
+            tally.go_back(cursor);
+            return self.go_live(cx);
+        }
+        let (page, is_last) = match page {
+            Ok((page, cut)) => {
+                let is_last = sweep.on_page(cx.host.now(), tally, page.more, cut);
+                (page, is_last)
+            }
+            Err(reason) => {
+                (sweep.turn, sweep.failures) = (queue.fail(self.call), sweep.failures % 128 + 1);
+                if sweep.failures > 2 || reason == Refusal::OverQuota {
+                    self.tell(cx, Some(reason));
+                }
+                return Ok(());
+            }
+        };
+        let mut unheard = page.messages.iter().filter(|it| !tally.given().has(it.key));
+        if matches!(cause, Cause::Skip | Cause::Check)
+            && let Some(print) = unheard.next().map(|it| Print::of(it.key))
+            && !sweep.holds(print)
+        {
+            self.watch.await_message(cx.now, print);
+        }
+        if !is_last {
+            sweep.turn = queue.join(self.call, true);
+        }
+        self.take_page(cx, page, cause == Cause::Absence);
+        if is_last { self.go_live(cx) } else { self.give(cx) }
+    }
+
+    /// Gives a page of the backlog, less its repeats. Returns whether the backlog goes on.
+    pub fn on_backlog(&mut self, cx: &mut Cx, mut page: Page) -> Result<bool, Refusal> {
+        let Stage::Backlog { ticket, pages, lag } = &mut self.stage else { return Ok(false) };
+        (*ticket, *pages) = (None, *pages + 1);
+        let last = page.messages.last().filter(|_| pages.is_multiple_of(TRIAL_PAGES));
+        let behind = last.map(|message| cx.host.now().wall - message.key.sent_at);
+        let is_outrun = behind.is_some_and(|behind| behind >= std::mem::replace(lag, behind));
+        if !page.more || is_outrun {
+            self.stage = Stage::Waiting { gap: page.more };
+        }
+        self.answer(cx, self.cursor().expect("a backlog has a cursor").clone());
+        let (messages, cursors) = (page.messages.split_off(0), page.cursors.split_off(0));
+        self.take_page(cx, Page { messages, cursors, ..page.clone() }, true);
+        let (events, outcome) = self.tally.as_mut().expect("as above").take_events();
+        (page.messages, page.cursors) =
+            events.into_iter().map(|it| (it.message, it.cursor)).unzip();
+        // The notice has said that.
+        (page.more, page.expired) = (page.more && !is_outrun, false);
+        let goes_on = page.more;
+        cx.out.reply(self.call, Reply::Page(Ok(Box::new(page))));
+        outcome.map(|()| goes_on)
+    }
+
+    fn take_page(&mut self, cx: &mut Cx, page: Page, was_absent: bool) {
+        if page.expired && was_absent && !std::mem::replace(&mut self.told_of_expiry, true) {
+            cx.out.reply(self.call, Reply::Notice(Notice::Expired));
+        }
+        let lately = if page.more { Key::first_at(cx.host.now().wall - LATELY) } else { Key::MIN };
+        let read = page.messages.into_iter().zip(page.cursors);
+        self.tally.as_mut().expect("it has read").take_page(cx.now, read, (page.newer, lately));
+    }
+
+    fn go_live(&mut self, cx: &mut Cx) -> Outcome {
+        let keep = self.marks_needed(cx);
+        if let (Stage::Sweeping(sweep), Some(tally)) =
+            (std::mem::replace(&mut self.stage, Stage::Live), &mut self.tally)
+        {
+            sweep.finish(cx.now, tally, keep);
+        }
+        self.told_of_expiry = false;
+        self.tell(cx, self.outage.map(|(reason, _)| reason));
+        self.give(cx)
+    }
+
+    fn give(&mut self, cx: &mut Cx) -> Outcome {
+        let Some((events, outcome)) = self.tally.as_mut().map(Tally::take_events) else {
+            return Ok(());
+        };
+        events.into_iter().for_each(|event| cx.out.reply(self.call, Reply::Event(Box::new(event))));
+        outcome
+    }
+
+    fn answer(&mut self, cx: &mut Cx, cursor: Cursor) {
+        if !std::mem::replace(&mut self.is_answered, true) {
+            cx.out.reply(self.call, Reply::Subscribed(Ok(Box::new(cursor))));
+        }
+    }
+
+    /// Tells the user of an interruption, or that there is none, if that is news.
+    fn tell(&mut self, cx: &mut Cx, interruption: Option<Refusal>) {
+        if std::mem::replace(&mut self.told, interruption) != interruption {
+            let notice = interruption.map_or(Notice::Live, Notice::Interrupted);
+            cx.out.reply(self.call, Reply::Notice(notice));
+        }
+    }
+
+    fn marks_needed(&self, cx: &Cx) -> usize {
+        enough_witnesses(cx.host.group(self.topic.id()).keepers.len())
+    }
+}

@@ -1,0 +1,88 @@
+//! Noticing a source that keeps quiet about messages, which no report can show.
+//!
+//! The witnesses' reports must keep up with the root's. And since silence looks like an idle topic,
+//! a follower reads history now and then. If that finds a message which the stream then fails to
+//! bring, the follower changes source, and reads often for a while.
+
+use std::time::Duration;
+
+use base::{Instant, Stamp};
+
+use super::tally::Opened;
+use crate::wire::cursor::Marks;
+use crate::wire::frame::Print;
+
+/// A node's followers take turns, one in this time, but none waits longer than the slowest.
+const CHECK_SPACING: Duration = Duration::from_secs(60);
+const SLOWEST_CHECK: Duration = Duration::from_secs(20 * 60);
+const QUICKEST_CHECK: Duration = Duration::from_secs(1);
+/// A message that history has shown should come through the stream within this time.
+const GRACE: Duration = Duration::from_secs(2);
+/// Honest witnesses have reported on a message by then.
+const WITNESS_PATIENCE: Duration = Duration::from_secs(40);
+
+pub struct Watch {
+    pub due: Instant,
+    /// Between checks, while the source is in doubt.
+    interval: Option<Duration>,
+    /// History has shown it, and the stream has not.
+    awaited: Option<Print>,
+    /// `due` is for that.
+    is_waiting: bool,
+    /// A mark of the root's that the witnesses have yet to reach, and when it came.
+    unwitnessed: Option<(Stamp, Instant)>,
+}
+
+#[derive(Debug, PartialEq, Eq)]
+pub enum Verdict {
+    Nothing,
+    Check,
+    /// Change source, and check.
+    Withheld,
+}
+
+pub fn usual_interval(followers: usize) -> Duration {
+    CHECK_SPACING.saturating_mul(followers as u32).min(SLOWEST_CHECK)
+}
+
+impl Watch {
+    pub fn new(due: Instant) -> Self {
+        Self { due, interval: None, awaited: None, is_waiting: false, unwitnessed: None }
+    }
+
+    pub fn on_start(&mut self) {
+        (self.awaited, self.unwitnessed) = (None, None);
+    }
+
+    pub fn on_batch(&mut self, batch: &Opened) {
+        self.awaited.take_if(|print| batch.messages.contains_key(print));
+    }
+
+    /// Whether the witnesses have fallen behind, now that a batch has led to these `marks`.
+    pub fn lacks_witnesses(&mut self, now: Instant, marks: &Marks) -> bool {
+        self.unwitnessed.take_if(|(mark, _)| marks.covered() >= *mark);
+        let (_, since) = *self.unwitnessed.get_or_insert((marks.newest(), now));
+        self.unwitnessed.take_if(|_| now - since > WITNESS_PATIENCE).is_some()
+    }
+
+    /// History has shown a message first.
+    pub fn await_message(&mut self, now: Instant, print: Print) {
+        if self.awaited.is_none() {
+            (self.awaited, self.is_waiting, self.due) = (Some(print), true, now + GRACE);
+        }
+    }
+
+    pub fn on_due(&mut self, now: Instant, usual: Duration) -> Verdict {
+        let verdict = match (self.awaited.take(), std::mem::take(&mut self.is_waiting)) {
+            (Some(_), _) => Verdict::Withheld,
+            (None, true) => Verdict::Nothing,
+            (None, false) => Verdict::Check,
+        };
+        self.interval = match verdict {
+            Verdict::Withheld => Some(QUICKEST_CHECK),
+            _ => self.interval.map(|interval| 2 * interval).filter(|&interval| interval < usual),
+        };
+        self.due = now + self.interval.unwrap_or(usual);
+        verdict
+    }
+}

@@ -1,0 +1,96 @@
+//! What the streams need of the rest of the node, and what they ask it to do.
+
+use base::{Identity, Message, NodeId, Now, Refusal, Stamp, Topic, TopicId};
+use membership::{Group, View};
+use store::Query;
+
+use super::billing::Billing;
+use super::outbox::Outbox;
+use crate::api::{Call, Reply};
+use crate::client::Cut;
+use crate::machine::LinkId;
+use crate::wire::cursor::{Cursor, Marks};
+use crate::wire::frame::Frame;
+
+pub trait Host {
+    fn now(&self) -> Now;
+    fn id(&self) -> NodeId;
+    fn identity(&self) -> &Identity;
+    fn rng(&mut self) -> &mut fastrand::Rng;
+    /// Our own requests are queueing.
+    fn is_strained(&self) -> bool;
+
+    fn group(&self, topic: TopicId) -> &Group;
+    /// How far this node's log has got, if it is a caught-up keeper of `topic` under `view`.
+    fn log(&self, topic: TopicId, view: View) -> Result<Log, Refusal>;
+
+    fn peer(&self, link: LinkId) -> Option<NodeId>;
+    /// The link over which `peer` may be asked for work.
+    fn link_to(&self, peer: &NodeId) -> Option<LinkId>;
+    /// The link is stalled, or its peer is not trusted.
+    fn is_doubtful(&self, link: LinkId) -> bool;
+    /// No neighbour is left.
+    fn is_isolated(&self) -> bool;
+    /// The relays between this node and the topic's keepers, on a straight path.
+    fn distance(&self, topic: TopicId) -> u8;
+    /// The best neighbour from which the keepers are within `relays` relays.
+    fn next_hop(&mut self, topic: TopicId, relays: u8, avoid: &[LinkId]) -> Option<LinkId>;
+    /// The stores of the topic's cell that we are linked to, this node included.
+    fn stores_near(&self, topic: TopicId) -> Vec<NodeId>;
+
+    /// Whether a neighbour that takes `streams` from us may take one more.
+    fn admit_stream(&mut self, link: LinkId, streams: usize) -> Result<(), Refusal>;
+    /// Reserves the price of deliveries against the neighbour's limits.
+    fn reserve(&mut self, link: LinkId, units: u64) -> Result<(), Refusal>;
+    /// The neighbour has confirmed a delivery.
+    fn earn(&mut self, link: LinkId, units: u64);
+    /// It has not, and now never will.
+    fn write_off(&mut self, link: LinkId, units: u64);
+    fn owe(&mut self, link: LinkId, units: u64);
+}
+
+/// A keeper's log, by its arrival clock.
+#[derive(Clone, Copy)]
+pub struct Log {
+    /// Since then it has been caught up. Of earlier arrivals it may have lost some.
+    pub ready_since: Stamp,
+    /// All that arrived by then is stored.
+    pub mark: Stamp,
+}
+
+pub enum Action {
+    Send(LinkId, Frame),
+    Reply(Call, Reply),
+    /// Asks this node's log. Answered by [`Streams::handle_answer`](super::Streams::handle_answer).
+    Query(u64, Query),
+    /// Reads history. Answered by [`Streams::handle_page`](super::Streams::handle_page).
+    Read(Box<Reading>),
+    /// A live message that the read cache may want.
+    Cache(TopicId, Message),
+}
+
+/// The page that follows `after`.
+pub struct Reading {
+    pub call: Call,
+    pub ticket: u64,
+    pub topic: Topic,
+    pub after: Cursor,
+    pub way: Way,
+}
+
+pub enum Way {
+    /// From any read quorum.
+    Any { limit: usize, max_bytes: usize },
+    /// From the keepers that have these marks. Most gaps are small, so only a `large` one reads much.
+    From { keepers: Marks, large: bool },
+    /// On along the cursor's lap, in many stretches at once.
+    Wide(Cut),
+}
+
+/// What the pieces of [`Streams`](super::Streams) share during one call.
+pub struct Cx<'a> {
+    pub now: base::Instant,
+    pub host: &'a mut dyn Host,
+    pub out: &'a mut Outbox,
+    pub billing: &'a mut Billing,
+}

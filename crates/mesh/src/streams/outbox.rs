@@ -1,0 +1,275 @@
+//! What leaves on a link, and when. A frame that travels alone costs two packets.
+//!
+//! So receipts and keepers' reports wait for a frame that leaves anyway. An idle link sends nothing,
+//! and a dead peer is found only by sending to it, so a link that feeds streams gets a *beat* once
+//! it has been silent for unusually long.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use base::{Instant, Map};
+
+use super::host::Action;
+use crate::api::{Call, Reply};
+use crate::link::LOCAL;
+use crate::machine::LinkId;
+use crate::wire::frame::Frame;
+
+/// How long a frame waits for company.
+const FRAME_WAIT: Duration = Duration::from_secs(4);
+/// How long after a delivery its receipt leaves, if it has come by then from further down.
+const RECEIPT_WAIT: Duration = Duration::from_secs(12);
+/// Receipts gather for this long, even where frames leave all the time.
+const RECEIPT_GATHERING: Duration = Duration::from_secs(1);
+/// What the peer may have reserved for deliveries before it gets their receipts.
+const RECEIPT_UNITS: u64 = 128;
+const MAX_WAITING: usize = 64;
+
+/// A quiet node sends one beat in this time, however many links feed it.
+const BEAT_SPACING: Duration = Duration::from_millis(1500);
+const QUICKEST_BEAT: Duration = Duration::from_secs(1);
+const SLOWEST_BEAT: Duration = Duration::from_secs(60);
+/// A silence of this many usual gaps is worth a beat. One in twenty is that long by chance.
+const UNUSUAL: u32 = 3;
+/// Nodes often fail together, so a dead neighbour makes every link beat, at most this often.
+const ALARM_PAUSE: Duration = Duration::from_secs(10);
+
+#[derive(Default)]
+pub struct Outbox {
+    actions: VecDeque<Action>,
+    to_self: VecDeque<Frame>,
+    links: Map<LinkId, Lane>,
+    next_alarm: Instant,
+}
+
+/// Exists while a link feeds a stream or has something waiting.
+struct Lane {
+    frames: Vec<Frame>,
+    receipts: Vec<u64>,
+    receipt_units: u64,
+    first_receipt: Instant,
+    receipts_due: Instant,
+    /// When what waits must leave, even alone.
+    deadline: Instant,
+    sources: usize,
+    heard: Instant,
+    sent: Instant,
+    /// The usual time between its items.
+    gap: Duration,
+}
+
+impl Lane {
+    fn new(now: Instant) -> Self {
+        Self {
+            frames: Vec::new(),
+            receipts: Vec::new(),
+            receipt_units: 0,
+            first_receipt: now,
+            receipts_due: Instant::MAX,
+            deadline: Instant::MAX,
+            sources: 0,
+            heard: now,
+            sent: now,
+            gap: SLOWEST_BEAT / UNUSUAL,
+        }
+    }
+
+    fn next_beat(&self, slowest: Duration) -> Instant {
+        let silence = self.sent - self.heard;
+        let wait = (UNUSUAL * self.gap).max(UNUSUAL * silence).clamp(QUICKEST_BEAT, slowest);
+        if self.sources == 0 { Instant::MAX } else { self.sent.max(self.heard) + wait }
+    }
+
+    fn take(&mut self, with_receipts: bool) -> Vec<Frame> {
+        let mut frames = std::mem::take(&mut self.frames);
+        if with_receipts && !self.receipts.is_empty() {
+            (self.receipt_units, self.receipts_due) = (0, Instant::MAX);
+            frames.push(Frame::Receipts(std::mem::take(&mut self.receipts)));
+        }
+        self.deadline = self.receipts_due;
+        frames
+    }
+
+    /// Sends what waits, or else a beat.
+    fn flush(&mut self, now: Instant, link: LinkId, actions: &mut VecDeque<Action>) {
+        let mut frames = self.take(true);
+        if frames.is_empty() {
+            frames.push(Frame::Receipts(Vec::new()));
+        }
+        self.sent = now;
+        actions.extend(frames.into_iter().map(|frame| Action::Send(link, frame)));
+    }
+}
+
+impl Outbox {
+    pub fn push(&mut self, action: Action) {
+        self.actions.push_back(action);
+    }
+
+    pub fn pop(&mut self) -> Option<Action> {
+        self.actions.pop_front()
+    }
+
+    /// A frame from this node's feed to its own channel, or back.
+    pub fn pop_local(&mut self) -> Option<Frame> {
+        self.to_self.pop_front()
+    }
+
+    pub fn reply(&mut self, call: Call, reply: Reply) {
+        self.push(Action::Reply(call, reply));
+    }
+
+    pub fn send(&mut self, link: LinkId, frame: Frame) {
+        match link {
+            LOCAL => self.to_self.push_back(frame),
+            _ => self.push(Action::Send(link, frame)),
+        }
+    }
+
+    /// Sends `frame` with the next that leaves on `link`, or soon.
+    pub fn send_later(&mut self, now: Instant, link: LinkId, frame: Frame) {
+        if link == LOCAL {
+            return self.send(link, frame);
+        }
+        let lane = self.links.entry(link).or_insert_with(|| Lane::new(now));
+        lane.frames.push(frame);
+        lane.deadline = lane.deadline.min(now + FRAME_WAIT);
+        if lane.frames.len() >= MAX_WAITING {
+            lane.flush(now, link, &mut self.actions);
+        }
+    }
+
+    /// Confirms the delivery with this number, which `came` at that time.
+    pub fn send_receipt(
+        &mut self,
+        now: Instant,
+        link: LinkId,
+        (number, came): (u64, Instant),
+        units: u64,
+    ) {
+        let lane = self.links.entry(link).or_insert_with(|| Lane::new(now));
+        if lane.receipts.is_empty() {
+            lane.first_receipt = now;
+        }
+        lane.receipts_due = lane.receipts_due.min((came + RECEIPT_WAIT).max(now + FRAME_WAIT));
+        lane.deadline = lane.deadline.min(lane.receipts_due);
+        lane.receipts.push(number);
+        lane.receipt_units += units;
+        if lane.receipt_units >= RECEIPT_UNITS {
+            lane.flush(now, link, &mut self.actions);
+        }
+    }
+
+    /// The frames that go ahead of `frame`, which is about to leave on `link`.
+    pub fn riders(&mut self, now: Instant, link: LinkId, frame: &Frame) -> Vec<Frame> {
+        let Some(lane) = self.links.get_mut(&link) else { return Vec::new() };
+        lane.sent = now;
+        // The peer must have earned what we are about to sign for.
+        lane.take(
+            matches!(frame, Frame::Ledger(_)) || now - lane.first_receipt >= RECEIPT_GATHERING,
+        )
+    }
+
+    pub fn add_source(&mut self, now: Instant, link: LinkId) {
+        if link != LOCAL {
+            self.links.entry(link).or_insert_with(|| Lane::new(now)).sources += 1;
+        }
+    }
+
+    pub fn remove_source(&mut self, link: LinkId) {
+        self.links.get_mut(&link).into_iter().for_each(|lane| lane.sources -= 1);
+    }
+
+    pub fn has_sources(&self, link: LinkId) -> bool {
+        self.links.get(&link).is_some_and(|lane| lane.sources > 0)
+    }
+
+    /// A message has come over `link`.
+    pub fn on_message(&mut self, now: Instant, link: LinkId) {
+        if let Some(lane) = self.links.get_mut(&link) {
+            lane.gap = (3 * lane.gap + (now - lane.heard).min(SLOWEST_BEAT)) / 4;
+            lane.heard = now;
+        }
+    }
+
+    /// A neighbour has died, so others may have.
+    pub fn alarm(&mut self, now: Instant) {
+        if now >= self.next_alarm {
+            self.next_alarm = now + ALARM_PAUSE;
+            let silent = |lane: &Lane| now - lane.heard.max(lane.sent) > QUICKEST_BEAT;
+            for (&link, lane) in self.links.iter_mut().filter(|it| it.1.sources > 0 && silent(it.1))
+            {
+                lane.flush(now, link, &mut self.actions);
+            }
+        }
+    }
+
+    pub fn remove(&mut self, link: LinkId) {
+        self.links.swap_remove(&link);
+    }
+
+    pub fn tick(&mut self, now: Instant) {
+        let slowest = (BEAT_SPACING * (self.links.len() as u32 + 1)).min(SLOWEST_BEAT);
+        self.links.retain(|&link, lane| {
+            if lane.deadline.min(lane.next_beat(slowest)) <= now {
+                lane.flush(now, link, &mut self.actions);
+            }
+            lane.sources > 0 || lane.deadline != Instant::MAX
+        });
+        self.actions.shrink_to(64);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const TICK: Duration = Duration::from_millis(500);
+
+    /// Ticks from `now` for `seconds`, and returns when each frame left.
+    fn run(out: &mut Outbox, now: &mut Instant, seconds: u32) -> Vec<Instant> {
+        let mut sent = Vec::new();
+        for _ in 0..2 * seconds {
+            *now = *now + TICK;
+            out.tick(*now);
+            sent.extend(std::iter::from_fn(|| out.pop()).map(|_| *now));
+        }
+        sent
+    }
+
+    #[test]
+    fn a_quiet_node_beats_less_than_once_a_second_and_leaves_no_link_out() {
+        for links in [1, 5, 45] {
+            let (mut out, mut now) = (Outbox::default(), Instant(0));
+            (1..=links).for_each(|link| out.add_source(now, LinkId(link)));
+            let beats = run(&mut out, &mut now, 600).len() as u64;
+            assert!((10 * links..=450).contains(&beats), "{beats} on {links} links");
+        }
+    }
+
+    #[test]
+    fn a_busy_link_that_falls_silent_is_tried_at_once_and_then_ever_more_rarely() {
+        let (mut out, mut now) = (Outbox::default(), Instant(0));
+        (1..=45).for_each(|link| out.add_source(now, LinkId(link)));
+        for _ in 0..50 {
+            now = now + TICK / 5;
+            out.on_message(now, LinkId(1));
+        }
+        let silent = now;
+        let beats: Vec<_> = run(&mut out, &mut now, 40).into_iter().map(|at| at - silent).collect();
+        assert_eq!(beats, [1, 4, 16].map(Duration::from_secs));
+    }
+
+    #[test]
+    fn receipts_ride_on_a_frame_that_leaves_anyway_and_go_alone_only_late() {
+        let (mut out, mut now, link) = (Outbox::default(), Instant(0), LinkId(1));
+        out.send_receipt(now, link, (7, now), 1);
+        assert_eq!(run(&mut out, &mut now, 5), []);
+        let riders = out.riders(now, link, &Frame::Receipts(Vec::new()));
+        assert!(matches!(&riders[..], [Frame::Receipts(numbers)] if numbers == &[7]));
+        out.send_receipt(now, link, (8, now), 1);
+        let due = now + RECEIPT_WAIT;
+        assert_eq!(run(&mut out, &mut now, 60), [due]);
+        assert!(out.links.is_empty());
+    }
+}

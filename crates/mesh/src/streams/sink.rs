@@ -1,0 +1,82 @@
+//! The two ends of a stream on one link. Frames arrive in any order, so its items are numbered.
+
+use std::collections::BTreeMap;
+
+use base::{Refusal, TopicId, codec};
+
+use super::host::Cx;
+use crate::machine::LinkId;
+use crate::wire::frame::{Frame, Item};
+
+/// The receiving end, as the sender sees it.
+pub struct Sink {
+    pub link: LinkId,
+    pub stream: u64,
+    next_seq: u64,
+}
+
+impl Sink {
+    pub fn new(link: LinkId, stream: u64) -> Self {
+        Self { link, stream, next_seq: 0 }
+    }
+
+    pub fn send(&mut self, cx: &mut Cx, item: Item) {
+        let frame = self.frame(item);
+        cx.out.send(self.link, frame);
+    }
+
+    /// For an item that holds no message, and can wait for company.
+    pub fn send_later(&mut self, cx: &mut Cx, item: Item) {
+        let frame = self.frame(item);
+        cx.out.send_later(cx.now, self.link, frame);
+    }
+
+    pub fn end(&self, cx: &mut Cx, topic: TopicId, reason: Refusal) {
+        cx.out.send(self.link, Frame::Ended { topic, stream: self.stream, reason });
+    }
+
+    fn frame(&mut self, item: Item) -> Frame {
+        self.next_seq += 1;
+        Frame::Item { stream: self.stream, seq: self.next_seq - 1, item }
+    }
+}
+
+/// Puts a stream's items back in order.
+#[derive(Default)]
+pub struct Inbox {
+    next_seq: u64,
+    early: BTreeMap<u64, Item>,
+    weight: usize,
+}
+
+/// About the memory that an item takes while it waits.
+pub fn weight(item: &Item) -> usize {
+    4 * size_of::<Item>() + 2 * codec::encoded_len(item)
+}
+
+impl Inbox {
+    /// Returns `item` if it is the next, and otherwise keeps it.
+    pub fn put(&mut self, seq: u64, item: Item) -> Option<Item> {
+        if seq == self.next_seq {
+            self.next_seq += 1;
+            return Some(item);
+        }
+        self.weight += weight(&item);
+        self.weight -= self.early.insert(seq, item).as_ref().map_or(0, weight);
+        None
+    }
+
+    /// The next item, if it came early.
+    pub fn take(&mut self) -> Option<Item> {
+        let item = self.early.remove(&self.next_seq)?;
+        (self.next_seq, self.weight) = (self.next_seq + 1, self.weight - weight(&item));
+        if self.early.is_empty() {
+            self.early = BTreeMap::new(); // An emptied one keeps a node of 2 KB.
+        }
+        Some(item)
+    }
+
+    pub fn weight(&self) -> usize {
+        self.weight
+    }
+}

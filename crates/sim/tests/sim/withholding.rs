@@ -1,0 +1,163 @@
+//! No relay or keeper can hide a message from a subscriber.
+
+use std::sync::Arc;
+
+use base::{MessageId, Now, Set};
+use lab::adversary::{Filter, Pass, filter};
+use mesh::frame::Item;
+use mesh::{Call, Cell, Core, Frame, Input, Output, Start};
+use sim::{Node, Settings, World};
+
+use crate::{SECOND, ids, lossy, topic};
+
+/// The messages that are withheld are longer than this.
+const LONG: usize = 1000;
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Withholder {
+    /// Sends each report, without the record.
+    Record,
+    /// Leaves out the report as well.
+    Batch,
+    /// Strikes it from the report.
+    Listing,
+    /// Sends nothing more, and stays linked.
+    Everything { begun: bool },
+}
+
+impl Filter for Withholder {
+    fn on_output(&mut self, _: Now, mut output: Output, pass: &mut Pass) {
+        if let Output::Send { frame: Frame::Item { item: Item::Batch(batch), .. }, .. } =
+            &mut output
+        {
+            let hides = batch.deliveries.iter().any(|it| it.record.bytes().len() > LONG);
+            match self {
+                Self::Everything { begun } if *begun || hides => return *begun = true,
+                _ if !hides => {}
+                Self::Batch => batch.reports.clear(),
+                Self::Listing => {
+                    batch.reports.iter_mut().for_each(|report| report.arrivals.clear())
+                }
+                _ => {}
+            }
+            batch.deliveries.retain(|_| !hides);
+        }
+        pass.outward(output);
+    }
+}
+
+/// A reader far from the topic, whose every neighbour withholds, and a writer.
+fn among_withholders(withholder: Withholder) -> (World, Node, Node) {
+    let mut world = World::new(Settings { cells: Some(4), ..lossy(1, 20, 12) });
+    let keepers = world.setup(Node(0)).directory.group(topic(0).id().prefix()).keepers.clone();
+    let cell = |node| Cell::new(world.id(node).prefix(), 20, Some(4));
+    let far =
+        world.relays().into_iter().filter(|&it| cell(it).distance(topic(0).id().prefix()) > 0);
+    let [reader, writer] = far.take(2).collect::<Vec<_>>().try_into().unwrap();
+    for node in world.nodes().collect::<Vec<_>>() {
+        let is_keeper = keepers.contains(&world.id(node));
+        if node != reader && !is_keeper {
+            let build = move |setup, now| filter(Box::new(Core::new(setup, now)), withholder);
+            world.set_build(node, Arc::new(build));
+        }
+        world.start(node);
+    }
+    world.settle(60 * SECOND).unwrap();
+    (world, reader, writer)
+}
+
+/// Takes a stream's events. Whatever was `sent` must have been heard or lie ahead of each cursor.
+fn check_cursors(
+    world: &mut World,
+    (stream, honest): (Call, Node),
+    sent: &[MessageId],
+    heard: &mut Set<MessageId>,
+) {
+    for event in world.events(stream) {
+        assert!(heard.insert(event.message.key.id));
+        let ahead =
+            ids(&world.page(honest, &topic(0), Start::After(event.cursor), 99).unwrap().messages);
+        assert!(sent.iter().all(|id| heard.contains(id) || ahead.contains(id)), "a cursor skips");
+    }
+}
+
+#[test]
+fn a_message_that_a_relay_withholds_is_read_as_soon_as_the_next_one_comes() {
+    for withholder in [Withholder::Record, Withholder::Batch, Withholder::Listing] {
+        let (mut world, reader, writer) = among_withholders(withholder);
+        let stream = world.subscribe(reader, &topic(0), None).unwrap();
+        let (mut sent, mut heard) = (Vec::new(), Set::default());
+        for length in [1, LONG, 1, LONG, LONG, 1] {
+            sent.push(world.publish(writer, &topic(0), &vec![0; length]).unwrap().0);
+            world.run_for(4 * SECOND);
+            check_cursors(&mut world, (stream, writer), &sent, &mut heard);
+            assert!(length == LONG || heard.iter().eq(&sent), "{withholder:?}");
+        }
+    }
+}
+
+#[test]
+fn a_source_that_falls_silent_is_found_out_and_then_holds_nothing_up_for_long() {
+    let (mut world, reader, writer) = among_withholders(Withholder::Everything { begun: false });
+    let stream = world.subscribe(reader, &topic(0), None).unwrap();
+    let (mut sent, mut heard) = (Vec::new(), Set::default());
+    for pause in [65, 8, 8, 8, 8] {
+        sent.push(world.publish(writer, &topic(0), &[0; LONG]).unwrap().0);
+        world.run_for(pause * SECOND);
+        check_cursors(&mut world, (stream, writer), &sent, &mut heard);
+        assert!(heard.iter().eq(&sent), "{} of {}", heard.len(), sent.len());
+    }
+}
+
+/// A root that signs reports without a message, and tells its subscribers nothing of its witnesses
+/// if it is `secretive`. It does so by storing none, and never learning what a witness has.
+struct FalseRoot {
+    secretive: bool,
+}
+
+impl Filter for FalseRoot {
+    fn on_input(&mut self, _: Now, mut input: Input, pass: &mut Pass) {
+        match &mut input {
+            Input::Frame { frame: Frame::Request(it), .. }
+                if !it.work.is_read() && base::codec::encoded_len(it) > LONG =>
+            {
+                return;
+            }
+            Input::Frame {
+                frame: Frame::Item { item: Item::Batch(batch), seq: 1.., .. }, ..
+            } => {
+                if self.secretive {
+                    return;
+                }
+                batch.deliveries.clear();
+            }
+            Input::Frame { frame: Frame::Replica(note), .. } if note.is_bulk() => return,
+            _ => {}
+        }
+        pass.inward(input);
+    }
+}
+
+#[test]
+fn a_message_that_the_root_leaves_out_of_its_reports_comes_all_the_same() {
+    for (liar, secretive) in (0..5).map(Node).flat_map(|it| [(it, false), (it, true)]) {
+        let mut world = World::new(lossy(6, 5, 1));
+        let build =
+            move |setup, now| filter(Box::new(Core::new(setup, now)), FalseRoot { secretive });
+        world.set_build(liar, Arc::new(build));
+        world.nodes().for_each(|node| world.start(node));
+        world.settle(60 * SECOND).unwrap();
+        let user = world.relays()[0];
+        // So many that its own checks are rare.
+        let streams: Vec<_> =
+            (0..20).map(|n| world.subscribe(user, &topic(n), None).unwrap()).collect();
+        let (hidden, _) = world.publish(user, &topic(0), &[0; LONG]).unwrap();
+        for _ in 0..45 {
+            world.publish(user, &topic(0), b"chat").unwrap();
+            world.run_for(SECOND);
+        }
+        let events = world.events(streams[0]);
+        assert_eq!(events.len(), 46, "{liar}, {secretive}");
+        assert!(events.iter().any(|event| event.message.key.id == hidden));
+    }
+}
