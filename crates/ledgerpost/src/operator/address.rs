@@ -1,6 +1,6 @@
 //! Nodes' addresses as people write them: `HOST:PORT`.
 
-use std::net::{SocketAddr, ToSocketAddrs};
+use std::net::{IpAddr, SocketAddr, ToSocketAddrs};
 
 use anyhow::{Context, Result, ensure};
 
@@ -14,11 +14,31 @@ pub fn parse(text: &str) -> Result<String> {
     Ok(text.to_owned())
 }
 
-/// Prefers IPv4, which more nodes can reach.
+/// Prefers an address that other machines can reach, and then IPv4, which more of them can.
 pub fn resolve(text: &str) -> Result<SocketAddr> {
     let unknown = || format!("cannot look up {text}");
     let found = parse(text).with_context(unknown)?.to_socket_addrs().with_context(unknown)?;
-    found.min_by_key(SocketAddr::is_ipv6).with_context(unknown)
+    found.min_by_key(|it| (it.ip().is_loopback(), it.is_ipv6())).with_context(unknown)
+}
+
+/// Makes sure that the node that `peer` belongs to could dial `own`, which is what `text` gave.
+pub fn check_own(text: &str, own: SocketAddr, peer: SocketAddr) -> Result<()> {
+    let host = text.rsplit_once(':').map_or(text, |(host, _)| host).to_ascii_lowercase();
+    let is_meant =
+        text.parse::<SocketAddr>().is_ok() || host.rsplit('.').next() == Some("localhost");
+    let ip = own.ip();
+    ensure!(
+        !ip.to_canonical().is_loopback() || (is_meant && peer.ip().is_loopback()),
+        "{text} is {ip} here, which no other machine can reach; give --address its public IP address"
+    );
+    let is_private = |ip| match ip {
+        IpAddr::V4(ip) => ip.is_private() || ip.is_link_local() || ip.is_loopback(),
+        IpAddr::V6(ip) => ip.is_unique_local() || ip.is_unicast_link_local() || ip.is_loopback(),
+    };
+    if is_private(ip) && !is_private(peer.ip()) {
+        eprintln!("warning: {ip} is a private address, and {peer} is not; can others reach it?");
+    }
+    Ok(())
 }
 
 /// What to bind in order to talk to `peer`. A network on loopback stays on loopback.
@@ -33,6 +53,21 @@ pub fn local_for(peer: SocketAddr, port: u16) -> SocketAddr {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn loopback_is_advertised_only_on_purpose_and_to_loopback() {
+        let [home, away] = ["127.0.1.1:7", "203.0.113.7:7"].map(|it| it.parse().unwrap());
+        for (text, own, peer, is_fine) in [
+            ("chat.example:7", home, away, false),
+            ("chat.example:7", home, home, false),
+            ("127.0.1.1:7", home, away, false),
+            ("127.0.1.1:7", home, home, true),
+            ("localhost:7", home, home, true),
+            ("chat.example:7", away, home, true),
+        ] {
+            assert_eq!(check_own(text, own, peer).is_ok(), is_fine, "{text} {own} {peer}");
+        }
+    }
 
     #[test]
     fn an_address_needs_a_host_and_a_port() {

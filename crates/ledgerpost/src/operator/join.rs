@@ -101,6 +101,9 @@ impl Args {
             }
         }
         let first = *bootstrap.first().context("no node to join through; give --bootstrap")?;
+        if let Some((text, own)) = self.address.as_ref().zip(address) {
+            address::check_own(text, own, first)?;
+        }
         bootstrap.retain(|&other| Some(other) != address);
         let usual = address::local_for(address.unwrap_or(first), address.map_or(0, |it| it.port()));
         let mut config = Config {
