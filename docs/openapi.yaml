@@ -84,6 +84,50 @@ paths:
         "429": { $ref: "#/components/responses/Retry" }
         "503": { $ref: "#/components/responses/Retry" }
 
+  /v1/updates:
+    post:
+      operationId: updates
+      summary: Read a page of each of many topics.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [topics]
+              properties:
+                limit: { type: integer, minimum: 1, maximum: 500, default: 50, description: For each topic. }
+                topics:
+                  type: array
+                  maxItems: 500
+                  items:
+                    type: object
+                    required: [topic]
+                    properties:
+                      topic: { type: string }
+                      after: { $ref: "#/components/schemas/Cursor", description: "Without it, the latest page." }
+      responses:
+        "200":
+          description: For each topic, in the order asked, its name beside the fields of a Page or of an Error.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [topics]
+                properties:
+                  topics:
+                    type: array
+                    items:
+                      type: object
+                      required: [topic]
+                      oneOf:
+                        - required: [messages, older, newer, more, complete, expired]
+                          properties:
+                            messages: { type: array, items: { $ref: "#/components/schemas/Message" } }
+                        - required: [error, message]
+        "429": { $ref: "#/components/responses/Retry" }
+        default: { $ref: "#/components/responses/Error" }
+
   /v1/ws:
     get:
       operationId: webSocket
@@ -206,9 +250,17 @@ paths:
             application/json:
               schema:
                 type: object
-                required: [users]
+                required: [users, admin_used]
                 properties:
-                  users: { type: array, items: { $ref: "#/components/schemas/User" } }
+                  admin_used: { $ref: "#/components/schemas/Amounts" }
+                  users:
+                    type: array
+                    items:
+                      $ref: "#/components/schemas/User"
+                      required: [quota, used, over_quota]
+                      properties:
+                        used: { $ref: "#/components/schemas/Amounts" }
+                        over_quota: { type: boolean, description: "Past a quota, or past their part of the node's allowance." }
         default: { $ref: "#/components/responses/Error" }
     post:
       operationId: createUser
@@ -237,6 +289,29 @@ paths:
         - { name: name, in: path, required: true, schema: { type: string } }
       responses:
         "204": { description: Revoked. }
+        default: { $ref: "#/components/responses/Error" }
+
+  /v1/users/{name}/quota:
+    put:
+      operationId: setQuota
+      summary: Set a user's quota. What is left out goes back to the node's default. Admin only.
+      parameters:
+        - { name: name, in: path, required: true, schema: { type: string } }
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: { $ref: "#/components/schemas/Amounts" }
+      responses:
+        "204": { description: Set. }
+        default: { $ref: "#/components/responses/Error" }
+
+  /v1/users-confirmation:
+    post:
+      operationId: confirmUsers
+      summary: Say that the users are right, which clears `users_restored` in the status. Admin only.
+      responses:
+        "204": { description: Cleared. }
         default: { $ref: "#/components/responses/Error" }
 
   /metrics:
@@ -354,6 +429,15 @@ components:
         name: { type: string, pattern: "^[A-Za-z][A-Za-z0-9_-]{0,31}$" }
         rate: { type: integer, minimum: 1, description: Requests a second. }
         burst: { type: integer, minimum: 1, description: "Requests at once, after a pause." }
+        quota: { $ref: "#/components/schemas/Amounts" }
+
+    Amounts:
+      description: Bytes in 30 days. A message counts as its payload and 256 bytes.
+      type: object
+      additionalProperties: false
+      properties:
+        publish: { $ref: "#/components/schemas/Count" }
+        read: { $ref: "#/components/schemas/Count" }
 
     Status:
       type: object
@@ -375,6 +459,7 @@ components:
           type: [object, "null"]
           required: [leaving, log, replica]
         counters: { $ref: "#/components/schemas/Counts", description: Totals since the node started. }
+        users_restored: { type: boolean, description: "The users may be from a backup, with tokens that were revoked since." }
         api: { $ref: "#/components/schemas/Counts", description: What users hold now. }
 
     Peer:

@@ -80,6 +80,34 @@ pub struct User {
     pub burst: Option<u32>,
 }
 
+/// What a node means by `users_restored` in its status.
+pub const USERS_RESTORED: &str = "users.json was restored from a backup, moved or edited, so tokens \
+    that were revoked since may work again; check `ledgerpost user list`, then run `ledgerpost user confirm`";
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Accounts {
+    pub users: Vec<Account>,
+    pub admin_used: Amounts,
+}
+
+/// A user, with what they may use and have used.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Account {
+    #[serde(flatten)]
+    pub user: User,
+    pub quota: Amounts,
+    pub used: Amounts,
+    /// They are past a quota, or past their part of what the network allows the node.
+    pub over_quota: bool,
+}
+
+/// Bytes in 30 days.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Amounts {
+    pub publish: u64,
+    pub read: u64,
+}
+
 impl Endpoint {
     /// `Ok` if the node is ready. Otherwise the error gives the reason.
     pub async fn health(&self) -> Result<(), Error> {
@@ -133,8 +161,27 @@ impl Endpoint {
     }
 
     pub async fn revoke_user(&self, name: &str) -> Result<(), Error> {
-        let name = utf8_percent_encode(name, NON_ALPHANUMERIC);
-        self.call(Method::DELETE, &format!("/v1/users/{name}"), Vec::new()).await.map(drop)
+        self.call(Method::DELETE, &user_path(name), Vec::new()).await.map(drop)
+    }
+
+    pub async fn accounts(&self) -> Result<Accounts, Error> {
+        self.get("/v1/users").await
+    }
+
+    /// Sets the bytes that a user may publish and read in 30 days. `None` is the node's default.
+    pub async fn set_quota(
+        &self,
+        name: &str,
+        publish: Option<u64>,
+        read: Option<u64>,
+    ) -> Result<(), Error> {
+        let body = serde_json::json!({ "publish": publish, "read": read }).to_string();
+        self.call(Method::PUT, &(user_path(name) + "/quota"), body.into()).await.map(drop)
+    }
+
+    /// Ends the warning [`USERS_RESTORED`].
+    pub async fn confirm_users(&self) -> Result<(), Error> {
+        self.call(Method::POST, "/v1/users-confirmation", Vec::new()).await.map(drop)
     }
 
     async fn get<T: DeserializeOwned>(&self, path: &str) -> Result<T, Error> {
@@ -162,4 +209,8 @@ impl Endpoint {
         })
         .await
     }
+}
+
+fn user_path(name: &str) -> String {
+    format!("/v1/users/{}", utf8_percent_encode(name, NON_ALPHANUMERIC))
 }

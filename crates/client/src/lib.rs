@@ -22,7 +22,7 @@ mod outbox;
 mod subscription;
 pub mod wire;
 
-pub use admin::{Checkpoint, Peer, Status, User};
+pub use admin::{Account, Accounts, Amounts, Checkpoint, Peer, Status, USERS_RESTORED, User};
 pub use client::Client;
 pub use endpoint::Endpoint;
 pub use error::{Code, Error, Refusal};

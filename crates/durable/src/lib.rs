@@ -27,6 +27,14 @@ pub fn write_private(path: &Path, bytes: &[u8]) -> io::Result<()> {
     sync_name(path)
 }
 
+/// Reads UTF-8, or what a byte-order mark announces: files that people edit may have one.
+pub fn read_text(path: &Path) -> io::Result<String> {
+    match encoding_rs::UTF_8.decode(&std::fs::read(path)?) {
+        (text, _, false) => Ok(text.into_owned()),
+        _ => Err(io::Error::new(io::ErrorKind::InvalidData, "it is not text in UTF-8")),
+    }
+}
+
 /// Makes it durable that `path` exists.
 pub fn sync_name(path: &Path) -> io::Result<()> {
     File::open(folder_of(path))?.sync_all()

@@ -1,10 +1,12 @@
 //! The `[api]` section of a node's config file.
 
+use std::collections::BTreeSet;
 use std::net::{Ipv4Addr, SocketAddr};
 use std::num::NonZero;
 use std::path::PathBuf;
 use std::time::Duration;
 
+use base::NodeId;
 use bytesize::ByteSize;
 use serde::{Deserialize, Serialize};
 
@@ -40,6 +42,9 @@ pub struct Config {
     /// The most that one user has at once, unless their rate is higher. The admin has no such limits.
     pub user_connections: NonZero<usize>,
     pub user_subscriptions: NonZero<usize>,
+    /// For a user who has none of their own.
+    pub user_quota: DefaultQuota,
+    pub blocked: Blocked,
     pub tls: Option<Tls>,
 }
 
@@ -63,6 +68,8 @@ impl Default for Config {
             user_rate: USER_RATE,
             user_connections: count(512),
             user_subscriptions: count(10_000),
+            user_quota: DefaultQuota::default(),
+            blocked: Blocked::default(),
             tls: None,
         }
     }
@@ -82,6 +89,35 @@ impl Config {
             None => Ok(()),
         }
     }
+}
+
+/// The most in any 30 days.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct DefaultQuota {
+    pub publish: ByteSize,
+    pub read: ByteSize,
+}
+
+impl Default for DefaultQuota {
+    fn default() -> Self {
+        Self { publish: ByteSize::gib(1), read: ByteSize::gib(50) }
+    }
+}
+
+impl DefaultQuota {
+    pub(crate) fn amounts(self) -> [u64; 2] {
+        [self.publish.as_u64(), self.read.as_u64()]
+    }
+}
+
+/// What this node does not serve to its own users. It still relays and stores it for others.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Blocked {
+    pub topics: BTreeSet<String>,
+    /// Nodes whose messages are left out.
+    pub origins: BTreeSet<NodeId>,
 }
 
 /// PEM files.

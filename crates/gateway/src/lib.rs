@@ -6,7 +6,8 @@
 //! | `service` | everything that does not depend on the protocol: users, limits, subscriptions |
 //! | `http` | HTTP, server-sent events and WebSocket over that service |
 //! | `irc` | IRCv3 over the same service |
-//! | `door`, `listener`, `tcp`, `workers` | connections, sockets, TLS and threads |
+//! | `door`, `listener`, `tcp`, `tls`, `workers` | connections, sockets, TLS and threads |
+//! | `config`, `reload` | settings, and changing them while it runs |
 
 mod config;
 mod door;
@@ -15,17 +16,20 @@ mod irc;
 mod json;
 mod listener;
 mod port;
+mod reload;
 mod service;
 mod tcp;
+mod tls;
 mod workers;
 
 use std::sync::Arc;
 
 use anyhow::Context;
 
-pub use config::{Config, Tls, Token};
+pub use config::{Blocked, Config, DefaultQuota, Tls, Token};
 pub use irc::IrcConfig;
 pub use port::{Host, Port, Traffic};
+pub use reload::Reloader;
 
 use door::Door;
 use listener::Listener;
@@ -40,8 +44,10 @@ pub fn start(config: &Config, host: Host) -> anyhow::Result<Port> {
     let listener = Listener::bind(config.listen, config, &host.home).context("api.listen")?;
     let service = Arc::new(Service::open(config, host, door.capacity_for_users())?);
     let workers = Arc::new(Workers::start(config.threads)?);
-    let address = listener.address()?;
-    let port = Port { service: service.clone(), workers, door, address };
+    let (address, certificate, irc_certificate) =
+        (listener.address()?, listener.certificate(), Default::default());
+    let port =
+        Port { service: service.clone(), workers, door, address, certificate, irc_certificate };
     port.workers.spawn(service.clone().run());
     let router = http::router(service);
     listener.serve(&port, move |stream, seat| http::serve(router.clone(), stream, seat))?;

@@ -10,16 +10,13 @@ use std::time::Duration;
 use anyhow::Context;
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
 use tokio_io_timeout::TimeoutWriter;
-use tokio_rustls::TlsAcceptor;
-use tokio_rustls::rustls::pki_types::pem::PemObject;
-use tokio_rustls::rustls::pki_types::{CertificateDer, PrivateKeyDer};
-use tokio_rustls::rustls::{ServerConfig, crypto};
 use tokio_util::either::Either;
 
 use crate::door::Seat;
 use crate::tcp::Socket;
+use crate::tls::Certificate;
 use crate::workers::{Placement, Workers};
-use crate::{Config, Port, Tls};
+use crate::{Config, Port};
 
 /// Lets thousands of clients reconnect at once.
 const ACCEPT_QUEUE: u32 = 4096;
@@ -40,7 +37,7 @@ pub struct Listener {
 
 #[derive(Clone)]
 struct Transport {
-    tls: Option<TlsAcceptor>,
+    tls: Option<Arc<Certificate>>,
     write_timeout: Duration,
 }
 
@@ -49,11 +46,19 @@ impl Listener {
         let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
         socket.set_reuseaddr(true)?;
         socket.bind(address).with_context(|| format!("cannot listen on {address}"))?;
-        let tls = config.tls.as_ref().map(|tls| acceptor(tls, home)).transpose()?;
+        let tls = config
+            .tls
+            .as_ref()
+            .map(|tls| Certificate::load(tls, home).map(Arc::new))
+            .transpose()?;
         if tls.is_none() && !address.ip().is_loopback() {
             tracing::warn!(%address, "tokens will cross the network in the clear; set api.tls");
         }
         Ok(Self { socket, transport: Transport { tls, write_timeout: config.write_timeout } })
+    }
+
+    pub fn certificate(&self) -> Option<Arc<Certificate>> {
+        self.transport.tls.clone()
     }
 
     pub fn address(&self) -> io::Result<SocketAddr> {
@@ -117,7 +122,8 @@ impl Transport {
             None => Either::Left(tcp),
             Some(tls) => {
                 // Boxed, or the handshake's state would enlarge every connection's task.
-                let handshake = Box::pin(tokio::time::timeout(HANDSHAKE_TIMEOUT, tls.accept(tcp)));
+                let handshake =
+                    Box::pin(tokio::time::timeout(HANDSHAKE_TIMEOUT, tls.acceptor().accept(tcp)));
                 Either::Right(Box::new(handshake.await??))
             }
         };
@@ -125,19 +131,4 @@ impl Transport {
         stream.set_timeout(Some(self.write_timeout));
         Ok(Box::pin(stream))
     }
-}
-
-fn acceptor(tls: &Tls, home: &Path) -> anyhow::Result<TlsAcceptor> {
-    let (certificate, key) = (home.join(&tls.certificate), home.join(&tls.key));
-    let chain = CertificateDer::pem_file_iter(&certificate)
-        .and_then(Iterator::collect)
-        .with_context(|| format!("cannot read a PEM certificate from {}", certificate.display()))?;
-    let key = PrivateKeyDer::from_pem_file(&key)
-        .with_context(|| format!("cannot read a PEM private key from {}", key.display()))?;
-    let config = ServerConfig::builder_with_provider(crypto::aws_lc_rs::default_provider().into())
-        .with_safe_default_protocol_versions()?
-        .with_no_client_auth()
-        .with_single_cert(chain, key)
-        .context("api.tls needs a certificate and the key that belongs to it")?;
-    Ok(Arc::new(config).into())
 }

@@ -7,13 +7,14 @@
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::path::PathBuf;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use base::NodeId;
 use mesh::{Call, Command, Reply};
 
 use crate::door::Door;
 use crate::service::Service;
+use crate::tls::Certificate;
 use crate::workers::Workers;
 
 /// What the gateway needs from the node around it.
@@ -21,7 +22,7 @@ pub struct Host {
     pub id: NodeId,
     /// The folder of the config file. Tokens and users are kept here.
     pub home: PathBuf,
-    /// The node's data folder. Idempotency keys are kept in a folder below it.
+    /// The node's data folder. Idempotency keys and what users have used are kept here.
     pub data: PathBuf,
     /// Called from any thread when the queue of commands stops being empty. A call that comes
     /// while the event loop is busy must still wake it afterwards.
@@ -38,6 +39,8 @@ pub struct Port {
     pub(crate) workers: Arc<Workers>,
     pub(crate) door: Arc<Door>,
     pub(crate) address: SocketAddr,
+    pub(crate) certificate: Option<Arc<Certificate>>,
+    pub(crate) irc_certificate: OnceLock<Arc<Certificate>>,
 }
 
 impl Port {
@@ -60,5 +63,6 @@ impl Port {
 impl Drop for Port {
     fn drop(&mut self) {
         self.workers.stop();
+        self.service.users.roll_usage(true);
     }
 }

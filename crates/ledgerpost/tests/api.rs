@@ -138,7 +138,12 @@ async fn every_documented_operation_answers_as_documented() {
     let user = spec.check(201, post(node, "/v1/users").body(r#"{"name": "ada", "rate": 1}"#)).await;
     let as_user = |path| request(node, user["token"].as_str().unwrap(), Method::GET, path);
     spec.check(403, as_user("/v1/users")).await;
+    let quota = request(node, &node.token, Method::PUT, "/v1/users/ada/quota");
+    spec.check(204, quota.body(r#"{"read": 1000000}"#)).await;
+    spec.check(204, post(node, "/v1/users-confirmation")).await;
     spec.check(200, get(node, "/v1/users")).await;
+    let topics = json!([{"topic": "general", "after": latest["newer"]}, {"topic": ""}]);
+    spec.check(200, post(node, "/v1/updates").json(&json!({ "topics": topics }))).await;
     spec.check(204, request(node, &node.token, Method::DELETE, "/v1/users/ada")).await;
     spec.check(401, as_user(MESSAGES)).await;
 

@@ -41,6 +41,10 @@ async fn an_hour_ahead_for_one_publish_leaves_no_trace() {
     assert_eq!(before.0, 201);
     set_clock("+1h");
     assert_eq!(publish("during").await.0, 503);
+    let doctor = Command::new(binary).args(["doctor", "--config"]).arg(&node.config).output();
+    let findings = String::from_utf8(doctor.unwrap().stdout).unwrap();
+    let is_about_it = |line: &str| line.starts_with("FAIL") && line.contains("ahead of the median");
+    assert!(findings.lines().any(is_about_it), "{findings}");
     assert_eq!(publish("before").await, before);
     let (mut sender, mut receiver, wrong) =
         client::connection::open(&node.endpoint()).await.unwrap();

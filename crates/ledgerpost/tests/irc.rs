@@ -206,6 +206,12 @@ async fn each_label_gets_one_response() {
             lines.iter().enumerate().all(|(at, line)| line.tag("label").is_some() == (at == 0))
         );
     }
+    irc.send("@label=x QUIT").await;
+    assert_eq!(irc.expect("ERROR").await.tag("label"), Some("x"));
+
+    let mut endless = Irc::joined(node, &node.token, MODERN, "#a").await;
+    endless.0.write_all(&[b'x'; 200_000]).await.unwrap();
+    assert!(endless.expect("ERROR").await.text().contains("512 bytes"));
 }
 
 #[tokio::test]

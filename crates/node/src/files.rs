@@ -45,12 +45,8 @@ pub fn write_json<T: Serialize>(path: &Path, value: &T) -> Result<()> {
     write_private(path, (serde_json::to_string_pretty(value)? + "\n").as_bytes())
 }
 
-/// Reads UTF-8, or what a byte-order mark announces: files that people pass on may have one.
 pub fn read_text(path: &Path) -> Result<String> {
-    let bytes = std::fs::read(path).with_context(|| format!("cannot read {}", path.display()))?;
-    let (text, _, malformed) = encoding_rs::UTF_8.decode(&bytes);
-    ensure!(!malformed, "{} is not text in UTF-8", path.display());
-    Ok(text.into_owned())
+    durable::read_text(path).with_context(|| format!("cannot read {}", path.display()))
 }
 
 /// Replaces a file at one stroke, durably and with mode 0600.

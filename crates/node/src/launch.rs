@@ -10,22 +10,25 @@ use base::Identity;
 use membership::{Charter, Credential, Directory};
 use mesh::{Core, Machine, Setup, StoreSetup};
 use parking_lot::Mutex;
-use signal_hook::consts::{SIGINT, SIGTERM};
+use signal_hook::consts::{SIGHUP, SIGINT, SIGTERM};
 use signal_hook::iterator::Signals;
 
 use crate::clock::Clock;
 use crate::disk::Disk;
 use crate::shell::{self, Api, Shell};
 use crate::transport::{Options, Traffic, Transport};
-use crate::{Config, Impairment, files, handicap};
+use crate::{Config, Impairment, files, handicap, reload};
 
-/// Runs a node until SIGINT or SIGTERM. For an ordinary node `wrap` only boxes the core.
-pub fn run(config: Config, wrap: impl FnOnce(Core) -> Box<dyn Machine>) -> Result<()> {
-    let mut signals = Signals::new([SIGINT, SIGTERM])?;
-    let mut node = Launch::load(config)?.start(wrap)?;
-    let stopper = node.stopper.clone();
+/// Runs a node until SIGINT or SIGTERM, and reloads its config at SIGHUP. For an ordinary node
+/// `wrap` only boxes the core.
+pub fn run(mut config: Config, wrap: impl FnOnce(Core) -> Box<dyn Machine>) -> Result<()> {
+    let mut signals = Signals::new([SIGHUP, SIGINT, SIGTERM])?;
+    let mut node = Launch::load(config.clone())?.start(wrap)?;
+    let (stopper, reloader) = (node.stopper.clone(), node.reloader.take());
     std::thread::Builder::new().name("signals".into()).spawn(move || {
-        signals.forever().next();
+        for _ in signals.forever().take_while(|&signal| signal == SIGHUP) {
+            reloader.iter().for_each(|api| reload::reload(&mut config, api));
+        }
         tracing::info!("stopping");
         stopper.stop();
     })?;
@@ -119,6 +122,8 @@ impl Launch {
         let (address, api_address) =
             (transport.address(), api.as_ref().map(|api| api.port.address()));
 
+        let reloader = api.as_ref().map(|api| api.port.reloader());
+
         let setup = Setup {
             identity,
             charter,
@@ -145,7 +150,7 @@ impl Launch {
         let thread = Some(thread.spawn(move || shell.run(poll, &flag))?);
         let api = api_address.map(tracing::field::display);
         tracing::info!(%id, listen = %address, api, member, stores, "started");
-        Ok(Node { address, api_address, stopper, thread })
+        Ok(Node { address, api_address, reloader, stopper, thread })
     }
 }
 
@@ -172,6 +177,7 @@ pub struct Node {
     /// The UDP address that was bound.
     pub address: SocketAddr,
     pub api_address: Option<SocketAddr>,
+    reloader: Option<gateway::Reloader>,
     stopper: Stopper,
     thread: Option<JoinHandle<std::io::Result<()>>>,
 }

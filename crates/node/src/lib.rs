@@ -9,6 +9,7 @@ pub mod files;
 mod handicap;
 mod launch;
 mod load;
+mod reload;
 mod shell;
 pub mod transport;
 

@@ -6,13 +6,13 @@ use axum::Json;
 use axum::body::Body;
 use axum::extract::State;
 use axum::http::{StatusCode, Uri};
-use base::NodeId;
+use base::{MAX_PAYLOAD, NodeId};
 use client::{Code, Refusal};
 use serde_json::{Value, json};
 
 use super::error::Result;
 use super::extract::{self, Admin};
-use crate::service::{Profile, Service, Users, invalid};
+use crate::service::{Profile, Quota, Service, Users, invalid};
 
 pub async fn health(State(service): State<Arc<Service>>) -> Result<Json<Value>> {
     match service.status().await?.not_ready {
@@ -45,16 +45,16 @@ pub async fn leave(Admin(service): Admin) -> Result<(StatusCode, Json<Value>)> {
 }
 
 pub async fn revoke_invitation(Admin(service): Admin, body: Body) -> Result<StatusCode> {
-    service.revoke(serde_json::from_slice(&extract::body(body).await?).map_err(invalid)?).await?;
+    service.revoke(extract::json(body, MAX_PAYLOAD).await?).await?;
     Ok(StatusCode::NO_CONTENT)
 }
 
 pub async fn users(admin: Admin) -> Json<Value> {
-    Json(json!({ "users": on_disk(admin, Users::list).await }))
+    Json(on_disk(admin, Users::report).await)
 }
 
 pub async fn create_user(admin: Admin, body: Body) -> Result<(StatusCode, Json<Value>)> {
-    let profile: Profile = serde_json::from_slice(&extract::body(body).await?).map_err(invalid)?;
+    let profile: Profile = extract::json(body, MAX_PAYLOAD).await?;
     let (profile, token) = on_disk(admin, |users| users.create(profile)).await?;
     let mut user = json!(profile);
     user["token"] = json!(token);
@@ -64,6 +64,18 @@ pub async fn create_user(admin: Admin, body: Body) -> Result<(StatusCode, Json<V
 pub async fn revoke_user(admin: Admin, uri: Uri) -> Result<StatusCode> {
     let name = extract::path_name(&uri)?;
     on_disk(admin, move |users| users.revoke(&name)).await?;
+    Ok(StatusCode::NO_CONTENT)
+}
+
+pub async fn set_quota(admin: Admin, uri: Uri, body: Body) -> Result<StatusCode> {
+    let name = extract::path_name(&uri)?;
+    let quota: Quota = extract::json(body, MAX_PAYLOAD).await?;
+    on_disk(admin, move |users| users.set_quota(&name, quota)).await?;
+    Ok(StatusCode::NO_CONTENT)
+}
+
+pub async fn confirm_users(admin: Admin) -> Result<StatusCode> {
+    on_disk(admin, Users::confirm).await?;
     Ok(StatusCode::NO_CONTENT)
 }
 

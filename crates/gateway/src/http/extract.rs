@@ -1,15 +1,16 @@
 //! Reads the parts of a request, and says what is wrong with them.
 
 use std::sync::Arc;
+use std::time::Duration;
 
-use axum::body::Body;
+use axum::body::{Body, HttpBody};
 use axum::extract::FromRequestParts;
 use axum::http::header::{AUTHORIZATION, SEC_WEBSOCKET_PROTOCOL};
 use axum::http::request::Parts;
 use axum::http::{HeaderMap, Uri};
 use base::MAX_PAYLOAD;
 use client::{Code, Refusal};
-use http_body_util::BodyExt;
+use http_body_util::{BodyExt, Limited};
 use serde::de::DeserializeOwned;
 
 use super::error::{Failure, Result};
@@ -18,8 +19,10 @@ use crate::service::{Service, Session, User, invalid, too_large};
 
 /// A browser cannot set a WebSocket's headers, so it offers its token as a subprotocol.
 const TOKEN_PROTOCOL: &str = "bearer.";
-/// An oversize body is read this far, since many clients read no answer until they have sent all.
+/// An oversize body is read this far and this long, since many clients read no answer until they
+/// have sent all.
 const MAX_DISCARDED: usize = 32 << 20;
+const DISCARD_TIME: Duration = Duration::from_secs(1);
 
 impl FromRequestParts<Arc<Service>> for Session {
     type Rejection = Failure;
@@ -83,18 +86,36 @@ pub fn query<T: DeserializeOwned>(uri: &Uri) -> Result<T> {
     Ok(axum::extract::Query::try_from_uri(uri).map_err(|error| invalid(error.body_text()))?.0)
 }
 
-/// A body of at most [`MAX_PAYLOAD`] bytes.
-pub async fn body(mut body: Body) -> Result<Vec<u8>> {
-    let (mut bytes, mut length) = (Vec::new(), 0);
-    while length <= MAX_DISCARDED
-        && let Some(frame) = body.frame().await
-    {
+pub async fn json<T: DeserializeOwned>(body: Body, most: usize) -> Result<T> {
+    Ok(serde_json::from_slice(&self::body(body, most).await?).map_err(invalid)?)
+}
+
+/// A body of at most `most` bytes.
+pub async fn body(mut body: Body, most: usize) -> Result<Vec<u8>> {
+    let (mut bytes, announced) = (Vec::new(), body.size_hint().lower());
+    while announced <= most as u64 && bytes.len() <= most {
+        let Some(frame) = body.frame().await else { return Ok(bytes) };
         let frame = frame.map_err(|error| invalid(format!("the body is broken: {error}")))?;
-        let data = frame.into_data().unwrap_or_default();
-        length += data.len();
-        if length <= MAX_PAYLOAD {
-            bytes.extend_from_slice(&data);
+        bytes.extend_from_slice(&frame.into_data().unwrap_or_default());
+    }
+    if announced <= MAX_DISCARDED as u64 {
+        let mut rest = Limited::new(body, MAX_DISCARDED);
+        let discard = async { while rest.frame().await.is_some_and(|frame| frame.is_ok()) {} };
+        _ = tokio::time::timeout(DISCARD_TIME, discard).await;
+    }
+    Err(too_long(most).into())
+}
+
+/// How much of `body` may be kept.
+pub fn most_bytes(body: &Body, most: usize) -> usize {
+    body.size_hint().upper().map_or(most, |length| length.min(most as u64) as usize)
+}
+
+pub fn too_long(most: usize) -> Refusal {
+    match most {
+        MAX_PAYLOAD => too_large(),
+        _ => {
+            Refusal::new(Code::TooLarge, format!("this body is at most {most} bytes; ask for less"))
         }
     }
-    if length > MAX_PAYLOAD { Err(too_large().into()) } else { Ok(bytes) }
 }

@@ -7,7 +7,8 @@ use base::MAX_PAYLOAD;
 use client::Refusal;
 use hyper::body::Body;
 
-use crate::service::{invalid, too_large};
+use super::{extract, updates};
+use crate::service::invalid;
 
 pub fn check(request: &Request<impl Body>) -> Result<(), Refusal> {
     let headers = request.headers();
@@ -25,8 +26,9 @@ pub fn check(request: &Request<impl Body>) -> Result<(), Refusal> {
         return Err(invalid("send the body as it is, or chunked; it cannot be compressed"));
     }
     // This client has asked whether to send the body at all.
-    if headers.contains_key(EXPECT) && request.body().size_hint().lower() > MAX_PAYLOAD as u64 {
-        return Err(too_large());
+    let most = if request.uri().path() == updates::PATH { updates::MAX_BODY } else { MAX_PAYLOAD };
+    if headers.contains_key(EXPECT) && request.body().size_hint().lower() > most as u64 {
+        return Err(extract::too_long(most));
     }
     Ok(())
 }

@@ -15,6 +15,7 @@ use crate::service::{Outcome, Session, invalid};
 
 /// An HTTP request has its session to itself.
 pub const ONLY: Tag = 1;
+pub const USUAL_LIMIT: u32 = 50;
 
 pub async fn publish(
     mut session: Session,
@@ -22,7 +23,7 @@ pub async fn publish(
     headers: HeaderMap,
     body: Body,
 ) -> Result<Response> {
-    let payload = &extract::body(body).await?;
+    let payload = &extract::body(body, base::MAX_PAYLOAD).await?;
     let topic = &extract::path_name(&uri)?;
     let mut keys = headers.get_all("idempotency-key").iter();
     match (keys.next(), keys.next()) {
@@ -44,8 +45,6 @@ pub struct PageQuery {
 }
 
 impl PageQuery {
-    const USUAL_LIMIT: u32 = 50;
-
     pub fn request<'a>(&'a self, topic: &'a str) -> std::result::Result<Request<'a>, Refusal> {
         let start = match (&self.before, &self.after) {
             (None, None) => Start::Latest,
@@ -53,7 +52,7 @@ impl PageQuery {
             (None, Some(cursor)) => Start::After(cursor),
             (Some(_), Some(_)) => return Err(invalid("give before or after, not both")),
         };
-        let limit = self.limit.unwrap_or(Self::USUAL_LIMIT);
+        let limit = self.limit.unwrap_or(USUAL_LIMIT);
         Ok(Request::History { topic, start, limit, partial: self.partial })
     }
 }

@@ -2,6 +2,7 @@
 
 mod admin;
 mod binary;
+mod cors;
 mod error;
 mod events;
 mod extract;
@@ -13,6 +14,7 @@ mod pages;
 mod pieces;
 mod socket;
 mod text;
+mod updates;
 
 use std::convert::Infallible;
 use std::sync::Arc;
@@ -22,7 +24,7 @@ use axum::Router;
 use axum::http::HeaderValue;
 use axum::http::header::CACHE_CONTROL;
 use axum::response::IntoResponse;
-use axum::routing::{delete, get, post};
+use axum::routing::{delete, get, post, put};
 use client::{Code, Refusal};
 use hyper::service::{Service as _, service_fn};
 use hyper_util::rt::{TokioIo, TokioTimer};
@@ -45,6 +47,7 @@ pub fn router(service: Arc<Service>) -> Router {
     pages::router()
         .route("/v1/topics/{topic}/messages", messages)
         .route("/v1/topics/{topic}/events", get(events::subscribe))
+        .route(updates::PATH, post(updates::updates))
         .route("/v1/ws", get(socket::upgrade))
         .route("/v1/health", get(admin::health))
         .route("/v1/status", get(admin::status))
@@ -55,6 +58,8 @@ pub fn router(service: Arc<Service>) -> Router {
         .route("/v1/revocations", post(admin::revoke_invitation))
         .route("/v1/users", get(admin::users).post(admin::create_user))
         .route("/v1/users/{name}", delete(admin::revoke_user))
+        .route("/v1/users/{name}/quota", put(admin::set_quota))
+        .route("/v1/users-confirmation", post(admin::confirm_users))
         .route("/metrics", get(metrics::metrics))
         .fallback(async || Failure(Refusal::new(Code::NotFound, "no such path; see docs/api.md")))
         .method_not_allowed_fallback(async || error::wrong_method())
@@ -67,15 +72,23 @@ pub async fn serve(router: Router, stream: Stream, seat: Arc<Seat>) {
     let service = service_fn(move |mut request: hyper::Request<_>| {
         request.extensions_mut().insert(seat.clone());
         let is_cacheable = request.method().is_safe();
-        let work = head::check(&request).map(|()| router.call(request));
+        let at_once = match head::check(&request) {
+            Ok(()) => cors::preflight(&request),
+            Err(refusal) => Some(Failure(refusal).into_response()),
+        };
+        let work = match at_once {
+            Some(response) => Err(response),
+            None => Ok(router.call(request)),
+        };
         async move {
             let mut response = match work {
                 Ok(work) => match tokio::time::timeout(REQUEST_TIMEOUT, work).await {
                     Ok(Ok(response)) => response,
                     Err(_) => error::timed_out(),
                 },
-                Err(refusal) => Failure(refusal).into_response(),
+                Err(response) => response,
             };
+            cors::allow(&mut response);
             // Left to itself, a cache may guess how long a page of history stays true.
             if is_cacheable {
                 let never = HeaderValue::from_static("no-store");

@@ -129,13 +129,14 @@ impl Channels {
         out.send("NOTICE", &[self.seats[index].channel.name(), text]);
     }
 
-    /// Only a subscription that is not yet live can be refused.
     pub fn on_refused(&mut self, tag: Tag, refusal: &Refusal, out: &mut Output) {
         let Some(index) = self.index(tag) else { return };
         let Seat { channel, joining, .. } = self.seats.remove(index);
         if let Some(batch) = joining {
             out.within(batch, |out| out.refuse("JOIN", channel.name(), refusal));
             self.close_if_done(batch, out);
+        } else {
+            out.send("KICK", &[channel.name(), &out.nick.clone(), &refusal.to_string()]);
         }
     }
 

@@ -52,6 +52,7 @@ impl Client {
     }
 
     pub fn obey(&mut self, command: &Command, out: &mut Output) -> Result<(), Goodbye> {
+        out.check_quit(command)?;
         let label = out.label(command);
         match (&*command.verb, &command.params[..]) {
             (verb, _) if let Some(flaw) = command.flaw => {
@@ -64,7 +65,6 @@ impl Client {
             ("PART", [names, reason @ ..]) => {
                 out.respond(label, |out| self.part(names, reason, out))
             }
-            ("QUIT", _) => return Err("Quit".into()),
             (verb, params) => {
                 out.respond(label, |out| info::answer(verb, params, &self.channels, out))
             }

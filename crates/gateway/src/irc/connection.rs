@@ -54,7 +54,11 @@ impl Connection {
             }
             tokio::select! {
                 more = read(&mut self.stream, &mut self.input), if wants_input => {
-                    (heard, pinged, ended) = (Instant::now(), false, !more?);
+                    ended = !more?;
+                    // A line that trickles in for ever is no sign of life.
+                    if self.input.peek().is_some() {
+                        (heard, pinged) = (Instant::now(), false);
+                    }
                 }
                 first = client.session.next() => {
                     let mut next = Some(first?);
@@ -83,6 +87,7 @@ impl Connection {
         loop {
             while let Some(line) = self.input.peek() {
                 let obey = |command: Command| {
+                    self.out.check_quit(&command)?;
                     self.out.respond(self.out.label(&command), |out| guest.obey(&command, out))
                 };
                 let session = Command::parse(line).map(obey).transpose()?.flatten();
@@ -125,13 +130,17 @@ impl Connection {
     }
 
     async fn close(&mut self, reason: &str) -> std::io::Result<()> {
-        self.out.send("ERROR", &[reason]);
+        let label = std::mem::take(&mut self.out.farewell);
+        self.out.respond(label, |out| out.send("ERROR", &[reason]));
         self.flush().await?;
         self.stream.shutdown().await
     }
 }
 
 /// Returns false at the end of the input. Safe to cancel.
-async fn read(stream: &mut Stream, input: &mut Input) -> std::io::Result<bool> {
+async fn read(stream: &mut Stream, input: &mut Input) -> Result<bool, Goodbye> {
+    if input.is_endless() {
+        return Err("A line is at most 512 bytes, and this one does not end".into());
+    }
     Ok(stream.read_buf(input.room()).await? > 0)
 }

@@ -76,7 +76,6 @@ impl Guest {
             (verb @ ("AUTHENTICATE" | "PASS" | "USER"), _) => out.too_few_params(verb),
             ("PING", params) => info::pong(out, params),
             ("PONG", _) => {}
-            ("QUIT", _) => return Err("Quit".into()),
             _ => out.reply(numeric::NOT_REGISTERED, &["You have not registered"]),
         }
         let complete = self.sent_nick && self.sent_user && !self.negotiating;

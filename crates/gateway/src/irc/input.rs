@@ -14,12 +14,15 @@ const MAX_PARAMS: usize = 15;
 /// The buffer starts small, since most clients say little, and doubles whenever a read fills it.
 const MIN_BUFFER: usize = 512;
 const MAX_BUFFER: usize = 32 << 10;
+const MAX_DROPPED: usize = 128 << 10;
 
 /// Bytes that have been read and not yet obeyed.
 #[derive(Default)]
 pub struct Input {
     bytes: Vec<u8>,
     start: usize,
+    /// Of the line that has not ended yet.
+    dropped: usize,
 }
 
 impl Input {
@@ -30,6 +33,7 @@ impl Input {
         self.bytes.drain(..self.start);
         self.start = 0;
         // What is kept of an endless line is enough for it to be refused when it does end.
+        self.dropped += self.bytes.len().saturating_sub(MAX_TAGS + MAX_LINE);
         self.bytes.truncate(MAX_TAGS + MAX_LINE);
         self.bytes.reserve_exact(size - self.bytes.len());
         &mut self.bytes
@@ -43,7 +47,12 @@ impl Input {
 
     /// Moves past the line, `length` bytes long, that was last peeked at.
     pub fn skip(&mut self, length: usize) {
-        self.start += length + 1;
+        (self.start, self.dropped) = (self.start + length + 1, 0);
+    }
+
+    /// Whether the line that is being read is too long to wait for its end.
+    pub fn is_endless(&self) -> bool {
+        self.dropped > MAX_DROPPED
     }
 }
 

@@ -68,6 +68,7 @@ impl Port {
         let config = Config { tls: irc.tls.clone().or(api.tls.clone()), ..api.clone() };
         let listener = Listener::bind(irc.listen, &config, home).context("irc.listen")?;
         let address = listener.address()?;
+        listener.certificate().into_iter().for_each(|it| _ = self.irc_certificate.set(it));
         let (service, ping_after) = (self.service.clone(), irc.ping_after);
         listener.serve(self, move |stream, seat| {
             connection::serve(service.clone(), ping_after, stream, seat)

@@ -6,7 +6,7 @@ use base::NodeId;
 use super::caps::{Cap, Caps};
 use super::input::{Command, Flaw};
 use super::post::Post;
-use super::{MAX_LINE, names, numeric};
+use super::{Goodbye, MAX_LINE, names, numeric};
 use crate::service::Lease;
 
 /// A client's own word, quoted in a reply, is cut to leave room for the explanation.
@@ -20,6 +20,8 @@ pub struct Output {
     pub server: String,
     /// The memory of the history in `text`, until that is written.
     pub held: Vec<Lease>,
+    /// That of the `QUIT` which the closing `ERROR` answers.
+    pub farewell: Label,
     text: String,
     batches: u64,
 }
@@ -34,8 +36,17 @@ pub struct Batch(Option<u64>);
 
 impl Output {
     pub fn new(node: NodeId) -> Self {
-        let (caps, held, text, batches) = Default::default();
-        Self { caps, nick: "*".into(), node, server: names::server(&node), held, text, batches }
+        let (caps, held, farewell, text, batches) = Default::default();
+        Self {
+            caps,
+            nick: "*".into(),
+            node,
+            server: names::server(&node),
+            held,
+            farewell,
+            text,
+            batches,
+        }
     }
 
     pub fn unsent(&self) -> usize {
@@ -119,6 +130,15 @@ impl Output {
     pub fn label(&self, command: &Command) -> Label {
         let wanted = self.caps.has(Cap::LabeledResponse) && self.caps.has(Cap::Batch);
         Label(command.label.filter(|_| wanted).map(Box::from))
+    }
+
+    /// Ends the connection if `command` asks for that.
+    pub(super) fn check_quit(&mut self, command: &Command) -> Result<(), Goodbye> {
+        if command.verb != "QUIT" || command.flaw.is_some() {
+            return Ok(());
+        }
+        self.farewell = self.label(command);
+        Err("Quit".into())
     }
 
     /// Makes whatever `write` writes, be it no line or many, the one response to `label`.

@@ -161,7 +161,7 @@ impl Feed {
     fn send(&mut self) {
         let deliveries = std::mem::take(&mut self.unsent);
         for (listener, mailbox) in self.listeners.iter().filter(|_| !deliveries.is_empty()) {
-            mailbox.deliver(listener.number, &deliveries);
+            mailbox.deliver(listener.number, &deliveries, self.listeners.len());
         }
     }
 

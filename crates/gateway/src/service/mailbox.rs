@@ -15,12 +15,18 @@ use parking_lot::Mutex;
 use tokio::sync::Notify;
 
 use super::limits::{Lease, Pool};
+use super::usage::{Kind, Usage};
 use crate::{irc, json};
 
 /// A client takes this weight of live messages at a time, or one message that is heavier.
 pub const BITE: usize = 64 << 10;
 /// The memory that a message takes beside its payload, roughly.
 pub const MESSAGE_OVERHEAD: usize = 256;
+
+/// What a message counts as in a quota.
+pub fn size(message: &Message) -> usize {
+    MESSAGE_OVERHEAD + message.payload.len()
+}
 
 /// The most memory that a message takes together with its encodings.
 pub fn weight(message: &Message) -> usize {
@@ -30,7 +36,7 @@ pub fn weight(message: &Message) -> usize {
     let is_special = |&byte: &u8| usize::from((byte < b' ') | (byte == b'"') | (byte == b'\\'));
     let special: usize = message.payload.iter().map(is_special).sum();
     let inflation = ESCAPE * special + LINE * special.min(irc::MAX_LINES);
-    2 * (MESSAGE_OVERHEAD + message.payload.len()) + inflation
+    2 * size(message) + inflation
 }
 
 /// A live message, shared by all of its local subscribers.
@@ -118,10 +124,16 @@ impl Mail {
 
 pub struct Mailbox {
     max_backlog: usize,
-    /// Where a client's unread messages count. `None` for the node's own mailboxes.
-    unread: Option<Arc<Pool>>,
+    /// `None` for the node's own mailboxes.
+    client: Option<Accounts>,
     state: Mutex<State>,
     bell: Notify,
+}
+
+/// Where a client's live messages count.
+pub struct Accounts {
+    pub unread: Arc<Pool>,
+    pub usage: Arc<Usage>,
 }
 
 #[derive(Default)]
@@ -131,8 +143,8 @@ struct State {
 }
 
 impl Mailbox {
-    pub(super) fn new(max_backlog: usize, unread: Option<Arc<Pool>>) -> Arc<Self> {
-        Arc::new(Self { max_backlog, unread, state: Mutex::default(), bell: Notify::new() })
+    pub(super) fn new(max_backlog: usize, client: Option<Accounts>) -> Arc<Self> {
+        Arc::new(Self { max_backlog, client, state: Mutex::default(), bell: Notify::new() })
     }
 
     pub fn reply(&self, number: u64, reply: Reply) {
@@ -143,13 +155,18 @@ impl Mailbox {
         self.post([(number, Item::Refusal(refusal))]);
     }
 
-    pub fn deliver(&self, number: u64, deliveries: &[Arc<Delivery>]) {
+    /// The node fetched each message once, so its `listeners` share the cost.
+    pub fn deliver(&self, number: u64, deliveries: &[Arc<Delivery>], listeners: usize) {
+        let bytes: usize = deliveries.iter().map(|delivery| size(&delivery.message)).sum();
+        self.client
+            .iter()
+            .for_each(|client| client.usage.add(Kind::Read, bytes.div_ceil(listeners)));
         self.post(deliveries.iter().map(|delivery| (number, Item::Delivery(delivery.clone()))));
     }
 
     /// The weight of what a client has left unread.
     pub(super) fn backlog(&self) -> usize {
-        self.unread.as_ref().map_or(0, |_| self.state.lock().mail.weight)
+        self.client.as_ref().map_or(0, |_| self.state.lock().mail.weight)
     }
 
     /// Discards all mail until the owner has been told `reason`.
@@ -176,7 +193,7 @@ impl Mailbox {
             return Some(Err(reason));
         }
         let mail =
-            if self.unread.is_some() { state.mail.bite() } else { mem::take(&mut state.mail) };
+            if self.client.is_some() { state.mail.bite() } else { mem::take(&mut state.mail) };
         drop(state);
         self.release(&mail);
         (!mail.letters.is_empty()).then_some(Ok(mail))
@@ -212,19 +229,26 @@ impl Mailbox {
         for (number, item) in items {
             let (weight, is_first) = match &item {
                 Item::Delivery(it) => (it.weight, it.waiting.fetch_add(1, Relaxed) == 0),
-                Item::Reply(Reply::Event(event)) => (weight(&event.message), true),
+                Item::Reply(Reply::Event(event)) if let Some(client) = &self.client => {
+                    client.usage.add(Kind::Read, size(&event.message));
+                    (weight(&event.message), true)
+                }
+                // Nothing has encoded it yet.
+                Item::Reply(Reply::Event(event)) => (size(&event.message), true),
                 _ => (0, false),
             };
             added += if is_first { weight } else { 0 };
             state.mail.weight += weight;
             state.mail.letters.push_back(Letter { number, item, weight });
         }
-        self.unread.iter().filter(|_| added > 0).for_each(|unread| unread.add(added));
+        self.client.iter().filter(|_| added > 0).for_each(|client| client.unread.add(added));
         was_empty
     }
 
     fn release(&self, mail: &Mail) {
-        let Some(unread) = self.unread.as_ref().filter(|_| mail.weight > 0) else { return };
+        let Some(Accounts { unread, .. }) = self.client.as_ref().filter(|_| mail.weight > 0) else {
+            return;
+        };
         let is_last = |letter: &&Letter| match &letter.item {
             Item::Delivery(delivery) => delivery.waiting.fetch_sub(1, Relaxed) == 1,
             _ => true,

@@ -12,16 +12,21 @@ mod limits;
 mod mailbox;
 mod publishing;
 mod reads;
+mod screening;
 mod session;
 mod subscriptions;
 mod switch;
 mod topics;
+mod usage;
+mod user;
+mod user_file;
 mod users;
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
+use arc_swap::ArcSwap;
 use base::NodeId;
 use client::{Code, Refusal};
 use mesh::{Call, Command, Reply};
@@ -34,9 +39,11 @@ pub use mailbox::Delivery;
 pub use session::{Outcome, Session};
 pub use switch::Switch;
 pub use topics::topic;
-pub use users::{Profile, User, Users};
+pub use usage::Quota;
+pub use user::User;
+pub use users::{Profile, Users};
 
-use crate::{Config, Host, Traffic};
+use crate::{Blocked, Config, Host, Token, Traffic};
 use activity::{Activity, SAMPLE_INTERVAL, Work};
 use clock::Stamper;
 use hub::Hub;
@@ -45,6 +52,8 @@ use limits::Pools;
 
 /// The core answers sooner. This holds when the core or the disk is stuck.
 const DEADLINE: Duration = mesh::DEADLINE.saturating_add(Duration::from_secs(1));
+/// A crash forgets about this much of what users have used.
+const USAGE_INTERVAL: Duration = Duration::from_secs(60);
 /// Health checks need no token, so they must not be able to flood the core.
 const MAX_REPORTS: usize = 8;
 
@@ -53,6 +62,7 @@ pub struct Service {
     pub users: Users,
     pub switch: Arc<Switch>,
     pub activity: Mutex<Activity>,
+    blocked: ArcSwap<Blocked>,
     hub: Hub,
     keys: Keys,
     stamper: Stamper,
@@ -91,7 +101,8 @@ impl Service {
         let switch = Arc::new(Switch::new(host.wake, max_backlog, pools.unread.clone()));
         Ok(Self {
             id: host.id,
-            users: Users::open(config, &host.home, pools.clone())?,
+            users: Users::open(config, &host.home, &host.data, pools.clone())?,
+            blocked: ArcSwap::from_pointee(config.blocked.clone()),
             hub: Hub::new(switch.clone()),
             keys: Keys::open(host.data.join("idempotency"), config.max_keys, switch.clone())?,
             switch,
@@ -106,7 +117,20 @@ impl Service {
 
     /// Must run for subscribers to hear anything.
     pub async fn run(self: Arc<Self>) {
-        tokio::join!(self.hub.run(), self.record_activity());
+        tokio::join!(self.hub.run(), self.record_activity(), self.clone().roll_usage());
+    }
+
+    pub fn reload(&self, config: &Config, admin_token: &Token) {
+        self.users.reload(config, admin_token);
+        self.blocked.store(Arc::new(config.blocked.clone()));
+    }
+
+    async fn roll_usage(self: Arc<Self>) {
+        loop {
+            tokio::time::sleep(USAGE_INTERVAL).await;
+            let service = self.clone();
+            _ = tokio::task::spawn_blocking(move || service.users.roll_usage(false)).await;
+        }
     }
 
     async fn record_activity(&self) {
@@ -151,6 +175,7 @@ impl Service {
             unread_bytes: self.pools.unread.used(),
             idempotency_keys: self.keys.count(),
         });
+        report["users_restored"] = self.users.are_restored().into();
         Ok(report)
     }
 

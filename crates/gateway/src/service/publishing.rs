@@ -8,8 +8,10 @@ use client::{Code, Id, Refusal};
 use mesh::Command;
 
 use super::key_table::KeyId;
+use super::mailbox::MESSAGE_OVERHEAD;
 use super::session::{Outcome, REQUEST_COST, Session, Wait};
 use super::topics::{self, topic};
+use super::usage::Kind;
 use super::{clock, invalid, too_large};
 
 const MAX_KEY: usize = 255;
@@ -32,6 +34,7 @@ impl Session {
         let message = record.key();
         let wait = Wait::Publish { tag, message, key: None };
         let call = self.begin(now, REQUEST_COST + payload.len(), wait)?;
+        self.user.usage.add(Kind::Publish, MESSAGE_OVERHEAD + payload.len());
         self.outbox.push((call, Command::Publish(record)));
         Ok(message)
     }
@@ -77,6 +80,7 @@ impl Session {
             self.finish(call.number);
             return Err(self.service.shed(Code::Overloaded, "this node's disk is busy; retry"));
         }
+        self.user.usage.add(Kind::Publish, MESSAGE_OVERHEAD + payload.len());
         Ok(())
     }
 
@@ -85,6 +89,7 @@ impl Session {
             return Err(too_large());
         }
         let now = self.admit()?;
+        self.permit(name, Kind::Publish)?;
         Ok((topic(name)?, now))
     }
 

@@ -16,7 +16,8 @@ use mesh::{Call, Command, Page};
 
 use super::User;
 use super::limits::Lease;
-use super::mailbox::{MESSAGE_OVERHEAD, weight};
+use super::mailbox::{MESSAGE_OVERHEAD, size, weight};
+use super::usage::Kind;
 
 /// A user has as many pages under way as would fill this, going by their last ones.
 const WINDOW: usize = 512 << 10;
@@ -62,7 +63,8 @@ impl Reads {
     pub fn finish(&mut self, call: Call, page: Option<&Page>, turns: &mut Turns) -> Option<Lease> {
         let (user, mut memory) = self.running.remove(&call)?;
         let messages = page.map_or(&[][..], |page| &page.messages);
-        let size: usize = messages.iter().map(|it| MESSAGE_OVERHEAD + it.payload.len()).sum();
+        let size: usize = messages.iter().map(size).sum();
+        user.usage.add(Kind::Read, page.map_or(0, |_| MESSAGE_OVERHEAD + size));
         // A page is encoded a few messages at a time.
         let longest = messages.iter().max_by_key(|it| it.payload.len());
         memory.settle(2 * size + longest.map_or(0, weight));
@@ -81,6 +83,10 @@ impl Reads {
         while queue.running < most
             && let Some((asked, call, mut command)) = queue.waiting.pop_front()
         {
+            if let Err(refusal) = user.usage.check(Kind::Read) {
+                turns.refused.push((call, refusal));
+                continue;
+            }
             let (Command::History { limit, max_bytes, .. } | Command::More { limit, max_bytes }) =
                 &mut command
             else {

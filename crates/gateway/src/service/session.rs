@@ -17,17 +17,20 @@ use tokio::time::Sleep;
 
 use super::key_table::KeyId;
 use super::limits::Lease;
-use super::mailbox::{BITE, Delivery, Item, Letter, Mail, fell_behind};
+use super::mailbox::{BITE, Delivery, Item, Letter, MESSAGE_OVERHEAD, Mail, fell_behind};
 use super::publishing::published;
 use super::subscriptions::Subscriptions;
 use super::switch::Line;
 use super::topics::topic;
+use super::usage::Kind;
 use super::{DEADLINE, Service, User, clock, invalid, no_buffers, refused, too_late};
 
 /// The memory that a request takes in the gateway and the core, beside its payload, roughly.
 pub(super) const REQUEST_COST: usize = 512;
 /// Overdue requests are looked for at most this often.
 const SWEEP_INTERVAL: Duration = Duration::from_millis(250);
+/// So many pages that are asked for together count as one request.
+const READS_A_REQUEST: usize = 10;
 /// Room kept for outcomes between bursts.
 const IDLE_CAPACITY: usize = 256;
 
@@ -110,13 +113,32 @@ impl Session {
             Request::Publish { topic, stamp, payload } => {
                 self.publish(tag, topic, stamp, payload).map(drop)
             }
-            Request::History { topic, start, limit, partial } => {
-                self.history(tag, topic, start, limit as usize, partial)
+            Request::History { topic, start, limit, partial } => page_limit(limit)
+                .and_then(|limit| self.history(self.admit()?, tag, topic, start, limit, partial)),
+            Request::Subscribe { topic, after } => {
+                // A refusal always means that the tag's subscription is over.
+                let permitted =
+                    self.permit(topic, Kind::Read).inspect_err(|_| self.unsubscribe(tag));
+                permitted.and_then(|()| self.subscribe(tag, topic, after))
             }
-            Request::Subscribe { topic, after } => self.subscribe(tag, topic, after),
             Request::Unsubscribe => return self.unsubscribe(tag),
         };
         started.unwrap_or_else(|refusal| self.refuse(tag, refusal));
+    }
+
+    /// Asks for a page of each topic, at a fraction of the rate that single requests would take.
+    pub fn read_many(
+        &mut self,
+        reads: Vec<(Tag, &str, wire::Start<'_>)>,
+        limit: u32,
+    ) -> Result<(), Refusal> {
+        let limit = page_limit(limit)?;
+        let now = self.admit_many(reads.len().div_ceil(READS_A_REQUEST).max(1))?;
+        for (tag, name, start) in reads {
+            self.history(now, tag, name, start, limit, false)
+                .unwrap_or_else(|refusal| self.refuse(tag, refusal));
+        }
+        Ok(())
     }
 
     /// Answers `tag` with `refusal`, in turn with the other outcomes.
@@ -186,16 +208,14 @@ impl Session {
 
     fn history(
         &mut self,
+        now: Instant,
         tag: Tag,
         name: &str,
         start: wire::Start<'_>,
         limit: usize,
         partial: bool,
     ) -> Result<(), Refusal> {
-        if !(1..=MAX_PAGE).contains(&limit) {
-            return Err(invalid(format!("limit must be from 1 to {MAX_PAGE}")));
-        }
-        let now = self.admit()?;
+        self.permit(name, Kind::Read)?;
         let topic = topic(name)?;
         let start = match start {
             wire::Start::Latest => Start::Latest,
@@ -210,8 +230,12 @@ impl Session {
 
     /// Charges one request to the user's rate. Returns the time.
     pub(super) fn admit(&self) -> Result<Instant, Refusal> {
+        self.admit_many(1)
+    }
+
+    fn admit_many(&self, count: usize) -> Result<Instant, Refusal> {
         let now = Instant::now();
-        if self.user.rate.as_ref().is_some_and(|rate| !rate.allow(clock::monotonic(now), 1)) {
+        if self.user.rate.as_ref().is_some_and(|rate| !rate.allow(clock::monotonic(now), count)) {
             return Err(self
                 .service
                 .shed(Code::Throttled, "this user is past their rate; slow down"));
@@ -262,6 +286,7 @@ impl Session {
         if mail.weight > BITE {
             self.unwritten.extend(self.hold(2 * mail.weight)?);
         }
+        let first = self.ready.len();
         for Letter { number, item, .. } in mail.letters {
             match item {
                 Item::Reply(reply) => self.on_reply(number, reply),
@@ -270,6 +295,7 @@ impl Session {
                 Item::Refusal(refusal) => self.fail(number, refusal),
             }
         }
+        self.screen(first);
         Ok(())
     }
 
@@ -287,11 +313,13 @@ impl Session {
     }
 
     fn on_unpublished(&mut self, number: u64, refusal: base::Refusal) {
-        if refusal == base::Refusal::BadClock
-            && let Some(Pending { wait: Wait::Publish { key: Some(key), .. }, .. }) =
-                self.pending.get(&number)
+        if let Some(Pending { wait: Wait::Publish { key, .. }, cost, .. }) =
+            self.pending.get(&number)
         {
-            self.service.keys.mistimed(*key);
+            self.user.usage.refund(cost - REQUEST_COST + MESSAGE_OVERHEAD);
+            if let Some(key) = key.filter(|_| refusal == base::Refusal::BadClock) {
+                self.service.keys.mistimed(key);
+            }
         }
         self.fail(number, refused(refusal));
     }
@@ -355,6 +383,11 @@ impl Drop for Session {
         self.end_subscriptions();
         self.flush();
     }
+}
+
+fn page_limit(limit: u32) -> Result<usize, Refusal> {
+    let limit = Some(limit as usize).filter(|limit| (1..=MAX_PAGE).contains(limit));
+    limit.ok_or_else(|| invalid(format!("limit must be from 1 to {MAX_PAGE}")))
 }
 
 pub(super) fn cursor(text: &str, topic: &Topic) -> Result<Cursor, Refusal> {

@@ -15,7 +15,7 @@ use parking_lot::{Mutex, RwLock};
 
 use super::User;
 use super::limits::Pool;
-use super::mailbox::{Item, Mailbox, fell_behind};
+use super::mailbox::{Accounts, Item, Mailbox, fell_behind};
 use super::reads::{Reads, Turns};
 
 /// New work is refused while a command has waited this long for the core.
@@ -61,7 +61,8 @@ impl Switch {
     }
 
     pub(super) fn connect_user(self: &Arc<Self>, user: &User) -> Line {
-        self.add_line(user.number, Mailbox::new(self.max_backlog, Some(self.unread.clone())))
+        let accounts = Accounts { unread: self.unread.clone(), usage: user.usage.clone() };
+        self.add_line(user.number, Mailbox::new(self.max_backlog, Some(accounts)))
     }
 
     fn add_line(self: &Arc<Self>, user: u32, mailbox: Arc<Mailbox>) -> Line {

@@ -1,10 +1,11 @@
 //! The admin, and the users whom the admin creates. Only hashes of their tokens are kept.
 
-use std::collections::HashMap;
+use std::collections::{BTreeMap, HashMap};
 use std::num::NonZero;
 use std::path::{Path, PathBuf};
-use std::sync::atomic::{AtomicU32, AtomicUsize, Ordering::Relaxed};
-use std::sync::{Arc, Weak};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::time::{Duration, Instant};
 use std::{fs, io};
 
 use anyhow::{Context, ensure};
@@ -12,19 +13,21 @@ use client::{Code, Refusal};
 use parking_lot::{Mutex, RwLock};
 use serde::{Deserialize, Serialize};
 
-use super::invalid;
-use super::limits::{Pool, Pools, RateLimit, Share};
-use super::mailbox::Mailbox;
-use crate::{Config, Token};
+use super::limits::Pools;
+use super::usage::{Commons, Days, Kind, Quota, Usage};
+use super::user_file::{Account, Change, FILE, UserFile};
+use super::{User, clock, invalid};
+use crate::{Config, Token, json};
 
-const FILE: &str = "users.json";
-const FORMAT: u32 = 1;
+const USAGE_FILE: &str = "usage.json";
+/// Usage is saved no faster than this many bytes a second, and when the node stops.
+const USAGE_PACE: u64 = 1000;
 const MAX_USERS: usize = 100_000;
 const MAX_NAME: usize = 32;
 const NAME_RULE: &str = "a name is 1 to 32 letters, digits, '-' or '_', and starts with a letter";
 
 /// What the admin chooses about a user.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Profile {
     pub name: String,
@@ -32,108 +35,76 @@ pub struct Profile {
     pub rate: Option<NonZero<u32>>,
     /// Requests at once, after a pause.
     pub burst: Option<NonZero<u32>>,
-}
-
-pub struct User {
-    pub name: String,
-    pub is_admin: bool,
-    pub(super) rate: Option<RateLimit>,
-    /// From 1 up. It means nothing after a restart.
-    pub number: u32,
-    pub connections: Arc<Share>,
-    pub(super) subscriptions: Arc<Share>,
-    pub(super) in_flight: Arc<Share>,
-    /// `None` for the admin.
-    pub(super) buffers: Option<Arc<Share>>,
-    /// The bytes of the longest page lately.
-    pub(super) recent_page: AtomicUsize,
-    /// The mailboxes of open sessions. `None` once revoked.
-    mailboxes: Mutex<Option<Vec<Weak<Mailbox>>>>,
-}
-
-impl User {
-    fn new(profile: &Profile, is_admin: bool, config: &Config, pools: &Pools) -> Arc<Self> {
-        static MADE: AtomicU32 = AtomicU32::new(0);
-        let share = |pool: &Arc<Pool>, most| pool.share(if is_admin { usize::MAX } else { most });
-        let rate = profile.rate.map_or(0, |rate| rate.get() as usize);
-        Arc::new(Self {
-            name: profile.name.clone(),
-            is_admin,
-            rate: profile.rate.zip(profile.burst).map(|(rate, burst)| RateLimit::new(rate, burst)),
-            number: MADE.fetch_add(1, Relaxed) + 1,
-            connections: share(&pools.connections, config.user_connections.get().max(rate)),
-            subscriptions: share(&pools.subscriptions, config.user_subscriptions.get().max(rate)),
-            in_flight: share(&pools.in_flight, pools.in_flight.quarter()),
-            buffers: (!is_admin).then(|| pools.buffers.share(pools.buffers.quarter())),
-            recent_page: AtomicUsize::new(0),
-            mailboxes: Mutex::new(Some(Vec::new())),
-        })
-    }
-
-    /// Arranges for `mailbox` to be closed when this user is revoked.
-    pub(super) fn enrol(&self, mailbox: &Arc<Mailbox>) -> Result<(), Refusal> {
-        let mut mailboxes = self.mailboxes.lock();
-        let mailboxes = mailboxes.as_mut().ok_or_else(revoked)?;
-        if mailboxes.len() == mailboxes.capacity() {
-            mailboxes.retain(|mailbox| mailbox.strong_count() > 0);
-            mailboxes.reserve(mailboxes.len());
-        }
-        mailboxes.push(Arc::downgrade(mailbox));
-        Ok(())
-    }
-
-    fn revoke(&self) {
-        let mailboxes = self.mailboxes.lock().take().unwrap_or_default();
-        mailboxes.iter().filter_map(Weak::upgrade).for_each(|mailbox| mailbox.close(revoked()));
-    }
-}
-
-#[derive(Serialize, Deserialize)]
-struct Saved {
-    format: u32,
-    users: Vec<Account>,
-}
-
-#[derive(Clone, Serialize, Deserialize)]
-struct Account {
-    profile: Profile,
-    token_hash: String,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub quota: Option<Quota>,
 }
 
 pub struct Users {
-    path: PathBuf,
-    admin_name: String,
-    config: Config,
+    pub(super) commons: Arc<Commons>,
     pools: Pools,
-    /// Locked while the file is written, which never holds up `by_token_hash`.
-    accounts: Mutex<Vec<Account>>,
+    usage_path: PathBuf,
+    restored: AtomicBool,
+    /// Locked while a file is written, which never holds up `by_token_hash`.
+    state: Mutex<State>,
     by_token_hash: RwLock<HashMap<String, Arc<User>>>,
 }
 
+struct State {
+    config: Config,
+    file: UserFile,
+    admin_hash: String,
+    usage_changed: bool,
+    next_usage_save: Instant,
+}
+
 impl Users {
-    pub(super) fn open(config: &Config, home: &Path, pools: Pools) -> anyhow::Result<Self> {
+    pub(super) fn open(
+        config: &Config,
+        home: &Path,
+        data: &Path,
+        pools: Pools,
+    ) -> anyhow::Result<Self> {
         ensure!(is_name(&config.admin_name), "api.admin_name: {NAME_RULE}");
-        let path = home.join(FILE);
-        let accounts = load(&path).with_context(|| format!("cannot read {}", path.display()))?;
-        let mut by_token_hash = HashMap::new();
-        for Account { profile, token_hash } in &accounts {
-            ensure!(
-                !profile.name.eq_ignore_ascii_case(&config.admin_name),
-                "api.admin_name is also a user's name; choose another"
-            );
-            by_token_hash.insert(token_hash.clone(), User::new(profile, false, config, &pools));
+        durable::create_folder(data)?;
+        let file = UserFile::open(home, data)
+            .with_context(|| format!("cannot read {}", home.join(FILE).display()))?;
+        let is_free = file.get(&config.admin_name).is_none();
+        ensure!(is_free, "api.admin_name is also a user's name; choose another");
+        let (usage_path, commons) = (data.join(USAGE_FILE), Arc::new(Commons::default()));
+        commons.set_default_quota(config.user_quota.amounts());
+        let mut days = load_usage(&usage_path);
+        let admin_hash = hash(&config.admin_token(home)?.0);
+        let profile = Profile { name: config.admin_name.clone(), ..Profile::default() };
+        let admin = Account { profile, token_hash: admin_hash.clone() };
+        let user = |Account { profile, token_hash }: &Account| {
+            let commons = (*token_hash != admin_hash).then(|| commons.clone());
+            let days = days.remove(&profile.name).unwrap_or_default();
+            let usage = Usage::new(commons, profile.quota.unwrap_or_default(), days);
+            usage.roll(clock::wall_clock());
+            (token_hash.clone(), User::new(profile, usage, config, &pools))
+        };
+        let by_token_hash = RwLock::new(file.accounts().chain([&admin]).map(user).collect());
+        let (config, restored, next_usage_save) =
+            (config.clone(), file.is_restored().into(), Instant::now());
+        let state =
+            Mutex::new(State { config, file, admin_hash, usage_changed: false, next_usage_save });
+        Ok(Self { commons, pools, usage_path, restored, state, by_token_hash })
+    }
+
+    /// Takes the default rate and quota from `config`. A new admin token ends the old one's sessions.
+    pub(super) fn reload(&self, config: &Config, admin_token: &Token) {
+        let mut state = self.state.lock();
+        state.config.user_rate = config.user_rate;
+        self.commons.set_default_quota(config.user_quota.amounts());
+        let old_hash = std::mem::replace(&mut state.admin_hash, hash(&admin_token.0));
+        if old_hash != state.admin_hash {
+            let mut by_token_hash = self.by_token_hash.write();
+            let old = by_token_hash.remove(&old_hash).expect("there is always an admin");
+            let profile = Profile { name: old.name.clone(), ..Profile::default() };
+            let new = User::new(&profile, old.usage.clone(), &state.config, &self.pools);
+            by_token_hash.insert(state.admin_hash.clone(), new);
+            old.revoke();
         }
-        let admin = Profile { name: config.admin_name.clone(), rate: None, burst: None };
-        by_token_hash
-            .insert(hash(&config.admin_token(home)?.0), User::new(&admin, true, config, &pools));
-        Ok(Self {
-            path,
-            admin_name: admin.name,
-            config: config.clone(),
-            pools,
-            accounts: Mutex::new(accounts),
-            by_token_hash: RwLock::new(by_token_hash),
-        })
     }
 
     /// Looks up a hash, so the time taken tells nothing about any token.
@@ -141,55 +112,102 @@ impl Users {
         self.by_token_hash.read().get(&hash(token)).cloned()
     }
 
-    /// May wait for the disk.
-    pub fn list(&self) -> Vec<Profile> {
-        self.accounts.lock().iter().map(|account| account.profile.clone()).collect()
+    pub(super) fn are_restored(&self) -> bool {
+        self.restored.load(Relaxed)
     }
 
-    /// Waits for the disk. Returns the profile with its defaults filled in.
+    /// Each user with what they have used, and the same for the admin. May wait for the disk.
+    pub fn report(&self) -> serde_json::Value {
+        let (state, users) = (self.state.lock(), self.by_token_hash.read());
+        let amounts = |[publish, read]: [u64; 2]| client::Amounts { publish, read };
+        let describe = |Account { profile, token_hash }: &Account| {
+            let (usage, name) = (&users[token_hash].usage, profile.name.clone());
+            let (rate, burst) = (profile.rate.map(NonZero::get), profile.burst.map(NonZero::get));
+            client::Account {
+                user: client::User { name, rate, burst },
+                quota: amounts(usage.quota().unwrap_or_default()),
+                used: amounts(usage.used()),
+                over_quota: usage.check(Kind::Publish).and(usage.check(Kind::Read)).is_err(),
+            }
+        };
+        serde_json::json!(client::Accounts {
+            users: state.file.accounts().map(describe).collect(),
+            admin_used: amounts(users[&state.admin_hash].usage.used()),
+        })
+    }
+
+    /// Waits for the disk. Returns the profile with its rate filled in.
     pub fn create(&self, mut profile: Profile) -> Result<(Profile, Token), Refusal> {
         if !is_name(&profile.name) {
             return Err(invalid(NAME_RULE));
         }
-        let mut accounts = self.accounts.lock();
-        let names = accounts.iter().map(|account| &account.profile.name);
-        if names.chain([&self.admin_name]).any(|name| name.eq_ignore_ascii_case(&profile.name)) {
+        let State { config, file, .. } = &mut *self.state.lock();
+        if file.get(&profile.name).is_some()
+            || config.admin_name.eq_ignore_ascii_case(&profile.name)
+        {
             return Err(invalid("that name is taken; choose another, or revoke its user first"));
         }
-        if accounts.len() >= MAX_USERS {
+        if file.accounts().len() >= MAX_USERS {
             return Err(invalid(format!("a node has at most {MAX_USERS} users; revoke some")));
         }
-        profile.rate = profile.rate.or(Some(self.config.user_rate));
+        profile.rate = profile.rate.or(Some(config.user_rate));
         profile.burst = profile.burst.or(profile.rate);
         let token = Token::generate();
         let account = Account { profile: profile.clone(), token_hash: hash(&token.0) };
-        *accounts = self.save(accounts.iter().cloned().chain([account]).collect())?;
-        self.by_token_hash
-            .write()
-            .insert(hash(&token.0), User::new(&profile, false, &self.config, &self.pools));
+        file.save(Change::Put(account)).map_err(unsaved)?;
+        let usage =
+            Usage::new(Some(self.commons.clone()), profile.quota.unwrap_or_default(), Days::new());
+        let user = User::new(&profile, usage, config, &self.pools);
+        self.by_token_hash.write().insert(hash(&token.0), user);
         Ok((profile, token))
+    }
+
+    /// Waits for the disk.
+    pub fn set_quota(&self, name: &str, quota: Quota) -> Result<(), Refusal> {
+        let file = &mut self.state.lock().file;
+        let mut account = named(file, name)?;
+        account.profile.quota = Some(quota).filter(|quota| *quota != Quota::default());
+        file.save(Change::Put(account.clone())).map_err(unsaved)?;
+        self.by_token_hash.read()[&account.token_hash].usage.set_quota(quota);
+        Ok(())
     }
 
     /// Waits for the disk, and ends the user's open sessions.
     pub fn revoke(&self, name: &str) -> Result<(), Refusal> {
-        let mut accounts = self.accounts.lock();
-        let index = accounts.iter().position(|account| account.profile.name == name);
-        let index = index.ok_or_else(|| Refusal::new(Code::NotFound, "no user has that name"))?;
-        let mut rest = accounts.clone();
-        let account = rest.remove(index);
-        *accounts = self.save(rest)?;
+        let file = &mut self.state.lock().file;
+        let account = named(file, name)?;
+        file.save(Change::Remove(name.into())).map_err(unsaved)?;
         if let Some(user) = self.by_token_hash.write().remove(&account.token_hash) {
             user.revoke();
         }
         Ok(())
     }
 
-    fn save(&self, users: Vec<Account>) -> Result<Vec<Account>, Refusal> {
-        let saved = Saved { format: FORMAT, users };
-        durable::write_private(&self.path, crate::json::encode(&saved).as_bytes()).map_err(
-            |error| Refusal::new(Code::Unavailable, format!("cannot save {FILE}: {error}")),
-        )?;
-        Ok(saved.users)
+    /// Ends the warning that the users are from a backup. Waits for the disk.
+    pub fn confirm(&self) -> Result<(), Refusal> {
+        self.state.lock().file.confirm().map_err(unsaved)?;
+        self.restored.store(false, Relaxed);
+        Ok(())
+    }
+
+    /// Lets old use lapse, and saves the rest if it is time, or the `last` chance. Waits for the disk.
+    pub fn roll_usage(&self, last: bool) {
+        let mut state = self.state.lock();
+        let (users, now): (Vec<_>, _) =
+            (self.by_token_hash.read().values().cloned().collect(), clock::wall_clock());
+        users.iter().for_each(|user| state.usage_changed |= user.usage.roll(now));
+        if !state.usage_changed || (!last && Instant::now() < state.next_usage_save) {
+            return;
+        }
+        let days = users.iter().map(|user| (&user.name, user.usage.days()));
+        let text =
+            json::encode(&days.filter(|(_, days)| !days.is_empty()).collect::<BTreeMap<_, _>>());
+        state.next_usage_save =
+            Instant::now() + Duration::from_secs(text.len() as u64 / USAGE_PACE);
+        match durable::write_private(&self.usage_path, text.as_bytes()) {
+            Ok(()) => state.usage_changed = false,
+            Err(error) => tracing::warn!(%error, "cannot write {USAGE_FILE}"),
+        }
     }
 }
 
@@ -214,16 +232,23 @@ fn read_or_create(path: &Path) -> io::Result<Token> {
     if !path.try_exists()? {
         durable::write_private(path, format!("{}\n", Token::generate().0).as_bytes())?;
     }
-    Ok(Token(fs::read_to_string(path)?.trim().to_owned()))
+    Ok(Token(durable::read_text(path)?.trim().to_owned()))
 }
 
-fn load(path: &Path) -> anyhow::Result<Vec<Account>> {
-    if !path.try_exists()? {
-        return Ok(Vec::new());
-    }
-    let saved: Saved = serde_json::from_slice(&fs::read(path)?)?;
-    ensure!(saved.format == FORMAT, "its format is {}, not {FORMAT}", saved.format);
-    Ok(saved.users)
+/// By name. Without the file, everyone starts from nothing.
+fn load_usage(path: &Path) -> HashMap<String, Days> {
+    let Ok(bytes) = fs::read(path) else { return HashMap::new() };
+    let warn = |error: &_| tracing::warn!(%error, "{USAGE_FILE} is damaged; counting from nothing");
+    serde_json::from_slice(&bytes).inspect_err(warn).unwrap_or_default()
+}
+
+fn named(file: &UserFile, name: &str) -> Result<Account, Refusal> {
+    let account = file.get(name).filter(|account| account.profile.name == name);
+    account.cloned().ok_or_else(|| Refusal::new(Code::NotFound, "no user has that name"))
+}
+
+fn unsaved(error: io::Error) -> Refusal {
+    Refusal::new(Code::Unavailable, format!("cannot save {FILE}: {error}"))
 }
 
 /// Such a name is safe in a page, a header or an IRC line.
@@ -236,8 +261,4 @@ fn is_name(name: &str) -> bool {
 /// Users' tokens are long and random, so a fast hash is enough.
 fn hash(token: &str) -> String {
     blake3::hash(token.as_bytes()).to_hex().to_string()
-}
-
-fn revoked() -> Refusal {
-    Refusal::new(Code::Unauthorized, "the token has been revoked; ask the operator")
 }

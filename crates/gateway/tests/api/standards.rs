@@ -41,6 +41,8 @@ async fn a_head_that_breaks_http_publishes_nothing() {
         (format!("{PUBLISH}\nTransfer-Encoding: gzip, chunked"), chunked, "400"),
         (format!("{PUBLISH}\nIdempotency-Key: a\nIdempotency-Key: b"), "", "400"),
         (format!("{PUBLISH}\nExpect: 100-continue\nContent-Length: 65537"), "", "413"),
+        (format!("{PUBLISH}\nContent-Length: 10000000000"), "", "413"),
+        (format!("{PUBLISH}\nContent-Length: 65537"), "never whole", "413"),
         (format!("{PUBLISH}\nExpect: 100-continue\nContent-Length: 65536"), "", "100"),
     ] {
         assert_eq!(&answer(&node, &head, body).await[..3], status, "{head}");
@@ -61,6 +63,20 @@ async fn no_cache_may_answer_for_the_node() {
     for path in ["health", "topics/a/messages", "topics/a/events", "peers", "nothing"] {
         let head = answer(&node, &format!("GET /v1/{path} HTTP/1.1\nHost: x"), "").await;
         assert!(head.contains("cache-control: no-store"), "{path}: {head}");
+    }
+}
+
+#[tokio::test]
+async fn a_page_from_another_site_may_call_and_read_even_a_refusal() {
+    let node = Node::start();
+    let ask =
+        "OPTIONS /v1/topics/a/messages HTTP/1.1\nHost: x\nAccess-Control-Request-Method: POST";
+    let head = answer(&node, ask, "").await;
+    assert!(head.starts_with("204") && head.contains("allow-headers: authorization, *"), "{head}");
+    for head in
+        [ask, PUBLISH, "GET /v1/topics/a/events HTTP/1.1\nHost: x", "GET /v1/nothing HTTP/1.1"]
+    {
+        assert!(answer(&node, head, "").await.contains("access-control-allow-origin: *"), "{head}");
     }
 }
 

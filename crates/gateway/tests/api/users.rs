@@ -28,6 +28,8 @@ async fn a_user_chats_as_themselves_and_administers_nothing_until_revoked() {
         (Method::GET, "/v1/users"),
         (Method::POST, "/v1/users"),
         (Method::DELETE, "/v1/users/ada"),
+        (Method::PUT, "/v1/users/ada/quota"),
+        (Method::POST, "/v1/users-confirmation"),
         (Method::POST, "/v1/leave"),
         (Method::POST, "/v1/revocations"),
         (Method::GET, "/v1/peers"),
@@ -52,6 +54,32 @@ async fn a_user_chats_as_themselves_and_administers_nothing_until_revoked() {
     node.restart();
     let history = as_user(&node, Method::GET, "/v1/topics/a/messages");
     assert_eq!(failure(history).await, "401 unauthorized");
+}
+
+#[tokio::test]
+async fn a_backup_revives_no_token_or_else_says_that_it_may_have() {
+    let mut node = Node::start();
+    let token = node.user("eve", 1000).await;
+    let (users, data) = (node.home.path().join("users.json"), node.home.path().join("data"));
+    let backup = fs::read(&users).unwrap();
+    node.endpoint(TOKEN).revoke_user("eve").await.unwrap();
+    let after_restart = async |node: &mut Node| {
+        node.restart();
+        let read = send(node.anonymous(Method::GET, "/v1/topics/a/messages").bearer_auth(&token));
+        (read.await.0, send(node.get("/v1/status")).await.1["users_restored"] == true)
+    };
+    assert_eq!(after_restart(&mut node).await, (401, false));
+    fs::write(&users, &backup).unwrap();
+    assert_eq!(after_restart(&mut node).await, (401, true));
+    node.endpoint(TOKEN).confirm_users().await.unwrap();
+    assert_eq!(after_restart(&mut node).await, (401, false));
+
+    // The data folder goes back too.
+    fs::write(&users, &backup).unwrap();
+    fs::remove_file(data.join("revoked-tokens")).unwrap();
+    for _ in 0..2 {
+        assert_eq!(after_restart(&mut node).await, (200, true));
+    }
 }
 
 #[tokio::test]

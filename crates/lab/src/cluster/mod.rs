@@ -9,6 +9,7 @@ mod setting;
 mod share;
 
 use std::fs::File;
+use std::io::IsTerminal;
 use std::path::{Path, PathBuf};
 use std::process::Command;
 use std::time::{Duration, Instant};
@@ -297,12 +298,16 @@ impl Cluster {
     }
 }
 
-/// Starts listening for SIGINT and SIGTERM. The future ends at the first of them.
+/// Starts listening for SIGINT, SIGTERM and the closing of the terminal, which nodes would outlive.
+/// The future ends at the first of them.
 pub fn interruption() -> Result<impl Future<Output = ()>> {
     let (mut interrupt, mut terminate) =
         (signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?);
+    let (mut hangup, has_terminal) =
+        (signal(SignalKind::hangup())?, std::io::stderr().is_terminal());
     Ok(async move {
         tokio::select! {
+            _ = hangup.recv(), if has_terminal => {}
             _ = interrupt.recv() => {}
             _ = terminate.recv() => {}
         }

@@ -1,10 +1,11 @@
 //! `ledgerpost user`.
 
 use anyhow::Result;
-use client::User;
+use client::{Account, Accounts, User};
+use node::Size;
 use serde_json::json;
 
-use super::print::{self, Format, safe, say};
+use super::print::{self, Format, bytes, safe, say};
 use super::target::Target;
 
 #[derive(clap::Args)]
@@ -30,8 +31,19 @@ enum Action {
         #[arg(long, value_name = "N", value_parser = clap::value_parser!(u32).range(1..))]
         burst: Option<u32>,
     },
-    /// Lists the users and their limits.
+    /// Lists the users, their limits and what they have used in 30 days, heaviest first.
     List,
+    /// Sets what a user may use in 30 days. What is left out goes back to the node's default.
+    Quota {
+        name: String,
+        /// Such as 5GB.
+        #[arg(long, value_name = "SIZE", value_parser = |text: &str| Size::try_from(text.to_owned()))]
+        publish: Option<Size>,
+        #[arg(long, value_name = "SIZE", value_parser = |text: &str| Size::try_from(text.to_owned()))]
+        read: Option<Size>,
+    },
+    /// Says that the users are right after a backup was restored, which ends the node's warning.
+    Confirm,
     /// Ends a user's token and its open connections.
     Revoke { name: String },
 }
@@ -48,12 +60,22 @@ pub async fn run(Args { action, format, target }: Args) -> Result<()> {
             eprintln!("The token of {}, which cannot be shown again:", safe(&user.name));
             Ok(say!("{}", safe(&token))?)
         }
-        Action::List if format.json => print::json(&json!({ "users": endpoint.users().await? })),
-        Action::List => {
-            let limit = |limit: Option<u32>| limit.map_or("-".to_owned(), |it| it.to_string());
-            let row = |user: User| [user.name, limit(user.rate), limit(user.burst)];
-            let rows = endpoint.users().await?.into_iter().map(row);
-            print::table([["NAME", "RATE", "BURST"].map(String::from)].into_iter().chain(rows))
+        Action::List if format.json => print::json(&endpoint.accounts().await?),
+        Action::List => list(endpoint.accounts().await?),
+        Action::Quota { name, publish, read } => {
+            endpoint.set_quota(&name, publish.map(|it| it.0), read.map(|it| it.0)).await?;
+            if format.json {
+                return print::json(&json!({ "changed": name }));
+            }
+            Ok(say!("Set the quota of {}.", safe(&name))?)
+        }
+        Action::Confirm => {
+            endpoint.confirm_users().await?;
+            if format.json {
+                print::json(&json!({ "confirmed": true }))
+            } else {
+                Ok(say!("Confirmed.")?)
+            }
         }
         Action::Revoke { name } => {
             endpoint.revoke_user(&name).await?;
@@ -63,4 +85,23 @@ pub async fn run(Args { action, format, target }: Args) -> Result<()> {
             Ok(say!("Revoked {}.", safe(&name))?)
         }
     }
+}
+
+fn list(Accounts { mut users, admin_used }: Accounts) -> Result<()> {
+    users.sort_by_key(|it| std::cmp::Reverse(it.used.publish + it.used.read));
+    let limit = |limit: Option<u32>| limit.map_or("-".to_owned(), |it| it.to_string());
+    let row = |Account { user, quota, used, over_quota }| {
+        let part = |used, quota| format!("{} of {}", bytes(used), bytes(quota));
+        let (published, read) = (part(used.publish, quota.publish), part(used.read, quota.read));
+        let state = if over_quota { "over quota" } else { "ok" };
+        [user.name, limit(user.rate), limit(user.burst), published, read, state.into()]
+    };
+    let head = ["NAME", "RATE", "BURST", "PUBLISHED", "READ", "STATE"].map(String::from);
+    print::table([head].into_iter().chain(users.into_iter().map(row)))?;
+    eprintln!(
+        "The admin published {} and read {}.",
+        bytes(admin_used.publish),
+        bytes(admin_used.read)
+    );
+    Ok(())
 }

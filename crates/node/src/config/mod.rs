@@ -25,6 +25,9 @@ pub struct Config {
     /// The folder of the file, where relative paths start.
     #[serde(skip)]
     pub home: PathBuf,
+    /// The file, if it came from one.
+    #[serde(skip)]
+    pub file: Option<PathBuf>,
     /// The node's private key. Created if it is missing and there is no credential.
     pub key: PathBuf,
     pub charter: PathBuf,
@@ -56,6 +59,7 @@ impl Default for Config {
     fn default() -> Self {
         Self {
             home: PathBuf::new(),
+            file: None,
             key: "node.key".into(),
             charter: "charter.json".into(),
             credential: None,
@@ -167,7 +171,7 @@ impl Config {
         let config = Self::parse(&files::read_text(path)?);
         let config = config.with_context(|| format!("in {}", path.display()))?;
         let home = std::path::absolute(path)?.parent().expect("a file has a folder").to_owned();
-        Ok(Self { home, ..config })
+        Ok(Self { home, file: Some(std::path::absolute(path)?), ..config })
     }
 
     pub fn parse(text: &str) -> Result<Self> {

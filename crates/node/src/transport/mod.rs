@@ -46,6 +46,7 @@ use self::quic::Profiles;
 use self::ranked::{NEWCOMER, Ranked};
 use self::rest::Rest;
 pub use self::send::Handling;
+pub use self::socket::KERNEL_BUFFER;
 use self::socket::{Datagram, Socket};
 use self::strain::{Lag, Shortage, Strain};
 pub use self::traffic::{Sent, Traffic};

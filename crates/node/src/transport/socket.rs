@@ -20,7 +20,7 @@ const SLOTS: usize = 8;
 /// System calls that one turn spends on reading, so that a flood cannot hold up the rest.
 const READS_PER_TURN: usize = 32;
 /// Asked of the kernel, which may grant less.
-const KERNEL_BUFFER: usize = 4 << 20;
+pub const KERNEL_BUFFER: usize = 4 << 20;
 /// `EIO` and `EINVAL`, with which a device refuses to segment.
 const NO_SEGMENTATION: [i32; 2] = [5, 22];
 

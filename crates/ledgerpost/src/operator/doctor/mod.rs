@@ -91,6 +91,7 @@ async fn examine(report: &mut Report, path: &Path, config: &Config, target: &Tar
     }
     report.add("disk", disk::room(config));
     report.add("fsync", disk::fsync(config));
+    report.add("buffers", reach::buffers(config.listen));
     let (id, network) = match files::identity(config) {
         Ok((id, network, detail)) => {
             report.add("identity", Ok((Verdict::Ok, detail)));
@@ -101,6 +102,7 @@ async fn examine(report: &mut Report, path: &Path, config: &Config, target: &Tar
     let status = running::status(report, target, id).await;
     if let Some(status) = &status {
         report.add("clock", Ok(running::clock(status)));
+        report.add("users", Ok(running::users(status)));
     }
     reach::check(report, config, network, status.as_ref());
 }

@@ -9,10 +9,12 @@ use anyhow::{Context, Result, bail, ensure};
 use base::{Identity, NetworkId, NodeId};
 use client::Status;
 use node::Config;
-use node::transport::{Event, Options, Transport};
+use node::transport::{Event, KERNEL_BUFFER, Options, Transport};
+use rustix::net::sockopt;
 
 use super::{Finding, Report, Verdict};
 use crate::operator::address::local_for;
+use crate::operator::print::bytes;
 
 /// Who answered at each address, and how long the handshake took.
 type Answers = HashMap<SocketAddr, Option<(NodeId, Duration)>>;
@@ -49,6 +51,27 @@ fn bootstrap(addresses: &[SocketAddr], answers: &Answers, linked: bool) -> Findi
     } else {
         (Verdict::Fail, format!("{seen}; is it running, in this network, and does UDP get out?"))
     }
+}
+
+/// The kernel grants less than is asked for without a word, and then drops packets in a burst.
+pub fn buffers(listen: SocketAddr) -> Result<Finding> {
+    let socket = UdpSocket::bind(local_for(listen, 0))?;
+    sockopt::set_socket_recv_buffer_size(&socket, KERNEL_BUFFER)?;
+    sockopt::set_socket_send_buffer_size(&socket, KERNEL_BUFFER)?;
+    let reported =
+        sockopt::socket_recv_buffer_size(&socket)?.min(sockopt::socket_send_buffer_size(&socket)?);
+    // Linux reports twice what it has granted.
+    Ok(judge_buffers(if cfg!(target_os = "linux") { reported / 2 } else { reported }))
+}
+
+fn judge_buffers(granted: usize) -> Finding {
+    let seen = format!("the kernel grants the UDP socket {}", bytes(granted as u64));
+    if granted >= KERNEL_BUFFER {
+        return (Verdict::Ok, seen);
+    }
+    let remedy =
+        format!("sysctl -w net.core.rmem_max={KERNEL_BUFFER} net.core.wmem_max={KERNEL_BUFFER}");
+    (Verdict::Warn, format!("{seen}, so bursts lose packets; run `{remedy}`, and restart the node"))
 }
 
 fn can_listen(listen: SocketAddr) -> Result<Finding> {

@@ -51,6 +51,13 @@ fn health(status: &Status) -> Result<Finding> {
     })
 }
 
+pub fn users(status: &Status) -> Finding {
+    match status.other.get("users_restored").and_then(|it| it.as_bool()) {
+        Some(true) => (Verdict::Warn, client::USERS_RESTORED.into()),
+        _ => (Verdict::Ok, "as this node last saved them".into()),
+    }
+}
+
 pub fn clock(status: &Status) -> Finding {
     let Some(ahead) = status.clock_ahead_seconds else {
         return (Verdict::Warn, "there is no neighbour to compare it with".into());

@@ -1,0 +1,76 @@
+//! What a user may use in a month.
+
+use bytesize::ByteSize;
+use client::{Amounts, Client};
+use reqwest::Method;
+use tokio::io::{AsyncBufReadExt, AsyncWriteExt, BufReader};
+use tokio::net::TcpStream;
+
+use crate::fake::{Node, TOKEN};
+use crate::support::{Events, failure, send};
+
+const MESSAGES: &str = "/v1/topics/a/messages";
+/// It counts as 1,000 bytes.
+const PAYLOAD: [u8; 744] = [b'x'; 744];
+
+async fn used(node: &Node) -> Vec<Amounts> {
+    node.endpoint(TOKEN).accounts().await.unwrap().users.iter().map(|user| user.used).collect()
+}
+
+#[tokio::test]
+async fn a_quota_binds_its_user_alone_across_restarts_until_the_admin_raises_it() {
+    let mut node = Node::with(|config, _| config.user_quota.publish = ByteSize(3000));
+    let (ada, eve) = (node.user("ada", 1000).await, node.user("eve", 1000).await);
+    let publish = |node: &Node, token| {
+        node.anonymous(Method::POST, MESSAGES).bearer_auth(token).body(&PAYLOAD[..])
+    };
+    node.core().refusal = Some(base::Refusal::Unreachable);
+    assert_eq!(failure(publish(&node, &eve)).await, "503 unavailable");
+    node.core().refusal = None;
+    for _ in 0..3 {
+        assert_eq!(send(publish(&node, &eve)).await.0, 201);
+    }
+    node.restart();
+    assert_eq!(failure(publish(&node, &eve)).await, "429 over_quota");
+    assert_eq!(send(publish(&node, &ada)).await.0, 201);
+    assert_eq!(send(node.anonymous(Method::GET, MESSAGES).bearer_auth(&eve)).await.0, 200);
+    assert_eq!(
+        used(&node).await,
+        [Amounts { publish: 1000, read: 0 }, Amounts { publish: 3000, read: 5256 }]
+    );
+
+    node.endpoint(TOKEN).set_quota("eve", Some(4000), Some(4000)).await.unwrap();
+    node.restart();
+    assert_eq!(send(publish(&node, &eve)).await.0, 201);
+    assert_eq!(failure(publish(&node, &eve)).await, "429 over_quota");
+    for path in [MESSAGES, "/v1/topics/a/events"] {
+        assert_eq!(
+            failure(node.anonymous(Method::GET, path).bearer_auth(&eve)).await,
+            "429 over_quota"
+        );
+    }
+}
+
+#[tokio::test]
+async fn listeners_share_the_cost_of_a_live_message_and_are_told_when_they_are_past_their_quota() {
+    let node = Node::with(|config, _| config.user_quota.read = ByteSize(1200));
+    let (ada, bob) = (node.user("ada", 1000).await, node.user("bob", 1000).await);
+    let mut events =
+        Events::open(node.anonymous(Method::GET, "/v1/topics/a/events").bearer_auth(ada)).await;
+    let mut irc = TcpStream::connect(node.irc.listen).await.unwrap();
+    irc.write_all(format!("PASS {bob}\r\nNICK x\r\nUSER x 0 * :x\r\nJOIN #a\r\n").as_bytes())
+        .await
+        .unwrap();
+    let mut lines = BufReader::new(irc).lines();
+    while !lines.next_line().await.unwrap().unwrap().contains(" 366 ") {}
+
+    let writer = Client::connect(node.endpoint(TOKEN)).await.unwrap();
+    for _ in 0..2 {
+        writer.publish("a", PAYLOAD).await.unwrap();
+        assert!(events.next().await.is_some());
+    }
+    assert_eq!(used(&node).await, [Amounts { publish: 0, read: 1000 }; 2]);
+    writer.publish("a", PAYLOAD).await.unwrap();
+    assert_eq!(events.next().await, None);
+    while !lines.next_line().await.unwrap().unwrap().contains("KICK #a bob :over_quota: ") {}
+}
