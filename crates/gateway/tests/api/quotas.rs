@@ -54,9 +54,13 @@ async fn a_quota_binds_its_user_alone_across_restarts_until_the_admin_raises_it(
 #[tokio::test]
 async fn listeners_share_the_cost_of_a_live_message_and_are_told_when_they_are_past_their_quota() {
     let node = Node::with(|config, _| config.user_quota.read = ByteSize(1200));
-    let (ada, bob) = (node.user("ada", 1000).await, node.user("bob", 1000).await);
-    let mut events =
-        Events::open(node.anonymous(Method::GET, "/v1/topics/a/events").bearer_auth(ada)).await;
+    let mut streams = Vec::new();
+    for name in ["ada", "amy"] {
+        let request = node.anonymous(Method::GET, "/v1/topics/a/events");
+        streams.push(Events::open(request.bearer_auth(node.user(name, 1000).await)).await);
+    }
+    // IRC has a subscription of its own in the core, so Bob pays alone.
+    let bob = node.user("bob", 1000).await;
     let mut irc = TcpStream::connect(node.irc.listen).await.unwrap();
     irc.write_all(format!("PASS {bob}\r\nNICK x\r\nUSER x 0 * :x\r\nJOIN #a\r\n").as_bytes())
         .await
@@ -65,12 +69,12 @@ async fn listeners_share_the_cost_of_a_live_message_and_are_told_when_they_are_p
     while !lines.next_line().await.unwrap().unwrap().contains(" 366 ") {}
 
     let writer = Client::connect(node.endpoint(TOKEN)).await.unwrap();
-    for _ in 0..2 {
+    for is_within_quota in [true, true, false] {
         writer.publish("a", PAYLOAD).await.unwrap();
-        assert!(events.next().await.is_some());
+        for events in &mut streams {
+            assert_eq!(events.next().await.is_some(), is_within_quota);
+        }
     }
-    assert_eq!(used(&node).await, [Amounts { publish: 0, read: 1000 }; 2]);
-    writer.publish("a", PAYLOAD).await.unwrap();
-    assert_eq!(events.next().await, None);
+    assert_eq!(used(&node).await[..2], [Amounts { publish: 0, read: 1500 }; 2]);
     while !lines.next_line().await.unwrap().unwrap().contains("KICK #a bob :over_quota: ") {}
 }
