@@ -130,6 +130,11 @@ impl Endpoint {
         self.get(&format!("/v1/peers/{id}")).await
     }
 
+    /// The node's budgets, and what each operator has used of them.
+    pub async fn operators(&self) -> Result<Value, Error> {
+        self.get("/v1/operators").await
+    }
+
     /// Makes a store leave the directory. [`Status::store`] shows the handoff.
     pub async fn leave(&self) -> Result<(), Error> {
         self.call(Method::POST, "/v1/leave", Vec::new()).await.map(drop)

@@ -1,6 +1,6 @@
 //! Everything that we know of one peer.
 
-use base::{Instant, NodeId, codec};
+use base::{Instant, Lineage, NodeId, OperatorId, codec};
 use serde::{Deserialize, Serialize};
 
 use crate::book::Book;
@@ -11,7 +11,7 @@ use crate::gift::Claim;
 use crate::limits::{Limits, Recent};
 use crate::report::Incident;
 use crate::terms::Probation;
-use crate::{AccountId, Admission, Checkpoint, Config, Debt, Standing, Tally};
+use crate::{AccountId, Admission, Checkpoint, Config, Debt, Limited, Payer, Standing, Tally};
 
 const FORMAT: u8 = 1;
 /// One part in this many of the soft limit is never forgiven. A peer that gives more than it takes
@@ -40,6 +40,11 @@ pub(crate) struct State {
 pub(crate) struct Account {
     pub peer: NodeId,
     pub admission: Admission,
+    /// The head of a member's family, and what it calls its operator, once it has connected.
+    pub family: Option<OperatorId>,
+    pub name: Option<Box<str>>,
+    /// How it last refused us for taking too much, and when.
+    pub refused_us: Option<(Limited, Instant)>,
     pub connected: bool,
     /// A member that is new to us, and gets its opening limit only once it has signed and served.
     pub probation: Probation,
@@ -72,6 +77,9 @@ impl Account {
         Self {
             peer,
             admission: Admission::Stranger,
+            family: None,
+            name: None,
+            refused_us: None,
             connected: false,
             probation: Probation::Pending,
             suspect: false,
@@ -117,6 +125,15 @@ impl Account {
 
     pub fn is_stranger(&self) -> bool {
         self.admission == Admission::Stranger
+    }
+
+    pub fn lineage(&self) -> Lineage {
+        match self.admission {
+            Admission::Member { operator } => {
+                Lineage { operator, family: self.family.unwrap_or(operator) }
+            }
+            Admission::Stranger => Payer::STRANGERS,
+        }
     }
 
     /// Whether it is closed, and no different from a new one.

@@ -70,9 +70,9 @@ impl Book {
         self.unsigned == 0 && self.ours == self.ours_signed
     }
 
-    /// Storage that the peer has taken and not returned in work of any kind.
-    pub fn unpaid_storage(&self) -> u64 {
-        (self.theirs.owed.store + self.unsigned).saturating_sub(self.ours.owed.total())
+    /// All the work that the peer has had, and that it has done, whatever was forgiven.
+    pub fn took_and_gave(&self) -> (u64, u64) {
+        (self.theirs.owed.total() + self.unsigned + self.stale, self.ours.owed.total())
     }
 
     pub fn earn(&mut self, units: u64) {

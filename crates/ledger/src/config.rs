@@ -2,17 +2,29 @@
 
 use std::time::Duration;
 
+use base::Size;
 use serde::{Deserialize, Serialize};
 
 /// The largest rate or limit, in units. It keeps the arithmetic far from overflow.
 const MAX_UNITS: u64 = 1 << 40;
 /// The smallest limit: twice the price of a small relayed publish.
 const MIN_LIMIT: u64 = 32;
+const MAX_NAME: usize = 64;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct Config {
-    /// Units of debt forgiven a second, among all peers. Zero is strict tit-for-tat.
+    /// What this node's operator is called, for its neighbours to show.
+    pub operator: Option<String>,
+    /// The most that this node sends to other nodes in a `month`.
+    pub monthly_traffic: Size,
+    #[serde(with = "humantime_serde")]
+    pub month: Duration,
+    /// Whether each operator is held to its share of that, and of the disk.
+    pub allowances: bool,
+    /// A cap on the units of debt forgiven a second, among all peers. Without it, all that the
+    /// allowances let in is forgiven. Zero is strict tit-for-tat.
+    #[serde(skip_serializing_if = "is_uncapped")]
     pub gift: u64,
     /// How long any work may stay unsigned.
     #[serde(with = "humantime_serde")]
@@ -32,10 +44,24 @@ pub struct Config {
     pub overload_wait: Duration,
 }
 
+fn is_uncapped(gift: &u64) -> bool {
+    *gift == MAX_UNITS
+}
+
+/// Whether `name` is fit to show in a table, a page or a metric.
+pub fn is_name(name: &str) -> bool {
+    let plain = |it: char| it.is_alphanumeric() || " -_.@'".contains(it);
+    (1..=MAX_NAME).contains(&name.len()) && name.chars().all(plain)
+}
+
 impl Default for Config {
     fn default() -> Self {
         Self {
-            gift: 4_000_000,
+            operator: None,
+            monthly_traffic: Size(1_000_000_000_000),
+            month: Duration::from_secs(30 * 24 * 3600),
+            allowances: true,
+            gift: MAX_UNITS,
             checkpoint_interval: Duration::from_secs(60),
             opening_limit: 64_000,
             base_limit: 2_000,
@@ -67,11 +93,19 @@ impl Config {
                 return Err(format!("ledger.{key} is {value}; it must be {least} to {MAX_UNITS}"));
             }
         }
+        if !self.operator.as_deref().is_none_or(is_name) {
+            return Err(format!(
+                "ledger.operator must be 1 to {MAX_NAME} bytes of letters, digits, spaces and -_.@'"
+            ));
+        }
         if !(0.0..=1.0).contains(&self.newcomer_share) {
             return Err("ledger.newcomer_share must be 0 to 1".into());
         }
         if self.checkpoint_interval.is_zero() {
             return Err("ledger.checkpoint_interval must be above zero".into());
+        }
+        if self.month.as_secs() == 0 {
+            return Err("ledger.month must be at least a second".into());
         }
         if self.overload_wait.is_zero() {
             return Err("ledger.overload_wait must be above zero".into());

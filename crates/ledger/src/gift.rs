@@ -1,10 +1,10 @@
-//! The rule of forgiveness: one node-wide budget, shared by operator.
+//! Forgiving debt. Allowances bound what is taken, so by default all of it is forgiven. An operator
+//! may cap the rate, which is then shared.
 
 use std::collections::BTreeMap;
 
-use base::{Instant, OperatorId};
+use base::{Bucket, Instant, OperatorId, Rate};
 
-use crate::bucket::Bucket;
 use crate::share::fair_level;
 use crate::{AccountId, Admission, Config};
 
@@ -44,30 +44,28 @@ impl Claim {
 }
 
 pub(crate) struct Gift {
-    rate: f64,
-    depth: f64,
+    rate: Rate,
     budget: Bucket,
 }
 
 impl Gift {
-    pub fn new(now: Instant, config: &Config) -> Self {
-        let (rate, depth) = (config.gift as f64, config.most_gift() as f64);
-        Self { rate, depth, budget: Bucket::new(now, depth) }
+    pub fn new(config: &Config) -> Self {
+        let rate = Rate::new(config.gift as f64, config.most_gift() as f64);
+        Self { rate, budget: Bucket::default() }
     }
 
     /// What a claim gets without waiting for [`Gift::share`]. It comes from the top half of the
     /// budget, which fills only while every claim is met.
     pub fn advance(&mut self, now: Instant, claim: &Claim) -> u64 {
-        self.budget.refill(now, self.rate, self.depth);
-        let units = claim.due().min((self.budget.tokens - self.depth / 2.0) as u64);
-        self.budget.tokens -= units as f64;
+        let spare = self.budget.left(now, self.rate) - self.rate.burst / 2.0;
+        let units = claim.due().min(spare as u64);
+        self.budget.spend(now, self.rate, units as f64);
         units
     }
 
     /// Shares out the budget: among operators by the root of their proven work, so that more work
     /// earns more but crowds nobody out, and evenly among one operator's nodes.
     pub fn share(&mut self, now: Instant, claims: &[Claim]) -> Vec<(AccountId, u64)> {
-        self.budget.refill(now, self.rate, self.depth);
         let mut operators = BTreeMap::<_, Vec<&Claim>>::new();
         for claim in claims {
             operators.entry(claim.operator()).or_default().push(claim);
@@ -77,14 +75,15 @@ impl Gift {
             let worked: f64 = claims.iter().map(|claim| claim.worked as f64).sum();
             (due, 1.0 + worked.sqrt().floor())
         };
-        let level = fair_level(self.budget.tokens, operators.values().map(demand_and_weight));
+        let level =
+            fair_level(self.budget.left(now, self.rate), operators.values().map(demand_and_weight));
         let mut gifts = Vec::with_capacity(claims.len());
         for claims in operators.values() {
             let budget = level * demand_and_weight(claims).1;
             let most = fair_level(budget, claims.iter().map(|claim| (claim.due() as f64, 1.0)));
             gifts.extend(claims.iter().map(|claim| (claim.account, claim.due().min(most as u64))));
         }
-        self.budget.tokens -= gifts.iter().map(|&(_, units)| units as f64).sum::<f64>();
+        self.budget.spend(now, self.rate, gifts.iter().map(|&(_, units)| units as f64).sum());
         gifts
     }
 }

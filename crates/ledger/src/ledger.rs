@@ -1,23 +1,25 @@
 //! A node's ledger: opening and closing accounts, timers, and the way out to link and disk.
 
 mod admission;
+mod operators;
 mod signing;
 
 use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
-use base::{Identity, Instant, NetworkId, NodeId};
+use base::{Identity, Instant, NetworkId, NodeId, Stakes};
 
 use crate::account::Account;
 use crate::exchange::Signer;
 use crate::gift::Gift;
 use crate::newcomers::Newcomers;
+use crate::own::Treatment;
 use crate::report::DAMAGED;
 use crate::roster::Roster;
 use crate::terms::Probation;
 use crate::{AccountId, Action, Admission, Checkpoint, Config, Counters, Evidence, OpenError};
-use crate::{Debt, PeerReport, Standing};
+use crate::{Allowances, Debt, PeerReport, Standing};
 
 /// Links that are made this soon after a start need no probation. They fill our bounded slots once,
 /// and most will stay too quiet to be worth a signature and a probe.
@@ -35,8 +37,8 @@ pub struct Ledger {
     accounts: Roster,
     gift: Gift,
     newcomers: Newcomers,
-    /// A peer that has more unpaid storage than this is refused more.
-    storage_cap: u64,
+    allowances: Allowances,
+    treatment: Treatment,
     actions: VecDeque<Action>,
     /// The peers whose saves are on their way to disk, and how many saves came before them.
     saving: VecDeque<NodeId>,
@@ -74,9 +76,10 @@ impl Ledger {
         Self {
             signer,
             accounts,
-            gift: Gift::new(now, &config),
-            newcomers: Newcomers::new(now, &config),
-            storage_cap: u64::MAX,
+            gift: Gift::new(&config),
+            newcomers: Newcomers::new(&config),
+            allowances: Allowances::new(&config, now),
+            treatment: Treatment::default(),
             actions: VecDeque::new(),
             saving: VecDeque::new(),
             saves_done: 0,
@@ -88,8 +91,10 @@ impl Ledger {
         }
     }
 
-    /// Reports how many stores the network has.
-    pub fn set_network_size(&mut self, stores: usize) {
+    /// Reports whose stores the network has.
+    pub fn set_stakes(&mut self, stakes: Arc<Stakes>) {
+        let stores = stakes.stores();
+        self.allowances.set_stakes(stakes);
         self.strict = stores > SMALL_NETWORK;
         self.newcomers.set_scale(stores as f64 / SMALL_NETWORK as f64);
     }
@@ -131,7 +136,7 @@ impl Ledger {
             // Its first probe is the caller's to send, once the link can carry work.
             account.state.check.on_probe(now, true);
             if known.is_none() {
-                self.newcomers.welcome(now, &self.config);
+                self.newcomers.welcome(now);
             }
         }
         self.resume_signing(now, id, theirs);
@@ -236,6 +241,7 @@ impl Ledger {
     /// Call about twice a second. It touches only the accounts that have something due.
     pub fn tick(&mut self, now: Instant) {
         self.ticked = now;
+        self.allowances.tick(now);
         let due = self.accounts.due(now);
         for &id in &due {
             let account = &mut self.accounts[id];
@@ -277,7 +283,10 @@ impl Ledger {
 
     /// Every peer that is connected or remembered, by id.
     pub fn reports(&self) -> Vec<PeerReport> {
-        let report = |account| PeerReport::new(&self.signer, self.ticked, account);
+        let report = |account: &Account| {
+            let (operator, _) = self.allowances.standing(self.ticked, account.lineage());
+            PeerReport::new(&self.signer, self.ticked, account, operator)
+        };
         let mut reports: Vec<_> = self.accounts.iter().map(report).collect();
         reports.sort_by_key(|report| report.id);
         reports

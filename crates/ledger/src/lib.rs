@@ -6,9 +6,9 @@
 //! `docs/ledger.md` gives the rules and their reasons.
 
 mod account;
+mod allowance;
 mod api;
 mod book;
-mod bucket;
 mod check;
 mod checkpoint;
 mod config;
@@ -20,18 +20,24 @@ mod ledger;
 mod limits;
 mod newcomers;
 mod overload;
+mod own;
 mod price;
 mod report;
 mod roster;
 mod share;
 mod terms;
 
+pub use allowance::{
+    Allowance, Allowances, Budgets, Limited, MeterSave, OperatorReport, Operators,
+};
+pub use allowance::{Payer, Spent, Usage, Use};
 pub use api::{AccountId, Action, Admission, Counters, Debt, Evidence, Lane, Note, Standing};
 pub use api::{OpenError, Violation};
 pub use check::false_conviction_rate;
 pub use checkpoint::{Checkpoint, Tally, signed_bytes};
-pub use config::Config;
+pub use config::{Config, is_name};
 pub use insistence::LULL;
 pub use ledger::Ledger;
+pub use own::{OwnStanding, Service};
 pub use price::Price;
 pub use report::{CheckpointReport, LiveTotals, PeerReport};

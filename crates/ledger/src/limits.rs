@@ -2,10 +2,8 @@
 
 use std::time::Duration;
 
-use base::{Instant, Refusal};
+use base::{Bucket, Instant, Rate, Refusal};
 use serde::{Deserialize, Serialize};
-
-use crate::bucket::Bucket;
 
 /// How long [`Recent`] remembers.
 const MEMORY: Duration = Duration::from_secs(4);
@@ -75,17 +73,18 @@ impl Limits {
             self.cut_off = pressure > self.soft;
             return Err(Refusal::OverQuota);
         }
-        if after > self.soft {
-            self.throttle.refill(now, self.pace, self.pace);
-            if !self.throttle.spend(units) {
-                return Err(Refusal::Throttled);
-            }
+        if after > self.soft && !self.throttle.overdraw(now, self.rate(), units as f64) {
+            return Err(Refusal::Throttled);
         }
         Ok(())
     }
 
     /// Gives a throttled peer back the part of a reservation that it did not use.
-    pub fn refund(&mut self, units: u64) {
-        self.throttle.tokens += units as f64;
+    pub fn refund(&mut self, now: Instant, units: u64) {
+        self.throttle.spend(now, self.rate(), -(units as f64));
+    }
+
+    fn rate(&self) -> Rate {
+        Rate::new(self.pace, self.pace)
     }
 }

@@ -3,14 +3,14 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use base::{Instant, NetworkId, NodeId, Refusal, Signature};
+use base::{Instant, NetworkId, NodeId, OperatorId, Refusal, Signature};
 use serde::{Deserialize, Serialize};
 
 use crate::account::{Account, State};
 use crate::book::balance;
 use crate::exchange::Signer;
 use crate::terms::Hold;
-use crate::{Checkpoint, Price, Standing, Tally, signed_bytes};
+use crate::{Checkpoint, Limited, Price, Standing, Tally, signed_bytes};
 
 pub(crate) const DAMAGED: &str = "The saved account is damaged, or is of a later release; the peer's checkpoint will restore it.";
 
@@ -43,6 +43,15 @@ pub struct PeerReport {
     /// Whether it has done what slowness and loss do not explain.
     pub blamed: bool,
     pub live: LiveTotals,
+    /// `None` for a stranger.
+    pub operator: Option<OperatorId>,
+    /// What it calls its operator. Nobody has checked that.
+    pub operator_name: Option<String>,
+    /// Units of work that it has had and done in all, before forgiveness.
+    pub took: u64,
+    pub gave: u64,
+    /// Whether it is refusing this node for taking too much.
+    pub refuses_us: Option<Limited>,
 }
 
 /// The figures as they stand now, signed or not.
@@ -102,16 +111,25 @@ impl CheckpointReport {
 }
 
 impl PeerReport {
-    pub(crate) fn new(signer: &Signer, now: Instant, account: &Account) -> Self {
+    pub(crate) fn new(signer: &Signer, now: Instant, account: &Account, operator: Limited) -> Self {
         let State { book, limits, throttled_total, refused_total, .. } = &account.state;
         let checkpoint = account.exchange.durable();
         let (ours, theirs) = checkpoint.map(|it| account.exchange.sides(&it)).unwrap_or_default();
         let balance = balance(ours, theirs);
-        let (reason, remedy) = explain(now, account);
+        let (standing, (reason, remedy)) = match (operator, account.standing()) {
+            (Limited::CutOff, own) if own != Standing::CutOff => {
+                (Standing::CutOff, over_allowance())
+            }
+            (Limited::Throttled, own) if Limited::from(own) == Limited::Ok => {
+                (Standing::Throttled, over_allowance())
+            }
+            (_, own) => (own, explain(now, account)),
+        };
+        let (took, gave) = book.took_and_gave();
         Self {
             id: account.peer,
             connected: account.connected,
-            standing: account.standing(),
+            standing,
             balance,
             unsigned: book.unsigned + book.stale,
             soft_limit: limits.soft,
@@ -136,6 +154,11 @@ impl PeerReport {
                 wasted: book.wasted,
                 exposure: book.exposure(),
             },
+            operator: (!account.is_stranger()).then(|| account.lineage().operator),
+            operator_name: account.name.as_deref().map(Into::into),
+            took,
+            gave,
+            refuses_us: account.refused_us.map(|it| it.0),
         }
     }
 }
@@ -174,6 +197,11 @@ impl Account {
     }
 }
 
+fn over_allowance() -> (String, String) {
+    let reason = "Its operator has used its allowance of this node's disk or traffic.";
+    (reason.into(), "Its operator must run more stores, or wait for earlier use to expire.".into())
+}
+
 /// The reason for the account's standing, and its remedy.
 fn explain(now: Instant, account: &Account) -> (String, String) {
     if account.damaged {
@@ -195,11 +223,18 @@ fn explain(now: Instant, account: &Account) -> (String, String) {
         Standing::InCredit => (format!("This node owes it {} units.", -book.net()), String::new()),
         _ => (format!("It owes {} units, within its limits.", book.net()), String::new()),
     };
-    let remedy = match format!("{settle} {amends}").trim() {
+    let (ours, own_amends) = match account.refused_us {
+        Some(_) => {
+            (" It refuses this node for taking too much.", "This node must use less or give more.")
+        }
+        None => ("", ""),
+    };
+    let remedies = [&settle, &amends, own_amends].into_iter().filter(|it| !it.is_empty());
+    let remedy = match &*remedies.collect::<Vec<_>>().join(" ") {
         "" => "None is needed.".to_owned(),
         remedy => remedy.to_owned(),
     };
-    (format!("{position} {conduct}"), remedy)
+    (format!("{position} {conduct}{ours}"), remedy)
 }
 
 /// What the peer's conduct has earned it, and how it can do better.

@@ -56,6 +56,8 @@ pub enum Command {
     Status,
     /// Answered by [`Reply::Peers`].
     Peers,
+    /// Answered by [`Reply::Operators`].
+    Operators,
     /// Has the spares take this store's place, then takes it out of the directory.
     /// [`Status::store`] shows the handoff. Not answered.
     Leave,
@@ -82,6 +84,7 @@ pub enum Reply {
     Notice(Notice),
     Status(Box<Status>),
     Peers(Vec<ledger::PeerReport>),
+    Operators(Box<ledger::Operators>),
     Revoked(Result<(), membership::Error>),
 }
 
@@ -154,6 +157,11 @@ pub struct Status {
     pub stores: usize,
     pub subscriptions: usize,
     pub store: Option<StoreStatus>,
+    /// How other nodes treat this one.
+    pub standing: ledger::OwnStanding,
+    /// What its operator can expect of them. `None` for a stranger.
+    pub allowance: Option<ledger::Allowance>,
+    pub budgets: ledger::Budgets,
     pub counters: Counters,
 }
 

@@ -75,6 +75,10 @@ pub enum Input {
     },
     /// Sent after upkeep of the log whenever the condition has changed.
     Condition(Condition),
+    /// The transport has sent this much more, with all its overhead.
+    Sent {
+        bytes: u64,
+    },
     /// The work that comes next from this link, or from local users, waited this long for the CPU or
     /// would wait so long for the uplink. Sent while that queue stands, and as zero when it ends.
     Delay {

@@ -62,6 +62,8 @@ pub struct Shell {
     commands: VecDeque<(Instant, Call, Command)>,
     outputs: Vec<Output>,
     replies: Vec<(Call, Reply)>,
+    /// The bytes sent that the core has been told of.
+    reported: u64,
 }
 
 impl Shell {
@@ -85,6 +87,7 @@ impl Shell {
             commands: VecDeque::new(),
             outputs: Vec::new(),
             replies: Vec::new(),
+            reported: 0,
         }
     }
 
@@ -113,6 +116,11 @@ impl Shell {
         // After the peers, so that what the disk has finished meanwhile leaves in this turn.
         self.serve_disk();
         self.serve_users();
+        let bytes = self.transport.traffic().all.wire_bytes - self.reported;
+        if bytes > 0 {
+            self.reported += bytes;
+            self.handle(Input::Sent { bytes });
+        }
         // Last, so that nothing times out while its answer is at hand.
         if self.machine.next_wake() <= self.now.1.instant {
             self.handle(Input::Wake);

@@ -35,6 +35,10 @@ pub async fn peer(Admin(service): Admin, uri: Uri) -> Result<Json<ledger::PeerRe
     Ok(Json(peer.ok_or_else(|| Refusal::new(Code::NotFound, "this node has no such peer"))?))
 }
 
+pub async fn operators(Admin(service): Admin) -> Result<Json<ledger::Operators>> {
+    Ok(Json(service.operators().await?))
+}
+
 pub async fn activity(Admin(service): Admin) -> Json<Value> {
     Json(json!(*service.activity.lock()))
 }

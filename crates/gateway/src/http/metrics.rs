@@ -1,8 +1,8 @@
-//! `/metrics`: every number of `/v1/status`, and each peer's account, as Prometheus text.
+//! `/metrics`: every number of `/v1/status`, each peer's account and each operator's use, as Prometheus text.
 
 use axum::http::header::CONTENT_TYPE;
 use axum::response::IntoResponse;
-use ledger::PeerReport;
+use ledger::{OperatorReport, PeerReport};
 use serde_json::{Value, json};
 
 use super::error::Result;
@@ -20,11 +20,26 @@ const PEER_FIELDS: [(&str, &str); 7] = [
     ("refused_total", "counter"),
 ];
 
+/// The path of a number in an operator's report, and the kind of its metric.
+const OPERATOR_FIELDS: [(&str, &str); 7] = [
+    ("/stores", "gauge"),
+    ("/took", "counter"),
+    ("/gave", "counter"),
+    ("/disk/used", "gauge"),
+    ("/disk/limit", "gauge"),
+    ("/traffic/used", "gauge"),
+    ("/traffic/limit", "gauge"),
+];
+/// A store meets every operator of the network, so only the heaviest get series.
+const MAX_OPERATORS: usize = 100;
+
 pub async fn metrics(Admin(service): Admin) -> Result<impl IntoResponse> {
-    let (report, peers) = tokio::try_join!(service.report(), service.peers())?;
+    let (report, peers, uses) =
+        tokio::try_join!(service.report(), service.peers(), service.operators())?;
     let mut text = Exposition::default();
     text.status(report);
     text.peers(&peers);
+    text.operators(&uses.operators);
     Ok(([(CONTENT_TYPE, "text/plain; version=0.0.4; charset=utf-8")], text.0))
 }
 
@@ -38,6 +53,8 @@ impl Exposition {
         }
         report["ready"] = report["not_ready"].is_null().into();
         self.gauges(PREFIX, &report);
+        let labels = format!("{{state={}}}", report["standing"]["state"]);
+        self.family(&format!("{PREFIX}_standing"), "gauge", [(labels, &Value::Bool(true))]);
     }
 
     /// Names each number by its path. A list counts as its length.
@@ -67,6 +84,28 @@ impl Exposition {
             |peer: &Value| format!("{{peer={},standing={}}}", peer["id"], peer["standing"]);
         let samples = peers.iter().map(|peer| (labels(peer), &Value::Bool(true)));
         self.family(&format!("{PREFIX}_peer_standing"), "gauge", samples);
+    }
+
+    fn operators(&mut self, operators: &[OperatorReport]) {
+        // The ledger takes no name with a quote, a backslash or a line break in it.
+        let labels = |it: &OperatorReport| {
+            format!(r#"operator="{}",name="{}""#, it.id, it.name.as_deref().unwrap_or_default())
+        };
+        let all: Vec<_> =
+            operators.iter().take(MAX_OPERATORS).map(|it| (labels(it), json!(it))).collect();
+        for (path, kind) in OPERATOR_FIELDS {
+            let samples =
+                all.iter().filter_map(|(of, it)| Some((format!("{{{of}}}"), it.pointer(path)?)));
+            let suffix = if kind == "counter" { "_total" } else { "" };
+            self.family(
+                &format!("{PREFIX}_operator{}{suffix}", path.replace('/', "_")),
+                kind,
+                samples,
+            );
+        }
+        let labels = |(of, it): &(String, Value)| format!("{{{of},standing={}}}", it["standing"]);
+        let samples = all.iter().map(|it| (labels(it), &Value::Bool(true)));
+        self.family(&format!("{PREFIX}_operator_standing"), "gauge", samples);
     }
 
     fn family<'a>(

@@ -53,6 +53,7 @@ pub fn router(service: Arc<Service>) -> Router {
         .route("/v1/status", get(admin::status))
         .route("/v1/peers", get(admin::peers))
         .route("/v1/peers/{id}", get(admin::peer))
+        .route("/v1/operators", get(admin::operators))
         .route("/v1/activity", get(admin::activity))
         .route("/v1/leave", post(admin::leave))
         .route("/v1/revocations", post(admin::revoke_invitation))

@@ -186,6 +186,13 @@ impl Service {
         }
     }
 
+    pub async fn operators(&self) -> Result<ledger::Operators, Refusal> {
+        match self.ask(Command::Operators).await? {
+            Reply::Operators(operators) => Ok(*operators),
+            other => unreachable!("the core answered Operators with {other:?}"),
+        }
+    }
+
     pub async fn leave(&self) -> Result<(), Refusal> {
         let status = self.status().await?;
         let Some(store) = status.store else {
@@ -245,8 +252,8 @@ pub fn too_large() -> Refusal {
 /// Puts the network's reason in the API's terms.
 fn refused(refusal: base::Refusal) -> Refusal {
     let code = match refusal {
-        base::Refusal::Throttled => Code::Throttled,
-        base::Refusal::OverQuota => Code::OverQuota,
+        base::Refusal::Throttled | base::Refusal::NearAllowance => Code::Throttled,
+        base::Refusal::OverQuota | base::Refusal::OverAllowance => Code::OverQuota,
         _ if refusal.is_for_load() => Code::Overloaded,
         _ => Code::Unavailable,
     };

@@ -126,9 +126,13 @@ impl Core {
                 stores: 3,
                 subscriptions: self.subscriptions(),
                 store: None,
+                standing: <_>::default(),
+                allowance: None,
+                budgets: <_>::default(),
                 counters: mesh::Counters::default(),
             })),
             Command::Peers => Reply::Peers(Vec::new()),
+            Command::Operators => Reply::Operators(Box::default()),
             Command::Leave => unreachable!("this is no store"),
             Command::Revoke(_) => unreachable!("this is in no network"),
         };

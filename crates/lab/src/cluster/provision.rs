@@ -84,6 +84,7 @@ pub(super) fn create(
                 .then(|| Impairment { blocked: Some(BLOCKED.into()), ..<_>::default() }),
             ..Config::default()
         };
+        config.ledger.operator = Some(name.clone());
         config.api.listen = local(port);
         config.api.token = Some(gateway::Token(token.clone()));
 

@@ -5,15 +5,12 @@ use std::time::Duration;
 use base::{Instant, Refusal};
 
 use super::Ledger;
-use crate::account::{Account, State};
+use crate::account::State;
 use crate::limits::Limits;
 use crate::overload::{TOKEN_SERVICE, patience};
+use crate::own::SERVED_AGAIN;
 use crate::terms::Hold;
 use crate::{AccountId, Lane, Price, Standing};
-
-/// The share of the disk from which storage is rationed, and that at which publishes stop.
-const RATION_FROM: f32 = 0.85;
-const FULL: f32 = 0.95;
 
 impl Ledger {
     /// Reserves `price` for a peer's request. Each reserved unit is later earned or released.
@@ -62,11 +59,11 @@ impl Ledger {
     pub fn release(&mut self, now: Instant, id: AccountId, units: u64, wasted: u64) {
         let account = &mut self.accounts[id];
         account.state.book.release(units, wasted);
-        account.state.limits.refund(units);
+        account.state.limits.refund(now, units);
         if account.state.starter > 0 {
             let spare = account.uncovered(0).min(0).unsigned_abs().min(account.state.starter);
             account.state.starter -= spare;
-            self.newcomers.repay(spare);
+            self.newcomers.repay(now, spare);
         }
         if wasted > 0 {
             account.state.check.on_taken(wasted);
@@ -77,6 +74,7 @@ impl Ledger {
     /// We have checked the peer's proof of work that we asked for.
     pub fn owe(&mut self, now: Instant, id: AccountId, price: Price) {
         let late = self.accounts[id].is_late();
+        self.accounts[id].refused_us.take_if(|it| now - it.1 > SERVED_AGAIN);
         let state = &mut self.accounts[id].state;
         state.book.owe(price);
         // Or a peer could go on trading work for work, and never sign.
@@ -130,18 +128,6 @@ impl Ledger {
         refusal
     }
 
-    /// Reports how full the store is. As it fills, the share of all unpaid storage that one peer
-    /// may hold falls from the whole to nothing.
-    pub fn set_disk_use(&mut self, fraction: f32) {
-        self.storage_cap = u64::MAX;
-        if fraction > RATION_FROM {
-            let unpaid = |account: &Account| account.state.book.unpaid_storage() as f64;
-            let share = (FULL - fraction) / (FULL - RATION_FROM);
-            let total: f64 = self.accounts.iter().map(unpaid).sum();
-            self.storage_cap = (total * f64::from(share)) as u64;
-        }
-    }
-
     fn admit_under(
         &mut self,
         now: Instant,
@@ -185,13 +171,10 @@ impl Ledger {
         if account.is_held(hold, &self.config) || pressure.saturating_add(units) > hard {
             return Err(Refusal::Overloaded);
         }
-        if price.store > 0 && account.state.book.unpaid_storage() > self.storage_cap {
-            return Err(Refusal::Full);
-        }
         if account.is_stranger()
             && let Ok(loan @ 1..) = u64::try_from(account.uncovered(units))
         {
-            if !self.newcomers.lend(now, &self.config, loan, account.state.check.served) {
+            if !self.newcomers.lend(now, loan, account.state.check.served) {
                 return Err(Refusal::OverQuota);
             }
             account.state.starter += loan;
@@ -220,14 +203,14 @@ impl Ledger {
         refusal
     }
 
-    fn count_refusal(&mut self, id: AccountId, refusal: Refusal) {
+    pub(super) fn count_refusal(&mut self, id: AccountId, refusal: Refusal) {
         let state = &mut self.accounts[id].state;
         match refusal {
-            Refusal::Throttled => {
+            Refusal::Throttled | Refusal::NearAllowance => {
                 state.throttled_total += 1;
                 self.counters.throttled += 1;
             }
-            Refusal::OverQuota => {
+            Refusal::OverQuota | Refusal::OverAllowance => {
                 state.refused_total += 1;
                 self.counters.refused += 1;
             }

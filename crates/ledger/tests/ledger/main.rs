@@ -1,5 +1,6 @@
 //! Whole ledgers, joined by simulated links and disks.
 
+mod allowances;
 mod cheats;
 mod checkpoints;
 mod honest;

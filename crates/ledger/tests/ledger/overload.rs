@@ -1,9 +1,8 @@
-//! Promise 5: who is refused as a queue grows, and as a disk fills.
+//! Promise 5: who is refused as a queue grows.
 
-use base::Refusal;
-use ledger::{Admission, Config, Evidence, Lane, Price};
+use ledger::{Config, Evidence, Lane, Price};
 
-use crate::net::{Net, PUBLISH, ms};
+use crate::net::{Net, ms};
 
 #[test]
 fn a_growing_delay_sheds_hot_topics_and_then_each_class_in_turn() {
@@ -42,22 +41,4 @@ fn a_node_that_sheds_everything_it_may_is_not_convicted() {
         net.run(ms(10));
     }
     assert_eq!(served, 80);
-}
-
-#[test]
-fn a_filling_disk_refuses_the_heaviest_unpaid_taker_first() {
-    let mut net = Net::new(2, 4, Config::default());
-    net.nodes[3].admission = Admission::Stranger;
-    (1..4).for_each(|peer| net.connect(0, peer));
-    net.load(&[(1, 0), (1, 0), (1, 0), (2, 0)], 100, ms(5_000));
-    net.load(&[(0, 3)], 10, ms(1_000));
-    let mut refused = |fraction| {
-        net.nodes[0].ledger.set_disk_use(fraction);
-        assert_eq!(net.request(1, 0, Price::send(1)), Ok(()), "reads go on");
-        [1, 2, 3].map(|peer| net.request(peer, 0, PUBLISH) == Err(Refusal::Full))
-    };
-    assert_eq!(refused(0.8), [false, false, false]);
-    assert_eq!(refused(0.92), [true, false, false]);
-    assert_eq!(refused(0.99), [true, true, false]);
-    assert_eq!(refused(0.5), [false, false, false]);
 }

@@ -40,7 +40,13 @@ pub struct Args {
     /// The most to send to other nodes, such as 20Mbit/s.
     #[arg(long, value_name = "RATE", value_parser = |text: &str| Rate::try_from(text.to_owned()))]
     uplink: Option<Rate>,
-    /// Units of debt to forgive a second, among all neighbours.
+    /// The most to send to other nodes in a month [default: 1TB]
+    #[arg(long, value_name = "SIZE", value_parser = |text: &str| Size::try_from(text.to_owned()))]
+    monthly_traffic: Option<Size>,
+    /// Your name, as neighbours will see it [default: that of the invitation's file]
+    #[arg(long, value_name = "NAME")]
+    operator: Option<String>,
+    /// Caps the units of debt forgiven a second. 0 is strict tit-for-tat.
     #[arg(long, value_name = "UNITS")]
     gift: Option<u64>,
     /// A node to join through. May be repeated [default: those in the invitation]
@@ -118,6 +124,11 @@ impl Args {
         };
         config.api.listen = self.api;
         config.ledger.gift = self.gift.unwrap_or(config.ledger.gift);
+        config.ledger.monthly_traffic =
+            self.monthly_traffic.unwrap_or(config.ledger.monthly_traffic);
+        let file = self.invitation.as_ref().and_then(|path| path.file_stem()?.to_str());
+        let file = file.filter(|name| ledger::is_name(name)).map(Into::into);
+        config.ledger.operator = self.operator.clone().or(file);
         config.validate().map_err(|problem| anyhow!(problem))?;
         Ok(config)
     }

@@ -1,30 +1,49 @@
 //! `ledgerpost peers`.
 
-use anyhow::{Result, bail};
-use client::{Endpoint, Peer};
+use anyhow::{Context, Result, bail};
+use client::{Endpoint, Peer, Status};
+use ledger::{Limited, Operators, OwnStanding, Use};
+use serde::Deserialize;
 use serde_json::json;
 
-use super::print::{self, Format, short};
+use super::print::{self, Format, bytes, safe, say, short};
 use super::target::Target;
 
 #[derive(clap::Args)]
 pub struct Args {
     /// A neighbour's id, or its start. Says why it has its standing, and what would change that.
     peer: Option<String>,
+    /// Lists operators instead, with what each has used of this node's disk and traffic.
+    #[arg(long, conflicts_with = "peer")]
+    operators: bool,
     #[command(flatten)]
     format: Format,
     #[command(flatten)]
     target: Target,
 }
 
-pub async fn run(Args { peer, format, target }: Args) -> Result<()> {
+pub async fn run(Args { peer, operators, format, target }: Args) -> Result<()> {
     let endpoint = target.endpoint()?;
+    if !format.json
+        && let Some(OwnStanding { reason, remedy, .. }) = limited(&endpoint.status().await?)
+    {
+        say!("{}\n", safe(&format!("{reason} {remedy}")))?;
+    }
     match peer {
+        None if operators && format.json => print::json(&endpoint.operators().await?),
+        None if operators => list_operators(&endpoint).await,
         Some(prefix) if format.json => print::json(&find(&endpoint, &prefix).await?),
         Some(prefix) => explain(&find(&endpoint, &prefix).await?),
         None if format.json => print::json(&json!({ "peers": endpoint.peers().await? })),
         None => list(endpoint.peers().await?),
     }
+}
+
+/// Why other nodes refuse this one, if they do.
+pub fn limited(status: &Status) -> Option<OwnStanding> {
+    OwnStanding::deserialize(status.other.get("standing")?)
+        .ok()
+        .filter(|it| it.state != Limited::Ok)
 }
 
 /// The one neighbour whose id starts with `prefix`.
@@ -40,8 +59,10 @@ pub async fn find(endpoint: &Endpoint, prefix: &str) -> Result<Peer> {
 
 fn list(mut peers: Vec<Peer>) -> Result<()> {
     peers.sort_by_key(|peer| (!peer.connected, std::cmp::Reverse(peer.balance), peer.id));
-    let head =
-        ["PEER", "LINK", "STANDING", "OWES US", "UNSIGNED", "SOFT", "HARD", "SLOWED", "REFUSED"];
+    let head = [
+        "PEER", "LINK", "STANDING", "OWES US", "UNSIGNED", "SOFT", "HARD", "SLOWED", "REFUSED",
+        "TOOK", "GAVE", "OPERATOR",
+    ];
     let rows = peers.iter().map(|peer| {
         [
             short(&peer.id),
@@ -53,9 +74,45 @@ fn list(mut peers: Vec<Peer>) -> Result<()> {
             peer.hard_limit.to_string(),
             peer.throttled_total.to_string(),
             peer.refused_total.to_string(),
+            units(peer, "took"),
+            units(peer, "gave"),
+            operator(peer),
         ]
     });
     print::table([head.map(String::from)].into_iter().chain(rows))
+}
+
+async fn list_operators(endpoint: &Endpoint) -> Result<()> {
+    let Operators { operators, .. } = serde_json::from_value(endpoint.operators().await?)
+        .context("the answer has another form; use the same version as the node")?;
+    let head = ["OPERATOR", "STORES", "STANDING", "TOOK", "GAVE", "DISK", "TRAFFIC IN 6 DAYS"];
+    let part = |it: Use| format!("{} of {}", bytes(it.used), bytes(it.limit));
+    let rows = operators.iter().map(|it| {
+        [
+            named(it.name.as_deref(), &it.id) + if it.own { ", this node's" } else { "" },
+            it.stores.to_string(),
+            json!(it.standing).as_str().unwrap_or_default().to_owned(),
+            it.took.to_string(),
+            it.gave.to_string(),
+            part(it.disk),
+            part(it.traffic),
+        ]
+    });
+    print::table([head.map(String::from)].into_iter().chain(rows))
+}
+
+/// A name is only its owner's word, so the id goes with it.
+fn named(name: Option<&str>, id: &impl ToString) -> String {
+    name.map_or_else(|| short(id), |name| format!("{name} ({})", short(id)))
+}
+
+fn operator(peer: &Peer) -> String {
+    let text = |field| peer.other.get(field)?.as_str();
+    text("operator").map_or("-".into(), |id| named(text("operator_name"), &id))
+}
+
+fn units(peer: &Peer, field: &str) -> String {
+    peer.other.get(field).map_or("-".into(), ToString::to_string)
 }
 
 fn explain(peer: &Peer) -> Result<()> {
@@ -65,6 +122,7 @@ fn explain(peer: &Peer) -> Result<()> {
     let debt = if *balance < 0 { "we owe it" } else { "it owes us" };
     let mut rows = vec![
         ("peer", peer.id.to_string()),
+        ("operator", operator(peer)),
         ("link", link(peer)),
         ("standing", peer.standing.clone()),
         ("why", text("reason")),

@@ -2,8 +2,10 @@
 
 use anyhow::{Context, Result};
 use client::{NodeId, Status};
+use ledger::Budgets;
 use serde::Deserialize;
 
+use super::peers::limited;
 use super::print::{self, Format, bytes, short};
 use super::target::Target;
 
@@ -119,5 +121,15 @@ pub async fn run(args: Args) -> Result<()> {
         ("work", counts(&work)),
         ("traffic", format!("{sent} sent, {received} received")),
     ];
-    print::fields(node.into_iter().chain(store.iter().flat_map(Store::rows)).chain(totals))
+    let budgets = status.other.get("budgets").and_then(|it| Budgets::deserialize(it).ok());
+    let budget = budgets.map(|Budgets { traffic, .. }| {
+        (
+            "traffic budget",
+            format!("{} of {} for six days", bytes(traffic.used), bytes(traffic.budget)),
+        )
+    });
+    let refused = limited(&status).map(|it| [("limited", it.reason), ("remedy", it.remedy)]);
+    let (node, totals) =
+        (node.into_iter().chain(refused.into_iter().flatten()), totals.into_iter().chain(budget));
+    print::fields(node.chain(store.iter().flat_map(Store::rows)).chain(totals))
 }

@@ -34,8 +34,12 @@ bootstrap = {bootstrap}
 {uplink}
 
 [ledger]
-# Units of debt forgiven a second, shared among the neighbours that do their part.
-# Relaying or sending a KiB costs 1 unit, and storing it 4. Zero is strict tit-for-tat.
+# What neighbours see this node's operator as.
+{operator}
+# The most that it sends to other nodes in a month. Operators that run stores share that, and its
+# disk, in proportion. Up to a quarter of each is a gift to the rest.
+monthly_traffic = {monthly_traffic}
+# Zero is strict tit-for-tat: each neighbour must repay in work all that it takes.
 {gift}
 # How long work may go without a signed checkpoint.
 # checkpoint_interval = {checkpoint_interval}
@@ -76,8 +80,10 @@ token_file = {token_file}
         uplink = optional("uplink", config.uplink, "20Mbit/s"),
         gift = {
             let usual = ledger::Config::default().gift;
-            optional("gift", Some(ledger.gift).filter(|&gift| gift != usual), usual)
+            optional("gift", Some(ledger.gift).filter(|&gift| gift != usual), 0)
         },
+        operator = optional("operator", ledger.operator.as_ref(), "alice"),
+        monthly_traffic = value(ledger.monthly_traffic),
         checkpoint_interval = time(ledger.checkpoint_interval),
         max_bytes = value(config.store.as_ref().unwrap_or(&usual).max_bytes),
         retention = time(usual.retention),
@@ -129,7 +135,8 @@ mod tests {
         let is_setting = |line: &&str| line.contains(" = ") || line.starts_with('[');
         let lines = text.lines().map(|line| line.trim_start_matches("# ")).filter(is_setting);
         let config = Config::parse(&lines.collect::<Vec<_>>().join("\n")).unwrap();
-        assert_eq!((config.store, config.ledger), (Some(<_>::default()), <_>::default()));
+        let ledger = ledger::Config { operator: Some("alice".into()), gift: 0, ..<_>::default() };
+        assert_eq!((config.store, config.ledger), (Some(<_>::default()), ledger));
         assert!(config.api.tls.is_some() && config.uplink.is_some());
     }
 }

@@ -210,6 +210,13 @@ impl Errand {
         self.meet(slots, Obstacle::Debt);
     }
 
+    /// Notes a refusal for our allowance or our budget, unless it has met a graver one.
+    pub fn exceed(&mut self, reason: Refusal) {
+        if self.reason != Refusal::OverAllowance {
+            self.reason = reason;
+        }
+    }
+
     pub fn meet(&mut self, slots: u8, obstacle: Obstacle) {
         self.in_slots(slots).for_each(|it| it.obstacle = it.obstacle.or(Some(obstacle)));
     }

@@ -47,13 +47,16 @@ impl Errands {
         let lasting = reason.is_lasting();
         let speaker = cx.net.links.get(via).map(|link| link.peer);
         let (mut hearsay, strikes) = (false, alone || direct || is_past_blaming_relays(&errand));
+        let (ours, is_read) = (reason.is_for_allowance(), errand.work.is_read());
         for keeper in errand.in_slots(slots).filter(|keeper| keeper.state != State::Out) {
             // One relay's word does not rule a keeper out.
             let sure = keeper.denied || speaker.is_none_or(|peer| peer == keeper.id);
             (keeper.denied, hearsay) = (keeper.denied || lasting, hearsay || lasting && !sure);
             keeper.state = if lasting && sure { State::Out } else { State::Idle };
             keeper.strikes = keeper.strikes.saturating_add(strikes.into());
-            if keeper_at_fault {
+            if ours && sure {
+                self.bars.on_refused(cx.net.now, (&keeper.id).into(), is_read, reason);
+            } else if keeper_at_fault && !ours {
                 cx.transfer.doubt(cx.net.now, &keeper.id);
             }
         }
@@ -65,7 +68,7 @@ impl Errands {
         // A relay may be blaming one keeper after another for its own idleness.
         if !any_way_fails || (!direct && errand.attempts > 1) {
             errand.shun(via);
-            if let Some(relay) = errand.relay.take_if(|relay| relay.link == via) {
+            if let Some(relay) = errand.relay.take_if(|relay| relay.link == via).filter(|_| !ours) {
                 let flat = reason == Refusal::Unreachable;
                 let failure = if flat { Evidence::Refused } else { Evidence::Busy };
                 self.suspect(cx, &mut errand, Relay { failure, ..relay });
@@ -82,7 +85,10 @@ impl Errands {
         let spent = cx.transfer.always_fails(via);
         errand.rebuffs += 2 * u8::from(reason == Refusal::OverQuota && !direct && spent);
         // Having run out of ways to try says less than what the ways that we tried said.
-        if !reason.is_for_debt() && (reason != Refusal::Unreachable || errand.rebuffs == 0) {
+        let told = errand.rebuffs > 0 || errand.reason.is_for_allowance();
+        if ours {
+            errand.exceed(reason);
+        } else if !reason.is_for_debt() && (reason != Refusal::Unreachable || !told) {
             errand.reason = reason;
         }
         let (hopeless, quick, reason) =

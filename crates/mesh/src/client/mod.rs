@@ -3,6 +3,7 @@
 //! Publishes are bundled and pages are read in rounds. Each bundle and each round is an *errand*,
 //! which asks a topic's keepers until it has a quorum. Every call is answered once.
 
+mod bars;
 mod errand;
 mod hedge;
 mod history;

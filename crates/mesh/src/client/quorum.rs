@@ -9,6 +9,7 @@ use membership::View;
 use replica::{PROOF_LIFE, Terms};
 
 use crate::client::Context;
+use crate::client::bars::Bars;
 use crate::client::errand::{Asked, Errand, Obstacle, Purpose, Relay, State, Whom};
 use crate::client::hedge::{MAX_PAUSE, QUICK_ATTEMPTS, RETRY_PAUSE};
 use crate::client::pace::Pace;
@@ -83,6 +84,7 @@ pub struct Errands {
     pub(super) timers: Timers<u64>,
     nonce: u32,
     pub(super) pace: Pace,
+    pub(super) bars: Bars,
     pub(super) origin: Origin,
     pub(super) ended: VecDeque<(Errand, Result<(), Refusal>)>,
     /// Neighbours that have another view of some group.
@@ -91,8 +93,8 @@ pub struct Errands {
 
 impl Errands {
     pub fn new(id: NodeId, mut rng: fastrand::Rng) -> Self {
-        let (table, timers, pace, origin, ended, stale) = Default::default();
-        Self { id, nonce: rng.u32(..), rng, table, timers, pace, origin, ended, stale }
+        let (table, timers, pace, bars, origin, ended, stale) = Default::default();
+        Self { id, nonce: rng.u32(..), rng, table, timers, pace, bars, origin, ended, stale }
     }
 
     pub fn wake(&mut self, cx: &mut Context) {
@@ -139,7 +141,13 @@ impl Errands {
             return self.end(cx, number, Err(Refusal::StaleView));
         }
         self.follow_view(cx, &mut errand);
-        let ranks = self.choose_keepers(cx, &errand);
+        if errand.attempts == 0 && self.bars.rule_out(&cx.net, &mut errand) {
+            let reason = errand.reason;
+            self.table.restore(number, errand);
+            return self.end(cx, number, Err(reason));
+        }
+        let mut ranks = self.choose_keepers(cx, &errand);
+        self.bars.put_first(&errand, &mut ranks);
         let backs_off = |&rank: &usize| {
             cx.transfer.backs_off(cx.net.links, &errand.keepers[rank].id, errand.kind())
         };
@@ -297,10 +305,11 @@ impl Errands {
     ) {
         result.iter().for_each(|proven| cx.transfer.hear_from(proven.leg.keeper));
         let errand = self.table.get_mut(number).filter(|errand| errand.view == view);
-        let Some(need) = errand.map(|errand| errand.need) else { return };
+        let Some((need, is_read)) = errand.map(|it| (it.need, it.work.is_read())) else { return };
+        let lifted = result.as_ref().is_ok_and(|it| self.bars.lift(it.leg.keeper, is_read));
         match result.and_then(|proven| self.take_proof(cx, number, via, proven)) {
             Ok(true) => self.end(cx, number, Ok(())),
-            Ok(false) if self.table.get_mut(number).is_some_and(|it| it.need > need) => {
+            Ok(false) if lifted || self.table.get_mut(number).is_some_and(|it| it.need > need) => {
                 self.attempt(cx, number)
             }
             Ok(false) => {}

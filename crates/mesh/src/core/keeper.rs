@@ -52,7 +52,10 @@ impl Core {
             Action::Query { ticket, query } => {
                 self.out.push(Output::Query { ticket, query: *query })
             }
-            Action::Expire(expiry) => self.out.push(Output::Expire(expiry)),
+            Action::Expire(expiry) => {
+                self.ledger.allowances_mut().set_retention(expiry.retention);
+                self.out.push(Output::Expire(expiry))
+            }
             Action::SaveCount(value) => self.save(Shelf::Retention, &[], Some(value)),
             Action::Send(peer, note) => self.send_to(&peer, Frame::Keeper(Box::new(note))),
             Action::Served(outcome) => self.transfer.finish(outcome),
@@ -105,6 +108,8 @@ impl Core {
                 keeper.replica_mut().found_unlisted();
             }
             self.gossip.join(now, credential.clone(), address);
+            let disk = self.ledger.allowances().budgets(now).disk;
+            disk.inspect(|disk| self.gossip.offer(now, disk.budget));
         }
     }
 
@@ -144,7 +149,7 @@ impl Core {
     pub(super) fn on_condition(&mut self, condition: Condition) {
         let Some(keeper) = &mut self.keeper else { return };
         keeper.handle_condition(self.now, condition);
-        self.ledger.set_disk_use(condition.bytes as f32 / condition.max_bytes.max(1) as f32);
+        self.ledger.allowances_mut().set_disk(condition.max_bytes, condition.bytes);
     }
 
     pub(super) fn on_keeper_note(&mut self, id: LinkId, note: KeeperNote) {

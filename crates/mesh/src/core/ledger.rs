@@ -1,13 +1,47 @@
 //! Routes what the ledger wants done.
 
+use ledger::Service;
+use membership::Credential;
+
 use super::Core;
 use super::saved::Shelf;
+use crate::api::{Notice, Reply};
 use crate::machine::{LinkId, Output};
 use crate::wire::frame::Frame;
 
 impl Core {
     pub(super) fn ledger_step(&mut self) -> bool {
         self.ledger.poll().map(|action| self.for_ledger(action)).is_some()
+            || (self.ledger.allowances_mut().poll_save())
+                .map(|(key, value)| self.save(Shelf::Meters, &key, value))
+                .is_some()
+    }
+
+    /// A peer whose account is open has shown this valid credential, and named its operator.
+    pub(crate) fn on_member(&mut self, id: LinkId, credential: Credential, name: Option<&str>) {
+        let Some(link) = self.links.get(id) else { return };
+        self.ledger.identify(link.account, credential.lineage().family, name);
+        self.transfer.handle_member_up(link.peer, credential);
+    }
+
+    pub(super) fn ledger_on_reply(&mut self, reply: &Reply) {
+        let (service, refusal) = match reply {
+            Reply::Published(result) => (Service::Publishing, result.as_ref().err()),
+            Reply::Page(result) => (Service::History, result.as_ref().err()),
+            Reply::Subscribed(result) => (Service::Streams, result.as_ref().err()),
+            Reply::Notice(Notice::Interrupted(refusal)) => (Service::Streams, Some(refusal)),
+            Reply::Event(_) => (Service::Streams, None),
+            _ => return,
+        };
+        self.ledger.on_own_outcome(self.now.instant, service, refusal.copied());
+    }
+
+    pub(super) fn operators(&self) -> ledger::Operators {
+        self.ledger.operators(self.now.instant, self.credential.as_ref().map(Credential::lineage))
+    }
+
+    pub(super) fn allowance(&self) -> Option<ledger::Allowance> {
+        self.ledger.allowances().estimate(self.credential.as_ref()?.lineage())
     }
 
     fn for_ledger(&mut self, action: ledger::Action) {

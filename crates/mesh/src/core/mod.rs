@@ -107,13 +107,14 @@ impl Core {
     pub fn new(setup: Setup, now: Now) -> Self {
         let Setup { identity, charter, .. } = setup;
         let (id, mut saved) = (identity.id(), Saved(setup.saved));
-        let ledger = Ledger::new(
+        let mut ledger = Ledger::new(
             setup.ledger,
             identity.clone(),
             charter.network(),
             saved.accounts(),
             now.instant,
         );
+        ledger.allowances_mut().resume(now, saved.take(Shelf::Meters));
         let gossip = Gossip::new(
             charter.clone(),
             identity.clone(),
@@ -122,6 +123,7 @@ impl Core {
             now.instant,
         );
         let keeper = setup.store.map(|store| {
+            ledger.allowances_mut().set_disk(store.condition.max_bytes, store.condition.bytes);
             let saved = crate::keeper::Saved {
                 replica: saved.take_one(Shelf::Replica),
                 count: saved.take_one(Shelf::Retention),
@@ -139,7 +141,7 @@ impl Core {
         let elsewhere = listed.map(|it| it.address).filter(|it| setup.address != Some(*it));
         let twin = Twin::new(now, setup.seed, elsewhere);
         let mut rng = fastrand::Rng::with_seed(setup.seed);
-        let transfer = Transfer::new(id, setup.credential.is_some(), rng.fork());
+        let transfer = Transfer::new(id, setup.credential.is_some(), charter.clone(), rng.fork());
         let client = Client::new(id, rng.fork());
         let mut core = Self {
             id,
@@ -200,6 +202,7 @@ impl Core {
     }
 
     pub(crate) fn reply(&mut self, call: Call, reply: Reply) {
+        self.ledger_on_reply(&reply);
         self.out.push(Output::Reply { call, reply });
     }
 
@@ -220,6 +223,7 @@ impl Core {
             Input::Answered { ticket, result } => self.on_answered(ticket, result),
             Input::Saved { count } => self.on_saved(count),
             Input::Condition(condition) => self.on_condition(condition),
+            Input::Sent { bytes } => self.ledger.allowances_mut().on_sent(now, bytes),
             Input::Delay { link, lane, delay } => self.on_delay(link, lane, delay),
         }
     }
@@ -270,6 +274,7 @@ impl Core {
             | Command::Unsubscribe => self.on_stream_command(call, command),
             Command::Status => self.reply(call, Reply::Status(Box::new(self.status()))),
             Command::Peers => self.reply(call, Reply::Peers(self.ledger.reports())),
+            Command::Operators => self.reply(call, Reply::Operators(Box::new(self.operators()))),
             Command::Leave => self.leave(),
             Command::Revoke(revocation) => {
                 let result = self.gossip.revoke(self.now.instant, *revocation);

@@ -15,6 +15,7 @@ use crate::wire::frame::Contact;
 pub enum Shelf {
     /// The rest of the key is the peer's id.
     Ledger = b'l',
+    Meters = b'm',
     Directory = b'd',
     Replica = b'r',
     Neighbours = b'n',

@@ -29,6 +29,9 @@ impl Core {
             stores: self.gossip.directory().len(),
             subscriptions: self.streams.subscriptions(),
             store,
+            standing: self.ledger.own_standing(self.now.instant),
+            allowance: self.allowance(),
+            budgets: self.ledger.allowances().budgets(self.now.instant),
             counters: self.counters,
         }
     }

@@ -36,6 +36,7 @@ impl Core {
         self.links.greeting.insert(id, greeting);
         let hello = Hello {
             credential: self.credential.clone(),
+            operator: self.ledger.own_name().map(Into::into),
             address: self.address,
             directory: self.gossip.directory().version(),
             clock: self.now.wall,
@@ -82,7 +83,8 @@ impl Core {
         let directory = self.gossip.directory();
         let credential = hello.credential.filter(|it| !directory.is_revoked(it));
         let operator_seat = credential.as_ref().map(|it| it.operator_seat());
-        let member = credential.and_then(|it| directory.verify(&self.charter, &it, &peer).ok());
+        let member =
+            credential.as_ref().and_then(|it| directory.verify(&self.charter, it, &peer).ok());
         let (role, seat) = (self.role_for(&peer, member.is_some()), self.cell_of(&peer));
         let claim = match member {
             // A revoked store still hands its copies over.
@@ -113,6 +115,9 @@ impl Core {
                 ..link
             },
         );
+        if let Some(credential) = member.and(credential) {
+            self.on_member(id, credential, hello.operator.as_deref());
+        }
         self.out.push(Output::Rank { link: id, rank: self.ledger.standing(account).rank() });
         self.send_place(id, !greeting.dialed);
         self.gossip.link_up(now, peer, hello.directory);

@@ -94,7 +94,7 @@ impl Core {
         let (directory, overlay) = (self.gossip.directory(), &mut self.overlay);
         let cell =
             Cell::new(position_of(directory, &self.id), directory.len(), overlay.forced_cells);
-        self.ledger.set_network_size(directory.len());
+        self.ledger.set_stakes(directory.stakes());
         let moved = std::mem::replace(&mut self.links.cell, cell) != cell;
         if moved {
             overlay.planned = self.now.instant;

@@ -9,6 +9,7 @@ use super::backoff::Kind;
 use super::tariff::Tariff;
 use super::{Failed, Leg, Legs, Net, Order, Outcome, Owner, Proven, Transfer};
 use super::{blames_keeper, slots_of};
+use crate::link::LOCAL;
 use crate::machine::LinkId;
 use crate::wire::frame::{
     Attempt, Frame, MAX_RELAYS, Path, Queued, Reading, Request, ShortId, Target, Work,
@@ -95,7 +96,9 @@ impl Transfer {
         self.asks.insert(number, ask);
         self.patience.on_ask();
         let (targets, work) = (legs.iter().map(target).collect(), order.work.clone());
-        let request = Request { id: number, attempt: order.attempt, path, targets, work };
+        let mut request =
+            Request { id: number, attempt: order.attempt, path, targets, work, credential: None };
+        self.origins.introduce(net.now, id, &mut request);
         self.send(id, Frame::Request(request));
     }
 
@@ -187,19 +190,25 @@ impl Transfer {
         let Some(link) = net.links.get(id) else { return };
         let Some(ask) = self.asks.get_mut(&number).filter(|ask| ask.link == id) else { return };
         let (owner, slots, peer) = (ask.owner, ask.close(places), &mut self.peers[&id]);
+        let direct = ask.direct().is_some() && reason.is_for_allowance();
         let reason = peer.arrears.on_refused(net.now, reason, net.ledger.is_saving(link.account));
         if ask.open == 0 {
             if let Some(kind) = ask.direct() {
                 peer.backoff.on_answer(net.now, kind, Err(reason));
             }
             // A keeper's own trouble says nothing of it as a relay. A relay's excuse may be false.
-            if !ask.proven && (ask.tariff.relays() > 0 || !blames_keeper(reason)) {
+            let its_own = ask.tariff.relays() > 0 || !blames_keeper(reason);
+            if !ask.proven && its_own && (owner.link() == LOCAL || !reason.is_for_allowance()) {
                 peer.failed();
             }
             peer.asked -= ask.weight();
             self.asks.swap_remove(&number);
         }
         let believed = self.hear_refusal(net, id, reason);
+        // An allowance may be the keeper's to refuse, and not the relay's.
+        if believed || owner.link() == LOCAL && direct {
+            net.ledger.on_refused_by(net.now, link.account, reason);
+        }
         if slots != 0 {
             self.finish(Outcome {
                 owner,

@@ -3,8 +3,9 @@
 use std::time::Duration;
 
 use base::{Instant, Refusal};
-use ledger::Lane;
+use ledger::{Lane, Payer};
 
+use super::tab::Tab;
 use super::tariff::Tariff;
 use super::{Failed, Leg, Legs, Net, Order, Owner, Proven, Transfer, Ways, passed_on, slots_of};
 use crate::machine::LinkId;
@@ -26,16 +27,23 @@ pub struct Job {
     proven: bool,
     lane: Lane,
     tariff: Tariff,
+    tab: Tab,
     /// What is left of its reservation.
     pub reserved: u64,
     since: Instant,
 }
 
 impl Transfer {
-    pub fn handle_request(&mut self, net: &mut Net, from: LinkId, request: Request) {
-        let Request { id, attempt, path, targets, work } = request;
+    pub fn handle_request(&mut self, net: &mut Net, from: LinkId, mut request: Request) {
         let (now, me) = (net.now, ShortId::from(&self.id));
         let Some(link) = net.links.get(from) else { return };
+        let (neighbour, first_hand) =
+            (net.ledger.lineage(link.account), request.work.origin() == link.peer);
+        let origin = match first_hand {
+            true => Some(neighbour),
+            false => self.origins.identify(from, &mut request, net.directory),
+        };
+        let Request { id, attempt, path, targets, work, .. } = request;
         let peer = self.peers.entry(from).or_default();
         let legs: Legs = (0..)
             .zip(targets)
@@ -50,7 +58,10 @@ impl Transfer {
         // Hot work is shed early only if it came among the ordinary, where it holds up others.
         let (heat, lane) = (self.heat.note_all(&work), path.lane());
         let haste = if lane == Lane::Hot { Lane::Ordinary } else { heat };
-        let for_us = legs.iter().all(|leg| leg.keeper == me);
+        let others = legs.iter().filter(|leg| leg.keeper != me).count();
+        let (for_us, payer) =
+            (others == 0, origin.map_or(Payer::Through(neighbour), Payer::Operator));
+        let tab = Tab::new(payer, first_hand, &work, others < legs.len(), others);
         let admitted = if legs.is_empty() || (path.paid() == 0 && !for_us) {
             Err(Refusal::Invalid)
         } else if !link.is_neighbour() {
@@ -61,13 +72,16 @@ impl Transfer {
             Err(Refusal::Unreachable)
         } else if self.jobs.len() >= MAX_JOBS {
             Err(Refusal::Overloaded)
+        } else if origin.is_none() && !for_us {
+            // Keepers would charge it to us.
+            Err(Refusal::RelayBusy)
         } else if peer.returns_probe && work.origin() == self.id && for_us {
             peer.returns_probe = false;
             net.ledger.admit_own(link.account, ceiling);
             Ok(())
         } else {
-            net.ledger
-                .bears(now, Some(link.account), haste, peer.delay(lane))
+            (net.ledger.allows(now, link.account, payer, tab.expected))
+                .and_then(|()| net.ledger.bears(now, Some(link.account), haste, peer.delay(lane)))
                 .and_then(|()| net.ledger.admit(now, link.account, ceiling))
         };
         let (open, reserved) = (slots_of(&legs), ceiling.total());
@@ -77,8 +91,10 @@ impl Transfer {
             return self.send(from, Frame::Refused { id, slots: open, reason });
         }
         peer.reserved += reserved;
+        tab.open(now, net.ledger);
         let number = self.next_number();
-        let job = Job { link: from, id, open, proven: false, lane, tariff, reserved, since: now };
+        let job =
+            Job { link: from, id, open, proven: false, lane, tariff, tab, reserved, since: now };
         self.jobs.insert(number, job);
         net.counters.requests_relayed += u64::from(path.paid() > 0);
         // Only a probe names its own sender as a keeper, and then the way back is the right one.
@@ -116,6 +132,7 @@ impl Transfer {
                 let body = reading.as_ref().map_or(0, |it| it.body.len());
                 let price = job.tariff.price(leg.keeper, !job.proven, body);
                 net.ledger.earn(net.now, account, price);
+                job.tab.on_proof(net.now, net.ledger, leg.keeper == ShortId::from(&self.id), body);
                 job.reserved -= price.total();
                 peer.reserved -= price.total();
                 job.proven = true;
@@ -136,6 +153,7 @@ impl Transfer {
                 net.ledger.release(net.now, account, job.reserved, wasted);
             }
             peer.reserved -= job.reserved;
+            job.tab.close(net.now, net.ledger, net.ledger.lineage(account), job.proven);
             peer.arrears.on_answered(job.proven);
             self.jobs.swap_remove(&number);
         }

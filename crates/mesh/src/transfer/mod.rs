@@ -10,24 +10,28 @@ mod forward;
 mod heat;
 mod job;
 mod order;
+mod origins;
 mod peer;
 mod repute;
 mod route;
 mod stall;
+mod tab;
 mod tariff;
 
 use std::collections::VecDeque;
+use std::sync::Arc;
 use std::time::Duration;
 
 use base::{Instant, Map, NodeId, Refusal, TopicId};
 use ledger::{Lane, Ledger};
-use membership::Directory;
+use membership::{Charter, Credential, Directory};
 
 use self::ask::Ask;
 pub use self::ask::Unanswered;
 use self::heat::Heat;
 use self::job::Job;
 pub use self::order::*;
+use self::origins::Origins;
 use self::peer::Peer;
 use self::repute::Repute;
 use self::route::Doubts;
@@ -78,6 +82,7 @@ pub struct Transfer {
     /// Jobs and asks so far. No number is used twice.
     numbers: u64,
     heat: Heat,
+    origins: Origins,
     repute: Repute,
     doubts: Doubts,
     patience: Patience,
@@ -90,7 +95,7 @@ pub struct Transfer {
 
 impl Transfer {
     /// `member`: this node has an invitation.
-    pub fn new(id: NodeId, member: bool, rng: fastrand::Rng) -> Self {
+    pub fn new(id: NodeId, member: bool, charter: Arc<Charter>, rng: fastrand::Rng) -> Self {
         Self {
             id,
             member,
@@ -100,6 +105,7 @@ impl Transfer {
             asks: Map::default(),
             numbers: 0,
             heat: Heat::default(),
+            origins: Origins::new(charter),
             repute: Repute::default(),
             doubts: Doubts::default(),
             patience: Patience::default(),
@@ -134,6 +140,7 @@ impl Transfer {
         self.peers.values_mut().for_each(|peer| peer.tick(net.now));
         self.doubts.tick(net.now);
         self.patience.tick();
+        self.origins.tick(net.now);
         self.expire_jobs(net);
         self.expire_asks(net.now);
         self.jobs.shrink_to(2 * self.jobs.len() + 8);
@@ -156,8 +163,14 @@ impl Transfer {
         }
     }
 
+    /// A member has shown this valid credential in its greeting.
+    pub fn handle_member_up(&mut self, peer: NodeId, credential: Credential) {
+        self.origins.handle_member_up(peer, credential);
+    }
+
     /// The link has left the table. Its account closes after this.
     pub fn handle_link_down(&mut self, net: &mut Net, id: LinkId, link: &Link) {
+        self.origins.handle_link_down(&link.peer);
         if link.is_neighbour() {
             self.lost_link = Some(net.now);
         }

@@ -59,6 +59,9 @@ impl Transfer {
     pub(super) fn hear_refusal(&mut self, net: &Net, id: LinkId, reason: Refusal) -> bool {
         let Some(link) = net.links.get(id).filter(|link| link.member) else { return false };
         let (now, peer) = (net.now, ShortId::from(&link.peer));
+        if reason.is_for_allowance() {
+            return false;
+        }
         if !reason.is_for_debt() {
             if reason != Refusal::Overloaded {
                 self.repute.on_admitted(now, peer);

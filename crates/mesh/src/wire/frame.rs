@@ -250,6 +250,8 @@ impl Purpose {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Hello {
     pub credential: Option<Credential>,
+    /// What the sender calls its operator.
+    pub operator: Option<String>,
     pub address: Option<SocketAddr>,
     pub directory: u64,
     /// The sender's clock, which only serves to warn operators.
@@ -292,6 +294,8 @@ pub struct Request {
     pub path: Path,
     pub targets: ArrayVec<Target, GROUP>,
     pub work: Work,
+    /// The origin's, from a relay whose neighbour may lack it.
+    pub credential: Option<Box<Credential>>,
 }
 
 /// What a proof is bound to, beside the work and the keeper.

@@ -16,6 +16,7 @@ mod soak;
 mod spoilers;
 mod strangers;
 mod streams;
+mod takers;
 mod trials;
 mod withholding;
 

@@ -112,7 +112,9 @@ fn a_subscriber_that_is_shed_makes_no_storm_and_misses_nothing() {
 #[test]
 fn repair_does_not_let_one_topic_fill_a_disk() {
     const ROOM: u64 = 8_000_000;
-    let mut world = World::running(lossy(1, 5, 1));
+    // Or the small store would refuse the user's allowance before the topic could crowd it.
+    let ledger = ledger::Config { allowances: false, ..Default::default() };
+    let mut world = World::running(Settings { ledger, ..lossy(1, 5, 1) });
     let (user, flooded) = (world.relays()[0], topic(1000));
     let home = world.setup(Node(0)).directory.group(flooded.id().prefix()).keepers[0];
     let small = world.node(home).unwrap();

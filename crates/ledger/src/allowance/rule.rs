@@ -1,0 +1,105 @@
+//! The rule: **an operator may use a multiple of what is still free**, and the multiple follows its
+//! share of the stores.
+//!
+//! Switches share their buffers in this way (Choudhury and Hahne's dynamic thresholds). Limits are
+//! wide while there is room, fall towards each one's own share as it runs out, and never let it.
+
+use serde::{Deserialize, Serialize};
+
+/// An operator may use this many times its share of what is free. If all do, 94% is used.
+const EARNED: f64 = 16.0;
+/// Up to this many times its share of a budget is in proportion, since each message has three copies.
+const IN_PROPORTION: f64 = base::COPIES as f64;
+/// What a family's stores add to the limit of all its guests together.
+const GUESTS_EARN: f64 = EARNED / 4.0;
+
+/// What is metered apart.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub(super) enum Kind {
+    Disk,
+    /// History that a keeper sends.
+    Answers,
+    /// What any node relays or delivers.
+    Links,
+}
+
+impl Kind {
+    pub const ALL: [Self; 3] = [Self::Disk, Self::Answers, Self::Links];
+
+    /// The part of the budget that may be given away. A disk's is under a quarter by what repair
+    /// may add, since repair refuses nothing.
+    fn pool(self) -> f64 {
+        if self == Self::Disk { 1.0 / 6.0 } else { 1.0 / 4.0 }
+    }
+
+    /// The part of the free pool that one operator may have. Every node has a pool, so the part
+    /// shrinks with the number of nodes that can be asked. An operator's gifts thus add up to one
+    /// store's disk, and to half of one node's traffic, in a network of any size.
+    fn gift(self, stores: f64) -> f64 {
+        match self {
+            Self::Disk => (6.0 / stores).min(1.0 / 6.0),
+            Self::Answers => (1.0 / stores).min(1.0 / 24.0),
+            Self::Links => (1.0 / stores.sqrt()).min(1.0 / 24.0),
+        }
+    }
+
+    /// A link carries the work of a whole cell's stores.
+    fn breadth(self, stores: f64) -> f64 {
+        if self == Self::Links { stores.sqrt() } else { 1.0 }
+    }
+}
+
+/// One budget as it stands, for one kind of use.
+#[derive(Clone, Copy)]
+pub(super) struct Room {
+    capacity: f64,
+    free: f64,
+    pool_free: f64,
+    gift: f64,
+    breadth: f64,
+}
+
+impl Room {
+    /// `given` is the part of `used` that was a gift.
+    pub fn new(kind: Kind, stores: usize, capacity: u64, used: u64, given: u64) -> Self {
+        let (stores, free) = (stores.max(1) as f64, capacity.saturating_sub(used) as f64);
+        let pool_free = (kind.pool() * capacity as f64 - given as f64).clamp(0.0, free);
+        let (gift, breadth) = (kind.gift(stores), kind.breadth(stores));
+        Self { capacity: capacity as f64, free, pool_free, gift, breadth }
+    }
+
+    /// What an operator has earned with this `share` of the stores.
+    pub fn earned(&self, share: f64) -> u64 {
+        (EARNED * share * self.breadth * self.free) as u64
+    }
+
+    /// What any operator is given on top.
+    pub fn gift(&self) -> u64 {
+        (self.gift * self.pool_free) as u64
+    }
+
+    /// What all the operators that one has invited are given together.
+    pub fn gift_to_guests(&self, family_share: f64) -> u64 {
+        self.gift() / 2 + (GUESTS_EARN * family_share * self.breadth * self.free) as u64
+    }
+
+    /// Whether so little is free that even an operator in proportion may be at its limit.
+    pub fn is_short(&self) -> bool {
+        self.free * EARNED <= self.capacity * (IN_PROPORTION + 1.0)
+    }
+
+    pub fn is_in_proportion(&self, share: f64, used: u64) -> bool {
+        used as f64 <= IN_PROPORTION * share * self.breadth * self.capacity && share > 0.0
+    }
+
+    /// The most of a disk that one operator may fill in a tenth of the retention.
+    pub fn disk_pace(&self, share: f64) -> u64 {
+        (share.max(0.5) * self.capacity) as u64
+    }
+
+    /// Where the use of an operator that takes all it can would come to rest.
+    pub fn reach(&self, share: f64) -> u64 {
+        let part = |multiple: f64| multiple / (1.0 + multiple);
+        (part(EARNED * share * self.breadth) * self.free + part(self.gift) * self.pool_free) as u64
+    }
+}

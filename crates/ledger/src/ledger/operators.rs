@@ -1,0 +1,91 @@
+//! Where accounts and allowances meet: whose node a peer is, and what its operator has used.
+
+use base::{Instant, Lineage, OperatorId, Refusal};
+
+use super::Ledger;
+use crate::config::is_name;
+use crate::{
+    AccountId, Allowances, Limited, OperatorReport, Operators, OwnStanding, Payer, Service, Usage,
+};
+
+impl Ledger {
+    pub fn allowances(&self) -> &Allowances {
+        &self.allowances
+    }
+
+    pub fn allowances_mut(&mut self) -> &mut Allowances {
+        &mut self.allowances
+    }
+
+    /// What this node's operator calls itself.
+    pub fn own_name(&self) -> Option<&str> {
+        self.config.operator.as_deref()
+    }
+
+    /// Gives a member's family, and the name that it gives its operator.
+    pub fn identify(&mut self, id: AccountId, family: OperatorId, name: Option<&str>) {
+        let account = &mut self.accounts[id];
+        (account.family, account.name) =
+            (Some(family), name.filter(|it| is_name(it)).map(Box::from));
+    }
+
+    pub fn lineage(&self, id: AccountId) -> Lineage {
+        self.accounts[id].lineage()
+    }
+
+    /// Whether `payer` may have work that came over `id`. A refusal counts against that neighbour
+    /// only if its own operator is the payer.
+    pub fn allows(
+        &mut self,
+        now: Instant,
+        id: AccountId,
+        payer: Payer,
+        usage: Usage,
+    ) -> Result<(), Refusal> {
+        self.allowances.check(now, payer, usage).inspect_err(|&refusal| {
+            if payer == Payer::Operator(self.lineage(id)) {
+                self.count_refusal(id, refusal);
+            }
+        })
+    }
+
+    /// A neighbour has refused this node's own work.
+    pub fn on_refused_by(&mut self, now: Instant, id: AccountId, refusal: Refusal) {
+        if let limited @ (Limited::Throttled | Limited::CutOff) = refusal.into() {
+            self.accounts[id].refused_us = Some((limited, now));
+        }
+    }
+
+    /// This node's users have had a `service`, or this refusal.
+    pub fn on_own_outcome(&mut self, now: Instant, service: Service, refusal: Option<Refusal>) {
+        self.treatment.observe(now, service, refusal);
+    }
+
+    pub fn own_standing(&self, now: Instant) -> OwnStanding {
+        self.treatment.standing(now)
+    }
+
+    /// Every operator that has used this node or has a neighbour of it.
+    pub fn operators(&self, now: Instant, own: Option<Lineage>) -> Operators {
+        let members = || self.accounts.iter().filter(|account| !account.is_stranger());
+        let mut reports = self.allowances.reports(now, members().map(|it| it.lineage()).chain(own));
+        for account in members() {
+            let report = &mut reports[&account.lineage().operator];
+            let (took, gave) = account.state.book.took_and_gave();
+            report.took = report.took.saturating_add(took);
+            report.gave = report.gave.saturating_add(gave);
+            report.name = report.name.take().or_else(|| account.name.as_deref().map(Into::into));
+            report.standing = report.standing.max(account.standing().into());
+        }
+        if let Some(own) = own {
+            let report = &mut reports[&own.operator];
+            (report.own, report.name) = (true, self.config.operator.clone());
+        }
+        let strangers = reports.get_mut(&Payer::STRANGERS.operator);
+        strangers.into_iter().for_each(|report| report.name = Some("strangers".into()));
+        let mut reports: Vec<_> = reports.into_values().collect();
+        let weight = |it: &OperatorReport| (it.disk.used.saturating_add(it.traffic.used), it.took);
+        reports.sort_by_key(|it| (std::cmp::Reverse(weight(it)), it.id));
+        Operators { budgets: self.allowances.budgets(now), operators: reports }
+    }
+}

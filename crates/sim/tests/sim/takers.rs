@@ -1,0 +1,195 @@
+//! Allowances in whole networks: unmodified nodes that take far more than their operators give.
+
+use std::sync::Arc;
+
+use base::{Refusal, Size};
+use ledger::{Limited, Standing};
+use membership::mint::{self, Mint};
+use mesh::{Command, Reply, Start};
+use sim::{Node, Settings, World};
+
+use crate::{SECOND, lossy, topic};
+
+const DISK: u64 = 20_000_000;
+const TRAFFIC: u64 = 2_000_000_000;
+const PAYLOAD: &[u8] = &[7; 8_000];
+
+/// Each of `stores` has its own operator. `relays` gives the operator of each relay.
+fn network(stores: usize, cells: Option<u32>, relays: &[usize]) -> World {
+    let mut settings = Settings { cells, ..lossy(1, stores, relays.len()) };
+    (settings.log.max_bytes, settings.ledger.monthly_traffic) = (DISK, Size(TRAFFIC));
+    let (mut world, mut mint) = (World::new(settings), Mint::new("takers", 1, 5));
+    let mut operators: Vec<_> = (0..64).map(|_| mint.operator()).collect();
+    for (node, owner) in world.nodes().zip((0..stores).chain(relays.iter().copied())) {
+        world.setup_mut(node).credential = operators[owner].admit(&world.id(node)).ok();
+    }
+    let listed = world.stores().into_iter().map(|node| world.setup(node));
+    let listed =
+        listed.map(|it| (&*it.identity, it.credential.clone().unwrap(), it.address.unwrap()));
+    let (directory, charter) = (mint::provision(mint.charter(), listed), mint.charter().clone());
+    for node in world.nodes() {
+        let setup = world.setup_mut(node);
+        (setup.charter, setup.directory) = (Arc::new(charter.clone()), directory.clone());
+        world.start(node);
+    }
+    world.settle(60 * SECOND).unwrap();
+    world.run_for(5 * SECOND);
+    world
+}
+
+/// Has each of `nodes` `ask` 50 times a second, over many topics. Returns how that ended.
+fn flood(
+    world: &mut World,
+    nodes: &[Node],
+    seconds: usize,
+    ask: impl Fn(&mut World, Node, usize),
+) -> Vec<Result<(), Refusal>> {
+    for number in 0..50 * seconds {
+        nodes.iter().for_each(|&node| ask(world, node, number % 200));
+        world.run_for(SECOND / 50);
+    }
+    world.run_for(9 * SECOND);
+    let ends = world.replies().into_iter().map(|heard| match heard.reply {
+        Reply::Published(result) => result.map(drop),
+        Reply::Page(result) => result.map(drop),
+        other => panic!("{other:?}"),
+    });
+    ends.collect()
+}
+
+fn runs(ends: &[Result<(), Refusal>]) -> Vec<(Result<(), Refusal>, usize)> {
+    ends.chunk_by(|a, b| a == b).map(|run| (run[0], run.len())).rev().take(30).collect()
+}
+
+fn publish(world: &mut World, node: Node, number: usize) {
+    world.send(node, &topic(number), PAYLOAD);
+}
+
+fn read(world: &mut World, node: Node, number: usize) {
+    let (topic, start) = (topic(number % 20), Start::Latest);
+    let command =
+        Command::History { topic, start, limit: 500, max_bytes: usize::MAX, partial: false };
+    world.command(node, command);
+}
+
+fn fullest(world: &mut World) -> u64 {
+    let statuses = world.statuses(&world.stores());
+    statuses.into_iter().map(|it| it.store.unwrap().log.bytes).max().unwrap()
+}
+
+/// Everybody but `takers` can publish to and read every topic, and nobody has throttled them.
+fn assert_others_go_on(world: &mut World, takers: &[Node]) {
+    let others: Vec<_> = world.nodes().filter(|node| !takers.contains(node)).collect();
+    for (number, &node) in (0..200).zip(others.iter().cycle()) {
+        world.publish(node, &topic(number), b"hello").unwrap();
+        world.history(node, &topic(number + 20)).unwrap();
+    }
+    let ids: Vec<_> = others.iter().map(|&node| world.id(node)).collect();
+    for report in world.ledgers(&others).into_iter().flatten().filter(|it| ids.contains(&it.id)) {
+        assert!(report.trusted && report.throttled_total + report.refused_total == 0, "{report:?}");
+    }
+    assert!(world.statuses(&others).iter().all(|it| it.standing.state == Limited::Ok));
+}
+
+#[test]
+fn a_taker_gets_under_five_percent_of_any_disk_whatever_its_nodes_and_restarts() {
+    for (stores, cells) in [(3, None), (5, None), (12, Some(4))] {
+        let mut world = network(stores, cells, &[60, 60, 60, 50, 51, 52, 53, 54, 55]);
+        let takers = world.relays()[..3].to_vec();
+        let mut ends = flood(&mut world, &takers, 20, publish);
+        let throttled = ends.iter().position(|end| *end == Err(Refusal::NearAllowance));
+        assert!(
+            throttled.is_some_and(|at| ends[..at].iter().all(Result::is_ok)),
+            "{stores}: {:?}",
+            runs(&ends)
+        );
+        for node in world.nodes() {
+            world.kill(node);
+            world.start(node);
+            world.run_for(6 * SECOND);
+        }
+        ends = flood(&mut world, &takers, 20, publish);
+        assert!(ends.ends_with(&[Err(Refusal::OverAllowance); 500]), "{stores}: {:?}", runs(&ends));
+        let used = fullest(&mut world);
+        assert!((DISK / 50..DISK / 20).contains(&used), "{stores}: {used}");
+
+        let standing = world.status(takers[0]).standing;
+        assert!(standing.state == Limited::CutOff && standing.remedy.contains("Run a store"));
+        let (id, stores) = (world.id(takers[0]), world.stores());
+        let mut reports = world.ledgers(&stores).into_iter().flatten();
+        assert!(reports.any(|it| it.id == id && it.standing == Standing::CutOff));
+        assert!(world.peers(takers[0]).iter().any(|it| it.refuses_us == Some(Limited::CutOff)));
+        assert_others_go_on(&mut world, &takers);
+    }
+}
+
+#[test]
+fn a_taker_gets_under_five_percent_of_any_nodes_traffic() {
+    for (stores, cells) in [(3, None), (12, Some(4))] {
+        let mut world = network(stores, cells, &[60, 50, 51, 52, 53, 54, 55]);
+        let taker = world.relays()[0];
+        for number in 0..1_500 {
+            world.publish(Node(number as u32 % 3), &topic(number % 20), &[7; 1_000]).unwrap();
+        }
+        let before: Vec<_> = world.nodes().map(|node| world.traffic(node).bytes).collect();
+        let ends = flood(&mut world, &[taker], 120, read);
+        assert!(
+            ends.contains(&Ok(())) && ends.contains(&Err(Refusal::NearAllowance)),
+            "{stores}: {:?}",
+            runs(&ends)
+        );
+        assert!(ends.ends_with(&[Err(Refusal::OverAllowance); 500]), "{stores}: {:?}", runs(&ends));
+        let sent = world.nodes().zip(before).map(|(node, old)| world.traffic(node).bytes - old);
+        let most = sent.max().unwrap();
+        assert!(most < TRAFFIC / 5 / 20, "{most}");
+        world.publish(taker, &topic(0), b"it may still write").unwrap();
+        assert_others_go_on(&mut world, &[taker]);
+    }
+}
+
+#[test]
+fn one_of_three_stores_may_carry_all_the_users_through_any_of_its_relays() {
+    let mut world = network(3, None, &[0, 0]);
+    let senders = [&world.relays()[..], &[Node(0)]].concat();
+    assert!(flood(&mut world, &senders, 7, publish).iter().all(Result::is_ok));
+    assert!(fullest(&mut world) > DISK * 2 / 5);
+    assert_others_go_on(&mut world, &[]);
+}
+
+#[test]
+fn a_giver_is_known_behind_the_relays_of_members_that_give_nothing() {
+    let mut world = network(8, Some(4), &[0, 50, 51, 52, 53, 54, 55, 56, 57]);
+    let giver = world.relays()[0];
+    // Long enough for every credential to be forgotten, and sent again.
+    for _ in 0..3 {
+        assert!(flood(&mut world, &[giver], 10, publish).iter().all(Result::is_ok));
+        world.run_for(400 * SECOND);
+    }
+    assert!(fullest(&mut world) > DISK / 5);
+    assert_others_go_on(&mut world, &[]);
+}
+
+#[test]
+fn a_taker_that_starts_a_store_recovers_unaided() {
+    let mut world = network(3, None, &[60, 60]);
+    let [taker, second] = world.relays()[..] else { panic!() };
+    assert_eq!(flood(&mut world, &[taker], 15, publish).last(), Some(&Err(Refusal::OverAllowance)));
+    world.kill(second);
+    world.setup_mut(second).store = world.setup(Node(0)).store.clone();
+    world.start(second);
+    world.run_for(30 * SECOND);
+    assert!(flood(&mut world, &[taker], 5, publish).iter().all(Result::is_ok));
+    assert!(world.peers(Node(0)).iter().all(|it| Limited::from(it.standing) == Limited::Ok));
+    assert_eq!(world.status(taker).standing.state, Limited::Ok);
+}
+
+#[test]
+fn all_takers_together_get_under_a_quarter_of_any_disk() {
+    let mut world = network(12, None, &Vec::from_iter(30..60));
+    let takers = world.relays();
+    let ends = flood(&mut world, &takers, 20, publish);
+    assert!(ends.ends_with(&[Err(Refusal::OverAllowance); 500]), "{:?}", runs(&ends));
+    let used = fullest(&mut world);
+    assert!((DISK / 10..DISK / 4).contains(&used), "{used}");
+    assert_others_go_on(&mut world, &takers);
+}
