@@ -61,6 +61,8 @@ pub enum Command {
     /// Has the spares take this store's place, then takes it out of the directory.
     /// [`Status::store`] shows the handoff. Not answered.
     Leave,
+    /// Tells the fellows of this store that it will never run again. Answered by [`Reply::GivenUp`].
+    GiveUp(NodeId),
     /// Spreads a revocation. Answered by [`Reply::Revoked`].
     Revoke(Box<membership::Revocation>),
 }
@@ -85,6 +87,8 @@ pub enum Reply {
     Status(Box<Status>),
     Peers(Vec<ledger::PeerReport>),
     Operators(Box<ledger::Operators>),
+    /// False unless the store is a fellow keeper that this one cannot reach.
+    GivenUp(bool),
     Revoked(Result<(), membership::Error>),
 }
 

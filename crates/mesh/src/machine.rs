@@ -25,6 +25,8 @@ pub struct LinkId(pub u64);
 #[derive(Debug)]
 pub enum Input {
     Wake,
+    /// The last input. The saves that it brings should be finished.
+    Stop,
     /// A connection is up, and `peer` has proved that it holds its key.
     LinkUp {
         link: LinkId,

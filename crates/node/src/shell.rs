@@ -105,6 +105,9 @@ impl Shell {
                 self.transport.set_readable();
             }
         }
+        self.read_clock();
+        self.handle(Input::Stop);
+        self.disk.submit();
         self.transport.shut_down(Instant::now());
         Ok(())
     }

@@ -84,11 +84,10 @@ impl CatchUp {
         }
         let Quorum { sources, .. } = self.quorum(cx, memory);
         let heard = |id: &NodeId| memory.keepers.contains(id) && cx.fellows.beat(id).is_some();
-        let (heard, fellows) =
-            (sources.iter().filter(|(id, _)| heard(id)).count(), memory.keepers.len() - 1);
-        // Short of that, a fellow's clock may be a little ahead of all that we know.
-        let timed = heard == fellows && cx.clock_in_use;
-        heard >= COPIES.min(fellows) && (timed || cx.now.instant >= cx.hold_until)
+        let heard = sources.iter().filter(|(id, _)| heard(id)).count();
+        // Our last life may have given marks that the fellows' clocks take a moment to pass.
+        let timed = cx.clock_in_use && cx.left_off.is_some();
+        heard >= COPIES.min(memory.keepers.len() - 1) && (timed || cx.now.instant >= cx.hold_until)
     }
 
     pub fn merge(&mut self) -> Option<&mut Merge> {

@@ -36,6 +36,8 @@ pub(crate) struct Context {
     pub caught_up: bool,
     /// We have the clock that the keepers share.
     pub clock_in_use: bool,
+    /// Where the arrival clock of our last life ended, if we know.
+    pub left_off: Option<Stamp>,
     /// When we last had no fellow in reach.
     pub alone_at: Instant,
 }

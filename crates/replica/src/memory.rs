@@ -192,12 +192,24 @@ pub(crate) struct Saved {
     pub roll: Roll,
 }
 
+/// What follows from our key having run on another disk, which may have lacked some of our arrivals.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Fork {
+    /// We have not been ready in every span since we learned of it.
+    pub open: bool,
+    /// Marks up to this one may be the other disk's.
+    pub marks_until: Stamp,
+}
+
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Roll {
     /// The number of our own life.
     pub life: u32,
     pub others: Vec<(NodeId, Known)>,
     pub absent: Absent,
+    pub fork: Fork,
+    /// The arrival clock when the process stopped, if this was its last save.
+    pub stopped_at: Option<Stamp>,
 }
 
 impl Saved {

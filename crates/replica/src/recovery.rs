@@ -4,7 +4,7 @@ use base::Stamp;
 use store::Condition;
 
 use crate::context::Context;
-use crate::memory::{Damage, Disk, Saved};
+use crate::memory::{Damage, Disk, Fork, Saved};
 
 #[derive(Debug)]
 pub(crate) struct Recovery {
@@ -14,9 +14,10 @@ pub(crate) struct Recovery {
     pub lossy: bool,
     /// We found no listing of ours in the directory, so an empty disk need not be a lost one.
     pub unlisted: bool,
-    /// See [`Saved`] for these two.
+    /// See [`Saved`] for these three.
     pub witness: bool,
     pub mended: Damage,
+    pub fork: Fork,
 }
 
 impl Recovery {
@@ -29,6 +30,7 @@ impl Recovery {
             unlisted: false,
             witness: saved.is_some_and(|saved| saved.witness),
             mended,
+            fork: saved.map(|saved| saved.roll.fork).unwrap_or_default(),
         }
     }
 
@@ -50,9 +52,14 @@ impl Recovery {
         found
     }
 
+    /// Our key has had a life that this disk knows nothing of.
+    pub fn overtaken(&mut self, caught_up: bool) {
+        self.fork.open |= caught_up || self.mark > Stamp(0);
+    }
+
     /// Every span that we keep is ready.
     pub fn complete(&mut self, condition: &Condition) {
-        (self.lossy, self.witness) = (false, true);
+        (self.lossy, self.witness, self.fork.open) = (false, true, false);
         self.mended = Damage::of(condition);
     }
 }

@@ -84,7 +84,7 @@ impl World {
         self.network.heal(cut);
     }
 
-    fn crash(&mut self, node: Node, how: Crash) {
+    pub(crate) fn crash(&mut self, node: Node, how: Crash) {
         self.network.stations[node.index()].state = State::Down;
         let (host, around) = self.host(node);
         host.crash(around, how);

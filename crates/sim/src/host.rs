@@ -126,6 +126,9 @@ impl Host {
 
     pub fn crash(&mut self, around: Surroundings, how: Crash) {
         if how == Crash::Stop {
+            let mut outputs = Vec::new();
+            self.feed(Input::Stop, &mut outputs);
+            outputs.into_iter().for_each(|output| self.perform(around, output));
             for (link, _) in self.transport.links().collect::<Vec<_>>() {
                 self.transport.close(&mut self.timeline.turn(around), link);
             }

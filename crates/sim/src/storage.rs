@@ -101,7 +101,10 @@ impl Storage {
     /// Ends the process. What was being written may have reached the disk, or part of it.
     pub fn crash(&mut self, how: Crash, rng: &mut fastrand::Rng) {
         self.disk.stopped = how == Crash::Stop;
-        if rng.bool() {
+        if how == Crash::Stop {
+            self.syncing = self.saves.len();
+        }
+        if rng.bool() || how == Crash::Stop {
             self.commit_saves();
         }
         (self.saves, self.syncing) = (Vec::new(), 0);

@@ -136,6 +136,14 @@ impl World {
         taken.filter_map(|heard| notice(&heard)).collect()
     }
 
+    /// Tells `node` that `dead` will never run again. Returns whether it took the word.
+    pub fn give_up(&mut self, node: Node, dead: Node) -> bool {
+        match self.ask(node, Command::GiveUp(self.id(dead))) {
+            Reply::GivenUp(taken) => taken,
+            other => unexpected(other),
+        }
+    }
+
     pub fn status(&mut self, node: Node) -> Status {
         self.statuses(&[node]).remove(0)
     }

@@ -133,7 +133,7 @@ impl Core {
             })),
             Command::Peers => Reply::Peers(Vec::new()),
             Command::Operators => Reply::Operators(Box::default()),
-            Command::Leave => unreachable!("this is no store"),
+            Command::Leave | Command::GiveUp(_) => unreachable!("this is no store"),
             Command::Revoke(_) => unreachable!("this is in no network"),
         };
         self.replies.push((call, reply));

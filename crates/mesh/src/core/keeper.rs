@@ -8,6 +8,7 @@ use store::{Answer, Condition, Query, StoreError};
 
 use super::Core;
 use super::saved::Shelf;
+use crate::api::{Call, Reply};
 use crate::keeper::{Action, Host};
 use crate::link::{LOCAL, Links};
 use crate::machine::{LinkId, Output};
@@ -197,6 +198,11 @@ impl Core {
     /// The stores that the replica needs links to, beside its fellows.
     pub(crate) fn keeper_wants(&self) -> impl Iterator<Item = NodeId> {
         self.keeper.iter().flat_map(|keeper| keeper.replica().wanted())
+    }
+
+    pub(super) fn give_up(&mut self, call: Call, store: NodeId) {
+        let done = self.keeper.as_mut().is_some_and(|it| it.replica_mut().give_up(self.now, store));
+        self.reply(call, Reply::GivenUp(done));
     }
 
     pub(super) fn leave(&mut self) {

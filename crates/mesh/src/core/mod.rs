@@ -210,6 +210,7 @@ impl Core {
         let now = self.now.instant;
         match input {
             Input::Wake => self.on_wake(),
+            Input::Stop => self.keeper.iter_mut().for_each(|keeper| keeper.stop(self.now)),
             Input::LinkUp { link, peer, address, dialed } => {
                 self.on_link_up(link, peer, address, dialed)
             }
@@ -276,6 +277,7 @@ impl Core {
             Command::Peers => self.reply(call, Reply::Peers(self.ledger.reports())),
             Command::Operators => self.reply(call, Reply::Operators(Box::new(self.operators()))),
             Command::Leave => self.leave(),
+            Command::GiveUp(store) => self.give_up(call, store),
             Command::Revoke(revocation) => {
                 let result = self.gossip.revoke(self.now.instant, *revocation);
                 self.reply(call, Reply::Revoked(result));

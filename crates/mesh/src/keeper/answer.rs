@@ -22,6 +22,8 @@ pub struct Position {
     /// It has been caught up for this long.
     pub ready_for: Duration,
     pub reach: Reach,
+    /// Marks up to this one may have been given from another disk, by a twin.
+    pub foreign: Stamp,
 }
 
 /// A read whose query is with the disk.
@@ -35,6 +37,8 @@ pub struct Answering {
     finding: Finding,
     /// Messages up to this key are late.
     passed: Option<Key>,
+    /// Earlier arrivals are left out, lest the reader take them for ones that it has read.
+    hidden: Stamp,
 }
 
 /// The arrival that the reader has seen some keeper reach.
@@ -46,7 +50,7 @@ pub fn reached(me: NodeId, read: &Read) -> Stamp {
     }
 }
 
-fn query_for(me: NodeId, read: &Read, until: Stamp) -> Result<Query, Refusal> {
+fn query_for(me: NodeId, read: &Read, until: Stamp, foreign: Stamp) -> Result<Query, Refusal> {
     let (topic, max_bytes) = (read.topic, (read.max_bytes as usize).min(MAX_ANSWER));
     match &read.question {
         Question::Fetch(keys) if keys.len() <= MAX_PAGE => {
@@ -59,7 +63,13 @@ fn query_for(me: NodeId, read: &Read, until: Stamp) -> Result<Query, Refusal> {
         &Question::Scan { from, direction, limit, bare, ref late, .. }
             if usize::from(limit) <= if bare { Read::most_keys(max_bytes) } else { MAX_PAGE } =>
         {
-            let had = late.as_ref().map(|it| it.marks.had(me, it.through));
+            let had = late.as_ref().map(|it| {
+                let mut marks = it.marks.clone();
+                if marks.get(me).is_some_and(|mark| mark < foreign) {
+                    marks.forget(me);
+                }
+                marks.had(me, it.through)
+            });
             let (limit, max_bytes) = (limit.into(), if bare { usize::MAX } else { max_bytes });
             let scan = Scan { topic, from, direction, until, had, limit, max_bytes };
             let sends = !bare && read.only.is_none_or(|only| only == ShortId::from(&me));
@@ -100,8 +110,10 @@ impl Answering {
             found: Found::Page { records: Vec::new(), keys: Vec::new() },
             more: false,
         };
-        let query = query_for(me, read, until)?;
-        Ok((Self { duty, first_hand, fetch, have: read.have.clone(), finding, passed }, query))
+        let query = query_for(me, read, until, at.foreign)?;
+        let hidden = if let Question::Locate(_) = read.question { at.foreign } else { Stamp(0) };
+        let have = read.have.clone();
+        Ok((Self { duty, first_hand, fetch, have, finding, passed, hidden }, query))
     }
 
     pub fn finish(&mut self, me: &Identity, answer: Answer) -> Reading {
@@ -131,7 +143,8 @@ impl Answering {
                 more
             }
             Answer::Arrivals { arrivals, more } => {
-                arrivals.into_iter().for_each(|(key, arrived)| list(key, arrived, false));
+                let shown = arrivals.into_iter().filter(|(_, arrived)| *arrived >= self.hidden);
+                shown.for_each(|(key, arrived)| list(key, arrived, false));
                 more
             }
             Answer::Buckets(_) | Answer::Entries { .. } => {

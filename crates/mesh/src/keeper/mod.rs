@@ -275,6 +275,10 @@ impl Keeper {
         self.replica.retire(now);
     }
 
+    pub fn stop(&mut self, now: Now) {
+        self.replica.stop(now, self.writes.clock(now.instant));
+    }
+
     pub fn is_leaving(&self) -> bool {
         self.leaving
     }

@@ -132,6 +132,7 @@ impl Keeper {
         }
         let clock = self.writes.clock(now.instant);
         let position = Position {
+            foreign: self.replica.foreign_marks(),
             mark: self.mark(now.instant, read.topic, answer::reached(self.id, read)),
             clock,
             ready_for: now.instant - self.changed,

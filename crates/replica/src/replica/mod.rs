@@ -45,6 +45,7 @@ pub struct Replica {
     retiring: bool,
     /// We have met a life of our key that our disk knew nothing of.
     overtaken: bool,
+    stopped_at: Option<Stamp>,
 }
 
 impl Replica {
@@ -74,6 +75,7 @@ impl Replica {
             unable_until: now.instant,
             retiring: false,
             overtaken: false,
+            stopped_at: None,
             cx: Context {
                 intake: Throttle::new(config.repair_rate),
                 config,
@@ -91,6 +93,7 @@ impl Replica {
                 earlier: None,
                 caught_up: false,
                 clock_in_use: false,
+                left_off: roll.stopped_at.filter(|_| intact),
                 alone_at: now.instant,
             },
         };
@@ -140,7 +143,19 @@ impl Replica {
     /// that a fellow saw before our start.
     pub fn arrival_floor(&self) -> Stamp {
         let clock = self.clock.read(self.cx.now.instant);
-        self.cx.earlier.max((clock.basis == Basis::InUse).then_some(clock.time)).unwrap_or_default()
+        let shared = (clock.basis == Basis::InUse).then_some(clock.time);
+        self.cx.earlier.max(self.cx.left_off).max(shared).unwrap_or_default()
+    }
+
+    /// A cursor's mark for this store says nothing of our arrivals unless it is later than this.
+    pub fn foreign_marks(&self) -> Stamp {
+        self.recovery.fork.marks_until
+    }
+
+    /// The process is ending, with its arrival clock at `clock`. No other call may follow.
+    pub fn stop(&mut self, now: Now, clock: Stamp) {
+        (self.cx.now, self.stopped_at) = (now, Some(clock));
+        self.save();
     }
 
     pub fn poll(&mut self) -> Option<Action> {
@@ -379,6 +394,9 @@ impl Replica {
         });
         if changed {
             cx.saves.request();
+            if self.recovery.fork.open {
+                self.recovery.fork.marks_until = self.clock.read(cx.now.instant).time + MAX_LAG;
+            }
             let mut kept = self.shares.iter().filter(|share| share.is_kept()).peekable();
             if kept.peek().is_some() && kept.all(Share::is_ready) {
                 cx.caught_up = true;
@@ -425,6 +443,8 @@ impl Replica {
                 life: lives.own().life.number,
                 others: lives.others(),
                 absent: absent.clone(),
+                fork: self.recovery.fork,
+                stopped_at: self.stopped_at,
             },
         };
         port.actions.push_back(Action::Save(saved.encode()));

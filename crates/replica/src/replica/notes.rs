@@ -66,6 +66,7 @@ impl Replica {
             if std::mem::replace(&mut self.overtaken, true) || self.cx.caught_up {
                 self.cx.port.actions.push_back(Action::Overtaken);
             }
+            self.recovery.overtaken(self.cx.caught_up);
             self.distrust_disk();
         }
     }

@@ -20,7 +20,8 @@ impl Accounts {
     pub fn watch(&mut self, world: &mut World, nodes: &[Node], findings: &mut Findings) {
         let everyone: Map<NodeId, Node> = world.by_id(&world.nodes().collect::<Vec<_>>());
         for (&node, reports) in nodes.iter().zip(world.ledgers(nodes)) {
-            for (&id, &peer) in everyone.iter().filter(|&(_, &peer)| peer != node) {
+            let own = world.id(node);
+            for (&id, &peer) in everyone.iter().filter(|&(&id, _)| id != own) {
                 // An account that has vanished has rolled back too.
                 let report = reports.iter().find(|report| report.id == id);
                 let connected = report.is_some_and(|report| report.connected);

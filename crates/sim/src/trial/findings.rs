@@ -62,6 +62,10 @@ pub enum Case {
     CrashBeforeSending,
     #[error("a message is acknowledged by keepers whose clocks are minutes apart")]
     ClocksApart,
+    #[error("clocks are wrong by days or years")]
+    WildClock,
+    #[error("a store's key runs twice")]
+    Twin,
     #[error("a node returns on an old disk")]
     OldDisk,
     #[error("a disk is damaged")]
@@ -74,12 +78,12 @@ pub enum Case {
     Handover,
     #[error("a store is destroyed for good")]
     Destroyed,
-    #[error("a group waits for a destroyed store until it is listed as dead")]
+    #[error("a group waits for a destroyed store until it is given up")]
     GivenUp,
 }
 
 impl Case {
-    pub const ALL: [Self; 14] = [
+    pub const ALL: [Self; 16] = [
         Self::TwoJoin,
         Self::DiskLostBeforeAcknowledgement,
         Self::TwoDisksLost,
@@ -87,6 +91,8 @@ impl Case {
         Self::OneWayPartition,
         Self::CrashBeforeSending,
         Self::ClocksApart,
+        Self::WildClock,
+        Self::Twin,
         Self::OldDisk,
         Self::DamagedDisk,
         Self::FullDisk,

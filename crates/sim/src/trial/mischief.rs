@@ -6,21 +6,25 @@
 use std::ops::Range;
 use std::time::Duration;
 
-use base::{COPIES, Instant};
+use base::{COPIES, GROUP, Instant};
 use clap::ValueEnum;
-use mesh::Command;
+use mesh::{Command, Status};
 
 use super::findings::Case;
 use super::witness::Trap;
 use super::{Options, Trial, VOTE_OUT_SOON};
+use crate::storage::Crash;
 use crate::{Blocks, Cut, Disk, Node, Role, World};
 
 /// With more stores than this, two that join need not share a group.
-const MOST_STORES: usize = 2 * base::GROUP - 1;
+const MOST_STORES: usize = 2 * GROUP - 1;
 const MOST_SKEW_MS: i64 = 300_000;
+const DAY_MS: i64 = 86_400_000;
+const SHORT_RETENTION: Duration = Duration::from_secs(10);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum)]
 pub enum Fault {
+    Stop,
     Kill,
     PowerCut,
     Blackout,
@@ -29,9 +33,13 @@ pub enum Fault {
     OneWayPartition,
     LossBurst,
     Clock,
+    WildClock,
+    ShortRetention,
+    Twin,
     EmptyDisk,
     TwoEmptyDisks,
     OldDisk,
+    OldStoppedDisk,
     Damage,
     FullDisk,
     Join,
@@ -50,6 +58,8 @@ enum Undo {
     Heal(Cut),
     EndLoss(Node),
     FreeDisk(Node),
+    SetClock(Node),
+    EndTwin(Node),
     /// Not an undoing: the second half of [`Fault::OldDisk`].
     Restore(Node, Box<Disk>),
 }
@@ -63,6 +73,10 @@ pub(super) struct Mischief {
     /// Stores that were told to leave, or destroyed.
     pub departed: Vec<Node>,
     destroyed: Option<Node>,
+    /// Second processes with the key of a store. No other fault picks on them.
+    pub twins: Vec<Node>,
+    /// A step that several clocks may take together.
+    wild_ms: i64,
     /// When each node last got another disk.
     pub disk_swaps: Vec<(Node, Instant)>,
 }
@@ -75,7 +89,28 @@ impl Mischief {
             let kinds = rng.usize(2..=7);
             faults = rng.choose_multiple(Fault::value_variants().iter().copied(), kinds);
         }
-        Self { faults, ..Self::default() }
+        Self { faults, wild_ms: wild_ms(rng), ..Self::default() }
+    }
+
+    /// Sets up the faults that are there from the founding.
+    pub fn found(&mut self, world: &mut World, rng: &mut fastrand::Rng) {
+        world.nodes().for_each(|node| self.wind_clock(world, node, rng));
+        let stores = world.stores();
+        if self.faults.contains(&Fault::ShortRetention) {
+            let count = rng.usize(1..=2);
+            for &store in rng.choose_multiple(&stores, count) {
+                world
+                    .setup_mut(store)
+                    .store
+                    .iter_mut()
+                    .for_each(|it| it.retention = SHORT_RETENTION);
+            }
+        }
+        if self.faults.contains(&Fault::WildClock) && rng.bool() {
+            let store = stores[rng.usize(..stores.len())];
+            world.set_clock(store, self.wild_ms);
+            self.pending.push((world.now(), Undo::SetClock(store)));
+        }
     }
 
     /// Sets the clock of a node that is about to start: if clocks are at fault, to any time.
@@ -98,10 +133,12 @@ impl Trial {
         let node = *self.rng.choice(&running)?;
         let store = self.rng.choice(self.running_stores());
         match fault {
-            Fault::Kill | Fault::PowerCut => self.crash(node, fault == Fault::PowerCut),
+            Fault::Stop => self.crash(node, Crash::Stop),
+            Fault::Kill => self.crash(node, Crash::Kill),
+            Fault::PowerCut => self.crash(node, Crash::PowerCut),
             Fault::Blackout => {
                 self.findings.cases.insert(Case::Blackout);
-                running.into_iter().for_each(|node| self.crash(node, true));
+                running.into_iter().for_each(|node| self.crash(node, Crash::PowerCut));
             }
             Fault::Pause => {
                 self.tell(format!("pause {node}"));
@@ -124,6 +161,37 @@ impl Trial {
                 let ahead_ms = skew_ms(&mut self.rng);
                 self.tell(format!("{node}'s clock is {ahead_ms} ms ahead"));
                 self.world.set_clock(node, ahead_ms);
+            }
+            Fault::WildClock => {
+                let ahead_ms =
+                    if self.rng.bool() { self.mischief.wild_ms } else { wild_ms(&mut self.rng) };
+                let count = self.rng.usize(1..=COPIES);
+                for node in self.rng.choose_multiple(running, count) {
+                    self.tell(format!("{node}'s clock is {} days ahead", ahead_ms / DAY_MS));
+                    self.world.set_clock(node, ahead_ms);
+                    self.later(Undo::SetClock(node));
+                }
+                self.findings.cases.insert(Case::WildClock);
+            }
+            Fault::ShortRetention => {}
+            Fault::Twin => {
+                // A smaller group can be read from the stale one of the two alone.
+                let bearable = self.staying().len() >= GROUP && self.mischief.twins.is_empty();
+                let store = self.may_lose_data(store.filter(|_| bearable)?)?;
+                let twin = self.world.add_twin(store, self.rng.bool());
+                self.tell(format!("{twin} is a copy of {store}"));
+                self.mischief.twins.push(twin);
+                self.witnesses.start(&mut self.world, twin);
+                self.accounts.ledgers.wiped(self.world.id(store));
+                self.findings.cases.insert(Case::Twin);
+                self.later(Undo::EndTwin(twin));
+            }
+            Fault::OldStoppedDisk => {
+                let store = self.may_lose_data(store?)?;
+                self.tell(format!("stop {store} and copy its disk"));
+                self.stop(store, Crash::Stop);
+                self.later(Undo::Restore(store, Box::new(self.world.disk(store).snapshot())));
+                self.start(store);
             }
             Fault::EmptyDisk => {
                 let node = self.may_lose_data(node)?;
@@ -169,7 +237,9 @@ impl Trial {
                 self.join(1)?;
             }
             Fault::Leave => {
-                let store = store.filter(|_| self.staying().len() > COPIES + 1)?;
+                let least =
+                    if self.mischief.faults.contains(&Fault::Twin) { GROUP } else { COPIES + 1 };
+                let store = store.filter(|_| self.staying().len() > least)?;
                 self.world.status(store).store.filter(|listed| listed.replica.spans > 0)?;
                 self.tell(format!("{store} leaves"));
                 self.world.command(store, Command::Leave);
@@ -177,11 +247,11 @@ impl Trial {
             }
             Fault::Destroy => {
                 let voted_out = self.world.settings.replica.vote_out_after == VOTE_OUT_SOON;
-                let bearable = voted_out && self.staying().len() > base::GROUP;
+                let bearable = voted_out && self.staying().len() > GROUP;
                 let store = store.filter(|_| bearable && self.mischief.destroyed.is_none())?;
                 self.may_lose_data(store)?;
                 self.tell(format!("destroy {store}"));
-                self.stop(store, false);
+                self.stop(store, Crash::Kill);
                 self.mischief.departed.push(store);
                 self.mischief.destroyed = Some(store);
                 self.findings.cases.insert(Case::Destroyed);
@@ -205,7 +275,7 @@ impl Trial {
             match trap {
                 Trap::BeforeSignatureLeaves => {
                     self.findings.cases.insert(Case::CrashBeforeSending);
-                    self.crash(node, true);
+                    self.crash(node, Crash::PowerCut);
                 }
                 Trap::AfterProofLeaves => self.replace_disk(node, Disk::default()),
             }
@@ -216,25 +286,27 @@ impl Trial {
         }
     }
 
-    /// Does as the operator must, if stores still wait for a destroyed one: lists it as dead, with
-    /// the leavers that were switched off. Returns whether any was waiting.
+    /// Does as the operator must, if a store still waits for a destroyed one: gives that up, with
+    /// any leaver that was switched off. Returns whether one was waiting.
     pub(super) fn give_up_destroyed(&mut self) -> bool {
         let Some(destroyed) = self.mischief.destroyed.take() else { return false };
-        let name = format!("{:?}", self.world.id(destroyed));
-        let (running, gone): (Vec<_>, Vec<_>) =
-            self.world.stores().into_iter().partition(|&store| self.world.is_running(store));
+        let running = self.running_stores();
         let statuses = self.world.statuses(&running);
-        if !statuses.iter().filter_map(|it| it.not_ready.as_ref()).any(|it| it.contains(&name)) {
+        let waiting_for = |world: &World, store: Node| {
+            let name = format!("{:?}", world.id(store));
+            let names =
+                |status: &Status| status.not_ready.as_ref().is_some_and(|it| it.contains(&name));
+            running.iter().zip(&statuses).find(|(_, status)| names(status)).map(|(node, _)| *node)
+        };
+        if waiting_for(&self.world, destroyed).is_none() {
             return false;
         }
-        self.tell(format!("{gone:?} are listed as dead"));
         self.findings.cases.insert(Case::GivenUp);
-        let dead: Vec<_> = gone.iter().map(|&store| self.world.id(store)).collect();
-        for (store, _) in running.into_iter().zip(statuses).filter(|it| it.1.not_ready.is_some()) {
-            self.stop(store, false);
-            let setup = self.world.setup_mut(store).store.as_mut().expect("it is a store");
-            setup.replica.dead.clone_from(&dead);
-            self.start(store);
+        for gone in self.mischief.departed.clone() {
+            if let Some(store) = waiting_for(&self.world, gone) {
+                self.tell(format!("{store} gives {gone} up"));
+                self.world.give_up(store, gone);
+            }
         }
         true
     }
@@ -242,7 +314,8 @@ impl Trial {
     /// The stores that have not departed.
     pub(super) fn staying(&self) -> Vec<Node> {
         let mut stores = self.world.stores();
-        stores.retain(|store| !self.mischief.departed.contains(store));
+        let Mischief { departed, twins, .. } = &self.mischief;
+        stores.retain(|store| !departed.contains(store) && !twins.contains(store));
         stores
     }
 
@@ -263,6 +336,16 @@ impl Trial {
             }
             Undo::EndLoss(node) => self.world.set_loss(node, 0.0),
             Undo::FreeDisk(node) => self.world.disk(node).log.set_capacity(None),
+            Undo::SetClock(node) => {
+                self.tell(format!("{node}'s clock is right"));
+                self.world.set_clock(node, 0);
+            }
+            Undo::EndTwin(twin) => {
+                self.tell(format!("kill {twin}"));
+                self.hear();
+                self.world.kill(twin);
+                self.clients.hang_up(twin, self.world.now());
+            }
             Undo::Restore(node, disk) => {
                 if self.world.is_running(node) && !self.mischief.departed.contains(&node) {
                     self.findings.cases.insert(Case::OldDisk);
@@ -273,15 +356,15 @@ impl Trial {
         }
     }
 
-    fn crash(&mut self, node: Node, power_cut: bool) {
-        self.tell(format!("{} {node}", if power_cut { "cut the power of" } else { "kill" }));
-        self.stop(node, power_cut);
+    fn crash(&mut self, node: Node, how: Crash) {
+        self.tell(format!("{node} ends: {how:?}"));
+        self.stop(node, how);
         self.later(Undo::Start(node));
     }
 
     fn replace_disk(&mut self, node: Node, disk: Disk) {
         self.tell(format!("kill {node} and give it a disk with {} bytes", disk.log.used()));
-        self.stop(node, false);
+        self.stop(node, Crash::Kill);
         self.world.swap_disk(node, disk);
         self.accounts.ledgers.wiped(self.world.id(node));
         self.mischief.disk_swaps.push((node, self.world.now()));
@@ -330,4 +413,10 @@ impl Trial {
 fn skew_ms(rng: &mut fastrand::Rng) -> i64 {
     let most = if rng.bool() { MOST_SKEW_MS } else { 3000 };
     rng.i64(-most..=most)
+}
+
+/// From days to decades, either way.
+fn wild_ms(rng: &mut fastrand::Rng) -> i64 {
+    let days = [2, 14, 40, 400, 15_000][rng.usize(..5)];
+    if rng.bool() { days * DAY_MS } else { -days * DAY_MS }
 }

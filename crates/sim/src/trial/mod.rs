@@ -17,6 +17,7 @@ use std::time::Duration;
 use base::{COPIES, Instant, Map, MessageId};
 
 use crate::ledgers::AGREEMENT;
+use crate::storage::Crash;
 use crate::{Node, Settings, Wires, World};
 use accounts::Accounts;
 use clients::{Acknowledgement, Clients};
@@ -51,11 +52,9 @@ pub fn run(seed: u64, options: &Options) -> Findings {
     let witnesses = Witnesses::new(options);
     let mut findings = Findings::default();
     findings.tell(world.now(), describe(&world.settings));
-    let mischief = Mischief::new(options, &mut rng);
-    for node in world.nodes() {
-        mischief.wind_clock(&mut world, node, &mut rng);
-        witnesses.start(&mut world, node);
-    }
+    let mut mischief = Mischief::new(options, &mut rng);
+    mischief.found(&mut world, &mut rng);
+    world.nodes().for_each(|node| witnesses.start(&mut world, node));
     let topics = rng.usize(2..=6);
     let clients =
         world.settle(CONVERGENCE).and_then(|()| Clients::new(&mut world, topics, rng.fork()));
@@ -245,13 +244,13 @@ impl Trial {
             if self.world.status(node).store.is_some_and(|store| store.replica.handed_over) {
                 self.tell(format!("{node} has handed over"));
                 self.findings.cases.insert(Case::Handover);
-                self.stop(node, false);
+                self.stop(node, Crash::Kill);
             }
         }
     }
 
     fn offer_load(&mut self) {
-        let Some(node) = self.rng.choice(self.running()) else { return };
+        let Some(node) = self.rng.choice(self.reachable()) else { return };
         match self.rng.u8(..10) {
             0..3 => self.clients.publish(&mut self.world, node),
             3 => self.clients.read(&mut self.world, node),
@@ -260,8 +259,8 @@ impl Trial {
     }
 
     fn step(&mut self) {
-        let running = self.running();
-        self.clients.resume_readers(&mut self.world, &running);
+        let nodes = self.reachable();
+        self.clients.resume_readers(&mut self.world, &nodes);
         self.world.run_for(STEP);
         self.hear();
     }
@@ -278,7 +277,8 @@ impl Trial {
             published.copies.iter().filter_map(|&id| self.world.node(id)).collect();
         keepers.sort();
         keepers.dedup();
-        let synced = |&keeper: &Node| Some((keeper, self.witnesses.synced(keeper, id)?));
+        let synced =
+            |&keeper: &Node| Some((keeper, self.witnesses.synced(self.world.id(keeper), id)?));
         let synced: Vec<_> = keepers.iter().filter_map(synced).filter(|it| it.1 <= at).collect();
         if synced.len() < COPIES.max(published.copies.len()) {
             let detail = format!("{id:?} names {keepers:?}, and is synced on {synced:?}");
@@ -318,19 +318,22 @@ impl Trial {
         }
     }
 
-    fn stop(&mut self, node: Node, power_cut: bool) {
+    fn stop(&mut self, node: Node, how: Crash) {
         self.accounts.watch(&mut self.world, &[node], &mut self.findings);
         self.hear();
-        if power_cut {
-            self.world.power_cut(node);
-        } else {
-            self.world.kill(node);
-        }
+        self.world.crash(node, how);
         self.witnesses.on_stop(node);
         self.clients.hang_up(node, self.world.now());
     }
 
     fn running(&self) -> Vec<Node> {
+        let mut nodes = self.reachable();
+        nodes.retain(|node| !self.mischief.twins.contains(node));
+        nodes
+    }
+
+    /// The nodes that users can talk to.
+    fn reachable(&self) -> Vec<Node> {
         self.world.nodes().filter(|&node| self.world.is_running(node)).collect()
     }
 

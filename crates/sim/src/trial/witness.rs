@@ -24,7 +24,7 @@ pub(super) enum Trap {
 #[derive(Default)]
 struct Testimony {
     /// When each store first synced each message.
-    synced: Map<(Node, MessageId), Instant>,
+    synced: Map<(NodeId, MessageId), Instant>,
     unsaved_signatures: Vec<(Instant, String)>,
     armed: Map<Node, Trap>,
     sprung: Map<Node, Trap>,
@@ -61,7 +61,7 @@ impl Witnesses {
         world.start(node);
     }
 
-    pub fn synced(&self, store: Node, id: MessageId) -> Option<Instant> {
+    pub fn synced(&self, store: NodeId, id: MessageId) -> Option<Instant> {
         self.testimony().synced.get(&(store, id)).copied()
     }
 
@@ -119,7 +119,7 @@ impl Filter for Witness {
             Input::Appended { count, result } => {
                 let (at, mut testimony) = (self.world_time(now), self.all.testimony());
                 for id in self.appends.drain(..count).filter(|_| result.is_ok()) {
-                    testimony.synced.entry((self.node, id)).or_insert(at);
+                    testimony.synced.entry((self.setup.identity.id(), id)).or_insert(at);
                 }
             }
             Input::Saved { count } => {

@@ -180,7 +180,11 @@ impl Users {
                 self.advance(node, number, event.cursor);
             }
             Reply::Notice(_) => {}
-            Reply::Status(_) | Reply::Peers(_) | Reply::Operators(_) | Reply::Revoked(_) => {
+            Reply::Status(_)
+            | Reply::Peers(_)
+            | Reply::Operators(_)
+            | Reply::GivenUp(_)
+            | Reply::Revoked(_) => {
                 unreachable!("users only chat")
             }
         }

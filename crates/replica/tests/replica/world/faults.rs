@@ -15,7 +15,9 @@ impl World {
     }
 
     pub fn stop(&mut self, host: usize) {
-        self.hosts[host].data.stopped |= self.hosts[host].life.is_some();
+        self.call(host, |replica, now| replica.stop(now, replica.arrival_floor()));
+        self.sync(host);
+        self.hosts[host].data.stopped = true;
         self.kill(host);
     }
 
