@@ -126,7 +126,7 @@ async fn main() -> Result<()> {
     let blocked = network.dir.join("blocked");
     std::fs::write(&blocked, addresses.iter().map(|it| format!("{it}\n")).collect::<String>())?;
     let mut keys = (1..).map(|number| mint::identity(1, "relay", number));
-    for line in cell.lines() {
+    for line in cell.others().chain(cell.others()) {
         let key = keys.find(|key| line.distance(key.id().prefix()) == 0).expect("keys never end");
         let (member, own) = (network.admit(key), network.address());
         let mut config = Config { bootstrap: vec![address], ..network.config(own) };

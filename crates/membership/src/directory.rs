@@ -147,6 +147,11 @@ impl Directory {
         self.0.kept.get_index_of(id).map(|at| &self.0.stores[at])
     }
 
+    /// Where a node sits on the ring: a store where it is listed, and any other by its id.
+    pub fn position_of(&self, id: &NodeId) -> u64 {
+        self.store(id).filter(|store| store.live).map_or(id.prefix(), |store| store.position)
+    }
+
     /// The live stores, in ring order.
     pub fn stores(&self) -> impl Iterator<Item = &Store> + Clone {
         self.0.stores.iter().filter(|store| store.live)

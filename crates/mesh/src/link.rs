@@ -6,21 +6,27 @@ use base::{Instant, Map, NodeId, Now, Set, Stamp};
 use ledger::AccountId;
 
 use crate::machine::LinkId;
-use crate::overlay::{Gaps, Role};
-use crate::wire::frame::{Contact, ShortId};
+use crate::wire::frame::ShortId;
 use crate::wire::grid::Cell;
+use crate::wire::meeting::Contact;
 
 /// Stands for this node itself, where it feeds its own subscriptions. Nothing on it is billed.
 pub const LOCAL: LinkId = LinkId(0);
 
-/// A link whose peer has not said hello yet.
-pub struct Greeting {
-    pub peer: NodeId,
-    pub reached_at: SocketAddr,
-    pub dialed: bool,
-    pub since: Instant,
-    /// Frames that overtook the hello. They wait encoded, as decoding can make them far larger.
-    pub early: Vec<u8>,
+/// Links of one kind that are weighed for a next hop.
+const SAMPLE: usize = 8;
+
+/// What a linked peer is to us.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Role {
+    /// It keeps topics of our cell.
+    Keeper,
+    /// We keep topics of its cell.
+    Client,
+    /// It lies in another cell, and is our way in there.
+    Entry,
+    /// No neighbour: here to join, to catch up or to settle accounts. It is given no work.
+    Visitor,
 }
 
 pub struct Link {
@@ -47,22 +53,23 @@ pub struct Link {
     /// Whether the peer takes us as a neighbour. `None` until it says.
     pub welcomed: Option<bool>,
     pub revision_heard: u32,
-    /// The peer's gaps, and ours as it last heard them.
-    pub gaps: Gaps,
-    pub told: Gaps,
+    /// When we last introduced it, by the count of introductions.
+    pub named: u32,
+    /// We have answered its `Recall`.
+    pub recalled: bool,
 }
 
 impl Link {
-    pub fn new(now: Now, greeting: &Greeting, account: AccountId) -> Self {
+    pub fn new(now: Now, peer: NodeId, account: AccountId, reached_at: SocketAddr) -> Self {
         Self {
-            peer: greeting.peer,
+            peer,
             account,
             member: false,
             operator_seat: None,
             address: None,
-            reached_at: greeting.reached_at,
-            dialed: greeting.dialed,
-            since: greeting.since,
+            reached_at,
+            dialed: false,
+            since: now.instant,
             clock: now.wall,
             last_heard: now.instant,
             role: Role::Visitor,
@@ -70,8 +77,8 @@ impl Link {
             cell: Cell::default(),
             welcomed: None,
             revision_heard: 0,
-            gaps: Gaps::default(),
-            told: Gaps::default(),
+            named: 0,
+            recalled: false,
         }
     }
 
@@ -92,18 +99,25 @@ impl Link {
 
 #[derive(Default)]
 pub struct Links {
-    pub cell: Cell,
-    pub keepers: Set<NodeId>,
-    /// Keepers that had no room for us, and when to ask again.
-    pub declined: Map<ShortId, Instant>,
-    pub greeting: Map<LinkId, Greeting>,
+    cell: Cell,
+    keepers: Set<NodeId>,
+    /// Makes nodes differ in the links that they weigh for one position.
+    salt: u64,
     /// Boxed, or the spare room of the table would take more than the links.
-    pub open: Map<LinkId, Box<Link>>,
+    open: Map<LinkId, Box<Link>>,
     by_peer: Map<ShortId, LinkId>,
     by_account: Map<AccountId, LinkId>,
+    by_seat: Map<Cell, Vec<LinkId>>,
+    changed_at: Instant,
+    last_heard: Instant,
+    unanswered_losses: usize,
 }
 
+/// What every part may ask.
 impl Links {
+    /// A node that loses so many neighbours, and hears from none between, is cut off itself.
+    pub const ISOLATING_LOSSES: usize = 4;
+
     /// The cell that this node lies in.
     pub fn cell(&self) -> Cell {
         self.cell
@@ -114,65 +128,25 @@ impl Links {
         &self.keepers
     }
 
-    pub fn was_declined_by(&self, keeper: ShortId) -> bool {
-        self.declined.contains_key(&keeper)
+    pub fn len(&self) -> usize {
+        self.open.len()
     }
 
     pub fn get(&self, id: LinkId) -> Option<&Link> {
         self.open.get(&id).map(Box::as_ref)
     }
 
-    /// The best ready neighbour through which `position` is within `relays` relays, and the number
-    /// of relays on that path. `penalty` says, in hops, how much worse a link is than its place
-    /// suggests, or rules it out.
-    pub fn next_hop(
-        &self,
-        position: u64,
-        relays: u8,
-        mut penalty: impl FnMut(LinkId, &Link) -> Option<f32>,
-    ) -> Option<(LinkId, u8)> {
-        let (mut best, mut least) = (None, f32::MAX);
-        for (&id, link) in &self.open {
-            let needed = link.cell.distance(position) + 1;
-            if f32::from(needed) < least
-                && needed <= relays
-                && link.is_ready()
-                && let Some(penalty) = penalty(id, link)
-            {
-                let detour = needed == 2 && link.gaps.has(link.cell, link.cell.at(position));
-                let cost = f32::from(needed + u8::from(detour)) + penalty;
-                if cost < least {
-                    (best, least) = (Some((id, needed)), cost);
-                }
-            }
-        }
-        best
+    pub fn iter(&self) -> impl Iterator<Item = (LinkId, &Link)> {
+        self.open.iter().map(|(&id, link)| (id, &**link))
     }
 
     pub fn all(&self) -> impl Iterator<Item = &Link> {
         self.open.values().map(Box::as_ref)
     }
 
-    pub fn insert(&mut self, id: LinkId, link: Link) {
-        self.by_peer.reserve_exact(base::growth(self.by_peer.len(), self.by_peer.capacity()));
-        self.by_peer.insert(ShortId::from(&link.peer), id);
-        self.by_account
-            .reserve_exact(base::growth(self.by_account.len(), self.by_account.capacity()));
-        self.by_account.insert(link.account, id);
-        self.open.reserve_exact(base::growth(self.open.len(), self.open.capacity()));
-        self.open.insert(id, Box::new(link));
-    }
-
-    pub fn remove(&mut self, id: LinkId) -> Option<Link> {
-        let link = self.open.swap_remove(&id)?;
-        self.by_peer.swap_remove(&ShortId::from(&link.peer));
-        self.by_account.swap_remove(&link.account);
-        Some(*link)
-    }
-
     pub fn to(&self, peer: impl Into<ShortId>) -> Option<(LinkId, &Link)> {
         let id = *self.by_peer.get(&peer.into())?;
-        Some((id, &self.open[&id]))
+        Some((id, &self[id]))
     }
 
     pub fn ready_to(&self, peer: impl Into<ShortId>) -> Option<(LinkId, &Link)> {
@@ -181,6 +155,154 @@ impl Links {
 
     pub fn of_account(&self, account: AccountId) -> Option<LinkId> {
         self.by_account.get(&account).copied()
+    }
+
+    /// When a member last became our neighbour, or ceased to be one.
+    pub fn changed_at(&self) -> Instant {
+        self.changed_at
+    }
+
+    /// Whether no other node can be reached. Links that have not been used may still look open.
+    pub fn is_isolated(&self) -> bool {
+        self.open.is_empty() || self.unanswered_losses >= Self::ISOLATING_LOSSES
+    }
+
+    /// The best ready neighbour through which `position` is within `relays` relays, and the number
+    /// of relays on that path: an entry in its cell, or else any neighbour, which has entries too.
+    /// `penalty` says, in hops, how much worse a link is than its place suggests, or rules it out.
+    pub fn next_hop(
+        &self,
+        position: u64,
+        relays: u8,
+        mut penalty: impl FnMut(LinkId, &Link) -> Option<f32>,
+    ) -> Option<(LinkId, u8)> {
+        let mut weigh = |id: LinkId| {
+            let link = &self[id];
+            let needed = link.cell.distance(position) + 1;
+            let usable = needed <= relays && link.is_ready();
+            Some((f32::from(needed) + usable.then(|| penalty(id, link))??, id, needed))
+        };
+        let cheaper = |a: &(f32, LinkId, u8), b: &(f32, LinkId, u8)| a.0.total_cmp(&b.0);
+        let turns = |len: usize| {
+            let first = (position ^ self.salt) as usize % len.max(1);
+            (first..len).chain(0..first)
+        };
+        let near = self.by_seat.get(&self.cell.at(position)).map_or(&[][..], Vec::as_slice);
+        let mut best =
+            turns(near.len()).filter_map(|at| weigh(near[at])).take(SAMPLE).min_by(cheaper);
+        if best.is_none_or(|(cost, ..)| cost > 2.0) {
+            let any = turns(self.len()).filter_map(|at| weigh(*self.open.get_index(at)?.0));
+            best = best.into_iter().chain(any.take(SAMPLE)).min_by(cheaper);
+        }
+        best.map(|(_, id, needed)| (id, needed))
+    }
+}
+
+impl std::ops::Index<LinkId> for Links {
+    type Output = Link;
+
+    fn index(&self, id: LinkId) -> &Link {
+        &self.open[&id]
+    }
+}
+
+/// The overlay's own.
+impl Links {
+    pub fn ids(&self) -> Vec<LinkId> {
+        self.open.keys().copied().collect()
+    }
+
+    pub fn seated_in(&self, cell: Cell) -> impl Iterator<Item = (LinkId, &Link)> {
+        self.by_seat.get(&cell).into_iter().flatten().map(|&id| (id, &self[id]))
+    }
+
+    /// Whether the peer has said hello, but not yet whether we are welcome.
+    pub fn is_greeting(&self, peer: &NodeId) -> bool {
+        self.to(peer).is_some_and(|(_, link)| link.welcomed.is_none())
+    }
+
+    pub fn last_heard(&self) -> Instant {
+        self.last_heard
+    }
+
+    pub fn unanswered_losses(&self) -> usize {
+        self.unanswered_losses
+    }
+
+    pub fn count_loss(&mut self) {
+        self.unanswered_losses += 1;
+    }
+
+    /// A frame has come. Returns whether its link is open.
+    pub fn on_heard(&mut self, now: Instant, id: LinkId) -> bool {
+        let Some(link) = self.open.get_mut(&id) else { return false };
+        (link.last_heard, self.last_heard, self.unanswered_losses) = (now, now, 0);
+        true
+    }
+
+    pub fn set_place(&mut self, id: NodeId, cell: Cell, keepers: Set<NodeId>) {
+        (self.salt, self.cell, self.keepers) = (id.prefix(), cell, keepers);
+    }
+
+    pub fn insert(&mut self, now: Instant, id: LinkId, link: Link) {
+        self.note_change(now, &link);
+        self.by_peer.reserve_exact(base::growth(self.by_peer.len(), self.by_peer.capacity()));
+        self.by_peer.insert(ShortId::from(&link.peer), id);
+        self.by_account
+            .reserve_exact(base::growth(self.by_account.len(), self.by_account.capacity()));
+        self.by_account.insert(link.account, id);
+        self.by_seat.entry(link.seat).or_default().push(id);
+        self.open.reserve_exact(base::growth(self.open.len(), self.open.capacity()));
+        self.open.insert(id, Box::new(link));
+    }
+
+    pub fn remove(&mut self, now: Instant, id: LinkId) -> Option<Box<Link>> {
+        let link = self.open.swap_remove(&id)?;
+        self.note_change(now, &link);
+        self.by_peer.swap_remove(&ShortId::from(&link.peer));
+        self.by_account.swap_remove(&link.account);
+        self.by_seat[&link.seat].retain(|&it| it != id);
+        Some(link)
+    }
+
+    pub fn set_role(&mut self, id: LinkId, role: Role, seat: Cell) {
+        let link = &mut self.open[&id];
+        if link.seat != seat {
+            self.by_seat[&link.seat].retain(|&it| it != id);
+            self.by_seat.entry(seat).or_default().push(id);
+        }
+        (link.role, link.seat) = (role, seat);
+    }
+
+    /// Takes the peer's word on its place, unless it has given a later one.
+    pub fn set_welcome(&mut self, id: LinkId, revision: u32, cell: Cell, welcome: bool) -> bool {
+        let link = &mut self.open[&id];
+        let later = link.revision_heard < revision;
+        if later {
+            (link.revision_heard, link.cell, link.welcomed) = (revision, cell, Some(welcome));
+        }
+        later
+    }
+
+    pub fn set_named(&mut self, id: LinkId, turn: u32) {
+        self.open[&id].named = turn;
+    }
+
+    /// Whether this is the peer's first `Recall` on the link.
+    pub fn recall(&mut self, id: LinkId) -> bool {
+        !std::mem::replace(&mut self.open[&id].recalled, true)
+    }
+
+    /// Each link is in each index once.
+    pub fn check(&self) {
+        debug_assert_eq!((self.by_peer.len(), self.by_account.len()), (self.len(), self.len()));
+        debug_assert_eq!(self.by_seat.values().map(Vec::len).sum::<usize>(), self.len());
+    }
+
+    fn note_change(&mut self, now: Instant, link: &Link) {
+        if link.member && link.is_neighbour() && link.welcomed != Some(false) {
+            self.changed_at = now;
+        }
     }
 }
 
@@ -194,12 +316,9 @@ impl Links {
 
     /// Adds a ready link to a member in `cell`.
     pub fn add_neighbour(&mut self, id: LinkId, peer: NodeId, account: AccountId, cell: Cell) {
-        let (now, reached_at) = (Now::default(), ([127, 0, 0, 1], 1).into());
-        let greeting =
-            Greeting { peer, reached_at, dialed: true, since: now.instant, early: Vec::new() };
-        let mut link = Link::new(now, &greeting, account);
-        (link.member, link.role, link.welcomed) = (true, Role::Grid, Some(true));
+        let mut link = Link::new(Now::default(), peer, account, ([127, 0, 0, 1], 1).into());
+        (link.member, link.role, link.welcomed) = (true, Role::Entry, Some(true));
         (link.seat, link.cell) = (cell, cell);
-        self.insert(id, link);
+        self.insert(Instant(0), id, link);
     }
 }

@@ -1,10 +1,10 @@
-//! One host's links, behaving as QUIC does as far as the core can tell.
+//! One host's links, behaving as the real ones do as far as the core can tell.
 //!
 //! Frames arrive exactly once and in any order, later if a packet is lost. What cannot be
 //! acknowledged waits, and after [`SILENCE`] the link goes down at that end alone.
 //!
-//! Keep-alives on healthy links would be most of a large run's events and change nothing, so they
-//! are not sent. Whatever breaks a link instead tells its ends when their next one is due.
+//! An idle link is silent, so only use finds it dead. A host behind NAT sends keep-alives, but on
+//! healthy links those would change nothing. Whatever breaks a link tells it when its next is due.
 
 use std::net::SocketAddr;
 use std::time::Duration;
@@ -156,7 +156,7 @@ impl Transport {
         }
     }
 
-    /// The process has stopped answering. Each peer finds out by its next keep-alive at the latest.
+    /// The process has stopped answering. A peer behind NAT finds out by its next keep-alive.
     pub fn fall_silent(&self, turn: &mut Turn) {
         self.ends.iter().for_each(|(&link, end)| prompt(turn, link, end.peer));
     }
@@ -168,7 +168,8 @@ impl Transport {
 
     /// Schedules the next keep-alive of each link that a partition crosses.
     pub fn feel_partition(&self, turn: &mut Turn) {
-        for (&link, end) in &self.ends {
+        let keeps_alive = !turn.network.station(turn.node).listens;
+        for (&link, end) in self.ends.iter().filter(|_| keeps_alive) {
             if !(turn.network.open(turn.node, end.peer) && turn.network.open(end.peer, turn.node)) {
                 let at = turn.now + KEEP_ALIVE.mul_f32(turn.rng.f32());
                 turn.schedule(at, Event::Timer { link, timer: Timer::KeepAlive });
@@ -268,6 +269,7 @@ impl Transport {
                 } else if turn.now - since >= SILENCE {
                     return self.give_up(turn, link);
                 } else {
+                    end.draw_reset(turn, link);
                     turn.schedule(turn.now + RETRY, Event::Timer { link, timer: Timer::Retry });
                 }
             }
@@ -316,7 +318,8 @@ impl Transport {
             // Packets still reach a paused peer's socket, and cross a partition that is one-way.
             let peer = network.station(end.peer);
             if !network.open(turn.node, end.peer) || peer.boot != end.peer_boot {
-                return stall.unsent.push(packet);
+                stall.unsent.push(packet);
+                return end.draw_reset(turn, link);
             }
         }
         let loss = network.loss(turn.node, end.peer);
@@ -386,6 +389,19 @@ impl End {
         Some(true)
     }
 
+    /// A packet goes to the peer's address. If a later process is there, it answers with a reset.
+    fn draw_reset(&self, turn: &mut Turn, link: LinkId) {
+        let peer = turn.network.station(self.peer);
+        if peer.state == State::Running
+            && peer.boot != self.peer_boot
+            && turn.network.open(turn.node, self.peer)
+            && turn.rng.f64() >= turn.network.loss(turn.node, self.peer)
+        {
+            let at = turn.now + turn.network.trip(turn.rng);
+            turn.post(self.peer, at, link, Packet::Ping);
+        }
+    }
+
     /// Whether what is sent now would be acknowledged.
     fn acknowledges(&self, turn: &Turn) -> bool {
         let peer = turn.network.station(self.peer);
@@ -416,8 +432,11 @@ fn reset(turn: &mut Turn, link: LinkId, peer: Node) {
     }
 }
 
-/// Has `peer` send its next keep-alive, at a random point of its period.
+/// Has `peer` send its next keep-alive, if it sends any, at a random point of its period.
 fn prompt(turn: &mut Turn, link: LinkId, peer: Node) {
+    if turn.network.station(peer).listens {
+        return;
+    }
     let at = turn.now + turn.network.least_delay() + KEEP_ALIVE.mul_f32(turn.rng.f32());
     turn.post(peer, at, link, Packet::KeepAliveDue);
 }

@@ -1,6 +1,6 @@
 //! Spreads the directory's records: announce a version, and let the neighbours pull.
 //!
-//! A node that has changed tells each neighbour its new version. A node that hears of a version it
+//! A node that has changed tells some neighbours its new version. A node that hears of a version it
 //! never held pulls from one such neighbour at a time (see `pull`), so a record reaches each node
 //! once, however many links it has. `own` holds what a node signs itself.
 
@@ -57,6 +57,8 @@ struct Peer {
     version: u64,
     /// Whether it may hold records that we lack.
     ahead: bool,
+    /// It hears of new directories from others.
+    untold: bool,
     /// Pulls from it that failed in a row.
     strikes: u8,
     rests_until: Instant,
@@ -174,6 +176,14 @@ impl Gossip {
         self.tick(now);
     }
 
+    /// Whether to tell `peer` of each new directory, as a new link is. The caller sees to it that
+    /// the links which are told reach every node.
+    pub fn set_told(&mut self, peer: &NodeId, told: bool) {
+        if let Some(state) = self.peers.get_mut(peer) {
+            state.untold = !told;
+        }
+    }
+
     pub fn link_down(&mut self, peer: NodeId) {
         self.peers.swap_remove(&peer);
         self.pull.take_if(|pull| pull.peer == peer);
@@ -275,8 +285,10 @@ impl Gossip {
         let (sequence, version) = (self.sequence, self.directory.version());
         for (&peer, state) in &mut self.peers {
             state.ahead &= state.version != version;
-            self.actions
-                .push_back(Action::Send { peer, note: Note::Version { sequence, version } });
+            if !state.untold {
+                let note = Note::Version { sequence, version };
+                self.actions.push_back(Action::Send { peer, note });
+            }
         }
     }
 

@@ -395,11 +395,8 @@ impl Errands {
 
     /// Whether too many keepers are not ready, or have lost their link to us, whatever the others say.
     pub fn lacks_keepers(&self, cx: &Context, errand: &Errand) -> bool {
-        let is_gone = |id: &NodeId| {
-            cx.net.links.keepers().contains(id)
-                && cx.net.links.to(id).is_none()
-                && !cx.net.links.was_declined_by(id.into())
-        };
+        let is_gone =
+            |id: &NodeId| cx.net.links.keepers().contains(id) && cx.net.links.to(id).is_none();
         let missing = errand.count(|it| {
             it.proven.is_none() && (it.obstacle == Some(Obstacle::NotReady) || is_gone(&it.id))
         });

@@ -2,6 +2,7 @@
 
 use super::Core;
 use super::saved::Shelf;
+use crate::overlay::Overlay;
 use crate::wire::frame::Frame;
 
 impl Core {
@@ -17,7 +18,7 @@ impl Core {
             membership::Action::Save { key, value } => self.save(Shelf::Directory, &key, value),
             membership::Action::Changed => {
                 self.keeper_on_directory();
-                self.plan_overlay();
+                self.overlay(Overlay::on_directory);
                 self.dial_soon();
             }
         }

@@ -7,6 +7,7 @@ use super::Core;
 use super::saved::Shelf;
 use crate::api::{Notice, Reply};
 use crate::machine::{LinkId, Output};
+use crate::overlay::Overlay;
 use crate::wire::frame::Frame;
 
 impl Core {
@@ -15,13 +16,6 @@ impl Core {
             || (self.ledger.allowances_mut().poll_save())
                 .map(|(key, value)| self.save(Shelf::Meters, &key, value))
                 .is_some()
-    }
-
-    /// A peer whose account is open has shown this valid credential, and named its operator.
-    pub(crate) fn on_member(&mut self, id: LinkId, credential: Credential, name: Option<&str>) {
-        let Some(link) = self.links.get(id) else { return };
-        self.ledger.identify(link.account, credential.lineage().family, name);
-        self.transfer.handle_member_up(link.peer, credential);
     }
 
     pub(super) fn ledger_on_reply(&mut self, reply: &Reply) {
@@ -46,7 +40,11 @@ impl Core {
 
     fn for_ledger(&mut self, action: ledger::Action) {
         match action {
-            ledger::Action::Save { peer, value } => self.save(Shelf::Ledger, &peer.0, value),
+            ledger::Action::Save { peer, value } => {
+                self.overlay(Overlay::record_partners);
+                while self.overlay_step() {}
+                self.save(Shelf::Ledger, &peer.0, value);
+            }
             ledger::Action::Send { account, note } => {
                 if let Some(link) = self.links.of_account(account) {
                     self.send(link, Frame::Ledger(Box::new(note)));
@@ -61,14 +59,14 @@ impl Core {
                     .push(Output::Rank { link: id, rank: self.ledger.standing(account).rank() });
                 if !self.ledger.trusted(account) {
                     self.streams_on_distrust(id);
+                    self.overlay.dial_soon(self.now.instant);
                 }
             }
         }
     }
 
     pub(crate) fn on_ledger_note(&mut self, id: LinkId, note: ledger::Note) {
-        if let Err(violation) =
-            self.ledger.on_note(self.now.instant, self.links.open[&id].account, note)
+        if let Err(violation) = self.ledger.on_note(self.now.instant, self.links[id].account, note)
         {
             self.close(id, &violation.to_string());
         }

@@ -21,7 +21,7 @@ use std::time::Duration;
 
 use ::ledger::Ledger;
 use base::{Identity, Instant, NodeId, Now};
-use membership::{Charter, Credential, Gossip};
+use membership::{Credential, Gossip};
 
 pub use self::saved::is_foreign;
 use self::saved::{Saved, Saving, Shelf};
@@ -32,7 +32,6 @@ use crate::keeper::audit::Audits;
 use crate::link::Links;
 use crate::machine::{Input, LinkId, Machine, Output, Setup};
 use crate::overlay::Overlay;
-use crate::overlay::dial::Dials;
 use crate::overlay::twin::Twin;
 use crate::streams::Streams;
 use crate::transfer::Transfer;
@@ -45,7 +44,6 @@ const TICK: Duration = Duration::from_millis(500);
 pub struct Core {
     pub(crate) id: NodeId,
     pub(crate) identity: Arc<Identity>,
-    pub(crate) charter: Arc<Charter>,
     pub(crate) credential: Option<Credential>,
     pub(crate) address: Option<SocketAddr>,
     pub(crate) started: Instant,
@@ -59,8 +57,7 @@ pub struct Core {
 
     // Overlay
     pub(crate) links: Links,
-    pub(crate) overlay: Overlay,
-    pub(crate) dials: Dials,
+    overlay: Overlay,
     twin: Twin,
 
     // Transfer
@@ -96,7 +93,7 @@ impl Machine for Core {
 
     fn next_wake(&self) -> Instant {
         (self.next_tick)
-            .min(self.overlay_next_wake())
+            .min(self.overlay.next_wake())
             .min(self.transfer_next_wake())
             .min(self.client_next_wake())
             .min(self.streams_next_wake())
@@ -143,10 +140,21 @@ impl Core {
         let mut rng = fastrand::Rng::with_seed(setup.seed);
         let transfer = Transfer::new(id, setup.credential.is_some(), charter.clone(), rng.fork());
         let client = Client::new(id, rng.fork());
+        let config = crate::overlay::Config {
+            id,
+            charter,
+            credential: setup.credential.clone(),
+            address: setup.address,
+            bootstrap: setup.bootstrap,
+            cells: setup.cells,
+            seed: rng.u64(..),
+            partners: saved.take_one(Shelf::Partners),
+            deposits: saved.take(Shelf::Deposits),
+        };
+        let overlay = Overlay::new(config, now.instant);
         let mut core = Self {
             id,
             identity,
-            charter,
             credential: setup.credential,
             address: setup.address,
             started: now.instant,
@@ -158,8 +166,7 @@ impl Core {
             next_tick: now.instant,
 
             links: Links::default(),
-            overlay: Overlay::default(),
-            dials: Dials::default(),
+            overlay,
             twin,
 
             transfer,
@@ -175,12 +182,7 @@ impl Core {
             now,
             out: Vec::new(),
         };
-        (core.overlay.forced_cells, core.dials.joining.bootstrap) = (setup.cells, setup.bootstrap);
-        saved
-            .neighbours()
-            .into_iter()
-            .for_each(|contact| core.overlay.remember(now.instant, contact));
-        core.plan_overlay();
+        core.overlay(Overlay::on_directory);
         core
     }
 
@@ -189,7 +191,7 @@ impl Core {
     }
 
     pub(crate) fn send(&mut self, link: LinkId, frame: Frame) {
-        if self.links.open.contains_key(&link) || self.links.greeting.contains_key(&link) {
+        if self.links.get(link).is_some() {
             let riders = self.streams.riders(self.now.instant, link, &frame).into_iter();
             self.out.extend(riders.chain([frame]).map(|frame| Output::Send { link, frame }));
         }
@@ -212,12 +214,12 @@ impl Core {
             Input::Wake => self.on_wake(),
             Input::Stop => self.keeper.iter_mut().for_each(|keeper| keeper.stop(self.now)),
             Input::LinkUp { link, peer, address, dialed } => {
-                self.on_link_up(link, peer, address, dialed)
+                self.overlay(|overlay, cx| overlay.on_link_up(cx, link, peer, address, dialed))
             }
-            Input::LinkDown { link } => self.on_link_down(link),
+            Input::LinkDown { link } => self.overlay(|overlay, cx| overlay.on_link_down(cx, link)),
             Input::Shortage { trip } => self.client.handle_shortage(now, trip),
             Input::Overdue { link, overdue } => self.on_overdue(link, overdue),
-            Input::DialFailed { address } => self.dials.on_result(now, address),
+            Input::DialFailed { address } => self.overlay.on_dial_failed(now, address),
             Input::Frame { link, frame } => self.on_frame(link, frame),
             Input::Command { call, command } => self.on_command(call, command),
             Input::Appended { count, result } => self.on_appended(count, result),
@@ -230,13 +232,10 @@ impl Core {
     }
 
     pub(crate) fn on_frame(&mut self, id: LinkId, frame: Frame) {
-        match self.links.open.get_mut(&id) {
-            Some(link) => {
-                link.last_heard = self.now.instant;
-                self.transfer_on_heard(id);
-            }
-            None => return self.on_early_frame(id, frame),
+        if !self.links.on_heard(self.now.instant, id) {
+            return self.overlay(|overlay, cx| overlay.on_early_frame(cx, id, frame));
         }
+        self.transfer_on_heard(id);
         match frame {
             Frame::Request(_) | Frame::Done { .. } | Frame::Refused { .. } => {
                 self.transfer_on_frame(id, frame)
@@ -251,11 +250,11 @@ impl Core {
             | Frame::Receipts(_) => self.on_stream_frame(id, frame),
             Frame::Hello(_) => self.close(id, "a second hello"),
             Frame::Twin(_) => self.close(id, "a claim to our key"),
-            Frame::Place(place) => self.on_place(id, *place),
-            Frame::Gaps(gaps) => self.on_gaps(id, gaps),
+            Frame::Place(place) => self.overlay(|overlay, cx| overlay.on_place(cx, id, *place)),
+            Frame::Overlay(note) => self.overlay(|overlay, cx| overlay.on_note(cx, id, *note)),
             Frame::Ledger(note) => self.on_ledger_note(id, *note),
             Frame::Gossip(note) => {
-                self.gossip.on_note(self.now.instant, self.links.open[&id].peer, *note)
+                self.gossip.on_note(self.now.instant, self.links[id].peer, *note)
             }
             Frame::Replica(note) => self.on_replica_note(id, *note),
             Frame::Keeper(note) => self.on_keeper_note(id, *note),
@@ -287,8 +286,10 @@ impl Core {
 
     /// Does one piece of the work that an input left behind. Returns whether there was any.
     fn step(&mut self) -> bool {
-        // The directory comes first: a change of view must end feeds before they say more.
-        self.gossip_step()
+        // No part may run before it has heard of a closed link. The directory comes next: a change
+        // of view must end feeds before they say more.
+        self.overlay_step()
+            || self.gossip_step()
             || self.twin_step()
             || self.keeper_step()
             || self.ledger_step()
@@ -301,7 +302,7 @@ impl Core {
         self.client_wake();
         self.streams_wake();
         self.transfer_wake();
-        self.overlay_wake();
+        self.overlay(Overlay::wake);
         if self.next_tick <= self.now.instant {
             self.next_tick = self.now.instant + TICK;
             self.transfer_tick();

@@ -1,44 +1,56 @@
 //! Routes the life of each link to the overlay, and its news to the other parts.
 
-use base::Instant;
-
 use super::Core;
-use crate::link::Link;
+use super::saved::Shelf;
 use crate::machine::LinkId;
+use crate::overlay::{Action, Context, Overlay};
 
 impl Core {
-    pub(super) fn overlay_next_wake(&self) -> Instant {
-        self.dials.round.unwrap_or(Instant::MAX)
+    /// Calls the overlay with what it borrows.
+    pub(super) fn overlay(&mut self, call: impl FnOnce(&mut Overlay, &mut Context)) {
+        let Self { now, links, ledger, gossip, overlay, .. } = self;
+        call(overlay, &mut Context { now: *now, links, ledger, gossip });
     }
 
-    pub(super) fn overlay_wake(&mut self) {
-        if self.overlay_next_wake() <= self.now.instant {
-            self.dial_missing();
+    pub(super) fn overlay_step(&mut self) -> bool {
+        let Some(action) = self.overlay.poll() else { return false };
+        match action {
+            Action::Output(output) => self.out.push(output),
+            Action::Opened(peer, credential) => {
+                if let Some(credential) = credential {
+                    self.transfer.handle_member_up(peer, *credential);
+                }
+                self.keeper_link_up(peer);
+            }
+            Action::Closed(id, link) => {
+                self.transfer_link_down(id, &link);
+                self.streams_link_down(id, &link);
+                self.overlay(|overlay, cx| overlay.on_closed(cx, &link));
+                self.keeper_link_down(link.peer);
+            }
+            Action::Replay(id, frame) => self.on_frame(id, frame),
+            Action::Probe(id) => self.probe(id),
+            Action::SavePartners(value) => self.save(Shelf::Partners, &[], Some(value)),
+            Action::SaveDeposit { owner, value } => self.save(Shelf::Deposits, &owner.0, value),
         }
+        true
     }
 
     pub(super) fn overlay_tick(&mut self) {
-        self.expire_greetings();
-        self.end_visits();
-        self.dial_missing();
-        self.save_neighbours();
+        self.dial_soon();
+        self.overlay(Overlay::tick);
     }
 
-    pub(super) fn close_all(&mut self, why: &str) {
-        let links = self.links.greeting.keys().chain(self.links.open.keys());
-        links.copied().collect::<Vec<_>>().into_iter().for_each(|id| self.close(id, why));
+    /// The stores that the keeper needs links to may have changed.
+    pub(super) fn dial_soon(&mut self) {
+        self.overlay.set_wanted(self.now.instant, self.keeper_wants().collect());
     }
 
-    /// Whether this node has no address to join through.
     pub(super) fn is_founder(&self) -> bool {
-        self.dials.joining.bootstrap.is_empty()
+        self.overlay.is_founder()
     }
 
-    pub(crate) fn on_link_closed(&mut self, id: LinkId, link: &mut Link) {
-        self.transfer_link_down(id, link);
-        self.streams_link_down(id, link);
-        self.ledger.close(self.now.instant, link.account);
-        self.gossip.link_down(link.peer);
-        self.keeper_link_down(link.peer);
+    pub(crate) fn close(&mut self, id: LinkId, why: &str) {
+        self.overlay(|overlay, cx| overlay.close(cx, id, why));
     }
 }

@@ -2,13 +2,10 @@
 
 use std::collections::VecDeque;
 
-use base::{NodeId, codec};
+use base::NodeId;
 
 use crate::core::Core;
-use crate::link::Link;
 use crate::machine::Output;
-use crate::overlay::Role;
-use crate::wire::frame::Contact;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 #[repr(u8)]
@@ -18,7 +15,9 @@ pub enum Shelf {
     Meters = b'm',
     Directory = b'd',
     Replica = b'r',
-    Neighbours = b'n',
+    Partners = b'n',
+    /// The rest of the key is the owner's id.
+    Deposits = b'p',
     Retention = b't',
 }
 
@@ -48,12 +47,6 @@ impl Saved {
         let accounts = self.take(Shelf::Ledger).into_iter();
         accounts.filter_map(|(key, value)| Some((NodeId(key.try_into().ok()?), value))).collect()
     }
-
-    pub fn neighbours(&mut self) -> Vec<Contact> {
-        self.take_one(Shelf::Neighbours)
-            .and_then(|bytes| codec::decode(&bytes).ok())
-            .unwrap_or_default()
-    }
 }
 
 impl Core {
@@ -70,20 +63,6 @@ impl Core {
                 Shelf::Replica => self.keeper_on_saved(1),
                 _ => {}
             }
-        }
-    }
-
-    /// Saves whom to dial after a restart, beside the keepers, so that their ledgers can agree.
-    pub(crate) fn save_neighbours(&mut self) {
-        if std::mem::take(&mut self.overlay.unsaved) {
-            let grid = self
-                .links
-                .all()
-                .filter(|it| self.is_awaited(it) && (it.role == Role::Grid || !it.is_ready()));
-            let former =
-                self.overlay.former.iter().map(|(&id, &(address, _))| Contact { id, address });
-            let contacts: Vec<_> = former.chain(grid.filter_map(Link::contact)).collect();
-            self.save(Shelf::Neighbours, &[], Some(codec::encode(&contacts)));
         }
     }
 }

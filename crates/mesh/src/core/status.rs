@@ -22,7 +22,7 @@ impl Core {
             member: self.credential.is_some() && !self.is_barred(),
             cell: self.links.cell().index(),
             cells: self.links.cell().count(),
-            links: self.links.open.len(),
+            links: self.links.len(),
             neighbours: self.links.all().filter(|it| it.is_ready() && it.member).count(),
             inbound_links: self.links.all().filter(|link| !link.dialed).count(),
             clock_ahead_seconds: self.clock_ahead_ms().map(|ms| ms as f64 / 1000.0),
@@ -58,9 +58,8 @@ impl Core {
         let directory = self.gossip.directory();
         let keepers = directory.group(self.id.prefix()).keepers.len();
         let ready = || self.links.all().filter(|link| Link::is_ready(link));
-        let linked = self.links.keepers().iter().all(|id| self.links.ready_to(id).is_some())
-            && self.overlay.lines.keys().all(|&cell| ready().any(|link| link.seat == cell));
-        let reason = if self.links.open.is_empty() {
+        let linked = self.overlay.is_linked(&self.links);
+        let reason = if self.links.is_isolated() {
             "no other node can be reached; check the bootstrap address, and that UDP gets through"
         } else if keepers < COPIES {
             return Some(format!(

@@ -36,7 +36,7 @@ impl Core {
             Action::Send(link, it) => self.out.push(Output::Send { link, frame: Frame::Twin(it) }),
             Action::Close(link) => self.out.push(Output::Close { link }),
             Action::Yield => {
-                self.close_all("another process has our key");
+                self.overlay(|overlay, cx| overlay.close_all(cx, "another process has our key"));
                 // The other may acknowledge what we lack.
                 self.keeper.iter_mut().for_each(|keeper| keeper.replica_mut().damaged(self.now));
             }

@@ -1,165 +1,269 @@
-//! The life of a link: hello, accounts opened, and everything settled when it ends.
+//! The life of a link: hello, a place, accounts opened, and everything settled when it ends.
 
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use base::{NodeId, codec};
+use base::{COPIES, NodeId};
 use ledger::Admission;
 
-use crate::core::Core;
-use crate::link::{Greeting, Link};
+use super::greetings::Greeting;
+use super::room::{self, Room};
+use super::{Action, Context, Overlay, joining, silence};
+use crate::link::{Link, Role};
 use crate::machine::{LinkId, Output};
-use crate::overlay::{Claim, Role};
-use crate::wire::frame::{Contacts, Frame, Hello, Welcome};
+use crate::wire::frame::Frame;
+use crate::wire::meeting::{Contacts, Hello, Note, Place, Welcome};
 
-const HELLO_TIMEOUT: Duration = Duration::from_secs(5);
-const MAX_GREETING: usize = 1024;
-/// A peer waits for our hello before it sends much, and for our welcome before it asks for work.
-const MAX_EARLY_BYTES: usize = 128 << 10;
 /// Two links to one peer that start this close together, in opposite directions, are a race.
 const RACE: Duration = Duration::from_secs(2);
 
-impl Core {
-    pub(crate) fn on_link_up(
+impl Overlay {
+    pub fn on_link_up(
         &mut self,
+        cx: &mut Context,
         id: LinkId,
         peer: NodeId,
         reached_at: SocketAddr,
         dialed: bool,
     ) {
-        self.dials.on_result(self.now.instant, reached_at);
-        if peer == self.id || self.links.greeting.len() >= MAX_GREETING {
-            return self.out.push(Output::Close { link: id });
+        let now = cx.now.instant;
+        if dialed {
+            self.dialer.on_connected(now, reached_at);
+            self.dial_soon(now);
         }
-        let greeting =
-            Greeting { peer, reached_at, dialed, since: self.now.instant, early: Vec::new() };
-        self.links.greeting.insert(id, greeting);
+        if peer == self.id
+            || !self.greetings.insert(id, Greeting::new(now, peer, reached_at, dialed))
+        {
+            return self.close(cx, id, "no room to greet it");
+        }
         let hello = Hello {
             credential: self.credential.clone(),
-            operator: self.ledger.own_name().map(Into::into),
+            operator: cx.ledger.own_name().map(Into::into),
             address: self.address,
-            directory: self.gossip.directory().version(),
-            clock: self.now.wall,
-            checkpoint: self.ledger.last_checkpoint(&peer),
+            directory: cx.gossip.directory().version(),
+            clock: cx.now.wall,
+            checkpoint: cx.ledger.last_checkpoint(&peer),
+            seeks: dialed && self.entries.seeks_at(&peer),
         };
-        self.send(id, Frame::Hello(Box::new(hello)));
+        let frame = Frame::Hello(Box::new(hello));
+        self.actions.push_back(Action::Output(Output::Send { link: id, frame }));
     }
 
-    /// Takes a frame from a link that is not open yet.
-    pub(crate) fn on_early_frame(&mut self, id: LinkId, frame: Frame) {
-        let Some(greeting) = self.links.greeting.get_mut(&id) else { return };
-        match frame {
-            Frame::Hello(hello) => self.on_hello(id, *hello),
-            frame if greeting.early.len() + codec::encoded_len(&frame) <= MAX_EARLY_BYTES => {
-                codec::encode_into(&frame, &mut greeting.early)
+    /// Takes a frame from a link that is not open.
+    pub fn on_early_frame(&mut self, cx: &mut Context, id: LinkId, frame: Frame) {
+        let Some(greeting) = self.greetings.get_mut(id) else { return };
+        let Frame::Hello(hello) = frame else {
+            if !greeting.keep(&frame) {
+                self.close(cx, id, "too much before its hello");
             }
-            _ => self.close(id, "too much before its hello"),
+            return;
+        };
+        let Some((old_id, old)) = cx.links.to(&greeting.peer) else {
+            let greeting = self.greetings.remove(id).expect("it was just found");
+            return self.on_hello(cx, id, &greeting, *hello);
+        };
+        // Both ends must keep the same link: in a race, the one that the lower id dialed.
+        let race = old.dialed != greeting.dialed && greeting.since - old.since < RACE;
+        if old.peer != greeting.peer || (race && old.dialed == (self.id < old.peer)) {
+            return self.close(cx, id, "a second link to the same peer");
         }
+        self.close(cx, old_id, "replaced by a newer link");
+        self.actions.push_back(Action::Replay(id, Frame::Hello(hello)));
     }
 
-    fn on_hello(&mut self, id: LinkId, hello: Hello) {
-        let Some(greeting) = self.links.greeting.swap_remove(&id) else { return };
-        let (peer, now) = (greeting.peer, self.now.instant);
-        if let Some((old_id, old)) = self.links.to(&peer) {
-            // Both ends must keep the same link: in a race, the one that the lower id dialed.
-            let race = old.dialed != greeting.dialed && greeting.since - old.since < RACE;
-            if old.peer != peer || (race && old.dialed == (self.id < peer)) {
-                return self.close(id, "a second link to the same peer");
-            }
-            self.close(old_id, "replaced by a newer link");
-        }
-        let agreed = hello.checkpoint == self.ledger.last_checkpoint(&peer);
-        if agreed {
-            self.overlay.former.shift_remove(&peer);
-        }
-        let needed = !agreed || self.replica_wants(&peer);
+    fn on_hello(&mut self, cx: &mut Context, id: LinkId, greeting: &Greeting, hello: Hello) {
+        let (peer, now, directory) = (greeting.peer, cx.now.instant, cx.gossip.directory().clone());
+        let agreed = hello.checkpoint == cx.ledger.last_checkpoint(&peer);
+        let wanted = self.wanted.contains(&peer);
         let newcomer = hello.directory == 0 && !greeting.dialed;
-        if newcomer
-            && !(needed || self.links.keepers.contains(&peer) || self.gossip.admits_newcomer(now))
-        {
-            let referrals = self.referrals();
-            return self.turn_away(id, referrals);
+        let expected = !agreed || wanted || self.plan.keepers().contains(&peer);
+        if newcomer && !(expected || cx.gossip.admits_newcomer(now)) {
+            let referrals = joining::referrals(cx, &mut self.rng);
+            return self.turn_away(cx, id, referrals);
         }
-        let directory = self.gossip.directory();
-        let credential = hello.credential.filter(|it| !directory.is_revoked(it));
-        let operator_seat = credential.as_ref().map(|it| it.operator_seat());
-        let member =
-            credential.as_ref().and_then(|it| directory.verify(&self.charter, it, &peer).ok());
-        let (role, seat) = (self.role_for(&peer, member.is_some()), self.cell_of(&peer));
-        let claim = match member {
-            // A revoked store still hands its copies over.
-            None if self.replica_wants(&peer) => Claim::Needed,
-            None => Claim::Stranger,
-            Some(_) if role == Role::Visitor && !needed => Claim::Visitor,
-            Some(_) => Claim::Needed,
-        };
-        if !self.make_room(claim) {
-            let contacts = if newcomer { self.referrals() } else { self.introductions(seat) };
-            return self.turn_away(id, contacts);
+        let credential = hello.credential.filter(|it| {
+            !directory.is_revoked(it) && directory.verify(&self.charter, it, &peer).is_ok()
+        });
+        let member = credential.is_some();
+        let seat = self.plan.seat_of(&directory, &peer);
+        let place = self.plan.role_of(&directory, &peer);
+        if hello.seeks && place == Role::Entry && !expected {
+            let contacts = self.entries.introduce(cx, greeting.reached_at, member, &mut self.rng);
+            if !contacts.is_empty() {
+                return self.turn_away(cx, id, contacts);
+            }
         }
-        let admission =
-            member.map_or(Admission::Stranger, |it| Admission::Member { operator: it.operator });
-        let account = match self.ledger.open(now, peer, admission, hello.checkpoint) {
+        let role = if member { room::granted(cx, place, seat) } else { place };
+        if !member || role == Role::Visitor {
+            // A revoked store is a stranger, but still hands its copies over.
+            match room::for_guest(cx, member, wanted || member && !agreed, &self.wanted) {
+                Room::Free => {}
+                Room::InPlaceOf(other) => self.close(cx, other, "its place is needed"),
+                Room::None if newcomer => {
+                    let referrals = joining::referrals(cx, &mut self.rng);
+                    return self.turn_away(cx, id, referrals);
+                }
+                Room::None => return self.turn_away(cx, id, Contacts::new()),
+            }
+        }
+        let admission = credential
+            .as_ref()
+            .map_or(Admission::Stranger, |it| Admission::Member { operator: it.member().operator });
+        let account = match cx.ledger.open(now, peer, admission, hello.checkpoint) {
             Ok(account) => account,
-            Err(error) => return self.close(id, &error.to_string()),
+            Err(error) => return self.close(cx, id, &error.to_string()),
         };
-        let link = Link { clock: hello.clock, ..Link::new(self.now, &greeting, account) };
-        self.links.insert(
-            id,
-            Link {
-                member: member.is_some(),
-                operator_seat: member.and(operator_seat),
-                address: hello.address,
-                role,
-                seat,
-                ..link
-            },
-        );
-        if let Some(credential) = member.and(credential) {
-            self.on_member(id, credential, hello.operator.as_deref());
+        if let Some(credential) = &credential {
+            cx.ledger.identify(account, credential.lineage().family, hello.operator.as_deref());
         }
-        self.out.push(Output::Rank { link: id, rank: self.ledger.standing(account).rank() });
-        self.send_place(id, !greeting.dialed);
-        self.gossip.link_up(now, peer, hello.directory);
-        self.keeper_link_up(peer);
-        let mut early = &greeting.early[..];
-        while let Ok((frame, rest)) = codec::decode_prefix(early) {
-            early = rest;
-            self.on_frame(id, frame);
+        if agreed {
+            self.absent.on_met(&peer);
         }
+        let link = Link {
+            member,
+            operator_seat: credential.as_ref().map(|it| it.operator_seat()),
+            address: hello.address,
+            dialed: greeting.dialed,
+            since: greeting.since,
+            clock: hello.clock,
+            role,
+            seat,
+            ..Link::new(cx.now, peer, account, greeting.reached_at)
+        };
+        self.unsaved |= member && role != Role::Keeper && (link.is_neighbour() || !agreed);
+        cx.links.insert(now, id, link);
+        let rank = cx.ledger.standing(account).rank();
+        self.actions.push_back(Action::Output(Output::Rank { link: id, rank }));
+        self.tell_place(id, role.into(), Contacts::new());
+        cx.gossip.link_up(now, peer, hello.directory);
+        self.actions.push_back(Action::Opened(peer, credential.map(Box::new)));
+        self.actions.extend(greeting.kept().map(|frame| Action::Replay(id, frame)));
     }
 
-    fn turn_away(&mut self, id: LinkId, contacts: Contacts) {
+    fn turn_away(&mut self, cx: &mut Context, id: LinkId, contacts: Contacts) {
         self.tell_place(id, Welcome::NoRoom, contacts);
-        self.close(id, "no room");
+        self.close(cx, id, "no room");
     }
 
-    pub(crate) fn close(&mut self, id: LinkId, why: &str) {
+    fn tell_place(&mut self, id: LinkId, welcome: Welcome, contacts: Contacts) {
+        self.revision += 1;
+        let (revision, cell) = (self.revision, self.plan.cell());
+        let frame = Frame::Place(Box::new(Place { revision, cell, welcome, contacts }));
+        self.actions.push_back(Action::Output(Output::Send { link: id, frame }));
+    }
+
+    pub fn on_place(&mut self, cx: &mut Context, id: LinkId, place: Place) {
+        let (now, welcome) = (cx.now.instant, place.welcome == Welcome::Neighbour);
+        let Link { peer, account, seat, dialed, member, welcomed, .. } = cx.links[id];
+        if !cx.links.set_welcome(id, place.revision, place.cell, welcome) {
+            return;
+        }
+        let (first, stays) = (welcomed.is_none(), place.welcome != Welcome::NoRoom);
+        if first && dialed && member {
+            self.entries.on_introduced(seat, stays, &place.contacts);
+            match cx.gossip.directory().len() < COPIES {
+                true if stays => self.joining.on_admitted(now),
+                true if cx.links.len() == 1 => self.joining.on_referred(now, &place.contacts),
+                _ => {}
+            }
+        }
+        self.dial_soon(now);
+        if !stays {
+            return self.close(cx, id, "it has no room for us");
+        }
+        if first {
+            self.absent.on_met(&peer);
+            self.dialer.on_met(now);
+        }
+        if first && !member {
+            // In a flood it has only a second to show that it is worth its place.
+            self.actions.push_back(Action::Probe(id));
+        } else if cx.links[id].is_ready() {
+            cx.ledger.introduce(now, account);
+        }
+        self.put_to_use(cx, id);
+    }
+
+    /// Gives a link the role that the plan now has for it.
+    pub(super) fn review(&mut self, cx: &mut Context, id: LinkId, moved: bool) {
+        let (Link { peer, member, role: old, .. }, directory) =
+            (&cx.links[id], cx.gossip.directory());
+        let (old, seat) = (*old, self.plan.seat_of(directory, peer));
+        let place = self.plan.role_of(directory, peer);
+        let role = if place == old || !member { place } else { room::granted(cx, place, seat) };
+        cx.links.set_role(id, role, seat);
+        // A peer that is down would no longer be found as a keeper or a client. This finds it out.
+        if role != old || moved {
+            self.unsaved = true;
+            self.tell_place(id, role.into(), Contacts::new());
+        }
+        self.put_to_use(cx, id);
+    }
+
+    fn put_to_use(&mut self, cx: &mut Context, id: LinkId) {
+        let link = &cx.links[id];
+        let (peer, regular) = (link.peer, link.is_ready() && link.member && self.is_member(cx));
+        let told = !regular || self.plan.gossips_with(cx.gossip.directory(), &peer);
+        cx.gossip.set_told(&peer, told);
+        if regular && self.plan.may_remember(&peer) && self.depositor.asks(peer) {
+            self.send(id, Note::Recall);
+        }
+    }
+
+    pub fn close(&mut self, cx: &mut Context, id: LinkId, why: &str) {
         tracing::debug!(link = id.0, why, "closing a link");
-        self.out.push(Output::Close { link: id });
-        self.on_link_down(id);
+        self.actions.push_back(Action::Output(Output::Close { link: id }));
+        self.remove(cx, id);
     }
 
-    pub(crate) fn on_link_down(&mut self, id: LinkId) {
-        self.links.greeting.swap_remove(&id);
-        let Some(mut link) = self.links.remove(id) else { return };
-        let now = self.now.instant;
-        self.on_link_closed(id, &mut link);
-        if let Some(contact) = link.contact().filter(|_| self.is_awaited(&link)) {
-            // Those whose checkpoint may differ from ours are forgotten last.
-            self.overlay.former.sort_by_cached_key(|peer, _| self.ledger.doubt(peer));
-            self.overlay.remember(now, contact);
-        }
-        if !link.is_ready() && link.member {
-            self.ledger.forget_if_blank(&link.peer);
+    pub fn close_all(&mut self, cx: &mut Context, why: &str) {
+        let ids: Vec<_> = self.greetings.ids().chain(cx.links.ids()).collect();
+        ids.into_iter().for_each(|id| self.close(cx, id, why));
+    }
+
+    /// The peer has closed the link, or did not answer.
+    pub fn on_link_down(&mut self, cx: &mut Context, id: LinkId) {
+        let was_ready = cx.links.get(id).is_some_and(Link::is_ready);
+        self.remove(cx, id);
+        if was_ready {
+            cx.links.count_loss();
+            silence::after_loss(cx, &mut self.rng)
+                .into_iter()
+                .for_each(|id| self.send(id, Note::Ping));
         }
     }
 
-    pub(crate) fn expire_greetings(&mut self) {
-        let late = |greeting: &Greeting| self.now.instant - greeting.since > HELLO_TIMEOUT;
-        let ids: Vec<_> =
-            self.links.greeting.iter().filter(|(_, it)| late(it)).map(|(&id, _)| id).collect();
-        ids.into_iter().for_each(|id| self.close(id, "no hello"));
-        self.links.greeting.shrink_to_fit();
+    fn remove(&mut self, cx: &mut Context, id: LinkId) {
+        self.greetings.remove(id);
+        if let Some(link) = cx.links.remove(cx.now.instant, id) {
+            self.actions.push_front(Action::Closed(id, link));
+        }
+        self.dial_soon(cx.now.instant);
+    }
+
+    /// Follows [`Action::Closed`], once the other parts have let go of the link.
+    pub fn on_closed(&mut self, cx: &mut Context, link: &Link) {
+        let (now, peer) = (cx.now.instant, link.peer);
+        cx.ledger.close(now, link.account);
+        cx.gossip.link_down(peer);
+        self.depositor.on_link_down(&peer);
+        let Some(contact) = link.contact().filter(|_| link.member) else { return };
+        let pressing = cx.ledger.doubt(&peer) > 0;
+        // A link that ends before the peer's word may have been a neighbour's.
+        let hopeful = link.is_neighbour() && link.welcomed != Some(false);
+        if pressing || hopeful {
+            self.absent.miss(now, contact, pressing);
+        } else if cx.ledger.last_checkpoint(&peer).is_some() {
+            self.absent.part(contact);
+        }
+        if !link.is_ready() {
+            cx.ledger.forget_if_blank(&peer);
+        }
+    }
+}
+
+impl From<Role> for Welcome {
+    fn from(role: Role) -> Self {
+        if role == Role::Visitor { Self::Visitor } else { Self::Neighbour }
     }
 }

@@ -1,277 +1,349 @@
-//! Who this node's neighbours are: the keepers of its cell, and a node in each cell in line with it.
+//! Whom this node is linked to: every keeper of its cell, and two *entries* in each other cell.
+//!
+//! So any keeper is at most two hops away. A link is silent until it is used, and a node that
+//! starts goes to its partners, since they cannot notice that it was gone.
 
-pub mod dial;
-mod gaps;
-pub mod handshake;
-mod join;
+mod absent;
+mod deposits;
+mod dialer;
+mod entries;
+mod greetings;
+mod handshake;
+mod joining;
+mod plan;
 mod room;
+mod silence;
+#[cfg(test)]
+mod tests;
 pub mod twin;
 
+use std::collections::VecDeque;
 use std::net::SocketAddr;
+use std::sync::Arc;
 use std::time::Duration;
 
-use base::{Instant, Map, NodeId, Set};
-use membership::Directory;
+use base::{COPIES, Instant, NodeId, Now, Set, codec};
+use ledger::Ledger;
+use membership::{Charter, Credential, Gossip};
 
-pub use gaps::Gaps;
-pub use join::Joining;
-pub use room::Claim;
-
-use crate::core::Core;
-use crate::link::Link;
+use self::absent::Absent;
+use self::deposits::{Depositor, Vault};
+use self::dialer::{Dial, Dialer};
+use self::entries::Entries;
+use self::greetings::Greetings;
+use self::joining::Joining;
+use self::plan::Plan;
+use crate::link::{Link, Links, Role};
 use crate::machine::{LinkId, Output};
-use crate::wire::frame::{Contact, Contacts, Frame, Place, ShortId, Welcome};
-use crate::wire::grid::Cell;
+use crate::wire::frame::Frame;
+use crate::wire::meeting::{Contact, Note};
 
-/// About when a keeper that had no room for us is asked a second time, and after that.
-const ASK_AGAIN: Duration = Duration::from_secs(15);
-const ASK_RARELY: Duration = Duration::from_secs(300);
-const MAX_FORMER: usize = 64;
-const MAX_CONTACTS: usize = 12;
+/// Gathers the changes of one burst into one round of dialing.
+const SOON: Duration = Duration::from_millis(20);
+/// New partners are saved and deposited this often at most, unless a signature is about to be.
+const RECORD_EVERY: Duration = Duration::from_secs(2);
 
-/// What a linked peer is to us.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Role {
-    /// It keeps topics of our cell.
-    Keeper,
-    /// We keep topics of its cell, which is ours or, if `foreign`, another.
-    Client { foreign: bool },
-    /// It lies in a cell of our row or column.
-    Grid,
-    /// No neighbour: here to join, to catch up or to settle accounts. It is given no work, so a
-    /// member cannot tour the network collecting allowances.
-    Visitor,
+/// What the overlay starts from.
+pub struct Config {
+    pub id: NodeId,
+    pub charter: Arc<Charter>,
+    pub credential: Option<Credential>,
+    pub address: Option<SocketAddr>,
+    pub bootstrap: Vec<SocketAddr>,
+    pub cells: Option<u32>,
+    pub seed: u64,
+    /// The last [`Action::SavePartners`].
+    pub partners: Option<Vec<u8>>,
+    /// The last [`Action::SaveDeposit`] of each owner.
+    pub deposits: Vec<(Vec<u8>, Vec<u8>)>,
 }
 
-#[derive(Default)]
+/// What the overlay borrows for one call. No other part writes to `links`.
+pub struct Context<'a> {
+    pub now: Now,
+    pub links: &'a mut Links,
+    pub ledger: &'a mut Ledger,
+    pub gossip: &'a mut Gossip,
+}
+
+pub enum Action {
+    Output(Output),
+    /// With the credential of a member.
+    Opened(NodeId, Option<Box<Credential>>),
+    /// The link has left the table. Tell the other parts, then call [`Overlay::on_closed`].
+    Closed(LinkId, Box<Link>),
+    /// A frame that had to wait. Route it as if it had just come.
+    Replay(LinkId, Frame),
+    Probe(LinkId),
+    SavePartners(Vec<u8>),
+    SaveDeposit {
+        owner: NodeId,
+        value: Option<Vec<u8>>,
+    },
+}
+
+/// After any call, [`poll`](Self::poll) it before any other part runs.
 pub struct Overlay {
-    pub forced_cells: Option<u32>,
-    /// The cells in line with ours that hold a store, with nodes there that we have heard of.
-    pub lines: Map<Cell, Vec<Contact>>,
-    /// The cells whose nodes need a link to this store.
-    served: Set<Cell>,
-    /// Lost neighbours, which may have a checkpoint to settle with us, and when we lost them.
-    pub former: Map<NodeId, (SocketAddr, Instant)>,
-    /// For each cell in line, how many of its nodes we have introduced to ours.
-    introduced: Map<Cell, usize>,
-    /// The set of neighbours has changed since it was saved.
-    pub unsaved: bool,
-    /// When we came to lie in `cell`.
-    pub planned: Instant,
-    /// When neighbours may next be told of our gaps.
-    gaps_due: Instant,
+    id: NodeId,
+    charter: Arc<Charter>,
+    credential: Option<Credential>,
+    address: Option<SocketAddr>,
+    rng: fastrand::Rng,
+    plan: Plan,
+    /// The stores that the replica needs links to, beside its fellows.
+    wanted: Set<NodeId>,
+    greetings: Greetings,
+    dialer: Dialer,
+    entries: Entries,
+    joining: Joining,
+    absent: Absent,
+    depositor: Depositor,
+    vault: Vault,
+    /// When to dial next, if before the next tick.
+    round: Option<Instant>,
+    /// Nothing was missing at the last round, and nothing has changed since.
+    complete: bool,
+    /// The partners have changed since they were saved.
+    unsaved: bool,
+    next_record: Instant,
+    next_sweep: Instant,
+    /// Numbers our `Place` frames.
     revision: u32,
+    actions: VecDeque<Action>,
 }
 
 impl Overlay {
-    pub fn remember(&mut self, now: Instant, contact: Contact) {
-        if self.former.len() >= MAX_FORMER {
-            self.former.shift_remove_index(0);
+    /// Call [`on_directory`](Self::on_directory) first.
+    pub fn new(config: Config, now: Instant) -> Self {
+        let Config { id, charter, credential, address, .. } = config;
+        let mut absent = Absent::default();
+        let partners = config.partners.and_then(|it| codec::decode::<Vec<Contact>>(&it).ok());
+        partners.into_iter().flatten().for_each(|contact| absent.miss(now, contact, false));
+        Self {
+            id,
+            charter,
+            entries: Entries::new(credential.is_some()),
+            credential,
+            address,
+            rng: fastrand::Rng::with_seed(config.seed),
+            plan: Plan::new(id, config.cells),
+            wanted: Set::default(),
+            greetings: Greetings::default(),
+            dialer: Dialer::default(),
+            joining: Joining::new(config.bootstrap),
+            absent,
+            depositor: Depositor::default(),
+            vault: Vault::open(config.deposits),
+            round: None,
+            complete: false,
+            unsaved: false,
+            next_record: now,
+            next_sweep: now,
+            revision: 0,
+            actions: VecDeque::new(),
         }
-        self.former.insert(contact.id, (contact.address, now));
     }
-}
 
-fn position_of(directory: &Directory, id: &NodeId) -> u64 {
-    directory.store(id).filter(|store| store.live).map_or(id.prefix(), |store| store.position)
-}
+    pub fn poll(&mut self) -> Option<Action> {
+        let action = self.actions.pop_front();
+        if action.is_none() && self.actions.capacity() > 16 {
+            self.actions.shrink_to_fit();
+        }
+        action
+    }
 
-/// Whether a store sits in `cell`. If none does, the cells in line with it link to its keepers.
-fn has_store(directory: &Directory, cell: Cell) -> bool {
-    let next = directory.group(cell.span().first).keepers.first();
-    next.is_some_and(|id| cell.span().contains(position_of(directory, id)))
-}
+    pub fn next_wake(&self) -> Instant {
+        self.round.unwrap_or(Instant::MAX)
+    }
 
-impl Core {
-    /// Works out our place again, after the directory has changed.
-    pub(crate) fn plan_overlay(&mut self) {
-        for id in self.links.open.keys().copied().collect::<Vec<_>>() {
-            let seat = self.links.open[&id].operator_seat;
-            if seat.is_some_and(|seat| self.gossip.directory().has_revoked(seat)) {
-                self.close(id, "its invitation was revoked");
+    /// Whether this node has no address to join through.
+    pub fn is_founder(&self) -> bool {
+        self.joining.is_founder()
+    }
+
+    /// Whether every keeper and a node in every other cell are ready for work.
+    pub fn is_linked(&self, links: &Links) -> bool {
+        self.plan.keepers().iter().all(|id| links.ready_to(id).is_some())
+            && self.plan.far_cells().all(|cell| links.seated_in(cell).any(|it| it.1.is_ready()))
+    }
+
+    pub fn set_wanted(&mut self, now: Instant, stores: Set<NodeId>) {
+        if stores != self.wanted {
+            self.wanted = stores;
+            self.dial_soon(now);
+        }
+    }
+
+    /// Something may have changed whom to dial, such as the trust in an entry.
+    pub fn dial_soon(&mut self, now: Instant) {
+        self.complete = false;
+        self.round.get_or_insert(now + SOON);
+    }
+
+    /// Works out our place again.
+    pub fn on_directory(&mut self, cx: &mut Context) {
+        let (now, directory) = (cx.now.instant, cx.gossip.directory().clone());
+        let (cell, keepers) = (self.plan.cell(), self.plan.keepers().clone());
+        self.plan.update(&directory);
+        let moved = cell != self.plan.cell();
+        cx.links.set_place(self.id, self.plan.cell(), self.plan.keepers().clone());
+        cx.ledger.set_stakes(directory.stakes());
+        self.entries.on_plan(&self.plan, moved);
+        for id in cx.links.ids() {
+            if cx.links[id].operator_seat.is_some_and(|seat| directory.has_revoked(seat)) {
+                self.close(cx, id, "its invitation was revoked");
+            } else {
+                self.review(cx, id, moved);
             }
         }
-        let (directory, overlay) = (self.gossip.directory(), &mut self.overlay);
-        let cell =
-            Cell::new(position_of(directory, &self.id), directory.len(), overlay.forced_cells);
-        self.ledger.set_stakes(directory.stakes());
-        let moved = std::mem::replace(&mut self.links.cell, cell) != cell;
-        if moved {
-            overlay.planned = self.now.instant;
-            overlay.gaps_due = self.now.instant + Duration::from_secs(1);
+        self.unsaved |= keepers != *self.plan.keepers();
+        if directory.len() >= COPIES {
+            self.joining.postpone(now);
         }
-        let (lines, bare): (Vec<_>, Vec<_>) =
-            cell.lines().partition(|&line| has_store(directory, line));
-        let groups = bare.iter().chain([&cell]).flat_map(|cell| directory.groups_in(cell.span()));
-        let groups = groups.chain(directory.groups_of(&self.id));
-        self.links.keepers = groups
-            .flat_map(|group| group.keepers.iter().copied())
-            .filter(|&id| id != self.id)
-            .collect();
-        let keepers = &self.links.keepers;
-        self.links.declined.retain(|id, _| keepers.iter().any(|it| ShortId::from(it) == *id));
-        let mut contacts = std::mem::take(&mut overlay.lines);
-        overlay.lines = lines
-            .into_iter()
-            .map(|line| (line, contacts.swap_remove(&line).unwrap_or_default()))
-            .collect();
-        overlay.served.clear();
-        overlay.introduced.retain(|cell, _| overlay.lines.contains_key(cell));
-        for group in directory.groups_of(&self.id) {
-            for kept in cell.covering(group.span) {
-                overlay.served.insert(kept);
-                overlay.served.extend(kept.lines().filter(|_| !has_store(directory, kept)));
+        self.dial_soon(now);
+    }
+
+    pub fn on_note(&mut self, cx: &mut Context, id: LinkId, note: Note) {
+        let Link { peer, member, role, .. } = cx.links[id];
+        let near = member && matches!(role, Role::Keeper | Role::Client);
+        match note {
+            Note::Ping => self.send(id, Note::Pong),
+            Note::Pong => {}
+            Note::Deposit { whole, contacts } if near => self.vault.add(peer, whole, contacts),
+            Note::Deposit { .. } => {}
+            Note::Recall if member && cx.links.recall(id) => {
+                let served = Plan::cells_served_by(cx.gossip.directory(), self.plan.cell(), &peer);
+                let mut contacts: Vec<_> = self.vault.of(&peer).collect();
+                if !served.is_empty() {
+                    let seat = |id| self.plan.seat_of(cx.gossip.directory(), &id);
+                    contacts.extend(self.partners(cx).filter(|it| served.contains(&seat(it.id))));
+                }
+                contacts.truncate(absent::MAX_ABSENT);
+                self.send(id, Note::Recalled(contacts));
             }
-        }
-        for id in self.links.open.keys().copied().collect::<Vec<_>>() {
-            self.review_role(id, moved);
-        }
-        self.shed_links();
-        self.postpone_joining();
-    }
-
-    pub(crate) fn has_neighbours(&self) -> bool {
-        self.links.all().any(Link::is_ready)
-    }
-
-    /// The cell of our grid that `peer` lies in.
-    pub(crate) fn cell_of(&self, peer: &NodeId) -> Cell {
-        self.links.cell.at(position_of(self.gossip.directory(), peer))
-    }
-
-    /// The role that the peer's place gives it, whether or not there is room.
-    pub(crate) fn natural_role(&self, peer: &NodeId, cell: Cell) -> Role {
-        if self.links.keepers.contains(peer) {
-            Role::Keeper
-        } else if self.overlay.served.contains(&cell) {
-            Role::Client { foreign: cell != self.links.cell }
-        } else if self.links.cell.distance(cell.span().first) == 1 {
-            Role::Grid
-        } else {
-            Role::Visitor
+            Note::Recall => {}
+            Note::Recalled(contacts) if self.depositor.on_recalled(peer) => {
+                for contact in contacts {
+                    if contact.id != self.id && cx.links.to(&contact.id).is_none() {
+                        self.unsaved |= self.absent.recall(cx.now.instant, contact);
+                    }
+                }
+                self.dial_soon(cx.now.instant);
+            }
+            Note::Recalled(_) => {}
         }
     }
 
-    /// The cells in line with ours where we have too few good neighbours.
-    pub(crate) fn lacking_cells(&self) -> Vec<Cell> {
-        self.cells_with_fewer(self.per_cell())
+    pub fn on_dial_failed(&mut self, now: Instant, address: SocketAddr) {
+        self.dialer.on_failed(now, address);
+        self.dial_soon(now);
     }
 
-    fn cells_with_fewer(&self, wanted: usize) -> Vec<Cell> {
-        let mut have = vec![0; self.overlay.lines.len()];
-        for link in
-            self.links.all().filter(|it| it.role != Role::Visitor && it.welcomed != Some(false))
-        {
-            if let Some(at) = self.overlay.lines.get_index_of(&link.seat)
-                && link.member
-                && self.ledger.trusted(link.account)
+    pub fn wake(&mut self, cx: &mut Context) {
+        if self.next_wake() <= cx.now.instant {
+            self.dial_missing(cx);
+        }
+    }
+
+    /// Call about twice a second.
+    pub fn tick(&mut self, cx: &mut Context) {
+        let now = cx.now.instant;
+        for id in self.greetings.late(now) {
+            self.close(cx, id, "no hello");
+        }
+        if self.next_sweep <= now {
+            self.next_sweep = now + silence::SWEEP_EVERY;
+            for id in room::ended_visits(now, cx.links, &self.wanted) {
+                self.close(cx, id, "the visit is over");
+            }
+            for id in silence::due(cx, self.is_member(cx)) {
+                self.send(id, Note::Ping);
+            }
+            self.dialer.forget_old(now);
+        }
+        if !self.complete {
+            self.dial_missing(cx);
+        }
+        if self.next_record <= now {
+            self.record_partners(cx);
+        }
+        cx.links.check();
+    }
+
+    /// Saves and deposits whom to dial after a restart. Call it before an account is saved, so that
+    /// nobody holds a checkpoint with us and is not on that list.
+    pub fn record_partners(&mut self, cx: &mut Context) {
+        let before = self.actions.len();
+        if std::mem::take(&mut self.unsaved) {
+            let unlisted = |it: &Contact| !self.plan.keepers().contains(&it.id);
+            let partners: Vec<_> = self.partners(cx).filter(unlisted).collect();
+            self.actions.push_back(Action::SavePartners(codec::encode(&partners)));
+            let directory = cx.gossip.directory();
+            let far = |it: &Contact| self.plan.role_of(directory, &it.id) != Role::Client;
+            self.depositor.set(partners.into_iter().filter(far).collect());
+        }
+        for holder in self.plan.holders().iter().take(COPIES) {
+            if let Some((link, _)) = cx.links.ready_to(holder)
+                && let Some(note) = self.depositor.update_for(holder)
             {
-                have[at] += 1;
+                let frame = Frame::Overlay(Box::new(note));
+                self.actions.push_back(Action::Output(Output::Send { link, frame }));
             }
         }
-        let lines = self.overlay.lines.keys().zip(have);
-        lines.filter(|(_, have)| *have < wanted).map(|(&cell, _)| cell).collect()
-    }
-
-    fn review_role(&mut self, id: LinkId, moved: bool) {
-        let link = &self.links.open[&id];
-        let seat = self.cell_of(&link.peer);
-        let stays = link.role == self.natural_role(&link.peer, seat);
-        let role = if stays { link.role } else { self.role_for(&link.peer, link.member) };
-        let link = &mut self.links.open[&id];
-        let changed = (link.role == Role::Visitor) != (role == Role::Visitor);
-        (link.role, link.seat) = (role, seat);
-        if changed || moved {
-            self.send_place(id, false);
+        let saves = self.vault.take_unsaved();
+        self.actions.extend(saves.map(|(owner, value)| Action::SaveDeposit { owner, value }));
+        if self.actions.len() > before {
+            self.next_record = cx.now.instant + RECORD_EVERY;
         }
     }
 
-    /// Whether the peer is to be dialed if its link is lost.
-    pub(crate) fn is_awaited(&self, link: &Link) -> bool {
-        link.member && (link.is_ready() || self.ledger.may_be_behind(&link.peer))
-            || self.is_partner(link)
+    /// The members that are our neighbours, or were, or hold a checkpoint with us.
+    fn partners<'a>(&'a self, cx: &'a Context) -> impl Iterator<Item = Contact> {
+        let linked = cx.links.all().filter(|it| {
+            it.member
+                && (it.is_neighbour() || cx.ledger.last_checkpoint(&it.peer).is_some())
+                && !self.absent.contains(&it.peer)
+        });
+        self.absent.all().chain(linked.filter_map(Link::contact))
     }
 
-    /// Tells the peer where we are and whether it is welcome.
-    pub(crate) fn send_place(&mut self, id: LinkId, introduce: bool) {
-        let Link { role, seat, .. } = *self.links.open[&id];
-        let contacts = if introduce { self.introductions(seat) } else { Contacts::new() };
-        let welcome = if role == Role::Visitor { Welcome::Visitor } else { Welcome::Neighbour };
-        self.tell_place(id, welcome, contacts);
+    fn is_member(&self, cx: &Context) -> bool {
+        self.credential.as_ref().is_some_and(|it| !cx.gossip.directory().is_revoked(it))
     }
 
-    pub(crate) fn tell_place(&mut self, id: LinkId, welcome: Welcome, contacts: Contacts) {
-        self.overlay.revision += 1;
-        let (revision, cell) = (self.overlay.revision, self.links.cell);
-        let frame = Frame::Place(Box::new(Place { revision, cell, welcome, contacts }));
-        self.out.push(Output::Send { link: id, frame });
-    }
-
-    /// Nodes of our cell for a caller from `seat`, which tries the last one first. A store knows its
-    /// whole cell, and names in turn those that lack the caller's, so that callers do not compete.
-    pub(crate) fn introductions(&mut self, seat: Cell) -> Contacts {
-        if !self.overlay.lines.contains_key(&seat) {
-            return Contacts::new();
-        }
-        let here =
-            |it: &&Link| it.seat == self.links.cell && it.member && self.ledger.trusted(it.account);
-        let lacks = |it: &&Link| it.gaps.has(self.links.cell, seat);
-        let any_lacks = self.links.all().filter(here).any(|it| lacks(&it));
-        let known = self.links.all().filter(here).filter(|it| lacks(it) == any_lacks);
-        let known: Vec<_> = known.filter_map(Link::contact).collect();
-        let mut contacts = Contacts::new();
-        if !known.is_empty() {
-            let turn = self.overlay.introduced.entry(seat).or_default();
-            let others = (1..contacts.capacity()).filter_map(|_| self.rng.choice(&known));
-            contacts.extend(others.chain([&known[*turn % known.len()]]).copied());
-            *turn += 1;
-        }
-        contacts
-    }
-
-    pub(crate) fn on_place(&mut self, id: LinkId, place: Place) {
-        let Some(link) =
-            self.links.open.get_mut(&id).filter(|it| it.revision_heard < place.revision)
-        else {
-            return;
-        };
-        let (greeted, welcome) = (link.welcomed.is_none(), place.welcome == Welcome::Neighbour);
-        (link.revision_heard, link.cell, link.welcomed) =
-            (place.revision, place.cell, Some(welcome));
-        let link = &self.links.open[&id];
-        self.overlay.unsaved |= self.is_awaited(link);
-        let Link { peer, account, role, seat, dialed, member, .. } = **link;
-        let (overlay, stays) = (&mut self.overlay, place.welcome != Welcome::NoRoom);
-        let settles = stays && overlay.former.shift_remove(&peer).is_some();
-        // A store that has yet to get the directory does not know whom to welcome.
-        let informed = self.gossip.is_informed(&peer);
-        // Strangers' places change hands all the time, so a stranger keeps trying.
-        if role == Role::Keeper && !welcome && informed && self.credential.is_some() {
-            let keeper = ShortId::from(&peer);
-            let pause = if self.links.was_declined_by(keeper) { ASK_RARELY } else { ASK_AGAIN };
-            self.links
-                .declined
-                .insert(keeper, self.now.instant + pause.mul_f32(0.5 + self.rng.f32()));
+    /// One round of dialing: whoever is missing, the most pressing first.
+    fn dial_missing(&mut self, cx: &mut Context) {
+        let (now, directory) = (cx.now.instant, cx.gossip.directory());
+        self.round = None;
+        let stores = self.wanted.iter().chain(self.plan.keepers());
+        let stores = stores.filter(|id| cx.links.to(*id).is_none());
+        let stores = stores.filter_map(|id| directory.store(id)).map(|store| {
+            let dial = Dial::to(Contact { id: store.id, address: store.address });
+            Dial { pressing: self.wanted.contains(&store.id), ..dial }
+        });
+        let mut dials: Vec<_> = stores.chain(self.absent.dials(now)).collect();
+        let mut rng = self.rng.fork();
+        let meeting = |id: &NodeId| self.greetings.has(id) || cx.links.is_greeting(id);
+        let busy = |it: &Contact| self.dialer.is_calling(it.address) || meeting(&it.id);
+        dials.extend(self.entries.dials(cx, &self.plan, busy));
+        if cx.links.all().any(Link::is_ready) && directory.len() >= COPIES {
+            self.joining.postpone(now);
+            self.complete = dials.is_empty() && self.entries.is_complete();
         } else {
-            self.links.declined.swap_remove(&ShortId::from(&peer));
+            dials.extend(self.joining.dials(now, cx.links, &mut rng));
         }
-        if greeted && dialed && member {
-            self.on_referral(stays, &place.contacts);
-            if let Some(contacts) = self.overlay.lines.get_mut(&seat) {
-                contacts.extend(place.contacts);
-                contacts.drain(..contacts.len().saturating_sub(MAX_CONTACTS));
-            }
+        dials.retain(|dial| {
+            let met = |id| id == self.id || cx.links.to(&id).is_some() || self.greetings.has(&id);
+            !dial.peer.is_some_and(met) && Some(dial.address) != self.address
+        });
+        for Dial { peer, address, .. } in self.dialer.choose(now, cx.links.len(), dials) {
+            self.entries.on_dialed(now, address);
+            self.actions.push_back(Action::Output(Output::Dial { address, peer }));
         }
-        // We came for a neighbour, and the place is needed for the next one that we try.
-        let in_vain = greeted && dialed && role == Role::Grid && !welcome && informed && !settles;
-        if !stays || (in_vain && self.has_neighbours() && !self.replica_wants(&peer)) {
-            self.dismiss(id, "it has no room for us");
-        } else if greeted && !member {
-            // In a flood it has only a second to show that it is worth its place.
-            self.probe(id);
-        } else if welcome && role != Role::Visitor {
-            self.ledger.introduce(self.now.instant, account);
-        }
-        self.dial_soon();
+    }
+
+    fn send(&mut self, link: LinkId, note: Note) {
+        let frame = Frame::Overlay(Box::new(note));
+        self.actions.push_back(Action::Output(Output::Send { link, frame }));
     }
 }

@@ -36,15 +36,7 @@ impl Transfer {
             }
         }
         let position = order.work.topic().prefix();
-        let Some((beyond, seat)) = self.beyond_the_cell(net, position, &far) else {
-            return self.pass_on(net, order, &far, position, ways);
-        };
-        far.retain(|leg| slots_of(&beyond) >> leg.slot & 1 == 0);
-        let relays = [
-            self.pass_on(net, order, &beyond, seat, ways),
-            self.pass_on(net, order, &far, position, ways),
-        ];
-        relays.into_iter().flatten().max_by_key(|(_, slots)| slots.count_ones())
+        self.pass_on(net, order, &far, position, ways)
     }
 
     /// Sends `legs` towards `position` through one relay.
@@ -59,7 +51,7 @@ impl Transfer {
         if legs.is_empty() {
             return None;
         }
-        let Some((id, relays)) = self.relay_for(net, position, legs, ways) else {
+        let Some((id, relays)) = self.relay_for(net, position, ways) else {
             self.fail(order.owner, LOCAL, slots_of(legs), Refusal::Unreachable);
             return None;
         };
@@ -67,39 +59,12 @@ impl Transfer {
         Some((id, slots_of(legs)))
     }
 
-    /// The legs whose keepers sit in the cell after the topic's, and a position there. Such a keeper
-    /// has room for few nodes of the topic's cell, so the way through its own is a hop shorter.
-    fn beyond_the_cell(&self, net: &Net, position: u64, legs: &[Leg]) -> Option<(Legs, u64)> {
-        let (directory, cell) = (net.directory, net.links.cell().at(position));
-        if legs.is_empty() || cell == net.links.cell() || !cell.suits(directory.len()) {
-            return None;
-        }
-        let (mut beyond, mut seat) = (Legs::new(), None);
-        for keeper in &directory.group(position).keepers {
-            if let Some(&leg) = legs.iter().find(|leg| leg.keeper == ShortId::from(keeper))
-                && let Some(store) = directory.store(keeper)
-                && cell.distance(store.position) > 0
-                && cell.at(*seat.get_or_insert(store.position)).distance(store.position) == 0
-            {
-                beyond.push(leg);
-            }
-        }
-        Some((beyond, seat?))
-    }
-
-    fn relay_for(
-        &mut self,
-        net: &Net,
-        position: u64,
-        legs: &[Leg],
-        ways: Ways,
-    ) -> Option<(LinkId, u8)> {
+    fn relay_for(&mut self, net: &Net, position: u64, ways: Ways) -> Option<(LinkId, u8)> {
         if net.links.cell().distance(position) > 0 {
             return self.next_hop(net, position, ways.relays, ways.avoid);
         }
-        // In the topic's cell, a keeper without a link is down, unless it had no room for us.
-        let full = legs.iter().any(|leg| net.links.was_declined_by(leg.keeper));
-        if ways.relays == 0 || !(full || ways.detour) {
+        // In the topic's cell, a keeper without a link is down.
+        if ways.relays == 0 || !ways.detour {
             return None;
         }
         let fellow = self.fellow_hop(

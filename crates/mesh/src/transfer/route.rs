@@ -134,7 +134,7 @@ impl Transfer {
         let recent = |at: Instant| net.now - at < RELINKING;
         self.lost_link.is_some_and(recent)
             || self.peers.values().any(Peer::is_stalled)
-            || net.links.all().any(|it| it.is_neighbour() && recent(it.since))
+            || recent(net.links.changed_at())
     }
 
     /// How much worse a relay the neighbour is than its place suggests, in hops.

@@ -1,6 +1,5 @@
 //! What neighbours say to each other. `docs/protocol.md` describes each exchange.
 
-use std::net::SocketAddr;
 use std::time::Duration;
 
 use arrayvec::ArrayVec;
@@ -9,10 +8,10 @@ use ledger::Lane;
 use membership::{Credential, View};
 use serde::{Deserialize, Serialize};
 
-use crate::overlay::Gaps;
 use crate::wire::bundle::Bundle;
-use crate::wire::grid::Cell;
 pub use crate::wire::keeping::*;
+use crate::wire::meeting;
+pub use crate::wire::meeting::{Hello, Place, Welcome};
 use crate::wire::proof::{Lock, Proof};
 pub use crate::wire::reading::*;
 pub use crate::wire::stream::*;
@@ -21,7 +20,7 @@ pub use crate::wire::stream::*;
 pub const MAX_FRAME: usize = 400 << 10;
 /// The most record bytes in one keeper's answer to a read.
 pub const MAX_ANSWER: usize = 256 << 10;
-/// The most relays between an origin and a keeper: two on a straight path, and two for detours.
+/// The most relays between an origin and a keeper: one on a straight path, and the rest for detours.
 pub const MAX_RELAYS: u8 = 4;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -87,8 +86,7 @@ pub enum Frame {
     Receipts(Vec<u64>),
     Hello(Box<Hello>),
     Place(Box<Place>),
-    /// The cells in line with the sender's where it has no neighbour.
-    Gaps(Gaps),
+    Overlay(Box<meeting::Note>),
     Ledger(Box<ledger::Note>),
     Gossip(Box<membership::Note>),
     Replica(Box<replica::Note>),
@@ -211,9 +209,11 @@ impl Frame {
             Self::Item { .. } if self.live_messages().next().is_some() => Purpose::Delivery,
             Self::Ledger(_) => Purpose::Checkpoint,
             Self::Replica(_) | Self::Keeper(_) => Purpose::Replica,
-            Self::Hello(_) | Self::Place(_) | Self::Gaps(_) | Self::Gossip(_) | Self::Twin(_) => {
-                Purpose::Overlay
-            }
+            Self::Hello(_)
+            | Self::Place(_)
+            | Self::Overlay(_)
+            | Self::Gossip(_)
+            | Self::Twin(_) => Purpose::Overlay,
             _ => Purpose::Subscription,
         }
     }
@@ -244,46 +244,6 @@ impl Purpose {
         "replica",
         "overlay",
     ];
-}
-
-/// The first frame of a link. Frames that overtake it wait for it.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Hello {
-    pub credential: Option<Credential>,
-    /// What the sender calls its operator.
-    pub operator: Option<String>,
-    pub address: Option<SocketAddr>,
-    pub directory: u64,
-    /// The sender's clock, which only serves to warn operators.
-    pub clock: Stamp,
-    pub checkpoint: Option<ledger::Checkpoint>,
-}
-
-/// Where the sender sits in its grid, and whether it takes the receiver as a neighbour.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Place {
-    /// The highest one counts.
-    pub revision: u32,
-    pub cell: Cell,
-    pub welcome: Welcome,
-    /// Other nodes of the sender's cell or, for a newcomer that it turns away, any of its links.
-    pub contacts: Contacts,
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Welcome {
-    Neighbour,
-    Visitor,
-    /// The sender closes the link.
-    NoRoom,
-}
-
-pub type Contacts = ArrayVec<Contact, 6>;
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Contact {
-    pub id: NodeId,
-    pub address: SocketAddr,
 }
 
 /// One piece of work for up to five keepers. It splits where their paths part.

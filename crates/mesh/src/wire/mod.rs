@@ -6,6 +6,7 @@ pub mod cursor;
 pub mod frame;
 pub mod grid;
 pub mod keeping;
+pub mod meeting;
 pub mod proof;
 pub mod reading;
 pub mod stream;

@@ -195,8 +195,8 @@ impl Witness {
     /// Whether the node would stand by this signature if the power failed now. A ledger is
     /// started on what the disk holds, and asked.
     fn would_remember(&self, peer: NodeId, note: Note) -> bool {
-        let record = self.durable.iter().find(|(key, _)| key.ends_with(&peer.0));
-        let saved = record.map(|(_, value)| (peer, value.clone())).into_iter().collect();
+        let record = self.durable.get(&[b"l", &peer.0[..]].concat());
+        let saved = record.map(|value| (peer, value.clone())).into_iter().collect();
         let Setup { ledger: config, identity, charter, .. } = &self.setup;
         let ledger =
             Ledger::new(config.clone(), identity.clone(), charter.network(), saved, Instant(0));

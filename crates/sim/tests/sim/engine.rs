@@ -41,11 +41,12 @@ fn a_link_outlives_a_short_cut_and_not_a_long_one() {
         world.run_for(10 * SECOND);
         assert_eq!((dials(&world), world.neighbours(relay)), (before, neighbours), "{blocks:?}");
 
-        // Even an idle link notices, at both ends: a keep-alive, then two seconds of silence.
+        // A link that is used notices after two seconds of silence. An idle one notices nothing.
         let _cut = world.partition(&[relay], blocks);
         world.run_for(Duration::from_millis(7500));
+        assert_eq!(world.neighbours(relay).len(), world.stores().len(), "{blocks:?}");
+        offer(&mut world, &[relay], 20, 3 * SECOND);
         assert_eq!(world.neighbours(relay), []);
-        assert!(world.nodes().all(|node| !world.neighbours(node).contains(&relay)));
     }
 }
 

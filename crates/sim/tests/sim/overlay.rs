@@ -1,7 +1,10 @@
-//! The limits on links, and crowds that join through one address.
+//! Who links to whom: two hops, limits, crowds that join, and partners that are found again.
 
+use base::NodeId;
 use lab::workload::Joining;
-use sim::{Disk, Node, Role, Settings, World};
+use ledger::PeerReport;
+use mesh::{Cell, Setup};
+use sim::{Blocks, Disk, Node, Role, Settings, World};
 
 use crate::{SECOND, lossy, offer, topic};
 
@@ -9,23 +12,39 @@ fn dials(world: &World) -> u64 {
     world.nodes().map(|node| world.traffic(node).dials).sum()
 }
 
+/// 8 cells of about 12 stores and 68 relays each.
+fn eight_cells(seed: u64) -> Settings {
+    Settings { cells: Some(8), encode: false, ..lossy(seed, 96, 544) }
+}
+
+fn cell(world: &World, node: Node) -> u32 {
+    let Setup { directory, cells, .. } = world.setup(Node(0));
+    Cell::new(directory.position_of(&world.id(node)), directory.len(), *cells).index()
+}
+
+/// Each checkpoint that the node shows, with its peer.
+fn checkpoints(world: &mut World, node: Node) -> Vec<(NodeId, String)> {
+    let signed = |it: PeerReport| Some((it.id, it.checkpoint?.signed_bytes));
+    world.peers(node).into_iter().filter_map(signed).collect()
+}
+
 #[test]
-fn visitors_and_strangers_count_against_the_limit_on_links() {
-    // The relay's neighbours leave room for every kind of guest. The store's leave little.
-    for (host, relays, guests, limit) in [(Role::Relay, 10, 120, 64), (Role::Store, 340, 160, 256)]
-    {
-        let settings = Settings { cells: Some(2), encode: false, ..lossy(1, 48, relays) };
-        let mut world = World::running(settings);
+fn visitors_and_strangers_have_bounded_places_and_take_no_neighbours() {
+    for host in [Role::Relay, Role::Store] {
+        let mut world =
+            World::running(Settings { cells: Some(2), encode: false, ..lossy(1, 48, 10) });
         let host = if host == Role::Relay { world.relays()[0] } else { world.stores()[0] };
-        for role in [Role::Relay, Role::Stranger].into_iter().cycle().take(guests) {
+        let neighbours = world.neighbours(host);
+        for role in [Role::Relay, Role::Stranger].into_iter().cycle().take(400) {
             let guest = world.add(role);
             let setup = world.setup_mut(guest);
             (setup.bootstrap, setup.directory) = (vec![host.address()], setup.directory.emptied());
             world.start(guest);
         }
-        world.settle(30 * SECOND).unwrap();
-        assert_eq!(world.traffic(host).most_links, limit);
-        assert!(world.stores().into_iter().all(|store| world.traffic(store).most_links <= 256));
+        world.run_for(10 * SECOND);
+        let guests = world.traffic(host).most_links - world.status(host).neighbours;
+        assert!((32..=64 + 32).contains(&guests), "{guests} guests");
+        assert!(neighbours.iter().all(|it| world.neighbours(host).contains(it)));
         world.publish(host, &topic(0), b"hello").unwrap();
     }
 }
@@ -54,24 +73,26 @@ fn a_network_that_grows_from_three_stores_comes_to_rest() {
 
 #[test]
 fn a_lost_disk_gets_its_checkpoints_back_from_former_neighbours_too() {
-    let mut world = World::running(Settings { cells: Some(16), encode: false, ..lossy(1, 5, 2) });
-    let users = [world.stores()[0], world.relays()[0], world.relays()[1]];
+    let mut world = World::running(Settings { cells: Some(4), encode: false, ..lossy(1, 24, 12) });
+    let users = world.relays();
     offer(&mut world, &users, 10, 5 * SECOND);
-    // New stores take over most topics, so many neighbours part.
-    for _ in 0..40 {
-        let store = world.add(Role::Store);
-        world.start(store);
-        world.run_for(SECOND);
-    }
     world.run_for(180 * SECOND);
+    // In one cell, relays have no use for each other.
+    for node in world.nodes() {
+        world.kill(node);
+        world.setup_mut(node).cells = Some(1);
+        world.start(node);
+    }
+    world.run_for(60 * SECOND);
     let partners = |world: &mut World, node| {
         let peers = world.peers(node).into_iter().filter(|it| it.checkpoint.is_some());
         peers.map(|it| it.id).collect::<Vec<_>>()
     };
     let mut parted = 0;
     for node in users {
-        let (before, status) = (partners(&mut world, node), world.status(node));
-        parted += status.links - status.neighbours;
+        let before = partners(&mut world, node);
+        let linked: Vec<_> = world.neighbours(node).into_iter().map(|it| world.id(it)).collect();
+        parted += before.iter().filter(|id| !linked.contains(id)).count();
         world.kill(node);
         world.swap_disk(node, Disk::default());
         world.start(node);
@@ -83,7 +104,7 @@ fn a_lost_disk_gets_its_checkpoints_back_from_former_neighbours_too() {
 }
 
 #[test]
-fn no_publish_takes_a_fourth_hop_where_keepers_past_a_cells_edge_are_full() {
+fn no_publish_takes_a_third_hop_even_at_the_edge_of_a_cell() {
     let wires = sim::Wires { jitter: std::time::Duration::ZERO, ..<_>::default() };
     let settings = Settings { stores: 96, relays: 544, wires, encode: false, ..<_>::default() };
     let mut world = World::running(settings);
@@ -96,7 +117,100 @@ fn no_publish_takes_a_fourth_hop_where_keepers_past_a_cells_edge_are_full() {
     let taken =
         |heard: &sim::Heard| ((heard.at - began).as_millis() / wires.rtt.as_millis()) as u64;
     let taken: Vec<_> = world.replies().iter().map(taken).collect();
-    assert_eq!((taken.len(), taken.iter().max()), (nodes.len(), Some(&3)));
+    assert_eq!((taken.len(), taken.iter().max()), (nodes.len(), Some(&2)));
     let counted: u64 = world.statuses(&nodes).iter().map(|it| it.counters.publish_hops).sum();
     assert_eq!(counted, taken.iter().sum::<u64>());
+}
+
+#[test]
+fn every_node_has_two_entries_in_each_cell_and_none_has_many() {
+    let mut world = World::running(eight_cells(1));
+    world.run_for(20 * SECOND);
+    let cells: Vec<_> = world.nodes().map(|node| cell(&world, node)).collect();
+    let mut all = Vec::new();
+    for node in world.relays() {
+        let mut entries = [0; 8];
+        world.neighbours(node).iter().for_each(|peer| entries[cells[peer.index()] as usize] += 1);
+        assert!(entries.iter().all(|&count| count >= 2), "{node}: {entries:?}");
+        let relays = world.neighbours(node).into_iter().filter(|it| it.index() >= 96);
+        all.push(relays.count());
+    }
+    let (most, mean) = (all.iter().max().unwrap(), all.iter().sum::<usize>() / all.len());
+    assert!(mean <= 14 && *most <= 2 * mean, "{most} at most, {mean} on average");
+}
+
+#[test]
+fn a_relay_at_rest_sends_nothing_and_hears_of_a_new_store_from_few() {
+    let mut world = World::running(eight_cells(2));
+    world.run_for(40 * SECOND);
+    let relays = world.relays();
+    let sent = |world: &World| relays.iter().map(|&it| world.traffic(it).frames).sum::<u64>();
+    let before = sent(&world);
+    world.run_for(300 * SECOND);
+    assert_eq!(sent(&world), before);
+
+    let store = world.add(Role::Store);
+    world.start(store);
+    world.run_for(5 * SECOND);
+    assert!(world.statuses(&relays).iter().all(|status| status.stores == 97));
+    let each = (sent(&world) - before) / relays.len() as u64;
+    assert!(each <= 12, "{each} frames from each relay");
+}
+
+#[test]
+fn a_node_on_an_old_or_empty_disk_finds_every_silent_partner() {
+    let mut settings = Settings { cells: Some(8), encode: false, ..lossy(3, 48, 150) };
+    settings.ledger.checkpoint_interval = SECOND;
+    let mut world = World::running(settings);
+    let nodes: Vec<_> = world.nodes().collect();
+    let victims = [nodes[0], nodes[1], nodes[100], nodes[101]];
+    let old = victims.map(|node| world.disk(node).snapshot());
+    // Its later partners are on no list that the old disk has.
+    for _ in 0..50 {
+        let relay = world.add(Role::Relay);
+        world.start(relay);
+    }
+    let nodes: Vec<_> = world.nodes().collect();
+    world.run_for(5 * SECOND);
+    offer(&mut world, &nodes, 4, 12 * SECOND);
+    world.run_for(150 * SECOND);
+    for (number, (node, old)) in victims.into_iter().zip(old).enumerate() {
+        let before = checkpoints(&mut world, node);
+        assert!(before.len() >= 8, "{node} has {} partners", before.len());
+        world.kill(node);
+        world.swap_disk(node, if number % 2 == 0 { old } else { Disk::default() });
+        // The stores of its cell restart meanwhile, so only their disks remember.
+        let home = |&it: &Node| it != node && cell(&world, it) == cell(&world, node);
+        for store in world.stores().into_iter().filter(home).collect::<Vec<_>>() {
+            world.power_cut(store);
+            world.start(store);
+        }
+        world.run_for(SECOND);
+        world.start(node);
+        world.run_for(10 * SECOND);
+        let after = checkpoints(&mut world, node);
+        let lost = before.iter().filter(|(id, _)| after.iter().all(|it| it.0 != *id)).count();
+        assert_eq!(lost, 0, "{node} had {}", before.len());
+        assert_eq!(world.disagreements(&nodes), []);
+    }
+}
+
+#[test]
+fn dead_neighbours_cost_few_dials_and_a_cut_off_node_says_so() {
+    let mut world = World::running(eight_cells(4));
+    let nodes: Vec<_> = world.nodes().collect();
+    let (relay, neighbours) = (nodes[639], world.neighbours(nodes[639]).len());
+    let cut = world.partition(&[relay], Blocks::Both);
+    world.send(relay, &topic(0), b"hello");
+    world.run_for(6 * SECOND);
+    assert!(world.status(relay).not_ready.is_some_and(|it| it.contains("no other node")));
+    offer(&mut world, &[relay], 20, 30 * SECOND);
+    let before = world.traffic(relay).dials;
+    world.run_for(20 * SECOND);
+    let dials = world.traffic(relay).dials - before;
+    assert!(dials <= 3 * 20, "{dials} dials");
+    world.heal(cut);
+    world.run_for(5 * SECOND);
+    assert!(world.neighbours(relay).len() >= neighbours);
+    assert_eq!(world.status(relay).not_ready, None);
 }

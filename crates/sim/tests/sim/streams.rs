@@ -323,14 +323,14 @@ fn wrong_clocks_do_not_make_a_stream_ask_the_keepers_about_each_message() {
     }
 }
 
-/// Has every neighbour that is in line with the topic's cell refuse this node's streams.
+/// Has every neighbour in the topic's cell refuse this node's streams.
 #[derive(Default)]
 struct Shunned(Set<LinkId>);
 
 impl Filter for Shunned {
     fn on_input(&mut self, _: Now, input: Input, pass: &mut Pass) {
         if let Input::Frame { link, frame: Frame::Place(place) } = &input
-            && place.cell.distance(topic(0).id().prefix()) < 2
+            && place.cell.distance(topic(0).id().prefix()) == 0
         {
             self.0.insert(*link);
         }
@@ -354,7 +354,7 @@ impl Filter for Shunned {
 fn a_stream_takes_a_detour_when_all_the_nearest_relays_refuse_it() {
     let mut world = World::running(Settings { cells: Some(16), ..lossy(1, 32, 40) });
     let cell = |world: &World, node| Cell::new(world.id(node).prefix(), 32, Some(16));
-    let far = |&node: &Node| cell(&world, node).distance(topic(0).id().prefix()) == 2;
+    let far = |&node: &Node| cell(&world, node).distance(topic(0).id().prefix()) == 1;
     let reader = world.relays().into_iter().find(far).unwrap();
     let build = |setup, now| filter(Box::new(Core::new(setup, now)), Shunned::default());
     world.set_build(reader, Arc::new(build));

@@ -1,0 +1,185 @@
+//! The list of a node's partners, kept by others for the day that its own disk is old or empty.
+//!
+//! A node deposits the list with the first three keepers of its position, and recalls it after
+//! every start. It deposits with none that has not answered, so a short list replaces no long one.
+
+use base::{Map, NodeId, Set, codec};
+
+use super::absent::MAX_ABSENT;
+use crate::wire::meeting::{Contact, Note};
+
+/// The most contacts that a store keeps for all owners. The longest unchanged deposit goes first.
+const MAX_KEPT: usize = 1 << 17;
+/// Additions after which the whole list is sent again, so that the holder drops what we have.
+const MAX_ADDED: usize = 256;
+
+/// The owner's side.
+#[derive(Default)]
+pub struct Depositor {
+    list: Vec<Contact>,
+    /// What was added to it since a whole list last went to all holders, in order.
+    added: Vec<Contact>,
+    holders: Map<NodeId, Holder>,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Holder {
+    Asked,
+    /// It has answered in this run, and needs the whole list.
+    Answered,
+    /// It has the list, with so many of the additions.
+    Current(usize),
+}
+
+impl Depositor {
+    pub fn set(&mut self, mut list: Vec<Contact>) {
+        list.drain(..list.len().saturating_sub(MAX_ABSENT));
+        let known: Set<_> = self.list.iter().collect();
+        self.added.extend(list.iter().filter(|it| !known.contains(it)));
+        self.list = list;
+        let current = |it: &Holder| matches!(it, Holder::Current(_));
+        if self.added.len() > MAX_ADDED || !self.holders.values().any(current) {
+            self.added = Vec::new();
+            self.holders
+                .values_mut()
+                .filter(|it| current(it))
+                .for_each(|it| *it = Holder::Answered);
+        }
+    }
+
+    /// Whether to send `Recall` to a peer that may remember, now that its link is ready.
+    pub fn asks(&mut self, peer: NodeId) -> bool {
+        !self.holders.contains_key(&peer) && self.holders.insert(peer, Holder::Asked).is_none()
+    }
+
+    /// Whether we asked for this answer.
+    pub fn on_recalled(&mut self, peer: NodeId) -> bool {
+        let asked = self.holders.get_mut(&peer).filter(|it| **it == Holder::Asked);
+        asked.map(|holder| *holder = Holder::Answered).is_some()
+    }
+
+    /// What was sent on the link may be lost, and so may the peer's disk.
+    pub fn on_link_down(&mut self, peer: &NodeId) {
+        match self.holders.get_mut(peer) {
+            Some(Holder::Asked) => _ = self.holders.swap_remove(peer),
+            Some(holder) => *holder = Holder::Answered,
+            None => {}
+        }
+    }
+
+    /// What `holder` has yet to be sent.
+    pub fn update_for(&mut self, holder: &NodeId) -> Option<Note> {
+        let holder = self.holders.get_mut(holder)?;
+        let (whole, contacts) = match *holder {
+            Holder::Asked => return None,
+            Holder::Answered => (true, self.list.clone()),
+            Holder::Current(sent) => (false, self.added[sent..].to_vec()),
+        };
+        *holder = Holder::Current(self.added.len());
+        (!contacts.is_empty()).then_some(Note::Deposit { whole, contacts })
+    }
+}
+
+/// The holder's side. Each deposit is the last whole list, and what was added since.
+#[derive(Default)]
+pub struct Vault {
+    deposits: Map<NodeId, (Vec<Contact>, Vec<Contact>)>,
+    unsaved: Set<NodeId>,
+}
+
+impl Vault {
+    pub fn open(saved: Vec<(Vec<u8>, Vec<u8>)>) -> Self {
+        let read = |(owner, value): (Vec<u8>, Vec<u8>)| {
+            Some((NodeId(owner.try_into().ok()?), codec::decode(&value).ok()?))
+        };
+        Self { deposits: saved.into_iter().filter_map(read).collect(), unsaved: Set::default() }
+    }
+
+    pub fn add(&mut self, owner: NodeId, whole: bool, mut contacts: Vec<Contact>) {
+        let (mut list, mut added) = self.deposits.shift_remove(&owner).unwrap_or_default();
+        if whole {
+            // An addition may have overtaken the list that it adds to.
+            let named: Set<_> = contacts.iter().map(|it| it.id).collect();
+            contacts.extend(added.drain(..).filter(|it| !named.contains(&it.id)));
+            contacts.truncate(MAX_ABSENT + MAX_ADDED);
+            list = contacts;
+        } else {
+            added.extend(contacts);
+            added.drain(..added.len().saturating_sub(MAX_ADDED));
+        }
+        list.shrink_to_fit();
+        added.shrink_to_fit();
+        self.deposits.insert(owner, (list, added));
+        self.unsaved.insert(owner);
+        // An empty deposit takes room too.
+        let weight = |(list, added): &(Vec<_>, Vec<_>)| list.len() + added.len() + 16;
+        let mut kept: usize = self.deposits.values().map(weight).sum();
+        while kept > MAX_KEPT
+            && let Some((oldest, deposit)) = self.deposits.shift_remove_index(0)
+        {
+            kept -= weight(&deposit);
+            self.unsaved.insert(oldest);
+        }
+    }
+
+    pub fn of(&self, owner: &NodeId) -> impl Iterator<Item = Contact> {
+        let deposit = self.deposits.get(owner).into_iter();
+        deposit.flat_map(|(list, added)| added.iter().rev().chain(list)).copied()
+    }
+
+    pub fn take_unsaved(&mut self) -> impl Iterator<Item = (NodeId, Option<Vec<u8>>)> {
+        let owners = std::mem::take(&mut self.unsaved).into_iter();
+        owners.map(|owner| (owner, self.deposits.get(&owner).map(codec::encode)))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn contact(number: u32) -> Contact {
+        let mut id = [0; 32];
+        id[..4].copy_from_slice(&number.to_be_bytes());
+        Contact { id: NodeId(id), address: ([127, 0, 0, 1], 1).into() }
+    }
+
+    #[test]
+    fn a_holder_has_every_partner_and_few_others_however_notes_pass_each_other() {
+        let (owner, holder) = (contact(0).id, contact(1).id);
+        let (mut depositor, mut vault) = (Depositor::default(), Vault::default());
+        let (mut rng, mut next) = (fastrand::Rng::with_seed(1), 100);
+        let mut list: Vec<_> = (0..next).map(contact).collect();
+        depositor.set(list.clone());
+        assert!(depositor.asks(holder) && depositor.update_for(&holder).is_none());
+        assert!(depositor.on_recalled(holder) && !depositor.on_recalled(holder));
+        for _ in 0..500 {
+            let mut notes = Vec::new();
+            for _ in 0..2 {
+                list[rng.usize(..100)] = contact(next);
+                next += 1;
+                depositor.set(list.clone());
+                notes.extend(depositor.update_for(&holder));
+            }
+            rng.shuffle(&mut notes);
+            for note in notes {
+                let Note::Deposit { whole, contacts } = note else { unreachable!() };
+                vault.add(owner, whole, contacts);
+            }
+            let saved = vault.take_unsaved().map(|(id, value)| (id.0.to_vec(), value.unwrap()));
+            vault = Vault::open(saved.collect());
+            let held: Vec<_> = vault.of(&owner).collect();
+            assert!(list.iter().all(|it| held.contains(it)));
+            assert!(held.len() <= 100 + 2 * MAX_ADDED);
+        }
+    }
+
+    #[test]
+    fn a_vault_is_bounded() {
+        let mut vault = Vault::default();
+        for owner in 0..64 {
+            vault.add(contact(owner).id, true, (0..9000).map(contact).collect());
+        }
+        assert!((0..64).map(|it| vault.of(&contact(it).id).count()).sum::<usize>() <= MAX_KEPT);
+        assert!(vault.take_unsaved().any(|(_, value)| value.is_none()));
+    }
+}

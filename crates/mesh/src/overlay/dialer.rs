@@ -1,0 +1,179 @@
+//! The budget for dialing, so that recovery costs less than the failure did.
+//!
+//! First tries share a small window, which answers move along. Further tries need a token as well.
+//! A link that comes back earns two, so after a heal the rest follow within a few round trips.
+
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use base::{Bucket, Instant, Map, NodeId, Rate};
+
+use crate::wire::meeting::Contact;
+
+/// Covers a dial and its hello, so that neither is made twice.
+pub const DIALING: Duration = Duration::from_secs(4);
+/// With the three seconds that a dial may take, this keeps a healed link down for under five.
+const REDIAL: Duration = Duration::from_secs(1);
+const WINDOW: usize = 16;
+/// A dial leaves the window after four usual handshakes, within these bounds.
+const LEAST_HOLD: Duration = Duration::from_millis(250);
+const MOST_HOLD: Duration = Duration::from_secs(3);
+/// Further tries a second: so many, and one for each hundred links.
+const RETRIES: f64 = 2.0;
+const RETRY_BURST: f64 = 16.0;
+/// An address that has not been dialed for this long gets a first try again.
+const FORGET: Duration = Duration::from_secs(60);
+
+#[derive(Clone, Copy, Debug)]
+pub struct Dial {
+    pub peer: Option<NodeId>,
+    pub address: SocketAddr,
+    /// Our checkpoints may differ, or a group waits for it. It goes first, and needs no token.
+    pub pressing: bool,
+    /// The least time since the last try ended.
+    pub pause: Duration,
+}
+
+impl Dial {
+    pub fn at(address: SocketAddr) -> Self {
+        Self { peer: None, address, pressing: false, pause: REDIAL }
+    }
+
+    pub fn to(contact: Contact) -> Self {
+        Self { peer: Some(contact.id), ..Self::at(contact.address) }
+    }
+}
+
+#[derive(Clone, Copy)]
+struct Attempt {
+    /// When it began or, once it has ended, when it did.
+    at: Instant,
+    ended: bool,
+    /// The tries in a row, this one included.
+    tries: u8,
+}
+
+pub struct Dialer {
+    attempts: Map<SocketAddr, Attempt>,
+    retries: Bucket,
+    rate: Rate,
+    /// How long a handshake has lately taken. It grows when either end is short of CPU.
+    handshake: Duration,
+}
+
+impl Default for Dialer {
+    fn default() -> Self {
+        let (attempts, retries) = Default::default();
+        Self { attempts, retries, rate: Rate::new(RETRIES, RETRY_BURST), handshake: LEAST_HOLD }
+    }
+}
+
+impl Dialer {
+    /// Those of `dials` to make now, for a node with so many `links`.
+    pub fn choose(&mut self, now: Instant, links: usize, mut dials: Vec<Dial>) -> Vec<Dial> {
+        self.rate.per_second = RETRIES + links as f64 / 100.0;
+        let hold = (4 * self.handshake).clamp(LEAST_HOLD, MOST_HOLD);
+        let held = self.attempts.values().filter(|it| !it.ended && now - it.at < hold).count();
+        let mut free = WINDOW.saturating_sub(held);
+        // The longest wait goes first among those that have failed often.
+        dials.sort_by_cached_key(|dial| {
+            let last = self.attempts.get(&dial.address);
+            (!dial.pressing, last.map(|it| (it.tries.min(4), it.at)))
+        });
+        dials.retain(|dial| {
+            let last = self.attempts.get(&dial.address).copied();
+            let rested = |it: Attempt| now - it.at >= if it.ended { dial.pause } else { DIALING };
+            let chosen = free > 0
+                && last.is_none_or(rested)
+                && (last.is_none() || dial.pressing || self.retries.take(now, self.rate, 1.0));
+            if chosen {
+                free -= 1;
+                let tries = last.map_or(1, |it| it.tries.saturating_add(1));
+                self.attempts.insert(dial.address, Attempt { at: now, ended: false, tries });
+            }
+            chosen
+        });
+        dials
+    }
+
+    pub fn is_calling(&self, address: SocketAddr) -> bool {
+        self.attempts.get(&address).is_some_and(|it| !it.ended)
+    }
+
+    pub fn on_connected(&mut self, now: Instant, address: SocketAddr) {
+        if let Some(attempt) = self.attempts.get(&address).filter(|it| !it.ended) {
+            self.handshake = (self.handshake * 7 + (now - attempt.at)) / 8;
+        }
+        self.on_failed(now, address);
+    }
+
+    pub fn on_failed(&mut self, now: Instant, address: SocketAddr) {
+        if let Some(attempt) = self.attempts.get_mut(&address) {
+            (attempt.at, attempt.ended) = (now, true);
+        }
+    }
+
+    /// A peer has let a link stay.
+    pub fn on_met(&mut self, now: Instant) {
+        self.retries.spend(now, self.rate, -2.0);
+    }
+
+    pub fn forget_old(&mut self, now: Instant) {
+        self.attempts.retain(|_, it| now - it.at < FORGET);
+        self.attempts.shrink_to_fit();
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn dials(ports: std::ops::Range<u16>) -> Vec<Dial> {
+        ports.map(|port| Dial::at(([127, 0, 0, 1], port).into())).collect()
+    }
+
+    /// Offers `wanted` ten times a second, where every dial fails at once.
+    fn fail_for(dialer: &mut Dialer, tenths: std::ops::Range<u64>, wanted: &[Dial]) -> Vec<Dial> {
+        let mut made = Vec::new();
+        for now in tenths.map(|tenth| Instant(tenth * 100_000)) {
+            let chosen = dialer.choose(now, 0, wanted.to_vec());
+            chosen.iter().for_each(|dial| dialer.on_failed(now, dial.address));
+            made.extend(chosen);
+        }
+        made
+    }
+
+    #[test]
+    fn dead_peers_cost_two_dials_a_second_and_never_hold_up_a_pressing_one() {
+        let (mut dialer, mut wanted) = (Dialer::default(), dials(0..200));
+        wanted[199].pressing = true;
+        assert!(fail_for(&mut dialer, 0..1, &wanted)[0].pressing);
+        fail_for(&mut dialer, 1..100, &wanted);
+        let made = fail_for(&mut dialer, 100..200, &wanted);
+        let pressing = made.iter().filter(|dial| dial.pressing).count();
+        assert_eq!(pressing, 10);
+        assert!((19..=21).contains(&(made.len() - pressing)), "{}", made.len());
+    }
+
+    #[test]
+    fn after_a_heal_each_answer_brings_two_more_dials() {
+        let (mut dialer, mut wanted) = (Dialer::default(), dials(0..200));
+        fail_for(&mut dialer, 0..100, &wanted);
+        for now in (100..130).map(|tenth| Instant(tenth * 100_000)) {
+            for dial in dialer.choose(now, 0, wanted.clone()) {
+                dialer.on_connected(now, dial.address);
+                dialer.on_met(now);
+                wanted.retain(|it| it.address != dial.address);
+            }
+        }
+        assert!(wanted.is_empty(), "{} are left", wanted.len());
+    }
+
+    #[test]
+    fn unanswered_dials_fill_the_window_for_a_while() {
+        let mut dialer = Dialer::default();
+        let made =
+            [0, 900_000, 1_000_000].map(|at| dialer.choose(Instant(at), 0, dials(0..99)).len());
+        assert_eq!(made, [WINDOW, 0, WINDOW]);
+    }
+}

@@ -1,0 +1,81 @@
+//! Getting the directory, from a bootstrap address or from a node that it refers us to.
+//!
+//! A node hands out whole directories at a bounded rate, and refers other newcomers to its own
+//! links. So a crowd that comes through one address costs it little more than a handshake each.
+
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use base::Instant;
+
+use super::Context;
+use super::dialer::{DIALING, Dial};
+use crate::link::{Link, Links};
+use crate::wire::meeting::{Contact, Contacts};
+
+/// The wait after a try. It doubles with each try of the bootstrap addresses, up to 16 s.
+const PAUSE: Duration = Duration::from_secs(1);
+const MAX_DOUBLINGS: u8 = 4;
+const MAX_REFERRALS: usize = 12;
+
+pub struct Joining {
+    bootstrap: Vec<SocketAddr>,
+    /// The newest last.
+    referrals: Vec<Contact>,
+    tries: u8,
+    next: Instant,
+}
+
+impl Joining {
+    pub fn new(bootstrap: Vec<SocketAddr>) -> Self {
+        Self { bootstrap, referrals: Vec::new(), tries: 0, next: Instant(0) }
+    }
+
+    pub fn is_founder(&self) -> bool {
+        self.bootstrap.is_empty()
+    }
+
+    /// A node that has a directory tries that first, and so spares the address that all share.
+    pub fn postpone(&mut self, now: Instant) {
+        (self.referrals, self.tries, self.next) = (Vec::new(), 0, now + DIALING);
+    }
+
+    pub fn dials(&mut self, now: Instant, links: &Links, rng: &mut fastrand::Rng) -> Vec<Dial> {
+        if now < self.next {
+            return Vec::new();
+        }
+        // They have pauses of their own.
+        let pressing = |dial| Dial { pressing: true, ..dial };
+        if let Some(contact) = self.referrals.pop() {
+            self.next = now + PAUSE;
+            return vec![pressing(Dial::to(contact))];
+        }
+        self.next = now + (PAUSE * (1 << self.tries)).mul_f32(0.5 + rng.f32());
+        self.tries = MAX_DOUBLINGS.min(self.tries + 1);
+        let unlinked = |address: &_| links.all().all(|link| link.reached_at != *address);
+        self.bootstrap.iter().copied().filter(unlinked).map(Dial::at).map(pressing).collect()
+    }
+
+    /// A member that we dialed, for want of a directory, has let us stay.
+    pub fn on_admitted(&mut self, now: Instant) {
+        (self.tries, self.next) = (0, now + DIALING);
+    }
+
+    /// Our only link has sent us on to `contacts`.
+    pub fn on_referred(&mut self, now: Instant, contacts: &[Contact]) {
+        if !contacts.is_empty() {
+            self.referrals.extend(contacts);
+            self.referrals.drain(..self.referrals.len().saturating_sub(MAX_REFERRALS));
+            self.next = now;
+        }
+    }
+}
+
+/// Members that a newcomer could get the directory from.
+pub fn referrals(cx: &Context, rng: &mut fastrand::Rng) -> Contacts {
+    let informed = |it: &&Link| it.member && cx.gossip.is_informed(&it.peer);
+    let known = cx.links.all().filter(informed).filter_map(Link::contact);
+    let mut contacts = rng.choose_multiple(known, Contacts::new().capacity());
+    rng.shuffle(&mut contacts);
+    contacts.into_iter().collect()
+}

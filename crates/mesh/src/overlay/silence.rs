@@ -1,0 +1,40 @@
+//! The few times that a silent link is asked whether it is still there.
+
+use std::time::Duration;
+
+use super::Context;
+use crate::link::{Link, Links};
+use crate::machine::LinkId;
+
+pub const SWEEP_EVERY: Duration = Duration::from_secs(2);
+/// Frees the place of a peer that has gone for good.
+const LONG_SILENCE: Duration = Duration::from_secs(6 * 3600);
+/// Nobody keeps a stranger's address, so it finds out by itself that a partner has restarted.
+const STRANGERS_SILENCE: Duration = Duration::from_secs(4);
+/// A link that dies has been silent this long.
+const DYING: Duration = Duration::from_secs(2);
+
+/// The links to ping in this sweep.
+pub fn due(cx: &Context, member: bool) -> Vec<LinkId> {
+    let silence = |link: &Link| cx.now.instant - link.last_heard;
+    if member {
+        let oldest = cx.links.iter().find(|(_, it)| silence(it) > LONG_SILENCE);
+        return oldest.map(|(id, _)| id).into_iter().collect();
+    }
+    let signed = |link: &Link| cx.ledger.last_checkpoint(&link.peer).is_some();
+    let links = cx.links.iter().filter(|(_, it)| silence(it) > STRANGERS_SILENCE && signed(it));
+    links.map(|(id, _)| id).collect()
+}
+
+/// The links to ping after a neighbour was lost, to tell whether it is we who are cut off.
+pub fn after_loss(cx: &Context, rng: &mut fastrand::Rng) -> Vec<LinkId> {
+    let count = match cx.links.unanswered_losses() {
+        _ if cx.now.instant - cx.links.last_heard() < DYING => 0,
+        1 => Links::ISOLATING_LOSSES - 1,
+        losses => usize::from(losses >= Links::ISOLATING_LOSSES),
+    };
+    if count == 0 {
+        return Vec::new();
+    }
+    rng.choose_multiple(cx.links.iter().filter(|(_, it)| it.is_ready()).map(|(id, _)| id), count)
+}

@@ -1,0 +1,185 @@
+//! One overlay alone, whose peers are played by hand.
+
+use base::Identity;
+use membership::Directory;
+use membership::mint::{self, Mint};
+
+use super::*;
+use crate::wire::frame::{Hello, Place, Welcome};
+
+const STORES: usize = 48;
+
+fn address(number: usize) -> SocketAddr {
+    ([127, 0, 0, 1], 1000 + number as u16).into()
+}
+
+/// Node `me` of a network of four cells, in which the first nodes are stores.
+struct Rig {
+    mint: Mint,
+    nodes: Vec<(Arc<Identity>, Credential)>,
+    directory: Directory,
+    overlay: Overlay,
+    now: Now,
+    links: Links,
+    ledger: Ledger,
+    gossip: Gossip,
+}
+
+impl Rig {
+    fn new(me: usize) -> Self {
+        let mut mint = Mint::new("test", 1, 3);
+        let keys = (0..400).map(|number| Arc::new(mint::identity(1, "node", number)));
+        let nodes: Vec<_> = keys.map(|key| (key.clone(), mint.credential(&key.id()))).collect();
+        let stores = (0..STORES).map(|at| (&*nodes[at].0, nodes[at].1.clone(), address(at)));
+        let directory = mint::provision(mint.charter(), stores);
+        let (charter, now) = (Arc::new(mint.charter().clone()), Now::default());
+        let (key, credential) = nodes[me].clone();
+        let config = Config {
+            id: key.id(),
+            charter: charter.clone(),
+            credential: Some(credential),
+            address: Some(address(me)),
+            bootstrap: Vec::new(),
+            cells: Some(4),
+            seed: 1,
+            partners: None,
+            deposits: Vec::new(),
+        };
+        let ledger =
+            Ledger::new(<_>::default(), key.clone(), charter.network(), vec![], now.instant);
+        let gossip = Gossip::new(charter, key, directory.clone(), Vec::new(), now.instant);
+        let (overlay, links) = (Overlay::new(config, now.instant), Links::default());
+        let mut rig = Self { mint, nodes, directory, overlay, now, links, ledger, gossip };
+        rig.call(Overlay::on_directory);
+        rig
+    }
+
+    /// Returns what the overlay asks of the shell.
+    fn call(&mut self, call: impl FnOnce(&mut Overlay, &mut Context)) -> Vec<Output> {
+        let Self { overlay, now, links, ledger, gossip, .. } = self;
+        let (cx, mut outputs) = (&mut Context { now: *now, links, ledger, gossip }, Vec::new());
+        call(overlay, cx);
+        while let Some(action) = overlay.poll() {
+            match action {
+                Action::Output(output) => outputs.push(output),
+                Action::Closed(_, link) => overlay.on_closed(cx, &link),
+                Action::Replay(id, Frame::Place(place)) => overlay.on_place(cx, id, *place),
+                Action::Replay(id, frame) => overlay.on_early_frame(cx, id, frame),
+                _ => {}
+            }
+        }
+        cx.links.check();
+        outputs
+    }
+
+    fn id(&self, node: usize) -> NodeId {
+        self.nodes[node].0.id()
+    }
+
+    fn is_near(&self, node: usize) -> bool {
+        self.links.cell().distance(self.directory.position_of(&self.id(node))) == 0
+    }
+
+    /// A link to `node` comes up. Its welcome overtakes its hello.
+    fn meet(&mut self, id: u64, node: usize, dialed: bool, seeks: bool) -> Vec<Output> {
+        let (id, peer) = (LinkId(id), self.id(node));
+        let cell = self.links.cell().at(self.directory.position_of(&peer));
+        let place =
+            Place { revision: 1, cell, welcome: Welcome::Neighbour, contacts: <_>::default() };
+        let hello = Hello {
+            credential: Some(self.nodes[node].1.clone()),
+            operator: None,
+            address: Some(address(node)),
+            directory: self.directory.version(),
+            clock: self.now.wall,
+            checkpoint: None,
+            seeks,
+        };
+        self.call(|overlay, cx| {
+            overlay.on_link_up(cx, id, peer, address(node), dialed);
+            overlay.on_early_frame(cx, id, Frame::Place(Box::new(place)));
+            overlay.on_early_frame(cx, id, Frame::Hello(Box::new(hello)));
+        })
+    }
+}
+
+fn place(outputs: &[Output]) -> &Place {
+    let places = outputs.iter().filter_map(|output| match output {
+        Output::Send { frame: Frame::Place(place), .. } => Some(place),
+        _ => None,
+    });
+    places.last().expect("every hello is answered")
+}
+
+#[test]
+fn a_node_needs_every_keeper_of_every_topic_in_its_cell() {
+    for me in [0, 1, 100, 101, 102] {
+        let rig = Rig::new(me);
+        let span = rig.links.cell().span();
+        for position in [span.first, span.last, span.first + (span.last - span.first) / 2] {
+            let mut keepers = rig.directory.group(position).keepers.iter();
+            assert!(keepers.all(|id| *id == rig.id(me) || rig.links.keepers().contains(id)));
+        }
+    }
+}
+
+#[test]
+fn a_store_introduces_itself_and_each_node_of_its_cell_in_turn() {
+    let mut rig = Rig::new(0);
+    let (near, far): (Vec<_>, Vec<_>) = (STORES..400).partition(|&node| rig.is_near(node));
+    near[..9].iter().for_each(|&node| drop(rig.meet(node as u64, node, false, false)));
+    let callers = far
+        .into_iter()
+        .filter(|&node| rig.overlay.plan.role_of(&rig.directory, &rig.id(node)) == Role::Entry);
+    let mut named = base::Map::<_, usize>::default();
+    for node in callers.take(30).collect::<Vec<_>>() {
+        let outputs = rig.meet(node as u64, node, false, true);
+        let Place { welcome, contacts, .. } = place(&outputs);
+        assert_eq!(*welcome == Welcome::Neighbour, contacts.is_empty());
+        *named.entry(contacts.last().map(|it| it.id)).or_default() += 1;
+    }
+    assert_eq!(named.into_values().collect::<Vec<_>>(), [3; 10]);
+}
+
+#[test]
+fn entries_are_bounded_but_a_cell_that_lacks_them_finds_room() {
+    let mut rig = Rig::new(100);
+    let seat = |node| rig.links.cell().at(rig.id(node).prefix());
+    let last = rig.links.cell().others().last().unwrap();
+    let far = (101..400).filter(|&node| !rig.is_near(node));
+    let (late, crowd): (Vec<_>, Vec<_>) = far.partition(|&node| seat(node) == last);
+    let mut welcomed = |nodes: &[usize]| {
+        let welcome = |&&node: &&usize| {
+            place(&rig.meet(node as u64, node, false, false)).welcome == Welcome::Neighbour
+        };
+        nodes.iter().filter(welcome).count()
+    };
+    assert_eq!((welcomed(&crowd), welcomed(&late)), (4 * 4 + 32, 2));
+    assert_eq!(rig.links.len(), 50 + 64);
+}
+
+#[test]
+fn of_two_links_that_cross_both_ends_keep_the_one_that_the_lower_id_dialed() {
+    for (me, peer) in [(0, 1), (1, 0)] {
+        for dialed_first in [true, false] {
+            let mut rig = Rig::new(me);
+            rig.meet(1, peer, dialed_first, false);
+            rig.meet(2, peer, !dialed_first, false);
+            let (_, link) = rig.links.to(&rig.id(peer)).unwrap();
+            assert_eq!((rig.links.len(), link.dialed), (1, rig.id(me) < rig.id(peer)));
+        }
+    }
+}
+
+#[test]
+fn a_revoked_member_loses_its_link_and_returns_as_a_stranger() {
+    let mut rig = Rig::new(0);
+    rig.meet(1, 99, false, false);
+    rig.meet(2, 100, false, false);
+    let revocation = rig.mint.founder(99 % 3).revoke(rig.nodes[99].1.chain()).unwrap();
+    rig.gossip.revoke(rig.now.instant, revocation).unwrap();
+    rig.call(Overlay::on_directory);
+    assert_eq!(rig.links.ids(), [LinkId(2)]);
+    rig.meet(3, 99, false, false);
+    assert!(!rig.links[LinkId(3)].member);
+}
