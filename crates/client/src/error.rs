@@ -2,6 +2,7 @@
 
 use std::borrow::Cow;
 use std::fmt;
+use std::time::Duration;
 
 use hyper::StatusCode;
 use serde::{Deserialize, Serialize};
@@ -42,11 +43,23 @@ pub struct Refusal {
     pub code: Code,
     /// The cause and the remedy.
     pub message: Cow<'static, str>,
+    #[serde(skip)]
+    retry_after: Option<Duration>,
 }
 
 impl Refusal {
     pub fn new(code: Code, message: impl Into<Cow<'static, str>>) -> Self {
-        Self { code, message: message.into() }
+        Self { code, message: message.into(), retry_after: None }
+    }
+
+    pub fn with_retry_after(self, wait: Duration) -> Self {
+        Self { retry_after: Some(wait), ..self }
+    }
+
+    /// How long to wait before trying again, if that could help. Only a node knows more than the code says.
+    pub fn retry_after(&self) -> Option<Duration> {
+        let usual = Duration::from_secs(if self.code == Code::OverQuota { 10 } else { 1 });
+        self.code.is_temporary().then(|| self.retry_after.unwrap_or(usual))
     }
 }
 

@@ -224,3 +224,37 @@ async fn a_flood_of_pages_leaves_a_light_reader_served() {
     assert!(errors.is_empty(), "{} of 100 failed, as in {}", errors.len(), errors[0]);
     victim.assert_unharmed().await;
 }
+
+#[tokio::test]
+async fn one_user_leaves_the_others_their_part_of_the_allowance() {
+    let (binary, dir) = (Path::new(env!("CARGO_BIN_EXE_ledgerpost")), TempDir::new().unwrap());
+    let small = [Setting::new("store.max_bytes", "600MB")];
+    let mut cluster = Cluster::open(binary, dir.path(), &Shape::new(4, 3), &small).unwrap();
+    cluster.start().await.unwrap();
+    let node = &cluster.nodes()[3];
+    let allowance =
+        node.endpoint().status().await.unwrap().other["allowance"]["store_bytes"].as_u64();
+    let mut taken = Vec::new();
+    for name in ["eve", "ada"] {
+        let user = User { name: name.into(), rate: Some(10_000), burst: None };
+        let token = node.endpoint().create_user(&user).await.unwrap();
+        let client = Client::connect(Endpoint::new(&node.api, &token).unwrap()).await.unwrap();
+        let client = client.retry_for(Duration::ZERO);
+        for count in 0.. {
+            if let Err(error) = client.publish(&format!("{name}{count}"), &WORST_PAYLOAD[..]).await
+            {
+                assert!(error.to_string().starts_with("over_quota: this user has"), "{error}");
+                taken.push(count * WORST_PAYLOAD.len() as u64);
+                break;
+            }
+        }
+    }
+    println!("{taken:?} of {allowance:?}");
+    for (bytes, part) in taken.into_iter().zip([2, 4]) {
+        let (expected, message) = (allowance.unwrap() / part, WORST_PAYLOAD.len() as u64);
+        assert!(bytes.abs_diff(expected) <= message + expected / 100, "{bytes} for {expected}");
+    }
+    // The network has refused the node nothing.
+    Client::connect(node.endpoint()).await.unwrap().publish("a", "hi").await.unwrap();
+    assert_eq!(node.endpoint().status().await.unwrap().counters["publishes_refused"], 0);
+}

@@ -20,20 +20,22 @@ impl From<Refusal> for Failure {
 
 impl IntoResponse for Failure {
     fn into_response(self) -> Response {
-        let header = |name, value| Some([(name, HeaderValue::from_static(value))]);
-        let (status, header) = match self.0.code {
-            Code::Invalid => (StatusCode::BAD_REQUEST, None),
-            Code::Unauthorized => (StatusCode::UNAUTHORIZED, header(WWW_AUTHENTICATE, "Bearer")),
-            Code::Forbidden => (StatusCode::FORBIDDEN, None),
-            Code::NotFound => (StatusCode::NOT_FOUND, None),
-            Code::TooLarge => (StatusCode::PAYLOAD_TOO_LARGE, None),
-            Code::Throttled => (StatusCode::TOO_MANY_REQUESTS, header(RETRY_AFTER, "1")),
-            Code::OverQuota => (StatusCode::TOO_MANY_REQUESTS, header(RETRY_AFTER, "10")),
-            Code::Overloaded | Code::Unavailable => {
-                (StatusCode::SERVICE_UNAVAILABLE, header(RETRY_AFTER, "1"))
-            }
+        let status = match self.0.code {
+            Code::Invalid => StatusCode::BAD_REQUEST,
+            Code::Unauthorized => StatusCode::UNAUTHORIZED,
+            Code::Forbidden => StatusCode::FORBIDDEN,
+            Code::NotFound => StatusCode::NOT_FOUND,
+            Code::TooLarge => StatusCode::PAYLOAD_TOO_LARGE,
+            Code::Throttled | Code::OverQuota => StatusCode::TOO_MANY_REQUESTS,
+            Code::Overloaded | Code::Unavailable => StatusCode::SERVICE_UNAVAILABLE,
         };
-        (status, header, Json(self.0)).into_response()
+        let challenge =
+            (self.0.code == Code::Unauthorized).then_some([(WWW_AUTHENTICATE, "Bearer")]);
+        let wait = self
+            .0
+            .retry_after()
+            .map(|wait| [(RETRY_AFTER, HeaderValue::from(wait.as_secs().max(1)))]);
+        (status, challenge, wait, Json(self.0)).into_response()
     }
 }
 

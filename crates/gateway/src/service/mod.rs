@@ -117,12 +117,27 @@ impl Service {
 
     /// Must run for subscribers to hear anything.
     pub async fn run(self: Arc<Self>) {
-        tokio::join!(self.hub.run(), self.record_activity(), self.clone().roll_usage());
+        tokio::join!(
+            self.hub.run(),
+            self.record_activity(),
+            self.follow_allowance(),
+            self.clone().roll_usage()
+        );
     }
 
     pub fn reload(&self, config: &Config, admin_token: &Token) {
         self.users.reload(config, admin_token);
         self.blocked.store(Arc::new(config.blocked.clone()));
+    }
+
+    /// It changes most while the node is first learning of the stores.
+    async fn follow_allowance(&self) {
+        let mut pause = Duration::from_millis(100);
+        loop {
+            tokio::time::sleep(pause).await;
+            pause = USAGE_INTERVAL.min(2 * pause);
+            _ = self.status().await;
+        }
     }
 
     async fn roll_usage(self: Arc<Self>) {
@@ -153,7 +168,11 @@ impl Service {
 
     pub async fn status(&self) -> Result<Box<mesh::Status>, Refusal> {
         match self.ask(Command::Status).await? {
-            Reply::Status(status) => Ok(status),
+            Reply::Status(status) => {
+                let amounts = status.allowance.map(|it| [it.store_bytes, it.read_bytes]);
+                self.users.commons.set_allowance(amounts.unwrap_or([u64::MAX; 2]));
+                Ok(status)
+            }
             other => unreachable!("the core answered Status with {other:?}"),
         }
     }
@@ -257,5 +276,5 @@ fn refused(refusal: base::Refusal) -> Refusal {
         _ if refusal.is_for_load() => Code::Overloaded,
         _ => Code::Unavailable,
     };
-    Refusal::new(code, refusal.to_string())
+    Refusal::new(code, refusal.to_string()).with_retry_after(refusal.retry_after())
 }

@@ -62,7 +62,6 @@ impl Commons {
     }
 
     /// What the node may publish and read in 30 days.
-    #[cfg_attr(not(test), expect(dead_code, reason = "the core gives no estimate yet"))]
     pub fn set_allowance(&self, [publish, read]: Amounts) {
         let amounts = [publish, read / MONTH * READ_DAYS];
         self.0.iter().zip(amounts).for_each(|(it, bytes)| it.allowance.store(bytes, Relaxed));
