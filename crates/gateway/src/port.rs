@@ -63,6 +63,6 @@ impl Port {
 impl Drop for Port {
     fn drop(&mut self) {
         self.workers.stop();
-        self.service.users.roll_usage(true);
+        self.service.users.close();
     }
 }

@@ -7,7 +7,7 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use base::MAX_RECORD;
 use client::{Code, Refusal};
@@ -23,6 +23,8 @@ use super::usage::Kind;
 const WINDOW: usize = 512 << 10;
 const MAX_RUNNING: usize = 32;
 const MAX_WAITING: usize = 1024;
+/// While a page of theirs has waited this long, a user's next ones are refused at once.
+const MAX_WAIT: Duration = Duration::from_secs(2);
 const MAX_PAGE_BYTES: usize = 4 << 20;
 /// A user who already holds much memory gets pages of this size, or of so much a message.
 const SHORT_PAGE_BYTES: usize = 128 << 10;
@@ -52,7 +54,8 @@ impl Reads {
     /// `command` is a [`Command::History`] or a [`Command::More`].
     pub fn ask(&mut self, user: &Arc<User>, call: Call, command: Command, turns: &mut Turns) {
         let queue = self.queues.entry(user.number).or_default();
-        if queue.waiting.len() >= MAX_WAITING {
+        let is_slow = queue.waiting.front().is_some_and(|(asked, ..)| asked.elapsed() > MAX_WAIT);
+        if is_slow || queue.waiting.len() >= MAX_WAITING {
             return turns.refused.push((call, too_many()));
         }
         queue.waiting.push_back((Instant::now(), call, command));
@@ -68,7 +71,7 @@ impl Reads {
         // A page is encoded a few messages at a time.
         let longest = messages.iter().max_by_key(|it| it.payload.len());
         memory.settle(2 * size + longest.map_or(0, weight));
-        user.recent_page.store(size.max(user.recent_page.load(Relaxed) / 8 * 7), Relaxed);
+        user.recent_page.store(size.max(user.recent_page.load(Relaxed) / 4 * 3), Relaxed);
         self.queues.get_mut(&user.number).expect("it has a page under way").running -= 1;
         self.advance(&user, turns);
         Some(memory)

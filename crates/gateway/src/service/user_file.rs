@@ -1,7 +1,7 @@
 //! Keeps the users on disk, and notices a backup that was put in their place.
 //!
 //! `users.json` is one JSON object with every user, and then a line for each change since. It is
-//! written anew at each start, and when the changes outnumber the users.
+//! written anew when the node starts or stops, and when the changes outnumber the users.
 //!
 //! Two files in the data folder guard against a backup. `revoked-tokens` has a hash a line, so a
 //! token stays revoked unless that folder goes back too. `users-written` has the time at which the
@@ -103,6 +103,16 @@ impl UserFile {
     pub fn confirm(&mut self) -> io::Result<()> {
         let was = std::mem::take(&mut self.restored);
         self.rewrite().inspect_err(|_| self.restored = was)
+    }
+
+    /// Leaves one plain JSON object, as other programs expect.
+    pub fn compact(&mut self) -> io::Result<()> {
+        // Somebody may have put another file there, which the next start must see.
+        if self.changes.is_some_and(|changes| changes > 0) && !self.is_foreign()? {
+            self.rewrite()
+        } else {
+            Ok(())
+        }
     }
 
     /// Makes `change` once it is on disk.

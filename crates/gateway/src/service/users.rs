@@ -190,8 +190,15 @@ impl Users {
         Ok(())
     }
 
+    /// Saves what is left, as the node stops.
+    pub fn close(&self) {
+        self.roll_usage(true);
+        let compacted = self.state.lock().file.compact();
+        compacted.unwrap_or_else(|error| tracing::warn!(%error, "cannot write {FILE}"));
+    }
+
     /// Lets old use lapse, and saves the rest if it is time, or the `last` chance. Waits for the disk.
-    pub fn roll_usage(&self, last: bool) {
+    pub(super) fn roll_usage(&self, last: bool) {
         let mut state = self.state.lock();
         let (users, now): (Vec<_>, _) =
             (self.by_token_hash.read().values().cloned().collect(), clock::wall_clock());

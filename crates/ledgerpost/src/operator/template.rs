@@ -1,6 +1,6 @@
 //! The commented config that `join` writes.
 
-use node::{Config, StoreConfig};
+use node::{Config, Size, StoreConfig};
 use serde::Serialize;
 use toml::Value;
 
@@ -11,7 +11,8 @@ pub fn render(config: &Config) -> String {
     let time = |time| value(humantime::format_duration(time).to_string());
     let store = if config.store.is_some() { "" } else { "# " };
     format!(
-        r#"# A Ledgerpost node. Restart it after a change; `ledgerpost doctor` checks the result.
+        r#"# A Ledgerpost node. After a change run `ledgerpost doctor`, then restart it or, for what is marked
+# (reload), send it SIGHUP.
 # Paths start at this file's folder. Sizes, rates and times take units: "50GB", "20Mbit/s", "90s".
 # A setting behind a # shows its default or an example. configuration.md lists the rarer ones.
 
@@ -57,13 +58,17 @@ monthly_traffic = {monthly_traffic}
 [api]
 # Where this node's own users connect. Beyond loopback, set `tls` too.
 listen = {api_listen}
-# The admin's token. Give others their own with `ledgerpost user add`.
+# The admin's token (reload). Give others their own with `ledgerpost user add`.
 token_file = {token_file}
 # The sender of what the admin publishes.
 # admin_name = {admin_name}
 # Requests a second for each user, unless set for that user.
 # user_rate = {user_rate}
-# PEM files: the certificate with its chain, and its key.
+# The most that each user may use in 30 days, unless set for that user (reload).
+# user_quota = {{ publish = {publish}, read = {read} }}
+# Topics, and ids of nodes whose messages this node's users are not served (reload).
+# blocked = {{ topics = [], origins = [] }}
+# PEM files: the certificate with its chain, and its key. Renewed files are noticed.
 # tls = {{ certificate = "fullchain.pem", key = "privkey.pem" }}
 
 # With this table the same users can connect with an IRC client.
@@ -92,6 +97,8 @@ token_file = {token_file}
         token_file = value(&api.token_file),
         admin_name = value(&api.admin_name),
         user_rate = api.user_rate,
+        publish = value(Size(api.user_quota.publish.0)),
+        read = value(Size(api.user_quota.read.0)),
         irc_listen = value(gateway::IrcConfig::default().listen),
     )
 }
@@ -109,7 +116,7 @@ fn optional(key: &str, set: Option<impl Serialize>, example: impl Serialize) -> 
 
 #[cfg(test)]
 mod tests {
-    use node::{Rate, Size};
+    use node::Rate;
 
     use super::*;
 

@@ -6,7 +6,7 @@ use std::net::{Ipv4Addr, SocketAddr};
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, bail, ensure};
 use base::NodeId;
 use serde::{Deserialize, Serialize};
 use toml::de::DeTable;
@@ -168,7 +168,14 @@ impl Impairment {
 impl Config {
     /// Reads and checks a file. An error names the line and the remedy.
     pub fn load(path: &Path) -> Result<Self> {
-        let config = Self::parse(&files::read_text(path)?);
+        let text = files::read_text(path)?;
+        // It would pass for a file that wants every default.
+        ensure!(
+            !text.trim().is_empty(),
+            "{} is empty; `ledgerpost join` writes one",
+            path.display()
+        );
+        let config = Self::parse(&text);
         let config = config.with_context(|| format!("in {}", path.display()))?;
         let home = std::path::absolute(path)?.parent().expect("a file has a folder").to_owned();
         Ok(Self { home, file: Some(std::path::absolute(path)?), ..config })
@@ -282,5 +289,7 @@ mod tests {
         let loaded = Config::load(&home.path().join("node.toml")).unwrap();
         assert_eq!((&loaded.store, &loaded.impairment), (&config.store, &config.impairment));
         assert_eq!(loaded.resolve(&loaded.data), home.path().join("data"));
+        std::fs::write(home.path().join("node.toml"), "\n").unwrap();
+        assert!(Config::load(&home.path().join("node.toml")).is_err());
     }
 }
