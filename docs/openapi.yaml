@@ -153,7 +153,7 @@ paths:
           description: Ready.
           content:
             application/json:
-              schema: { type: object, required: [ready], properties: { ready: { const: true } } }
+              schema: { type: object, required: [ready], properties: { ready: { const: true }, warning: { type: string } } }
         "503": { $ref: "#/components/responses/Retry" }
 
   /v1/status:
@@ -445,6 +445,7 @@ components:
       properties:
         id: { $ref: "#/components/schemas/NodeId" }
         not_ready: { type: [string, "null"], description: Why the node is not ready. }
+        warning: { type: [string, "null"], description: Trouble that leaves the node ready. }
         member: { type: boolean }
         cell: { $ref: "#/components/schemas/Count" }
         cells: { $ref: "#/components/schemas/Count" }

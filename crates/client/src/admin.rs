@@ -20,6 +20,8 @@ pub struct Status {
     pub id: NodeId,
     /// Why the node is not ready, if it is not.
     pub not_ready: Option<String>,
+    /// Trouble that leaves it ready.
+    pub warning: Option<String>,
     pub member: bool,
     pub cell: u32,
     pub cells: u32,

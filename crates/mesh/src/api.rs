@@ -145,6 +145,8 @@ pub struct Status {
     pub id: NodeId,
     /// Why the node is not ready, if it is not.
     pub not_ready: Option<String>,
+    /// Trouble that leaves it ready.
+    pub warning: Option<String>,
     /// Where another process is running with this store's key.
     pub twin: Option<std::net::SocketAddr>,
     pub member: bool,

@@ -75,6 +75,8 @@ pub enum Input {
     Saved {
         count: usize,
     },
+    /// Saves have begun to fail, or have stopped failing.
+    SaveFault(Option<store::DiskFault>),
     /// Sent after upkeep of the log whenever the condition has changed.
     Condition(Condition),
     /// The transport has sent this much more, with all its overhead.

@@ -10,7 +10,7 @@ use crate::disk::unless_gone;
 use crate::reader::Reader;
 use crate::row::{Period, Row};
 use crate::segment::{Fault, INDEX_BYTES_PER_ROW, Segment};
-use crate::{Append, Disk, Entry, FileName, REARRIVAL, Store, StoreError, frame};
+use crate::{Append, Disk, DiskFault, Entry, FileName, REARRIVAL, Store, StoreError, frame};
 
 /// Bounds the memory of a segment of tiny records.
 const MAX_SEGMENT_ROWS: u32 = 1 << 18;
@@ -40,7 +40,7 @@ impl Store {
     /// [`StoreError::Io`], part of it may turn up at the next start.
     pub fn append(&self, batch: &[Append]) -> Result<(), StoreError> {
         if self.segments().iter().filter(|it| !it.is_sealed()).count() > MAX_UNSEALED {
-            self.seal()?;
+            self.seal().inspect_err(|error| self.note_fault(Some(error)))?;
         }
         self.mending(|_| {
             let mut writer = self.writer.lock();
@@ -99,6 +99,41 @@ impl Store {
         if len > MAX_SEGMENT_BYTES || self.state.read().bytes() + needed > limit {
             return Err(StoreError::Full);
         }
+        let written = self.write(writer, plan, len);
+        self.note_fault(written.as_ref().err());
+        Ok(written?)
+    }
+
+    /// Checks that the folder takes writes. After a failure, it tries a real one and takes it back.
+    pub(crate) fn probe(&self) {
+        let result = self.disk.check_writable();
+        if result.is_ok() && self.state.read().fault.is_none() {
+            return;
+        }
+        let mut writer = self.writer.lock();
+        let result = result.and_then(|()| {
+            writer.undo_failure(&*self.disk)?;
+            let facts = self.segment_for(frame::MAX_FRAME as u64)?.facts;
+            writer.frames = vec![0; frame::MAX_FRAME];
+            writer.write(&*self.disk, facts.number, facts.len)?;
+            writer.failed = Some((facts.number, facts.len));
+            writer.undo_failure(&*self.disk)
+        });
+        self.note_fault(result.as_ref().err());
+    }
+
+    fn note_fault(&self, error: Option<&io::Error>) {
+        let fault = error.map(DiskFault::of);
+        if self.state.read().fault != fault {
+            self.state.write().fault = fault;
+            match error {
+                Some(error) => tracing::error!(%error, "the log takes no writes"),
+                None => tracing::info!("the log takes writes again"),
+            }
+        }
+    }
+
+    fn write(&self, writer: &mut Writer, plan: &[Planned], len: u64) -> io::Result<()> {
         writer.undo_failure(&*self.disk)?;
         let mut segment = self.segment_for(len)?;
         let (number, start) = (segment.facts.number, segment.facts.len);

@@ -168,9 +168,34 @@ pub enum StoreError {
 
 impl From<io::Error> for StoreError {
     fn from(error: io::Error) -> Self {
-        match error.kind() {
-            io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded => Self::Full,
+        match DiskFault::of(&error) {
+            DiskFault::Full => Self::Full,
             _ => Self::Io(error.to_string()),
+        }
+    }
+}
+
+/// Why a disk takes no writes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, thiserror::Error)]
+#[serde(rename_all = "snake_case")]
+pub enum DiskFault {
+    #[error(
+        "the data folder's disk is full or over its quota; make room, or lower store.max_bytes"
+    )]
+    Full,
+    #[error("the data folder is read-only; check its permissions, and how its disk is mounted")]
+    ReadOnly,
+    #[error("the data folder's disk fails to write; see the node's log and the kernel's")]
+    Failing,
+}
+
+impl DiskFault {
+    pub fn of(error: &io::Error) -> Self {
+        use io::ErrorKind::*;
+        match error.kind() {
+            StorageFull | QuotaExceeded | FileTooLarge => Self::Full,
+            ReadOnlyFilesystem | PermissionDenied => Self::ReadOnly,
+            _ => Self::Failing,
         }
     }
 }
@@ -190,6 +215,10 @@ pub struct Condition {
     pub messages: u64,
     pub bytes: u64,
     pub max_bytes: u64,
+    /// The cap leaves so little room that publishes are refused, or soon will be.
+    pub full: bool,
+    /// Set once a write has failed, and until one succeeds. Upkeep keeps trying.
+    pub fault: Option<DiskFault>,
     /// A topic that has taken so much of the room that its publishes should be refused.
     pub crowding: Option<TopicId>,
 }

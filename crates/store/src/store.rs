@@ -16,12 +16,14 @@ use crate::recover::{Survey, recover, segment_lengths};
 use crate::scrub::Scrub;
 use crate::segment::{Fault, Segment};
 use crate::summary::Summaries;
-use crate::{Answer, Condition, Config, Disk, Expiry, Query, StoreError, query};
+use crate::{Answer, Condition, Config, Disk, DiskFault, Expiry, Query, StoreError, query};
 
 /// A topic is crowding the others out once it holds this many times the room that is left...
 const CROWDING_FACTOR: u64 = 4;
 /// ...and more than this share of the cap.
 const CROWDING_SHARE: u64 = 8;
+/// The log counts as full once publishes have less than this share of the cap left.
+const NEARLY_FULL: u64 = 20;
 /// How often a request may find one segment damaged, so that a disk which fails at random ends it.
 const MAX_MENDS: usize = 3;
 
@@ -51,6 +53,7 @@ pub(crate) struct State {
     pub active: Option<(u64, Stamp)>,
     pub history: History,
     pub expiry: Expiry,
+    pub fault: Option<DiskFault>,
     /// Expired segments that are being deleted. The manifest no longer promises them.
     pub doomed: BTreeSet<u64>,
 }
@@ -63,8 +66,14 @@ impl Store {
         let last = found.segments.last().filter(|_| found.resumes);
         let active = last.map(|it| (it.facts.number, it.facts.stored.first.min(now)));
         let (segments, expiry) = (Arc::new(found.segments), Expiry::default());
-        let state =
-            State { segments, active, history: found.history, expiry, doomed: BTreeSet::new() };
+        let state = State {
+            segments,
+            active,
+            history: found.history,
+            expiry,
+            fault: None,
+            doomed: BTreeSet::new(),
+        };
         let store = Self {
             reported: found.history.damage.into(),
             disk: Box::new(disk),
@@ -129,6 +138,8 @@ impl Store {
             messages: state.segments.iter().map(|it| u64::from(it.facts.messages)).sum(),
             bytes,
             max_bytes: self.config.max_bytes,
+            full: room < self.config.max_bytes / NEARLY_FULL,
+            fault: state.fault,
             crowding: (bytes > too_much).then(|| state.topic_above(too_much)).flatten(),
         }
     }

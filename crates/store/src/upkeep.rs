@@ -23,6 +23,7 @@ impl Store {
         report("check its files", self.scrub());
         self.upkeep_indexes();
         self.upkeep_manifest();
+        self.probe();
         self.condition()
     }
 

@@ -15,9 +15,11 @@ use super::extract::{self, Admin};
 use crate::service::{Profile, Quota, Service, Users, invalid};
 
 pub async fn health(State(service): State<Arc<Service>>) -> Result<Json<Value>> {
-    match service.status().await?.not_ready {
-        None => Ok(Json(json!({ "ready": true }))),
-        Some(reason) => Err(Refusal::new(Code::Unavailable, reason).into()),
+    let status = service.status().await?;
+    match (status.not_ready, status.warning) {
+        (None, None) => Ok(Json(json!({ "ready": true }))),
+        (None, Some(warning)) => Ok(Json(json!({ "ready": true, "warning": warning }))),
+        (Some(reason), _) => Err(Refusal::new(Code::Unavailable, reason).into()),
     }
 }
 

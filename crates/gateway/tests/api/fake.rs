@@ -116,6 +116,7 @@ impl Core {
                 twin: None,
                 id: ID,
                 not_ready: self.refusal.map(|refusal| refusal.to_string()),
+                warning: None,
                 member: true,
                 cell: 0,
                 cells: 1,

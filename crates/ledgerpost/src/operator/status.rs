@@ -100,7 +100,11 @@ pub async fn run(args: Args) -> Result<()> {
         ("node", id.to_string()),
         (
             "state",
-            status.not_ready.as_ref().map_or("ready".into(), |it| format!("not ready: {it}")),
+            match (&status.not_ready, &status.warning) {
+                (Some(reason), _) => format!("not ready: {reason}"),
+                (None, Some(warning)) => format!("ready, but {warning}"),
+                (None, None) => "ready".into(),
+            },
         ),
         ("role", role.to_owned()),
         ("network", format!("{stores} stores; this node is in cell {cell} of {cells}")),

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use base::{Identity, NodeId, Refusal, Stamp, TopicId};
 use ledger::{Lane, Ledger, Standing};
-use store::{Answer, Condition, Query, StoreError};
+use store::{Answer, Condition, DiskFault, Query, StoreError};
 
 use super::Core;
 use super::saved::Shelf;
@@ -151,6 +151,14 @@ impl Core {
         let Some(keeper) = &mut self.keeper else { return };
         keeper.handle_condition(self.now, condition);
         self.ledger.allowances_mut().set_disk(condition.max_bytes, condition.bytes);
+    }
+
+    /// `None` once a save has succeeded.
+    pub(super) fn on_save_fault(&mut self, fault: Option<DiskFault>) {
+        self.save_fault = fault;
+        if let Some(keeper) = &mut self.keeper {
+            keeper.handle_save_fault(fault);
+        }
     }
 
     pub(super) fn on_keeper_note(&mut self, id: LinkId, note: KeeperNote) {

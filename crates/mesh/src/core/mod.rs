@@ -6,6 +6,7 @@
 mod audits;
 mod client;
 mod gossip;
+mod health;
 mod keeper;
 mod ledger;
 mod overlay;
@@ -53,6 +54,7 @@ pub struct Core {
     pub(crate) ledger: Ledger,
     pub(crate) gossip: Gossip,
     saving: Saving,
+    save_fault: Option<store::DiskFault>,
     next_tick: Instant,
 
     // Overlay
@@ -163,6 +165,7 @@ impl Core {
             ledger,
             gossip,
             saving: Saving::new(),
+            save_fault: None,
             next_tick: now.instant,
 
             links: Links::default(),
@@ -225,6 +228,7 @@ impl Core {
             Input::Appended { count, result } => self.on_appended(count, result),
             Input::Answered { ticket, result } => self.on_answered(ticket, result),
             Input::Saved { count } => self.on_saved(count),
+            Input::SaveFault(fault) => self.on_save_fault(fault),
             Input::Condition(condition) => self.on_condition(condition),
             Input::Sent { bytes } => self.ledger.allowances_mut().on_sent(now, bytes),
             Input::Delay { link, lane, delay } => self.on_delay(link, lane, delay),

@@ -16,8 +16,11 @@ impl Core {
         let store = self.keeper.as_ref().map(|it| it.status());
         Status {
             id: self.id,
-            not_ready: (self.twin.not_ready().or_else(|| self.not_ready()))
-                .or_else(|| store.as_ref()?.replica.not_ready.clone()),
+            not_ready: (self.twin.not_ready().or_else(|| self.disk_trouble()))
+                .or_else(|| self.not_ready())
+                .or_else(|| store.as_ref()?.replica.not_ready.clone())
+                .or_else(|| self.too_few_stores()),
+            warning: self.warning(),
             twin: self.twin.other(),
             member: self.credential.is_some() && !self.is_barred(),
             cell: self.links.cell().index(),

@@ -18,7 +18,7 @@ use std::sync::Arc;
 use base::{Identity, Instant, NodeId, Now, Record, Refusal, Stamp, TopicId};
 use membership::{Directory, View};
 use replica::{Access, Replica};
-use store::{Answer, Append, Condition, Expiry, Query, StoreError};
+use store::{Answer, Append, Condition, DiskFault, Expiry, Query, StoreError};
 
 use self::answer::Answering;
 use self::inspection::Inspections;
@@ -87,6 +87,7 @@ pub struct Keeper {
     copied: usize,
     lookups: Window<Lookup>,
     condition: Condition,
+    save_fault: Option<DiskFault>,
     /// It has left the directory on purpose, so it does not join again.
     leaving: bool,
     /// No span has become ready since this time.
@@ -135,6 +136,7 @@ impl Keeper {
             copied: 0,
             lookups: Window::default(),
             condition,
+            save_fault: None,
             leaving: false,
             changed: now.instant,
             actions: VecDeque::new(),
@@ -286,6 +288,37 @@ impl Keeper {
     /// Whether this fellow has been found to discard messages.
     pub fn convicts(&self, home: &NodeId) -> bool {
         self.inspections.convicts(home)
+    }
+
+    /// Why the log takes no writes, if somebody must act.
+    pub fn trouble(&self) -> Option<String> {
+        let Condition { bytes, max_bytes, fault, .. } = self.condition;
+        fault.map(|fault| fault.to_string()).or_else(|| {
+            (bytes > max_bytes).then(|| {
+                format!("store.max_bytes is {max_bytes}, below the {bytes} bytes that are stored, so this store takes no more; raise it")
+            })
+        })
+    }
+
+    pub fn warning(&self) -> Option<String> {
+        let (asked, kept) = (self.retention.setting(), self.retention.agreed());
+        if self.condition.full {
+            Some("this store has used over 90% of store.max_bytes, and refuses publishes at 95%; raise it".into())
+        } else if self.condition.crowding.is_some() {
+            Some(
+                "one topic has taken most of store.max_bytes, and its publishes are refused".into(),
+            )
+        } else {
+            kept.filter(|kept| *kept != asked).map(|kept| {
+                let [asked, kept] = [asked, kept].map(humantime::format_duration);
+                format!("store.retention is {asked}, but this store's fellows make it {kept}")
+            })
+        }
+    }
+
+    /// While saves fail, the replica soon cannot let it take writes.
+    pub fn handle_save_fault(&mut self, fault: Option<DiskFault>) {
+        self.save_fault = fault;
     }
 
     pub fn status(&self) -> StoreStatus {

@@ -98,6 +98,12 @@ impl Retention {
         Expiry { now: self.latest(now), retention: self.setting.min(RETENTION) }
     }
 
+    /// The retention, once every fellow's setting is known.
+    pub fn agreed(&self) -> Option<Duration> {
+        let known = self.group.is_some() && self.fellows.values().all(|it| it.setting.is_some());
+        known.then_some(self.expiry.retention)
+    }
+
     pub fn setting(&self) -> Duration {
         self.setting
     }

@@ -6,7 +6,7 @@ use base::{Instant, NodeId, Now, Refusal, Stamp, TopicId};
 use ledger::{Lane, Standing};
 use membership::View;
 use replica::Access;
-use store::{Answer, StoreError};
+use store::{Answer, DiskFault, StoreError};
 
 use super::answer::{self, Answering, Position};
 use super::backlog::{Line, Party};
@@ -65,7 +65,13 @@ impl Keeper {
             Work::Read(read) => self.read(now, host, duty, read),
         });
         if let Err(reason) = result {
-            self.refuse(order.owner, leg, reason);
+            // It cannot catch up, or go on stamping, on a disk that takes no writes.
+            let fault = self
+                .condition
+                .fault
+                .or(self.save_fault)
+                .filter(|_| reason == Refusal::CatchingUp && !order.work.is_read());
+            self.refuse(order.owner, leg, fault.map_or(reason, refusal_for_fault));
         }
     }
 
@@ -201,6 +207,10 @@ impl Keeper {
         let result = Err(Failed::new(1 << leg.slot, reason));
         self.actions.push_back(Action::Served(Outcome { owner, via: LOCAL, result }));
     }
+}
+
+fn refusal_for_fault(fault: DiskFault) -> Refusal {
+    if fault == DiskFault::Full { Refusal::Full } else { Refusal::DiskFailing }
 }
 
 fn refusal_for(error: StoreError) -> Refusal {

@@ -6,7 +6,7 @@ use std::sync::mpsc::{Receiver, RecvTimeoutError, Sender, TryRecvError};
 use std::time::{Duration, Instant};
 
 use mesh::Input;
-use store::{Append, Query, Store};
+use store::{Append, DiskFault, Query, Store};
 
 use super::state::{Change, State};
 use crate::config::Rate;
@@ -112,6 +112,9 @@ pub fn save(mut state: State, queue: Receiver<Vec<Change>>, reporter: Reporter) 
             let Err(error) = state.write(&changes) else { break };
             if !std::mem::replace(&mut failing, true) {
                 tracing::error!(%error, "cannot save the ledger; retrying until the disk has room");
+                let io = if let redb::Error::Io(error) = &error { Some(error) } else { None };
+                reporter
+                    .report(Input::SaveFault(Some(io.map_or(DiskFault::Failing, DiskFault::of))));
             }
             if !open {
                 return;
@@ -120,6 +123,7 @@ pub fn save(mut state: State, queue: Receiver<Vec<Change>>, reporter: Reporter) 
         }
         if failing {
             tracing::info!("the ledger is saved again");
+            reporter.report(Input::SaveFault(None));
         }
         reporter.report(Input::Saved { count });
     }
@@ -147,11 +151,13 @@ mod tests {
             (std::sync::mpsc::channel(), std::sync::mpsc::channel());
         let saver = std::thread::spawn(|| save(state, queue, Reporter { results, waker }));
         saves.send(vec![(vec![1], Some(vec![1]))]).unwrap();
+        assert!(matches!(reports.recv(), Ok(Input::SaveFault(Some(_)))));
         assert!(reports.recv_timeout(Duration::from_millis(100)).is_err());
         saves.send(vec![(vec![1], Some(vec![2]))]).unwrap();
         std::fs::create_dir(&missing).unwrap();
         drop(saves);
         saver.join().unwrap();
+        assert!(matches!(reports.recv(), Ok(Input::SaveFault(None))));
         assert!(matches!(reports.recv(), Ok(Input::Saved { count: 2 })));
         assert_eq!(State::open(missing.join("state.redb")).unwrap().1, [(vec![1], vec![2])]);
     }

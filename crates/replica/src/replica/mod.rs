@@ -369,7 +369,7 @@ impl Replica {
     fn health(&self) -> Health {
         let now = self.cx.now.instant;
         let Condition { bytes, max_bytes, .. } = self.condition;
-        let full = bytes > max_bytes - max_bytes / LAST_ROOM;
+        let full = bytes > max_bytes - max_bytes / LAST_ROOM || self.condition.fault.is_some();
         let copying_for = self.cx.port.copying_since().map_or(Duration::ZERO, |since| now - since);
         if self.retiring {
             Health::Retiring

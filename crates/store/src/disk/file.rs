@@ -112,4 +112,8 @@ impl Disk for FileDisk {
     fn sync_folder(&self) -> io::Result<()> {
         self.folder.sync_all()
     }
+
+    fn check_writable(&self) -> io::Result<()> {
+        Ok(rustix::fs::access(&self.path, rustix::fs::Access::WRITE_OK)?)
+    }
 }

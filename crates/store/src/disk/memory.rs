@@ -27,6 +27,7 @@ struct State {
     unsynced_names: BTreeMap<FileName, Option<File>>,
     capacity: Option<u64>,
     ignore_syncs: bool,
+    read_only: bool,
     changes_left: Option<u64>,
 }
 
@@ -69,6 +70,11 @@ impl MemoryDisk {
         self.0.lock().capacity = bytes;
     }
 
+    /// Makes every change fail.
+    pub fn set_read_only(&self, read_only: bool) {
+        self.0.lock().read_only = read_only;
+    }
+
     /// Makes every sync succeed without doing anything.
     pub fn ignore_syncs(&self, ignore: bool) {
         self.0.lock().ignore_syncs = ignore;
@@ -94,6 +100,7 @@ impl MemoryDisk {
     }
 
     fn change(&self) -> io::Result<MutexGuard<'_, State>> {
+        self.check_writable()?;
         let mut state = self.0.lock();
         if let Some(left) = &mut state.changes_left {
             *left = left.checked_sub(1).ok_or_else(|| io::Error::other("simulated failure"))?;
@@ -103,6 +110,10 @@ impl MemoryDisk {
 }
 
 impl Disk for MemoryDisk {
+    fn check_writable(&self) -> io::Result<()> {
+        if self.0.lock().read_only { Err(ErrorKind::ReadOnlyFilesystem.into()) } else { Ok(()) }
+    }
+
     fn list(&self) -> io::Result<Vec<(FileName, u64)>> {
         let state = self.0.lock();
         Ok(state.files.iter().map(|(name, file)| (*name, file.bytes.len() as u64)).collect())

@@ -23,6 +23,10 @@ pub trait Disk: Send + Sync + 'static {
     fn sync(&self, name: FileName) -> io::Result<()>;
     fn remove(&self, name: FileName) -> io::Result<()>;
     fn sync_folder(&self) -> io::Result<()>;
+    /// Fails if no file could be made, which writes to open files need not show.
+    fn check_writable(&self) -> io::Result<()> {
+        Ok(())
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]

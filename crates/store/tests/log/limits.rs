@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::io;
 
-use store::{Disk, FileName, MemoryDisk, StoreError};
+use store::{Disk, DiskFault, FileName, MemoryDisk, StoreError};
 
 use crate::*;
 
@@ -62,7 +62,9 @@ fn a_full_store_refuses_publishes_then_copies_and_evicts_nothing() {
     let disk = MemoryDisk::new();
     let store = capped(&disk);
     let sent = publishes(START, 5000);
+    assert!(!store.condition().full);
     let published = fill(&store, &sent);
+    assert!(store.condition().full && store.condition().fault.is_none());
     let copies: Vec<_> =
         sent[published..].iter().map(|it| Append { copy: true, ..it.clone() }).collect();
     let copied = fill(&store, &copies);
@@ -168,4 +170,27 @@ fn a_draw_can_pick_any_message_of_the_time_asked_for_and_no_other() {
     });
     let drawn: BTreeSet<_> = drawn.map(|it| it.stored_at).collect();
     assert!(drawn.into_iter().eq(sent[50..150].iter().map(|it| it.stored_at)));
+}
+
+#[test]
+fn a_disk_that_takes_no_writes_is_named_until_it_does_again() {
+    let disk = MemoryDisk::new();
+    let (store, sent) = (capped(&disk), publishes(START, 2000));
+    disk.set_capacity(Some(CAP / 5));
+    let taken = fill(&store, &sent);
+    assert_eq!([(); 2].map(|()| store.upkeep().fault), [Some(DiskFault::Full); 2]);
+    disk.set_capacity(None);
+    assert_eq!(store.upkeep().fault, None);
+
+    disk.set_read_only(true);
+    assert_eq!(store.upkeep().fault, Some(DiskFault::ReadOnly), "without any append");
+    disk.set_read_only(false);
+    disk.fail_after(Some(0));
+    assert_eq!(store.upkeep().fault, Some(DiskFault::Failing));
+    disk.fail_after(None);
+    assert_eq!(store.upkeep().fault, None);
+
+    disk.power_cut(1);
+    let store = capped(&disk);
+    assert_eq!((store.upkeep().damage, listed(&store).len()), (0, taken));
 }

@@ -42,6 +42,8 @@ fn health(status: &Status) -> Result<Finding> {
     let store = Store::of(status)?;
     Ok(if let Some(reason) = &status.not_ready {
         (Verdict::Fail, format!("not ready: {reason}"))
+    } else if let Some(warning) = &status.warning {
+        (Verdict::Warn, format!("ready, but {warning}"))
     } else if store.as_ref().is_some_and(|store| store.log.damage > 0) {
         (Verdict::Warn, "ready, but stored data was found damaged; check the disk".into())
     } else if let Some(silent) = store.and_then(|store| store.silent()) {

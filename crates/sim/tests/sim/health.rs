@@ -1,0 +1,86 @@
+//! A node says what keeps it from its work, and so do its refusals.
+
+use base::Refusal;
+use sim::{Node, World};
+
+use crate::{SECOND, lossy, offer, outcomes, topic};
+
+fn reason(world: &mut World, node: Node) -> String {
+    world.status(node).not_ready.unwrap_or_default()
+}
+
+fn set_disk(world: &World, store: Node, trouble: Option<Refusal>) {
+    let log = &world.disk(store).log;
+    log.set_read_only(trouble == Some(Refusal::DiskFailing));
+    log.set_capacity((trouble == Some(Refusal::Full)).then(|| log.used()));
+}
+
+#[test]
+fn a_disk_that_takes_no_writes_is_named_at_once_and_forgotten_when_mended() {
+    for (trouble, name) in [(Refusal::DiskFailing, "read-only"), (Refusal::Full, "disk is full")] {
+        let mut world = World::running(lossy(1, 3, 1));
+        let relay = world.relays()[0];
+        world.publish(relay, &topic(0), b"before").unwrap();
+        set_disk(&world, Node(0), Some(trouble));
+        for _ in 0..3 {
+            let began = world.now();
+            assert_eq!(world.publish(relay, &topic(0), b"m").err(), Some(trouble));
+            assert!(world.now() - began < SECOND);
+            world.run_for(SECOND);
+            assert!(reason(&mut world, Node(0)).contains(name));
+        }
+        assert!(!world.history(Node(0), &topic(0)).unwrap().is_empty());
+        set_disk(&world, Node(0), None);
+        world.run_for(2 * SECOND);
+        assert_eq!(reason(&mut world, Node(0)), "");
+        world.publish(relay, &topic(0), b"after").unwrap();
+    }
+}
+
+#[test]
+fn spares_take_the_load_of_a_store_whose_disk_is_broken() {
+    let mut world = World::running(lossy(1, 5, 1));
+    let relay = world.relays()[0];
+    set_disk(&world, Node(0), Some(Refusal::DiskFailing));
+    offer(&mut world, &[relay], 50, 20 * SECOND);
+    world.run_for(SECOND);
+    assert_eq!(outcomes(&mut world, relay), [Ok(()); 1000]);
+    let asked = world.status(Node(0)).counters.refusals_sent;
+    assert!(asked < 100, "{asked}");
+}
+
+#[test]
+fn a_cap_below_what_is_stored_is_named_and_one_that_is_reached_is_a_warning() {
+    let mut settings = lossy(1, 3, 0);
+    settings.log.max_bytes = 200_000;
+    let mut world = World::running(settings);
+    let refusal =
+        (0..2000).find_map(|n| world.publish(Node(n as u32 % 3), &topic(n), &[0; 500]).err());
+    assert_eq!(refusal, Some(Refusal::Full));
+    world.run_for(2 * SECOND);
+    let status = world.status(Node(0));
+    assert!(status.not_ready.is_none() && status.warning.unwrap().contains("store.max_bytes"));
+    world.kill(Node(0));
+    world.log_mut(Node(0)).max_bytes = 100_000;
+    world.start(Node(0));
+    world.run_for(10 * SECOND);
+    assert!(reason(&mut world, Node(0)).starts_with("store.max_bytes is 100000, below"));
+}
+
+#[test]
+fn too_few_running_stores_are_named() {
+    for (stores, dead, stops_all) in [(3, 1, true), (5, 3, true), (9, 5, false)] {
+        let mut world = World::running(lossy(1, stores, 1));
+        let (relay, last) = (world.relays()[0], world.stores()[stores - 1]);
+        world.stores()[..dead].iter().for_each(|&store| world.kill(store));
+        offer(&mut world, &[relay, last], 5, 10 * SECOND);
+        for node in [relay, last] {
+            let status = world.status(node);
+            let named = format!("only {} of the {stores} stores can be reached", stores - dead);
+            assert_eq!(status.not_ready.is_some_and(|it| it.starts_with(&named)), stops_all);
+            assert!(status.warning.unwrap().contains("too few keepers"));
+        }
+        world.stores()[..dead].iter().for_each(|&store| world.start(store));
+        world.settle(30 * SECOND).unwrap();
+    }
+}
