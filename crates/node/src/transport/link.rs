@@ -26,10 +26,6 @@ const HANDSHAKE_TIME: Duration = Duration::from_millis(2400);
 const LINGER: Duration = Duration::from_secs(1);
 /// Repairing a loss takes less than this, so an acknowledgement that takes more was held up.
 const SLOW_ACK: Duration = Duration::from_millis(750);
-/// The side that dialed pings after this much quiet.
-const KEEP_ALIVE: Duration = Duration::from_secs(5);
-/// The other side pings only if that ping does not come.
-const KEEP_ALIVE_MISSED: Duration = Duration::from_millis(6500);
 /// Packets in a row that must arrive unaided before a link counts as free of loss.
 const CLEAN_PACKETS: u64 = 400;
 /// The least that QUIC adds to the data in a packet.
@@ -288,7 +284,6 @@ impl Link {
         if let Some((since, _)) = self.waiting.take_if(|(since, _)| last_ack > *since) {
             strain.observe(now, (last_ack - since).saturating_sub(SLOW_ACK));
         }
-        let quiet = now - self.heard > if self.dialed() { KEEP_ALIVE } else { KEEP_ALIVE_MISSED };
         let ping = match &mut self.waiting {
             Some((_, ticks)) if *ticks + 1 >= strain.silent_ticks(now) => {
                 return Err("the peer fell silent");
@@ -298,9 +293,9 @@ impl Link {
                 *ticks += 1;
                 true
             }
-            None if quiet || self.outbox.has_unacked() => {
+            None if self.outbox.has_unacked() => {
                 self.waiting = Some((self.doze.clock(now), 0));
-                quiet
+                false
             }
             None => false,
         };

@@ -90,6 +90,7 @@ fn transport(first_payload: u16, largest_payload: u16, lag: &Lag) -> TransportCo
         .max_concurrent_bidi_streams(VarInt::from_u32(0))
         .max_concurrent_uni_streams(VarInt::from_u32(MAX_STREAMS as u32))
         .datagram_receive_buffer_size(None)
+        .max_idle_timeout(None)
         .receive_window(window)
         .stream_receive_window(window)
         .send_fairness(false)
