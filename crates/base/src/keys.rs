@@ -40,10 +40,14 @@ impl Identity {
         Signature(self.key.sign(bytes).to_bytes())
     }
 
+    /// The same private key, for X25519.
+    pub fn exchange_secret(&self) -> [u8; 32] {
+        self.key.to_scalar_bytes()
+    }
+
     /// The X25519 secret shared with `peer`, hashed. `None` if `peer` is not a usable key.
     pub fn shared_key(&self, peer: &NodeId) -> Option<[u8; 32]> {
-        let public = VerifyingKey::from_bytes(&peer.0).ok().filter(|key| !key.is_weak())?;
-        let public = UnparsedPublicKey::new(&X25519, public.to_montgomery().to_bytes());
+        let public = UnparsedPublicKey::new(&X25519, peer.exchange_key()?);
         let derive = |point: &[u8]| Ok(blake3::derive_key("ledgerpost 1 shared key", point));
         agree(&self.exchange, public, (), derive).ok()
     }
@@ -56,6 +60,12 @@ impl std::fmt::Debug for Identity {
 }
 
 impl NodeId {
+    /// The same public key, for X25519. `None` if it is not a usable key.
+    pub fn exchange_key(&self) -> Option<[u8; 32]> {
+        let key = VerifyingKey::from_bytes(&self.0).ok().filter(|key| !key.is_weak())?;
+        Some(key.to_montgomery().to_bytes())
+    }
+
     pub fn verify(&self, bytes: &[u8], signature: &Signature) -> bool {
         let signature = ed25519_dalek::Signature::from_bytes(&signature.0);
         VerifyingKey::from_bytes(&self.0)

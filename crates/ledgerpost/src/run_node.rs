@@ -28,15 +28,13 @@ pub struct Log {
 impl Log {
     /// Sends this process's log to standard error.
     pub fn start(self) {
-        // QUIC warns of each odd packet, so any stranger could fill the log.
-        let filter = Targets::new().with_target("quinn_proto", tracing::Level::ERROR);
         let lines = tracing_subscriber::fmt::layer()
             .with_writer(std::io::stderr)
             .with_ansi(std::io::stderr().is_terminal())
             .log_internal_errors(false);
         let lines = if self.log_json { lines.json().boxed() } else { lines.boxed() };
         let level = self.log.default_level().unwrap_or(tracing::Level::INFO.into());
-        let filter = filter.with_targets(self.log).with_default(level);
+        let filter = self.log.with_default(level);
         tracing_subscriber::registry().with(lines).with(filter).init();
     }
 }

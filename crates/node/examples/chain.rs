@@ -3,13 +3,13 @@
 
 use std::net::Ipv4Addr;
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
-use base::Identity;
+use base::{Identity, Instant};
 use clap::Parser;
 use mesh::{LinkId, Urgency};
-use node::transport::{Event, Options, Transport};
-use node::{Impairment, Rate};
+use node::transport::{Answer, Event, Handling, Options, Transport};
+use node::{Clock, Impairment, Rate};
 
 /// Time for the links to come up, and at the end for the last answers.
 const MARGIN: Duration = Duration::from_secs(3);
@@ -55,7 +55,8 @@ struct Frame {
 impl Frame {
     fn send(self, transport: &mut Transport, now: Instant, link: LinkId) {
         let urgency = if self.bulk { Urgency::Bulk } else { Urgency::Urgent };
-        transport.send(now, link, urgency.into(), |batch| {
+        let answer = if self.length == ANSWER { Answer::None } else { Answer::Relayed };
+        transport.send(now, link, Handling { answer, ..urgency.into() }, |batch| {
             batch.extend((self.length as u32).to_le_bytes());
             batch.push(self.bulk.into());
             batch.extend((self.lane as u16).to_le_bytes());
@@ -82,6 +83,7 @@ struct Outcome {
     bulk_frames: usize,
     links_lost: usize,
     frames: u64,
+    packets: u64,
     wire_bytes: u64,
     cpu_ns: u64,
 }
@@ -92,14 +94,15 @@ fn station(
     mut poll: mio::Poll,
     mut net: Transport,
     first: bool,
-    start: Instant,
+    clock: Clock,
 ) -> Outcome {
+    let start = Instant(0);
     let (mut outcome, mut rng) = (Outcome::default(), fastrand::Rng::with_seed(1));
     let (mut ahead, mut behind) = (Vec::new(), vec![LinkId(0); args.lanes]);
     let (mut due, mut bulk_in_flight) = (start + MARGIN, 0);
     let stop = due + Duration::from_secs(args.seconds);
     let mut events = mio::Events::with_capacity(1);
-    while let now = Instant::now()
+    while let now = clock.instant()
         && now < stop + MARGIN
     {
         net.receive(now);
@@ -114,7 +117,7 @@ fn station(
                     net.dial(now, address, None);
                     continue;
                 }
-                Event::Overdue { .. } | Event::Shortage { .. } => continue,
+                Event::Overdue { .. } => continue,
                 Event::Down { .. } => {
                     outcome.links_lost += usize::from(now < stop);
                     continue;
@@ -147,7 +150,7 @@ fn station(
             let (lane, due_us) = (rng.usize(..ahead.len()), (due - start).as_micros() as u64);
             Frame { length, bulk: false, lane, due_us }.send(&mut net, now, ahead[lane]);
             outcome.offered += 1;
-            due += Duration::from_secs_f64(-rng.f64().ln() / args.rate);
+            due = due + Duration::from_secs_f64(-rng.f64().ln() / args.rate);
             while args.bulk && bulk_in_flight < BULK_IN_FLIGHT {
                 Frame { length: BULK, bulk: true, lane: 0, due_us }.send(&mut net, now, ahead[0]);
                 bulk_in_flight += 1;
@@ -155,21 +158,27 @@ fn station(
         }
         net.flush(now);
         let next = net.next_turn(now).min(if first && due < stop { due } else { stop + MARGIN });
-        poll.poll(&mut events, Some(next - Instant::now())).expect("polling works");
+        poll.poll(&mut events, Some(next - clock.instant())).expect("polling works");
         if !events.is_empty() {
             net.set_readable();
         }
     }
     let schedstat = std::fs::read_to_string("/proc/thread-self/schedstat").expect("this is Linux");
     let cpu_ns = schedstat.split(' ').next().and_then(|ns| ns.parse().ok()).expect("a number");
-    let sent = net.traffic().all;
-    Outcome { cpu_ns, frames: sent.frames, wire_bytes: sent.wire_bytes, ..outcome }
+    let sent = net.traffic();
+    Outcome {
+        cpu_ns,
+        frames: sent.frames_sent(),
+        packets: sent.packets_sent(),
+        wire_bytes: sent.wire_bytes_sent,
+        ..outcome
+    }
 }
 
 fn main() -> anyhow::Result<()> {
     let args = &Args::parse();
     let impairment: Impairment = toml::from_str(&args.impairment.join("\n"))?;
-    let start = Instant::now();
+    let clock = Clock::start();
     let mut chain: Vec<(mio::Poll, Transport)> = Vec::new();
     for index in 0..=args.hops {
         let poll = mio::Poll::new()?;
@@ -177,18 +186,20 @@ fn main() -> anyhow::Result<()> {
             identity: Arc::new(Identity::from_seed([index as u8; 32])),
             network: base::NetworkId([0; 32]),
             listen: (Ipv4Addr::LOCALHOST, 0).into(),
+            reachable: true,
+            clock,
             uplink: args.uplink,
             impairment: (!args.impairment.is_empty()).then(|| impairment.clone()),
         };
         let transport = Transport::bind(options, poll.registry(), mio::Token(0))?;
         if let Some((_, previous)) = chain.last_mut() {
-            (0..args.lanes).for_each(|_| previous.dial(start, transport.address(), None));
+            (0..args.lanes).for_each(|_| previous.dial(clock.instant(), transport.address(), None));
         }
         chain.push((poll, transport));
     }
     let mut outcomes: Vec<Outcome> = std::thread::scope(|scope| {
         let spawn =
-            |(index, (poll, net))| scope.spawn(move || station(args, poll, net, index == 0, start));
+            |(index, (poll, net))| scope.spawn(move || station(args, poll, net, index == 0, clock));
         let threads: Vec<_> = chain.into_iter().enumerate().map(spawn).collect();
         threads.into_iter().map(|thread| thread.join().expect("no station panics")).collect()
     });
@@ -202,11 +213,12 @@ fn main() -> anyhow::Result<()> {
     };
     let total = |part: fn(&Outcome) -> u64| outcomes.iter().map(part).sum::<u64>() as f64;
     println!(
-        "p50 {:.1} ms, p99 {:.1} ms, p99.9 {:.1} ms, {:.0} B a request and hop, \
+        "p50 {:.1} ms, p99 {:.1} ms, p99.9 {:.1} ms, {:.2} packets and {:.0} B a request and hop, \
          {:.2} us of CPU a frame, bulk {:.2} MB/s, {} links lost",
         ms(0.5),
         ms(0.99),
         ms(0.999),
+        total(|it| it.packets) / (offered * args.hops) as f64,
         total(|it| it.wire_bytes) / (offered * args.hops) as f64,
         total(|it| it.cpu_ns) / 1e3 / total(|it| it.frames),
         (bulk_frames * BULK) as f64 / 1e6 / args.seconds as f64,

@@ -1,29 +1,24 @@
 //! The system's clocks, as the core counts them.
 
-use std::time::{Duration, Instant, SystemTime};
+use std::time::{Instant, SystemTime};
 
 use base::{Now, Stamp};
 
-/// Further ahead than this, a wake-up is asked for again before it is due.
-const HORIZON: Duration = Duration::from_secs(3600);
-
-pub struct Clock {
-    start: Instant,
-}
+/// Counts from its start.
+#[derive(Clone, Copy)]
+pub struct Clock(Instant);
 
 impl Clock {
     pub fn start() -> Self {
-        Self { start: Instant::now() }
+        Self(Instant::now())
     }
 
-    pub fn read(&self, now: Instant) -> Now {
-        Now { instant: base::Instant(0) + (now - self.start), wall: wall() }
+    pub fn instant(&self) -> base::Instant {
+        base::Instant(0) + self.0.elapsed()
     }
 
-    /// When the core's clock will show `instant`.
-    pub fn when(&self, now: Instant, instant: base::Instant) -> Instant {
-        let elapsed = now - self.start;
-        self.start + Duration::from_micros(instant.0).min(elapsed + HORIZON)
+    pub fn read(&self) -> Now {
+        Now { instant: self.instant(), wall: wall() }
     }
 }
 

@@ -109,12 +109,15 @@ impl Launch {
         if let Some(path) = impairment.as_mut().and_then(|it| it.blocked.as_mut()) {
             *path = config.resolve(path);
         }
+        let clock = Clock::start();
         let options = Options {
             identity: Arc::clone(&identity),
             network: charter.network(),
             listen: config.listen,
             uplink: config.uplink,
             impairment,
+            reachable: config.address.is_some(),
+            clock,
         };
         let transport = Transport::bind(options, poll.registry(), shell::SOCKET)
             .with_context(|| format!("cannot listen on UDP {}; change `listen`", config.listen))?;
@@ -138,8 +141,7 @@ impl Launch {
             seed: u64::from_le_bytes(files::random()),
         };
         let (member, stores) = (setup.credential.is_some(), setup.store.is_some());
-        let clock = Clock::start();
-        let mut machine = wrap(Core::new(setup, clock.read(std::time::Instant::now())));
+        let mut machine = wrap(Core::new(setup, clock.read()));
         if !request_time.is_zero() {
             machine = handicap::slow_cpu(machine, request_time);
         }

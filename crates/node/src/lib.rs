@@ -1,4 +1,4 @@
-//! The shell of a node: QUIC, disk and clock around the core.
+//! The shell of a node: links, disk and clock around the core.
 //!
 //! [`run`] is the whole of `ledgerpost node`. [`Launch`] starts a node inside another program.
 
@@ -13,6 +13,7 @@ mod reload;
 mod shell;
 pub mod transport;
 
+pub use clock::Clock;
 pub use config::{Config, Impairment, Rate, Size, StoreConfig};
 pub use disk::LOG_FOLDER;
 pub use launch::{Launch, Node, run};

@@ -1,6 +1,8 @@
 //! Tells a standing queue from a burst, or from a pause of the whole process.
 
-use std::time::{Duration, Instant};
+use std::time::Duration;
+
+use base::Instant;
 
 /// A shorter wait is no queue.
 const QUEUE: Duration = Duration::from_millis(4);
@@ -36,7 +38,7 @@ mod tests {
 
     /// Samples are the time and the wait, in milliseconds.
     fn reports(samples: impl Iterator<Item = (u64, u64)>) -> Vec<u128> {
-        let (mut meter, start, ms) = (Meter::default(), Instant::now(), Duration::from_millis);
+        let (mut meter, start, ms) = (Meter::default(), Instant(0), Duration::from_millis);
         let delays = samples.filter_map(|(at, wait)| meter.observe(start + ms(at), ms(wait)));
         delays.map(|delay| delay.as_millis()).collect()
     }

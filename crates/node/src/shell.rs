@@ -1,20 +1,20 @@
-//! The event loop. The core and QUIC share its thread, so a packet reaches the core, and the core's
+//! The event loop. The core and the links share its thread, so a packet reaches the core, and the core's
 //! answer the socket, without a hop between threads.
 
 use std::collections::VecDeque;
 use std::io;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
-use base::{Now, codec};
+use base::{Instant, Now, codec};
 use mesh::{Call, Command, Frame, Input, Lane, LinkId, Machine, Output, Reply};
 use parking_lot::Mutex;
 
 use crate::clock::Clock;
 use crate::disk::Disk;
 use crate::load::Meter;
-use crate::transport::{Event, Handling, Traffic, Transport};
+use crate::transport::{Event, Handling, Traffic, Transport, UsualAge};
 
 pub const SOCKET: mio::Token = mio::Token(0);
 pub const WAKER: mio::Token = mio::Token(1);
@@ -55,8 +55,9 @@ pub struct Shell {
     clock: Clock,
     /// Of the queue of commands.
     meter: Meter,
-    /// The time of this turn, on the system's clock and as the core is told it.
-    now: (Instant, Now),
+    usual_age: UsualAge,
+    /// The time of this turn.
+    now: Now,
     taken: Vec<(Call, Command)>,
     /// Commands that wait for their turn, and since when.
     commands: VecDeque<(Instant, Call, Command)>,
@@ -74,14 +75,14 @@ impl Shell {
         disk: Disk,
         clock: Clock,
     ) -> Self {
-        let now = Instant::now();
         Self {
             machine,
             api,
             transport,
             disk,
             meter: Meter::default(),
-            now: (now, clock.read(now)),
+            usual_age: UsualAge::default(),
+            now: clock.read(),
             clock,
             taken: Vec::new(),
             commands: VecDeque::new(),
@@ -105,27 +106,27 @@ impl Shell {
                 self.transport.set_readable();
             }
         }
-        self.read_clock();
+        self.now = self.clock.read();
         self.handle(Input::Stop);
         self.disk.submit();
-        self.transport.shut_down(Instant::now());
+        self.transport.shut_down(self.clock.instant());
         Ok(())
     }
 
     fn turn(&mut self) {
-        self.read_clock();
-        self.transport.receive(self.now.0);
+        self.now = self.clock.read();
+        self.transport.receive(self.now.instant);
         self.serve_peers();
         // After the peers, so that what the disk has finished meanwhile leaves in this turn.
         self.serve_disk();
         self.serve_users();
-        let bytes = self.transport.traffic().all.wire_bytes - self.reported;
+        let bytes = self.transport.traffic().wire_bytes_sent - self.reported;
         if bytes > 0 {
             self.reported += bytes;
             self.handle(Input::Sent { bytes });
         }
         // Last, so that nothing times out while its answer is at hand.
-        if self.machine.next_wake() <= self.now.1.instant {
+        if self.machine.next_wake() <= self.now.instant {
             self.handle(Input::Wake);
         }
         self.send_all();
@@ -135,20 +136,15 @@ impl Shell {
     /// finishes meanwhile is still answered at once.
     fn rest(&mut self) {
         let until = self.transport.rest.until();
-        if until <= self.now.0 || self.time_to_sleep().is_zero() {
+        if until <= self.now.instant || self.time_to_sleep().is_zero() {
             return;
         }
-        while let Some(input) = self.disk.wait(until) {
-            self.read_clock();
+        while let Some(input) = self.disk.wait(until - self.clock.instant()) {
+            self.now = self.clock.read();
             self.handle(input);
             self.serve_disk();
             self.send_all();
         }
-    }
-
-    fn read_clock(&mut self) {
-        let now = Instant::now();
-        self.now = (now, self.clock.read(now));
     }
 
     fn serve_disk(&mut self) {
@@ -159,7 +155,7 @@ impl Shell {
 
     fn send_all(&mut self) {
         self.disk.submit();
-        self.transport.flush(Instant::now());
+        self.transport.flush(self.clock.instant());
         if let Some(api) = &self.api {
             if !self.replies.is_empty() {
                 api.port.deliver(&mut self.replies);
@@ -172,17 +168,15 @@ impl Shell {
         if !self.commands.is_empty() {
             return Duration::ZERO;
         }
-        let now = Instant::now();
-        let next =
-            self.transport.next_turn(now).min(self.clock.when(now, self.machine.next_wake()));
-        next - now
+        let now = self.clock.instant();
+        self.transport.next_turn(now).min(self.machine.next_wake()) - now
     }
 
     fn serve_peers(&mut self) {
-        let (mut spent, start) = (0, Instant::now());
+        let (mut spent, start) = (0, self.clock.instant());
         while spent < PEER_BYTES
-            && start.elapsed() < PEER_TIME
-            && let Some(event) = self.transport.poll(self.now.0)
+            && self.clock.instant() - start < PEER_TIME
+            && let Some(event) = self.transport.poll(self.now.instant)
         {
             spent += EVENT_COST;
             match event {
@@ -191,11 +185,10 @@ impl Shell {
                 }
                 Event::Down { link } => self.handle(Input::LinkDown { link }),
                 Event::Overdue { link, overdue } => self.handle(Input::Overdue { link, overdue }),
-                Event::Shortage { trip } => self.handle(Input::Shortage { trip }),
                 Event::DialFailed { address } => self.handle(Input::DialFailed { address }),
                 Event::Batch { link, bytes, since } => {
                     for (lane, delay) in
-                        self.transport.delays(self.now.0, link, since).into_iter().flatten()
+                        self.transport.delays(self.now.instant, link, since).into_iter().flatten()
                     {
                         self.handle(Input::Delay { link: Some(link), lane, delay });
                     }
@@ -209,30 +202,27 @@ impl Shell {
 
     /// Returns how many bytes there was time for, and that time.
     fn handle_batch(&mut self, link: LinkId, batch: &[u8]) -> (usize, Duration) {
-        let (mut bytes, start) = (batch, Instant::now());
+        let (mut bytes, start) = (batch, self.clock.instant());
         while !bytes.is_empty() && self.transport.is_open(link) {
             match codec::decode_prefix::<Frame>(bytes) {
                 Ok((frame, _)) if !self.transport.admits(frame.urgency()) => {
-                    self.transport.abort(self.now.0, link, "that frame may not go first");
+                    self.transport.abort(self.now.instant, link, "that frame may not go first");
                 }
                 Ok((frame, rest)) if bytes.len() - rest.len() <= mesh::MAX_FRAME => {
                     bytes = rest;
-                    if frame.is_answered_at_once() {
-                        self.transport.expect_answer(link);
-                    }
                     self.handle(Input::Frame { link, frame });
                 }
-                _ => self.transport.abort(self.now.0, link, "those bytes are not a frame"),
+                _ => self.transport.abort(self.now.instant, link, "those bytes are not a frame"),
             }
-            if start.elapsed() >= LINK_TIME {
+            if self.clock.instant() - start >= LINK_TIME {
                 break;
             }
         }
-        (batch.len() - bytes.len(), start.elapsed())
+        (batch.len() - bytes.len(), self.clock.instant() - start)
     }
 
     fn serve_users(&mut self) {
-        let (now, Some(api)) = (self.now.0, &self.api) else { return };
+        let (now, Some(api)) = (self.now.instant, &self.api) else { return };
         api.port.take_commands(&mut self.taken);
         self.commands.extend(self.taken.drain(..).map(|(call, command)| (now, call, command)));
         if let Some(&(since, ..)) = self.commands.front()
@@ -242,7 +232,8 @@ impl Shell {
         }
         let most = if self.transport.is_behind() { USER_BYTES_WHEN_BEHIND } else { USER_BYTES };
         // Repair can make a turn long, and must not thereby starve the users.
-        let most = most * (now.elapsed().as_millis() as usize).clamp(1, LONG_TURN_SHARES);
+        let most =
+            most * ((self.clock.instant() - now).as_millis() as usize).clamp(1, LONG_TURN_SHARES);
         let mut spent = 0;
         while spent < most
             && let Some((_, call, command)) = self.commands.pop_front()
@@ -257,17 +248,19 @@ impl Shell {
 
     /// Gives the core one input, and carries out what it asks.
     fn handle(&mut self, input: Input) {
-        let (now, core_now) = self.now;
+        let Now { instant: now, wall } = self.now;
         let pieces = if let Input::Appended { count, .. } = input { count } else { 1 };
         self.transport.rest.count(pieces);
-        self.machine.handle(core_now, input, &mut self.outputs);
+        self.machine.handle(self.now, input, &mut self.outputs);
         for output in self.outputs.drain(..) {
             match output {
                 Output::Dial { address, peer } => self.transport.dial(now, address, peer),
                 Output::Close { link } => self.transport.close(now, link),
                 Output::Send { link, frame } => {
                     let encode = |batch: &mut _| codec::encode_into(&frame, batch);
-                    self.transport.send(now, link, Handling::of(&frame, core_now.wall), encode);
+                    let age = frame.live_messages().next().map(|record| wall - record.sent_at());
+                    let usual = age.and_then(|age| self.usual_age.reached(now, age));
+                    self.transport.send(now, link, Handling::of(&frame, usual), encode);
                 }
                 Output::Rank { link, rank } => self.transport.rank(link, rank),
                 Output::Reply { call, reply } if self.api.is_some() => {

@@ -1,16 +1,16 @@
 //! Real transports on loopback, all turned by the test's own thread.
 
 use std::net::{Ipv4Addr, SocketAddr};
-use std::sync::Arc;
+use std::sync::{Arc, LazyLock};
 use std::time::{Duration, Instant};
 
 use base::{Identity, NetworkId, NodeId, codec};
-use mesh::frame::Loss;
 use mesh::{LinkId, Urgency, Wait};
 use node::transport::{Event, Handling, Options, Transport};
-use node::{Impairment, Rate};
+use node::{Clock, Impairment, Rate};
 
 const PATIENCE: Duration = Duration::from_secs(30);
+static CLOCK: LazyLock<Clock> = LazyLock::new(Clock::start);
 
 struct End {
     net: Transport,
@@ -38,6 +38,8 @@ impl End {
             identity: Arc::new(identity(key)),
             network: NetworkId([0; 32]),
             listen: (Ipv4Addr::LOCALHOST, 0).into(),
+            reachable: true,
+            clock: *CLOCK,
             uplink: None,
             impairment: None,
         };
@@ -60,17 +62,18 @@ impl End {
     }
 
     fn dial(&mut self, address: SocketAddr, peer: Option<NodeId>) {
-        self.net.dial(Instant::now(), address, peer);
+        self.net.dial(CLOCK.instant(), address, peer);
     }
 
     fn send(&mut self, link: LinkId, handling: impl Into<Handling>, number: u32, length: usize) {
         let frame = (number, bytes::Bytes::from(filler(number, length)));
-        self.net
-            .send(Instant::now(), link, handling.into(), |batch| codec::encode_into(&frame, batch));
+        self.net.send(CLOCK.instant(), link, handling.into(), |batch| {
+            codec::encode_into(&frame, batch)
+        });
     }
 
     fn turn(&mut self) {
-        let now = Instant::now();
+        let now = CLOCK.instant();
         self.net.set_readable();
         self.net.receive(now);
         while self.reading
@@ -80,7 +83,6 @@ impl End {
                 Event::Up { link, peer, .. } => self.up.push((link, peer)),
                 Event::Down { link } => self.down.push(link),
                 Event::Overdue { overdue, .. } => self.overdue = overdue,
-                Event::Shortage { .. } => {}
                 Event::DialFailed { .. } => self.failed_dials += 1,
                 Event::Batch { link, bytes, .. } => {
                     assert!(!self.down.contains(&link));
@@ -140,9 +142,8 @@ fn every_frame_arrives_once_through_loss_and_reordering() {
         for _ in 0..rng.u32(..8).min(3000 - sent) {
             let urgency = [Urgency::Urgent, Urgency::Normal, Urgency::Bulk][rng.usize(..3)];
             let length = if sent % 500 == 499 { mesh::MAX_FRAME } else { rng.usize(..2000) };
-            let wait = [Wait::No, Wait::ForRest, Wait::ForCompany][sent as usize % 3];
-            let loss = [Loss::Harmless, Loss::Bearable, Loss::Costly][rng.usize(..3)];
-            a.send(link, Handling { wait, loss, ..urgency.into() }, sent, length);
+            let wait = [Wait::No, Wait::ForCompany][sent as usize % 2];
+            a.send(link, Handling { wait, ..urgency.into() }, sent, length);
             sent += 1;
         }
         b.frames.len() >= 3000
@@ -150,7 +151,7 @@ fn every_frame_arrives_once_through_loss_and_reordering() {
     pass(&mut a, &mut b, 0.6);
     b.frames.sort_unstable();
     assert_eq!(b.frames, Vec::from_iter(0..3000));
-    assert!(a.net.traffic().all.repeated_bytes > 0);
+    assert!(a.net.traffic().repeated_bytes > 0);
 }
 
 #[test]
@@ -158,11 +159,11 @@ fn frames_that_wait_leave_by_themselves_and_before_a_close() {
     let far = Impairment { rtt: Duration::from_millis(40), ..Impairment::default() };
     let [mut a, mut b] = [1, 2].map(|key| End::new(key, |it| it.impairment = Some(far.clone())));
     let link = link(&mut a, &mut b);
-    let patient = Handling { wait: Wait::ForRest, ..Urgency::Normal.into() };
+    let patient = Handling { wait: Wait::ForCompany, ..Urgency::Normal.into() };
     a.send(link, patient, 0, 10);
     until(&mut a, &mut b, |_, b| b.frames == [0]);
     a.send(link, patient, 1, 10);
-    a.net.close(Instant::now(), link);
+    a.net.close(CLOCK.instant(), link);
     until(&mut a, &mut b, |_, b| !b.down.is_empty());
     assert_eq!(b.frames, [0, 1]);
 }
@@ -179,40 +180,55 @@ fn far_pair() -> (End, End, LinkId, tempfile::TempPath) {
     (a, b, link, blocked)
 }
 
-fn lazy(loss: Loss) -> Handling {
-    Handling { loss, ..Urgency::Normal.into() }
+#[test]
+fn a_quiet_link_sends_nothing_unless_its_node_cannot_be_dialed() {
+    let (mut a, mut b, _link, _blocked) = far_pair();
+    let sent = |end: &End| end.net.traffic().packets_sent();
+    let mut hidden = End::new(3, |options| options.reachable = false);
+    link(&mut hidden, &mut b);
+    pass(&mut hidden, &mut b, 0.5);
+    let before = (sent(&a), sent(&hidden), a.net.traffic().wire_bytes_received);
+    until(&mut a, &mut b, |_, _| {
+        hidden.turn();
+        sent(&hidden) > before.1
+    });
+    assert_eq!((sent(&a), a.net.traffic().wire_bytes_received), (before.0, before.2));
 }
 
 #[test]
-fn lazy_frames_cost_no_acknowledgement_and_no_probe() {
-    let (mut a, mut b, link, _blocked) = far_pair();
-    let heard = a.net.traffic().wire_bytes_received;
-    for (number, loss) in [(0, Loss::Harmless), (1, Loss::Bearable), (2, Loss::Harmless)] {
-        a.send(link, lazy(loss), number, 500);
-        until(&mut a, &mut b, |_, b| b.frames.contains(&number));
-        pass(&mut a, &mut b, 0.2);
-    }
-    assert_eq!(a.net.traffic().wire_bytes_received, heard);
-    a.send(link, Urgency::Urgent, 3, 10);
-    until(&mut a, &mut b, |a, _| a.net.traffic().wire_bytes_received > heard);
-    // Had the wait been taken for a long path, there would be no room for a second copy.
-    pass(&mut a, &mut b, 0.6);
-    let repeated = a.net.traffic().all.repeated_bytes;
-    assert!((500..1000).contains(&repeated), "{repeated} bytes");
-    a.send(link, lazy(Loss::Bearable), 4, 500);
-    until(&mut a, &mut b, |a, _| a.net.traffic().all.repeated_bytes > repeated + 500);
-}
-
-#[test]
-fn a_lazy_frame_that_is_lost_is_sent_again_though_nothing_follows_it() {
+fn a_patient_frame_that_is_lost_is_sent_again_though_nothing_follows_it() {
     let (mut a, mut b, link, blocked) = far_pair();
     std::fs::write(&blocked, format!("to {}\n", b.net.address())).unwrap();
     pass(&mut a, &mut b, 0.3);
-    a.send(link, lazy(Loss::Harmless), 0, 500);
+    a.send(link, Handling { wait: Wait::ForCompany, ..Urgency::Normal.into() }, 0, 500);
     pass(&mut a, &mut b, 0.2);
     assert!(b.frames.is_empty());
     std::fs::write(&blocked, "").unwrap();
     until(&mut a, &mut b, |_, b| b.frames == [0]);
+}
+
+#[test]
+fn a_node_of_another_version_is_told_so_and_one_of_ours_understands_that() {
+    let (mut a, mut b) = (End::plain(1), End::plain(2));
+    let old = std::net::UdpSocket::bind((Ipv4Addr::LOCALHOST, 0)).unwrap();
+    old.set_nonblocking(true).unwrap();
+    let (mut call, mut buffer) = (vec![0xc0, 0, 0, 0, 1, 1, 7, 2, 8, 9], [0; 2000]);
+    call.resize(1200, 0);
+    old.send_to(&call, a.net.address()).unwrap();
+    until(&mut a, &mut b, |_, _| old.recv(&mut buffer).is_ok());
+    assert_eq!(buffer[..14], [0xc0, 0, 0, 0, 0, 2, 8, 9, 1, 7, b'L', b'P', 0, 2]);
+
+    a.dial(old.local_addr().unwrap(), None);
+    until(&mut a, &mut b, |_, _| old.recv(&mut buffer).is_ok());
+    let answer = [&[0xc0, 0, 0, 0, 0, 0], &buffer[5..10], &[0, 0, 0, 1]].concat();
+    old.send_to(&answer, a.net.address()).unwrap();
+    until(&mut a, &mut b, |a, _| a.failed_dials == 1);
+    assert!(a.net.traffic().packets_sent() < 5, "it waited for all its attempts");
+}
+
+#[test]
+fn two_processes_with_one_key_can_link() {
+    link(&mut End::plain(1), &mut End::plain(1));
 }
 
 #[test]
@@ -267,7 +283,7 @@ fn frames_sent_before_a_close_arrive() {
     let link = link(&mut a, &mut b);
     b.reading = false;
     (0..20).for_each(|number| a.send(link, Urgency::Normal, number, 5000));
-    a.net.close(Instant::now(), link);
+    a.net.close(CLOCK.instant(), link);
     pass(&mut a, &mut b, 1.0);
     b.reading = true;
     until(&mut a, &mut b, |_, b| !b.down.is_empty());
@@ -382,7 +398,7 @@ fn a_checkpoint_is_read_before_all_work_whatever_its_links_rank() {
         a.send(link, urgency, u32::from(urgency == Urgency::First), 20_000);
         until(&mut a, &mut b, |_, b| b.net.traffic().wire_bytes_received > before + 20_000);
     }
-    let Some(Event::Batch { link, .. }) = b.net.poll(Instant::now()) else { panic!("no batch") };
+    let Some(Event::Batch { link, .. }) = b.net.poll(CLOCK.instant()) else { panic!("no batch") };
     assert_eq!(link, b.up[0].0);
     assert!(b.net.admits(Urgency::First) && !b.net.admits(Urgency::Urgent));
     b.reading = true;

@@ -153,7 +153,7 @@ impl Network {
     }
 
     /// How long the unluckiest of `packets` waits to be sent again, up to `limit`. The wait
-    /// doubles with each loss, as QUIC's probe timeout does.
+    /// doubles with each loss, as a link's timeout does.
     pub fn resends(
         &self,
         loss: f64,

@@ -11,7 +11,7 @@ use std::path::Path;
 use std::sync::mpsc::{self, Receiver, Sender};
 use std::sync::{Arc, Mutex};
 use std::thread::JoinHandle;
-use std::time::Instant;
+use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
 use membership::Charter;
@@ -177,10 +177,9 @@ impl Disk {
         self.results.try_recv().ok().inspect(|input| self.note(input))
     }
 
-    /// The same, but waits for it. `None` from `until` on.
-    pub fn wait(&mut self, until: Instant) -> Option<Input> {
-        let input = self.results.recv_timeout(until.checked_duration_since(Instant::now())?);
-        input.ok().inspect(|input| self.note(input))
+    /// The same, but waits up to `time` for it. `None` if there is no time.
+    pub fn wait(&mut self, time: Duration) -> Option<Input> {
+        self.results.recv_timeout(Some(time).filter(|it| !it.is_zero())?).ok()
     }
 
     fn note(&mut self, input: &Input) {

@@ -2,21 +2,17 @@
 //! are told from strangers by address, and draw on a budget that strangers cannot touch.
 
 use std::net::SocketAddr;
-use std::time::{Duration, Instant};
 
-use base::Set;
-
-use super::budget::Budget;
+use base::{Bucket, Instant, Rate, Set};
 
 /// For strangers, and again for neighbours. A handshake costs about 0.2 ms, and 40,000 nodes
 /// must get through one bootstrap address in two minutes.
-const HANDSHAKES_PER_SECOND: u64 = 500;
-const BURST: Duration = Duration::from_secs(1);
+const HANDSHAKES: Rate = Rate::new(500.0, 500.0);
 /// Handshakes under way at which strangers are refused. Neighbours are at twice this.
-const MAX_HANDSHAKES: usize = 128;
-/// Connections of any kind at which strangers are refused. Neighbours are at twice this.
-const MAX_CONNECTIONS: usize = 1024;
-const MAX_NEIGHBOURS: usize = 1024;
+const MAX_HANDSHAKES: usize = 256;
+/// Links of any kind at which strangers are refused. Neighbours are at twice this.
+const MAX_CONNECTIONS: usize = 8192;
+const MAX_NEIGHBOURS: usize = 8192;
 
 #[derive(Debug, PartialEq, Eq)]
 pub enum Verdict {
@@ -26,19 +22,15 @@ pub enum Verdict {
     Refuse,
 }
 
+#[derive(Default)]
 pub struct Admission {
     /// Oldest first.
     neighbours: Set<SocketAddr>,
-    for_strangers: Budget,
-    for_neighbours: Budget,
+    for_strangers: Bucket,
+    for_neighbours: Bucket,
 }
 
 impl Admission {
-    pub fn new(now: Instant) -> Self {
-        let budget = || Budget::new(HANDSHAKES_PER_SECOND, BURST, now);
-        Self { neighbours: Set::default(), for_strangers: budget(), for_neighbours: budget() }
-    }
-
     pub fn remember(&mut self, neighbour: SocketAddr) {
         if self.neighbours.insert(neighbour) && self.neighbours.len() > MAX_NEIGHBOURS {
             self.neighbours.shift_remove_index(0);
@@ -53,7 +45,7 @@ impl Admission {
         handshakes: usize,
         connections: usize,
     ) -> Verdict {
-        let calm = self.for_strangers.used(now) < BURST / 2
+        let calm = self.for_strangers.left(now, HANDSHAKES) > HANDSHAKES.burst / 2.0
             && handshakes < MAX_HANDSHAKES / 2
             && connections < MAX_CONNECTIONS;
         if !calm && !validated {
@@ -61,10 +53,10 @@ impl Admission {
         }
         let fits =
             |times| handshakes < times * MAX_HANDSHAKES && connections < times * MAX_CONNECTIONS;
-        let accepted = (fits(1) && self.for_strangers.try_spend(now, 1))
+        let accepted = (fits(1) && self.for_strangers.take(now, HANDSHAKES, 1.0))
             || (fits(2)
                 && self.neighbours.contains(&caller)
-                && self.for_neighbours.try_spend(now, 1));
+                && self.for_neighbours.take(now, HANDSHAKES, 1.0));
         if accepted { Verdict::Accept } else { Verdict::Refuse }
     }
 }
@@ -75,13 +67,13 @@ mod tests {
 
     #[test]
     fn a_flood_is_bounded_and_leaves_room_for_neighbours() {
-        let now = Instant::now();
+        let now = Instant(0);
         let address = |port| SocketAddr::from(([127, 0, 0, 1], port));
-        let mut admission = Admission::new(now);
+        let mut admission = Admission::default();
         admission.remember(address(1));
         let mut judge = |port, validated| admission.judge(now, address(port), validated, 0, 0);
         let accepted = (2..10_000).filter(|&port| judge(port, true) == Verdict::Accept).count();
-        assert_eq!(accepted as u64, HANDSHAKES_PER_SECOND + 1);
+        assert_eq!(accepted as f64, HANDSHAKES.burst);
         assert_eq!(judge(1, false), Verdict::Validate, "anyone can claim a neighbour's address");
         assert_eq!(judge(1, true), Verdict::Accept);
     }

@@ -1,4 +1,4 @@
-//! A bad network, for the lab: it delays, loses and blocks UDP packets below QUIC.
+//! A bad network, for the lab: it delays, loses and blocks UDP packets.
 //!
 //! The receiver holds each packet for the length of its trip. Holding it at the sender would wake
 //! both ends, and a machine that runs hundreds of nodes would spend most of its time on that.
@@ -6,9 +6,10 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::hash::BuildHasher;
 use std::net::SocketAddr;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
-use super::budget::Budget;
+use base::{Bucket, Instant, Rate};
+
 use super::socket::Datagram;
 use crate::config::Impairment;
 
@@ -31,8 +32,7 @@ pub struct Impairer {
     config: Impairment,
     rng: fastrand::Rng,
     outages: foldhash::quality::FixedState,
-    started: Instant,
-    bottleneck: Option<Budget>,
+    bottleneck: Option<(Bucket, Rate)>,
     leaving: VecDeque<Departure>,
     /// By the end of their trip, and then in the order of sending.
     arriving: BTreeMap<(Instant, u64), Datagram>,
@@ -43,21 +43,25 @@ pub struct Impairer {
 }
 
 impl Impairer {
-    pub fn new(config: Impairment, now: Instant) -> Self {
+    pub fn new(config: Impairment) -> Self {
         let mut rng = config.seed.map_or_else(fastrand::Rng::new, fastrand::Rng::with_seed);
+        let line = |bytes: f64| Rate::new(bytes, bytes * config.queue.as_secs_f64());
         Self {
             outages: foldhash::quality::FixedState::with_seed(rng.u64(..)),
             rng,
-            started: now,
-            bottleneck: config.bottleneck.map(|rate| Budget::new(rate.0, config.queue, now)),
+            bottleneck: config.bottleneck.map(|rate| (Bucket::default(), line(rate.0 as f64))),
             leaving: VecDeque::new(),
             arriving: BTreeMap::new(),
             serial: 0,
             blocked_to: Vec::new(),
             blocked_from: Vec::new(),
-            reread_at: now,
+            reread_at: Instant(0),
             config,
         }
+    }
+
+    pub fn shapes_packets(&self) -> bool {
+        self.config.shapes_packets()
     }
 
     /// `None` while it would do nothing to any packet.
@@ -75,13 +79,18 @@ impl Impairer {
         }
         let mut bytes = Vec::with_capacity(packets.len());
         for packet in packets.chunks(segment) {
-            let fits =
-                self.bottleneck.as_mut().is_none_or(|line| line.try_spend(now, packet.len()));
+            // A line with no room for a queue still carries one packet at a time.
+            let fits = self.bottleneck.as_mut().is_none_or(|(line, rate)| {
+                let fits = line.left(now, *rate) >= 0.0;
+                line.spend(now, *rate, if fits { packet.len() as f64 } else { 0.0 });
+                fits
+            });
             if fits && !self.loses(now, to) {
                 bytes.extend_from_slice(packet);
             }
         }
-        let queued = self.bottleneck.as_ref().map_or(Duration::ZERO, |line| line.used(now));
+        let queued =
+            self.bottleneck.map_or(Duration::ZERO, |(line, rate)| line.wait(now, rate, rate.burst));
         if !bytes.is_empty() {
             self.leaving.push_back(Departure { due: now + queued, to, bytes, segment });
         }
@@ -121,8 +130,7 @@ impl Impairer {
 
     /// With bursts, time is cut into slots, and each path loses all or nothing of a slot.
     fn loses(&mut self, at: Instant, to: SocketAddr) -> bool {
-        let draw = match (at - self.started).as_micros().checked_div(self.config.burst.as_micros())
-        {
+        let draw = match u128::from(at.0).checked_div(self.config.burst.as_micros()) {
             Some(slot) => self.outages.hash_one((to, slot)) as f64 / u64::MAX as f64,
             None => self.rng.f64(),
         };
@@ -152,11 +160,11 @@ mod tests {
 
     #[test]
     fn loses_the_stated_share_singly_or_in_bursts() {
-        let (start, to) = (Instant::now(), SocketAddr::from(([127, 0, 0, 1], 1)));
+        let (start, to) = (Instant(0), SocketAddr::from(([127, 0, 0, 1], 1)));
         for (burst, runs) in [(0, 3600..4400), (10, 300..500)] {
             let burst = Duration::from_millis(burst);
             let config = Impairment { loss_percent: 2.0, burst, seed: Some(1), ..<_>::default() };
-            let mut impairer = Impairer::new(config, start);
+            let mut impairer = Impairer::new(config);
             let lost: Vec<bool> = (0..200_000)
                 .map(|ms| impairer.loses(start + Duration::from_millis(ms), to))
                 .collect();

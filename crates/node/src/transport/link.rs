@@ -1,42 +1,31 @@
-//! One connection: its life, its queues, and whether its peer still answers.
+//! One link: its channel, sealed under the keys of its handshake.
 
-use std::time::{Duration, Instant};
+use std::net::IpAddr;
+use std::time::Duration;
 
-use base::NodeId;
+use base::{Instant, NodeId, codec};
 use mesh::LinkId;
-use mesh::frame::Loss;
-use quinn_proto::{Connection, VarInt};
 
-use super::ACK_DELAY;
-use super::cadence::Cadence;
-use super::doze::{Doze, LAZY, Risk, SHORT};
-use super::inbox::{Flow, Inbox};
-use super::outbox::Outbox;
-use super::overdue::Watch;
-use super::quic::ETHERNET_PAYLOAD;
+use super::channel::{Broken, Channel, Flow, Packet};
+use super::cipher::TAG;
+use super::greeter::Greeted;
+use super::lateness::Lateness;
+use super::noise::{self, Keys};
+use super::packet::{Body, Head, Route, SEALED_HEAD, Token};
+use super::ranked::NEWCOMER;
 use super::socket::Socket;
-use super::strain::Strain;
-use super::traffic::Sent;
-use super::window::Window;
+use super::traffic::{Kind, Traffic, Usage};
 use crate::load::Meter;
 
-/// With the tick's own delay, a dial still ends within three seconds.
-const HANDSHAKE_TIME: Duration = Duration::from_millis(2400);
 /// How long the frames of a closed link get to arrive.
 const LINGER: Duration = Duration::from_secs(1);
-/// Repairing a loss takes less than this, so an acknowledgement that takes more was held up.
-const SLOW_ACK: Duration = Duration::from_millis(750);
-/// Packets in a row that must arrive unaided before a link counts as free of loss.
-const CLEAN_PACKETS: u64 = 400;
-/// The least that QUIC adds to the data in a packet.
-const PACKET_OVERHEAD: usize = 28;
+/// A handshake's round trip may have waited for a starting machine, or be a lie.
+const LONGEST_FIRST_TRIP: Duration = Duration::from_millis(500);
+/// What the last message of the handshake takes in a head, besides itself.
+const FINISH_LENGTH: usize = 2;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Phase {
-    Handshake {
-        since: Instant,
-        expected: Option<NodeId>,
-    },
     Up,
     /// The core has closed the link, and its last frames are leaving.
     Lingering {
@@ -44,270 +33,162 @@ pub enum Phase {
     },
     /// The peer has closed the link, and its last frames are being read.
     Ending,
-    /// The core has forgotten the link. QUIC may still answer for it.
-    Closed,
+}
+
+/// Which of the transport's queues hold a link.
+#[derive(Default)]
+pub struct Queued {
+    pub dirty: bool,
+    pub reading: [bool; Flow::ALL.len()],
+    pub writing: bool,
+    /// Its entry among the timers.
+    pub timer: Option<Instant>,
+    /// Its part in the bytes that all links hold.
+    pub bytes: usize,
 }
 
 pub struct Link {
     pub id: LinkId,
-    pub quic: Connection,
+    pub peer: NodeId,
+    pub route: Route,
+    pub channel: Channel,
     pub phase: Phase,
     pub rank: u8,
-    pub inbox: Inbox,
-    pub outbox: Outbox,
-    pub cadence: Cadence,
-    pub doze: Doze,
-    pub watch: Watch,
+    pub queued: Queued,
     /// For the ordinary flow and the hot one.
     pub meters: [Meter; 2],
-    /// Since the last tick.
-    pub sent: Sent,
-    pub heard: Instant,
-    pub heard_by_quic: Instant,
-    /// The link's entry among the timers.
-    pub armed: Option<Instant>,
-    /// Which of the transport's queues hold this link.
-    pub in_dirty: bool,
-    pub in_unsorted: bool,
-    pub in_readers: [bool; Flow::ALL.len()],
-    pub in_writers: bool,
-    /// The tick that began to wait for an acknowledgement, by QUIC's clock, and how many have passed.
-    waiting: Option<(Instant, u8)>,
-    lost_packets: u64,
-    /// Packets sent only once since the last loss.
-    clean_packets: u64,
-    /// Urgent bytes at the head of QUIC's queue, whose packets are to be sent twice.
-    to_repeat: usize,
+    pub usage: Usage,
+    /// As the core was last told.
+    pub overdue: bool,
+    /// Where the peer's packets come to.
+    pub local_ip: Option<IpAddr>,
+    keys: Keys,
+    /// The largest UDP payload.
+    size: usize,
+    /// The last message of the handshake, until the peer shows that it has that.
+    finish: Option<Vec<u8>>,
+    peers_reset: Token,
 }
 
 impl Link {
-    pub fn new(id: LinkId, quic: Connection, expected: Option<NodeId>, now: Instant) -> Self {
+    pub fn new(
+        now: Instant,
+        (id, route): (LinkId, Route),
+        Greeted { keys, peer, finish }: Greeted,
+        size: usize,
+        keep_alive: Option<Duration>,
+    ) -> Self {
+        let room =
+            size - SEALED_HEAD - TAG - finish.as_ref().map_or(0, |it| it.len() + FINISH_LENGTH);
         Self {
             id,
-            quic,
-            phase: Phase::Handshake { since: now, expected },
-            rank: super::NEWCOMER,
-            inbox: Inbox::default(),
-            outbox: Outbox::default(),
-            cadence: Cadence::new(now),
-            doze: Doze::default(),
-            watch: Watch::default(),
+            peer: peer.id,
+            route,
+            channel: Channel::new(now, peer.trip.min(LONGEST_FIRST_TRIP), room, keep_alive),
+            phase: Phase::Up,
+            rank: NEWCOMER,
+            queued: Queued::default(),
             meters: Default::default(),
-            sent: Sent::default(),
-            heard: now,
-            heard_by_quic: now,
-            armed: None,
-            in_dirty: false,
-            in_unsorted: false,
-            in_readers: Default::default(),
-            in_writers: false,
-            waiting: None,
-            lost_packets: 0,
-            clean_packets: 0,
-            to_repeat: 0,
+            usage: Usage::default(),
+            overdue: false,
+            local_ip: None,
+            keys,
+            size,
+            finish,
+            peers_reset: peer.reset,
         }
     }
 
-    pub fn dialed(&self) -> bool {
-        self.quic.side().is_client()
+    pub fn is_reset_by(&self, token: &Token) -> bool {
+        noise::is_same(token, &self.peers_reset)
     }
 
-    pub fn is_dialing(&self) -> bool {
-        self.dialed() && matches!(self.phase, Phase::Handshake { .. })
-    }
-
-    fn is_unanswered_dial(&self) -> bool {
-        self.dialed() && matches!(self.phase, Phase::Handshake { since, .. } if since == self.heard)
-    }
-
-    pub fn can_write(&self) -> bool {
-        matches!(self.phase, Phase::Up | Phase::Lingering { .. })
-            && self.outbox.has_unsent()
-            && self.cadence.held_until().is_none()
-    }
-
-    /// When the link next needs a turn of its own.
-    pub fn next_timeout(&mut self) -> Option<Instant> {
-        let timers = [self.quic.poll_timeout(), self.watch.due(&self.quic)];
-        self.doze
-            .timer(timers.into_iter().flatten().min())
-            .into_iter()
-            .chain(self.cadence.held_until())
-            .min()
-    }
-
-    pub fn run_timers(&mut self, now: Instant) {
-        if !self.doze.is_dozing() {
-            self.quic.handle_timeout(self.doze.clock(now));
-        }
-        // Whichever timer it was, a packet is likely to leave.
-        self.cadence.release();
-    }
-
-    /// Whether the tick awaits an acknowledgement that has not come.
-    fn is_waiting(&self) -> bool {
-        self.waiting.is_some_and(|(since, _)| Window::of(&self.quic).last_ack <= since)
-    }
-
-    fn review_doze(&mut self, now: Instant) {
-        let hurry = self.phase != Phase::Up || self.outbox.has_unacked() || self.is_waiting();
-        self.doze.review(now, &self.quic, self.outbox.has_lazy(), hurry);
-    }
-
-    /// An acknowledgement that nothing will carry leaves now, which saves waking up for it.
-    fn hasten_ack(&mut self, now: Instant) {
-        let due = self.heard_by_quic + ACK_DELAY;
-        // QUIC does not say which timer is next, but only that one runs out at this very instant.
-        if self.cadence.is_quiet(now)
-            && !self.doze.is_dozing()
-            && self.inbox.bytes() == 0
-            && self.quic.poll_timeout() == Some(due)
-        {
-            self.quic.handle_timeout(due);
-        }
-    }
-
-    /// Whether a loss is both likely and slow to repair.
-    pub fn lossy(&self) -> bool {
-        self.clean_packets < CLEAN_PACKETS && self.is_far()
-    }
-
-    fn is_far(&self) -> bool {
-        self.quic.min_rtt() > super::FAR
-    }
-
-    /// Hands QUIC one batch and returns its length, unless the link has none or no room.
-    pub fn write(
+    /// Takes a sealed packet. One that does not open is ignored.
+    pub fn on_sealed(
         &mut self,
         now: Instant,
-        may_repeat: bool,
-        short: bool,
-        risk: &mut Risk,
-    ) -> Result<Option<usize>, &'static str> {
-        let lazy = may_repeat && self.may_be_lazy(risk);
-        let handed =
-            self.outbox.hand_over(&mut self.quic, u8::from(lazy) * LAZY + u8::from(short) * SHORT);
-        let Some(handed) = handed.map_err(|_| "a batch was refused")? else { return Ok(None) };
-        self.cadence.sent_batch(now);
-        if !lazy {
-            self.watch.on_sent(self.doze.clock(now));
+        stamp: Instant,
+        (head, sealed): (&mut [u8], &mut [u8]),
+        node: &mut Lateness,
+    ) -> Result<(), Broken> {
+        if self.channel.is_copy(stamp) || self.phase == Phase::Ending {
+            return Ok(());
         }
-        if may_repeat && handed.repeat && self.lossy() && self.has_room_to_repeat(handed.bytes) {
-            self.to_repeat += handed.bytes;
+        let Some(opened) = self.keys.receiving.open(stamp, head, sealed) else { return Ok(()) };
+        let (contents, _padding) =
+            codec::decode_prefix(opened).map_err(|_| "a packet is garbled")?;
+        if let Some(finish) = self.finish.take() {
+            self.channel.widen(finish.len() + FINISH_LENGTH);
         }
-        Ok(Some(handed.bytes))
+        self.channel.on_packet(now, stamp, contents, node)
     }
 
-    fn has_room_to_repeat(&self, bytes: usize) -> bool {
-        self.rank <= super::NEWCOMER
-            && Window::of(&self.quic).has_room_to_repeat((self.to_repeat + bytes) as u64)
-    }
-
-    fn may_be_lazy(&self, risk: &mut Risk) -> bool {
-        let Some(loss) = self.outbox.may_be_lazy().filter(|_| self.is_far()) else { return false };
-        if loss == Loss::Bearable {
-            risk.on_batch();
-        }
-        (loss == Loss::Harmless || risk.is_low())
-            && self.quic.current_mtu() <= ETHERNET_PAYLOAD
-            && !self.is_waiting()
-            && self.has_room_to_repeat(self.outbox.unsent_bytes())
-    }
-
-    /// Sends every packet that QUIC has ready, and returns the bytes.
-    pub fn transmit(&mut self, now: Instant, socket: &mut Socket, buffer: &mut Vec<u8>) -> usize {
-        self.doze.heard(now, &self.quic, std::mem::take(&mut self.inbox.asked));
-        self.review_doze(now);
-        self.hasten_ack(now);
-        let clock = self.doze.clock(now);
-        let mtu = usize::from(self.quic.current_mtu());
-        let mut total = 0;
-        loop {
-            let repeat = self.to_repeat > 0;
-            let wanted =
-                if repeat { self.to_repeat.div_ceil(mtu - PACKET_OVERHEAD) } else { usize::MAX };
-            let most = wanted.min(socket.max_segments(mtu));
-            buffer.clear();
-            let Some(transmit) = self.quic.poll_transmit(clock, most, buffer) else { break };
-            // QUIC probes in pairs, but a dial that has heard nothing is more likely calling the dead.
-            if total > 0 && self.is_unanswered_dial() {
-                continue;
+    pub fn timer(&self) -> Option<Instant> {
+        match self.phase {
+            Phase::Up => self.channel.timer(),
+            Phase::Lingering { since } => {
+                self.channel.timer().into_iter().chain([since + LINGER]).min()
             }
-            let size = transmit.size;
-            total += size;
-            self.sent.packets += (size.div_ceil(mtu) << u8::from(repeat)) as u64;
-            self.cadence.sent_packet(now);
-            self.doze.sent_packet(now);
-            if repeat {
-                // The peer's QUIC drops whichever copy comes second.
-                socket.send_twice(now, transmit, buffer);
-                total += size;
-                self.sent.repeated_bytes += size as u64;
-                let carried = size.saturating_sub(size.div_ceil(mtu) * PACKET_OVERHEAD);
-                self.to_repeat = self.to_repeat.saturating_sub(carried);
-            } else {
-                socket.send(now, &transmit, buffer);
-                self.clean_packets += size.div_ceil(mtu) as u64;
-            }
+            Phase::Ending => None,
         }
-        self.review_doze(now);
-        self.sent.wire_bytes += total as u64;
+    }
+
+    /// Whether a link that is closing has nothing left to do.
+    pub fn is_over(&self, now: Instant) -> bool {
+        match self.phase {
+            Phase::Up => false,
+            Phase::Lingering { since } => self.channel.is_flushed() || now >= since + LINGER,
+            Phase::Ending => !self.channel.has_unread(),
+        }
+    }
+
+    /// Sends every packet that the channel has ready, and returns the bytes.
+    pub fn transmit(
+        &mut self,
+        now: Instant,
+        may_copy: bool,
+        node: &mut Lateness,
+        (socket, traffic): (&mut Socket, &mut Traffic),
+    ) -> usize {
+        // The handshake ends with our first packet, so there must be one.
+        if self.finish.is_some() && self.channel.is_flushed() {
+            self.channel.ping();
+        }
+        let (may_copy, mut total) = (may_copy && self.rank <= NEWCOMER, 0);
+        let mut train = socket.train(now, self.route.address, self.local_ip);
+        while self.phase != Phase::Ending
+            && let Some(packet) = self.channel.poll(now, node, may_copy)
+        {
+            let bytes = train.push(|buffer| self.seal(&packet, buffer));
+            traffic.count(packet.kind, bytes);
+            if packet.twice {
+                train.repeat();
+                traffic.count(Kind::Copy, bytes);
+            }
+            total += bytes << u8::from(packet.twice);
+        }
+        train.send();
+        self.usage.wire_bytes += total as u64;
         total
     }
 
-    /// Looks after the link, and says whether it now has something to send. An error is the reason
-    /// to close it.
-    pub fn tick(&mut self, now: Instant, strain: &mut Strain) -> Result<bool, &'static str> {
-        match self.phase {
-            Phase::Handshake { since, .. } if now - since > HANDSHAKE_TIME => Err("no answer"),
-            Phase::Lingering { since } if now - since > LINGER => Err("closed"),
-            Phase::Up => {
-                self.note_loss();
-                // A flush sees to a lazy batch that has waited too long.
-                let woken = self.doze.tick(now) || self.outbox.waits_too_long(now);
-                Ok(self.check_peer(now, strain)? || woken)
-            }
-            _ => Ok(false),
-        }
-    }
-
-    fn note_loss(&mut self) {
-        let lost = self.quic.stats().path.lost_packets;
-        if std::mem::replace(&mut self.lost_packets, lost) != lost {
-            self.clean_packets = 0;
-        }
-    }
-
-    /// Hearing from the peer is not enough: only an acknowledgement shows that it hears us.
-    fn check_peer(&mut self, now: Instant, strain: &mut Strain) -> Result<bool, &'static str> {
-        let last_ack = Window::of(&self.quic).last_ack;
-        if let Some((since, _)) = self.waiting.take_if(|(since, _)| last_ack > *since) {
-            strain.observe(now, (last_ack - since).saturating_sub(SLOW_ACK));
-        }
-        let ping = match &mut self.waiting {
-            Some((_, ticks)) if *ticks + 1 >= strain.silent_ticks(now) => {
-                return Err("the peer fell silent");
-            }
-            // QUIC's own probes back off, and stop while the peer's flow control holds us up.
-            Some((_, ticks)) => {
-                *ticks += 1;
-                true
-            }
-            None if self.outbox.has_unacked() => {
-                self.waiting = Some((self.doze.clock(now), 0));
-                false
-            }
-            None => false,
+    fn seal(&mut self, Packet { stamp, contents, .. }: &Packet, buffer: &mut Vec<u8>) {
+        let body = match &self.finish {
+            Some(finish) => Body::Finish((*stamp).into(), finish),
+            None => Body::Sealed((*stamp).into()),
         };
-        if ping {
-            self.quic.ping();
+        let (start, Route { dialed, number, .. }) = (buffer.len(), self.route);
+        codec::encode_into(&Head { from_dialer: dialed, number, body }, buffer);
+        let middle = buffer.len();
+        codec::encode_into(contents, buffer);
+        let full = start + self.size - TAG;
+        debug_assert!(buffer.len() <= full, "the channel keeps to its room");
+        // Packets of one size leave in one system call.
+        if full - buffer.len() < self.size / 16 {
+            buffer.resize(full, 0);
         }
-        Ok(ping)
-    }
-
-    pub fn close(&mut self, now: Instant, reason: &'static str) {
-        self.quic.close(self.doze.clock(now), VarInt::from_u32(0), reason.into());
-        self.phase = Phase::Closed;
-        (self.inbox, self.outbox, self.watch, self.to_repeat) = Default::default();
+        let (head, body) = buffer[start..].split_at_mut(middle - start);
+        let tag = self.keys.sending.seal(*stamp, head, body);
+        buffer.extend(tag);
     }
 }

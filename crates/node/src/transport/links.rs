@@ -1,68 +1,64 @@
 //! The table of links, and what each is waiting for.
 
 use std::cmp::Reverse;
-use std::collections::BinaryHeap;
-use std::time::Instant;
+use std::collections::{BinaryHeap, HashMap};
 
-use base::NodeId;
+use base::{Instant, Map};
 use mesh::LinkId;
-use quinn_proto::{Connection, ConnectionHandle};
 
 use super::link::Link;
-
-/// The low bits of a link's id are its QUIC handle, which is reused. The high bits never are.
-const HANDLE_BITS: u32 = 16;
-
-pub fn handle_of(id: LinkId) -> ConnectionHandle {
-    ConnectionHandle((id.0 % (1 << HANDLE_BITS)) as usize)
-}
+use super::packet::Route;
 
 #[derive(Default)]
 pub struct Links {
-    /// By QUIC handle.
-    slots: Vec<Option<Box<Link>>>,
+    all: Map<LinkId, Box<Link>>,
+    /// Peers choose these keys, so their hash has a secret.
+    routes: HashMap<Route, LinkId>,
     serial: u64,
-    /// An entry counts only while it equals its link's `armed`.
+    /// An entry counts only while its link names it.
     timers: BinaryHeap<Reverse<(Instant, LinkId)>>,
-    /// Links that may have events to report or packets to send.
+    /// Links that may have packets to send.
     dirty: Vec<LinkId>,
+    /// What all of them held when each was last settled.
+    bytes: usize,
 }
 
 impl Links {
-    /// The most links that ids can tell apart.
-    pub const MAX: usize = 1 << HANDLE_BITS;
-
-    pub fn insert(
-        &mut self,
-        now: Instant,
-        (handle, quic): (ConnectionHandle, Connection),
-        expected: Option<NodeId>,
-    ) {
+    pub fn insert(&mut self, link: impl FnOnce(LinkId) -> Link) -> &mut Link {
         self.serial += 1;
-        let id = LinkId(self.serial << HANDLE_BITS | handle.0 as u64);
-        if self.slots.len() <= handle.0 {
-            self.slots.resize_with(handle.0 + 1, || None);
-        }
-        self.slots[handle.0] = Some(Box::new(Link::new(id, quic, expected, now)));
-        self.touch(id);
+        let link = Box::new(link(LinkId(self.serial)));
+        self.routes.insert(link.route, link.id);
+        self.all.insert(link.id, link);
+        self.touch(LinkId(self.serial)).expect("it was just inserted")
     }
 
     pub fn remove(&mut self, id: LinkId) -> Option<Box<Link>> {
-        self.slots[handle_of(id).0].take()
+        let link = self.all.swap_remove(&id)?;
+        self.routes.remove(&link.route);
+        self.bytes -= link.queued.bytes;
+        Some(link)
     }
 
-    pub fn id_of(&self, handle: ConnectionHandle) -> Option<LinkId> {
-        Some(self.slots.get(handle.0)?.as_ref()?.id)
+    pub fn len(&self) -> usize {
+        self.all.len()
+    }
+
+    pub fn ids(&self) -> Vec<LinkId> {
+        self.all.keys().copied().collect()
+    }
+
+    pub fn on(&self, route: Route) -> Option<LinkId> {
+        self.routes.get(&route).copied()
     }
 
     pub fn get(&mut self, id: LinkId) -> Option<&mut Link> {
-        Self::find(&mut self.slots, id)
+        self.all.get_mut(&id).map(Box::as_mut)
     }
 
     /// Like [`Links::get`], for a change that the next flush must follow up.
     pub fn touch(&mut self, id: LinkId) -> Option<&mut Link> {
-        let link = Self::find(&mut self.slots, id)?;
-        if !std::mem::replace(&mut link.in_dirty, true) {
+        let link = self.all.get_mut(&id)?;
+        if !std::mem::replace(&mut link.queued.dirty, true) {
             self.dirty.push(id);
         }
         Some(link)
@@ -73,26 +69,28 @@ impl Links {
     }
 
     pub fn pop_dirty(&mut self) -> Option<&mut Link> {
-        let id = std::iter::from_fn(|| self.dirty.pop())
-            .find(|&id| Self::find(&mut self.slots, id).is_some())?;
-        let link = Self::find(&mut self.slots, id)?;
-        link.in_dirty = false;
+        let id = std::iter::from_fn(|| self.dirty.pop()).find(|id| self.all.contains_key(id))?;
+        let link = self.get(id)?;
+        link.queued.dirty = false;
         Some(link)
     }
 
-    pub fn iter(&self) -> impl Iterator<Item = &Link> {
-        self.slots.iter().filter_map(Option::as_deref)
-    }
-
-    /// Makes sure that the link is woken no later than its QUIC asks.
-    pub fn arm(&mut self, id: LinkId) {
-        let Some(link) = Self::find(&mut self.slots, id) else { return };
-        if let Some(at) = link.next_timeout()
-            && link.armed.is_none_or(|armed| at < armed)
-        {
-            link.armed = Some(at);
+    /// Counts what the link holds, and makes sure that it is woken no later than it asks.
+    pub fn settle(&mut self, id: LinkId) {
+        let Some(link) = self.all.get_mut(&id) else { return };
+        let (outgoing, incoming) = link.channel.bytes();
+        self.bytes += outgoing + incoming;
+        self.bytes -= std::mem::replace(&mut link.queued.bytes, outgoing + incoming);
+        if let Some(at) = link.timer().filter(|&at| link.queued.timer.is_none_or(|set| at < set)) {
+            link.queued.timer = Some(at);
             self.timers.push(Reverse((at, id)));
         }
+    }
+
+    /// The link that holds the most, if all together hold more than `bytes`.
+    pub fn largest_above(&self, bytes: usize) -> Option<LinkId> {
+        let links = (self.bytes > bytes).then(|| self.all.values())?;
+        Some(links.max_by_key(|link| link.queued.bytes)?.id)
     }
 
     /// The first timer that is still wanted. Most are cancelled by an acknowledgement, and finding
@@ -100,14 +98,14 @@ impl Links {
     pub fn first_timer(&mut self) -> Option<(Instant, LinkId)> {
         loop {
             let Reverse((at, id)) = *self.timers.peek()?;
-            if let Some(link) = self.get(id).filter(|link| link.armed == Some(at)) {
-                if link.next_timeout().is_some_and(|wanted| wanted <= at) {
+            if let Some(link) = self.get(id).filter(|link| link.queued.timer == Some(at)) {
+                if link.timer().is_some_and(|wanted| wanted <= at) {
                     return Some((at, id));
                 }
-                link.armed = None;
+                link.queued.timer = None;
             }
             self.timers.pop();
-            self.arm(id);
+            self.settle(id);
         }
     }
 
@@ -116,11 +114,7 @@ impl Links {
         let (_, id) = self.first_timer().filter(|&(at, _)| at <= now)?;
         self.timers.pop();
         let link = self.touch(id)?;
-        link.armed = None;
+        link.queued.timer = None;
         Some(link)
-    }
-
-    fn find(slots: &mut [Option<Box<Link>>], id: LinkId) -> Option<&mut Link> {
-        slots.get_mut(handle_of(id).0)?.as_deref_mut().filter(|link| link.id == id)
     }
 }

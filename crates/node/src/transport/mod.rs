@@ -1,87 +1,79 @@
-//! Links between nodes: QUIC on one UDP socket, driven by the caller's event loop.
+//! Links between nodes: sealed datagrams on one UDP socket, driven by the caller's event loop.
 //!
 //! One turn of that loop is [`Transport::receive`], then [`Transport::poll`] as often as there is
 //! time for, with any sends, then [`Transport::flush`]. No step of a turn visits every link.
 
 mod admission;
-mod budget;
-mod cadence;
-mod doze;
+mod channel;
+mod cipher;
+mod greeter;
+mod handling;
 mod impairment;
-mod inbox;
+mod lateness;
 mod link;
 mod links;
-mod outbox;
-mod overdue;
-mod quic;
+mod noise;
+mod packet;
 mod ranked;
-mod receive;
 mod rest;
-mod send;
 mod socket;
-mod strain;
-mod tls;
 mod traffic;
-mod window;
+mod turns;
 
 use std::collections::VecDeque;
 use std::io;
-use std::net::SocketAddr;
+use std::net::{IpAddr, SocketAddr};
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
-use base::{Identity, NetworkId, NodeId};
+use base::{Identity, Instant, NetworkId, NodeId};
 use bytes::Bytes;
-use mesh::LinkId;
-use quinn_proto::Endpoint;
+use mesh::{Lane, LinkId, Urgency};
 
-use self::admission::Admission;
-use self::budget::Budget;
-use self::cadence::UsualAge;
-use self::doze::Risk;
-use self::inbox::Flow;
-use self::link::Phase;
+pub use self::channel::MAX_BATCH;
+use self::channel::{Broken, Flow};
+use self::greeter::{Action, Greeted, Greeter};
+pub use self::handling::{Answer, Handling, UsualAge};
+use self::lateness::Lateness;
+use self::link::{Link, Phase};
 use self::links::Links;
-use self::quic::Profiles;
-use self::ranked::{NEWCOMER, Ranked};
+use self::packet::{Body, ETHERNET_SIZE, Head, Packet, Route, SAFE_SIZE};
+use self::ranked::NEWCOMER;
 use self::rest::Rest;
-pub use self::send::Handling;
 pub use self::socket::KERNEL_BUFFER;
 use self::socket::{Datagram, Socket};
-use self::strain::{Lag, Shortage, Strain};
-pub use self::traffic::{Sent, Traffic};
+use self::traffic::Kind;
+pub use self::traffic::Traffic;
+use self::turns::{Readers, Writers};
+use crate::Clock;
 use crate::config::{Impairment, Rate};
 
-/// Frames are packed into batches of up to this size. A longer frame goes alone.
-const BATCH: usize = 64 << 10;
-/// The longest batch, and so the longest frame.
-pub const MAX_BATCH: usize = 1 << 20;
-/// The bytes, and the batches, that one side of a link may have unacknowledged or unread.
-const LINK_WINDOW: usize = 2 << 20;
-const MAX_STREAMS: usize = 256;
 /// A link that has more than this waiting for its peer is closed.
 const MAX_LINK_BACKLOG: usize = 32 << 20;
 /// While all links together hold more than this, those that hold the most are closed.
 const MAX_BACKLOG: usize = 256 << 20;
-/// The longest that a packet waits to be acknowledged.
-const ACK_DELAY: Duration = Duration::from_millis(25);
-/// On a shorter round trip a retransmission is quick enough, and a queue is quickly measured.
-const FAR: Duration = Duration::from_millis(5);
-/// So many packets are acknowledged at once.
-const ACK_EVERY: u32 = 10;
-/// All links are looked after together, so that an idle node wakes seldom.
-const TICK: Duration = Duration::from_millis(500);
-/// How much unused uplink is saved up.
-const UPLINK_BURST: Duration = Duration::from_millis(50);
-/// A capped uplink has at least this many turns a second, if the frames allow.
-const UPLINK_TURNS: u64 = 1000;
+/// The most links and dials together at which another dial is begun.
+const MAX_LINKS: usize = 1 << 15;
+/// Two of these fill one segmented send.
+const LOOPBACK_SIZE: usize = 32_000;
+/// From behind NAT. Nobody can dial such a node, so it must also find a dead link by itself.
+const KEEP_ALIVE: Duration = Duration::from_secs(5);
+/// A node that is this far behind answers no callers. Their handshakes would finish too late, while
+/// starving the links that it has. It answers those that it is dialing, or two such nodes would
+/// never meet.
+const TOO_BEHIND_TO_GREET: Duration = Duration::from_millis(400);
+const PRUNE_EVERY: Duration = Duration::from_secs(1);
 
 pub struct Options {
     pub identity: Arc<Identity>,
     pub network: NetworkId,
     pub listen: SocketAddr,
+    /// Whether others can dial this node. If not, it keeps its links alive.
+    pub reachable: bool,
     pub uplink: Option<Rate>,
     pub impairment: Option<Impairment>,
+    /// The one that all times given to the transport are read from.
+    pub clock: Clock,
 }
 
 #[derive(Debug)]
@@ -100,98 +92,54 @@ pub enum Event {
         link: LinkId,
         overdue: bool,
     },
-    /// See [`mesh::Input::Shortage`].
-    Shortage {
-        trip: Duration,
-    },
     DialFailed {
         address: SocketAddr,
     },
-    /// One or more whole frames, end to end.
+    /// One or more whole frames, end to end, and when they arrived.
     Batch {
         link: LinkId,
         bytes: Bytes,
-        /// When it arrived.
         since: Instant,
     },
 }
 
 pub struct Transport {
-    id: NodeId,
     socket: Socket,
-    endpoint: Endpoint,
-    profiles: Profiles,
-    admission: Admission,
+    greeter: Greeter,
     links: Links,
-    /// Inbound handshakes under way.
-    handshakes: usize,
-    /// Links that have batches to take from QUIC, to read, and to write.
-    unsorted: Vec<LinkId>,
-    readers: Ranked<(LinkId, Flow)>,
-    /// Those whose [`Flow::First`] is to be read.
-    first_readers: Vec<(LinkId, Flow)>,
-    writers: Ranked<LinkId>,
-    /// The flow of the last batch that was read.
-    reading: Flow,
-    /// Where batches are cut.
-    batch: usize,
-    uplink: Option<Budget>,
-    /// Bytes that the uplink was charged for as batches, and that have not left as packets yet.
-    prepaid: usize,
-    events: VecDeque<Event>,
-    next_tick: Instant,
-    /// How long the last packets that were read had waited in the socket.
-    socket_wait: Duration,
-    lag: Lag,
-    usual_age: UsualAge,
-    strain: Strain,
-    shortage: Shortage,
-    risk: Risk,
+    readers: Readers,
+    writers: Writers,
+    lateness: Lateness,
     pub rest: Rest,
     traffic: Traffic,
+    events: VecDeque<Event>,
+    keep_alive: Option<Duration>,
+    /// How long the last packets that were read had waited in the socket.
+    socket_wait: Duration,
+    pruned: Instant,
     datagrams: Vec<Datagram>,
-    buffer: Vec<u8>,
 }
 
 impl Transport {
     /// Opens the socket. When `registry` reports `token`, call [`Transport::set_readable`].
     pub fn bind(options: Options, registry: &mio::Registry, token: mio::Token) -> io::Result<Self> {
-        let Options { identity, network, listen, uplink, impairment } = options;
-        let impaired = impairment.as_ref().is_some_and(Impairment::shapes_packets);
-        let mut socket = Socket::bind(listen, impairment)?;
+        let Options { identity, network, listen, reachable, uplink, impairment, clock } = options;
+        let mut socket = Socket::bind(listen, impairment, clock)?;
         socket.register(registry, token)?;
-        let lag = Lag::default();
-        let (endpoint, profiles) =
-            quic::endpoint(&identity, network, impaired, socket.may_fragment(), &lag);
-        let now = Instant::now();
         Ok(Self {
-            id: identity.id(),
             socket,
-            endpoint,
-            profiles,
-            admission: Admission::new(now),
+            greeter: Greeter::new(identity, network),
             links: Links::default(),
-            handshakes: 0,
-            unsorted: Vec::new(),
-            readers: Ranked::new(),
-            first_readers: Vec::new(),
-            writers: Ranked::new(),
-            reading: Flow::default(),
-            batch: uplink.map_or(BATCH, |rate| BATCH.min((rate.0 / UPLINK_TURNS) as usize)),
-            uplink: uplink.map(|rate| Budget::new(rate.0, UPLINK_BURST, now)),
-            prepaid: 0,
-            events: VecDeque::new(),
-            next_tick: now + TICK,
-            socket_wait: Duration::ZERO,
-            lag,
-            usual_age: UsualAge::default(),
-            rest: Rest::new(now),
-            strain: Strain::default(),
-            shortage: Shortage::default(),
-            risk: Risk::default(),
+            readers: Readers::new(),
+            writers: Writers::new(uplink.map(|rate| rate.0)),
+            lateness: Lateness::default(),
+            rest: Rest::default(),
             traffic: Traffic::default(),
+            events: VecDeque::new(),
+            keep_alive: (!reachable).then_some(KEEP_ALIVE),
+            socket_wait: Duration::ZERO,
+            pruned: Instant(0),
             datagrams: Vec::new(),
-            buffer: Vec::new(),
         })
     }
 
@@ -209,19 +157,14 @@ impl Transport {
 
     /// When the next turn is due, if no packet comes first.
     pub fn next_turn(&mut self, now: Instant) -> Instant {
-        let unread =
-            !(self.unsorted.is_empty() && self.first_readers.is_empty() && self.readers.is_empty());
-        let pending = unread || !self.events.is_empty() || self.links.has_dirty();
+        let pending = !self.readers.is_empty() || !self.events.is_empty() || self.links.has_dirty();
         if pending || self.socket.readable {
             return now;
         }
-        let uplink = self.uplink.as_ref().filter(|_| !self.writers.is_empty());
-        let uplink = uplink.map(|uplink| now + uplink.wait(now));
-        let timer = self.links.first_timer().map(|(at, _)| at);
-        [uplink, timer, self.socket.next_due(now)]
-            .into_iter()
-            .flatten()
-            .fold(self.next_tick, Ord::min)
+        let links = self.links.first_timer().map(|(at, _)| at);
+        let timers =
+            [links, self.greeter.timer(), self.writers.timer(now), self.socket.next_due(now)];
+        timers.into_iter().flatten().fold(Instant::MAX, Ord::min)
     }
 
     /// Whether links of a good rank have batches left to read.
@@ -229,20 +172,11 @@ impl Transport {
         self.readers.has_neighbours()
     }
 
-    fn uplink_is_short(&self, now: Instant) -> bool {
-        self.uplink.as_ref().is_some_and(|uplink| uplink.used(now) > UPLINK_BURST / 2)
-    }
-
     /// Answered by one [`Event::Up`] or [`Event::DialFailed`] within three seconds.
     pub fn dial(&mut self, now: Instant, address: SocketAddr, peer: Option<NodeId>) {
-        let config = self.profiles.towards(address).client.clone();
-        let room = self.endpoint.open_connections() < Links::MAX / 2
-            && self
-                .strain
-                .may_dial(now, || self.links.iter().filter(|link| link.is_dialing()).count());
-        match room.then(|| self.endpoint.connect(now, config, address, "ledgerpost")) {
-            Some(Ok(connection)) => self.links.insert(now, connection, peer),
-            _ => self.events.push_back(Event::DialFailed { address }),
+        match self.links.len() + self.greeter.dials() < MAX_LINKS {
+            true => self.greeter.dial(now, socket::canonical(address), peer),
+            false => self.events.push_back(Event::DialFailed { address }),
         }
     }
 
@@ -255,7 +189,7 @@ impl Transport {
         let Some(link) = self.links.get(id) else { return };
         link.rank = rank;
         if rank < NEWCOMER {
-            self.admission.remember(link.quic.remote_address());
+            self.greeter.remember(link.route.address);
         }
     }
 
@@ -263,74 +197,266 @@ impl Transport {
     pub fn close(&mut self, now: Instant, id: LinkId) {
         self.events.retain(|event| !matches!(event, Event::Down { link } if *link == id));
         let Some(link) = self.links.touch(id) else { return };
-        match link.phase {
-            Phase::Up => link.phase = Phase::Lingering { since: now },
-            Phase::Ending => link.close(now, "closed"),
-            _ => {}
+        let ended = link.phase == Phase::Ending;
+        link.phase = Phase::Lingering { since: now };
+        if ended || link.channel.is_flushed() {
+            return self.abort(now, id, "closed");
         }
+        link.channel.ping();
+        self.writers.offer(now, link);
     }
 
-    /// Closes a link at once, tells its peer why, and reports it as down.
-    pub fn abort(&mut self, now: Instant, id: LinkId, reason: &'static str) {
-        let Some(link) = self.links.touch(id) else { return };
-        let address = link.quic.remote_address();
-        tracing::debug!(%address, reason, "closing a link");
-        match link.phase {
-            Phase::Handshake { .. } if link.dialed() => {
-                self.events.push_back(Event::DialFailed { address });
-            }
-            Phase::Handshake { .. } => self.handshakes -= 1,
-            Phase::Up | Phase::Ending => self.events.push_back(Event::Down { link: id }),
-            Phase::Lingering { .. } | Phase::Closed => {}
+    /// Closes a link at once, tells its peer, and reports it as down.
+    pub fn abort(&mut self, now: Instant, id: LinkId, reason: Broken) {
+        let Some(link) = self.links.remove(id) else { return };
+        tracing::debug!(address = %link.route.address, reason, "closing a link");
+        if link.phase != Phase::Ending {
+            // Nothing else tells a quiet peer.
+            (0..=u8::from(link.channel.is_lossy()))
+                .for_each(|_| self.reset(now, link.route, link.local_ip));
         }
-        link.close(now, reason);
+        if matches!(link.phase, Phase::Up | Phase::Ending) {
+            self.events.push_back(Event::Down { link: id });
+        }
     }
 
     /// Tells every peer that this node is going.
     pub fn shut_down(&mut self, now: Instant) {
-        for id in self.link_ids() {
-            self.abort(now, id, "shutting down");
-        }
         self.flush(now);
-        self.socket.send_due(now + Duration::from_secs(60));
+        self.links.ids().into_iter().for_each(|id| self.abort(now, id, "shutting down"));
+        self.socket.send_due(Instant::MAX);
     }
 
-    fn link_ids(&self) -> Vec<LinkId> {
-        self.links.iter().map(|link| link.id).collect()
+    /// Takes in packets, then runs the timers that those packets have not made needless.
+    pub fn receive(&mut self, now: Instant) {
+        let mut datagrams = std::mem::take(&mut self.datagrams);
+        let rested = self.rest.turn(now, self.lateness.usual_trip());
+        self.socket_wait = self.socket.receive(now, &mut datagrams).saturating_sub(rested);
+        self.lateness.on_wait(now, self.socket_wait);
+        datagrams.drain(..).for_each(|datagram| self.on_datagram(now, datagram));
+        self.datagrams = datagrams;
+        while let Some(link) = self.links.pop_expired(now) {
+            let (id, result) = (link.id, link.channel.on_timer(now, &mut self.lateness));
+            self.follow_up(now, id, result);
+        }
+        self.greeter.on_timer(now);
+        self.serve_greeter(now);
+        if now - self.pruned > PRUNE_EVERY {
+            self.pruned = now;
+            self.readers.prune();
+            self.writers.prune();
+        }
     }
 
-    fn tick(&mut self, now: Instant) {
-        self.strain.observe(now, now - self.next_tick);
-        self.next_tick = now + TICK;
-        self.lag.tick();
-        self.readers.prune();
-        self.writers.prune();
-        let mut held = Vec::new();
-        let up = self.links.iter().filter(|link| link.phase == Phase::Up);
-        let mut trips: Vec<_> = up.map(|link| link.quic.min_rtt()).collect();
-        trips.sort_unstable();
-        let trip = trips.get(trips.len() / 2).copied().unwrap_or_default();
-        self.rest.adapt(trip);
-        if trip > FAR && self.shortage.holds(now) {
-            self.events.push_back(Event::Shortage { trip });
+    fn on_datagram(&mut self, now: Instant, Datagram { from, local_ip, mut bytes }: Datagram) {
+        let size = bytes.len();
+        self.traffic.wire_bytes_received += size as u64;
+        let route = |number, dialed| Route { address: from, number, dialed };
+        let (route, body, head_length) = match Packet::parse(&bytes) {
+            Some(Packet::Short(Head { from_dialer, number, body }, length)) => {
+                (route(number, !from_dialer), body, length)
+            }
+            Some(Packet::Call(number, call)) => {
+                let route = route(number, false);
+                let behind =
+                    self.socket_wait > TOO_BEHIND_TO_GREET && !self.greeter.is_dialing(from);
+                if !behind
+                    && self.links.on(route).is_none()
+                    && let Some(reply) =
+                        self.greeter.on_call(now, route, &call, size, self.links.len())
+                {
+                    self.send_plain(now, from, local_ip, &reply);
+                }
+                return;
+            }
+            Some(Packet::ForeignCall { version, ids }) => {
+                self.greeter.on_foreign_call(now, from, version);
+                return self.send_plain(now, from, local_ip, &packet::other_version(ids));
+            }
+            Some(Packet::ForeignAnswer(number)) => {
+                return self.greeter.on_foreign_answer(now, route(number, true));
+            }
+            None => return,
+        };
+        let id = self.links.on(route).or_else(|| {
+            let greeted = self.greeter.on_packet(now, route, &body, size)?;
+            Some(self.open(now, route, local_ip, greeted))
+        });
+        match (id.and_then(|id| self.links.touch(id)), body) {
+            (Some(link), Body::Sealed(stamp) | Body::Finish(stamp, _)) => {
+                let result = link.on_sealed(
+                    now,
+                    stamp.into(),
+                    bytes.split_at_mut(head_length),
+                    &mut self.lateness,
+                );
+                let id = link.id;
+                self.follow_up(now, id, result);
+            }
+            (Some(link), Body::Reset(token)) if link.is_reset_by(&token) => match link.phase {
+                Phase::Lingering { .. } => _ = self.links.remove(id.expect("it has a link")),
+                _ => link.phase = Phase::Ending,
+            },
+            // A reset is shorter than any sealed packet, so a forged sender gains nothing by it.
+            (None, Body::Sealed(_) | Body::Finish(..))
+                if size > 28 && !self.greeter.is_greeting(route) =>
+            {
+                self.reset(now, route, local_ip);
+            }
+            _ => {}
         }
-        for id in self.link_ids() {
-            let Some(link) = self.links.get(id) else { continue };
-            self.traffic.add(std::mem::take(&mut link.sent));
-            held.push((link.inbox.bytes() + link.outbox.bytes(), id));
-            match link.tick(now, &mut self.strain) {
-                Ok(false) => {}
-                Ok(true) => _ = self.links.touch(id),
-                Err(reason) => self.abort(now, id, reason),
+    }
+
+    fn open(
+        &mut self,
+        now: Instant,
+        route: Route,
+        local_ip: Option<IpAddr>,
+        greeted: Greeted,
+    ) -> LinkId {
+        let size = match greeted.peer.wide {
+            _ if self.socket.is_local(route.address) => LOOPBACK_SIZE,
+            true => ETHERNET_SIZE,
+            false => SAFE_SIZE,
+        };
+        let link =
+            self.links.insert(|id| Link::new(now, (id, route), greeted, size, self.keep_alive));
+        link.local_ip = local_ip;
+        let (peer, Route { address, dialed, .. }) = (link.peer, route);
+        tracing::debug!(%address, %peer, dialed, "a link is up");
+        self.events.push_back(Event::Up { link: link.id, peer, address, dialed });
+        link.id
+    }
+
+    /// Acts on what a packet or a timer has done to a link.
+    fn follow_up(&mut self, now: Instant, id: LinkId, result: Result<(), Broken>) {
+        if let Err(reason) = result {
+            return self.abort(now, id, reason);
+        }
+        let Some(link) = self.links.get(id) else { return };
+        self.readers.offer(link);
+        self.writers.offer(now, link);
+        let overdue = link.channel.is_overdue();
+        if std::mem::replace(&mut link.overdue, overdue) != overdue && link.phase == Phase::Up {
+            self.events.push_back(Event::Overdue { link: id, overdue });
+        }
+    }
+
+    fn serve_greeter(&mut self, now: Instant) {
+        while let Some(action) = self.greeter.poll() {
+            match action {
+                Action::Send(to, packet) => self.send_plain(now, to, None, &packet),
+                Action::DialFailed(address) => self.events.push_back(Event::DialFailed { address }),
             }
         }
-        held.sort_unstable();
-        let mut total = 0;
-        for (bytes, id) in held {
-            total += bytes;
-            if total > MAX_BACKLOG {
-                self.abort(now, id, "the node is out of buffer space");
+    }
+
+    fn reset(&mut self, now: Instant, route: Route, local_ip: Option<IpAddr>) {
+        let reset = packet::short(route, Body::Reset(self.greeter.reset_token(route)));
+        self.send_plain(now, route.address, local_ip, &reset);
+    }
+
+    fn send_plain(
+        &mut self,
+        now: Instant,
+        to: SocketAddr,
+        local_ip: Option<IpAddr>,
+        packet: &[u8],
+    ) {
+        self.traffic.count(Kind::Handshake, packet.len());
+        self.writers.on_sent(now, packet.len());
+        let mut train = self.socket.train(now, to, local_ip);
+        train.push(|buffer| buffer.extend(packet));
+        train.send();
+    }
+
+    /// The next event. Batches come by the rank of their link, and by their flow.
+    pub fn poll(&mut self, now: Instant) -> Option<Event> {
+        while self.events.is_empty() {
+            let (id, flow) = self.readers.pop()?;
+            let Some(link) = self.links.touch(id) else { continue };
+            link.queued.reading[flow as usize] = false;
+            let batch = link.channel.read(now, flow);
+            self.readers.offer(link);
+            if let (Some((bytes, since)), Phase::Up | Phase::Ending) = (batch, link.phase) {
+                return Some(Event::Batch { link: id, bytes, since });
             }
         }
+        self.events.pop_front()
+    }
+
+    /// Whether the last batch may hold a frame of this urgency, or has jumped the queue with it.
+    pub fn admits(&self, urgency: Urgency) -> bool {
+        self.readers.flow() != Flow::First || urgency == Urgency::First
+    }
+
+    /// Says how long the last batch `took`, and gives back the frames that there was no time for.
+    /// They come first in their flow's next turn.
+    pub fn end_batch(&mut self, id: LinkId, took: Duration, rest: Bytes, since: Instant) {
+        let Some(link) = self.links.get(id) else { return };
+        self.readers.charge(link, took);
+        if !rest.is_empty() {
+            link.channel.put_back(self.readers.flow(), rest, since);
+            self.readers.offer(link);
+        }
+    }
+
+    /// News of the standing queues on a link, whose latest batch was unread `since` then: the wait
+    /// to be read, or that of its answers to be sent.
+    pub fn delays(
+        &mut self,
+        now: Instant,
+        id: LinkId,
+        since: Instant,
+    ) -> [Option<(Lane, Duration)>; 2] {
+        let Some(link) = self.links.get(id) else { return [None; 2] };
+        [(Lane::Ordinary, Flow::Ordinary), (Lane::Hot, Flow::Hot)].map(|(lane, flow)| {
+            let reading = flow == self.readers.flow();
+            let since = if reading { Some(since) } else { link.channel.unread_since(flow) };
+            let unread = now - since.unwrap_or(now) + self.socket_wait;
+            let wait = unread.max(link.channel.wait(now, flow));
+            Some((lane, link.meters[flow as usize].observe(now, wait)?))
+        })
+    }
+
+    /// Queues the frame that `encode` appends to its argument. The frame arrives, or the link ends.
+    pub fn send(
+        &mut self,
+        now: Instant,
+        id: LinkId,
+        handling: Handling,
+        encode: impl FnOnce(&mut Vec<u8>),
+    ) {
+        let Some(link) = self.links.touch(id).filter(|link| link.phase == Phase::Up) else {
+            return;
+        };
+        let length = link.channel.push(now, handling, self.writers.batch(), encode);
+        self.traffic.count_frame(now, &mut link.usage, handling.purpose, length);
+        if link.channel.bytes().0 > MAX_LINK_BACKLOG {
+            tracing::warn!(address = %link.route.address, "a peer is too far behind");
+            return self.abort(now, id, "too far behind");
+        }
+        self.writers.offer(now, link);
+    }
+
+    /// Sends all that the uplink and each link's window allow, unless it waits for company.
+    pub fn flush(&mut self, now: Instant) {
+        self.serve_greeter(now);
+        self.writers.cut(now, &mut self.links);
+        while let Some(link) = self.links.pop_dirty() {
+            let (id, may_copy) = (link.id, self.writers.has_room_to_copy(now));
+            let sent = link.transmit(
+                now,
+                may_copy,
+                &mut self.lateness,
+                (&mut self.socket, &mut self.traffic),
+            );
+            self.writers.on_sent(now, sent);
+            if link.is_over(now) { self.abort(now, id, "closed") } else { self.links.settle(id) }
+        }
+        while let Some(id) = self.links.largest_above(MAX_BACKLOG) {
+            self.abort(now, id, "the node is out of buffer space");
+        }
+        self.socket.send_due(now);
     }
 }

@@ -2,7 +2,9 @@
 //! woken all the time lets work gather, for a time that is small beside its links' round trips.
 //! On short links it does so only at rates where wakes and small syncs would take most of its time.
 
-use std::time::{Duration, Instant};
+use std::time::Duration;
+
+use base::Instant;
 
 /// Turns are this part of the usual round trip apart, up to [`LONGEST`].
 const PART: u32 = 20;
@@ -14,6 +16,7 @@ const HEAVY: f64 = 20_000.0;
 /// That rate is measured over this time, so that a burst is not taken for load.
 const PERIOD: Duration = Duration::from_millis(50);
 
+#[derive(Default)]
 pub struct Rest {
     /// The spacing that the round trips allow, and that which the load calls for.
     for_distance: Duration,
@@ -26,23 +29,15 @@ pub struct Rest {
 }
 
 impl Rest {
-    pub fn new(now: Instant) -> Self {
-        let (for_distance, for_load, usual_gap) = Default::default();
-        Self { for_distance, for_load, work: (0, now), last_turn: now, usual_gap }
-    }
-
-    /// Takes the round trip of the usual link.
-    pub fn adapt(&mut self, rtt: Duration) {
-        self.for_distance = within_bounds(rtt / PART);
-    }
-
     pub fn count(&mut self, pieces: usize) {
         self.work.0 += pieces;
     }
 
     /// Notes a turn, and returns the longest that the rest before it can have kept work waiting.
-    pub fn turn(&mut self, now: Instant) -> Duration {
+    /// `trip` is the round trip of the usual link.
+    pub fn turn(&mut self, now: Instant, trip: Duration) -> Duration {
         let rested = self.until() - self.last_turn;
+        self.for_distance = within_bounds(trip / PART);
         let gap = now - std::mem::replace(&mut self.last_turn, now);
         self.usual_gap = (3 * self.usual_gap + gap.min(8 * LONGEST)) / 4;
         let (pieces, since) = self.work;
@@ -69,12 +64,11 @@ mod tests {
     use super::*;
 
     fn rest_us(rtt_ms: u64, gap_ms: u64) -> u128 {
-        let mut now = Instant::now();
-        let mut rest = Rest::new(now);
-        rest.adapt(Duration::from_millis(rtt_ms));
+        let mut now = Instant(0);
+        let mut rest = Rest::default();
         for _ in 0..20 {
-            now += Duration::from_millis(gap_ms);
-            rest.turn(now);
+            now = now + Duration::from_millis(gap_ms);
+            rest.turn(now, Duration::from_millis(rtt_ms));
         }
         (rest.until() - now).as_micros()
     }
@@ -87,13 +81,13 @@ mod tests {
 
     #[test]
     fn on_short_links_only_a_lasting_load_brings_rests() {
-        let mut now = Instant::now();
-        let mut rest = Rest::new(now);
+        let mut now = Instant(0);
+        let mut rest = Rest::default();
         let mut rest_us = |turns, pieces| {
             for _ in 0..turns {
-                now += Duration::from_micros(500);
+                now = now + Duration::from_micros(500);
                 rest.count(pieces);
-                rest.turn(now);
+                rest.turn(now, Duration::ZERO);
             }
             (rest.until() - now).as_micros()
         };

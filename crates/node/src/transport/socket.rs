@@ -2,15 +2,16 @@
 
 use std::io::{self, IoSliceMut};
 use std::net::{IpAddr, SocketAddr};
-use std::time::{Duration, Instant, SystemTime};
+use std::time::{Duration, SystemTime};
 
+use base::Instant;
 use bytes::BytesMut;
 use mio::net::UdpSocket;
-use quinn_proto::{EcnCodepoint, Transmit};
 use quinn_udp::{RecvMeta, UdpSocketState};
 use socket2::SockRef;
 
 use super::impairment::Impairer;
+use crate::Clock;
 use crate::config::Impairment;
 
 /// The most that one system call sends, or receives into one slot.
@@ -27,7 +28,6 @@ const NO_SEGMENTATION: [i32; 2] = [5, 22];
 pub struct Datagram {
     pub from: SocketAddr,
     pub local_ip: Option<IpAddr>,
-    pub ecn: Option<EcnCodepoint>,
     pub bytes: BytesMut,
 }
 
@@ -39,13 +39,20 @@ pub struct Socket {
     segments: usize,
     address: SocketAddr,
     slots: Box<[u8]>,
+    /// The packets of a [`Train`].
+    buffer: Vec<u8>,
     impairer: Option<Impairer>,
+    clock: Clock,
     /// Whether the kernel may hold packets that we have not read.
     pub readable: bool,
 }
 
 impl Socket {
-    pub fn bind(address: SocketAddr, impairment: Option<Impairment>) -> io::Result<Self> {
+    pub fn bind(
+        address: SocketAddr,
+        impairment: Option<Impairment>,
+        clock: Clock,
+    ) -> io::Result<Self> {
         let udp = UdpSocket::bind(address)?;
         let state = UdpSocketState::new((&udp).into())?;
         SockRef::from(&udp).set_recv_buffer_size(KERNEL_BUFFER)?;
@@ -56,7 +63,9 @@ impl Socket {
             segments: state.max_gso_segments(),
             state,
             slots: vec![0; SLOT * SLOTS].into(),
-            impairer: impairment.map(|config| Impairer::new(config, Instant::now())),
+            buffer: Vec::new(),
+            impairer: impairment.map(Impairer::new),
+            clock,
             readable: true,
         })
     }
@@ -76,12 +85,9 @@ impl Socket {
         self.address
     }
 
-    pub fn may_fragment(&self) -> bool {
-        self.state.may_fragment()
-    }
-
-    pub fn max_segments(&self, mtu: usize) -> usize {
-        self.segments.min(MAX_SEND / mtu)
+    /// Whether packets to `peer` stay on this machine, and stand for no real network.
+    pub fn is_local(&self, peer: SocketAddr) -> bool {
+        peer.ip().is_loopback() && !self.impairer.as_ref().is_some_and(Impairer::shapes_packets)
     }
 
     /// Takes the packets that have come, and returns the longest that one of them had waited.
@@ -118,17 +124,16 @@ impl Socket {
         self.readable = count >= SLOTS.min(quinn_udp::BATCH_SIZE);
         let mut longest = Duration::ZERO;
         for (meta, slot) in metas[..count].iter().zip(&slots) {
-            let from = SocketAddr::new(meta.addr.ip().to_canonical(), meta.addr.port());
-            let ecn = meta.ecn.and_then(|ecn| EcnCodepoint::from_bits(ecn as u8));
+            let from = canonical(meta.addr);
             let mut rest = BytesMut::from(&slot[..meta.len]);
             let packets = std::iter::from_fn(|| {
                 let length = (!rest.is_empty()).then(|| meta.stride.clamp(1, rest.len()))?;
-                Some(Datagram { from, local_ip: meta.dst_ip, ecn, bytes: rest.split_to(length) })
+                Some(Datagram { from, local_ip: meta.dst_ip, bytes: rest.split_to(length) })
             });
             let arrived = meta.timestamp.map(|since_epoch| SystemTime::UNIX_EPOCH + since_epoch);
             let waited = arrived.and_then(|arrived| arrived.elapsed().ok()).unwrap_or_default();
             if let Some(impairer) = self.impairer.as_mut().and_then(|it| it.if_needed(now)) {
-                impairer.receive(Instant::now() - waited, packets);
+                impairer.receive(self.clock.instant() - waited, packets);
             } else {
                 into.extend(packets);
                 longest = longest.max(waited);
@@ -137,29 +142,10 @@ impl Socket {
         longest
     }
 
-    pub fn send(&mut self, now: Instant, transmit: &Transmit, buffer: &[u8]) {
-        let contents = &buffer[..transmit.size];
-        if let Some(impairer) = self.impairer.as_mut().and_then(|it| it.if_needed(now)) {
-            let segment = transmit.segment_size.unwrap_or(transmit.size);
-            return impairer.send(now, transmit.destination, contents, segment);
-        }
-        self.send_now(quinn_udp::Transmit {
-            destination: transmit.destination,
-            ecn: transmit.ecn.and_then(|ecn| quinn_udp::EcnCodepoint::from_bits(ecn as u8)),
-            contents,
-            segment_size: transmit.segment_size,
-            src_ip: transmit.src_ip,
-        });
-    }
-
-    /// Sends packets twice. A lone one takes one system call where the kernel can.
-    pub fn send_twice(&mut self, now: Instant, packet: Transmit, buffer: &mut Vec<u8>) {
-        if packet.segment_size.is_some() || self.max_segments(packet.size) < 2 {
-            return (0..2).for_each(|_| self.send(now, &packet, buffer));
-        }
-        buffer.extend_from_within(..packet.size);
-        let both = Transmit { size: 2 * packet.size, segment_size: Some(packet.size), ..packet };
-        self.send(now, &both, buffer);
+    /// Begins to send packets to one address, `from` one of ours.
+    pub fn train(&mut self, now: Instant, to: SocketAddr, from: Option<IpAddr>) -> Train<'_> {
+        self.buffer.clear();
+        Train { socket: self, now, to, from, size: 0, last: 0 }
     }
 
     /// When the impairment next has work for [`Socket::receive`] or [`Socket::send_due`].
@@ -179,7 +165,7 @@ impl Socket {
         }
     }
 
-    /// A packet that the kernel refuses is lost like any other, and QUIC sends it again.
+    /// A packet that the kernel refuses is lost like any other, and is sent again.
     fn send_now(&mut self, mut transmit: quinn_udp::Transmit) {
         if let (SocketAddr::V6(_), IpAddr::V4(ip)) = (self.address, transmit.destination.ip()) {
             transmit.destination.set_ip(ip.to_ipv6_mapped().into());
@@ -196,17 +182,105 @@ impl Socket {
     }
 }
 
+/// One form for each address, whichever kind of socket it came through.
+pub fn canonical(address: SocketAddr) -> SocketAddr {
+    SocketAddr::new(address.ip().to_canonical(), address.port())
+}
+
+/// Packets that share a system call while they are of one size. The last of them may be shorter.
+pub struct Train<'a> {
+    socket: &'a mut Socket,
+    now: Instant,
+    to: SocketAddr,
+    from: Option<IpAddr>,
+    /// The length of the first packet in the buffer, and of the last.
+    size: usize,
+    last: usize,
+}
+
+impl Train<'_> {
+    /// Adds the packet that `write` appends, and returns its length.
+    pub fn push(&mut self, write: impl FnOnce(&mut Vec<u8>)) -> usize {
+        let before = self.socket.buffer.len();
+        write(&mut self.socket.buffer);
+        let length = self.socket.buffer.len() - before;
+        let fits = length <= self.size
+            && before + length <= MAX_SEND
+            && before < self.size * self.socket.segments;
+        if !fits || self.last < self.size {
+            self.send_first(before);
+            self.size = length;
+        }
+        self.last = length;
+        length
+    }
+
+    /// Adds the last packet once more.
+    pub fn repeat(&mut self) {
+        let start = self.socket.buffer.len() - self.last;
+        self.push(|buffer| buffer.extend_from_within(start..));
+    }
+
+    pub fn send(mut self) {
+        self.send_first(self.socket.buffer.len());
+    }
+
+    fn send_first(&mut self, bytes: usize) {
+        if bytes == 0 {
+            return;
+        }
+        let Self { ref mut socket, now, to, from, size, .. } = *self;
+        let mut buffer = std::mem::take(&mut socket.buffer);
+        let contents = &buffer[..bytes];
+        match socket.impairer.as_mut().and_then(|it| it.if_needed(now)) {
+            Some(impairer) => impairer.send(now, to, contents, size),
+            None => socket.send_now(quinn_udp::Transmit {
+                destination: to,
+                ecn: None,
+                contents,
+                segment_size: Some(size),
+                src_ip: from,
+            }),
+        }
+        buffer.drain(..bytes);
+        socket.buffer = buffer;
+    }
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
 
+    fn bind() -> Socket {
+        Socket::bind(([127, 0, 0, 1], 0).into(), None, Clock::start()).unwrap()
+    }
+
+    fn send(socket: &mut Socket, to: SocketAddr, lengths: &[usize]) {
+        let mut train = socket.train(Instant(0), to, None);
+        for &length in lengths {
+            train.push(|buffer| buffer.resize(buffer.len() + length, 0));
+        }
+        train.send();
+    }
+
     #[test]
     fn an_impossible_address_does_not_end_segmentation() {
-        let destination = SocketAddr::from(([127, 0, 0, 1], 0));
-        let mut socket = Socket::bind(destination, None).unwrap();
-        let before = socket.max_segments(1200);
-        let packet = Transmit { destination, ecn: None, size: 1, segment_size: None, src_ip: None };
-        socket.send(Instant::now(), &packet, &[0]);
-        assert_eq!((socket.state.max_gso_segments(), socket.max_segments(1200)), (1, before));
+        let mut socket = bind();
+        let before = socket.segments;
+        send(&mut socket, ([127, 0, 0, 1], 0).into(), &[1]);
+        assert_eq!((socket.state.max_gso_segments(), socket.segments), (1, before));
+    }
+
+    #[test]
+    fn a_train_keeps_each_packet_apart() {
+        let (mut sender, mut receiver, mut packets) = (bind(), bind(), Vec::new());
+        let lengths = [100, 100, 40, 40, 900, 30_000, 30_000, 30_000, 7];
+        send(&mut sender, receiver.address(), &lengths);
+        for _ in 0..5000 {
+            receiver.readable = true;
+            receiver.receive(Instant(0), &mut packets);
+            std::thread::sleep(Duration::from_millis((packets.len() < lengths.len()).into()));
+        }
+        assert_eq!(Vec::from_iter(packets.iter().map(|it| it.bytes.len())), lengths);
     }
 }

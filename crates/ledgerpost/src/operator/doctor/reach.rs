@@ -3,7 +3,7 @@
 use std::collections::HashMap;
 use std::net::{SocketAddr, UdpSocket};
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use base::{Identity, NetworkId, NodeId};
@@ -98,13 +98,14 @@ fn own_address(address: SocketAddr, answers: &Answers, status: &Status) -> Resul
 fn dial(listen: SocketAddr, network: NetworkId, addresses: &[SocketAddr]) -> Result<Answers> {
     let identity = Arc::new(Identity::from_seed(node::files::random()));
     let listen = local_for(listen, 0);
-    let options = Options { identity, network, listen, uplink: None, impairment: None };
+    let (clock, uplink, impairment) = (node::Clock::start(), None, None);
+    let options = Options { identity, network, listen, reachable: true, uplink, impairment, clock };
     let (mut poll, mut events) = (mio::Poll::new()?, mio::Events::with_capacity(1));
     let mut transport = Transport::bind(options, poll.registry(), mio::Token(0))?;
-    let (started, mut answers) = (Instant::now(), Answers::new());
+    let (started, mut answers) = (clock.instant(), Answers::new());
     addresses.iter().for_each(|&address| transport.dial(started, address, None));
     loop {
-        let now = Instant::now();
+        let now = clock.instant();
         transport.receive(now);
         while let Some(event) = transport.poll(now) {
             match event {

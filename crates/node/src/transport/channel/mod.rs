@@ -1,0 +1,390 @@
+//! One link's reliable delivery, without IO or keys. While it lasts, each frame arrives exactly
+//! once, in any order.
+//!
+//! A packet costs far more than what is in it, so a quiet link sends none, and a request with its
+//! answer takes two. The answer carries the acknowledgement, and needs none of its own: if it is
+//! lost, the asker asks again.
+
+mod arrivals;
+mod congestion;
+mod contents;
+mod flight;
+mod inbox;
+mod outbox;
+mod patience;
+#[cfg(test)]
+mod tests;
+mod trip;
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use base::{Instant, codec};
+use bytes::Bytes;
+use mesh::frame::Purpose;
+
+use self::arrivals::Arrivals;
+use self::congestion::Congestion;
+use self::contents::{Ack, Delay, SEGMENT_OVERHEAD, Segment, Timing};
+pub use self::contents::{Contents, Flow};
+use self::flight::Flight;
+use self::inbox::Inbox;
+use self::outbox::{Needs, Outbox};
+use self::trip::{Timeouts, Trip};
+use super::handling::Handling;
+use super::lateness::Lateness;
+use super::traffic::Kind;
+
+/// The longest batch, and so the longest frame.
+pub const MAX_BATCH: usize = 512 << 10;
+/// The cost that one side may have sent and the other not read. A batch costs its bytes and more.
+const WINDOW: usize = 3 << 20;
+const BATCH_COST: usize = 256;
+/// The most segments from the oldest that is unacknowledged to the newest.
+const MAX_SPAN: u64 = 4096;
+/// A batch is read only once it is whole, so a lossy link keeps them to about one packet.
+const LOSSY_BATCH: usize = 1100;
+/// So much is worth a system call, and waits for nothing more. No more is sent twice.
+const ENOUGH: usize = 12 << 10;
+/// The most that is kept for the peer without asking for an acknowledgement.
+const MAX_UNASKED: usize = 4 << 10;
+/// On a shorter round trip, sending again is quick enough.
+const FAR: Duration = Duration::from_millis(5);
+/// Segments in a row that must arrive unaided before a link counts as free of loss.
+const CLEAN_SEGMENTS: u16 = 400;
+/// How often a peer that reads nothing is asked whether it has room.
+const BLOCKED_PING: Duration = Duration::from_millis(500);
+/// A later acknowledgement says nothing of the round trip.
+const OLDEST_SAMPLE: Duration = Duration::from_secs(1);
+
+/// Why a link must end.
+pub type Broken = &'static str;
+
+pub struct Channel {
+    outbox: Outbox,
+    flight: Flight,
+    congestion: Congestion,
+    arrivals: Arrivals,
+    inbox: Inbox,
+    trip: Trip,
+    /// The most that one packet's contents may take.
+    room: usize,
+    /// That of our last packet. A stamp is the time of sending, made unique.
+    stamp: Instant,
+    /// The newest that the peer has shown.
+    echoed: Instant,
+    last_cut: Instant,
+    /// When the frames that are waiting for company must leave.
+    release: Option<Instant>,
+    keep_alive: Option<Duration>,
+    clean_segments: u16,
+    overdue: bool,
+}
+
+/// One packet to send.
+pub struct Packet {
+    pub stamp: Instant,
+    pub contents: Contents,
+    pub kind: Kind,
+    pub twice: bool,
+}
+
+impl Channel {
+    pub fn new(now: Instant, trip: Duration, room: usize, keep_alive: Option<Duration>) -> Self {
+        Self {
+            outbox: Outbox::default(),
+            flight: Flight::default(),
+            congestion: Congestion::new(now, room),
+            arrivals: Arrivals::default(),
+            inbox: Inbox::default(),
+            trip: Trip::new(now, trip),
+            room,
+            stamp: now,
+            echoed: now,
+            last_cut: Instant(0),
+            release: None,
+            keep_alive,
+            clean_segments: 0,
+            overdue: false,
+        }
+    }
+
+    /// Gives later packets this many bytes more.
+    pub fn widen(&mut self, bytes: usize) {
+        self.room += bytes;
+    }
+
+    /// Queues the frame that `encode` appends, in a batch of about `most` bytes. Returns its length.
+    pub fn push(
+        &mut self,
+        now: Instant,
+        handling: Handling,
+        most: usize,
+        encode: impl FnOnce(&mut Vec<u8>),
+    ) -> usize {
+        let trip = self.trip.shortest();
+        let leave = handling.leave_at(now, self.last_cut, trip);
+        let leave = if self.outbox.bytes() == 0 { leave } else { leave.min(self.release) };
+        let needs = Needs {
+            ack_within: handling.ack_within(trip).into(),
+            request: handling.is_request(),
+            copy: handling.purpose == Purpose::Publish,
+            purpose: handling.purpose,
+        };
+        let small = self.is_lossy() && self.outbox.bytes() < most;
+        let most = if small { LOSSY_BATCH } else { most.max(LOSSY_BATCH) };
+        // A wait that we chose is no queue.
+        let length =
+            self.outbox.push(leave.unwrap_or(now), (handling.urgency, needs), most, encode);
+        self.release = leave.filter(|_| self.outbox.bytes() < ENOUGH);
+        length
+    }
+
+    /// Whether [`Channel::cut`] has something to do. Whatever leaves takes all that waits along.
+    pub fn can_cut(&self, now: Instant) -> bool {
+        (self.release.is_none() || self.arrivals.is_ack_due(now) || self.flight.has_due())
+            && self.flight.bytes() < self.congestion.size()
+            && !self.flight.is_full()
+            && self.outbox.can_cut()
+    }
+
+    /// Makes segments of about `most` bytes in all, for [`Channel::poll`]. Returns their bytes.
+    pub fn cut(&mut self, now: Instant, most: usize) -> usize {
+        let mut total = 0;
+        while total < most
+            && self.can_cut(now)
+            && let Some((chunks, needs)) = self.outbox.cut(self.room - SEGMENT_OVERHEAD)
+        {
+            let bytes = chunks.iter().map(|it| it.bytes.len()).sum::<usize>() + SEGMENT_OVERHEAD;
+            self.flight.push(chunks, needs, bytes);
+            (self.release, self.last_cut, total) = (None, now, total + bytes);
+        }
+        total
+    }
+
+    /// Sends what waits, and asks the peer to acknowledge all that it has.
+    pub fn ping(&mut self) {
+        let ack_within = Delay::default();
+        let needs = Needs { ack_within, request: true, copy: false, purpose: Purpose::Overlay };
+        self.release = None;
+        if !self.flight.is_full() {
+            self.flight.push(Vec::new(), needs, SEGMENT_OVERHEAD);
+        }
+    }
+
+    /// The next packet. Call it until there is none: the last one carries the acknowledgement.
+    pub fn poll(&mut self, now: Instant, node: &mut Lateness, may_copy: bool) -> Option<Packet> {
+        let stamp = now.max(self.stamp + Duration::from_micros(1));
+        let (segment, needs) = self.next_segment(stamp, node, may_copy).unzip();
+        if segment.is_none() && !self.arrivals.is_ack_due(now) {
+            return None;
+        }
+        let kind = match (&segment, needs) {
+            (Some(Segment { timing: Timing::Overdue, .. }), _) => Kind::Resend,
+            (Some(Segment { chunks, .. }), Some(needs)) if !chunks.is_empty() => {
+                Kind::Frames(needs.purpose)
+            }
+            (Some(_), _) => Kind::Ping,
+            (None, _) => Kind::Ack,
+        };
+        let mut contents = Contents { ack: None, segment };
+        if !self.flight.has_due() {
+            contents.ack = Some(self.arrivals.ack(now, self.inbox.read(), self.flight.end()));
+            if codec::encoded_len(&contents) <= self.room {
+                self.arrivals.on_ack_sent(self.inbox.read());
+            } else {
+                contents.ack = None;
+                if self.arrivals.is_awaited() {
+                    self.arrivals.ack_by(now);
+                }
+            }
+        }
+        self.stamp = stamp;
+        let twice = kind != Kind::Resend && needs.is_some_and(|needs| needs.copy);
+        Some(Packet { stamp, contents, kind, twice })
+    }
+
+    fn next_segment(
+        &mut self,
+        stamp: Instant,
+        node: &mut Lateness,
+        may_copy: bool,
+    ) -> Option<(Segment, Needs)> {
+        if !self.flight.has_due() {
+            return None;
+        }
+        let (bytes, timeouts) = (self.flight.bytes(), self.trip.timeouts(stamp, node));
+        let may_copy = may_copy && self.is_lossy() && self.congestion.has_room_to_copy(bytes);
+        let unasked = self.arrivals.is_awaited() && bytes <= MAX_UNASKED;
+        let pressed = 2 * bytes >= self.congestion.size();
+        self.flight.send(stamp, timeouts, |needs| {
+            needs.copy = needs.copy && may_copy && node.grant_copy();
+            match needs.request {
+                _ if pressed => Timing::Within(Delay::default()),
+                true => Timing::WithAnswer(needs.ack_within),
+                false if unasked => Timing::Never,
+                false => Timing::Within(needs.ack_within),
+            }
+        })
+    }
+
+    /// Whether a packet with this stamp is only the second copy of the last.
+    pub fn is_copy(&self, stamp: Instant) -> bool {
+        stamp == self.arrivals.newest()
+    }
+
+    pub fn on_packet(
+        &mut self,
+        now: Instant,
+        stamp: Instant,
+        Contents { ack, segment }: Contents,
+        node: &mut Lateness,
+    ) -> Result<(), Broken> {
+        let newest = stamp > self.arrivals.newest();
+        self.arrivals.on_packet(now, stamp);
+        let timeouts = self.trip.timeouts(now, node);
+        let asked_again = newest && segment.as_ref().is_some_and(|it| it.timing == Timing::Overdue);
+        if let Some(Segment { number, timing, chunks }) = segment
+            && self.arrivals.on_segment(now, number, timing)?
+        {
+            self.arrivals.on_sent(now, number + 1, 1, timeouts);
+            chunks.into_iter().try_for_each(|chunk| self.inbox.accept(now, chunk))?;
+        }
+        if let Some(ack) = ack {
+            self.arrivals.on_sent(now, ack.sent, 0, timeouts);
+            self.on_ack(now, &ack, node)?;
+        }
+        if asked_again {
+            self.arrivals.ack_by(now);
+            self.flight.on_asked_again(now - self.trip.shortest() / 2);
+        }
+        Ok(())
+    }
+
+    fn on_ack(&mut self, now: Instant, ack: &Ack, node: &mut Lateness) -> Result<(), Broken> {
+        if ack.newest > self.stamp {
+            return Err("an acknowledgement names what was never sent");
+        }
+        let before = self.flight.bytes();
+        self.flight.on_ack(ack, |sent| {
+            self.clean_segments = self.clean_segments.saturating_add((!sent.needs.copy).into());
+        })?;
+        self.outbox.on_read(ack.read);
+        let (acked, age) = (before - self.flight.bytes(), Duration::from_micros(ack.age_us.into()));
+        self.congestion.on_acked(acked);
+        let news = ack.newest > self.echoed;
+        if news && age < OLDEST_SAMPLE {
+            let trip = (now - ack.newest).saturating_sub(age);
+            self.trip.sample(now, trip);
+            let shortest = self.trip.shortest();
+            node.on_trip(now, trip, shortest, congestion::is_late(trip, shortest));
+            // Waiting for the CPU, here and likely at the peer too, is no queue on the path.
+            let on_path = trip.saturating_sub(2 * node.lag(now));
+            self.congestion.on_trip(now, ack.newest, on_path, shortest);
+        }
+        if !news && acked == 0 {
+            return Ok(());
+        }
+        (self.echoed, self.overdue) = (self.echoed.max(ack.newest), false);
+        let timeouts = self.trip.timeouts(now, node);
+        self.flight.wait_until(now + timeouts.reordering);
+        self.review(now, timeouts, node)
+    }
+
+    fn review(
+        &mut self,
+        now: Instant,
+        timeouts: Timeouts,
+        node: &mut Lateness,
+    ) -> Result<(), Broken> {
+        let (clean, losses) =
+            (!self.is_lossy(), self.flight.review(now, self.trip.latest(), timeouts)?);
+        if losses.bytes > 0 {
+            self.clean_segments = 0;
+            self.congestion.on_lost(losses.bytes);
+            self.overdue |= losses.alarming || clean && self.flight.has_timed_out();
+            // A dead peer says nothing of the way to the others.
+            if !self.overdue {
+                node.on_loss();
+            }
+        }
+        Ok(())
+    }
+
+    /// When [`Channel::on_timer`] is next due. Never, on a quiet link.
+    pub fn timer(&self) -> Option<Instant> {
+        let timers = [self.flight.timer(), self.arrivals.timer(), self.release, self.ping_at()];
+        timers.into_iter().flatten().min()
+    }
+
+    fn ping_at(&self) -> Option<Instant> {
+        let idle = self.flight.timer().is_none() && !self.flight.has_due();
+        let blocked = self.outbox.bytes() > 0 && !self.outbox.can_cut();
+        Some(self.stamp + if blocked { BLOCKED_PING } else { self.keep_alive? }).filter(|_| idle)
+    }
+
+    pub fn on_timer(&mut self, now: Instant, node: &mut Lateness) -> Result<(), Broken> {
+        let timeouts = self.trip.timeouts(now, node);
+        self.release = self.release.filter(|&at| at > now);
+        self.arrivals.on_timer(now, timeouts)?;
+        if self.flight.timer().is_some_and(|at| at <= now) {
+            self.review(now, timeouts, node)?;
+        }
+        if self.ping_at().is_some_and(|at| at <= now) {
+            self.ping();
+        }
+        Ok(())
+    }
+
+    /// When the next batch of `flow` arrived.
+    pub fn unread_since(&self, flow: Flow) -> Option<Instant> {
+        self.inbox.since(flow)
+    }
+
+    pub fn read(&mut self, now: Instant, flow: Flow) -> Option<(Bytes, Instant)> {
+        let batch = self.inbox.pop(flow)?;
+        self.arrivals.on_read(now, self.inbox.read());
+        Some(batch)
+    }
+
+    /// Takes back the end of the batch that was read last.
+    pub fn put_back(&mut self, flow: Flow, rest: Bytes, since: Instant) {
+        self.inbox.put_back(flow, rest, since);
+    }
+
+    pub fn has_unread(&self) -> bool {
+        self.inbox.has_whole()
+    }
+
+    /// The longest that a frame of `flow` has waited to be sent.
+    pub fn wait(&self, now: Instant, flow: Flow) -> Duration {
+        self.outbox.wait(now, flow)
+    }
+
+    /// Whether the peer has acknowledged every frame.
+    pub fn is_flushed(&self) -> bool {
+        self.outbox.bytes() == 0 && self.flight.is_empty()
+    }
+
+    /// Whether the peer has let more time pass than a scattered loss explains.
+    pub fn is_overdue(&self) -> bool {
+        self.overdue
+    }
+
+    /// Whether a loss is both likely and slow to repair.
+    pub fn is_lossy(&self) -> bool {
+        self.clean_segments < CLEAN_SEGMENTS && self.trip.shortest() > FAR
+    }
+
+    /// What it holds for the peer, and from the peer.
+    pub fn bytes(&self) -> (usize, usize) {
+        (self.outbox.bytes() + self.flight.bytes(), self.inbox.unread())
+    }
+}
+
+/// A queue that was once long must not keep its room while the link is quiet.
+fn release_spare<T>(queue: &mut VecDeque<T>) {
+    if queue.is_empty() && queue.capacity() > 32 {
+        *queue = VecDeque::new();
+    }
+}

@@ -1,0 +1,283 @@
+//! Two channels over a modelled path, in simulated time.
+
+use std::collections::BTreeMap;
+
+use mesh::{Urgency, Wait};
+
+use super::*;
+use crate::transport::Answer;
+
+const MS: Duration = Duration::from_millis(1);
+const ROOM: usize = 1200;
+
+struct End {
+    channel: Channel,
+    node: Lateness,
+    /// The number of each frame read, and when.
+    frames: Vec<(u32, Instant)>,
+    reading: bool,
+    broken: Option<Broken>,
+}
+
+struct Pair {
+    now: Instant,
+    ends: [End; 2],
+    /// By arrival and number: the receiver, the stamp and the encoded contents.
+    path: BTreeMap<(Instant, usize), (usize, Instant, Vec<u8>)>,
+    packets: usize,
+    /// Whether the packet of this number, counted from one, is lost.
+    loses: Box<dyn FnMut(usize) -> bool>,
+    jitter_us: u64,
+    rng: fastrand::Rng,
+    /// The second end answers every frame.
+    answering: bool,
+}
+
+fn request() -> Handling {
+    Handling { answer: Answer::AtOnce, purpose: Purpose::History, ..Urgency::Urgent.into() }
+}
+
+fn plain(wait: Wait) -> Handling {
+    Handling { wait, purpose: Purpose::Delivery, ..Urgency::Normal.into() }
+}
+
+impl Pair {
+    fn new(loses: impl FnMut(usize) -> bool + 'static) -> Self {
+        let now = Instant(10_000_000);
+        let end = |_| End {
+            channel: Channel::new(now, 40 * MS, ROOM, None),
+            node: Lateness::default(),
+            frames: Vec::new(),
+            reading: true,
+            broken: None,
+        };
+        let (path, rng, loses) = (BTreeMap::new(), fastrand::Rng::with_seed(1), Box::new(loses));
+        Self {
+            now,
+            ends: [0, 1].map(end),
+            path,
+            packets: 0,
+            loses,
+            jitter_us: 0,
+            rng,
+            answering: false,
+        }
+    }
+
+    fn send(&mut self, from: usize, handling: Handling, number: u32, length: usize) {
+        let frame = (number, Bytes::from(vec![number as u8; length]));
+        let encode = |batch: &mut _| codec::encode_into(&frame, batch);
+        self.ends[from].channel.push(self.now, handling, 64 << 10, encode);
+    }
+
+    fn read(&mut self, at: usize) {
+        while self.ends[at].reading
+            && let Some((batch, _)) =
+                Flow::ALL.iter().find_map(|&flow| self.ends[at].channel.read(self.now, flow))
+        {
+            let mut rest = &batch[..];
+            while !rest.is_empty() {
+                let (number, body): (u32, &[u8]);
+                ((number, body), rest) = codec::decode_prefix(rest).unwrap();
+                assert!(body.iter().all(|&byte| byte == number as u8));
+                self.ends[at].frames.push((number, self.now));
+                if self.answering && at == 1 {
+                    self.send(1, plain(Wait::No), number, body.len());
+                }
+            }
+        }
+    }
+
+    fn turn(&mut self, at: usize) {
+        let (now, end) = (self.now, &mut self.ends[at]);
+        if end.channel.timer().is_some_and(|timer| timer <= now) {
+            end.broken = end.channel.on_timer(now, &mut end.node).err();
+        }
+        self.read(at);
+        let End { channel, node, broken, .. } = &mut self.ends[at];
+        channel.cut(now, usize::MAX);
+        while let Some(Packet { stamp, contents, twice, .. }) = channel.poll(now, node, true) {
+            let bytes = codec::encode(&contents);
+            assert!(bytes.len() <= ROOM);
+            for _ in 0..=u8::from(twice) {
+                self.packets += 1;
+                let arrival =
+                    now + 20 * MS + Duration::from_micros(self.rng.u64(..=self.jitter_us));
+                if !(self.loses)(self.packets) {
+                    self.path.insert((arrival, self.packets), (1 - at, stamp, bytes.clone()));
+                }
+            }
+        }
+        assert!(
+            broken.is_some() || channel.timer().is_none_or(|at| at > now),
+            "a timer did nothing"
+        );
+    }
+
+    fn run(&mut self, time: Duration) {
+        let end = self.now + time;
+        loop {
+            [0, 1].into_iter().for_each(|at| self.turn(at));
+            if self.now == end || self.ends.iter().any(|it| it.broken.is_some()) {
+                return;
+            }
+            let timers = self.ends.iter().filter_map(|it| it.channel.timer());
+            self.now = timers.chain(self.path.keys().next().map(|it| it.0)).fold(end, Ord::min);
+            while let Some(packet) = self.path.first_entry().filter(|it| it.key().0 <= self.now) {
+                let (to, stamp, bytes) = packet.remove();
+                let End { channel, node, .. } = &mut self.ends[to];
+                channel.on_packet(self.now, stamp, codec::decode(&bytes).unwrap(), node).unwrap();
+            }
+        }
+    }
+
+    /// How long the answer to a request of `length` bytes takes, and the packets in a minute.
+    fn ask(mut self, length: usize) -> (u128, usize) {
+        let start = self.now;
+        self.answering = true;
+        self.send(0, request(), 1, length);
+        self.run(60_000 * MS);
+        assert_eq!(self.ends.each_ref().map(|it| (it.frames.len(), it.broken)), [(1, None); 2]);
+        assert!(self.ends.iter().all(|it| it.channel.timer().is_none()));
+        ((self.ends[0].frames[0].1 - start).as_millis(), self.packets)
+    }
+}
+
+#[test]
+fn a_request_and_its_answer_take_two_packets_and_leave_silence() {
+    assert_eq!(Pair::new(|_| false).ask(300), (40, 2));
+}
+
+#[test]
+fn any_one_lost_packet_of_an_exchange_costs_less_than_two_round_trips() {
+    for (length, packets) in [(300, 2), (3000, 6), (20_000, 36)] {
+        for lost in 1..=packets {
+            let (ms, _) = Pair::new(move |number| number == lost).ask(length);
+            assert!(ms < 120, "{ms} ms for {length} bytes without packet {lost}");
+        }
+    }
+}
+
+#[test]
+fn an_answer_comes_whichever_of_the_first_packets_are_lost() {
+    for (lost, length) in (0..512_u32).flat_map(|lost| [(lost, 300), (lost, 2000)]) {
+        if lost.count_ones() <= 5 {
+            Pair::new(move |number| number <= 9 && lost >> (number - 1) & 1 == 1).ask(length);
+        }
+    }
+}
+
+#[test]
+fn a_second_copy_hides_a_loss_until_the_link_has_proved_clean() {
+    let mut pair = Pair::new(|number| number == 1);
+    pair.send(0, Urgency::Urgent.into(), 0, 100);
+    pair.run(21 * MS);
+    assert_eq!(pair.ends[1].frames.len(), 1);
+    for number in 0..CLEAN_SEGMENTS {
+        pair.send(0, plain(Wait::No), number.into(), 100);
+        pair.run(100 * MS);
+    }
+    let before = pair.packets;
+    pair.send(0, Urgency::Urgent.into(), 0, 100);
+    pair.run(MS);
+    assert_eq!(pair.packets, before + 1);
+}
+
+#[test]
+fn a_stream_shares_packets_and_acknowledgements() {
+    let mut pair = Pair::new(|_| false);
+    for number in 0..250 {
+        pair.send(0, plain(Wait::ForCompany), number, 100);
+        pair.run(40 * MS);
+    }
+    pair.run(1000 * MS);
+    assert_eq!(pair.ends[1].frames.len(), 250);
+    assert!(pair.packets <= 100, "{} packets", pair.packets);
+}
+
+#[test]
+fn a_dead_peer_is_overdue_at_once_and_given_up_in_seconds() {
+    let mut pair = Pair::new(|_| true);
+    let start = pair.now;
+    pair.send(0, Handling { purpose: Purpose::Publish, ..request() }, 0, 100);
+    pair.run(80 * MS);
+    assert!(pair.ends[0].channel.is_overdue());
+    pair.run(60_000 * MS);
+    assert_eq!(pair.ends[0].broken, Some("the peer fell silent"));
+    assert!((2000..2700).contains(&(pair.now - start).as_millis()) && pair.packets < 14);
+}
+
+#[test]
+fn a_peer_that_reads_nothing_is_sent_no_more_than_the_window_and_is_not_overdue() {
+    let mut pair = Pair::new(|_| false);
+    pair.ends[1].reading = false;
+    (0..100).for_each(|number| pair.send(0, Urgency::Urgent.into(), number, 100_000));
+    pair.run(10_000 * MS);
+    assert!(!pair.ends[0].channel.is_overdue() && pair.ends[1].channel.bytes().1 <= WINDOW);
+    pair.ends[1].reading = true;
+    pair.run(10_000 * MS);
+    assert_eq!(pair.ends[1].frames.len(), 100);
+}
+
+#[test]
+fn every_frame_arrives_once_and_then_the_link_falls_silent() {
+    for seed in 0..60 {
+        let (mut rng, percent) = (fastrand::Rng::with_seed(seed), seed % 10);
+        let mut fate = rng.fork();
+        let mut pair = Pair::new(move |_| fate.u64(..100) < percent);
+        (pair.jitter_us, pair.rng) = (rng.u64(..15_000), rng.fork());
+        let mut sent = [Vec::new(), Vec::new()];
+        for number in 0..400 {
+            let (from, longest) = (rng.usize(..2), [100, 100, 3000, 3000, 40_000][rng.usize(..5)]);
+            let urgency =
+                [Urgency::Urgent, Urgency::Normal, Urgency::Hot, Urgency::Bulk][rng.usize(..4)];
+            let kinds =
+                [request(), plain(Wait::No), plain(Wait::ForCompany), Urgency::First.into()];
+            let handling = Handling { urgency, ..kinds[rng.usize(..4)] };
+            pair.send(
+                from,
+                handling,
+                number,
+                if number == 99 { 400_000 } else { rng.usize(..longest) },
+            );
+            sent[1 - from].push(number);
+            pair.run([0, 0, 3, 30, 900][rng.usize(..5)] * MS);
+        }
+        pair.run(60_000 * MS);
+        for (end, sent) in pair.ends.iter_mut().zip(sent) {
+            end.frames.sort_unstable();
+            assert_eq!((end.broken, end.channel.timer()), (None, None), "seed {seed}");
+            assert!(end.frames.iter().map(|it| it.0).eq(sent), "seed {seed}");
+        }
+    }
+}
+
+#[test]
+fn no_packet_of_a_hostile_peer_panics_or_passes_the_window() {
+    let mut rng = fastrand::Rng::with_seed(5);
+    let mut source = Pair::new(|_| false);
+    source.answering = true;
+    (0..40).for_each(|number| source.send(0, request(), number, 97 * number as usize));
+    source.run(21 * MS);
+    let samples: Vec<_> = source.path.values().map(|it| it.2.clone()).collect();
+    for _ in 0..300 {
+        let mut pair = Pair::new(|_| true);
+        (0..40).for_each(|number| pair.send(0, request(), number, 97 * number as usize));
+        pair.run(21 * MS);
+        let End { channel, node, .. } = &mut pair.ends[0];
+        for step in 1..100 {
+            let mut bytes = rng.choice(&samples).unwrap().clone();
+            let at = rng.usize(..bytes.len().min(30));
+            match rng.bool() {
+                true => bytes[at] = rng.u8(..),
+                false => drop(bytes.splice(at..=at, [0xff; 9].into_iter().chain([1]))),
+            }
+            let Ok((contents, _)) = codec::decode_prefix(&bytes) else { continue };
+            if channel.on_packet(pair.now, Instant(step), contents, node).is_err() {
+                break;
+            }
+            assert!(channel.bytes().1 <= WINDOW);
+            while channel.poll(pair.now, node, true).is_some() {}
+        }
+    }
+}

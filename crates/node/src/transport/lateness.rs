@@ -1,0 +1,149 @@
+//! How late the node's packets are, over all its links.
+//!
+//! Most links are too quiet to measure anything, but all share one line and one CPU. When either
+//! is short, every round trip grows.
+
+use std::time::Duration;
+
+use base::Instant;
+
+/// A packet that waited this long shows strain, which then counts for a while. Dropping a slow link
+/// costs a handshake and every subscription on it, so a strained node is patient.
+const STRAINING: Duration = Duration::from_millis(250);
+const STRAIN_LASTS: Duration = Duration::from_secs(10);
+const SILENCE: Duration = Duration::from_secs(2);
+const STRAINED_SILENCE: Duration = Duration::from_secs(8);
+/// How long the longest wait for the CPU is remembered.
+const LAG_LASTS: Duration = Duration::from_millis(500);
+/// No one peer's lateness counts for more.
+const LATEST: Duration = Duration::from_millis(300);
+/// What a late or lost packet leaves of the share of second copies, and what a timely one adds.
+const COPIES_KEPT: f32 = 0.9;
+const COPIES_GAINED: f32 = 0.02;
+
+/// A running mean and mean deviation.
+#[derive(Clone, Copy, Default)]
+pub struct Estimate {
+    mean: Duration,
+    deviation: Duration,
+}
+
+impl Estimate {
+    /// Remembers about `memory` samples.
+    pub fn add(&mut self, sample: Duration, memory: u32) {
+        self.deviation = (self.deviation * (memory - 1) + sample.abs_diff(self.mean)) / memory;
+        self.mean = (self.mean * (memory - 1) + sample) / memory;
+    }
+
+    /// What few samples exceed.
+    pub fn bound(&self) -> Duration {
+        self.mean + 4 * self.deviation
+    }
+}
+
+pub struct Lateness {
+    /// Of how much longer than its link's shortest a round trip takes.
+    excess: Estimate,
+    /// Of those shortest round trips.
+    usual_trip: Estimate,
+    /// The longest that packets have lately waited in the socket, and when.
+    lag: (Duration, Instant),
+    strained_until: Instant,
+    /// The share of the packets that deserve a second copy which get one, and the part of the next
+    /// copy that has been earned.
+    copy_share: f32,
+    copy_earned: f32,
+}
+
+impl Default for Lateness {
+    fn default() -> Self {
+        let (excess, usual_trip, lag, strained_until) = Default::default();
+        Self { excess, usual_trip, lag, strained_until, copy_share: 1.5, copy_earned: 0.0 }
+    }
+}
+
+impl Lateness {
+    pub fn on_trip(&mut self, now: Instant, trip: Duration, shortest: Duration, late: bool) {
+        self.excess.add((trip - shortest).min(LATEST), 16);
+        self.usual_trip.add(shortest, 16);
+        if self.excess.mean >= STRAINING / 2 {
+            self.strained_until = now + STRAIN_LASTS;
+        }
+        match late {
+            true => self.on_loss(),
+            // It rises past one, so that a few late packets cost no copy.
+            false => self.copy_share = (self.copy_share + COPIES_GAINED).min(1.5),
+        }
+    }
+
+    pub fn on_loss(&mut self) {
+        self.copy_share *= COPIES_KEPT;
+    }
+
+    /// Takes how long packets waited to be read.
+    pub fn on_wait(&mut self, now: Instant, wait: Duration) {
+        if wait >= self.lag(now) {
+            self.lag = (wait.min(STRAINING), now);
+        }
+        if wait >= STRAINING {
+            self.strained_until = now + STRAIN_LASTS;
+        }
+    }
+
+    pub fn lag(&self, now: Instant) -> Duration {
+        if now - self.lag.1 < LAG_LASTS { self.lag.0 } else { Duration::ZERO }
+    }
+
+    /// What to allow a round trip beyond its link's shortest.
+    pub fn margin(&self) -> Duration {
+        self.excess.bound()
+    }
+
+    pub fn usual_trip(&self) -> Duration {
+        self.usual_trip.mean
+    }
+
+    /// How long a peer may let nothing through.
+    pub fn silence(&self, now: Instant) -> Duration {
+        if now < self.strained_until { STRAINED_SILENCE } else { SILENCE }
+    }
+
+    /// Whether there is room for one more second copy.
+    pub fn grant_copy(&mut self) -> bool {
+        self.copy_earned += self.copy_share.min(1.0);
+        let granted = self.copy_earned >= 1.0;
+        self.copy_earned -= f32::from(granted);
+        granted
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Of a hundred copies, when one packet in `every` is late.
+    fn copies(every: usize) -> usize {
+        let (mut node, trip) = (Lateness::default(), Duration::from_millis(40));
+        let mut step = |count: &usize| {
+            node.on_trip(Instant(0), trip, trip, count.is_multiple_of(every));
+            node.grant_copy()
+        };
+        (0..1000).filter(&mut step).filter(|&count| count >= 900).count()
+    }
+
+    #[test]
+    fn copies_give_way_to_a_queue_but_not_to_scattered_loss() {
+        assert_eq!([copies(25), copies(1)], [100, 0]);
+        assert!((10..30).contains(&copies(2)));
+    }
+
+    #[test]
+    fn a_long_wait_brings_patience_for_a_while() {
+        let (mut node, now) = (Lateness::default(), Instant(1));
+        node.on_wait(now, STRAINING / 2);
+        assert_eq!(node.silence(now), SILENCE);
+        node.on_wait(now, STRAINING);
+        assert_eq!(node.silence(now + STRAIN_LASTS / 2), STRAINED_SILENCE);
+        assert_eq!(node.silence(now + STRAIN_LASTS), SILENCE);
+    }
+}

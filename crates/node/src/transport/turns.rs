@@ -1,0 +1,139 @@
+//! Whose turn it is to be read, and to be sent.
+
+use std::time::Duration;
+
+use base::{Bucket, Instant, Rate};
+use mesh::LinkId;
+
+use super::channel::Flow;
+use super::link::{Link, Phase};
+use super::links::Links;
+use super::ranked::Ranked;
+
+/// Frames are packed into batches of up to this size. A longer frame goes alone.
+const BATCH: usize = 64 << 10;
+/// The seconds of unused uplink that are saved up.
+const UPLINK_BURST: f64 = 0.05;
+/// A capped uplink has at least this many turns a second, if the frames allow.
+const UPLINK_TURNS: f64 = 1000.0;
+/// A turn that took longer was interrupted, which is not its link's doing.
+const LONGEST_TURN: Duration = Duration::from_millis(100);
+
+pub struct Readers {
+    ranked: Ranked<(LinkId, Flow)>,
+    /// Those whose [`Flow::First`] is to be read.
+    first: Vec<LinkId>,
+    /// The flow of the turn that was taken last.
+    flow: Flow,
+}
+
+impl Readers {
+    pub fn new() -> Self {
+        Self { ranked: Ranked::new(), first: Vec::new(), flow: Flow::default() }
+    }
+
+    /// Queues each of the link's flows that has a batch.
+    pub fn offer(&mut self, link: &mut Link) {
+        for flow in Flow::ALL.into_iter().filter(|&flow| link.channel.unread_since(flow).is_some())
+        {
+            match (std::mem::replace(&mut link.queued.reading[flow as usize], true), flow) {
+                (true, _) => {}
+                (false, Flow::First) => self.first.push(link.id),
+                (false, _) => self.ranked.push((link.id, flow), link.rank),
+            }
+        }
+    }
+
+    pub fn pop(&mut self) -> Option<(LinkId, Flow)> {
+        let first = self.first.pop().map(|id| (id, Flow::First));
+        first.or_else(|| self.ranked.pop()).inspect(|&(_, flow)| self.flow = flow)
+    }
+
+    pub fn flow(&self) -> Flow {
+        self.flow
+    }
+
+    /// Says how long the last turn `took`. Hot and bulk work pay several times over.
+    pub fn charge(&mut self, link: &Link, took: Duration) {
+        let surcharge = match self.flow {
+            Flow::Ordinary | Flow::First => 1,
+            Flow::Hot => 4,
+            Flow::Bulk => 16,
+        };
+        let cost = took.min(LONGEST_TURN).as_micros() as u64 + 1;
+        self.ranked.charge((link.id, self.flow), link.rank, cost * surcharge);
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.first.is_empty() && self.ranked.is_empty()
+    }
+
+    pub fn has_neighbours(&self) -> bool {
+        self.ranked.has_neighbours()
+    }
+
+    pub fn prune(&mut self) {
+        self.ranked.prune();
+    }
+}
+
+/// The uplink's cap holds back new segments only, so that a link that is kept waiting stays alive.
+pub struct Writers {
+    ranked: Ranked<LinkId>,
+    cap: Option<(Bucket, Rate)>,
+}
+
+impl Writers {
+    pub fn new(bytes_per_second: Option<u64>) -> Self {
+        let rate = |bytes| Rate::new(bytes as f64, bytes as f64 * UPLINK_BURST);
+        Self {
+            ranked: Ranked::new(),
+            cap: bytes_per_second.map(|it| (Bucket::default(), rate(it))),
+        }
+    }
+
+    /// The bytes of one batch, and of one turn.
+    pub fn batch(&self) -> usize {
+        self.cap.map_or(BATCH, |(_, rate)| BATCH.min((rate.per_second / UPLINK_TURNS) as usize))
+    }
+
+    pub fn offer(&mut self, now: Instant, link: &mut Link) {
+        if !link.queued.writing && link.phase != Phase::Ending && link.channel.can_cut(now) {
+            link.queued.writing = true;
+            self.ranked.push(link.id, link.rank);
+        }
+    }
+
+    /// Cuts as many segments as the cap allows, by rank.
+    pub fn cut(&mut self, now: Instant, links: &mut Links) {
+        let mut left = self.cap.map_or(f64::INFINITY, |(bucket, rate)| bucket.left(now, rate));
+        while left > 0.0
+            && let Some(id) = self.ranked.pop()
+        {
+            let Some(link) = links.touch(id) else { continue };
+            link.queued.writing = false;
+            let bytes = link.channel.cut(now, self.batch());
+            left -= bytes as f64;
+            self.ranked.charge(id, link.rank, bytes as u64);
+            self.offer(now, link);
+        }
+    }
+
+    pub fn on_sent(&mut self, now: Instant, bytes: usize) {
+        self.cap.iter_mut().for_each(|(bucket, rate)| bucket.spend(now, *rate, bytes as f64));
+    }
+
+    pub fn has_room_to_copy(&self, now: Instant) -> bool {
+        self.cap.is_none_or(|(bucket, rate)| bucket.left(now, rate) > rate.burst / 2.0)
+    }
+
+    /// When a link that is waiting may be served.
+    pub fn timer(&self, now: Instant) -> Option<Instant> {
+        let wait = self.cap.map_or(Duration::ZERO, |(bucket, rate)| bucket.wait(now, rate, 1.0));
+        (!self.ranked.is_empty()).then_some(now + wait)
+    }
+
+    pub fn prune(&mut self) {
+        self.ranked.prune();
+    }
+}
