@@ -30,7 +30,7 @@ pub enum Admission {
 pub enum Note {
     /// Lower id to higher: send your tally.
     Ask,
-    /// Higher id to lower: propose a checkpoint with these as my totals.
+    /// Higher id to lower: propose a checkpoint with at least these as my totals.
     Tally(Tally),
     /// Lower id to higher, once saved.
     Propose { totals: [Tally; 2], signature: Signature },
@@ -162,6 +162,6 @@ pub enum Violation {
     OutOfTurn,
     #[error("the peer's signature on a checkpoint is not valid")]
     BadSignature,
-    #[error("the peer's totals are out of range, or not those that we declared")]
+    #[error("the peer's totals are out of range, or are not ours to sign")]
     BadTotals,
 }

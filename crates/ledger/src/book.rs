@@ -67,7 +67,21 @@ impl Book {
 
     /// Whether a checkpoint now would say nothing new.
     pub fn settled(&self) -> bool {
-        self.unsigned == 0 && self.ours == self.ours_signed
+        self.unsigned == 0 && !self.has_news()
+    }
+
+    /// Whether our own totals have grown since the checkpoint.
+    pub fn has_news(&self) -> bool {
+        self.is_news(self.ours)
+    }
+
+    pub fn is_news(&self, ours: Tally) -> bool {
+        !self.ours_signed.covers(ours)
+    }
+
+    /// The work, in either direction, that no checkpoint has yet.
+    pub fn at_stake(&self) -> u64 {
+        self.unsigned + self.stale + (self.ours.owed.total() - self.ours_signed.owed.total())
     }
 
     /// All the work that the peer has had, and that it has done, whatever was forgiven.

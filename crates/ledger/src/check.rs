@@ -31,14 +31,17 @@ const AUDIT_PENALTY: u16 = 128;
 const AUDIT_REWARD: u16 = AUDIT_PENALTY / 4;
 const MAX_AUDIT_PENALTY: u16 = 4 * AUDIT_PENALTY;
 
-/// Units that a peer may take without giving evidence before it is probed.
+/// Units that a peer may take without giving evidence before it is probed: at first, and once it
+/// has served.
 const UNTESTED_PROBE_UNITS: u64 = 256;
-const PROVEN_PROBE_UNITS: u64 = 4096;
+const SERVED_PROBE_UNITS: u64 = 4096;
 /// A taker can spread relaying and storing thinly over all its links. Until it has served, they count
 /// this many times.
 const FIRST_WEIGHT: u64 = 5;
 /// Probes that a peer leaves undone come up to this many rounds apart.
 const MAX_PROBE_GAP: u8 = 16;
+/// After this many in vain, about four minutes, it is probed only when it asks or links again.
+const MAX_FOLLOW_UPS: u8 = 32;
 
 /// Convictions per judged round of a proven peer whose rounds fail independently with chance `p`.
 pub fn false_conviction_rate(p: f64) -> f64 {
@@ -259,7 +262,7 @@ impl Check {
     /// Whether a peer that is asking for work should be probed. One that `needs_work` can better
     /// its standing only if we ask something of it.
     pub fn wants_probe(&self, now: Instant, needs_work: bool) -> bool {
-        let patience = if self.proven { PROVEN_PROBE_UNITS } else { UNTESTED_PROBE_UNITS };
+        let patience = if self.served { SERVED_PROBE_UNITS } else { UNTESTED_PROBE_UNITS };
         let doubted = self.failed_last || self.failing || self.failed_audit();
         (needs_work || doubted || self.untested >= patience) && now >= self.probe_allowed()
     }
@@ -268,7 +271,11 @@ impl Check {
     /// that failed without blame has recovered.
     pub fn follow_up(&self) -> Instant {
         let undecided = self.failing || self.is_on_trial() && !self.is_untested();
-        if undecided && !self.blamed { self.probe_allowed() } else { Instant::MAX }
+        if undecided && !self.blamed && self.probes < MAX_FOLLOW_UPS {
+            self.probe_allowed()
+        } else {
+            Instant::MAX
+        }
     }
 
     fn probe_allowed(&self) -> Instant {

@@ -26,7 +26,7 @@ pub struct Config {
     /// allowances let in is forgiven. Zero is strict tit-for-tat.
     #[serde(skip_serializing_if = "is_uncapped")]
     pub gift: u64,
-    /// How long any work may stay unsigned.
+    /// The longest that any work stays unsigned.
     #[serde(with = "humantime_serde")]
     pub checkpoint_interval: Duration,
     /// The most that a member may owe, before traffic grows its limits. It is throttled at half that.
@@ -62,7 +62,7 @@ impl Default for Config {
             month: Duration::from_secs(30 * 24 * 3600),
             allowances: true,
             gift: MAX_UNITS,
-            checkpoint_interval: Duration::from_secs(60),
+            checkpoint_interval: Duration::from_secs(3600),
             opening_limit: 64_000,
             base_limit: 2_000,
             newcomer_pool: 1_000,

@@ -10,7 +10,7 @@ use crate::book::Book;
 use crate::insistence::Insistence;
 
 /// The first checkpoint comes early, so that a peer that will not sign is found out early.
-const FIRST_DEMAND: u64 = 256;
+pub(crate) const FIRST_DEMAND: u64 = 256;
 /// One part in this many of the soft limit may be unsigned: as a rule, and while work is stale.
 const LEASH: u64 = 4;
 const SHORT_LEASH: u64 = 32;

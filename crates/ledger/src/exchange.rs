@@ -2,15 +2,15 @@
 //!
 //! ```text
 //! lower id                     higher id
-//!          ---- Ask ------->              (or the higher id starts unasked)
-//!          <--- Tally ------
+//!          ---- Ask ------->              only if the lower id wants news of the higher's totals
+//!          <--- Tally ------              only if the higher id has any, or was asked
 //! save     ---- Propose --->
 //!          <--- Accept -----   save
 //! save
 //! ```
 //!
-//! Each side states only the totals that count against itself, and saves them before it signs.
-//! One exchange runs at a time, and a link that drops abandons it.
+//! Only a side's own word raises the totals that count against it, and it saves them before it signs.
+//! One proposal is open at a time, and a link that drops abandons it.
 
 use std::mem;
 use std::sync::Arc;
@@ -57,10 +57,18 @@ enum Phase {
     Asked,
     SavingProposal(Box<Proposal>),
     Proposed(Box<Proposal>),
-    // The higher id's.
-    Offered(Box<Tally>),
+    /// The higher id's.
     Received(Box<Proposal>),
     SavingCheckpoint,
+}
+
+/// How much a checkpoint is wanted for.
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Want {
+    #[default]
+    Nothing,
+    OurTotals,
+    BothTotals,
 }
 
 /// What the account must do next for the exchange.
@@ -84,9 +92,9 @@ pub(crate) struct Exchange {
     /// The peer's totals in the checkpoint that it showed, which ours may not cover.
     shown: Tally,
     phase: Phase,
-    /// The higher id's tally, which may overtake the `Accept` before it.
+    /// The higher id's tally, from its sending or arrival until a proposal has it.
     offer: Option<Box<Tally>>,
-    wanted: bool,
+    wanted: Want,
     /// The last link ended while the peer may have had a newer checkpoint than we show.
     cut_short: bool,
 }
@@ -101,6 +109,10 @@ impl Exchange {
 
     pub fn durable(&self) -> Option<Checkpoint> {
         self.durable.as_deref().copied()
+    }
+
+    pub fn is_lower(&self) -> bool {
+        self.lower
     }
 
     pub fn has_checkpoint(&self) -> bool {
@@ -126,8 +138,8 @@ impl Exchange {
     }
 
     /// Asks for a checkpoint that starts after this call.
-    pub fn want(&mut self) {
-        self.wanted = true;
+    pub fn want(&mut self, want: Want) {
+        self.wanted = self.wanted.max(want);
     }
 
     /// Compares the valid checkpoint that the peer showed with ours. True if we adopt it.
@@ -142,7 +154,7 @@ impl Exchange {
         match newer {
             Some(checkpoint) => self.unsynced = Some(Box::new(checkpoint)),
             // Ours is newer, or neither covers the other. A fresh checkpoint settles both cases.
-            None => self.wanted = true,
+            None => self.want(Want::BothTotals),
         }
         newer.is_some()
     }
@@ -151,47 +163,46 @@ impl Exchange {
     /// and the peer can be held only to what it was shown.
     pub fn on_close(&mut self) {
         self.cut_short = self.may_be_behind();
-        self.wanted |= self.unsynced.take().is_some();
-        self.wanted |= !matches!(mem::take(&mut self.phase), Phase::Idle);
-        self.offer = None;
+        let unfinished = self.unsynced.take().is_some() | self.offer.take().is_some();
+        if !matches!(mem::take(&mut self.phase), Phase::Idle) || unfinished {
+            self.want(Want::BothTotals);
+        }
     }
 
-    /// Takes in a note. Returns the checkpoint that it completes, if any.
+    /// Takes in a note. Returns the checkpoint that it completes, if any. `ours` is our live tally.
     pub fn on_note(
         &mut self,
         signer: &Signer,
         note: Note,
+        ours: Tally,
     ) -> Result<Option<Checkpoint>, Violation> {
-        let theirs = self.shown.join(self.theirs(self.newest()));
-        let check = |tally: Tally| {
-            (tally.in_range() && tally.covers(theirs)).then_some(()).ok_or(Violation::BadTotals)
-        };
         match (note, &self.phase) {
-            (Note::Ask, Phase::Idle) if !self.lower => self.wanted = true,
+            (Note::Ask, Phase::Idle) if !self.lower && self.offer.is_none() => {
+                self.want(Want::OurTotals)
+            }
             // It crossed the tally that we volunteered.
             (Note::Ask, _) if !self.lower => {}
-            (Note::Tally(tally), Phase::Idle | Phase::Asked | Phase::Proposed(_))
-                if self.lower && self.offer.is_none() =>
-            {
-                check(tally)?;
-                self.offer = Some(Box::new(tally));
+            (Note::Tally(tally), _) if self.lower => {
+                if !tally.in_range() {
+                    return Err(Violation::BadTotals);
+                }
+                self.offer = Some(Box::new(tally.join(self.known())));
             }
-            (Note::Propose { totals, signature }, Phase::Offered(offered)) => {
-                check(totals[0])?;
-                if totals[1] != **offered {
+            (Note::Propose { totals, signature }, Phase::Idle) if !self.lower => {
+                let [theirs, own] = totals;
+                let signed = self.newest().map(|it| self.sides(&it).0).unwrap_or_default();
+                let grows = theirs.covers(self.known()) && own.covers(signed);
+                if !(grows && theirs.in_range() && ours.covers(own)) {
                     return Err(Violation::BadTotals);
                 }
                 signer.check(self.peer, &totals, signature)?;
+                self.offer.take_if(|offer| own.covers(**offer));
                 self.phase = Phase::Received(Box::new(Proposal { totals, signature }));
             }
             (Note::Accept { signature }, Phase::Proposed(proposal)) => {
-                if self.offer.as_ref().is_some_and(|next| !next.covers(proposal.totals[1])) {
-                    return Err(Violation::BadTotals);
-                }
                 signer.check(self.peer, &proposal.totals, signature)?;
                 let checkpoint = proposal.complete(signature);
-                self.unsynced = Some(Box::new(checkpoint));
-                self.phase = Phase::Idle;
+                (self.unsynced, self.phase) = (Some(Box::new(checkpoint)), Phase::Idle);
                 return Ok(Some(checkpoint));
             }
             _ => return Err(Violation::OutOfTurn),
@@ -199,29 +210,37 @@ impl Exchange {
         Ok(None)
     }
 
-    /// Moves on as far as it can without the peer or the disk. `ours` is our live tally.
+    /// Moves on as far as it can without the peer or the disk.
     pub fn step(&mut self, signer: &Signer, ours: Tally, may_sign: bool) -> Step {
-        match (&self.phase, self.offer.as_deref()) {
-            (Phase::Idle | Phase::Asked, Some(_)) | (Phase::Received(_), _) if !may_sign => {
-                Step::Later
+        let (offered, wanted) = (self.offer.is_some(), self.wanted);
+        let proposes = self.lower && (offered || wanted == Want::OurTotals);
+        match &self.phase {
+            Phase::Received(_) if !may_sign => Step::Later,
+            Phase::Received(proposal) => {
+                let checkpoint = proposal.complete(signer.sign(self.peer, &proposal.totals));
+                (self.unsynced, self.phase) = (Some(Box::new(checkpoint)), Phase::SavingCheckpoint);
+                Step::Countersigned(checkpoint)
             }
-            (Phase::Idle | Phase::Asked, Some(&theirs)) => {
-                let totals = [ours, theirs];
+            Phase::Asked if !offered => Step::Wait,
+            Phase::Idle | Phase::Asked if proposes && !may_sign => Step::Later,
+            Phase::Idle | Phase::Asked if proposes => {
+                let totals = [ours, self.known()];
                 let signature = signer.sign(self.peer, &totals);
                 self.phase = Phase::SavingProposal(Box::new(Proposal { totals, signature }));
                 self.offer = None;
+                if wanted == Want::OurTotals {
+                    self.wanted = Want::Nothing;
+                }
                 Step::Proposed
             }
-            (Phase::Received(proposal), _) => {
-                let checkpoint = proposal.complete(signer.sign(self.peer, &proposal.totals));
-                self.unsynced = Some(Box::new(checkpoint));
-                self.phase = Phase::SavingCheckpoint;
-                Step::Countersigned(checkpoint)
-            }
-            (Phase::Idle, None) if self.wanted => {
-                self.wanted = false;
-                self.phase = if self.lower { Phase::Asked } else { Phase::Offered(Box::new(ours)) };
-                Step::Send(if self.lower { Note::Ask } else { Note::Tally(ours) })
+            Phase::Idle if wanted != Want::Nothing && !offered => {
+                self.wanted = Want::Nothing;
+                if self.lower {
+                    self.phase = Phase::Asked;
+                    return Step::Send(Note::Ask);
+                }
+                self.offer = Some(Box::new(ours));
+                Step::Send(Note::Tally(ours))
             }
             _ => Step::Wait,
         }
@@ -242,5 +261,11 @@ impl Exchange {
         };
         self.phase = phase;
         note
+    }
+
+    /// The most that the peer has said of its own totals.
+    fn known(&self) -> Tally {
+        let offered = self.offer.as_deref().filter(|_| self.lower).copied().unwrap_or_default();
+        self.shown.join(self.theirs(self.newest())).join(offered)
     }
 }

@@ -24,6 +24,8 @@ use crate::{Allowances, Debt, PeerReport, Standing};
 /// Links that are made this soon after a start need no probation. They fill our bounded slots once,
 /// and most will stay too quiet to be worth a signature and a probe.
 const FOUNDING: Duration = Duration::from_secs(30);
+/// A larger network takes longer to start.
+const FOUNDING_A_STORE: Duration = Duration::from_millis(50);
 /// How long a member on probation has for its first work.
 const FIRST_WORK: Duration = Duration::from_secs(2);
 /// With more stores, a taker has so many neighbours that it could live on their patience in turn.
@@ -46,6 +48,8 @@ pub struct Ledger {
     /// Whether the network is large, so that a member waits from its first failure until it serves.
     strict: bool,
     started: Instant,
+    founding: Duration,
+    connected: u32,
     /// The time of the last tick.
     ticked: Instant,
     counters: Counters,
@@ -85,6 +89,8 @@ impl Ledger {
             saves_done: 0,
             strict: false,
             started: now,
+            founding: FOUNDING,
+            connected: 0,
             ticked: now,
             counters,
             config,
@@ -95,6 +101,7 @@ impl Ledger {
     pub fn set_stakes(&mut self, stakes: Arc<Stakes>) {
         let stores = stakes.stores();
         self.allowances.set_stakes(stakes);
+        self.founding = FOUNDING + FOUNDING_A_STORE * stores as u32;
         self.strict = stores > SMALL_NETWORK;
         self.newcomers.set_scale(stores as f64 / SMALL_NETWORK as f64);
     }
@@ -128,8 +135,9 @@ impl Ledger {
         let account = &mut self.accounts[id];
         (account.admission, account.connected, account.since) = (admission, true, now);
         account.damaged = false;
+        self.connected += 1;
         // A founding link stays exempt, or each outage would end in a storm of introductions.
-        let founding = now - self.started <= FOUNDING || account.probation == Probation::None;
+        let founding = now - self.started <= self.founding || account.probation == Probation::None;
         let exempt = founding || account.is_stranger() || account.has_signed_and_served();
         account.probation = if exempt { Probation::None } else { Probation::Pending };
         if account.is_stranger() {
@@ -144,9 +152,17 @@ impl Ledger {
         Ok(id)
     }
 
-    /// The link can carry work. A member on probation is asked at once to sign and to serve, so
-    /// that an honest one has done both before it needs much.
+    /// The link can carry work. In a large network most links never will, so nothing is asked of
+    /// the peer until it asks for some.
     pub fn introduce(&mut self, now: Instant, id: AccountId) {
+        if !self.strict {
+            self.begin_probation(now, id);
+        }
+    }
+
+    /// A member on probation is asked to sign and to serve, so that an honest one has done both
+    /// before it needs much.
+    fn begin_probation(&mut self, now: Instant, id: AccountId) {
         let account = &mut self.accounts[id];
         if account.probation != Probation::Pending {
             return;
@@ -166,6 +182,7 @@ impl Ledger {
         self.actions.retain(|action| action.account() != Some(id));
         let account = &mut self.accounts[id];
         (account.connected, account.since) = (false, now);
+        self.connected -= 1;
         account.exchange.on_close();
         account.state.check.on_close();
         let (book, stranger) = (&account.state.book, account.is_stranger());
@@ -255,7 +272,7 @@ impl Ledger {
         }
         for id in due {
             if self.accounts[id].checkpoint_due <= now {
-                self.demand_checkpoint(now, id);
+                self.on_checkpoint_due(now, id);
             }
             if self.accounts[id].state.check.follow_up() <= now {
                 self.probe(now, id);
@@ -305,12 +322,8 @@ impl Ledger {
             account.give(self.gift.advance(now, &claim));
             account.update_limits(&self.config);
         }
-        if !account.state.book.settled() {
-            // Each link has its own period, or those that start work together would all sign at once.
-            let early = (self.signer.id.prefix() ^ account.peer.prefix()) as u8;
-            let period = self.config.checkpoint_interval / 512 * (512 - u32::from(early));
-            account.checkpoint_due = account.checkpoint_due.min(now + period);
-        }
+        self.schedule_checkpoint(now, id);
+        let account = &mut self.accounts[id];
         let busy = account.needs_fading() || self.config.gift > 0 && account.claim(id).is_some();
         let check = &account.state.check;
         let timer = account.checkpoint_due.min(check.round_ends()).min(check.follow_up());

@@ -6,6 +6,7 @@ use base::{Instant, Refusal};
 
 use super::Ledger;
 use crate::account::State;
+use crate::exchange::Want;
 use crate::limits::Limits;
 use crate::overload::{TOKEN_SERVICE, patience};
 use crate::own::SERVED_AGAIN;
@@ -146,7 +147,7 @@ impl Ledger {
             self.review(now, id);
         }
         if matches!(outcome, Ok(()) | Err(Refusal::Overloaded)) {
-            self.introduce(now, id);
+            self.begin_probation(now, id);
             self.remind(now, id);
         }
         self.consider_probe(now, id, outcome);
@@ -228,7 +229,7 @@ impl Ledger {
         let account = &mut self.accounts[id];
         let has_signed = account.exchange.has_checkpoint();
         if account.saving.is_none() && account.state.dunning.remind(now, has_signed) {
-            account.exchange.want();
+            account.exchange.want(Want::BothTotals);
             self.advance_exchange(now, id);
             self.save_standing(id);
             self.review(now, id);

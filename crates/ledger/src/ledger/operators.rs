@@ -5,7 +5,8 @@ use base::{Instant, Lineage, OperatorId, Refusal};
 use super::Ledger;
 use crate::config::is_name;
 use crate::{
-    AccountId, Allowances, Limited, OperatorReport, Operators, OwnStanding, Payer, Service, Usage,
+    AccountId, Allowances, Evidence, Limited, OperatorReport, Operators, OwnStanding, Payer,
+    Service, Usage,
 };
 
 impl Ledger {
@@ -47,6 +48,33 @@ impl Ledger {
                 self.count_refusal(id, refusal);
             }
         })
+    }
+
+    /// Charges `bytes` of live messages to the neighbour's operator, if it may have them. With no
+    /// bytes, it only asks. A stream that the neighbour has `relayed` to others is metered apart, so
+    /// that they cannot use up its own allowance.
+    pub fn deliver(
+        &mut self,
+        now: Instant,
+        id: AccountId,
+        bytes: u64,
+        relayed: bool,
+    ) -> Result<(), Refusal> {
+        let payer = if relayed { Payer::Through } else { Payer::Operator }(self.lineage(id));
+        self.allows(now, id, payer, Usage { links: bytes.max(1), ..Usage::default() })?;
+        self.allowances.charge(now, payer, Usage { links: bytes, ..Usage::default() });
+        Ok(())
+    }
+
+    /// A keeper has proven work that the neighbour passed on for `payer`. If that is another member,
+    /// the neighbour has shown what a probe would: that it relays.
+    pub fn on_passed_on(&mut self, now: Instant, id: AccountId, payer: Payer) {
+        let account = &self.accounts[id];
+        if matches!(payer, Payer::Operator(it) if it.family != account.lineage().family)
+            && !account.is_stranger()
+        {
+            self.observe(now, id, Evidence::Served);
+        }
     }
 
     /// A neighbour has refused this node's own work.

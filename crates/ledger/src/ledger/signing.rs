@@ -6,18 +6,24 @@ use base::{Instant, NodeId};
 
 use super::Ledger;
 use crate::account::Account;
-use crate::exchange::Step;
+use crate::dunning::FIRST_DEMAND;
+use crate::exchange::{Step, Want};
 use crate::{AccountId, Action, Checkpoint, Note, Violation};
 
 /// A signature costs CPU and a sync, so a peer gets one only after this long or this much work.
 const SIGNING_GAP: Duration = Duration::from_millis(200);
 const SIGNING_UNITS: u64 = 128;
+/// A node signs for small amounts about this often in all, however many links it has; but it lets no
+/// link wait for less than a minute, nor for more than `checkpoint_interval`.
+const QUIET_GAP: Duration = Duration::from_secs(10);
+const LEAST_WAIT: Duration = Duration::from_secs(60);
 /// The longest that a link with a note under way can be dead before it is closed.
 const UNNOTICED: Duration = Duration::from_secs(10);
 
 impl Ledger {
     pub fn on_note(&mut self, now: Instant, id: AccountId, note: Note) -> Result<(), Violation> {
-        if let Some(checkpoint) = self.accounts[id].exchange.on_note(&self.signer, note)? {
+        let Account { exchange, state, .. } = &mut self.accounts[id];
+        if let Some(checkpoint) = exchange.on_note(&self.signer, note, state.book.ours)? {
             self.complete(now, id, &checkpoint);
         }
         self.advance_exchange(now, id);
@@ -53,8 +59,9 @@ impl Ledger {
             self.save(id);
         }
         let account = &mut self.accounts[id];
-        if !account.state.book.settled() || account.state.book.stale > 0 {
-            account.exchange.want();
+        // Links that broke together come back together, so a few units go on waiting.
+        if account.state.book.at_stake() >= FIRST_DEMAND || account.is_late() {
+            account.exchange.want(Want::BothTotals);
         }
         self.advance_exchange(now, id);
     }
@@ -63,8 +70,34 @@ impl Ledger {
         let account = &mut self.accounts[id];
         account.checkpoint_due = Instant::MAX;
         account.state.dunning.demand(now);
-        account.exchange.want();
+        account.exchange.want(Want::BothTotals);
         self.advance_exchange(now, id);
+    }
+
+    /// Sets the time by which work that is too little to call for a checkpoint gets one.
+    pub(super) fn schedule_checkpoint(&mut self, now: Instant, id: AccountId) {
+        let spread = (QUIET_GAP * self.connected).max(LEAST_WAIT);
+        let account = &mut self.accounts[id];
+        if account.state.book.settled() {
+            return;
+        }
+        // Each link has its own period, or those that start work together would all sign at once.
+        let early = (self.signer.id.prefix() ^ account.peer.prefix()) as u8;
+        let period = self.config.checkpoint_interval.min(spread) / 512 * (512 - u32::from(early));
+        // The side that need not ask for the other's totals goes first, which saves a note or two.
+        let book = &account.state.book;
+        let first = book.has_news() && (!account.exchange.is_lower() || book.unsigned == 0);
+        let wait = if first { period - period / 8 } else { period };
+        account.checkpoint_due = account.checkpoint_due.min(now + wait);
+    }
+
+    pub(super) fn on_checkpoint_due(&mut self, now: Instant, id: AccountId) {
+        let account = &mut self.accounts[id];
+        if account.state.book.unsigned > 0 {
+            return self.demand_checkpoint(now, id);
+        }
+        account.checkpoint_due = Instant::MAX;
+        account.exchange.want(Want::OurTotals);
     }
 
     pub(super) fn advance_exchange(&mut self, now: Instant, id: AccountId) {
@@ -89,7 +122,7 @@ impl Ledger {
     pub(super) fn on_synced(&mut self, id: AccountId) {
         if let Some(note) = self.accounts[id].exchange.on_synced() {
             self.actions.push_back(Action::Send { account: id, note });
-            // The step that may follow only sends a tally, so the exact time does not matter.
+            // An old time can only put a signature off until the next tick.
             self.advance_exchange(self.ticked, id);
         }
     }
@@ -107,12 +140,16 @@ impl Ledger {
         let (ours, theirs) = account.exchange.sides(checkpoint);
         let state = &mut account.state;
         state.settled_by_us.add(theirs.forgiven.saturating_sub(state.book.theirs.forgiven));
+        let left_out = state.book.has_news() && !state.book.is_news(ours);
         let signed = state.book.on_checkpoint(now, ours, theirs);
         // On an empty disk, this is how we learn that the peer is a contributor.
         state.check.served |= ours.owed.total() > 0;
         if new || signed > 0 {
             state.dunning.on_signed(signed, state.book.unsigned);
         }
-        account.checkpoint_due = Instant::MAX;
+        // A peer that signs often for its own totals must not put ours off for ever.
+        if !left_out {
+            account.checkpoint_due = Instant::MAX;
+        }
     }
 }

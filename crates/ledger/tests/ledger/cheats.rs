@@ -171,29 +171,37 @@ fn false_totals_and_replayed_notes_are_refused() {
     let with_forgiven = |tally: Tally, forgiven| Tally { forgiven, ..tally };
 
     let (account, ledger) = (net.account(higher, lower), &mut net.nodes[higher].ledger);
-    assert_eq!(ledger.on_note(now, account, propose(totals)), Err(Violation::OutOfTurn));
-    ledger.on_note(now, account, Note::Ask).unwrap();
+    assert_eq!(ledger.on_note(now, account, Note::Tally(totals[0])), Err(Violation::OutOfTurn));
     for false_totals in [
         [totals[0], Tally { owed: totals[1].owed + PUBLISH, ..totals[1] }],
         [totals[0], with_forgiven(totals[1], 1 << 20)],
         [Tally::default(), totals[1]],
+        [totals[0], Tally::default()],
         [with_forgiven(totals[0], u64::MAX), totals[1]],
     ] {
         assert_eq!(ledger.on_note(now, account, propose(false_totals)), Err(Violation::BadTotals));
     }
     let forged = Note::Propose { totals, signature: signatures[1] };
     assert_eq!(ledger.on_note(now, account, forged), Err(Violation::BadSignature));
+    // A replay changes nothing, and gets one signature at a time.
+    ledger.on_note(now, account, propose(totals)).unwrap();
+    assert_eq!(ledger.on_note(now, account, propose(totals)), Err(Violation::OutOfTurn));
+    ledger.saved(1);
     assert_eq!(net.report(higher, lower).checkpoint, before);
 
     let (account, ledger) = (net.account(lower, higher), &mut net.nodes[lower].ledger);
     let replayed = Note::Accept { signature: signatures[1] };
     assert_eq!(ledger.on_note(now, account, replayed), Err(Violation::OutOfTurn));
-    assert_eq!(
-        ledger.on_note(now, account, Note::Tally(Tally::default())),
-        Err(Violation::BadTotals)
-    );
+    let huge = Note::Tally(with_forgiven(totals[1], u64::MAX));
+    assert_eq!(ledger.on_note(now, account, huge), Err(Violation::BadTotals));
     ledger.on_note(now, account, Note::Tally(with_forgiven(totals[1], 1 << 20))).unwrap();
+    ledger.on_note(now, account, Note::Tally(Tally::default())).unwrap();
     ledger.saved(1);
+    let proposed = std::iter::from_fn(|| ledger.poll()).find_map(|action| match action {
+        Action::Send { note: Note::Propose { totals, .. }, .. } => Some(totals[1]),
+        _ => None,
+    });
+    assert_eq!(proposed, Some(with_forgiven(totals[1], 1 << 20)), "a tally cannot lower a total");
     assert_eq!(ledger.on_note(now, account, replayed), Err(Violation::BadSignature));
     assert_eq!(net.report(lower, higher).checkpoint, before);
 }

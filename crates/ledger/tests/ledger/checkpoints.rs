@@ -208,3 +208,74 @@ fn a_damaged_account_is_reported_and_keeps_a_checkpoint_that_still_verifies() {
         assert_eq!(report.live.exposure, if kept { before.balance } else { 0 });
     }
 }
+
+#[test]
+fn a_debtor_signs_for_a_few_units_in_two_or_three_notes() {
+    let notes = [(0, 1), (1, 0)].map(|(debtor, creditor)| {
+        let mut net = Net::pair(5);
+        net.request(debtor, creditor, PUBLISH).unwrap();
+        net.run(ms(3_600_000));
+        net.assert_agreed(0, 1);
+        assert_eq!((net.report(creditor, debtor).balance, net.saves), (14, 3));
+        net.notes
+    });
+    assert!(notes == [2, 3] || notes == [3, 2], "{notes:?}");
+}
+
+#[test]
+fn a_node_with_many_quiet_links_sends_under_a_note_in_two_seconds() {
+    let (links, hours) = (155, 2);
+    let mut net = Net::star(6, links, Config::default());
+    let others: Vec<_> = (1_000..1_154).map(|it| identity(it).id()).collect();
+    for (node, &peer) in (1..=links).flat_map(|node| others.iter().map(move |it| (node, it))) {
+        let admission = net.nodes[0].admission;
+        net.nodes[node].ledger.open(net.now, peer, admission, None).unwrap();
+    }
+    for _ in 0..60 * hours {
+        (1..=links).for_each(|peer| net.request(0, peer, Price::send(3 << 10)).unwrap());
+        net.run(ms(60_000));
+    }
+    let signed = net.nodes[0].ledger.counters().checkpoints;
+    println!("{signed} checkpoints, {} notes", net.notes);
+    assert!((links as u64..).contains(&signed) && net.notes < 3600 * hours / 2);
+}
+
+#[test]
+fn a_short_interval_has_all_work_signed_within_it_in_both_directions() {
+    let config = Config { checkpoint_interval: ms(1_000), ..Config::default() };
+    for flows in [BOTH_WAYS, &[(0, 1)], &[(1, 0)]] {
+        let mut net = Net::star(7, 1, config.clone());
+        for _ in 0..50 {
+            net.load(flows, 10, ms(1_000));
+            let served = net.served.clone();
+            let rate = net.rng.u64(1..20);
+            net.load(flows, rate, ms(2_000));
+            let checkpoint = net.report(0, 1).checkpoint.unwrap();
+            assert!([0, 1].iter().all(|&it| checkpoint.owed[&net.nodes[it].id] >= served[it]));
+        }
+    }
+}
+
+#[test]
+fn a_quiet_link_comes_back_without_a_note_and_a_failed_peer_is_left_in_peace() {
+    let mut net = Net::pair(8);
+    net.request(1, 0, PUBLISH).unwrap();
+    net.run(ms(1_000));
+    net.disconnect(0, 1);
+    net.connect(0, 1);
+    net.run(ms(5_000));
+    assert_eq!(net.notes, 0);
+    net.run(ms(120_000));
+    assert_eq!((net.report(0, 1).balance, net.report(0, 1).unsigned), (14, 0));
+
+    let (account, now) = (net.account(0, 1), net.now);
+    net.nodes[1].serves = false;
+    net.nodes[1].busy = true;
+    net.nodes[0].ledger.observe(now, account, ledger::Evidence::Dropped);
+    net.load(&[(1, 0)], 20, ms(8_000));
+    net.run(ms(600_000));
+    let (report, probes) = (net.report(0, 1), net.nodes[0].ledger.counters().probes);
+    net.run(ms(3_600_000));
+    assert!(!report.trusted && !report.blamed, "{report:?}");
+    assert_eq!(net.nodes[0].ledger.counters().probes, probes);
+}

@@ -35,6 +35,8 @@ pub struct Node {
     pub id: NodeId,
     pub admission: Admission,
     pub serves: bool,
+    /// Its excuse for not serving.
+    pub busy: bool,
     pub signs: bool,
     pub disk: Disk,
     unsynced: VecDeque<(NodeId, Option<Vec<u8>>)>,
@@ -60,6 +62,8 @@ pub struct Net {
     /// Units served to each node.
     pub served: Vec<u64>,
     pub note_bytes: usize,
+    pub notes: usize,
+    pub saves: usize,
     config: Config,
     /// By time and serial number: the receiver, the sender and the event.
     events: BTreeMap<(Instant, u64), (usize, usize, Event)>,
@@ -76,6 +80,7 @@ impl Net {
             id: identity(index).id(),
             admission: Admission::Member { operator: identity(index).operator_id() },
             serves: true,
+            busy: false,
             signs: true,
             disk: Disk::new(),
             unsynced: VecDeque::new(),
@@ -89,6 +94,8 @@ impl Net {
             working: ms(100),
             served: vec![0; count],
             note_bytes: 0,
+            notes: 0,
+            saves: 0,
             config,
             events: BTreeMap::new(),
             serial: 0,
@@ -220,6 +227,7 @@ impl Net {
     }
 
     fn handle(&mut self, at: usize, from: usize, event: Event) {
+        let refusal = if self.nodes[from].busy { Evidence::Busy } else { Evidence::Refused };
         let (now, node) = (self.now, &mut self.nodes[at]);
         let account = || node.links[&from];
         match event {
@@ -233,7 +241,7 @@ impl Net {
                 node.ledger.owe(now, account(), price);
                 node.ledger.observe(now, account(), Evidence::Served);
             }
-            Event::Refused => node.ledger.observe(now, account(), Evidence::Refused),
+            Event::Refused => node.ledger.observe(now, account(), refusal),
             Event::Synced => {
                 match node.unsynced.pop_front().unwrap() {
                     (peer, Some(value)) => node.disk.insert(peer, value),
@@ -254,6 +262,7 @@ impl Net {
                 Action::Send { account, note } => {
                     let peer = peer(account);
                     self.check_saved(at, peer, note);
+                    self.notes += 1;
                     self.note_bytes += base::codec::encoded_len(&note);
                     let signed = matches!(note, Note::Propose { .. } | Note::Accept { .. });
                     if self.nodes[at].signs || !signed {
@@ -261,6 +270,7 @@ impl Net {
                     }
                 }
                 Action::Save { peer, value } => {
+                    self.saves += 1;
                     self.nodes[at].unsynced.push_back((peer, value));
                     self.schedule(self.latency, at, at, Event::Synced);
                 }

@@ -153,7 +153,7 @@ impl Transfer {
                 net.ledger.release(net.now, account, job.reserved, wasted);
             }
             peer.reserved -= job.reserved;
-            job.tab.close(net.now, net.ledger, net.ledger.lineage(account), job.proven);
+            job.tab.close(net.now, net.ledger, account, job.proven);
             peer.arrears.on_answered(job.proven);
             self.jobs.swap_remove(&number);
         }

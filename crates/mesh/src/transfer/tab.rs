@@ -3,8 +3,8 @@
 //! Only a proof shows that a relayed request came from the origin that it names. So work that proves
 //! nothing is charged to the neighbour.
 
-use base::{Instant, Lineage};
-use ledger::{Ledger, Payer, Usage};
+use base::Instant;
+use ledger::{AccountId, Ledger, Payer, Usage};
 
 use crate::wire::frame::Work;
 
@@ -50,7 +50,11 @@ impl Tab {
         ledger.allowances_mut().charge(now, self.payer, usage);
     }
 
-    pub fn close(&self, now: Instant, ledger: &mut Ledger, neighbour: Lineage, proven: bool) {
+    pub fn close(&self, now: Instant, ledger: &mut Ledger, account: AccountId, proven: bool) {
+        let neighbour = ledger.lineage(account);
+        if proven && !self.first_hand {
+            ledger.on_passed_on(now, account, self.payer);
+        }
         let Usage { disk, links, .. } = self.expected;
         if disk > 0 {
             ledger.allowances_mut().refund_disk(now, self.payer, disk);

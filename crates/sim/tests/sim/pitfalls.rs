@@ -242,7 +242,8 @@ fn neighbours_that_part_in_the_middle_of_signing_meet_again_to_agree() {
 
 #[test]
 fn links_that_start_work_together_do_not_sign_together() {
-    let mut world = World::running(grid());
+    let ledger = ledger::Config { checkpoint_interval: 60 * SECOND, ..Default::default() };
+    let mut world = World::running(Settings { ledger, ..grid() });
     let nodes: Vec<_> = world.nodes().collect();
     offer(&mut world, &nodes, 3, SECOND);
     let signed = [24, 20, 18].map(|seconds| {
