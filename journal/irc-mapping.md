@@ -57,4 +57,18 @@ for 10,000 clients from 123 MiB to 90 MiB.
 ## What irctest changed
 
 An endless SASL response now gets 904, not 905. Invalid UTF-8 now gets `FAIL` even if the client
-negotiated nothing, as its tests expect. The failures that remain are listed in `docs/irc.md`.
+negotiated nothing, as its tests expect. The failures that remain are listed in `interface-costs.md`.
+
+## Paging by timestamp
+
+Thirty messages that were sent together came back as twenty. `server-time` has milliseconds, a burst shares one, and
+`BEFORE timestamp=` excludes all of it.
+
+| option | trouble |
+|---|---|
+| stamp messages a millisecond apart | *reasoned*: no help across nodes, for old history, or above 1,000 a second |
+| remember on the connection where the last answer was cut | *reasoned*: the same question would get different answers, and a reconnect loses the place |
+| stop short of a millisecond that does not fit | *reasoned*: clients take a short answer for the end |
+| **finish the millisecond** | passes the limit, which the standard allows for messages tagged as context |
+
+Queries by `msgid` keep the exact limit. `TARGETS` can still end between two channels whose last messages share a millisecond.

@@ -1,0 +1,23 @@
+# A user's part of the node's allowance
+
+**Problem.** The network limits an operator, so one user at the default rate, which is 6.5 MB a second, could spend a month's allowance for all the others in a minute.
+
+| option | trouble |
+|---|---|
+| a fixed quota alone | built first. A relay beside three stores of 600 MB estimates its allowance at 3.6 MB, and a large network's is gigabytes, so no number fits both |
+| the allowance divided by the users | *reasoned*: most users are idle, so 1,000 accounts would leave the active ten nearly nothing |
+| **go on only while having used less than is left** | the rule of the gateway's pools. On real processes the first greedy user got 51%, the second 26%, and the network refused the node nothing |
+
+The fixed quota stays as a cap, and for strangers, who have no estimate. The estimate is cautious, so everyone keeps a hundredth, and the admin's use is left out: else an operator's own bot
+could lock users out while the network still serves. A quota that the admin sets replaces the rule.
+
+Use is kept by day, not in a token bucket, because storage is held for 30 days and a bucket would let twice the quota through. Bytes are charged where the
+node pays: when a publish leaves, a page arrives or a live message is queued. Charging what the client takes would let it hang up and pay nothing.
+
+## The users' file
+
+Each new user rewrote the file, so 10,000 wrote 6.6 GB. Appending writes 4.7 MB, which the file system makes 83 MB with two syncs each. A second file or a
+database (*reasoned*) would have slipped out of the backups that operators already make of `users.json`, so the changes follow the list in the same file.
+
+No file can know that it is old. The data folder keeps the revoked hashes, which helps if only the config's files are restored. It also keeps the inode's change time, which
+no copy can carry, so restoring both is noticed too. Suspending all tokens then was rejected, since moving a node or a `chown` looks the same.
