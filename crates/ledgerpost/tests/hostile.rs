@@ -176,6 +176,20 @@ async fn subscribers_that_stall() {
 }
 
 #[tokio::test]
+async fn subscribers_that_stall_in_a_backlog() {
+    let victim = Victim::start().await;
+    let start = victim.ada.history("big", Start::Latest, 1).await.unwrap().newer;
+    victim.fill("big", 200).await;
+    let mut held = Vec::new();
+    for _ in 0..200 {
+        held.push(victim.get(&format!("/v1/topics/big/events?after={start}"), "").await);
+        sleep(Duration::from_millis(20)).await;
+    }
+    victim.fill("big", 200).await;
+    victim.assert_unharmed().await;
+}
+
+#[tokio::test]
 async fn more_idle_sockets_than_files() {
     let victim = Victim::start().await;
     let mut held = Vec::new();
