@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use base::{COPIES, GROUP, Instant, Map, NodeId, Refusal, Set, Stamp};
+use base::{COPIES, GROUP, Instant, Map, NodeId, Refusal, Set};
 use store::StoreError;
 
 use crate::context::Context;
@@ -212,7 +212,7 @@ impl CatchUp {
                 let vouches = memory.keepers.contains(&id) && cx.vouches(&id);
                 Some(Source { id, vouches, losses: Some(probe.standing.as_ref()?.1) })
             });
-            let mut merge = Merge::new(cx, memory.epoch, Stamp(0)..Stamp::MAX, sources);
+            let mut merge = Merge::new(cx, memory.epoch, sources);
             merge.advance(cx, &self.memo);
             self.merge = Some((merge, cx.now.instant));
         }

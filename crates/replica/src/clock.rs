@@ -23,9 +23,9 @@ const NEWS: Duration = Duration::from_secs(1);
 /// The most that a wall clock is believed about an outage.
 const MAX_OUTAGE: Duration = Duration::from_secs(12 * 3600);
 /// How far a horizon lies beyond the save that set it.
-const HORIZON: Duration = Duration::from_secs(60);
+const HORIZON: Duration = Duration::from_secs(300);
 /// The most time between saves.
-const RENEWAL: Duration = Duration::from_secs(15);
+const RENEWAL: Duration = Duration::from_secs(60);
 /// A publish must lie this far before the horizons, since its copies can be stamped later.
 pub(crate) const COPY_MARGIN: Duration = Duration::from_secs(17);
 /// Three keepers' clocks must have come this near to a stamp. A mark further ahead could lie beyond

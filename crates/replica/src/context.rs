@@ -47,6 +47,11 @@ impl Context {
         self.fellows.silence(self.now.instant, id)
     }
 
+    /// How long a store can be dead before its watcher knows.
+    pub fn unseen(&self) -> Duration {
+        self.config.repair_after / 2
+    }
+
     pub fn is_silent(&self, id: &NodeId) -> bool {
         self.silence(id) >= self.config.repair_after
     }

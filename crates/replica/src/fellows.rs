@@ -11,6 +11,9 @@ use crate::memory::Epoch;
 use crate::note::{Beat, Health, Role, Status};
 use crate::terms::Term;
 
+/// About how long a link outlasts its peer while it is in use.
+const TIMEOUT: Duration = Duration::from_secs(2);
+
 /// How far a fellow's disk is known to have come.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Seen {
@@ -25,19 +28,21 @@ pub(crate) struct Fellow {
     pub wanted: bool,
     /// The latest on the current link.
     pub beat: Option<Beat>,
-    pub heard_at: Instant,
+    heard_at: Instant,
+    /// Since when its silence counts: it has no link, or was asked for a beat.
+    pub owes_since: Option<Instant>,
+    /// When another store last reported losing it.
+    doubted_at: Option<Instant>,
     /// From its latest beat on any link.
     pub horizon: Stamp,
     /// The latest term of ours that it has saved.
     pub recorded: Term,
     /// The least that its arrival clock showed at some moment, however slow its beats were.
     clock: (Stamp, Instant),
-    /// When its beats last showed new messages.
-    pub changed_at: Instant,
     /// When we last sent it a beat. `None` if one is due now.
     pub told_at: Option<Instant>,
     /// What that beat said of its own life, and of ours.
-    pub told: Option<((Known, bool), Known)>,
+    pub told: Option<((Known, bool), Term)>,
     pub voted_at: Option<Instant>,
 }
 
@@ -56,8 +61,6 @@ pub(crate) struct Fellows {
     pub linked: Set<NodeId>,
     pub distrusted: Set<NodeId>,
     pub seen: Map<NodeId, Seen>,
-    /// `seen` has changed since it was saved.
-    pub unsaved: bool,
 }
 
 impl Fellows {
@@ -66,10 +69,11 @@ impl Fellows {
             wanted: false,
             beat: None,
             heard_at: now,
+            owes_since: None,
+            doubted_at: None,
             horizon: Stamp(0),
             recorded: Term::default(),
             clock: (Stamp(0), now),
-            changed_at: now,
             told_at: None,
             told: None,
             voted_at: None,
@@ -95,7 +99,7 @@ impl Fellows {
                 changed = true;
                 fellow.wanted = !fellow.wanted;
                 // Its silence counts from the time that we begin to listen.
-                (fellow.heard_at, fellow.told_at) = (now, None);
+                (fellow.owes_since, fellow.told_at) = (fellow.wanted.then_some(now), None);
             }
             fellow.wanted || fellow.beat.as_ref().is_some_and(|beat| beat.wants)
         });
@@ -107,25 +111,47 @@ impl Fellows {
         self.table.values_mut().for_each(|fellow| fellow.told_at = None);
     }
 
-    pub fn link_down(&mut self, peer: &NodeId) {
+    /// A fellow that we have only found gone by trying may have died up to `unseen` before.
+    pub fn link_down(&mut self, now: Instant, peer: &NodeId, unseen: Duration) {
         self.linked.swap_remove(peer);
-        if let Some(fellow) = self.table.get_mut(peer) {
-            (fellow.beat, fellow.told_at) = (None, None);
+        let Some(fellow) = self.table.get_mut(peer) else { return };
+        let lately = |at: &Instant| now - *at <= 2 * unseen;
+        let tried =
+            fellow.doubted_at.filter(lately).or(fellow.told_at.filter(lately).and(Some(now)));
+        let since = tried.map_or(now - TIMEOUT, |at| at - unseen).max(fellow.heard_at);
+        fellow.owes_since = Some(fellow.owes_since.map_or(since, |owed| owed.min(since)));
+        fellow.told_at = None;
+        if fellow.beat.take().is_some() && fellow.wanted {
+            self.tell_all();
         }
+    }
+
+    /// Another store has lost its link to `id`, so we try ours.
+    pub fn doubt(&mut self, now: Instant, id: &NodeId, unseen: Duration) {
+        let Some(fellow) = self.table.get_mut(id) else { return };
+        if fellow.doubted_at.is_none_or(|at| now - at > unseen) {
+            (fellow.doubted_at, fellow.told_at) = (Some(now), None);
+        }
+    }
+
+    /// Whether we have heard `id` in this life, and have no link to it now.
+    pub fn is_lost(&self, id: &NodeId) -> bool {
+        !self.linked.contains(id) && self.table.get(id).is_some_and(|it| it.horizon > Stamp(0))
     }
 
     /// Returns whether the beat shows a life that we did not know.
     pub fn on_beat(&mut self, now: Instant, peer: NodeId, beat: Beat, own: Known) -> bool {
-        let Beat { number, arrival, copies, yours: (ours, saved), .. } = beat;
+        let Beat { number, arrival, yours: (ours, saved), .. } = beat;
         let life = beat.own.life.process;
         let caught_up = beat.news.caught_up();
         let fellow = self.entry(now, peer);
-        match &fellow.beat {
-            Some(last) if last.number >= number => return false,
-            Some(last) if (last.arrival, last.copies) == (arrival, copies) => {}
-            Some(_) => fellow.changed_at = now,
-            // It may have missed ours, and ours could not yet say what we saw of it.
-            None => (fellow.changed_at, fellow.told_at) = (now, None),
+        (fellow.heard_at, fellow.owes_since) = (now, None);
+        // Before its first beat it may have missed ours, which could not say what we saw of it.
+        if beat.asks || fellow.beat.is_none() {
+            fellow.told_at = None;
+        }
+        if fellow.beat.as_ref().is_some_and(|last| last.number >= number) {
+            return false;
         }
         if saved && ours.life == own.life {
             fellow.recorded = ours.term().min(own.term());
@@ -133,14 +159,13 @@ impl Fellows {
         let known = fellow.beat.as_ref().map(|_| fellow.clock(now));
         let told = (beat.clock.basis == Basis::InUse).then_some(beat.clock.time);
         fellow.clock = (known.max(told).unwrap_or_default(), now);
-        (fellow.heard_at, fellow.horizon, fellow.beat) = (now, beat.horizon, Some(beat));
+        (fellow.horizon, fellow.beat) = (beat.horizon, Some(beat));
 
         let old = self.seen.get(&peer).copied();
         let latest = old.filter(|_| !caught_up).map_or(arrival, |old| old.latest.max(arrival));
         let earlier =
             old.and_then(|old| if old.life == life { old.earlier } else { Some(old.latest) });
-        let seen = Seen { life, latest, earlier };
-        self.unsaved |= self.seen.insert(peer, seen) != Some(seen);
+        self.seen.insert(peer, Seen { life, latest, earlier });
         old.is_none_or(|old| old.life != life)
     }
 
@@ -178,6 +203,6 @@ impl Fellows {
     }
 
     pub fn silence(&self, now: Instant, id: &NodeId) -> Duration {
-        self.table.get(id).map_or(Duration::ZERO, |fellow| now - fellow.heard_at)
+        self.table.get(id).and_then(|it| it.owes_since).map_or(Duration::ZERO, |since| now - since)
     }
 }

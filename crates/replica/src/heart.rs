@@ -1,33 +1,36 @@
-//! Sending beats: at once when there is news, and otherwise often enough not to seem silent.
+//! Sending beats: at once when there is news, and otherwise hardly ever.
+//!
+//! A link fails only when something is sent on it. So each store has one *watcher*, the next keeper
+//! of its own span, which keeps sending it beats. A store that loses a link tells all its fellows,
+//! which tries its other links, and has them try theirs to the one that was lost.
 
 use std::time::Duration;
 
-use base::{Instant, NodeId, Now, Stamp};
+use base::{Instant, NodeId, Stamp};
 
 use crate::absent::MAX_ABSENT;
 use crate::clock::Clock;
 use crate::context::Context;
 use crate::fellows::Fellow;
+use crate::lives::Known;
 use crate::note::{Beat, Body, MAX_STATUSES, News};
 use crate::share::Share;
 
-/// The time between beats while messages are being stored.
-const BUSY: Duration = Duration::from_secs(1);
-/// A store that is idle beats this many times before it would be taken for silent.
-const IDLE_BEATS: u32 = 3;
+/// A watcher beats this many times in `repair_after`.
+const WATCHES: u32 = 3;
+/// A fellow is asked for a beat once its horizon is this near, or its clock seems this far behind.
+const NEAR_HORIZON: Duration = Duration::from_secs(90);
+const LAG: Duration = Duration::from_secs(1);
 
 #[derive(Debug)]
 pub(crate) struct Heart {
     arrival: Stamp,
     news: News,
-    /// `arrival` and the count of copies, when they were last announced.
-    announced: (Stamp, u64),
-    announced_at: Instant,
 }
 
 impl Heart {
-    pub fn new(now: Now, arrival: Stamp) -> Self {
-        Self { arrival, news: News::default(), announced: (arrival, 0), announced_at: now.instant }
+    pub fn new(arrival: Stamp) -> Self {
+        Self { arrival, news: News::default() }
     }
 
     pub fn reached(&mut self, arrival: Stamp) {
@@ -35,49 +38,71 @@ impl Heart {
     }
 
     pub fn advance(&mut self, cx: &mut Context, shares: &[Share], clock: &Clock, witness: bool) {
-        let now = cx.now.instant;
-        let (clock, horizon) = (clock.read(now), clock.horizon);
         let silent = cx.fellows.wanted().filter(|id| cx.is_silent(id));
         let news = News {
             witness,
             health: cx.health,
-            statuses: shares
-                .iter()
-                .filter_map(|share| share.status(cx))
-                .take(MAX_STATUSES)
-                .collect(),
+            statuses: shares.iter().filter_map(|it| it.status(cx)).take(MAX_STATUSES).collect(),
             silent: silent.map(|id| (id, cx.lives.of(&id))).take(MAX_ABSENT).collect(),
             given_up: cx.absent.given_up().to_vec(),
         };
-        let (arrival, copies) = (self.arrival, cx.port.copied_messages);
-        let stored = (arrival, copies) != self.announced && now - self.announced_at >= BUSY;
-        let everyone = stored || news != self.news;
-        if everyone {
-            (self.news, self.announced, self.announced_at) = (news, (arrival, copies), now);
+        if news != self.news {
+            self.news = news;
+            cx.fellows.tell_all();
         }
-        let idle = cx.config.repair_after / IDLE_BEATS;
-        let (own, pledged) = (cx.lives.own(), cx.saves.has_finished(cx.saves.pledges));
-        let yours = |id: &NodeId, fellow: &Fellow| {
-            let known = cx.lives.of(id);
-            (known, pledged || fellow.told.is_some_and(|(yours, _)| yours == (known, true)))
-        };
-        let due = cx.fellows.table.iter().filter(|(id, fellow)| {
-            (everyone
-                || fellow.told_at.is_none_or(|at| now - at >= idle)
-                || fellow.told != Some((yours(id, fellow), own)))
-                && cx.fellows.linked.contains(*id)
-        });
-        for (peer, yours) in due.map(|(id, it)| (*id, yours(id, it))).collect::<Vec<_>>() {
-            let earlier = cx.fellows.earlier(&peer);
-            let fellow = &mut cx.fellows.table[&peer];
-            (fellow.told_at, fellow.told) = (Some(now), Some((yours, own)));
-            let (number, wants) = (cx.port.next_id(), fellow.wanted);
-            // We cannot bear witness to a store before we know which life it is in.
-            let news =
-                News { witness: self.news.witness && fellow.beat.is_some(), ..self.news.clone() };
-            let beat =
-                Beat { number, own, yours, clock, horizon, arrival, copies, earlier, wants, news };
-            cx.port.send(peer, Body::Beat(Box::new(beat)));
+        let (now, period) = (cx.now.instant, cx.config.repair_after / WATCHES);
+        for at in 0..cx.fellows.table.len() {
+            let (&peer, fellow) = cx.fellows.table.get_index(at).expect("none is removed");
+            let idle = fellow.told_at.is_some_and(|at| now - at >= period);
+            let asks = idle && is_out_of_date(now, fellow, clock);
+            let due = asks
+                || fellow.told_at.is_none()
+                || fellow.told != Some((yours(cx, &peer, fellow), cx.lives.own().term()))
+                || (idle && shares.iter().any(|share| share.watches(cx, &peer)));
+            if due && cx.fellows.linked.contains(&peer) {
+                self.beat(cx, peer, clock, asks);
+            }
         }
     }
+
+    fn beat(&self, cx: &mut Context, peer: NodeId, clock: &Clock, asks: bool) {
+        let (now, own) = (cx.now.instant, cx.lives.own());
+        let (earlier, yours) =
+            (cx.fellows.earlier(&peer), yours(cx, &peer, &cx.fellows.table[&peer]));
+        let lost = cx.fellows.wanted().filter(|id| cx.fellows.is_lost(id) && !cx.is_silent(id));
+        let lost = lost.take(MAX_ABSENT).collect();
+        let fellow = &mut cx.fellows.table[&peer];
+        (fellow.told_at, fellow.told) = (Some(now), Some((yours, own.term())));
+        fellow.owes_since = fellow.owes_since.or(asks.then_some(now));
+        let beat = Beat {
+            number: cx.port.next_id(),
+            own,
+            yours,
+            clock: clock.read(now),
+            horizon: clock.horizon,
+            arrival: self.arrival,
+            earlier,
+            wants: fellow.wanted,
+            asks: fellow.owes_since.is_some(),
+            lost,
+            // We cannot bear witness to a store before we know which life it is in.
+            news: News { witness: self.news.witness && fellow.beat.is_some(), ..self.news.clone() },
+        };
+        cx.port.send(peer, Body::Beat(Box::new(beat)));
+    }
+}
+
+/// What we know of `id`, and whether that is on disk.
+fn yours(cx: &Context, id: &NodeId, fellow: &Fellow) -> (Known, bool) {
+    let known = cx.lives.of(id);
+    let saved = fellow.told.is_some_and(|(yours, _)| yours == (known, true));
+    (known, saved || cx.saves.has_finished(cx.saves.pledges))
+}
+
+/// Whether what we know of the fellow's clock will soon be too little to stamp by.
+fn is_out_of_date(now: Instant, fellow: &Fellow, clock: &Clock) -> bool {
+    let time = clock.read(now).time;
+    fellow.wanted
+        && clock.is_in_use()
+        && (fellow.horizon < time + NEAR_HORIZON || time - fellow.clock(now) > LAG)
 }

@@ -27,6 +27,7 @@ mod repair;
 mod replica;
 mod serve;
 mod share;
+mod strays;
 mod terms;
 mod vote;
 

@@ -35,13 +35,22 @@ impl Note {
 
     /// Whether it may wait behind other traffic.
     pub fn is_bulk(&self) -> bool {
-        matches!(self.0, Body::Reply { reply: Reply::Entries { .. } | Reply::Records { .. }, .. })
+        matches!(
+            self.0,
+            Body::Strays { .. }
+                | Body::Reply { reply: Reply::Entries { .. } | Reply::Records { .. }, .. }
+        )
     }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) enum Body {
     Beat(Box<Beat>),
+    /// Publishes that the sender took as a spare.
+    Strays {
+        epoch: Epoch,
+        entries: Vec<Entry>,
+    },
     Ask {
         id: u64,
         epoch: Epoch,
@@ -68,12 +77,14 @@ pub(crate) struct Beat {
     pub horizon: Stamp,
     /// The highest arrival on the sender's disk.
     pub arrival: Stamp,
-    /// Copies stored in this life, which need not raise `arrival`.
-    pub copies: u64,
     /// The highest arrival that the sender saw in the receiver's earlier lives, if it knew any.
     pub earlier: Option<Stamp>,
-    /// The sender would like beats in return.
+    /// The sender would like to hear our news.
     pub wants: bool,
+    /// It would like a beat now.
+    pub asks: bool,
+    /// The fellows that it has just lost its link to.
+    pub lost: Vec<NodeId>,
     pub news: News,
 }
 

@@ -1,6 +1,6 @@
 //! One span of the ring that this store keeps, or has yet to hand over.
 
-use base::{COPIES, GROUP, NodeId, Set};
+use base::{COPIES, GROUP, Instant, NodeId, Set};
 
 use crate::absent::{self, Absence};
 use crate::catch_up::CatchUp;
@@ -127,6 +127,13 @@ impl Share {
         }
     }
 
+    /// Whether `id` is the first keeper, and we are the next that is in reach.
+    pub fn watches(&self, cx: &Context, id: &NodeId) -> bool {
+        let [first, rest @ ..] = &self.memory.keepers[..] else { return false };
+        first == id
+            && rest.iter().find(|it| **it == cx.me || cx.fellows.beat(it).is_some()) == Some(&cx.me)
+    }
+
     /// Adds the stores that this share needs links to.
     pub fn want(&self, wanted: &mut Set<NodeId>) {
         match &self.state {
@@ -154,12 +161,14 @@ impl Share {
         }
     }
 
-    pub fn link_down(&mut self, peer: &NodeId) {
+    pub fn link_down(&mut self, now: Instant, peer: &NodeId) {
         if let Some(merge) = self.merge() {
             merge.lose(peer);
         }
-        if let State::CatchingUp(catch_up) = &mut self.state {
-            catch_up.link_down(peer);
+        match &mut self.state {
+            State::CatchingUp(catch_up) => catch_up.link_down(peer),
+            State::Ready(repair) if self.memory.keepers.contains(peer) => repair.compare_soon(now),
+            _ => {}
         }
     }
 

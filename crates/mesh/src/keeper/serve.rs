@@ -161,6 +161,9 @@ impl Keeper {
     pub(super) fn on_finished(&mut self, now: Now, finished: Finished) {
         let Finished { record, topic, arrived, result, cause } = finished;
         if result.is_ok() {
+            if let Cause::Publish { .. } = cause {
+                self.replica.stored(now, store::Entry { topic, key: record.key() });
+            }
             self.actions.push_back(Action::Stored { topic, record, arrived });
         }
         match (cause, result) {

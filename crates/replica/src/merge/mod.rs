@@ -7,7 +7,6 @@
 mod plan;
 
 use std::collections::BTreeMap;
-use std::ops::Range;
 use std::time::Duration;
 
 use base::{Instant, Map, MessageId, NodeId, Set, Stamp};
@@ -60,15 +59,29 @@ struct Running {
 }
 
 impl Merge {
-    pub fn new(
-        cx: &Context,
-        epoch: Epoch,
-        sent: Range<Stamp>,
-        sources: impl IntoIterator<Item = Source>,
-    ) -> Self {
+    pub fn new(cx: &Context, epoch: Epoch, sources: impl IntoIterator<Item = Source>) -> Self {
+        let (mut merge, sent) = (Self::idle(cx, epoch, sources), Stamp(0)..Stamp::MAX);
+        merge.push(Step::Compare { sent, shift: SHIFTS[0], from: merge.alive, missing: 0 });
+        merge
+    }
+
+    /// A merge of only these entries, each from the store named with it.
+    pub fn of_entries(cx: &Context, epoch: Epoch, entries: BTreeMap<Entry, NodeId>) -> Self {
+        let ids: Set<_> = entries.values().copied().collect();
+        let sources = ids.iter().map(|&id| Source { id, vouches: false, losses: None });
+        let mut merge = Self::idle(cx, epoch, sources);
+        let held =
+            entries.into_iter().map(|(it, id)| (it, ids.get_index_of(&id).into_iter().collect()));
+        for batch in held.collect::<Vec<_>>().chunks(MAX_ENTRIES) {
+            merge.push(Step::Check(batch.to_vec()));
+        }
+        merge
+    }
+
+    fn idle(cx: &Context, epoch: Epoch, sources: impl IntoIterator<Item = Source>) -> Self {
         let sources: Vec<_> = sources.into_iter().take(Sources::MAX).collect();
         let alive = (0..sources.len()).collect();
-        let mut merge = Self {
+        Self {
             epoch,
             active_at: vec![cx.now.instant; sources.len()],
             sources,
@@ -78,9 +91,7 @@ impl Merge {
             running: Vec::new(),
             learned: Memo::default(),
             error: None,
-        };
-        merge.push(Step::Compare { sent, shift: SHIFTS[0], from: alive, missing: 0 });
-        merge
+        }
     }
 
     pub fn is_over(&self) -> bool {

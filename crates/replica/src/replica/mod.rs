@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use base::{COPIES, Instant, NodeId, Now, Refusal, Set, Stamp};
 use membership::{Directory, View};
-use store::{Answer, Condition, StoreError};
+use store::{Answer, Condition, Entry, StoreError};
 
 use crate::clock::{Basis, COPY_MARGIN, Clock, MAX_LAG, Reading};
 use crate::context::Context;
@@ -22,8 +22,6 @@ use crate::serve::Server;
 use crate::share::{self, Share, State};
 use crate::{Access, Action, Arrival, PROOF_LIFE, Report, Setup, Terms, vote};
 
-/// The least time between saves that only record how far fellows have come.
-const SAVE_PERIOD: Duration = Duration::from_secs(1);
 /// How long a failed copy makes us say that we can take no more.
 const UNABLE_FOR: Duration = Duration::from_secs(30);
 /// A store counts as full once less than one part in this many of its room is left. Repair
@@ -40,7 +38,6 @@ pub struct Replica {
     condition: Condition,
     recovery: Recovery,
     clock: Clock,
-    saved_at: Instant,
     unable_until: Instant,
     retiring: bool,
     /// We have met a life of our key that our disk knew nothing of.
@@ -67,11 +64,10 @@ impl Replica {
         let mut replica = Self {
             shares: shares.collect(),
             server: Server::new(config.repair_rate),
-            heart: Heart::new(now, condition.last_arrival),
+            heart: Heart::new(condition.last_arrival),
             condition,
             recovery,
             clock: Clock::new(now, condition.last_arrival, anchor),
-            saved_at: now.instant,
             unable_until: now.instant,
             retiring: false,
             overtaken: false,
@@ -116,7 +112,7 @@ impl Replica {
     }
 
     /// Whether a publish at `position` may be stamped `arrival`. It may not once we have heard too
-    /// few fellows for about half a minute, nor after a step in the clock until they have followed.
+    /// few fellows for minutes, nor after a step in the clock until they have followed.
     pub fn may_stamp(&self, now: Instant, position: u64, arrival: Stamp) -> bool {
         let agrees = |id: &&NodeId| match self.cx.fellows.table.get(*id) {
             Some(fellow) => {
@@ -236,7 +232,10 @@ impl Replica {
 
     pub fn link_up(&mut self, now: Now, peer: NodeId) {
         // A link that replaces another has lost that one's notes.
-        self.link_down(now, peer);
+        if self.cx.fellows.linked.contains(&peer) {
+            self.link_down(now, peer);
+        }
+        self.cx.now = now;
         self.cx.fellows.linked.insert(peer);
         if self.cx.fellows.table.contains_key(&peer) {
             self.advance();
@@ -245,10 +244,10 @@ impl Replica {
 
     pub fn link_down(&mut self, now: Now, peer: NodeId) {
         self.cx.now = now;
-        self.cx.fellows.link_down(&peer);
+        self.cx.fellows.link_down(now.instant, &peer, self.cx.unseen());
         if self.cx.directory.store(&peer).is_some() {
             self.server.link_down(&peer);
-            self.shares.iter_mut().for_each(|share| share.link_down(&peer));
+            self.shares.iter_mut().for_each(|share| share.link_down(now.instant, &peer));
             self.advance();
         }
     }
@@ -265,6 +264,17 @@ impl Replica {
             self.on_local(ticket, result.map(Some));
         }
         self.advance();
+    }
+
+    /// A publish is on disk.
+    pub fn stored(&mut self, now: Now, entry: Entry) {
+        self.cx.now = now;
+        let position = entry.topic.prefix();
+        if let Some(Share { memory, state: State::Ready(repair) }) =
+            self.shares.iter_mut().find(|share| share.memory.epoch.span.contains(position))
+        {
+            repair.stored(&mut self.cx, memory, entry);
+        }
     }
 
     /// The oldest `count` unfinished copies are synced to disk, or have all failed.
@@ -296,9 +306,6 @@ impl Replica {
         self.heart.reached(arrival.durable);
         // This also forgets the stores that no longer want us.
         self.cx.wants_changed = true;
-        if self.cx.fellows.unsaved && now.instant - self.saved_at >= SAVE_PERIOD {
-            self.cx.saves.request();
-        }
         vote::cast(&mut self.cx, &self.shares);
         self.advance();
     }
@@ -449,6 +456,6 @@ impl Replica {
         };
         port.actions.push_back(Action::Save(saved.encode()));
         saves.started += 1;
-        (saves.due, fellows.unsaved, self.saved_at) = (false, false, now.instant);
+        saves.due = false;
     }
 }

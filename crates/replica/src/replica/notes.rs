@@ -9,13 +9,20 @@ use crate::clock::Reading;
 use crate::lives::Known;
 use crate::memory::{Disk, Epoch};
 use crate::note::{Beat, Body, Integrity, MAX_LIVES, Note, Question, Reply, Standing};
-use crate::share::State;
+use crate::share::{Share, State};
 
 impl Replica {
     pub fn on_note(&mut self, now: Now, peer: NodeId, note: Note) {
         self.cx.now = now;
         match note.0 {
             Body::Beat(beat) => self.on_beat(peer, *beat),
+            Body::Strays { epoch, entries } => {
+                if let Some(Share { memory, state: State::Ready(repair) }) =
+                    self.shares.iter_mut().find(|share| share.is_in(&epoch))
+                {
+                    repair.on_strays(now.instant, memory, peer, entries);
+                }
+            }
             Body::Ask { id, epoch, question } => self.on_ask(peer, id, epoch, question),
             Body::Reply { id, losses, reply } => self.on_reply(peer, id, losses, reply),
         }
@@ -30,6 +37,9 @@ impl Replica {
         beat.news.given_up.iter().take(MAX_ABSENT).for_each(|it| self.hear_of_death(&peer, *it));
         let cx = &mut self.cx;
         cx.learn(peer, beat.own);
+        for id in beat.lost.iter().take(MAX_ABSENT) {
+            cx.fellows.doubt(cx.now.instant, id, cx.unseen());
+        }
         for &(id, known) in beat.news.silent.iter().take(MAX_ABSENT) {
             // To fence a store, we must find it silent ourselves.
             if cx.fellows.table.contains_key(&id) {

@@ -24,6 +24,25 @@ fn a_lost_disk_is_made_good_within_20_s() {
     println!("empty disk ready after {refilled:?}; destroyed store replaced after {repaired:?}");
 }
 
+/// Links fail only when they are used, and its watcher may have died with it.
+#[test]
+fn the_dead_are_found_and_repaired_around_while_nothing_is_sent() {
+    for (seed, dead) in (0..24).zip([1, 2].into_iter().cycle()) {
+        let mut world = World::new(seed, 12);
+        world.load(200.0, secs(2.0));
+        world.run(secs(20.0 + seed as f64 / 7.0));
+        let (keepers, _) = world.some_group();
+        keepers[..dead].iter().for_each(|host| world.kill(*host));
+        let id = world.hosts[keepers[0]].id;
+        let mut took = world.until(secs(15.0), World::is_repaired);
+        if dead == 1 {
+            let excused = |world: &mut World| world.report(keepers[1]).excused.contains(&id);
+            took += world.until(secs(15.0) - took, excused);
+        }
+        println!("{dead} dead: {took:?}");
+    }
+}
+
 #[test]
 fn copying_keeps_to_its_rate() {
     let mut world = World::stopped(1, 3);
@@ -41,14 +60,18 @@ fn copying_keeps_to_its_rate() {
 
 #[test]
 fn a_short_outage_copies_nothing_to_the_spares() {
-    let mut world = World::new(2, 8);
-    world.hedged = 0.0;
-    world.load(200.0, secs(5.0));
-    world.partition(&[0]);
-    world.run(secs(5.0));
-    world.partition(&[]);
-    world.run(secs(20.0));
-    assert!((0..8).all(|host| world.report(host).copied_messages == 0));
+    for seed in 0..8 {
+        let mut world = World::new(seed, 8);
+        world.hedged = 0.0;
+        // The first comparison would copy what it found on its way to a home.
+        world.run(secs(3.0));
+        world.load(200.0, secs(5.0));
+        world.partition(&[0]);
+        world.run(secs(5.0));
+        world.partition(&[]);
+        world.run(secs(20.0));
+        assert!((0..8).all(|host| world.report(host).copied_messages == 0), "seed {seed}");
+    }
 }
 
 #[test]

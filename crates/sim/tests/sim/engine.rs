@@ -42,6 +42,8 @@ fn a_link_outlives_a_short_cut_and_not_a_long_one() {
         assert_eq!((dials(&world), world.neighbours(relay)), (before, neighbours), "{blocks:?}");
 
         // A link that is used notices after two seconds of silence. An idle one notices nothing.
+        // The first relay is not idle, since it audits what it has published.
+        let relay = world.relays()[1];
         let _cut = world.partition(&[relay], blocks);
         world.run_for(Duration::from_millis(7500));
         assert_eq!(world.neighbours(relay).len(), world.stores().len(), "{blocks:?}");

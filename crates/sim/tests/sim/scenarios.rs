@@ -1,5 +1,6 @@
 //! Faults that similar systems have shipped. Each test covers its whole kind, over several seeds.
 
+mod chatter;
 mod deaths;
 mod hot;
 mod laps;

@@ -1,7 +1,7 @@
 //! What can happen to stores.
 
+use super::World;
 use super::host::Data;
-use super::{Input, LINK_TIMEOUT, World};
 
 impl World {
     /// Cuts the power.
@@ -9,9 +9,6 @@ impl World {
         let Some(life) = self.hosts[host].life.take() else { return };
         drop(life.log);
         self.hosts[host].data.disk.power_cut(self.rng.u64(..));
-        for (peer, link) in life.links {
-            self.post(LINK_TIMEOUT, peer, Input::LinkDown { peer: host, link });
-        }
     }
 
     pub fn stop(&mut self, host: usize) {
@@ -57,7 +54,6 @@ impl World {
             for (peer, link) in self.life(host).links.clone() {
                 if self.hosts[host].side != self.hosts[peer].side {
                     self.cut.insert(link);
-                    self.post(LINK_TIMEOUT, host, Input::LinkDown { peer, link });
                 }
             }
         }

@@ -21,7 +21,7 @@ use publish::Publish;
 const EPOCH: Stamp = Stamp(1_800_000_000_000_000);
 const TICK: Duration = Duration::from_millis(500);
 const CHECK: Duration = Duration::from_millis(100);
-/// How long a link outlives the peer at its other end.
+/// How long a link lasts once a note on it goes unanswered. One that is not used lasts for ever.
 const LINK_TIMEOUT: Duration = Duration::from_secs(2);
 /// `vote_out_after` in a [`World::impatient`].
 pub const VOTE_OUT: Duration = Duration::from_secs(40);
@@ -298,6 +298,8 @@ impl World {
                 if let Some(link) = self.link(host, peer) {
                     let delay = self.latency(bytes.len());
                     self.post(delay, peer, Input::Note { from: host, link, bytes });
+                } else if let Some(&link) = self.life(host).links.get(&peer) {
+                    self.post(LINK_TIMEOUT, host, Input::LinkDown { peer, link });
                 }
             }
             Action::Query { ticket, query } => {

@@ -79,6 +79,9 @@ impl World {
     }
 
     pub(super) fn on_written(&mut self, keeper: usize, publish: usize) {
+        let record = &self.publishes[publish].record;
+        let entry = Entry { topic: record.topic(), key: record.key() };
+        self.call(keeper, |replica, now| replica.stored(now, entry));
         if self.admits(keeper, publish) {
             let delay = self.latency(0);
             let position = self.publishes[publish].record.topic().prefix();
