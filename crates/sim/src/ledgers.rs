@@ -34,7 +34,7 @@ impl World {
         nodes.iter().map(|&node| (self.id(node), node)).collect()
     }
 
-    /// The linked pairs among these running nodes whose sides do not show the same checkpoint at
+    /// The pairs among these running nodes whose sides do not show the same checkpoint at
     /// any moment of the next ten seconds. Returns as soon as there are none.
     pub fn disagreements(&mut self, nodes: &[Node]) -> Vec<(Node, Node)> {
         let deadline = self.now() + AGREEMENT;
@@ -47,7 +47,6 @@ impl World {
             let still = self.differing(&nodes);
             pairs.retain(|pair| still.binary_search(pair).is_ok());
         }
-        pairs.retain(|&(a, b)| self.neighbours(a).contains(&b) || self.neighbours(b).contains(&a));
         pairs
     }
 

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use base::{NetworkId, NodeId, Set};
+use base::{NetworkId, NodeId};
 use ledger::CheckpointReport;
 
 use super::{Violation, Violations};
@@ -17,8 +17,6 @@ pub struct Ledgers {
     network: NetworkId,
     /// By holder, then peer.
     held: BTreeMap<(NodeId, NodeId), Held>,
-    /// Nodes that lost their disks. They regain each checkpoint on meeting its other signer.
-    wiped: Set<NodeId>,
     pub violations: Violations,
 }
 
@@ -30,11 +28,11 @@ struct Held {
 
 impl Ledgers {
     pub fn new(network: NetworkId) -> Self {
-        Self { network, held: BTreeMap::new(), wiped: Set::default(), violations: <_>::default() }
+        Self { network, held: BTreeMap::new(), violations: <_>::default() }
     }
 
+    /// The node has lost its disk. It must regain each checkpoint from the other signer.
     pub fn wiped(&mut self, node: NodeId) {
-        self.wiped.insert(node);
         self.held.retain(|&(holder, _), _| holder != node);
     }
 
@@ -88,9 +86,7 @@ impl Ledgers {
         for (&(holder, peer), held) in &self.held {
             let connected =
                 held.connected || self.held.get(&(peer, holder)).is_some_and(|h| h.connected);
-            let forgotten =
-                !connected && (self.wiped.contains(&holder) || self.wiped.contains(&peer));
-            if !forgotten && matters(holder, peer, connected) {
+            if matters(holder, peer, connected) {
                 let totals = newest.entry((holder.min(peer), holder.max(peer))).or_default();
                 totals
                     .iter_mut()

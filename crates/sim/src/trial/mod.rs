@@ -157,10 +157,8 @@ impl Trial {
         let deadline = self.world.now() + AGREEMENT;
         self.load_until(deadline - WATCH);
         let nodes = self.world.by_id(&self.running());
-        let newest = self.accounts.ledgers.newest(|a, b, connected| {
-            let pair = nodes.get(&a).zip(nodes.get(&b));
-            pair.is_some_and(|(&a, &b)| connected || self.must_link(a, b))
-        });
+        let running = |id| nodes.contains_key(&id);
+        let newest = self.accounts.ledgers.newest(|a, b, _| running(a) && running(b));
         self.load_until(deadline);
         for (holder, peer) in self.accounts.ledgers.behind(&newest) {
             let detail = format!("{} is behind {}", nodes[&holder], nodes[&peer]);
@@ -174,12 +172,6 @@ impl Trial {
             self.step();
         }
         self.watch();
-    }
-
-    /// Other links are the overlay's to choose, and it need not choose the same ones again.
-    fn must_link(&self, a: Node, b: Node) -> bool {
-        let staying = self.staying();
-        self.world.settings.cells == Some(1) && [a, b].iter().all(|node| staying.contains(node))
     }
 
     fn converge(&mut self) {
