@@ -216,6 +216,16 @@ impl Directory {
         self.0.revoked.covers(operator)
     }
 
+    /// Whether a store at `address` is of the same family, IPv4 or IPv6, as most are, or as its own
+    /// listing. Nodes that have only one could not reach a keeper of the other.
+    pub fn suits(&self, id: &NodeId, address: SocketAddr) -> bool {
+        let alike = |it: &&Store| {
+            it.address.ip().to_canonical().is_ipv4() == address.ip().to_canonical().is_ipv4()
+        };
+        self.store(id).filter(alike).is_some()
+            || 2 * self.stores().filter(alike).count() >= self.len()
+    }
+
     /// The live store that is listed under this credential's serial. While that is another
     /// node, the credential's owner cannot join.
     pub fn holder(&self, credential: &Credential) -> Option<&Store> {

@@ -12,12 +12,14 @@ impl Gossip {
     /// Lists this node as a store, unless its listing is live and current.
     ///
     /// Does nothing after [`leave`](Self::leave), while another store is the serial's
-    /// [holder](crate::Directory::holder), or if the credential is revoked.
+    /// [holder](crate::Directory::holder), if the credential is revoked, or if the address does not
+    /// [suit](crate::Directory::suits) the network.
     pub fn join(&mut self, now: Instant, credential: Credential, address: SocketAddr) {
         let id = self.identity.id();
         if self.left
             || self.directory.holder(&credential).is_some_and(|holder| holder.id != id)
             || self.directory.is_revoked(&credential)
+            || !self.directory.suits(&id, address)
         {
             return;
         }

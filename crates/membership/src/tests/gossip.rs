@@ -185,6 +185,18 @@ fn a_revocation_removes_listed_stores_and_bars_new_ones() {
         .act(1, |gossip, now| assert_eq!(gossip.revoke(now, last), Err(crate::Error::LastStores)));
 }
 
+#[test]
+fn a_store_with_only_ipv6_is_not_listed_among_ipv4_ones() {
+    let mut network = seeded(4, 3, 3);
+    let credential = network.world.credentials[3].clone();
+    for (address, listed) in [("[2001:db8::1]:7", 3), ("192.0.2.1:7", 4)] {
+        let address = address.parse().unwrap();
+        network.act(3, |gossip, now| gossip.join(now, credential.clone(), address));
+        network.run(5 * SECOND);
+        assert_eq!(network.directory(0).len(), listed);
+    }
+}
+
 /// Prints the figures in `docs/membership.md`.
 #[test]
 #[ignore = "a measurement; run it with --release --nocapture"]

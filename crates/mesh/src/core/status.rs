@@ -84,6 +84,9 @@ impl Core {
                 _ if self.is_barred() => {
                     "its invitation was revoked, so it is no store; leave it running until it has handed over"
                 }
+                _ if self.address.is_some_and(|it| !directory.suits(&self.id, it)) => {
+                    "of IPv4 and IPv6, the network's stores use the other, so this one is not listed; give it such an address, or run it as a relay"
+                }
                 _ => "this store is not in the directory",
             }
         } else {
