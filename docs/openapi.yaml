@@ -398,13 +398,14 @@ components:
     Message:
       type: object
       additionalProperties: false
-      required: [id, topic, sender, origin, sent_at]
+      required: [id, topic, sender, origin, verified, sent_at]
       oneOf: [{ required: [text] }, { required: [base64] }]
       properties:
         id: { $ref: "#/components/schemas/MessageId" }
         topic: { type: string }
         sender: { type: string, description: The user's name on the origin. }
         origin: { $ref: "#/components/schemas/NodeId" }
+        verified: { type: boolean, description: "The origin signed it. If false, anyone who knows the topic may have written it." }
         sent_at: { $ref: "#/components/schemas/Time" }
         text: { type: string, description: "The payload, if it is UTF-8." }
         base64: { type: string, contentEncoding: base64, description: The payload otherwise. }

@@ -1,6 +1,6 @@
 import assert from "node:assert/strict";
 import { test, type TestContext } from "node:test";
-import type { Endpoint } from "ledgerpost-web";
+import type { Endpoint, Message } from "ledgerpost-web";
 import type { BrowserContextOptions, Page } from "playwright-core";
 import { assertFitsWidth, PHONE, visit } from "./browser.ts";
 import { eventually, numbered, startCluster } from "./cluster.ts";
@@ -329,6 +329,28 @@ test("the page works behind a proxy's path", async (t) => {
   await say(page, "hello");
   await page.getByText("Stored on 3 nodes").waitFor();
   assert.equal(page.url(), `${proxy.url}/`);
+});
+
+test("neither an unsigned message nor a look-alike node passes for one's own", async (t) => {
+  const own = await cluster.connect(ada);
+  await Promise.all(["real", "unsigned", "alike"].map((text) => own.publish("posing", text)));
+  const page = await chat(t, "posing");
+  const alike = `${relay.id.slice(0, 8)}${"0".repeat(56)}`;
+  await page.routeWebSocket(/v1\/ws/, (socket) => {
+    const forge = (_: string, value: Partial<Message> | null) =>
+      value?.text === "unsigned"
+        ? { ...value, verified: false }
+        : value?.text === "alike"
+          ? { ...value, origin: alike }
+          : value;
+    socket
+      .connectToServer()
+      .onMessage((frame) => socket.send(JSON.stringify(JSON.parse(String(frame), forge))));
+  });
+  await page.reload();
+  await shows(page, ["real", "unsigned", "alike"]);
+  const marks = await page.locator(".message code").allTextContents();
+  assert.deepEqual(marks, ["unverified", alike.slice(0, 16)]);
 });
 
 test("a revoked user is told so", async (t) => {

@@ -12,9 +12,13 @@ const { newer: after } = await client.history("brief");
 await client.publish("brief", "unread");
 await eventually(async () => assert.deepEqual((await client.history("brief")).messages, []));
 
-test("a page says that messages expired", async () => {
+test("a page and a stream say that messages expired", async () => {
   assert.equal((await client.history("brief", { after })).expired, true);
   assert.equal((await client.history("brief")).expired, false);
+  let told = 0;
+  const stream = await client.subscribe("brief", { after, onExpired: () => told++ });
+  await client.publish("brief", "later");
+  assert.deepEqual([(await stream.next()).value.text, told], ["later", 1]);
 });
 
 test("the command line says so, through the Rust client", () => {

@@ -3,7 +3,8 @@
 use std::sync::Arc;
 
 use aws_lc_rs::agreement::{PrivateKey, UnparsedPublicKey, X25519, agree};
-use ed25519_dalek::{Signer, SigningKey, VerifyingKey};
+use aws_lc_rs::signature::Ed25519KeyPair;
+use ed25519_dalek::{SigningKey, VerifyingKey};
 
 use crate::{NodeId, OperatorId, Signature};
 
@@ -11,7 +12,9 @@ use crate::{NodeId, OperatorId, Signature};
 #[derive(Clone)]
 pub struct Identity {
     key: SigningKey,
-    /// The same secret, for X25519.
+    /// The same secret, in a library that signs in half the time.
+    signer: Arc<Ed25519KeyPair>,
+    /// And for X25519.
     exchange: Arc<PrivateKey>,
 }
 
@@ -19,7 +22,9 @@ impl Identity {
     pub fn from_seed(seed: [u8; 32]) -> Self {
         let key = SigningKey::from_bytes(&seed);
         let exchange = PrivateKey::from_private_key(&X25519, &key.to_scalar_bytes());
-        Self { key, exchange: Arc::new(exchange.expect("any 32 bytes are a key")) }
+        let exchange = Arc::new(exchange.expect("any 32 bytes are a key"));
+        let signer = Ed25519KeyPair::from_seed_unchecked(&seed).expect("any 32 bytes are a key");
+        Self { key, signer: Arc::new(signer), exchange }
     }
 
     /// The private key.
@@ -37,7 +42,7 @@ impl Identity {
 
     /// Signs `bytes`, which must start with a tag that names their purpose.
     pub fn sign(&self, bytes: &[u8]) -> Signature {
-        Signature(self.key.sign(bytes).to_bytes())
+        Signature(self.signer.sign(bytes).as_ref().try_into().expect("a signature has 64 bytes"))
     }
 
     /// The same private key, for X25519.

@@ -1,5 +1,6 @@
 //! What every other crate shares: ids, time, keys, sealed records and the byte encoding.
 
+mod attestation;
 mod bucket;
 pub mod codec;
 mod hash;
@@ -11,18 +12,20 @@ mod ring;
 mod size;
 mod stakes;
 mod time;
+mod topic;
 
 pub use bucket::{Bucket, Rate};
 pub use hash::short_hash;
 pub use ids::{MessageId, NetworkId, NodeId, OperatorId, Signature, TopicId};
 pub use keys::Identity;
-pub use record::{Draft, Key, Message, Record, RecordError, Topic};
+pub use record::{Key, Record, RecordError};
 pub use record::{MAX_PAYLOAD, MAX_RECORD, MAX_SENDER, MAX_TOPIC};
 pub use refusal::{Party, Refusal};
 pub use ring::Span;
 pub use size::Size;
 pub use stakes::{Lineage, Stake, Stakes};
 pub use time::{Instant, Now, Stamp};
+pub use topic::{Batch, Draft, Message, Topic};
 
 /// Copies that a publish needs before it is acknowledged.
 pub const COPIES: usize = 3;

@@ -153,19 +153,29 @@ impl Shared {
     }
 
     async fn read(&self, receiver: &mut Receiver) -> Result<(), Error> {
+        let mut verified = Vec::new();
         loop {
             let batch = tokio::time::timeout(HEARTBEAT + PATIENCE, receiver.next()).await;
             let batch = batch.map_err(|_| Error::connection("the node has fallen silent"))??;
-            batch.answers().try_for_each(|item| self.dispatch(item?))?;
+            batch.answers().try_for_each(|item| self.dispatch(item?, &mut verified))?;
             // Lets subscribers on this thread read before more is heaped on them.
             tokio::task::yield_now().await;
         }
     }
 
-    fn dispatch(&self, (tag, answer): (Tag, Answer<'_>)) -> Result<(), Error> {
+    /// `verified` is what the node has said of the next page or event.
+    fn dispatch(
+        &self,
+        (tag, answer): (Tag, Answer<'_>),
+        verified: &mut Vec<bool>,
+    ) -> Result<(), Error> {
         let reply = match answer {
             Answer::Hello(hello) => {
                 self.clock.set(hello.now);
+                return Ok(());
+            }
+            Answer::Verified(flags) => {
+                *verified = flags;
                 return Ok(());
             }
             Answer::Refused(refusal) if tag == CONNECTION => return Err(refusal.into()),
@@ -174,12 +184,19 @@ impl Shared {
             Answer::Published(receipt) => Ok(Reply::Published(receipt)),
             Answer::Page(page) => {
                 page.messages.iter().for_each(|message| self.clock.witness(message.sent_at));
-                Ok(Reply::Page(page.into()))
+                let mut page = Page::from(page);
+                for (message, verified) in page.messages.iter_mut().zip(verified.drain(..)) {
+                    message.verified = verified;
+                }
+                Ok(Reply::Page(page))
             }
             Answer::Subscribed { cursor } => Ok(Reply::Subscribed(cursor.to_owned())),
             Answer::Event { message, cursor } => {
                 self.clock.witness(message.sent_at);
-                Ok(Reply::Event(message.into(), cursor.to_owned()))
+                Ok(Reply::Event(
+                    Message { verified: verified.pop().unwrap_or(false), ..message.into() },
+                    cursor.to_owned(),
+                ))
             }
         };
         let mut state = self.state();

@@ -13,6 +13,8 @@ pub struct Message {
     /// The name of the user on that node.
     pub sender: String,
     pub payload: Vec<u8>,
+    /// Whether `origin` signed it. If not, it is old or forged, and may be from anybody.
+    pub verified: bool,
 }
 
 impl Message {
@@ -30,6 +32,7 @@ impl From<wire::Message<'_>> for Message {
             origin: message.origin,
             sender: message.sender.to_owned(),
             payload: message.payload.to_owned(),
+            verified: false,
         }
     }
 }

@@ -80,6 +80,9 @@ pub enum Answer<'a> {
     Refused(Refusal),
     /// Only on a connection that was opened with `?notices=true`.
     Notice(Notice),
+    /// Only on such a connection. Comes just before a page or an event, and says for each of its
+    /// messages whether the origin signed it.
+    Verified(Vec<bool>),
 }
 
 /// News of a subscription that goes on.

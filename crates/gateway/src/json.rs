@@ -14,6 +14,7 @@ pub struct Message<'a> {
     topic: &'a str,
     sender: &'a str,
     origin: NodeId,
+    verified: bool,
     #[serde(serialize_with = "rfc3339")]
     sent_at: u64,
     #[serde(skip_serializing_if = "Option::is_none")]
@@ -30,6 +31,7 @@ impl<'a> Message<'a> {
             topic: topic.name(),
             sender: &message.sender,
             origin: message.origin,
+            verified: message.verified,
             sent_at: message.key.sent_at.0,
             text,
             base64: text.is_none().then(|| BASE64_STANDARD.encode(&message.payload)),

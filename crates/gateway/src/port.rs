@@ -9,7 +9,7 @@ use std::net::SocketAddr;
 use std::path::PathBuf;
 use std::sync::{Arc, OnceLock};
 
-use base::NodeId;
+use base::Identity;
 use mesh::{Call, Command, Reply};
 
 use crate::door::Door;
@@ -19,7 +19,9 @@ use crate::workers::Workers;
 
 /// What the gateway needs from the node around it.
 pub struct Host {
-    pub id: NodeId,
+    /// Signs what users publish.
+    pub identity: Identity,
+    pub namespace: membership::Namespace,
     /// The folder of the config file. Tokens and users are kept here.
     pub home: PathBuf,
     /// The node's data folder. Idempotency keys and what users have used are kept here.

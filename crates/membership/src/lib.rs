@@ -22,7 +22,7 @@ mod table;
 #[cfg(test)]
 mod tests;
 
-pub use charter::Charter;
+pub use charter::{Charter, Namespace, Topics};
 pub use credential::{Allowance, Chain, Credential, MAX_DEPTH, Member, Seat};
 pub use directory::{Directory, Store};
 pub use error::Error;

@@ -9,7 +9,9 @@ use std::net::SocketAddr;
 use base::{Identity, NodeId, codec};
 
 use crate::record::Listing;
-use crate::{Allowance, Charter, Credential, Directory, Invitation, Record, Store, placement};
+use crate::{
+    Allowance, Charter, Credential, Directory, Invitation, Record, Store, Topics, placement,
+};
 
 /// What each operator of a [`Mint`] may run.
 const ALLOWANCE: Allowance = Allowance { operators: 1, nodes: 64 };
@@ -28,11 +30,15 @@ pub struct Mint {
 }
 
 impl Mint {
-    /// Makes at least one founder.
+    /// Makes at least one founder, of a network whose topics are those of [`base::Topic::new`].
     pub fn new(name: &str, seed: u64, founders: usize) -> Self {
+        Self::with_topics(name, seed, founders, Topics::Shared)
+    }
+
+    pub fn with_topics(name: &str, seed: u64, founders: usize, topics: Topics) -> Self {
         let keys: Vec<_> = (0..founders.max(1)).map(|n| identity(seed, "founder", n)).collect();
         let founders = keys.iter().map(Identity::operator_id).collect();
-        let charter = Charter { name: name.to_owned(), founders };
+        let charter = Charter { name: name.to_owned(), founders, topics };
         let found = |key| Invitation::founder(charter.clone(), key).expect("the charter names it");
         Self { seed, founders: keys.into_iter().map(found).collect(), operators: 0 }
     }

@@ -121,7 +121,7 @@ impl Launch {
         };
         let transport = Transport::bind(options, poll.registry(), shell::SOCKET)
             .with_context(|| format!("cannot listen on UDP {}; change `listen`", config.listen))?;
-        let api = serve_api.then(|| start_api(&config, &identity, &waker)).transpose()?;
+        let api = serve_api.then(|| start_api(&config, &charter, &identity, &waker)).transpose()?;
         let (address, api_address) =
             (transport.address(), api.as_ref().map(|api| api.port.address()));
 
@@ -156,11 +156,17 @@ impl Launch {
     }
 }
 
-fn start_api(config: &Config, identity: &Identity, waker: &Arc<mio::Waker>) -> Result<Api> {
+fn start_api(
+    config: &Config,
+    charter: &Charter,
+    identity: &Identity,
+    waker: &Arc<mio::Waker>,
+) -> Result<Api> {
     let (traffic, waker) = (Arc::<Mutex<Traffic>>::default(), Arc::clone(waker));
     let shown = Arc::clone(&traffic);
     let host = gateway::Host {
-        id: identity.id(),
+        identity: identity.clone(),
+        namespace: charter.namespace(),
         home: config.home.clone(),
         data: config.resolve(&config.data),
         wake: Box::new(move || shell::wake(&waker)),

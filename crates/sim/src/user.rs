@@ -49,7 +49,7 @@ impl World {
     pub fn seal(&mut self, node: Node, at: Instant, topic: &Topic, payload: &[u8]) -> Record {
         let (origin, sent_at) = (self.id(node), self.wall(node, at));
         let draft = Draft { origin, sent_at, salt: self.rng.u32(..), sender: "user", payload };
-        topic.seal(draft).expect("the payload is not too large")
+        topic.seal(draft, &self.setup(node).identity).expect("the payload is not too large")
     }
 
     /// Starts a publish, and does not wait for it.

@@ -103,7 +103,7 @@ export class Channel {
       });
       const { user: sender, node: origin } = this.client.identity;
       const { id, sent_at } = receipt;
-      const message = { id, sent_at, topic: this.topic, sender, origin, text };
+      const message = { id, sent_at, topic: this.topic, sender, origin, verified: true, text };
       this.receipts.set(this.add(message), receipt);
       this.discard(outgoing);
     } catch (error) {
@@ -118,8 +118,9 @@ export class Channel {
     this.changed();
   }
 
-  isMine({ sender, origin }: Message): boolean {
-    return sender === this.client.identity.user && origin === this.client.identity.node;
+  isMine({ sender, origin, verified }: Message): boolean {
+    const { user, node } = this.client.identity;
+    return verified && sender === user && origin === node;
   }
 
   private async follow(): Promise<void> {

@@ -14,7 +14,10 @@ const day = new Intl.DateTimeFormat(undefined, { dateStyle: "full" });
 /** Rows are built once for each form that they take, since a busy channel is redrawn often. */
 const built = new WeakMap<Message, { form: string; row: Element }>();
 
-interface Said extends Pick<Message, "sender" | "origin"> {
+/** The first node seen under each short id. */
+const nodes = new Map<string, string>();
+
+interface Said extends Pick<Message, "sender" | "origin" | "verified"> {
   time: Date;
 }
 
@@ -28,7 +31,9 @@ export function rows(channel: Channel, me: Hello): Child[] {
     if (before?.time.toDateString() !== date) {
       return [h("h2", { class: "day", "data-key": date }, day.format(said.time)), false] as const;
     }
-    const sameAuthor = before.sender === said.sender && before.origin === said.origin;
+    const sameAuthor = (["sender", "origin", "verified"] as const).every(
+      (it) => before[it] === said[it],
+    );
     return [null, sameAuthor && +said.time - +before.time < RUN_MS] as const;
   };
 
@@ -48,7 +53,7 @@ export function rows(channel: Channel, me: Hello): Child[] {
   });
 
   const unconfirmed = channel.unsent.map((outgoing) => {
-    const said = { sender: me.user, origin: me.node, time: new Date() };
+    const said = { sender: me.user, origin: me.node, verified: true, time: new Date() };
     const head = !follow(said)[1] && heading(said, me);
     const state = outgoing.problem?.temporary === false ? "refused" : "sending";
     return row(`unsent ${outgoing.number}`, state, head, [
@@ -69,16 +74,31 @@ function row(key: string, state: string, head: Child, content: Child[]): Element
 }
 
 /** Another node may call its users anything, so their node stands beside their name. */
-function heading({ sender, origin, time }: Said, me: Hello): Child {
+function heading({ sender, origin, verified, time }: Said, me: Hello): Child {
   const hue = [...sender, ...origin].reduce((sum, char) => sum + char.charCodeAt(0), 0) % HUES;
   return h(
     "header",
     {},
     h("span", { class: `avatar hue-${hue}`, "aria-hidden": "true" }, [...sender][0]),
     h("bdi", "sender", sender),
-    origin !== me.node && nodeId(origin),
+    verified ? origin !== me.node && nodeName(origin, me) : unverified(),
     h("time", { datetime: time.toISOString(), title: time.toLocaleString() }, timeOfDay(time)),
   );
+}
+
+/** Eight digits can be matched by trying keys, so a node that looks like another is written out. */
+function nodeName(origin: string, me: Hello): Element {
+  const short = shortId(origin);
+  if (!nodes.has(short)) nodes.set(short, short === shortId(me.node) ? me.node : origin);
+  const title = `Node ${origin}, whose id starts like another's`;
+  return nodes.get(short) === origin
+    ? nodeId(origin)
+    : h("code", { class: "warn", title }, origin.slice(0, 16));
+}
+
+function unverified(): Element {
+  const title = "Not signed by its node: anyone who knows this channel could have written it";
+  return h("code", { class: "warn", title }, "unverified");
 }
 
 function body({ text, base64 = "" }: Pick<Message, "text" | "base64">): Element {

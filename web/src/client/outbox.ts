@@ -159,7 +159,7 @@ export class Outbox {
     for (let before: string | undefined; ;) {
       const request = () => ({ type: "history", topic, limit: LONGEST_PAGE, before });
       const { messages, older } = await link.attempt<Page>(request);
-      yield* messages.filter(({ sender, origin }) => sender === user && origin === node);
+      yield* messages.filter((it) => it.verified && it.sender === user && it.origin === node);
       if (older === null || (messages[0] && messages[0].sent_at < earliest)) return;
       before = older;
     }

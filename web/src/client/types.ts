@@ -19,6 +19,8 @@ export interface Message {
   sender: string;
   /** The node that it was published through. */
   origin: string;
+  /** Whether `origin` signed it. If not, it is old or forged, and may be from anybody. */
+  verified: boolean;
   sent_at: string;
   text?: string;
   base64?: string;

@@ -18,6 +18,21 @@ pub fn read(frame: &[u8]) -> impl Iterator<Item = Result<(Tag, Request<'_>), Ref
     })
 }
 
+/// What the fixed layouts of a page and an event have no room for. It goes just before them.
+pub fn write_marks(frame: &mut Vec<u8>, tag: Tag, outcome: &Outcome) {
+    let verified = match outcome {
+        Outcome::Page(_, page, _) => {
+            if page.expired {
+                wire::put(frame, &(tag, Answer::Notice(wire::Notice::Expired)));
+            }
+            page.messages.iter().map(|message| message.verified).collect()
+        }
+        Outcome::Event(event) => vec![event.message.verified],
+        _ => return,
+    };
+    wire::put(frame, &(tag, Answer::Verified(verified)));
+}
+
 pub fn write(frame: &mut Vec<u8>, tag: Tag, outcome: &Outcome) {
     let mut put = |answer: Answer<'_>| wire::put(frame, &(tag, answer));
     match outcome {

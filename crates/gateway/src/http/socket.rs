@@ -208,9 +208,8 @@ impl Connection {
         if !self.is_binary {
             return self.write_text(tag, &outcome).await;
         }
-        // The layout of a binary page is fixed, so a notice goes before it.
-        if self.notices && matches!(&outcome, Outcome::Page(_, page, _) if page.expired) {
-            binary::write(&mut self.frame, tag, &Outcome::Notice(wire::Notice::Expired));
+        if self.notices {
+            binary::write_marks(&mut self.frame, tag, &outcome);
         }
         binary::write(&mut self.frame, tag, &outcome);
         if self.frame.len() >= FULL_FRAME {

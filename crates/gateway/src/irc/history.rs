@@ -14,7 +14,7 @@ use super::Post;
 use super::client::Client;
 use super::names::{self, CHANNEL_RULE, Channel};
 use super::output::{Label, Output};
-use crate::service::{Lease, Session, topic};
+use crate::service::{Lease, Session};
 
 pub const MAX_MESSAGES: usize = 200;
 /// Clients take a short answer for the end of history, so a short page is followed by more.
@@ -179,7 +179,7 @@ impl Client {
 
 impl Scan {
     fn start(tag: Tag, channel: Channel, window: Window, session: &mut Session) -> Self {
-        let topic = topic(channel.topic()).expect("a channel's name is a valid topic");
+        let topic = session.topic(channel.topic()).expect("a channel's name is a valid topic");
         let mut scan = Self {
             tag,
             channel,

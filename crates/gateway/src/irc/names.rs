@@ -6,7 +6,9 @@ use base::{Key, NodeId, Stamp};
 
 pub const MAX_CHANNEL: usize = 200;
 pub const CHANNEL_RULE: &str = "A channel is '#' and 1 to 199 bytes, with no space or comma";
-pub const MAX_NICK: usize = MAX_USER + 1 + 2 * SHORT_ID;
+pub const MAX_NICK: usize = MAX_USER + 1 + UNVERIFIED.len();
+/// In place of a node, for a message that none has signed.
+const UNVERIFIED: &str = "unverified";
 const MAX_USER: usize = 32;
 /// Bytes of a node's id that tell its users from those of other nodes at a glance.
 const SHORT_ID: usize = 4;
@@ -43,14 +45,19 @@ pub fn host(node: &NodeId) -> String {
 }
 
 /// `ada!ada@HOST` for a user of this node, and `ada|1f2e3d4c!ada@HOST` for one of another.
+/// With no proven `origin`, it is `ada|unverified!ada@unverified`.
 ///
 /// Another node may call its users anything. No name keeps a `|`, so none passes for a local one.
-pub fn source(sender: &str, origin: &NodeId, here: &NodeId) -> String {
+pub fn source(sender: &str, origin: Option<&NodeId>, here: &NodeId) -> String {
     let safe = |char: char| if char.is_ascii_alphanumeric() || char == '-' { char } else { '_' };
     let lead = (!sender.starts_with(|first: char| first.is_ascii_alphabetic())).then_some('_');
     let user: String = lead.into_iter().chain(sender.chars().map(safe)).take(MAX_USER).collect();
-    let host = host(origin);
-    let (bar, node) = if origin == here { ("", "") } else { ("|", &host[..2 * SHORT_ID]) };
+    let host = origin.map_or(UNVERIFIED.into(), host);
+    let (bar, node) = match origin {
+        Some(origin) if origin == here => ("", ""),
+        Some(_) => ("|", &host[..2 * SHORT_ID]),
+        None => ("|", UNVERIFIED),
+    };
     [&user, bar, node, "!", &user, "@", &host].concat()
 }
 
@@ -83,11 +90,13 @@ mod tests {
     #[test]
     fn a_remote_sender_cannot_pass_for_anybody_else() {
         let (here, there) = (NodeId([0x11; 32]), NodeId([0xab; 32]));
-        let nick =
-            |sender, origin| source(sender, origin, &here).split('!').next().unwrap().to_owned();
+        let nick = |sender, origin| {
+            source(sender, Some(origin), &here).split('!').next().unwrap().to_owned()
+        };
         assert_eq!(nick("ada", &here), "ada");
         assert_eq!(nick("ada", &there), "ada|abababab");
         assert_eq!(nick("ada!a@b PART\r\n|", &there), "ada_a_b_PART___|abababab");
         assert_eq!(nick("", &there), "_|abababab");
+        assert_eq!(source("ada", None, &here), "ada|unverified!ada@unverified");
     }
 }

@@ -80,7 +80,7 @@ impl Output {
     }
 
     pub fn source(&self) -> String {
-        names::source(&self.nick, &self.node, &self.node)
+        names::source(&self.nick, Some(&self.node), &self.node)
     }
 
     pub fn post(&mut self, post: &Post) {

@@ -25,7 +25,8 @@ pub struct Post {
 impl Post {
     /// `topic` is that of a valid channel.
     pub fn new(topic: &str, message: &Message, here: &NodeId) -> Self {
-        let source = names::source(&message.sender, &message.origin, here);
+        let source =
+            names::source(&message.sender, message.verified.then_some(&message.origin), here);
         let start = [":", &source, " PRIVMSG #", topic, " :"].concat();
         let note = |note: String| [&start, "[", &note, "]\r\n"].concat();
         let lines = match str::from_utf8(&message.payload) {
@@ -108,7 +109,8 @@ mod tests {
     /// The text of each line, once that has been checked to be a valid `PRIVMSG`.
     fn shown(topic: &str, sender: &str, payload: &[u8]) -> Vec<String> {
         let (sender, payload) = (sender.into(), payload.to_vec().into());
-        let message = Message { key: Key::MAX, origin: NodeId([1; 32]), sender, payload };
+        let message =
+            Message { key: Key::MAX, origin: NodeId([1; 32]), sender, payload, verified: true };
         let text = |line: &String| {
             let line = line.strip_suffix("\r\n").unwrap();
             assert!(!line.contains(['\r', '\n', '\0', '\x1b']), "{line:?}");

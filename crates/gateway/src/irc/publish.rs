@@ -60,7 +60,8 @@ impl Client {
             self.channels.expect_own(&channel, key);
             Ok(out.caps.has(Cap::EchoMessage).then(|| {
                 let (origin, sender) = (out.node, out.nick.clone());
-                let message = Message { key, origin, sender, payload: payload.into() };
+                let message =
+                    Message { key, origin, sender, payload: payload.into(), verified: true };
                 Post::new(channel.topic(), &message, &out.node)
             }))
         });

@@ -38,7 +38,6 @@ pub use limits::Lease;
 pub use mailbox::Delivery;
 pub use session::{Outcome, Session};
 pub use switch::Switch;
-pub use topics::topic;
 pub use usage::Quota;
 pub use user::User;
 pub use users::{Profile, Users};
@@ -49,6 +48,7 @@ use clock::Stamper;
 use hub::Hub;
 use key_log::Keys;
 use limits::Pools;
+use topics::Topics;
 
 /// The core answers sooner. This holds when the core or the disk is stuck.
 const DEADLINE: Duration = mesh::DEADLINE.saturating_add(Duration::from_secs(1));
@@ -66,6 +66,7 @@ pub struct Service {
     hub: Hub,
     keys: Keys,
     stamper: Stamper,
+    topics: Topics,
     pools: Pools,
     reports: Semaphore,
     traffic: Traffic,
@@ -100,7 +101,8 @@ impl Service {
         let max_backlog = limits::bytes(config.max_backlog);
         let switch = Arc::new(Switch::new(host.wake, max_backlog, pools.unread.clone()));
         Ok(Self {
-            id: host.id,
+            id: host.identity.id(),
+            topics: Topics::new(host.namespace, host.identity),
             users: Users::open(config, &host.home, &host.data, pools.clone())?,
             blocked: ArcSwap::from_pointee(config.blocked.clone()),
             hub: Hub::new(switch.clone()),

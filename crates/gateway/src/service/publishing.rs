@@ -1,23 +1,64 @@
-//! A session's publishes: checked, stamped, sealed and handed to the core.
+//! A session's publishes: checked, stamped, signed, sealed and handed to the core.
 
 use std::time::Instant;
 
-use base::{Draft, Key, MAX_PAYLOAD, NodeId, Record, Stamp, Topic};
+use base::{Batch, Draft, Key, MAX_PAYLOAD, NodeId, Stamp, Topic};
 use client::wire::{self, Receipt, Tag};
 use client::{Code, Id, Refusal};
-use mesh::Command;
+use mesh::{Call, Command};
 
 use super::key_table::KeyId;
 use super::mailbox::MESSAGE_OVERHEAD;
 use super::session::{Outcome, REQUEST_COST, Session, Wait};
-use super::topics::{self, topic};
 use super::usage::Kind;
 use super::{clock, invalid, too_large};
 
 const MAX_KEY: usize = 255;
 
+/// Publishes that wait for the session's flush, to share a signature.
+#[derive(Default)]
+pub(super) struct Unsigned {
+    batch: Batch,
+    calls: Vec<Call>,
+}
+
 impl Session {
-    /// [`wire::Request::Publish`] for a caller that must know the message before it is acknowledged.
+    /// A publish with no stamp. Nothing can repeat it, so its id may depend on its batch.
+    pub(super) fn publish_in_batch(
+        &mut self,
+        tag: Tag,
+        name: &str,
+        payload: &[u8],
+    ) -> Result<(), Refusal> {
+        let (topic, now) = self.admit_publish(name, payload)?;
+        let (sent_at, salt) = self.new_stamp();
+        let wait = Wait::Publish { tag, message: Key::MIN, key: None };
+        let call = self.begin(now, REQUEST_COST + payload.len(), wait)?;
+        self.user.usage.add(Kind::Publish, MESSAGE_OVERHEAD + payload.len());
+        let mut unsigned = self.unsigned.take().unwrap_or_default();
+        let added = unsigned.batch.add(topic, self.draft(sent_at, salt, payload));
+        match added {
+            Ok(()) => unsigned.calls.push(call),
+            Err(error) => self.fail(call.number, invalid(error)),
+        }
+        if self.unsigned.insert(unsigned).batch.is_full() {
+            self.sign();
+        }
+        Ok(())
+    }
+
+    /// Moves the batch to the outbox.
+    pub(super) fn sign(&mut self) {
+        let Some(mut unsigned) = self.unsigned.take() else { return };
+        for (record, call) in self.service.topics.seal(&mut unsigned.batch).zip(unsigned.calls) {
+            if let Some(Wait::Publish { message, .. }) = self.wait_of(call.number) {
+                *message = record.key();
+                self.outbox.push((call, Command::Publish(record)));
+            }
+        }
+    }
+
+    /// A publish that is signed alone, so that its id is known at once, and a retry has the same.
     pub fn publish(
         &mut self,
         tag: Tag,
@@ -28,9 +69,9 @@ impl Session {
         let (topic, now) = self.admit_publish(name, payload)?;
         let (sent_at, salt) = match stamp {
             Some(stamp) => (clock::check(Stamp(stamp.sent_at))?, stamp.salt),
-            None => (self.service.stamper.next(clock::wall_clock()), 0),
+            None => self.new_stamp(),
         };
-        let record = self.seal(&topic, sent_at, salt, payload)?;
+        let record = self.service.topics.seal_alone(topic, self.draft(sent_at, salt, payload))?;
         let message = record.key();
         let wait = Wait::Publish { tag, message, key: None };
         let call = self.begin(now, REQUEST_COST + payload.len(), wait)?;
@@ -69,7 +110,8 @@ impl Session {
         let chosen = stamp.map(|stamp| clock::check(Stamp(stamp.sent_at))).transpose()?;
         let time = |now| chosen.unwrap_or_else(|| self.service.stamper.next(now));
         let known = self.service.keys.claim(key, payload, time)?;
-        let record = self.seal(&topic, known.sent_at, key.salt(), payload)?;
+        let draft = self.draft(known.sent_at, key.salt(), payload);
+        let record = self.service.topics.seal_alone(topic, draft)?;
         if let Some(copies) = &known.copies {
             self.ready.push_back((tag, published(record.key(), copies)));
             return Ok(());
@@ -90,18 +132,20 @@ impl Session {
         }
         let now = self.admit()?;
         self.permit(name, Kind::Publish)?;
-        Ok((topic(name)?, now))
+        Ok((self.topic(name)?, now))
     }
 
-    fn seal(
-        &self,
-        topic: &Topic,
-        sent_at: Stamp,
-        salt: u32,
-        payload: &[u8],
-    ) -> Result<Record, Refusal> {
-        let (origin, sender) = (self.service.id, &*self.user.name);
-        topics::seal(topic, Draft { origin, sent_at, salt, sender, payload })
+    pub fn topic(&self, name: &str) -> Result<Topic, Refusal> {
+        self.service.topics.named(name)
+    }
+
+    fn new_stamp(&self) -> (Stamp, u32) {
+        let sent_at = self.service.stamper.next(clock::wall_clock());
+        (sent_at, self.service.topics.salt(sent_at))
+    }
+
+    fn draft<'a>(&'a self, sent_at: Stamp, salt: u32, payload: &'a [u8]) -> Draft<'a> {
+        Draft { origin: self.service.id, sent_at, salt, sender: &self.user.name, payload }
     }
 }
 

@@ -18,10 +18,9 @@ use tokio::time::Sleep;
 use super::key_table::KeyId;
 use super::limits::Lease;
 use super::mailbox::{BITE, Delivery, Item, Letter, MESSAGE_OVERHEAD, Mail, fell_behind};
-use super::publishing::published;
+use super::publishing::{Unsigned, published};
 use super::subscriptions::Subscriptions;
 use super::switch::Line;
-use super::topics::topic;
 use super::usage::Kind;
 use super::{DEADLINE, Service, User, clock, invalid, no_buffers, refused, too_late};
 
@@ -54,6 +53,7 @@ pub struct Session {
     /// By the number of their calls, which mostly begin and end in order.
     pending: BTreeMap<u64, Pending>,
     next_number: u64,
+    pub(super) unsigned: Option<Unsigned>,
     pub(super) outbox: Vec<(Call, Command)>,
     pub(super) ready: VecDeque<(Tag, Outcome)>,
     /// Never later than the earliest deadline, but for the sweep interval.
@@ -92,6 +92,7 @@ impl Session {
             subscriptions: Subscriptions::new(user.subscriptions.lease()),
             pending: BTreeMap::new(),
             next_number: 0,
+            unsigned: None,
             outbox: Vec::new(),
             ready: VecDeque::new(),
             sweep: Box::pin(tokio::time::sleep(DEADLINE)),
@@ -110,6 +111,9 @@ impl Session {
 
     pub fn request(&mut self, tag: Tag, request: Request<'_>) {
         let started = match request {
+            Request::Publish { topic, stamp: None, payload } => {
+                self.publish_in_batch(tag, topic, payload)
+            }
             Request::Publish { topic, stamp, payload } => {
                 self.publish(tag, topic, stamp, payload).map(drop)
             }
@@ -148,6 +152,7 @@ impl Session {
 
     /// Hands the requests made so far to the core.
     pub fn flush(&mut self) {
+        self.sign();
         let is_read = |(_, command): &mut (Call, Command)| {
             matches!(command, Command::History { .. } | Command::More { .. })
         };
@@ -216,7 +221,7 @@ impl Session {
         partial: bool,
     ) -> Result<(), Refusal> {
         self.permit(name, Kind::Read)?;
-        let topic = topic(name)?;
+        let topic = self.topic(name)?;
         let start = match start {
             wire::Start::Latest => Start::Latest,
             wire::Start::Before(text) => Start::Before(cursor(text, &topic)?),
@@ -270,6 +275,10 @@ impl Session {
         }
         self.pending.insert(number, Pending { deadline: now + DEADLINE, cost, wait });
         Ok(())
+    }
+
+    pub(super) fn wait_of(&mut self, number: u64) -> Option<&mut Wait> {
+        Some(&mut self.pending.get_mut(&number)?.wait)
     }
 
     pub(super) fn finish(&mut self, number: u64) -> Option<Wait> {

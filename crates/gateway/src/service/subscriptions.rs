@@ -18,7 +18,6 @@ use super::hub::Listener;
 use super::limits::Lease;
 use super::mailbox::Delivery;
 use super::session::{Outcome, Session, Wait, cursor};
-use super::topics::topic;
 use super::{invalid, refused};
 
 const BACKLOG_PAGE: usize = 200;
@@ -86,7 +85,7 @@ impl Session {
             return Err(invalid("this tag was in use by a subscription, which has now ended"));
         }
         let now = self.admit()?;
-        let topic = topic(name)?;
+        let topic = self.topic(name)?;
         let after = after.map(|text| cursor(text, &topic)).transpose()?;
         if !self.subscriptions.lease.take(1) {
             let message = "this user has too many subscriptions; end some";

@@ -1,10 +1,12 @@
-//! Naming topics, and sealing messages for them.
+//! Naming topics, and signing and sealing messages for them.
 
 use std::cell::RefCell;
+use std::hash::{BuildHasher, RandomState};
 
-use base::{Draft, Record, Topic};
+use base::{Batch, Draft, Identity, Record, Stamp, Topic};
 use bytes::BytesMut;
 use client::Refusal;
+use membership::Namespace;
 
 use super::invalid;
 
@@ -15,11 +17,34 @@ thread_local! {
     static ROOM: RefCell<BytesMut> = RefCell::new(BytesMut::with_capacity(BLOCK));
 }
 
-/// Deriving the key costs less than finding it among thousands, so none is remembered.
-pub fn topic(name: &str) -> Result<Topic, Refusal> {
-    Topic::new(name).map_err(invalid)
+pub struct Topics {
+    namespace: Namespace,
+    identity: Identity,
+    salts: RandomState,
 }
 
-pub fn seal(topic: &Topic, draft: Draft<'_>) -> Result<Record, Refusal> {
-    ROOM.with_borrow_mut(|room| topic.seal_in(room, draft)).map_err(invalid)
+impl Topics {
+    pub fn new(namespace: Namespace, identity: Identity) -> Self {
+        Self { namespace, identity, salts: RandomState::new() }
+    }
+
+    pub fn named(&self, name: &str) -> Result<Topic, Refusal> {
+        self.namespace.topic(name).map_err(invalid)
+    }
+
+    /// A salt that no user can foresee, and so search for two payloads with one hash.
+    pub fn salt(&self, sent_at: Stamp) -> u32 {
+        self.salts.hash_one(sent_at) as u32
+    }
+
+    /// The same draft always gives the same record.
+    pub fn seal_alone(&self, topic: Topic, draft: Draft<'_>) -> Result<Record, Refusal> {
+        let mut batch = Batch::default();
+        batch.add(topic, draft).map_err(invalid)?;
+        Ok(self.seal(&mut batch).next().expect("the batch has one draft"))
+    }
+
+    pub fn seal(&self, batch: &mut Batch) -> impl Iterator<Item = Record> + use<> {
+        ROOM.with_borrow_mut(|room| batch.seal(&self.identity, room)).into_iter()
+    }
 }

@@ -1,10 +1,10 @@
 //! A gateway in front of a core that keeps its messages in memory and does as a test says.
 
 use std::collections::HashMap;
-use std::sync::{Arc, mpsc};
+use std::sync::{Arc, LazyLock, mpsc};
 use std::thread::{self, JoinHandle};
 
-use base::{Key, NodeId, Record, Refusal, Stamp, Topic, TopicId, codec};
+use base::{Identity, Key, NodeId, Record, Refusal, Stamp, Topic, TopicId, codec};
 use base64::prelude::{BASE64_URL_SAFE_NO_PAD, Engine};
 use gateway::{Config, Host, IrcConfig, Port, Token};
 use mesh::{Call, Command, Cursor, Event, Page, Published, Reply, Start, Status};
@@ -12,7 +12,7 @@ use parking_lot::{Mutex, MutexGuard};
 use tempfile::TempDir;
 
 pub const TOKEN: &str = "secret";
-pub const ID: NodeId = NodeId([7; 32]);
+pub static IDENTITY: LazyLock<Identity> = LazyLock::new(|| Identity::from_seed([7; 32]));
 
 #[derive(Default)]
 pub struct Core {
@@ -114,7 +114,7 @@ impl Core {
             }
             Command::Status => Reply::Status(Box::new(Status {
                 twin: None,
-                id: ID,
+                id: IDENTITY.id(),
                 not_ready: self.refusal.map(|refusal| refusal.to_string()),
                 warning: None,
                 member: true,
@@ -140,7 +140,12 @@ impl Core {
         self.replies.push((call, reply));
     }
 
-    fn store(&mut self, record: Record) {
+    pub fn record_lengths(&mut self, topic: &str) -> Vec<usize> {
+        let log = self.log(Topic::new(topic).unwrap().id());
+        log.records.iter().map(|record| record.bytes().len()).collect()
+    }
+
+    pub fn store(&mut self, record: Record) {
         let (id, forgetful) = (record.topic(), self.forgetful);
         let log = self.log(id);
         if !forgetful {
@@ -249,7 +254,8 @@ impl Node {
         let (signal, signals) = mpsc::channel();
         let wake = signal.clone();
         let host = Host {
-            id: ID,
+            identity: IDENTITY.clone(),
+            namespace: Default::default(),
             home: self.home.path().into(),
             data: self.home.path().join("data"),
             wake: Box::new(move || _ = wake.send(true)),

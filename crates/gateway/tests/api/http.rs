@@ -5,7 +5,7 @@ use futures_util::future::join_all;
 use reqwest::Method;
 use serde_json::json;
 
-use crate::fake::{ID, Node, TOKEN};
+use crate::fake::{IDENTITY, Node, TOKEN};
 use crate::support::{failure, send, texts};
 
 const MESSAGES: &str = "/v1/topics/general/messages";
@@ -20,7 +20,7 @@ async fn a_message_comes_back_as_it_was_sent() {
     send(node.post(path, vec![0xff, 0])).await;
 
     let (_, page) = send(node.get(path)).await;
-    let expected = json!({"id": receipt["id"], "topic": "a/b %+é", "sender": "admin", "origin": ID,
+    let expected = json!({"id": receipt["id"], "topic": "a/b %+é", "sender": "admin", "origin": IDENTITY.id(), "verified": true,
         "sent_at": receipt["sent_at"], "text": "<hi>\n"});
     assert_eq!(page["messages"][0], expected);
     assert_eq!(page["messages"][1]["base64"], "/wA=");
@@ -68,7 +68,7 @@ async fn every_bad_request_gets_a_json_error() {
     }
     assert_eq!(failure(node.post("/v1/leave", "")).await, "400 invalid");
     assert_eq!(failure(node.get("/v2")).await, "404 not_found");
-    assert_eq!(failure(node.get(&format!("/v1/peers/{ID}"))).await, "404 not_found");
+    assert_eq!(failure(node.get(&format!("/v1/peers/{}", IDENTITY.id()))).await, "404 not_found");
     assert_eq!(failure(node.anonymous(Method::PUT, MESSAGES)).await, "405 invalid");
     for path in [MESSAGES, "/v1/topics/a/events", "/v1/ws", "/v1/peers", "/v1/status", "/metrics"] {
         let request = || node.anonymous(Method::GET, path);

@@ -6,6 +6,7 @@ mod limits;
 mod notices;
 mod quotas;
 mod rust_client;
+mod signatures;
 mod socket;
 mod standards;
 mod streams;

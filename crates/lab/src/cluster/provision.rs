@@ -54,7 +54,7 @@ pub(super) fn create(
     settings: &[Setting],
 ) -> Result<Manifest> {
     let address = |index: usize| sites[index].address;
-    let mut mint = Mint::new("local", shape.seed, FOUNDERS);
+    let mut mint = Mint::with_topics("local", shape.seed, FOUNDERS, membership::Topics::Bound);
     let (mut nodes, mut founding) = (Vec::new(), Vec::new());
     for ((index, roles), site) in shape.roles().enumerate().zip(sites) {
         let (port, irc) = (site.address.port(), site.irc.map(local));

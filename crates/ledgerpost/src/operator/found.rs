@@ -4,7 +4,7 @@ use std::path::PathBuf;
 
 use anyhow::{Context, Result};
 use base::Identity;
-use membership::{Charter, Invitation};
+use membership::{Charter, Invitation, Topics};
 use node::files::{random, write_json};
 
 use super::address;
@@ -40,7 +40,7 @@ pub fn run(args: Args) -> Result<()> {
 
     let keys: Vec<_> = paths.iter().map(|_| Identity::from_seed(random())).collect();
     let founders = keys.iter().map(Identity::operator_id).collect();
-    let charter = Charter { name: args.name, founders };
+    let charter = Charter { name: args.name, founders, topics: Topics::Bound };
     write_json(&charter_path, &charter)?;
     say!("Founded {}, network {}.", safe(&charter.name), charter.network())?;
     say!("  {}: public; all that a stranger needs to run a relay", charter_path.display())?;

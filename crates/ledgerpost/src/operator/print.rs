@@ -85,10 +85,10 @@ pub fn time(since_epoch: Duration) -> String {
 
 /// Prints one line. The JSON is that of the HTTP API.
 pub fn message(topic: &str, message: &client::Message, format: Format) -> Result<()> {
-    let client::Message { id, origin, sender, payload, .. } = message;
+    let client::Message { id, origin, sender, payload, verified, .. } = message;
     let sent_at = time(message.sent_at.duration_since(UNIX_EPOCH)?);
     if format.json {
-        let mut value = json!({ "id": id, "topic": topic, "sender": sender, "origin": origin, "sent_at": sent_at });
+        let mut value = json!({ "id": id, "topic": topic, "sender": sender, "origin": origin, "sent_at": sent_at, "verified": verified });
         match message.text() {
             Some(text) => value["text"] = text.into(),
             None => value["base64"] = BASE64_STANDARD.encode(payload).into(),
@@ -99,7 +99,8 @@ pub fn message(topic: &str, message: &client::Message, format: Format) -> Result
     // The sender's name is its node's word, so it must not be able to pose as the rest of a line.
     let sender = safe(sender).replace(|it: char| it.is_whitespace() || it == '@', "_");
     let (to_the_second, _) = sent_at.split_once('.').expect("the time has a fraction");
-    Ok(say!("{to_the_second}Z  {sender}@{}  {text}", short(origin))?)
+    let node = if *verified { short(origin) } else { "unverified".into() };
+    Ok(say!("{to_the_second}Z  {sender}@{node}  {text}")?)
 }
 
 #[cfg(test)]

@@ -16,7 +16,11 @@ fn allow(operators: u32, nodes: u32) -> Allowance {
 }
 
 fn founder() -> Invitation {
-    let charter = Charter { name: "test".into(), founders: vec![key(0).operator_id()] };
+    let charter = Charter {
+        name: "test".into(),
+        founders: vec![key(0).operator_id()],
+        topics: crate::Topics::Shared,
+    };
     Invitation::founder(charter, key(0)).unwrap()
 }
 

@@ -15,7 +15,7 @@ use crate::machine::LinkId;
 
 const PATIENCE: Duration = Duration::from_secs(4);
 /// Decoys are as long as the middle of real messages.
-const DECOY_BYTES: Range<usize> = 60..600;
+const DECOY_BYTES: Range<usize> = 125..665;
 
 /// A decoy for keepers that neighbour `id` should be linked to, and how long to try other ways.
 pub fn plan(

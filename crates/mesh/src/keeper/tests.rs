@@ -152,7 +152,13 @@ impl Rig {
 
     fn bundle(&self, count: u32, sent_at: Stamp) -> Work {
         let seal = |salt| {
-            self.topic.seal(Draft { origin: ORIGIN, sent_at, salt, sender: "ada", payload: b"m" })
+            self.topic.seal_unsigned(Draft {
+                origin: ORIGIN,
+                sent_at,
+                salt,
+                sender: "ada",
+                payload: b"m",
+            })
         };
         let mut bundle = Filling::new(seal(0).unwrap());
         (1..count).for_each(|salt| bundle.add(seal(salt).unwrap(), usize::MAX).unwrap());

@@ -171,7 +171,13 @@ mod tests {
         let mut id = [0; 32];
         id[..4].copy_from_slice(&origin.to_be_bytes());
         let key = Key::first_at(Stamp(sent_at));
-        Message { key, origin: NodeId(id), sender: String::new(), payload: Default::default() }
+        Message {
+            key,
+            origin: NodeId(id),
+            sender: String::new(),
+            payload: Default::default(),
+            verified: true,
+        }
     }
 
     #[test]

@@ -97,6 +97,8 @@ async fn the_folders_of_every_release_open_whole() {
         let user = client(&nodes[0], &expected.user_token).await;
         assert_eq!(messages(&user, Start::Latest).await, expected.messages);
         assert_eq!(messages(&user, Start::After(&expected.cursor)).await, expected.messages[1..]);
+        let old = user.history(TOPIC, Start::Latest, 50).await.unwrap().messages;
+        assert!(old.iter().all(|it| !it.verified));
         let peer = endpoint(&nodes[0], TOKEN).peer(expected.absent).await.unwrap();
         assert_eq!(peer.checkpoint, Some(expected.checkpoint));
         for node in &nodes {

@@ -33,7 +33,9 @@ fn topic(number: u64) -> Topic {
 }
 
 fn record(topic: &Topic, sent_at: Stamp, salt: u32, payload: &[u8]) -> Record {
-    topic.seal(Draft { origin: NodeId([1; 32]), sent_at, salt, sender: "ada", payload }).unwrap()
+    topic
+        .seal_unsigned(Draft { origin: NodeId([1; 32]), sent_at, salt, sender: "ada", payload })
+        .unwrap()
 }
 
 fn publish(topic: &Topic, now: Stamp) -> Append {

@@ -102,6 +102,7 @@ mod tests {
             origin: NodeId([0; 32]),
             sender: String::new(),
             payload: payload.clone(),
+            verified: true,
         };
         for number in 0..100 {
             let (now, topic) = (Instant(number.into()), TopicId([number; 16]));

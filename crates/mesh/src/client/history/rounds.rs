@@ -189,6 +189,7 @@ impl Paging {
         let entries = &mut round.merged.entries;
         for (_, finding) in findings {
             let Found::Fetched(fetched) = &finding.found else { continue };
+            self.topic.prepare_to_open(fetched.iter().map(|it| &it.0));
             for (record, _) in fetched.iter().filter(|it| self.topic.open(&it.0).is_some()) {
                 if let Some(entry) = entries.iter_mut().find(|entry| entry.0 == record.key()) {
                     entry.1 = Ok(record.clone());
@@ -210,6 +211,8 @@ impl Paging {
     }
 
     fn take_whole(&mut self, Round { merged, through, .. }: Round) -> Step {
+        let new = merged.entries.iter().filter(|it| self.cached(it.0).is_none());
+        self.topic.prepare_to_open(new.filter_map(|it| it.1.as_ref().ok()));
         for (key, record) in &merged.entries {
             self.at.through = *key;
             self.add(*key, record.as_ref().ok());

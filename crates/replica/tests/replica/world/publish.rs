@@ -35,7 +35,7 @@ impl World {
         let (sent_at, salt) = (self.now().wall - self.lag, self.publishes.len() as u32);
         let payload = &vec![0; self.payload];
         let draft = Draft { origin: NodeId([1; 32]), sent_at, salt, sender: "", payload };
-        let record = topic.seal(draft).unwrap();
+        let record = topic.seal_unsigned(draft).unwrap();
 
         let origin = &self.hosts[self.rng.usize(..self.hosts.len())];
         let group = origin.data.directory.group(topic.id().prefix());

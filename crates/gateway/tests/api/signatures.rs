@@ -1,0 +1,63 @@
+//! What a node publishes is signed, and what nobody signed is marked in every protocol.
+
+use base::{Draft, Stamp, Topic};
+use client::Start;
+use client::wire::{Answer, Request};
+use tokio::io::{AsyncBufReadExt, AsyncWriteExt, BufReader};
+use tokio::net::TcpStream;
+
+use crate::fake::{IDENTITY, Node, TOKEN};
+use crate::support::send;
+
+#[tokio::test]
+async fn pipelined_publishes_share_signatures_and_each_gets_its_own_id() {
+    let node = Node::start();
+    let (mut sender, mut receiver, _) =
+        client::connection::open(&node.endpoint(TOKEN)).await.unwrap();
+    for tag in 1..=33_u8 {
+        sender.push(tag.into(), &Request::Publish { topic: "a", stamp: None, payload: &[tag] });
+    }
+    sender.flush().await.unwrap();
+    let mut receipts = Vec::new();
+    while receipts.len() < 33 {
+        for answer in receiver.next().await.unwrap().answers() {
+            let (tag, Answer::Published(receipt)) = answer.unwrap() else { panic!("no receipt") };
+            receipts.push((tag as u8, receipt.id, true));
+        }
+    }
+    let page = node.client().await.history("a", Start::Latest, 50).await.unwrap();
+    let stored = page.messages.iter().map(|it| (it.payload[0], it.id, it.verified));
+    assert_eq!(stored.collect::<Vec<_>>(), receipts);
+    // Two full batches, whose paths have four steps, and one message alone.
+    let lengths = node.core().record_lengths("a");
+    assert_eq!(lengths[..32], [lengths[32] + 4 * 16; 32]);
+}
+
+#[tokio::test]
+async fn an_unsigned_message_in_the_admins_name_is_marked_in_every_protocol() {
+    let node = Node::start();
+    let mut irc = TcpStream::connect(node.irc.listen).await.unwrap();
+    let login = format!("PASS {TOKEN}\r\nNICK x\r\nUSER x 0 * :x\r\nJOIN #a\r\n");
+    irc.write_all(login.as_bytes()).await.unwrap();
+    let mut lines = BufReader::new(irc).lines();
+    let mut next = async || lines.next_line().await.unwrap().unwrap();
+    while !next().await.contains(" 366 ") {}
+    let client = node.client().await;
+    let mut subscription = client.subscribe("a", None).await.unwrap();
+
+    // A real core gives such a message only from history, as when a stream resumes.
+    let (origin, sent_at) = (IDENTITY.id(), Stamp(1 << 50));
+    let draft = Draft { origin, sent_at, salt: 0, sender: "admin", payload: b"old" };
+    node.core().store(Topic::new("a").unwrap().seal_unsigned(draft).unwrap());
+    client.publish("a", "new").await.unwrap();
+
+    for verified in [false, true] {
+        assert_eq!(subscription.next().await.unwrap().verified, verified);
+    }
+    let messages = client.history("a", Start::Latest, 50).await.unwrap().messages;
+    assert_eq!(messages.iter().map(|it| it.verified).collect::<Vec<_>>(), [false, true]);
+    let messages = &send(node.get("/v1/topics/a/messages")).await.1["messages"];
+    assert_eq!([&messages[0]["verified"], &messages[1]["verified"]], [false, true]);
+    assert_eq!(next().await, ":admin|unverified!admin@unverified PRIVMSG #a :old");
+    assert!(next().await.starts_with(":admin!admin@"));
+}
