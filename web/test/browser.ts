@@ -8,7 +8,7 @@ import { PATIENCE_MS } from "./cluster.ts";
 
 const executablePath =
   process.env.CHROMIUM ?? execFileSync("which", ["chromium"], { encoding: "utf8" }).trim();
-const browser = await chromium.launch({ executablePath, args: ["--disable-quic"] });
+export const browser = await chromium.launch({ executablePath, args: ["--disable-quic"] });
 after(() => browser.close());
 
 export const PHONE = { viewport: { width: 320, height: 700 }, isMobile: true, hasTouch: true };

@@ -323,6 +323,23 @@ test("a phone shows unread messages, and its menu keeps the focus", async (t) =>
   }
 });
 
+test("one call counts what came to every channel while the page was closed", async (t) => {
+  const page = await chat(t, "few");
+  for (const topic of ["few", "many", "none"]) {
+    await join(page, topic);
+    await page.getByText("No messages yet").waitFor();
+  }
+  await page.goto(`${relay.url}/console`);
+  await Promise.all([publishAll("few", numbered(2)), publishAll("many", numbered(60))]);
+  let calls = 0;
+  page.on("request", (request) => (calls += Number(request.url().endsWith("/v1/updates"))));
+  await page.goto(relay.url);
+  await eventually(async () => {
+    assert.deepEqual(await page.locator("nav .badge").allTextContents(), ["2", "50+"]);
+  });
+  assert.equal(calls, 1);
+});
+
 test("the page works behind a proxy's path", async (t) => {
   const proxy = await startProxy(t, relay);
   const page = await chat(t, "proxied", { url: proxy.url, token: ada.token });

@@ -83,7 +83,10 @@ export async function startCluster(...options: string[]) {
       clients.push(client);
       return client;
     },
-    async addUser(node: Node, user: { name: string; rate?: number; burst?: number }) {
+    async addUser(
+      node: Node,
+      user: { name: string; rate?: number; burst?: number; quota?: object },
+    ) {
       const response = await call(node, "POST", "users", user);
       return { url: node.url, token: ((await response.json()) as { token: string }).token };
     },

@@ -5,6 +5,7 @@ import { test } from "node:test";
 import { Admin } from "ledgerpost-web";
 import { assertFitsWidth, PHONE, visit } from "./browser.ts";
 import { BINARY, eventually, numbered, startCluster } from "./cluster.ts";
+import { startProxy } from "./proxy.ts";
 
 const cluster = await startCluster("--freeloaders=1", "--set=ledger.checkpoint_interval=1s");
 const { store, relay, freeloader } = cluster;
@@ -67,6 +68,33 @@ test("a freeloader heads the list, with the reason and the remedy", async (t) =>
   });
   await first.getByRole("button", { name: freeloader.id.slice(0, 8) }).click();
   await first.getByText(/It must (work off|serve)/).waitFor();
+});
+
+test("operators and users are shown by name with what they use, behind a proxy", async (t) => {
+  const user = await cluster.addUser(store, { name: "W".repeat(32), quota: { publish: 1000 } });
+  await (await cluster.connect(user)).publish("quota", "x".repeat(2000));
+  const proxy = await startProxy(t, store);
+  const page = await visit(t, `${proxy.url}/console/#token=${store.token}`, PHONE);
+  const operator = page.locator(".operators tr", { hasText: relay.name });
+  await eventually(async () => {
+    assert.match((await operator.locator("td").nth(1).textContent()) ?? "", /^[1-9]/);
+  });
+  await page.locator(".users tr", { hasText: "WWW" }).getByText("Over quota").waitFor();
+  await page.locator(".users").getByText("2.26 kB").waitFor();
+  await assertFitsWidth(page);
+});
+
+test("a node that its neighbours refuse says so", async (t) => {
+  assert(freeloader);
+  const taker = await cluster.connect(freeloader, { patienceMs: 0 });
+  const page = await visit(t, `${freeloader.url}/console#token=${freeloader.token}`);
+  await eventually(async () => {
+    await Promise.allSettled(numbered(4).map((text) => taker.publish("greed", text.repeat(2000))));
+    assert.match((await page.locator("header .dot").first().textContent()) ?? "", /Cut off/);
+  });
+  const { standing } = await new Admin(freeloader).status();
+  await page.getByRole("status").getByText(standing.remedy).waitFor();
+  await page.getByText("Cuts us off").first().waitFor();
 });
 
 test("the console says when its node is down, and recovers", async (t) => {

@@ -196,7 +196,12 @@ impl Endpoint {
         serde_json::from_slice(&body).map_err(Error::protocol)
     }
 
-    async fn call(&self, method: Method, path: &str, body: Vec<u8>) -> Result<Bytes, Error> {
+    pub(crate) async fn call(
+        &self,
+        method: Method,
+        path: &str,
+        body: Vec<u8>,
+    ) -> Result<Bytes, Error> {
         let request = Request::builder()
             .method(method)
             .uri([&self.prefix, path].concat())

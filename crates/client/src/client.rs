@@ -10,7 +10,7 @@ use crate::clock::{Clock, STAMP_LIFE};
 use crate::link::{Exchange, Link, Reply};
 use crate::outbox::{Outbox, Turn};
 use crate::wire::{MAX_PAYLOAD, MAX_TOPIC, Notice, Receipt, Request, Start};
-use crate::{Code, Endpoint, Error, Page, Refusal, Subscription};
+use crate::{Code, Endpoint, Error, Page, Refusal, Subscription, updates};
 
 const USUAL_RETRY: Duration = Duration::from_secs(30);
 
@@ -109,6 +109,16 @@ impl Client {
         self.page(topic, Request::History { topic, start, limit, partial: true }).await
     }
 
+    /// For each of up to 500 topics, the page after its cursor, or with none its latest page. It counts
+    /// as one request for ten topics. A topic may be refused alone, and is then not retried.
+    pub async fn updates(
+        &self,
+        places: &[(&str, Option<&str>)],
+        limit: u32,
+    ) -> Result<Vec<Result<Page, Refusal>>, Error> {
+        self.retry(|| updates::ask(&self.shared.endpoint, places, limit)).await
+    }
+
     /// Every message after the cursor `after`, or from now on.
     pub async fn subscribe(&self, topic: &str, after: Option<&str>) -> Result<Subscription, Error> {
         check_topic(topic)?;
@@ -128,11 +138,18 @@ impl Client {
         }
     }
 
-    /// Makes a request until it succeeds, fails for good, or has taken too long.
     pub(crate) async fn call(&self, request: &Request<'_>) -> Result<(Reply, Exchange), Error> {
+        self.retry(|| self.attempt(request)).await
+    }
+
+    /// Tries until it succeeds, fails for good, or has taken too long.
+    async fn retry<T, F: Future<Output = Result<T, Error>>>(
+        &self,
+        attempt: impl Fn() -> F,
+    ) -> Result<T, Error> {
         let (started, mut backoff) = (Instant::now(), Backoff::default());
         loop {
-            match self.attempt(request).await {
+            match attempt().await {
                 Err(error) if error.is_temporary() && started.elapsed() < self.retry_for => {}
                 result => return result,
             }

@@ -20,6 +20,7 @@ mod link;
 mod message;
 mod outbox;
 mod subscription;
+mod updates;
 pub mod wire;
 
 pub use admin::{Account, Accounts, Amounts, Checkpoint, Peer, Status, USERS_RESTORED, User};

@@ -1,6 +1,13 @@
 // What the page knows of one topic: its messages in order, and ours that are not yet stored.
 
-import { Client, LedgerpostError, type Message, type Receipt } from "../client/index.ts";
+import {
+  Client,
+  LedgerpostError,
+  type Message,
+  type Page,
+  type Receipt,
+  type Subscription,
+} from "../client/index.ts";
 
 const PAGE = 50;
 /** Past this many messages, the older ones are let go, to be fetched again by scrolling back. */
@@ -42,11 +49,19 @@ export class Channel {
   ended?: unknown;
   /** The messages after which others expired unread. `null` stands for the start. */
   readonly gaps = new Set<string | null>();
-  unread = 0;
+  /** By id. */
+  readonly unread = new Set<string>();
+  /** Whether more than those came while the page was closed. */
+  hasMoreUnread = false;
+  /** The stream's cursor when the reader was last up to date here. */
+  readTo?: string;
+  /** Where the stream began. */
+  joinedAt?: string;
+  /** Settles once the stream is live, or over. */
+  readonly opened: Promise<unknown>;
   /** Where the reader is, if they have scrolled away from the newest message. */
   place?: Place;
-  /** Whether the stream has ever been live. */
-  private started = false;
+  private stream?: Subscription;
   private sent = 0;
   private loading = false;
   private readonly byId = new Map<string, Message>();
@@ -57,7 +72,7 @@ export class Channel {
     readonly topic: string,
     private readonly changed: () => void,
   ) {
-    void this.follow();
+    this.opened = new Promise<void>((resolve) => void this.follow(resolve).then(resolve));
   }
 
   leave(): void {
@@ -72,7 +87,22 @@ export class Channel {
 
   /** History is read once the stream is live, so that nothing falls between the two. */
   get canLoadOlder(): boolean {
-    return this.started && this.older !== null && !this.problem;
+    return !!this.stream && this.older !== null && !this.problem;
+  }
+
+  markRead(): void {
+    this.unread.clear();
+    [this.hasMoreUnread, this.readTo] = [false, this.stream?.cursor];
+  }
+
+  /** Takes note of what came while the page was closed. */
+  noteMissed({ messages, more, expired }: Page): void {
+    if (expired) this.gaps.add(null);
+    if (this.readTo === undefined) {
+      messages.forEach((message) => this.markUnread(message));
+      this.hasMoreUnread = more;
+    }
+    this.changed();
   }
 
   loadOlder(): Promise<void> {
@@ -123,7 +153,7 @@ export class Channel {
     return verified && sender === user && origin === node;
   }
 
-  private async follow(): Promise<void> {
+  private async follow(onLive: () => void): Promise<void> {
     try {
       const stream = await this.client.subscribe(this.topic, {
         signal: this.leaving.signal,
@@ -136,7 +166,8 @@ export class Channel {
           this.changed();
         },
       });
-      this.started = true;
+      [this.stream, this.joinedAt] = [stream, stream.cursor];
+      onLive();
       this.changed();
       for await (const message of stream) {
         if (!this.byId.has(message.id)) this.arrive(message);
@@ -147,9 +178,15 @@ export class Channel {
     }
   }
 
+  private markUnread(message: Message): void {
+    if (this.isMine(message)) return;
+    if (this.unread.size < MAX_KEPT) this.unread.add(message.id);
+    else this.hasMoreUnread = true;
+  }
+
   private arrive(message: Message): void {
     this.add(message);
-    if (!this.isMine(message)) this.unread++;
+    this.markUnread(message);
     const most = this.place ? MAX_KEPT_WHILE_READING : MAX_KEPT;
     if (this.messages.length > most) void this.read(() => this.trim());
     this.changed();

@@ -7,6 +7,8 @@ import type { Saved } from "./saved.ts";
 const FIRST_TOPIC = "lobby";
 const MAX_TOPIC_BYTES = 255;
 const MAX_CHANNELS = 50;
+/** Streams that take longer than this to open are not waited for. */
+const OPENING_MS = 3000;
 
 export class Channels {
   all: Channel[] = [];
@@ -19,6 +21,9 @@ export class Channels {
   ) {
     this.load(saved.open);
     saved.watchTopics(() => this.load(this.current.topic));
+    document.addEventListener("visibilitychange", () => document.hidden && this.savePlaces());
+    // The counts are a convenience: each channel shows its own trouble.
+    this.countMissed().catch(() => undefined);
   }
 
   /** Returns why not, if it cannot be joined. */
@@ -52,10 +57,29 @@ export class Channels {
   leaveCurrent(): void {
     const { current } = this;
     current.leave();
+    this.saved.setReadTo(current.topic);
     this.all = this.all.filter((channel) => channel !== current);
     this.saved.changeTopics((topics) => topics.filter((topic) => topic !== current.topic));
     this.load();
     this.open(this.current);
+  }
+
+  /** Asks in one call what came while the page was closed. The streams count what comes later. */
+  private async countMissed(): Promise<void> {
+    const places = this.all.map(({ topic }) => ({ topic, after: this.saved.readTo(topic) }));
+    const known = places.filter(({ after }) => after);
+    if (known.length === 0) return;
+    const opened = Promise.all(this.all.map((channel) => channel.opened));
+    await Promise.race([opened, new Promise((resolve) => setTimeout(resolve, OPENING_MS))]);
+    for (const { topic, page } of await this.client.updates(known)) {
+      if (page) this.all.find((channel) => channel.topic === topic)?.noteMissed(page);
+    }
+  }
+
+  private savePlaces(): void {
+    for (const { topic, readTo, joinedAt } of this.all) {
+      this.saved.setReadTo(topic, readTo ?? this.saved.readTo(topic) ?? joinedAt);
+    }
   }
 
   /** Follows the saved list, and shows `wanted` if it is on it. */

@@ -110,7 +110,7 @@ function draw(): void {
   }
   render(list, channels.all.map(entry));
   const down = trouble ?? current.ended ?? current.trouble;
-  const elsewhere = channels.all.reduce((sum, it) => sum + (it === current ? 0 : it.unread), 0);
+  const elsewhere = channels.all.filter((channel) => channel !== current);
   const expanded = String(page.classList.contains("menu-open"));
   render(
     header,
@@ -125,7 +125,7 @@ function draw(): void {
   );
   const waiting = trouble ? "Reconnecting" : "New messages are held up";
   const outlook = isTemporary(down) ? `${waiting}; nothing will be missed.` : "Sign in again.";
-  render(notice, !!down && h("p", "notice", `${sentence(down)} ${outlook}`));
+  render(notice, !!down && h("p", "notice warn", `${sentence(down)} ${outlook}`));
 }
 
 function status({ ended, trouble: held }: Channel): string {
@@ -142,18 +142,18 @@ function name({ topic }: Channel): Element {
   return h("span", "topic", h("bdi", {}, topic));
 }
 
-function badge(unread: number): Child {
-  return (
-    unread > 0 && h("span", { class: "badge", "aria-label": `${unread} unread` }, brief(unread))
-  );
+function badge(some: Channel[]): Child {
+  const unread = some.reduce((sum, channel) => sum + channel.unread.size, 0);
+  const text = brief(unread) + (some.some((channel) => channel.hasMoreUnread) ? "+" : "");
+  return unread > 0 && h("span", { class: "badge", "aria-label": `${text} unread` }, text);
 }
 
 function entry(channel: Channel): Element {
-  const { topic, unread, unsent } = channel;
+  const { topic, unsent } = channel;
   const label = [
     name(channel),
     unsent.some(({ problem }) => problem) && h("span", "badge refused", "unsent"),
-    badge(unread),
+    badge([channel]),
   ];
   const open = () => {
     channels.open(channel);

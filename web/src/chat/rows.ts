@@ -61,7 +61,7 @@ export function rows(channel: Channel, me: Hello): Child[] {
       progress(channel, outgoing),
     ]);
   });
-  return [channel.gaps.has(null) && gap("start"), stored, unconfirmed];
+  return [channel.older === null && channel.gaps.has(null) && gap("start"), stored, unconfirmed];
 }
 
 function gap(after: string): Element {

@@ -1,4 +1,4 @@
-// What the browser keeps for one user: their channels for all tabs, and drafts for this one.
+// What the browser keeps for one user: their channels and places for all tabs, and drafts for this one.
 
 import { HOME } from "../page/sign-in.ts";
 
@@ -49,6 +49,16 @@ export class Saved {
   setDraft(topic: string, text: string): void {
     if (text) sessionStorage.setItem(this.key("draft", topic), text);
     else sessionStorage.removeItem(this.key("draft", topic));
+  }
+
+  /** The cursor up to which a channel has been read. */
+  readTo(topic: string): string | undefined {
+    return localStorage.getItem(this.key("read", topic)) ?? undefined;
+  }
+
+  setReadTo(topic: string, cursor?: string): void {
+    if (cursor) localStorage.setItem(this.key("read", topic), cursor);
+    else localStorage.removeItem(this.key("read", topic));
   }
 
   private get list(): List {

@@ -53,9 +53,9 @@ export class Transcript {
     else [scroller.scrollTop, channel.place] = [scroller.scrollHeight, undefined];
     this.top = scroller.scrollTop;
 
-    if (!channel.place) channel.unread = 0;
+    if (!channel.place) channel.markRead();
     this.jump.hidden = !channel.place;
-    render(this.jump, channel.unread ? `${count(channel.unread)} new` : "Newest", " ↓");
+    render(this.jump, channel.unread.size ? `${count(channel.unread.size)} new` : "Newest", " ↓");
     const needsOlder = this.top < LOOK_AHEAD_PX || channel.older === undefined;
     if (needsOlder && channel.canLoadOlder) void channel.loadOlder();
   }

@@ -1,20 +1,28 @@
-import { get } from "./http.ts";
-import type { Endpoint, Peer, Series, Status } from "./types.ts";
+import { call } from "./http.ts";
+import type { Endpoint, Operators, Peer, Series, Status, Users } from "./types.ts";
 
 /** The operator's reports. They need the admin token. */
 export class Admin {
   constructor(private readonly endpoint: Endpoint) {}
 
   status(): Promise<Status> {
-    return get(this.endpoint, "status");
+    return call(this.endpoint, "status");
   }
 
   async peers(): Promise<Peer[]> {
-    return (await get<{ peers: Peer[] }>(this.endpoint, "peers")).peers;
+    return (await call<{ peers: Peer[] }>(this.endpoint, "peers")).peers;
+  }
+
+  operators(): Promise<Operators> {
+    return call(this.endpoint, "operators");
+  }
+
+  users(): Promise<Users> {
+    return call(this.endpoint, "users");
   }
 
   /** The finest series first. */
   async activity(): Promise<Series[]> {
-    return (await get<{ series: Series[] }>(this.endpoint, "activity")).series;
+    return (await call<{ series: Series[] }>(this.endpoint, "activity")).series;
   }
 }

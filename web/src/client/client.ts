@@ -1,4 +1,5 @@
-import { isTemporary, LedgerpostError } from "./error.ts";
+import { isRefusal, isTemporary, LedgerpostError, refused, type Refusal } from "./error.ts";
+import { call } from "./http.ts";
 import { Link, type OnTrouble } from "./link.ts";
 import { Outbox, type PublishOptions } from "./outbox.ts";
 import { subscribe, type SubscribeOptions, type Subscription } from "./subscription.ts";
@@ -12,6 +13,13 @@ export interface ClientOptions {
   patienceMs?: number;
   /** Called with the reason when the connection is lost, and with none when it is back. */
   onLink?: OnTrouble;
+}
+
+/** One topic's part of an answer to `updates`. It has either a page or an error. */
+export interface Update {
+  topic: string;
+  page?: Page;
+  error?: LedgerpostError;
 }
 
 /** A user's connection to a node. It reconnects, retries and resumes by itself until closed. */
@@ -65,6 +73,19 @@ export class Client {
   /** With no cursor, the latest page. */
   history(topic: string, query: PageQuery = {}): Promise<Page> {
     return this.retry(() => this.link.attempt(() => ({ type: "history", topic, ...query })));
+  }
+
+  /**
+   * For each of up to 500 topics, the page after its cursor, or with none its latest page. It counts
+   * as one request for ten topics. A topic may be refused alone, and is then not retried.
+   */
+  async updates(topics: { topic: string; after?: string }[], limit?: number): Promise<Update[]> {
+    type Answer = { topics: ({ topic: string } & (Page | Refusal))[] };
+    const ask = () => call<Answer>(this.link.endpoint, "updates", { topics, limit });
+    const answer = await this.retry(ask);
+    return answer.topics.map(({ topic, ...rest }) =>
+      isRefusal(rest) ? { topic, error: refused(rest) } : { topic, page: rest },
+    );
   }
 
   /** Resolves once it is live. The stream outlasts any outage, with no gap. */

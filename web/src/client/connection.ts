@@ -2,7 +2,7 @@
 
 import type { Clock } from "./clock.ts";
 import { disconnected, LedgerpostError, refused, type Refusal } from "./error.ts";
-import { ANSWER_TIMEOUT_MS, checkToken, get, locate } from "./http.ts";
+import { ANSWER_TIMEOUT_MS, call, checkToken, locate, stringify } from "./http.ts";
 import type { Endpoint, Hello, Message } from "./types.ts";
 
 const PROTOCOL = "ledgerpost.v1.json";
@@ -109,10 +109,7 @@ export class Connection {
   }
 
   private send(frame: object): void {
-    // The node could not read half of a surrogate pair, nor so the tag to refuse it under.
-    const wellFormed = (_: string, value: unknown) =>
-      typeof value === "string" ? value.toWellFormed() : value;
-    this.socket.send(JSON.stringify(frame, wellFormed));
+    this.socket.send(stringify(frame));
   }
 
   private read({ tag, ...frame }: Frame, greet: (hello: Hello) => void): void {
@@ -136,7 +133,7 @@ export class Connection {
 
 /** A browser hides why a WebSocket was refused, so this asks the same path over plain HTTP. */
 async function diagnose(endpoint: Endpoint): Promise<LedgerpostError> {
-  const error = await get(endpoint, "ws").catch((error: unknown) => error);
+  const error = await call(endpoint, "ws").catch((error: unknown) => error);
   // `invalid` only objects that this request is no WebSocket.
   return error instanceof LedgerpostError && error.code !== "invalid" ? error : disconnected();
 }

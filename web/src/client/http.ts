@@ -12,13 +12,21 @@ export function checkToken(token: string): void {
   }
 }
 
+/** The node could not read half of a surrogate pair, nor so say what was wrong with it. */
+export const stringify = (request: object) =>
+  JSON.stringify(request, (_, value: unknown) =>
+    typeof value === "string" ? value.toWellFormed() : value,
+  );
+
 /** Keeps any path of the endpoint, for a node behind a proxy. */
 export const locate = (endpoint: Endpoint, path: string) =>
   new URL(`${String(endpoint.url).replace(/\/$/, "")}/v1/${path}`);
 
-export async function get<T>(endpoint: Endpoint, path: string): Promise<T> {
+/** A `GET`, or with a `question` a `POST`. */
+export async function call<T>(endpoint: Endpoint, path: string, question?: object): Promise<T> {
   checkToken(endpoint.token);
   const [ok, body] = await fetch(locate(endpoint, path), {
+    ...(question && { method: "POST", body: stringify(question) }),
     headers: { authorization: `Bearer ${endpoint.token}` },
     signal: AbortSignal.timeout(ANSWER_TIMEOUT_MS),
   })

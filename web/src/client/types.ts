@@ -79,6 +79,10 @@ export interface Peer {
   id: string;
   connected: boolean;
   member: boolean;
+  /** What it calls its operator. Nobody has checked that. */
+  operator_name: string | null;
+  /** How it treats this node, if it has lately refused it for taking too much. */
+  refuses_us: Exclude<Limited, "ok"> | null;
   standing: Standing;
   reason: string;
   remedy: string;
@@ -93,9 +97,51 @@ export interface Peer {
   live: { reserved: number; exposure: number };
 }
 
+export type Limited = "ok" | "throttled" | "cut_off";
+
+export interface Operator {
+  id: string;
+  name: string | null;
+  /** Whether it runs this node. */
+  own: boolean;
+  stores: number;
+  standing: Limited;
+  /** Units of work on this node's links, before forgiveness. */
+  took: number;
+  gave: number;
+  /** Bytes. */
+  disk: { used: number; limit: number };
+  traffic: { used: number; limit: number };
+}
+
+/** Bytes. */
+export interface Budget {
+  budget: number;
+  used: number;
+}
+
+export interface Operators {
+  budgets: { disk: Budget | null; traffic: Budget };
+  /** Heaviest first. */
+  operators: Operator[];
+}
+
+/** Bytes in 30 days. */
+export type Amounts = Record<"publish" | "read", number>;
+
+export interface Users {
+  admin_used: Amounts;
+  users: { name: string; quota: Amounts; used: Amounts; over_quota: boolean }[];
+}
+
 export interface Status {
   id: string;
   not_ready: string | null;
+  warning?: string | null;
+  /** How other nodes treat this one. */
+  standing: { state: Limited; reason: string; remedy: string };
+  /** The users may be from a backup, with tokens that were revoked since. */
+  users_restored?: boolean;
   member: boolean;
   links: number;
   stores: number;

@@ -8,10 +8,13 @@ import { brand, signIn, signOutButton } from "../page/sign-in.ts";
 import { chart } from "./chart.ts";
 import { Neighbours } from "./neighbours.ts";
 import { card } from "./parts.ts";
+import { LIMITED, Shares } from "./shares.ts";
 import { health, totals } from "./summary.ts";
 import { KIND_NAMES, KINDS } from "./work.ts";
 
 const POLL_MS = 2000;
+const RESTORED =
+  "The users may be from a backup, with tokens that were revoked since. Run ledgerpost doctor.";
 
 const hint = "Sign in with the admin token. It is in admin.token, beside the node's config file.";
 const [admin, first] = await signIn(hint, async (endpoint) => {
@@ -25,6 +28,7 @@ let problem: unknown;
 /** Which of the node's series the chart shows. */
 let scale = 0;
 const neighbours = new Neighbours(draw);
+const shares = new Shares(draw);
 const page = h("div", "console");
 document.body.replaceChildren(page);
 
@@ -40,26 +44,38 @@ while (problem === undefined || isTemporary(problem)) {
 draw();
 
 async function read(admin: Admin) {
-  const [status, peers, series] = await Promise.all([
+  const [status, peers, series, operators, users] = await Promise.all([
     admin.status(),
     admin.peers(),
     admin.activity(),
+    admin.operators(),
+    admin.users(),
   ]);
-  return { status, peers, series, at: new Date() };
+  return { status, peers, series, operators, users, at: new Date() };
+}
+
+/** What is wrong, the worst first. */
+function troubles(): [tone: string, state: string, notice: string][] {
+  const { standing, not_ready, warning, users_restored } = report.status;
+  const all: ReturnType<typeof troubles> = [];
+  if (problem !== undefined) {
+    const age = `These figures are from ${report.at.toLocaleTimeString()}.`;
+    all.push(["bad", "No answer", `${sentence(problem)} ${age}`]);
+  }
+  if (standing.state !== "ok") {
+    const [name, tone] = LIMITED[standing.state];
+    all.push([tone, name, `${standing.reason} ${standing.remedy}`]);
+  }
+  if (not_ready) all.push(["warn", "Not ready", sentence(not_ready)]);
+  if (warning) all.push(["warn", "Warning", sentence(warning)]);
+  if (users_restored) all.push(["warn", "Warning", RESTORED]);
+  return all;
 }
 
 function draw(): void {
-  const { status, peers, at } = report;
-  const [tone, state, notice] =
-    problem !== undefined
-      ? [
-          "bad",
-          "No answer",
-          `${sentence(problem)} These figures are from ${at.toLocaleTimeString()}.`,
-        ]
-      : status.not_ready !== null
-        ? ["warn", "Not ready", sentence(status.not_ready)]
-        : ["good", "Ready", null];
+  const { status, peers } = report;
+  const all = troubles();
+  const [tone, state] = all[0] ?? ["good", "Ready"];
   const role = status.store ? "Store" : status.member ? "Relay" : "Uninvited relay";
   render(
     page,
@@ -78,13 +94,19 @@ function draw(): void {
       h("a", { href: "." }, "Chat"),
       signOutButton(),
     ),
-    h("div", { role: "status" }, notice && h("p", "notice", notice)),
+    h(
+      "div",
+      { role: "status" },
+      all.map(([tone, , notice]) => h("p", `notice ${tone}`, notice)),
+    ),
     h(
       "main",
       {},
       totals(status.id, peers),
       activity(),
+      shares.operators(report.operators),
       neighbours.view(status.id, peers),
+      shares.users(report.users),
       health(status),
     ),
   );

@@ -1,13 +1,12 @@
 // Each neighbour against its limits, and on request the whole of its account.
 
 import type { Peer, Standing, Work } from "../client/index.ts";
-import { button, h, type Child } from "../page/dom.ts";
+import { button, h } from "../page/dom.ts";
 import { brief, count, nodeId, shortId } from "../page/format.ts";
-import { bar, card, workBar } from "./parts.ts";
+import { bar, card, figure, LongList, workBar } from "./parts.ts";
+import { operatorName } from "./shares.ts";
 import { KIND_NAMES, KINDS, sides, total } from "./work.ts";
 
-/** Rows shown before the operator asks for all. */
-const FIRST_ROWS = 25;
 /** Name and tone, in the order of the list: those that may need attention come first. */
 const STANDINGS: Record<Standing, [string, string]> = {
   cut_off: ["Cut off", "bad"],
@@ -21,23 +20,21 @@ const COLUMNS = ["Neighbour", "Standing", "We gave", "We took", "Owes us", "Agai
 
 export class Neighbours {
   private readonly opened = new Set<string>();
-  private showAll = false;
+  private readonly list: LongList;
 
-  constructor(private readonly changed: () => void) {}
+  constructor(private readonly changed: () => void) {
+    this.list = new LongList(changed);
+  }
 
   view(node: string, peers: Peer[]): Element {
     const rank = ({ standing }: Peer) => Object.keys(STANDINGS).indexOf(standing);
     // Honest neighbours pass in and out of credit all the time, which must not shuffle the rows.
     const group = (peer: Peer) => Math.min(rank(peer), 3) + (peer.connected ? 0 : 4);
     const sorted = peers.toSorted((a, b) => group(a) - group(b) || a.id.localeCompare(b.id));
-    const shown = this.showAll ? sorted : sorted.slice(0, FIRST_ROWS);
+    const shown = this.list.shown(sorted);
     const links = peers.map((peer) => sides(node, peer));
     const most = Math.max(...links.flatMap(({ gave, took }) => [total(gave), total(took)]));
     const connected = peers.filter((peer) => peer.connected).length;
-    const showAll = () => {
-      this.showAll = true;
-      this.changed();
-    };
     const head = [...COLUMNS, "Refused"].map((name) => h("th", { scope: "col" }, name));
     return card(
       "Neighbours",
@@ -50,13 +47,15 @@ export class Neighbours {
             h("thead", {}, h("tr", {}, head)),
             shown.map((peer) => this.rows(node, peer, most)),
           ),
-      shown.length < peers.length && button(`Show all ${count(peers.length)}`, showAll),
+      this.list.more(peers),
     );
   }
 
   private rows(node: string, peer: Peer, most: number): Element {
     const { gave, took } = sides(node, peer);
     const [standing, tone] = STANDINGS[peer.standing];
+    const refusesUs =
+      peer.refuses_us && (peer.refuses_us === "cut_off" ? "Cuts us off" : "Throttles us");
     const open = this.opened.has(peer.id);
     const toggle = () => {
       if (!this.opened.delete(peer.id)) this.opened.add(peer.id);
@@ -71,9 +70,15 @@ export class Neighbours {
         { scope: "row" },
         // Its clicks reach the row.
         h("button", { type: "button", "aria-expanded": String(open) }, nodeId(peer.id)),
+        operatorName(peer.operator_name),
         !peer.connected && h("small", "muted", "offline"),
       ),
-      h("td", {}, h("span", `pill ${tone}`, standing)),
+      h(
+        "td",
+        {},
+        h("span", `pill ${tone}`, standing),
+        refusesUs && h("span", "pill bad", refusesUs),
+      ),
       work(gave),
       work(took),
       h("td", {}, count(peer.balance)),
@@ -84,8 +89,6 @@ export class Neighbours {
     return h("tbody", { "data-key": peer.id }, summary, detail);
   }
 }
-
-const figure = (text: Child, picture: Element) => h("div", "figure", h("span", {}, text), picture);
 
 /** What the limits apply to. Credit does not make room for more unsigned work. */
 const pressure = ({ live, unsigned }: Peer) => Math.max(live.exposure, unsigned + live.reserved);

@@ -140,6 +140,21 @@ async fn a_message_that_the_node_repeats_is_returned_once() {
 }
 
 #[tokio::test]
+async fn one_call_gives_what_is_new_in_many_topics() {
+    let node = Node::start();
+    let client = node.client().await;
+    client.publish("a", "read").await.unwrap();
+    let cursor = client.history("a", Start::Latest, 50).await.unwrap().newer;
+    client.publish("a", "new").await.unwrap();
+    client.publish("b", [0xff]).await.unwrap();
+    let places = [("a", Some(&*cursor)), ("b", None), ("c", Some(&*cursor))];
+    let [a, b, c] = client.updates(&places, 50).await.unwrap().try_into().unwrap();
+    assert_eq!(a, Ok(client.history("a", Start::After(&cursor), 50).await.unwrap()));
+    assert_eq!(b, Ok(client.history("b", Start::Latest, 50).await.unwrap()));
+    assert_eq!((a.unwrap().messages.len(), c.unwrap_err().code), (1, Code::Invalid));
+}
+
+#[tokio::test]
 async fn lasting_failures_are_not_retried() {
     let node = Node::start();
     let client = node.client().await;
