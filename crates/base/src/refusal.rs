@@ -52,6 +52,9 @@ pub enum Refusal {
     Overloaded,
     #[error("too few of the topic's keepers can be reached; retry shortly")]
     Unreachable,
+    /// Between neighbours only: a relay's excuse for the last, while its links come and go.
+    #[error("links to the topic's keepers are being made again; retry shortly")]
+    Relinking,
     #[error("the topic's keepers are catching up; retry shortly")]
     CatchingUp,
     #[error("the topic's keepers are changing; retry shortly")]
@@ -86,7 +89,9 @@ impl Refusal {
             NearAllowance | OverAllowance | OwnBudget => Party::Origin,
             OverBudget => Party::Keeper,
             RelayBusy | Invalid => Party::Relay,
-            Overloaded | Unreachable | CatchingUp | StaleView | Full | DiskFailing => Party::Keeper,
+            Overloaded | Unreachable | Relinking | CatchingUp | StaleView | Full | DiskFailing => {
+                Party::Keeper
+            }
         }
     }
 
@@ -117,8 +122,17 @@ impl Refusal {
         held || matches!(self, Self::Backlogged | Self::RelayBusy | Self::Overloaded)
     }
 
+    /// Says whose overload it is, where a rule that is shared by several parties has found one.
+    pub fn shed_as(self, whose: Self) -> Self {
+        if self == Self::Overloaded { whose } else { self }
+    }
+
     /// As a relay passes it on: its own standing with the next node is not its asker's.
     pub fn passed_on(self) -> Self {
-        if self.party() == Party::Asker { Self::RelayBusy } else { self }
+        match self {
+            Self::Isolated => Self::Relinking,
+            _ if self.party() == Party::Asker => Self::RelayBusy,
+            _ => self,
+        }
     }
 }

@@ -24,11 +24,20 @@ pub const MAX_PAGE_BYTES: usize = 4 << 20;
 /// The most messages for a reader that is catching up. It reads forwards, and several stretches at once.
 pub const MAX_WIDE_PAGE: usize = 17 * MAX_PAGE;
 
-/// Ties replies to their command. The caller chooses it; both parts mean nothing to the core.
+/// Ties replies to their command. The caller chooses it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct Call {
     pub session: u64,
     pub number: u64,
+}
+
+impl Call {
+    /// The high bits of a session name its user.
+    pub const USER_SHIFT: u32 = 40;
+
+    pub fn user(self) -> u64 {
+        self.session >> Self::USER_SHIFT
+    }
 }
 
 #[derive(Debug)]
@@ -197,8 +206,10 @@ pub struct Counters {
     pub publish_ms_in_3_hops: u64,
     pub pages_answered: u64,
     pub pages_refused: u64,
-    /// Attempts made because an earlier one was slow.
+    /// Spare keepers that were asked because another was slow.
     pub hedges: u64,
+    /// Further attempts at this node's own work.
+    pub retries: u64,
     pub requests_relayed: u64,
     pub copies_stored: u64,
     pub deliveries_sent: u64,

@@ -43,11 +43,6 @@ pub enum Input {
         link: LinkId,
         overdue: bool,
     },
-    /// This node is short of CPU, and its usual link is a long one with this shortest round trip.
-    /// Sent twice a second while that lasts.
-    Shortage {
-        trip: std::time::Duration,
-    },
     /// An [`Output::Dial`] brought no link.
     DialFailed {
         address: SocketAddr,

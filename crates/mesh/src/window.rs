@@ -22,6 +22,7 @@ impl<T> Window<T> {
         self.entries.is_empty()
     }
 
+    #[cfg(test)]
     pub fn len(&self) -> usize {
         self.len
     }
@@ -54,15 +55,6 @@ impl<T> Window<T> {
             self.first += 1;
         }
         entry
-    }
-
-    /// Takes an entry out to work on it. [`Window::restore`] must be the next call.
-    pub fn lend(&mut self, number: u64) -> Option<T> {
-        self.slot(number)?.take()
-    }
-
-    pub fn restore(&mut self, number: u64, entry: T) {
-        *self.slot(number).expect("the entry was lent") = Some(entry);
     }
 
     pub fn iter(&self) -> impl Iterator<Item = &T> {

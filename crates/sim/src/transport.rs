@@ -20,7 +20,7 @@ use crate::network::{PACKET, State};
 const SILENCE: Duration = Duration::from_secs(2);
 /// An acknowledgement is overdue this long after a round trip.
 const ACK_SLACK: Duration = Duration::from_millis(35);
-/// The packets of an urgent frame up to this size are sent twice.
+/// The packets of a publish or its proof up to this size are sent twice.
 const SMALL_FRAME: usize = 16 << 10;
 const KEEP_ALIVE: Duration = Duration::from_secs(5);
 const DIAL_TIMEOUT: Duration = Duration::from_secs(3);
@@ -328,7 +328,7 @@ impl Transport {
             let bytes = codec::encoded_len(frame);
             self.traffic.count(frame, bytes);
             packets = bytes.div_ceil(PACKET);
-            duplicated = bytes <= SMALL_FRAME && frame.urgency().is_repeated();
+            duplicated = bytes <= SMALL_FRAME && frame.purpose() == mesh::frame::Purpose::Publish;
         }
         if duplicated {
             // A packet is lost only with its copy, and is then sent again alone.

@@ -21,7 +21,7 @@ use super::reads::{Reads, Turns};
 /// New work is refused while a command has waited this long for the core.
 const MAX_WAIT: Duration = Duration::from_secs(2);
 /// The bits of a session's number from here up are its user's, so that the core can be fair to users.
-const USER_SHIFT: u32 = 40;
+const USER_SHIFT: u32 = Call::USER_SHIFT;
 
 pub struct Switch {
     commands: Mutex<Vec<(Call, Command)>>,

@@ -18,7 +18,8 @@ use crate::workload::AdversaryKind;
 
 /// The frame that claims `slot` of request `id`, as if from its keeper.
 pub fn claim(id: u64, slot: u8, proof: Proof) -> Frame {
-    Frame::Done { id, slot, relays: 0, queued: <_>::default(), proof, reading: None, more: false }
+    let (queued, grant) = (<_>::default(), mesh::frame::Grant::OPEN);
+    Frame::Done { id, slot, relays: 0, queued, grant, proof, reading: None }
 }
 
 /// Makes `core` behave as `kind`.

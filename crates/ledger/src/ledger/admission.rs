@@ -84,6 +84,11 @@ impl Ledger {
         self.on_work(now, id, price.total());
     }
 
+    /// The standing queue that a peer's work may meet and still be served.
+    pub fn patience(&self, id: AccountId) -> Duration {
+        patience(self.config.overload_wait, self.accounts[id].standing(), Lane::Ordinary)
+    }
+
     /// Whether to do work for `asker` that meets a standing queue of `delay`. `None` is this node's
     /// own users, who rank as a contributor.
     pub fn bears(

@@ -1,202 +1,329 @@
-//! The state of one piece of this node's own work, across all its attempts.
+//! One piece of this node's own work, across all its attempts.
 
 use std::time::Duration;
 
 use arrayvec::ArrayVec;
-use base::{GROUP, Instant, NodeId, Refusal, Stamp};
-use ledger::Evidence;
-use membership::View;
+use base::{COPIES, GROUP, Instant, NodeId, Party, Refusal};
+use ledger::{Evidence, Lane};
 
-use crate::api::Call;
-use crate::client::history::Paging;
+use super::Context;
+use super::bars::Bars;
+use super::publish::is_scattered;
+use super::quorum::{Quorum, Whom};
 use crate::link::LOCAL;
-use crate::machine::{Lane, LinkId};
-use crate::transfer::backoff::Kind;
-use crate::wire::cursor::Marks;
-use crate::wire::frame::{Finding, Work};
+use crate::machine::LinkId;
+use crate::transfer::{Failed, Kind, Leg, Legs, Order, Over, Proven, Ticket, Ways, Word};
+use crate::wire::frame::{Attempt, MAX_RELAYS, ShortId, Work};
+use crate::wire::proof::Subject;
 
-/// Refusals for debt or overload after which trying again would only add to the trouble.
-const MAX_REBUFFS: u8 = 6;
+/// Attempts that follow a failure at once. Later ones pause.
+const QUICK_ATTEMPTS: u8 = 3;
+const PAUSE: Duration = Duration::from_millis(100);
+const MAX_PAUSE: Duration = Duration::from_millis(500);
+/// Refusals for debt or load after which trying again would only add to the trouble.
+const MAX_REBUFFS: u8 = 4;
+/// A keeper that was reached only this long after a relay had failed may have been down for both.
+const ALIBI: Duration = Duration::from_millis(500);
 
-/// Who waits for an errand.
-pub enum Purpose {
-    /// One call for each record.
-    Publish(Vec<Call>),
-    History(Box<Paging>),
-    /// Tests this neighbour by asking through it first.
-    Probe(LinkId),
-    /// A read for another part, with its ticket.
-    Inquiry(u64),
-}
-
-impl Purpose {
-    /// The first call that waits, if it is a user's.
-    pub fn call(&self) -> Option<Call> {
-        match self {
-            Self::Publish(calls) => calls.first().copied(),
-            Self::History(paging) => paging.call(),
-            Self::Probe(_) | Self::Inquiry(_) => None,
-        }
-    }
-}
-
-/// Which keepers to ask.
-#[derive(Default)]
-pub enum Whom {
-    /// Any quorum, homes first.
-    #[default]
-    Any,
-    /// Any quorum, starting with the keepers that have a mark.
-    Prefer(Box<Marks>),
-    /// All of these, and no others.
-    Exactly(Vec<NodeId>),
-}
-
-pub struct Errand {
-    pub purpose: Purpose,
+/// What an errand is to do.
+pub struct Task {
     pub work: Work,
-    pub lane: Lane,
     pub whom: Whom,
-    pub view: View,
-    /// The group, in rank order. A keeper's rank is its slot.
-    pub keepers: ArrayVec<Asked, GROUP>,
-    pub findings: Vec<(NodeId, Finding)>,
-    /// Links crossed by the newest proof.
-    pub hops: u8,
-    /// The longest queue that a proof met.
-    pub queued: Duration,
-    pub passage: Passage,
-    pub need: usize,
-    pub attempts: u8,
-    /// Those that the allowance paid for.
-    pub hedges: u8,
-    /// The last attempt's relay has shown nothing of several keepers.
-    pub lost: bool,
-    pub rebuffs: u8,
-    /// The most telling refusal so far, other than for debt.
-    pub reason: Refusal,
-    /// The gravest for a debt that we believe in.
-    debt: Option<Refusal>,
-    /// First hops that have let this errand down.
-    pub avoid: ArrayVec<LinkId, 4>,
-    /// The relay of the latest attempt.
-    pub relay: Option<Relay>,
-    /// That relay, once it has brought a proof.
-    pub half_way: Option<Relay>,
-    /// An earlier relay that proved nothing, though it had only the last hop to make, and when it failed.
-    pub suspect: Option<(Relay, Instant)>,
-    /// Proofs that were asked for before this time no longer count.
-    pub floor: Instant,
-    pub started: Instant,
+    pub lane: Lane,
     pub deadline: Instant,
-    pub wake: Instant,
+    /// It is new work, which waits at the gate.
+    pub gated: bool,
+    /// It tests this neighbour, by asking through it first. Any one proof then ends it.
+    pub probes: Option<LinkId>,
 }
 
-/// Where an errand stands with the gate that admits new work.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub enum Passage {
-    Exempt,
-    Waiting,
-    Counted(Kind),
-    Uncounted(Kind),
-}
-
-#[derive(Clone, Copy)]
-pub struct Relay {
-    pub link: LinkId,
-    pub slots: u8,
-    /// What it will be known for if the work succeeds another way.
-    pub failure: Evidence,
-}
-
-impl Relay {
-    pub fn new((link, slots): (LinkId, u8)) -> Self {
-        Self { link, slots, failure: Evidence::Dropped }
-    }
-}
-
-#[derive(Clone, Copy)]
-pub struct Asked {
-    pub id: NodeId,
-    /// When the attempt that it proved was made.
-    pub proven: Option<Instant>,
-    pub state: State,
-    /// How often it has failed this errand.
-    pub strikes: u8,
-    /// What first stood in the way to it.
-    pub obstacle: Option<Obstacle>,
-    /// It is said to have no room, or to refuse our clock.
-    pub denied: bool,
-    /// When a write last reached it, by its arrival clock.
-    pub date: Stamp,
-    pub terms: replica::Terms,
-}
-
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub enum Obstacle {
-    Debt,
-    NoLink,
-    NotReady,
-}
-
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub enum State {
-    Idle,
-    Pending,
-    /// Still pending, but no longer counted on.
-    Slow,
-    /// Asking it again would not help.
-    Out,
-}
-
-impl Errand {
-    pub fn new(purpose: Purpose, work: Work, whom: Whom, deadline: Instant) -> Self {
-        Self {
-            purpose,
-            work,
-            lane: Lane::Ordinary,
-            whom,
-            view: View(0),
-            keepers: ArrayVec::new(),
-            findings: Vec::new(),
-            hops: 0,
-            queued: Duration::ZERO,
-            passage: Passage::Exempt,
-            need: 0,
-            attempts: 0,
-            hedges: 0,
-            lost: false,
-            rebuffs: 0,
-            reason: Refusal::Unreachable,
-            debt: None,
-            avoid: ArrayVec::new(),
-            relay: None,
-            half_way: None,
-            suspect: None,
-            floor: Instant::default(),
-            started: Instant::default(),
-            deadline,
-            wake: Instant::default(),
-        }
-    }
-
+impl Task {
     pub fn kind(&self) -> Kind {
         Kind { lane: self.lane, is_read: self.work.is_read() }
     }
+}
 
-    pub fn count(&self, test: impl Fn(&Asked) -> bool) -> usize {
-        self.keepers.iter().filter(|keeper| test(keeper)).count()
+/// What an errand waits for.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Next {
+    /// The outcomes of the attempt that is under way.
+    Outcomes,
+    Retry(Instant),
+    End(Result<(), Refusal>),
+}
+
+pub struct Errand {
+    pub task: Task,
+    pub quorum: Quorum,
+    /// The most links that a proof crossed, and the longest queue that one met.
+    pub hops: u8,
+    pub queued: Duration,
+    pub attempts: u8,
+    /// When the first attempt and the latest began.
+    pub started: Instant,
+    attempted: Instant,
+    /// The budget's tokens that it has spent.
+    spent: u8,
+    rebuffs: u8,
+    /// The latest attempt asked only keepers that had refused our allowance, so the next is no retry.
+    trial: bool,
+    /// First hops that have let it down.
+    avoid: ArrayVec<LinkId, 4>,
+    /// What the latest attempt's relay has shown, if it has proven nothing.
+    failure: Option<Evidence>,
+    /// An earlier relay that proved nothing, though it had only the last hop to make, and when.
+    suspect: Option<(LinkId, Evidence, Instant)>,
+}
+
+impl Errand {
+    pub fn new(task: Task) -> Self {
+        let (quorum, hops, queued, attempts, started, attempted) = Default::default();
+        let (spent, rebuffs, trial, avoid, failure, suspect) = Default::default();
+        Self {
+            task,
+            quorum,
+            hops,
+            queued,
+            attempts,
+            started,
+            attempted,
+            spent,
+            rebuffs,
+            trial,
+            avoid,
+            failure,
+            suspect,
+        }
     }
 
-    pub fn in_slots(&mut self, slots: u8) -> impl Iterator<Item = &mut Asked> {
-        self.keepers
-            .iter_mut()
-            .enumerate()
-            .filter(move |(rank, _)| slots >> rank & 1 == 1)
-            .map(|it| it.1)
+    /// Asks the keepers that it lacks. `number` is its own, and `nonce` is new.
+    pub fn attempt(
+        &mut self,
+        cx: &mut Context,
+        bars: &Bars,
+        number: u64,
+        nonce: u32,
+        strained: bool,
+    ) -> Next {
+        let (now, Task { work, whom, .. }) = (cx.net.now, &self.task);
+        let group = cx.net.directory.group(work.topic().prefix());
+        if cx.net.ledger.allowances().is_spent(now) {
+            return Next::End(Err(Refusal::OwnBudget));
+        }
+        if group.keepers.len() < COPIES {
+            return if cx.informed {
+                Next::End(Err(Refusal::TooFewStores))
+            } else {
+                Next::Retry(now + PAUSE)
+            };
+        }
+        if self.quorum.view() != Some(group.view) {
+            if is_scattered(cx.net.directory, work) {
+                return Next::End(Err(Refusal::StaleView));
+            }
+            (self.quorum, self.suspect) = (Quorum::new(group, work, whom), None);
+            for (slot, id) in (0..).zip(&group.keepers) {
+                if let Some(reason) = bars.forbids(now, id, work.is_read()) {
+                    let (word, via) = (Word::FirstHand, LOCAL);
+                    self.quorum.take_failure(Failed { slots: 1 << slot, reason, word, via });
+                }
+            }
+        }
+        let mut slots = self.quorum.candidates(|slot, id| {
+            let unmarked = matches!(whom, Whom::Prefer(marks) if marks.get(id).is_none());
+            (cx.doubts(id), unmarked, usize::from(slot) >= COPIES, *id != cx.id)
+        });
+        if self.quorum.is_hopeless() {
+            return self.give_up(strained);
+        }
+        if slots.is_empty() {
+            return Next::Retry(now + self.pause(now));
+        }
+        let barred = |slot: &u8| bars.has(&self.quorum.id(*slot), work.is_read());
+        let trial = slots.iter().take(self.quorum.lacking()).any(barred);
+        if trial {
+            slots = slots.iter().take(self.quorum.lacking()).copied().filter(barred).collect();
+        }
+        if self.attempts == 0 {
+            self.started = now;
+        } else if !self.trial
+            && let Some(next) = self.pay_for_retry(cx, strained)
+        {
+            return next;
+        }
+        self.trial = trial && self.attempts < QUICK_ATTEMPTS;
+        let order =
+            self.order(cx, &slots, Attempt { view: group.view, nonce: nonce.to_le_bytes() });
+        (self.attempts, self.attempted) = (self.attempts.saturating_add(1), now);
+        self.failure = Some(Evidence::Dropped);
+        cx.transfer.order(&mut cx.net, Ticket { errand: number, view: group.view }, order);
+        Next::Outcomes
     }
 
-    pub fn shun(&mut self, link: LinkId) {
+    /// Returns what to do instead, if it may not try again now.
+    fn pay_for_retry(&mut self, cx: &mut Context, strained: bool) -> Option<Next> {
+        let (now, cause) = (cx.net.now, self.quorum.cause());
+        if cx.transfer.may_retry() {
+            self.spent = self.spent.saturating_add(1);
+        } else if cause.is_some_and(is_rebuff) {
+            self.rebuffs += if cause.is_some_and(Refusal::is_for_load) { 1 } else { MAX_REBUFFS };
+            let spent = self.rebuffs >= MAX_REBUFFS;
+            return Some(if spent { self.give_up(strained) } else { Next::Retry(now + PAUSE) });
+        } else {
+            // With no budget, the time between attempts doubles.
+            let least = if strained { 4 * MAX_PAUSE } else { MAX_PAUSE };
+            if now - self.attempted < least.max(self.attempted - self.started) {
+                return Some(Next::Retry(now + self.pause(now)));
+            }
+        }
+        cx.net.counters.retries += 1;
+        None
+    }
+
+    fn order(&mut self, cx: &mut Context, mut slots: &[u8], attempt: Attempt) -> Order {
+        let (first, Task { work, lane, probes, .. }) = (self.attempts == 0, &mut self.task);
+        let lacking = if probes.is_some() && !first { 1 } else { self.quorum.lacking() };
+        let need = lacking.min(slots.len());
+        if let Work::Read(read) = work {
+            let fresh = self.quorum.copies(GROUP).next().is_none();
+            // With one spare at most, a relay cannot choose a quorum in which it alone is a home.
+            slots = &slots[..slots.len().min(need + 1)];
+            // One sender will do where the keepers probably agree: a home, before any has answered.
+            let homes = slots[..need].iter().filter(|&&slot| usize::from(slot) < COPIES && fresh);
+            let nearest = |id: &NodeId| {
+                let turn =
+                    id.prefix().wrapping_mul(u64::from(u32::from_le_bytes(attempt.nonce)) | 1);
+                (*id != cx.id, cx.net.links.ready_to(id).is_none(), turn)
+            };
+            let sender = homes.map(|&slot| self.quorum.id(slot)).min_by_key(nearest);
+            read.only = read.only.and(sender.as_ref().map(ShortId::from));
+        }
+        let subject = Subject::of(work);
+        let leg = |&slot: &u8| {
+            let id = self.quorum.id(slot);
+            let (keeper, key) = (ShortId::from(&id), cx.keys.get(cx.identity, &id)?);
+            Some(Leg { slot, keeper, lock: key.proof(subject, keeper, attempt).lock() })
+        };
+        let legs: Legs = slots.iter().filter_map(leg).collect();
+        // Ways that failed early get another turn, since they may be the only ones.
+        if self.attempts % (QUICK_ATTEMPTS + 1) == QUICK_ATTEMPTS {
+            self.avoid.retain(|link| Some(*link) == *probes);
+        }
+        let through = probes.filter(|_| first);
+        let relays = if through.is_some() { 2 } else { MAX_RELAYS };
+        let ways = Ways { lane: *lane, relays, avoid: self.avoid.clone(), detour: !first, through };
+        Order { attempt, work: work.clone(), need: need.min(legs.len()) as u8, legs, ways }
+    }
+
+    /// Returns whether it now has its quorum.
+    pub fn on_proven(
+        &mut self,
+        cx: &mut Context,
+        bars: &mut Bars,
+        proven: Proven,
+        strained: bool,
+    ) -> bool {
+        let (slot, asked, hops, queued) =
+            (proven.leg.slot, proven.asked, proven.hops, proven.queued);
+        let key = cx.keys.get(cx.identity, &self.quorum.id(slot)).expect("it made the lock");
+        if let Err(reason) = self.quorum.take_proof(cx.net.now, &self.task.work, &key, proven) {
+            self.on_failed(
+                cx,
+                bars,
+                Failed { slots: 1 << slot, reason, word: Word::Hearsay, via: LOCAL },
+            );
+            return false;
+        }
+        bars.on_served(&self.quorum.id(slot), self.task.work.is_read());
+        (self.hops, self.queued) = (self.hops.max(hops), self.queued.max(queued));
+        self.failure.take_if(|_| hops > 0 && asked >= self.attempted);
+        // A relay that was only slow has now brought the proof itself.
+        self.suspect.take_if(|it| asked < it.2);
+        let done = self.quorum.lacking() == 0 || self.task.probes.is_some();
+        if done && self.queued.is_zero() {
+            cx.transfer.refund(self.spent);
+        }
+        if let Some((relay, evidence, failed)) = self.suspect.filter(|_| done && !strained)
+            && asked - failed < ALIBI
+            && let Some(link) = cx.net.links.get(relay)
+        {
+            cx.net.ledger.observe(cx.net.now, link.account, evidence);
+        }
+        done
+    }
+
+    pub fn on_failed(&mut self, cx: &mut Context, bars: &mut Bars, mut failed: Failed) {
+        if let Some(evidence) = self.failure.as_mut().filter(|_| failed.via != LOCAL) {
+            let flat = failed.reason == Refusal::Unreachable && *evidence != Evidence::Busy;
+            *evidence = if flat { Evidence::Refused } else { Evidence::Busy };
+        }
+        if failed.reason == Refusal::Relinking {
+            failed.reason = Refusal::Unreachable;
+        }
+        // A detour to an overloaded keeper would only spend the relay's standing with it.
+        if matches!(failed.reason.party(), Party::Asker | Party::Relay) {
+            self.shun(failed.via);
+        }
+        if failed.reason == Refusal::CatchingUp && failed.slots.is_power_of_two() {
+            let keeper = self.quorum.id(failed.slots.trailing_zeros() as u8);
+            cx.transfer.doubt(cx.net.now, ShortId::from(&keeper), Some(failed.reason));
+        }
+        self.quorum.take_failure(failed);
+        if failed.reason.is_for_allowance() {
+            self.failure = None;
+            for slot in
+                (0..GROUP as u8).filter(|&it| failed.slots >> it & 1 == 1 && self.quorum.is_out(it))
+            {
+                bars.on_refused(
+                    cx.net.now,
+                    &self.quorum.id(slot),
+                    self.task.work.is_read(),
+                    failed.reason,
+                );
+            }
+        }
+    }
+
+    /// The attempt has ended without a quorum.
+    pub fn on_over(&mut self, cx: &mut Context, over: Over, strained: bool) -> Next {
+        let now = cx.net.now;
+        self.quorum.take_late(over.late, over.relay.is_none());
+        if !over.sent && self.spent > 0 && self.attempts > 1 {
+            self.spent -= 1;
+            cx.transfer.refund(1);
+        }
+        if let Some(relay) = over.relay {
+            self.shun(relay);
+            let position = self.task.work.topic().prefix();
+            let last_hop =
+                cx.net.links.get(relay).is_some_and(|it| it.cell.distance(position) == 0);
+            // One keeper that fails may be at fault itself.
+            if let Some(evidence) =
+                self.failure.filter(|_| last_hop && over.sent && self.quorum.lacking() > 1)
+            {
+                self.suspect.get_or_insert((relay, evidence, now));
+            }
+        }
+        let rebuffed = over.late == 0 && self.quorum.cause().is_some_and(is_rebuff);
+        self.rebuffs += u8::from(rebuffed) << u8::from(strained);
+        if self.quorum.is_hopeless() || self.rebuffs >= MAX_REBUFFS {
+            return self.give_up(strained);
+        }
+        let quick = over.late != 0 || self.attempts < QUICK_ATTEMPTS && (over.sent || !rebuffed);
+        Next::Retry(if quick { now } else { now + self.pause(now) })
+    }
+
+    /// Keepers that have said nothing are taken for overloaded if most others are.
+    pub fn give_up(&self, strained: bool) -> Next {
+        let silence = if strained { Refusal::Overloaded } else { Refusal::Unreachable };
+        Next::End(Err(self.quorum.cause_if_silence_is(silence).unwrap_or(silence)))
+    }
+
+    fn pause(&self, now: Instant) -> Duration {
+        ((now - self.started) / 4).clamp(PAUSE, MAX_PAUSE)
+    }
+
+    fn shun(&mut self, link: LinkId) {
         if link != LOCAL && !self.avoid.contains(&link) {
             if self.avoid.is_full() {
                 self.avoid.remove(0);
@@ -204,35 +331,9 @@ impl Errand {
             self.avoid.push(link);
         }
     }
+}
 
-    pub fn bar(&mut self, slots: u8, debt: Refusal) {
-        self.debt = self.debt.filter(|&it| it == Refusal::OverQuota).or(Some(debt));
-        self.meet(slots, Obstacle::Debt);
-    }
-
-    /// Notes a refusal for our allowance or our budget, unless it has met a graver one.
-    pub fn exceed(&mut self, reason: Refusal) {
-        if self.reason != Refusal::OverAllowance {
-            self.reason = reason;
-        }
-    }
-
-    pub fn meet(&mut self, slots: u8, obstacle: Obstacle) {
-        self.in_slots(slots).for_each(|it| it.obstacle = it.obstacle.or(Some(obstacle)));
-    }
-
-    /// Why it failed. Debt is the cause only if a quorum was to be had without it.
-    pub fn cause(&self) -> Refusal {
-        let willing = self.count(|it| {
-            let barred = it.obstacle == Some(Obstacle::Debt) && it.state != State::Out;
-            let expected = it.state == State::Pending && it.obstacle.is_none();
-            it.proven.is_some() || barred || expected
-        });
-        self.debt.filter(|_| willing >= self.need).unwrap_or(self.reason)
-    }
-
-    pub fn is_hopeless(&self) -> bool {
-        let possible = self.count(|keeper| keeper.state != State::Out);
-        self.rebuffs >= MAX_REBUFFS || (!self.keepers.is_empty() && possible < self.need)
-    }
+/// Whether waiting a few seconds would not cure it.
+fn is_rebuff(reason: Refusal) -> bool {
+    reason.is_for_debt() || reason.is_for_load() || reason.is_lasting()
 }

@@ -5,32 +5,34 @@
 
 mod bars;
 mod errand;
-mod hedge;
+mod errands;
+mod gate;
 mod history;
-mod pace;
+mod portion;
 mod probe;
 mod publish;
 mod quorum;
-mod shed;
+mod sessions;
 
 use std::collections::VecDeque;
 use std::time::Duration;
 
 use arrayvec::ArrayVec;
-use base::{COPIES, Identity, Instant, Key, Message, NodeId, Now, Record, Refusal, Stamp};
+use base::{COPIES, GROUP, Identity, Instant, Key, Message, NodeId, Now, Record, Refusal, Stamp};
 use base::{Topic, TopicId};
 use ledger::Lane;
 
-use self::errand::{Errand, Purpose, Whom};
+use self::errand::{Errand, Task};
+use self::errands::Errands;
 pub use self::history::{Answer, Cut, Reader};
-use self::history::{History, Outlook};
+use self::history::{History, Outlook, Paging};
 use self::publish::{Bundler, Publish};
-use self::quorum::Errands;
+use self::quorum::Whom;
 pub use self::quorum::read_quorum;
-use self::shed::Sessions;
+use self::sessions::Sessions;
 use crate::api::{Call, Counters, DEADLINE, Page, Published, Reply, Start};
 use crate::machine::LinkId;
-use crate::transfer::{Net, Outcome, Owner, Transfer, Unanswered};
+use crate::transfer::{Failed, Net, Outcome, Ticket, Transfer};
 use crate::wire::bundle::Bundle;
 use crate::wire::cursor::Marks;
 use crate::wire::frame::{Finding, Read, Work};
@@ -40,6 +42,8 @@ use crate::wire::proof::KeyCache;
 pub struct Context<'a> {
     pub id: NodeId,
     pub wall: Stamp,
+    /// The directory is the network's, and not one that has yet to be fetched.
+    pub informed: bool,
     pub net: Net<'a>,
     pub transfer: &'a mut Transfer,
     pub identity: &'a Identity,
@@ -48,7 +52,7 @@ pub struct Context<'a> {
 
 impl Context<'_> {
     fn doubts(&self, keeper: &NodeId) -> bool {
-        self.transfer.doubts(self.net.now, self.net.links, self.net.ledger, keeper.into())
+        self.transfer.doubts(self.net.links, self.net.ledger, keeper.into())
     }
 }
 
@@ -77,9 +81,19 @@ pub enum Action {
     Reconcile(NodeId),
 }
 
+/// Who waits for an errand.
+enum Purpose {
+    /// One call for each record.
+    Publish(Vec<Call>),
+    History(Box<Paging>),
+    /// Another part, with its ticket.
+    Inquiry(u64),
+    Probe,
+}
+
 pub struct Client {
     rng: fastrand::Rng,
-    errands: Errands,
+    errands: Errands<Purpose>,
     bundler: Bundler,
     history: History,
     sessions: Sessions,
@@ -89,14 +103,14 @@ pub struct Client {
 }
 
 impl Client {
-    pub fn new(id: NodeId, mut rng: fastrand::Rng) -> Self {
+    pub fn new(mut rng: fastrand::Rng) -> Self {
         let (bundler, history, sessions, delay, actions) = Default::default();
-        let errands = Errands::new(id, rng.fork());
+        let errands = Errands::new(rng.u32(..));
         Self { rng, errands, bundler, history, sessions, delay, actions }
     }
 
     pub fn publish(&mut self, cx: &mut Context, call: Call, record: Record) {
-        self.sessions.on_request(cx.net.now, call.session);
+        self.sessions.on_request(cx.net.now, call.user());
         if let Err(reason) = self.admit(cx, record.topic()) {
             cx.net.counters.publishes_refused += 1;
             return self.reply(call, Reply::Published(Err(reason)));
@@ -117,7 +131,7 @@ impl Client {
         feeding: Marks,
     ) {
         if let Reader::User { call, .. } = reader {
-            self.sessions.on_request(cx.net.now, call.session);
+            self.sessions.on_request(cx.net.now, call.user());
         }
         match self.admit(cx, topic.id()) {
             Ok(()) => self.in_history(cx, |it, at| it.read(at, reader, topic, extent, feeding)),
@@ -140,7 +154,8 @@ impl Client {
         until: Instant,
     ) {
         let (work, whom) = (Work::Read(Box::new(read)), Whom::Exactly(vec![keeper]));
-        self.start(cx, Errand::new(Purpose::Inquiry(ticket), work, whom, until));
+        let task = self.task(cx, work, whom, until, None);
+        self.errands.start(cx, Purpose::Inquiry(ticket), task);
     }
 
     /// Gives a neighbour work, to see whether it does it.
@@ -151,7 +166,8 @@ impl Client {
         };
         cx.net.counters.probes += 1;
         let work = Work::Store(decoy.into());
-        self.start(cx, Errand::new(Purpose::Probe(link), work, Whom::Any, cx.net.now + patience));
+        let task = self.task(cx, work, Whom::Any, cx.net.now + patience, None);
+        self.errands.start(cx, Purpose::Probe, Task { probes: Some(link), ..task });
     }
 
     /// Takes a live message, which a later page then need not be sent.
@@ -159,22 +175,15 @@ impl Client {
         self.history.offer(topic, message);
     }
 
-    pub fn handle_outcome(&mut self, cx: &mut Context, Outcome { owner, via, result }: Outcome) {
-        if let Owner::Errand { number, view } = owner {
-            self.errands.on_errand_outcome(cx, number, view, via, result);
+    pub fn handle_outcome(&mut self, cx: &mut Context, ticket: Ticket, outcome: Outcome) {
+        if let Outcome::Failed(Failed { reason: Refusal::StaleView, via, .. }) = outcome {
+            self.actions.extend(cx.net.links.get(via).map(|link| Action::Reconcile(link.peer)));
         }
-    }
-
-    pub fn handle_stranded(&mut self, cx: &mut Context, link: LinkId, ask: Unanswered) {
-        self.errands.on_stranded(cx, link, ask);
+        self.errands.handle_outcome(cx, ticket, outcome);
     }
 
     pub fn handle_delay(&mut self, delay: Duration) {
         self.delay = delay;
-    }
-
-    pub fn handle_shortage(&mut self, now: Instant, trip: Duration) {
-        self.errands.on_shortage(now, trip);
     }
 
     /// Whether most of this node's own work has lately met long queues, here or on its way.
@@ -195,60 +204,70 @@ impl Client {
 
     /// Call twice a second.
     pub fn tick(&mut self, now: Instant) {
-        self.errands.table.shrink();
-        self.errands.origin.tick();
+        self.errands.tick(now);
         self.history.tick(now);
     }
 
     /// Does one piece of the work that calls have left, and returns whether there was any. `given`
     /// says whether a stream has had a message.
     pub fn step(&mut self, cx: &mut Context, given: &dyn Fn(Call, Key) -> bool) -> bool {
-        if let Some((errand, result)) = self.errands.ended.pop_front() {
-            self.conclude(cx, errand, result, given);
+        if let Some((purpose, errand, result)) = self.errands.poll() {
+            self.conclude(cx, purpose, errand, result, given);
         } else if let Some(action) = self.history.poll() {
             match action {
                 history::Action::Ask { paging, read, whom, deadline } => {
-                    let errand =
-                        Errand::new(Purpose::History(paging), Work::Read(read), whom, deadline);
-                    self.start(cx, errand);
+                    let task = self.task(cx, Work::Read(read), whom, deadline, paging.call());
+                    // A page's later rounds do not wait, since refusing them would waste the first.
+                    let task = Task { gated: paging.is_new(), ..task };
+                    self.errands.start(cx, Purpose::History(paging), task);
                 }
-                history::Action::Doubt(keeper) => cx.transfer.doubt(cx.net.now, &keeper),
+                history::Action::Doubt(keeper) => {
+                    cx.transfer.doubt(cx.net.now, (&keeper).into(), None)
+                }
                 history::Action::Answer(reader, page) => self.answer(cx, reader, page),
             }
-        } else if !self.errands.start_waiting_errand(cx) {
-            self.errands.drop_lapsed_timers();
-            return false;
+        } else {
+            return self.errands.start_waiting(cx);
         }
         true
     }
 
     pub fn poll(&mut self) -> Option<Action> {
-        self.actions.pop_front().or_else(|| self.errands.stale.pop().map(Action::Reconcile))
+        self.actions.pop_front()
     }
 
     /// Whether to take a user's request. Each user has a rate, so a hot topic needs no haste here.
     fn admit(&mut self, cx: &mut Context, topic: TopicId) -> Result<(), Refusal> {
         cx.transfer.note(topic);
-        cx.net.ledger.bears(cx.net.now, None, Lane::Ordinary, self.delay)
+        cx.net
+            .ledger
+            .bears(cx.net.now, None, Lane::Ordinary, self.delay)
+            .map_err(|_| Refusal::Backlogged)
     }
 
     /// The lane of this node's own work, which a user's `call` may be waiting for.
     fn lane(&self, cx: &Context, topic: TopicId, call: Option<Call>) -> Lane {
-        let busy = call.is_some_and(|call| self.sessions.is_busy(cx.net.now, call.session));
+        let busy = call.is_some_and(|call| self.sessions.is_busy(cx.net.now, call.user()));
         if busy { Lane::Hot } else { cx.transfer.lane(topic) }
     }
 
-    fn start(&mut self, cx: &mut Context, mut errand: Errand) {
-        errand.lane = self.lane(cx, errand.work.topic(), errand.purpose.call());
-        self.errands.start(cx, errand);
+    fn task(
+        &self,
+        cx: &Context,
+        work: Work,
+        whom: Whom,
+        deadline: Instant,
+        call: Option<Call>,
+    ) -> Task {
+        let lane = self.lane(cx, work.topic(), call);
+        Task { work, whom, lane, deadline, gated: false, probes: None }
     }
 
     fn start_publish(&mut self, cx: &mut Context, publish: Publish, deadline: Instant) {
         let Publish { calls, bundle, lane } = publish;
-        let mut errand =
-            Errand::new(Purpose::Publish(calls), Work::Store(bundle), Whom::Any, deadline);
-        errand.lane = lane;
-        self.errands.start(cx, errand);
+        let (work, whom) = (Work::Store(bundle), Whom::Any);
+        let task = Task { work, whom, lane, deadline, gated: true, probes: None };
+        self.errands.start(cx, Purpose::Publish(calls), task);
     }
 
     fn in_history(&mut self, cx: &Context, call: impl FnOnce(&mut History, &Outlook)) {
@@ -265,20 +284,21 @@ impl Client {
     fn conclude(
         &mut self,
         cx: &mut Context,
-        mut errand: Errand,
+        purpose: Purpose,
+        errand: Errand,
         result: Result<(), Refusal>,
         given: &dyn Fn(Call, Key) -> bool,
     ) {
-        match errand.purpose {
-            Purpose::Publish(ref calls) => self.on_published(cx, calls, &errand, result),
+        match purpose {
+            Purpose::Publish(calls) => self.on_published(cx, &calls, &errand, result),
             Purpose::History(paging) => self.in_history(cx, |history, at| {
-                history.handle_findings(at, paging, errand.findings, result, given)
+                history.handle_findings(at, paging, errand.quorum.into_findings(), result, given)
             }),
             Purpose::Inquiry(ticket) => {
-                let finding = errand.findings.pop().map(|it| Box::new(it.1));
+                let finding = errand.quorum.into_findings().pop().map(|it| Box::new(it.1));
                 self.actions.push_back(Action::Inquired { ticket, finding });
             }
-            Purpose::Probe(_) => {}
+            Purpose::Probe => {}
         }
     }
 
@@ -289,36 +309,33 @@ impl Client {
         errand: &Errand,
         result: Result<(), Refusal>,
     ) {
-        let Work::Store(bundle) = &errand.work else { unreachable!("a publish stores") };
+        let Work::Store(bundle) = &errand.task.work else { unreachable!("a publish stores") };
         // One record can bring these on a whole bundle, so each gets a try of its own.
         if let Err(Refusal::Full | Refusal::BadClock | Refusal::StaleView) = result
             && bundle.len() > 1
-            && cx.net.now < errand.deadline
+            && cx.net.now < errand.task.deadline
         {
             for (&call, record) in calls.iter().zip(bundle.iter()) {
                 let (calls, bundle) = (vec![call], record.clone().into());
                 self.start_publish(
                     cx,
-                    Publish { calls, bundle, lane: errand.lane },
-                    errand.deadline,
+                    Publish { calls, bundle, lane: errand.task.lane },
+                    errand.task.deadline,
                 );
             }
             return;
         }
-        let copies = |ranks| {
-            let keepers = errand.keepers.iter().take(ranks);
-            keepers.filter(|keeper| keeper.proven.is_some()).map(|keeper| keeper.id)
-        };
         if result.is_ok() {
-            let took = cx.net.now - (errand.deadline - DEADLINE);
+            let took = cx.net.now - (errand.task.deadline - DEADLINE);
             count_publishes(cx.net.counters, calls.len() as u64, errand.hops, took);
             self.bundler.on_acknowledged(cx.net.now, bundle);
-            let (bundle, homes) = (bundle.clone(), copies(COPIES).collect());
+            let (bundle, homes) = (bundle.clone(), errand.quorum.copies(COPIES).collect());
             self.actions.push_back(Action::Stored { bundle, homes });
         } else {
             cx.net.counters.publishes_refused += calls.len() as u64;
         }
-        let published = result.map(|()| Published { copies: copies(usize::MAX).collect() });
+        let published =
+            result.map(|()| Published { copies: errand.quorum.copies(GROUP).collect() });
         calls.iter().for_each(|&call| self.reply(call, Reply::Published(published.clone())));
     }
 

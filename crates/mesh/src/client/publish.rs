@@ -7,7 +7,7 @@ use base::{Instant, Map, Record};
 use ledger::Lane;
 use membership::Directory;
 
-use super::shed::Portion;
+use super::portion::Portion;
 use crate::api::Call;
 use crate::wire::bundle::{Bundle, Filling};
 use crate::wire::frame::Work;

@@ -7,15 +7,16 @@ use crate::api::{Call, Page, Start};
 use crate::client::{Action, Client, Context, Cut, Reader};
 use crate::machine::LinkId;
 use crate::streams::Streams;
-use crate::transfer::{Net, Outcome, Unanswered};
+use crate::transfer::{Net, Outcome, Ticket};
 use crate::wire::cursor::Marks;
 use crate::wire::frame::Read;
 
 impl Core {
     fn client(&mut self) -> (&mut Client, Context<'_>, &Streams) {
+        let informed = self.gossip.is_synced() || self.is_founder();
         let Self { id, now, links, gossip, ledger, counters, transfer, identity, keys, .. } = self;
         let net = Net { now: now.instant, links, directory: gossip.directory(), ledger, counters };
-        let cx = Context { id: *id, wall: now.wall, net, transfer, identity, keys };
+        let cx = Context { id: *id, wall: now.wall, informed, net, transfer, identity, keys };
         (&mut self.client, cx, &self.streams)
     }
 
@@ -48,14 +49,9 @@ impl Core {
         self.client.tick(self.now.instant);
     }
 
-    pub(super) fn client_on_outcome(&mut self, outcome: Outcome) {
+    pub(super) fn client_on_outcome(&mut self, ticket: Ticket, outcome: Outcome) {
         let (client, mut cx, _) = self.client();
-        client.handle_outcome(&mut cx, outcome);
-    }
-
-    pub(super) fn client_on_stranded(&mut self, link: LinkId, ask: Unanswered) {
-        let (client, mut cx, _) = self.client();
-        client.handle_stranded(&mut cx, link, ask);
+        client.handle_outcome(&mut cx, ticket, outcome);
     }
 
     pub(super) fn on_publish(&mut self, call: Call, record: Record) {

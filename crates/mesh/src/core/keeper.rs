@@ -10,9 +10,9 @@ use super::Core;
 use super::saved::Shelf;
 use crate::api::{Call, Reply};
 use crate::keeper::{Action, Host};
-use crate::link::{LOCAL, Links};
+use crate::link::Links;
 use crate::machine::{LinkId, Output};
-use crate::transfer::{Leg, Order, Transfer};
+use crate::transfer::{Served, Service, Transfer};
 use crate::wire::frame::{Frame, KeeperNote, Work};
 use crate::wire::proof::{KeyCache, SharedKey};
 
@@ -59,7 +59,7 @@ impl Core {
             }
             Action::SaveCount(value) => self.save(Shelf::Retention, &[], Some(value)),
             Action::Send(peer, note) => self.send_to(&peer, Frame::Keeper(Box::new(note))),
-            Action::Served(outcome) => self.transfer.finish(outcome),
+            Action::Served(served) => self.on_served(served),
             Action::Stored { topic, record, arrived } => {
                 self.counters.copies_stored += 1;
                 self.streams.handle_stored(self.now.instant, topic, &record, arrived);
@@ -114,18 +114,18 @@ impl Core {
         }
     }
 
-    /// Does the leg of `order` that names this node.
-    pub(super) fn serve(&mut self, order: Order, leg: Leg) {
-        let queued = match order.work {
-            Work::Store(_) => self.feed_queue(order.work.topic()),
+    pub(super) fn serve(&mut self, service: Service) {
+        let queued = match service.work {
+            Work::Store(_) => self.feed_queue(service.work.topic()),
             Work::Read(_) => Duration::ZERO,
         };
         let Self { keeper, now, identity, keys, links, ledger, transfer, .. } = self;
         let Some(keeper) = keeper else {
-            return transfer.fail(order.owner, LOCAL, 1 << leg.slot, Refusal::StaleView);
+            let (owner, slot) = (service.owner, service.leg.slot);
+            return self.on_served(Served { owner, slot, result: Err(Refusal::StaleView) });
         };
         let mut host = Surroundings { identity, keys, links, ledger, transfer };
-        keeper.serve(*now, &mut host, order, leg, queued);
+        keeper.serve(*now, &mut host, &service, queued);
     }
 
     /// Reads the log for the streams.

@@ -141,7 +141,7 @@ impl Core {
         let twin = Twin::new(now, setup.seed, elsewhere);
         let mut rng = fastrand::Rng::with_seed(setup.seed);
         let transfer = Transfer::new(id, setup.credential.is_some(), charter.clone(), rng.fork());
-        let client = Client::new(id, rng.fork());
+        let client = Client::new(rng.fork());
         let config = crate::overlay::Config {
             id,
             charter,
@@ -220,7 +220,6 @@ impl Core {
                 self.overlay(|overlay, cx| overlay.on_link_up(cx, link, peer, address, dialed))
             }
             Input::LinkDown { link } => self.overlay(|overlay, cx| overlay.on_link_down(cx, link)),
-            Input::Shortage { trip } => self.client.handle_shortage(now, trip),
             Input::Overdue { link, overdue } => self.on_overdue(link, overdue),
             Input::DialFailed { address } => self.overlay.on_dial_failed(now, address),
             Input::Frame { link, frame } => self.on_frame(link, frame),
@@ -239,7 +238,6 @@ impl Core {
         if !self.links.on_heard(self.now.instant, id) {
             return self.overlay(|overlay, cx| overlay.on_early_frame(cx, id, frame));
         }
-        self.transfer_on_heard(id);
         match frame {
             Frame::Request(_) | Frame::Done { .. } | Frame::Refused { .. } => {
                 self.transfer_on_frame(id, frame)

@@ -8,7 +8,7 @@ use ledger::Lane;
 use super::Core;
 use crate::link::Link;
 use crate::machine::LinkId;
-use crate::transfer::{Action, Net, Order, Transfer};
+use crate::transfer::{Action, Net, Served, Transfer};
 use crate::wire::frame::Frame;
 
 impl Core {
@@ -18,15 +18,11 @@ impl Core {
     }
 
     pub(super) fn transfer_step(&mut self) -> bool {
-        let (transfer, mut net) = self.transfer();
-        let Some(action) = transfer.poll(&mut net) else { return false };
+        let Some(action) = self.transfer.poll() else { return false };
         match action {
             Action::Send { link, frame } => self.send(link, frame),
-            Action::Serve { owner, attempt, work, leg } => {
-                self.serve(Order { owner, attempt, work: &work }, leg)
-            }
-            Action::Outcome(outcome) => self.client_on_outcome(outcome),
-            Action::Stranded(link, ask) => self.client_on_stranded(link, ask),
+            Action::Serve(service) => self.serve(service),
+            Action::Outcome(ticket, outcome) => self.client_on_outcome(ticket, outcome),
             Action::Dead(link) => self.streams_on_stall(link),
         }
         true
@@ -50,8 +46,8 @@ impl Core {
         let (transfer, net) = &mut self.transfer();
         match frame {
             Frame::Request(request) => transfer.handle_request(net, link, request),
-            Frame::Done { id, slot, relays, queued, proof, reading, .. } => {
-                transfer.handle_done(net, link, (id, slot), (relays, queued), proof, reading)
+            Frame::Done { id, slot, relays, queued, grant, proof, reading } => {
+                transfer.handle_done(net, link, (id, slot), (relays, queued, grant), proof, reading)
             }
             Frame::Refused { id, slots, reason } => {
                 transfer.handle_refused(net, link, (id, slots), reason)
@@ -60,13 +56,9 @@ impl Core {
         }
     }
 
-    pub(super) fn transfer_on_heard(&mut self, id: LinkId) {
-        self.transfer.handle_heard(id);
-    }
-
     pub(super) fn on_overdue(&mut self, link: LinkId, overdue: bool) {
-        let (transfer, net) = self.transfer();
-        transfer.handle_overdue(&net, link, overdue);
+        let (transfer, mut net) = self.transfer();
+        transfer.handle_overdue(&mut net, link, overdue);
     }
 
     pub(super) fn on_delay(&mut self, link: Option<LinkId>, lane: Lane, delay: Duration) {
@@ -79,5 +71,10 @@ impl Core {
     pub(super) fn transfer_link_down(&mut self, id: LinkId, link: &Link) {
         let (transfer, mut net) = self.transfer();
         transfer.handle_link_down(&mut net, id, link);
+    }
+
+    pub(super) fn on_served(&mut self, served: Served) {
+        let (transfer, mut net) = self.transfer();
+        transfer.handle_served(&mut net, served);
     }
 }

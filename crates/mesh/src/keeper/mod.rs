@@ -28,7 +28,7 @@ pub use self::serve::Host;
 use self::writes::Writes;
 use crate::api::StoreStatus;
 use crate::machine::StoreSetup;
-use crate::transfer::Outcome;
+use crate::transfer::Served;
 use crate::window::Window;
 use crate::wire::arrival::original;
 use crate::wire::frame::KeeperNote;
@@ -46,7 +46,7 @@ pub enum Action {
     SaveCount(Vec<u8>),
     Send(NodeId, KeeperNote),
     /// A leg that [`Keeper::serve`] took has ended.
-    Served(Outcome),
+    Served(Served),
     /// A message is on disk. No mark has passed it yet.
     Stored {
         topic: TopicId,

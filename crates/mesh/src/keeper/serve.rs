@@ -15,7 +15,7 @@ use super::{Action, Keeper, Lookup};
 use crate::api::{MAX_AHEAD, MAX_BEHIND};
 use crate::link::LOCAL;
 use crate::machine::LinkId;
-use crate::transfer::{Failed, Leg, Order, Outcome, Owner, Proven};
+use crate::transfer::{Leg, Owner, Proven, Served, Service};
 use crate::wire::bundle::Bundle;
 use crate::wire::frame::{Read, Reading, Work};
 use crate::wire::proof::{Proof, SharedKey, Subject};
@@ -50,17 +50,10 @@ pub struct Duty {
 }
 
 impl Keeper {
-    /// Does the leg of `order` that names this node. It ends in one [`Action::Served`]. `queued` is
+    /// It ends in one [`Action::Served`]. `queued` is
     /// the queue that a publish will join on its way to subscribers.
-    pub fn serve(
-        &mut self,
-        now: Now,
-        host: &mut impl Host,
-        order: Order,
-        leg: Leg,
-        queued: Duration,
-    ) {
-        let result = self.accept(now.instant, host, order, leg).and_then(|duty| match order.work {
+    pub fn serve(&mut self, now: Now, host: &mut impl Host, service: &Service, queued: Duration) {
+        let result = self.accept(now.instant, host, service).and_then(|duty| match &service.work {
             Work::Store(bundle) => self.store(now, host, Duty { queued, ..duty }, bundle),
             Work::Read(read) => self.read(now, host, duty, read),
         });
@@ -70,8 +63,8 @@ impl Keeper {
                 .condition
                 .fault
                 .or(self.save_fault)
-                .filter(|_| reason == Refusal::CatchingUp && !order.work.is_read());
-            self.refuse(order.owner, leg, fault.map_or(reason, refusal_for_fault));
+                .filter(|_| reason == Refusal::CatchingUp && !service.work.is_read());
+            self.refuse(service.owner, service.leg, fault.map_or(reason, refusal_for_fault));
         }
     }
 
@@ -79,10 +72,9 @@ impl Keeper {
         &self,
         now: Instant,
         host: &mut impl Host,
-        order: Order,
-        leg: Leg,
+        service: &Service,
     ) -> Result<Duty, Refusal> {
-        let Order { owner, attempt, work } = order;
+        let &Service { owner, attempt, ref work, leg } = service;
         let (topic, view) = (work.topic(), attempt.view);
         let admitted = |access| self.replica.admits(access, topic.prefix(), view).map(|()| access);
         let access = match work {
@@ -202,13 +194,13 @@ impl Keeper {
         };
         let terms = self.replica.terms(duty.access, duty.topic.prefix());
         let proof = duty.key.dated(duty.proof, duty.arrived, terms);
-        let result = Ok(Proven { leg, proof, reading, asked: since, queued, relays: 0 });
-        self.actions.push_back(Action::Served(Outcome { owner, via: LOCAL, result }));
+        let result = Ok(Proven { leg, proof, reading, asked: since, queued, hops: 0 });
+        self.actions.push_back(Action::Served(Served { owner, slot: leg.slot, result }));
     }
 
     pub(super) fn refuse(&mut self, owner: Owner, leg: Leg, reason: Refusal) {
-        let result = Err(Failed::new(1 << leg.slot, reason));
-        self.actions.push_back(Action::Served(Outcome { owner, via: LOCAL, result }));
+        let result = Err(reason);
+        self.actions.push_back(Action::Served(Served { owner, slot: leg.slot, result }));
     }
 }
 

@@ -10,7 +10,7 @@ use store::{Direction, MemoryDisk, Store};
 use super::*;
 use crate::api::RETENTION;
 use crate::machine::LinkId;
-use crate::transfer::{Leg, Order, Owner};
+use crate::transfer::{Leg, Owner, Service};
 use crate::wire::bundle::Filling;
 use crate::wire::frame::{Attempt, Finding, Found, Question, Read, Work};
 use crate::wire::proof::{SharedKey, Subject};
@@ -113,9 +113,7 @@ impl Rig {
                 Action::Send(peer, note) => self.find(peer).handle_note(now, from, note),
                 Action::Served(outcome) => {
                     let finding = |it: Box<crate::frame::Reading>| codec::decode(&it.body).unwrap();
-                    self.served.push(
-                        outcome.result.map(|it| it.reading.map(finding)).map_err(|it| it.reason),
-                    );
+                    self.served.push(outcome.result.map(|it| it.reading.map(finding)));
                 }
                 Action::Stored { topic, arrived, .. } => {
                     self.stored.push((arrived, keeper.mark(now.instant, topic, Stamp(0))))
@@ -142,11 +140,8 @@ impl Rig {
             (Attempt { view: self.view, nonce: [0; 4] }, (&self.keeper().id).into());
         let leg =
             Leg { slot: 0, keeper, lock: key.proof(Subject::of(&work), keeper, attempt).lock() };
-        let (order, now) = (
-            Order { owner: Owner::Errand { number: 0, view: self.view }, attempt, work: &work },
-            self.now,
-        );
-        self.keeper().serve(now, &mut Origin, order, leg, Duration::ZERO);
+        let (service, now) = (Service { owner: Owner::OWN, attempt, work, leg }, self.now);
+        self.keeper().serve(now, &mut Origin, &service, Duration::ZERO);
         self.drain();
     }
 

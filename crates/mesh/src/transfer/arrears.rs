@@ -34,7 +34,7 @@ impl Arrears {
             }
             other => return other,
         };
-        if excused { Refusal::Overloaded } else { Refusal::OverQuota }
+        if excused { reason } else { Refusal::OverQuota }
     }
 
     pub fn on_proof(&mut self) {
@@ -48,15 +48,13 @@ impl Arrears {
     }
 
     /// Whether to send it a request. While we are `saving`, a signature may be waiting for our disk.
-    pub fn may_ask(&mut self, now: Instant, saving: impl Fn() -> bool) -> bool {
+    pub fn may_ask(&mut self, now: Instant, saving: impl Fn() -> bool) -> Result<(), Refusal> {
         match &mut self.unserved {
-            _ if self.unsigned && saving() => false,
-            Some(until) if self.failed_its_last => {
-                let due = *until <= now;
-                *until = if due { now + RETRY } else { *until };
-                due
-            }
-            _ => true,
+            _ if self.unsigned && saving() => return Err(Refusal::NotSigning),
+            Some(until) if self.failed_its_last && now < *until => return Err(Refusal::NotServing),
+            Some(until) if self.failed_its_last => *until = now + RETRY,
+            _ => {}
         }
+        Ok(())
     }
 }

@@ -2,43 +2,37 @@
 
 use std::time::Duration;
 
-use base::{Instant, Refusal};
+use base::{Instant, Party, Refusal};
 use ledger::{Evidence, Lane};
 
-use super::backoff::Kind;
+use super::credit::{Kind, grant_of};
 use super::tariff::Tariff;
-use super::{Failed, Leg, Legs, Net, Order, Outcome, Owner, Proven, Transfer};
-use super::{blames_keeper, slots_of};
+use super::{Failed, Leg, Legs, Net, Proven, Timer, Transfer, Word, blames_keeper};
 use crate::link::LOCAL;
 use crate::machine::LinkId;
-use crate::wire::frame::{
-    Attempt, Frame, MAX_RELAYS, Path, Queued, Reading, Request, ShortId, Target, Work,
-};
+use crate::wire::frame::{Frame, Grant, MAX_RELAYS, Path, Queued, Reading, Request};
+use crate::wire::frame::{ShortId, Target};
 use crate::wire::proof::Proof;
 
 /// How long a proof can still earn. An honest neighbour has answered or refused long before.
 const ASK_LIFE: Duration = Duration::from_secs(15);
+/// Streams are dear to move, so they leave a stalled link only after this long.
+pub const DEAD: Duration = Duration::from_millis(400);
 
 /// A request that a neighbour has yet to answer in full.
 pub struct Ask {
     pub link: LinkId,
-    owner: Owner,
+    job: u64,
+    own: bool,
     legs: Legs,
     /// The places in `legs` that are still unanswered.
     open: u8,
-    proven: bool,
+    /// The proofs that we will pay for, and have paid for.
+    need: u8,
+    paid: u8,
     tariff: Tariff,
     kind: Kind,
     sent: Instant,
-    relayed: Option<(Attempt, Path, Work)>,
-}
-
-/// What is left of an [`Ask`].
-pub struct Unanswered {
-    pub owner: Owner,
-    pub legs: Legs,
-    /// What it takes to ask another relay, if this neighbour is one.
-    pub relayed: Option<(Attempt, Path, Work)>,
 }
 
 impl Ask {
@@ -46,86 +40,67 @@ impl Ask {
         self.tariff.weight()
     }
 
-    pub fn unanswered(&self) -> Unanswered {
-        let legs = self.legs_in(self.open).copied().collect();
-        Unanswered { owner: self.owner, legs, relayed: self.relayed.clone() }
+    /// The job's slots for those of `places` that are open.
+    fn slots(&self, places: u8) -> u8 {
+        let legs = self.legs.iter().zip(0..).filter(|(_, at)| (self.open & places) >> at & 1 == 1);
+        legs.fold(0, |slots, (leg, _)| slots | 1 << leg.slot)
     }
 
-    fn legs_in(&self, places: u8) -> impl Iterator<Item = &Leg> {
-        self.legs.iter().zip(0..).filter(move |(_, place)| places >> place & 1 == 1).map(|it| it.0)
-    }
-
-    /// Its kind, if the neighbour is the keeper itself, so that any overload is its own.
-    fn direct(&self) -> Option<Kind> {
-        (self.tariff.relays() == 0).then_some(self.kind)
-    }
-
-    /// Closes `places`, and returns the owner's slots for those that were open.
-    fn close(&mut self, places: u8) -> u8 {
-        let closing = self.open & places;
-        self.open &= !places;
-        self.legs_in(closing).fold(0, |slots, leg| slots | 1 << leg.slot)
+    fn is_direct(&self) -> bool {
+        self.tariff.relays() == 0
     }
 }
 
 impl Transfer {
-    pub fn ask(&mut self, net: &mut Net, id: LinkId, order: Order, legs: &[Leg], path: Path) {
-        let kind = Kind { lane: path.lane(), is_read: order.work.is_read() };
-        let peer = match self.clear_to_ask(net, id, order.owner, kind, path) {
-            Ok(peer) => peer,
-            Err(reason) => return self.fail(order.owner, id, slots_of(legs), reason),
-        };
-        let target = |leg: &Leg| Target {
-            keeper: Some(leg.keeper).filter(|&it| it != peer),
-            lock: leg.lock,
-        };
-        let ask = Ask {
-            link: id,
-            owner: order.owner,
-            legs: legs.iter().copied().collect(),
-            open: (1 << legs.len()) - 1,
-            proven: false,
-            tariff: Tariff::new(order.work, path.paid()),
-            kind,
-            sent: net.now,
-            relayed: (path.paid() > 0).then(|| (order.attempt, path, order.work.clone())),
-        };
-        let (number, peer) = (self.next_number(), self.peer(id));
-        peer.waiting_since.get_or_insert(net.now);
-        peer.asked += ask.weight();
-        self.asks.insert(number, ask);
-        self.patience.on_ask();
-        let (targets, work) = (legs.iter().map(target).collect(), order.work.clone());
-        let mut request =
-            Request { id: number, attempt: order.attempt, path, targets, work, credential: None };
-        self.origins.introduce(net.now, id, &mut request);
-        self.send(id, Frame::Request(request));
-    }
-
-    /// Whether `owner`'s work may go over a link. Returns the peer.
-    fn clear_to_ask(
+    /// Asks a neighbour for `need` of a job's `legs`, across so many relays.
+    pub(super) fn ask(
         &mut self,
         net: &mut Net,
-        id: LinkId,
-        owner: Owner,
-        kind: Kind,
-        path: Path,
-    ) -> Result<ShortId, Refusal> {
-        let asker = net.links.get(owner.link()).map(|link| link.account);
-        net.ledger.bears(net.now, asker, Lane::Ordinary, self.delay(id, kind.lane))?;
-        let link = net.links.get(id).filter(|_| !self.is_full(id)).ok_or(Refusal::Overloaded)?;
-        let peer = self.peer(id);
+        job: u64,
+        (id, relays): (LinkId, u8),
+        legs: &[Leg],
+        need: u8,
+    ) -> Result<(), Refusal> {
+        let (from, kind) = (self.jobs[&job].link(), self.jobs[&job].kind());
+        let link = net.links.get(id).ok_or(Refusal::Unreachable)?;
+        // Our own queue for that link.
+        let busy = if from == LOCAL { Refusal::Backlogged } else { Refusal::RelayBusy };
+        let asker = net.links.get(from).map(|link| link.account);
+        let borne = net.ledger.bears(net.now, asker, Lane::Ordinary, self.delay(id, kind.lane));
+        borne.map_err(|reason| if from == LOCAL { reason.shed_as(busy) } else { busy })?;
+        self.blocks(id, kind).map_or(Ok(()), Err)?;
+        let (number, peer) = (self.next_number(), self.peers.entry(id).or_default());
         // A probe that goes back the way it came is work for the neighbour, and not for us.
-        if owner.link() != id
-            && !peer.arrears.may_ask(net.now, || net.ledger.is_saving(link.account))
-        {
-            peer.failed();
-            return Err(Refusal::Overloaded);
+        if from != id {
+            let allowed = peer.arrears.may_ask(net.now, || net.ledger.is_saving(link.account));
+            allowed.inspect_err(|_| peer.failed())?;
         }
-        if path.paid() == 0 {
-            peer.backoff.ask(kind)?;
-        }
-        Ok(ShortId::from(&link.peer))
+        let order = &self.jobs[&job].order;
+        let tariff = Tariff::new(&order.work, relays);
+        peer.credit.spend(kind);
+        peer.asked += tariff.weight();
+        let target = |leg: &Leg| Target {
+            keeper: Some(leg.keeper).filter(|&it| it != ShortId::from(&link.peer)),
+            lock: leg.lock,
+        };
+        let allowed = if relays == 0 { 0 } else { order.ways.relays };
+        let mut request = Request {
+            id: number,
+            attempt: order.attempt,
+            path: Path::new(relays, allowed).in_lane(kind.lane),
+            need,
+            targets: legs.iter().map(target).collect(),
+            work: order.work.clone(),
+            credential: None,
+        };
+        self.origins.introduce(net.now, id, &mut request);
+        let (own, open, legs) =
+            (from == LOCAL, (1 << legs.len()) - 1, legs.iter().copied().collect());
+        let ask =
+            Ask { link: id, job, own, legs, open, need, paid: 0, tariff, kind, sent: net.now };
+        self.asks.insert(number, ask);
+        self.send(id, Frame::Request(request));
+        Ok(())
     }
 
     pub fn handle_done(
@@ -133,51 +108,52 @@ impl Transfer {
         net: &mut Net,
         id: LinkId,
         (number, place): (u64, u8),
-        (relays, queued): (u8, Queued),
+        (relays, queued, grant): (u8, Queued, Grant),
         proof: Proof,
         reading: Option<Box<Reading>>,
     ) {
         let (now, Some(link)) = (net.now, net.links.get(id)) else { return };
         let Some(ask) = self.asks.get_mut(&number).filter(|ask| ask.link == id) else { return };
-        let Some(&leg) = ask.legs.get(usize::from(place)) else { return };
-        if ask.close(1 << place) == 0 {
-            return; // A proof is paid once.
-        }
-        let peer = &mut self.peers[&id];
-        if let Some(kind) = ask.direct() {
-            peer.backoff.on_answer(now, kind, Ok(()));
-        }
-        let (owner, asked, tariff, lane) = (ask.owner, ask.sent, ask.tariff, ask.kind.lane);
-        let first_hand =
-            matches!(owner, Owner::Errand { .. }) && leg.keeper == ShortId::from(&link.peer);
-        let valid = proof.lock() == leg.lock
-            && reading.is_some() == tariff.is_read()
-            && reading.as_ref().is_none_or(|it| it.is_payable(leg.lock, leg.keeper, first_hand));
-        let first = !ask.proven;
-        ask.proven |= valid;
-        if ask.open == 0 {
-            peer.asked -= tariff.weight();
-            self.asks.swap_remove(&number);
-        }
-        if !valid {
-            peer.failed();
+        // A proof is paid once.
+        let leg = ask.legs.get(usize::from(place)).filter(|_| ask.open >> place & 1 == 1);
+        let Some(&leg) = leg else { return };
+        let (peer, from_keeper) = (&mut self.peers[&id], leg.keeper == ShortId::from(&link.peer));
+        let payable = |it: &Reading| it.is_payable(leg.lock, leg.keeper, ask.own && from_keeper);
+        if proof.lock() != leg.lock
+            || reading.is_some() != ask.kind.is_read
+            || !reading.as_deref().is_none_or(payable)
+        {
             net.ledger.observe(now, link.account, Evidence::Forged);
-            return self.fail(owner, id, 1 << leg.slot, Refusal::Invalid);
+            return self.close_places(net, number, u8::MAX, Refusal::Invalid, Word::Doubtful);
         }
         let body = reading.as_ref().map_or(0, |it| it.body.len());
-        net.ledger.owe(now, link.account, tariff.price(leg.keeper, first, body));
-        if first {
+        net.ledger.owe(now, link.account, ask.tariff.price(leg.keeper, ask.paid == 0, body));
+        if ask.paid == 0 {
             peer.succeeded();
             peer.arrears.on_proof();
+            peer.credit.on_grant(now, ask.kind, grant, None, ask.is_direct());
+            self.pace.record(ask.kind.is_read, now - ask.sent, ask.tariff.relays());
             if link.member {
                 self.repute.on_admitted(now, ShortId::from(&link.peer));
             }
             net.ledger.observe(now, link.account, Evidence::Served);
         }
-        let queued = queued.delay().max(peer.delay(lane));
-        let relays = relays.min(MAX_RELAYS) + u8::from(leg.keeper != ShortId::from(&link.peer));
-        let proven = Proven { leg, proof, reading, asked, queued, relays };
-        self.finish(Outcome { owner, via: id, result: Ok(proven) });
+        (ask.open, ask.paid) = (ask.open & !(1 << place), ask.paid + 1);
+        let queued = queued.delay().max(peer.delay(ask.kind.lane));
+        let hops = relays.min(MAX_RELAYS) + 1;
+        let (job, proven) =
+            (ask.job, Proven { leg, proof, reading, asked: ask.sent, queued, hops });
+        let unused = (ask.paid == ask.need || ask.open == 0).then(|| ask.slots(u8::MAX));
+        if unused.is_some() {
+            peer.asked -= ask.weight();
+            self.asks.swap_remove(&number);
+        }
+        self.on_proven(net, job, proven);
+        // Only if our own store is a keeper too can the job outlast the ask.
+        if let Some(slots @ 1..) = unused {
+            let (reason, word) = (Refusal::RelayBusy, Word::Doubtful);
+            self.on_failed(net, job, Failed { slots, reason, word, via: id });
+        }
     }
 
     pub fn handle_refused(
@@ -188,49 +164,90 @@ impl Transfer {
         reason: Refusal,
     ) {
         let Some(link) = net.links.get(id) else { return };
-        let Some(ask) = self.asks.get_mut(&number).filter(|ask| ask.link == id) else { return };
-        let (owner, slots, peer) = (ask.owner, ask.close(places), &mut self.peers[&id]);
-        let direct = ask.direct().is_some() && reason.is_for_allowance();
+        let Some(ask) = self.asks.get(&number).filter(|ask| ask.link == id) else { return };
+        let (peer, direct) = (&mut self.peers[&id], ask.is_direct());
         let reason = peer.arrears.on_refused(net.now, reason, net.ledger.is_saving(link.account));
-        if ask.open == 0 {
-            if let Some(kind) = ask.direct() {
-                peer.backoff.on_answer(net.now, kind, Err(reason));
-            }
-            // A keeper's own trouble says nothing of it as a relay. A relay's excuse may be false.
-            let its_own = ask.tariff.relays() > 0 || !blames_keeper(reason);
-            if !ask.proven && its_own && (owner.link() == LOCAL || !reason.is_for_allowance()) {
-                peer.failed();
-            }
-            peer.asked -= ask.weight();
-            self.asks.swap_remove(&number);
+        if ask.paid == 0 && ask.open & !places == 0 {
+            // Only what it refuses outright is for its own queue.
+            let own = direct
+                || reason == Refusal::RelayBusy && ask.open.count_ones() as usize == ask.legs.len();
+            let grant = if own { grant_of(reason) } else { Grant::OPEN };
+            peer.credit.on_grant(net.now, ask.kind, grant, Some(reason), direct);
         }
-        let believed = self.hear_refusal(net, id, reason);
+        if direct && matches!(reason, Refusal::CatchingUp | Refusal::DiskFailing) {
+            self.doubt(net.now, ShortId::from(&link.peer), Some(reason));
+        }
+        let (own, believed) = (self.asks[&number].own, self.hear_refusal(net, id, reason));
         // An allowance may be the keeper's to refuse, and not the relay's.
-        if believed || owner.link() == LOCAL && direct {
+        if believed.is_some() || own && direct && reason.is_for_allowance() {
             net.ledger.on_refused_by(net.now, link.account, reason);
         }
-        if slots != 0 {
-            self.finish(Outcome {
-                owner,
-                via: id,
-                result: Err(Failed { slots, reason, believed }),
-            });
+        let (reason, word) = match (believed, reason.party()) {
+            (Some(debt), _) => (debt, if direct { Word::FirstHand } else { Word::Believed }),
+            (None, Party::Asker) if reason.is_for_debt() => (Refusal::Unsettled, Word::Doubtful),
+            (None, Party::Relay) => (reason, Word::Doubtful),
+            _ if direct => (reason, Word::FirstHand),
+            (None, Party::Asker) => (reason, Word::Doubtful),
+            _ if link.member && net.ledger.trusted(link.account) => (reason, Word::Hearsay),
+            _ => (reason, Word::Doubtful),
+        };
+        self.close_places(net, number, places, reason, word);
+    }
+
+    /// Nothing sent on the link has been acknowledged in time, or now has. Its work need not wait
+    /// for its timers.
+    pub fn handle_overdue(&mut self, net: &mut Net, id: LinkId, overdue: bool) {
+        if net.links.get(id).is_none() {
+            return;
+        }
+        self.peer(id).stalled = overdue.then_some(net.now);
+        if overdue {
+            self.timers.set(net.now + DEAD, Timer::Stall(id));
+            let asks = self.asks.values().filter(|ask| ask.link == id);
+            for (job, slots) in asks.map(|ask| (ask.job, ask.slots(u8::MAX))).collect::<Vec<_>>() {
+                self.on_late(net, job, slots);
+            }
         }
     }
 
     /// Gives up on the asks whose link is gone, or that have taken too long.
-    pub(super) fn abandon_asks(&mut self, lost: impl Fn(&Ask) -> bool) {
-        let lost: Vec<_> = self.asks.extract_if(.., |_, ask| lost(ask)).collect();
-        for (_, mut ask) in lost {
-            if let Some(peer) = self.peers.get_mut(&ask.link) {
-                peer.failed();
-                peer.asked -= ask.weight();
-            }
-            self.fail(ask.owner, ask.link, ask.close(u8::MAX), Refusal::Unreachable);
+    pub(super) fn abandon_asks(&mut self, net: &mut Net, gone: Option<LinkId>) {
+        let lost = |ask: &Ask| Some(ask.link) == gone || net.now - ask.sent > ASK_LIFE;
+        let lost = self
+            .asks
+            .iter()
+            .filter(|it| lost(it.1))
+            .map(|(&number, ask)| (number, ask.is_direct()));
+        for (number, direct) in lost.collect::<Vec<_>>() {
+            let word = if direct { Word::FirstHand } else { Word::Doubtful };
+            self.close_places(net, number, u8::MAX, Refusal::Unreachable, word);
         }
     }
 
-    pub(super) fn expire_asks(&mut self, now: Instant) {
-        self.abandon_asks(|ask| now - ask.sent > ASK_LIFE);
+    fn close_places(
+        &mut self,
+        net: &mut Net,
+        number: u64,
+        places: u8,
+        reason: Refusal,
+        word: Word,
+    ) {
+        let ask = &mut self.asks[&number];
+        let (job, failed) =
+            (ask.job, Failed { slots: ask.slots(places), reason, word, via: ask.link });
+        ask.open &= !places;
+        if ask.open == 0 {
+            if let Some(peer) = self.peers.get_mut(&ask.link) {
+                // A keeper's own trouble says nothing of it as a relay. A relay's excuse may be false.
+                let excused = ask.is_direct() && blames_keeper(reason)
+                    || !ask.own && reason.is_for_allowance();
+                if ask.paid == 0 && !excused {
+                    peer.failed();
+                }
+                peer.asked -= ask.weight();
+            }
+            self.asks.swap_remove(&number);
+        }
+        self.on_failed(net, job, failed);
     }
 }

@@ -1,169 +1,302 @@
-//! Neighbours' requests: admitted against their limits, answered in full, and charged by proof.
+//! Getting an order's proofs from its keepers. An origin and a relay do this in the same way.
+//!
+//! The first keepers are asked. For each that refuses or is late, the next one is. Nothing is
+//! cancelled, so a false alarm costs only one more copy. Keepers that we have no link to are left
+//! to one relay, with all the spares, since it will be next to them and know first which is slow.
 
 use std::time::Duration;
 
-use base::{Instant, Refusal};
-use ledger::{Lane, Payer};
+use arrayvec::ArrayVec;
+use base::{GROUP, Instant, Refusal};
 
-use super::tab::Tab;
-use super::tariff::Tariff;
-use super::{Failed, Leg, Legs, Net, Order, Owner, Proven, Transfer, Ways, passed_on, slots_of};
+use super::bill::Bill;
+use super::credit::Kind;
+use super::{Action, Failed, Leg, Legs, Net, Order, Outcome, Over, Owner, Proven, Ticket};
+use super::{Served, Service, Timer, Transfer, Word, slots_of};
+use crate::link::LOCAL;
 use crate::machine::LinkId;
-use crate::wire::frame::{Frame, Queued, Request, ShortId, Work};
+use crate::wire::frame::ShortId;
 
-/// A request that is still unanswered after this long is refused.
+/// What is still unanswered after this long is refused.
 const JOB_LIFE: Duration = Duration::from_secs(5);
-/// What an admitted request that proves nothing counts against the asker's limit.
-const FAILED_ATTEMPT: u64 = 1;
-const MAX_JOBS: usize = 1 << 20;
+/// A job that has taken this long turns to a spare whatever the budget.
+const STUCK: Duration = Duration::from_secs(1);
 
-/// An admitted request.
+/// An order that is under way. Each of its legs is idle, open or answered.
 pub struct Job {
-    pub link: LinkId,
-    /// The asker's name for it.
-    id: u64,
-    /// The slots that are still unanswered.
-    pub open: u8,
-    proven: bool,
-    lane: Lane,
-    tariff: Tariff,
-    tab: Tab,
-    /// What is left of its reservation.
-    pub reserved: u64,
+    pub order: Order,
+    pub asker: Asker,
+    idle: u8,
+    open: u8,
+    /// The open legs that are no longer counted on.
+    late: u8,
+    /// The proofs that it still needs.
+    lacking: u8,
+    /// Its relay, and the relays on that path.
+    relay: Option<(LinkId, u8)>,
+    sent: bool,
+    /// The budget's tokens that it has spent.
+    hedges: u8,
+    /// Its asker has been told that no more is expected in time.
+    over: bool,
     since: Instant,
+    pub wake: Instant,
+}
+
+pub enum Asker {
+    Own(Ticket),
+    Neighbour(Bill),
+}
+
+impl Job {
+    /// The link that it came by.
+    pub fn link(&self) -> LinkId {
+        self.bill().map_or(LOCAL, |bill| bill.link)
+    }
+
+    pub fn bill(&self) -> Option<&Bill> {
+        if let Asker::Neighbour(bill) = &self.asker { Some(bill) } else { None }
+    }
+
+    pub fn kind(&self) -> Kind {
+        Kind { lane: self.order.ways.lane, is_read: self.order.work.is_read() }
+    }
+
+    /// How many more keepers it should ask now.
+    fn short(&self) -> usize {
+        usize::from(self.lacking).saturating_sub((self.open & !self.late).count_ones() as usize)
+    }
 }
 
 impl Transfer {
-    pub fn handle_request(&mut self, net: &mut Net, from: LinkId, mut request: Request) {
-        let (now, me) = (net.now, ShortId::from(&self.id));
-        let Some(link) = net.links.get(from) else { return };
-        let (neighbour, first_hand) =
-            (net.ledger.lineage(link.account), request.work.origin() == link.peer);
-        let origin = match first_hand {
-            true => Some(neighbour),
-            false => self.origins.identify(from, &mut request, net.directory),
-        };
-        let Request { id, attempt, path, targets, work, .. } = request;
-        let peer = self.peers.entry(from).or_default();
-        let legs: Legs = (0..)
-            .zip(targets)
-            .map(|(slot, target)| Leg {
-                slot,
-                keeper: target.keeper.unwrap_or(me),
-                lock: target.lock,
-            })
-            .collect();
-        let tariff = Tariff::new(&work, path.paid());
-        let ceiling = tariff.ceiling(legs.iter().map(|leg| leg.keeper));
-        // Hot work is shed early only if it came among the ordinary, where it holds up others.
-        let (heat, lane) = (self.heat.note_all(&work), path.lane());
-        let haste = if lane == Lane::Hot { Lane::Ordinary } else { heat };
-        let others = legs.iter().filter(|leg| leg.keeper != me).count();
-        let (for_us, payer) =
-            (others == 0, origin.map_or(Payer::Through(neighbour), Payer::Operator));
-        let tab = Tab::new(payer, first_hand, &work, others < legs.len(), others);
-        let admitted = if legs.is_empty() || (path.paid() == 0 && !for_us) {
-            Err(Refusal::Invalid)
-        } else if !link.is_neighbour() {
-            // It has yet to hear that it is no longer our neighbour. That is no debt of its own.
-            Err(Refusal::Unreachable)
-        } else if matches!(&work, Work::Read(read) if read.origin == self.id) && !for_us {
-            // It has gone in a circle. A keeper would answer us unsigned, which no hop can pay for.
-            Err(Refusal::Unreachable)
-        } else if self.jobs.len() >= MAX_JOBS {
-            Err(Refusal::Overloaded)
-        } else if origin.is_none() && !for_us {
-            // Keepers would charge it to us.
-            Err(Refusal::RelayBusy)
-        } else if peer.returns_probe && work.origin() == self.id && for_us {
-            peer.returns_probe = false;
-            net.ledger.admit_own(link.account, ceiling);
-            Ok(())
-        } else {
-            (net.ledger.allows(now, link.account, payer, tab.expected))
-                .and_then(|()| net.ledger.bears(now, Some(link.account), haste, peer.delay(lane)))
-                .and_then(|()| net.ledger.admit(now, link.account, ceiling))
-        };
-        let (open, reserved) = (slots_of(&legs), ceiling.total());
-        if let Err(reason) = admitted {
-            net.counters.refusals_sent += 1;
-            peer.arrears.on_answered(false);
-            return self.send(from, Frame::Refused { id, slots: open, reason });
-        }
-        peer.reserved += reserved;
-        tab.open(now, net.ledger);
-        let number = self.next_number();
-        let job =
-            Job { link: from, id, open, proven: false, lane, tariff, tab, reserved, since: now };
-        self.jobs.insert(number, job);
-        net.counters.requests_relayed += u64::from(path.paid() > 0);
-        // Only a probe names its own sender as a keeper, and then the way back is the right one.
-        let back = legs.iter().any(|leg| leg.keeper == ShortId::from(&link.peer));
-        let avoid = if back { &[][..] } else { &[from] };
-        let ways =
-            Ways { lane: heat, relays: path.allowed().saturating_sub(1), avoid, detour: false };
-        let owner = Owner::Job { link: from, number, lane };
-        self.dispatch(net, Order { owner, attempt, work: &work }, &legs, ways);
+    /// Starts this node's own work. Answered by [`Action::Outcome`]s.
+    pub fn order(&mut self, net: &mut Net, ticket: Ticket, order: Order) {
+        self.start(net, Asker::Own(ticket), order);
     }
 
-    /// Passes an outcome back to the neighbour that asked.
-    pub(super) fn answer(
-        &mut self,
-        net: &mut Net,
-        number: u64,
-        mut result: Result<Proven, Failed>,
-    ) {
-        // A neighbour that reaches the keepers itself would take "unreachable" for a refusal to serve.
-        if let Err(Failed { reason: reason @ Refusal::Unreachable, .. }) = &mut result
-            && self.is_relinking(net)
-        {
-            *reason = Refusal::CatchingUp;
+    pub(super) fn start(&mut self, net: &mut Net, asker: Asker, order: Order) {
+        let (number, idle, lacking) = (self.next_number(), slots_of(&order.legs), order.need);
+        let (open, late, relay, sent, hedges, over) = Default::default();
+        let (since, wake) = (net.now, Instant::MAX);
+        let job =
+            Job { order, asker, idle, open, late, lacking, relay, sent, hedges, over, since, wake };
+        self.jobs.insert(number, job);
+        self.advance(net, number);
+    }
+
+    /// Takes what this node's own store has made of an [`Action::Serve`].
+    pub fn handle_served(&mut self, net: &mut Net, Served { owner, slot, result }: Served) {
+        match result {
+            Ok(proven) => self.on_proven(net, owner.job, proven),
+            Err(reason) => {
+                let failed = Failed { slots: 1 << slot, reason, word: Word::FirstHand, via: LOCAL };
+                self.on_failed(net, owner.job, failed)
+            }
         }
+    }
+
+    pub(super) fn on_proven(&mut self, net: &mut Net, number: u64, proven: Proven) {
+        self.doubted.swap_remove(&proven.leg.keeper);
+        let slot = 1 << proven.leg.slot;
+        let Some(job) = self.jobs.get_mut(&number).filter(|job| job.open & slot != 0) else {
+            return;
+        };
+        (job.open, job.lacking) = (job.open & !slot, job.lacking - 1);
+        if job.lacking == 0 && job.wake != Instant::MAX {
+            self.budget.earn(proven.queued, job.hedges);
+        }
+        match &mut job.asker {
+            Asker::Own(ticket) => {
+                self.actions.push_back(Action::Outcome(*ticket, Outcome::Proven(proven)))
+            }
+            Asker::Neighbour(bill) => bill.proofs.push(proven),
+        }
+        self.advance(net, number);
+    }
+
+    pub(super) fn on_failed(&mut self, net: &mut Net, number: u64, failed: Failed) {
+        if self.jobs.contains_key(&number) {
+            self.refuse(net, number, failed);
+            self.advance(net, number);
+        }
+    }
+
+    /// The job's timer has run out, or the link that these `slots` wait on has stalled.
+    pub(super) fn on_late(&mut self, net: &mut Net, number: u64, slots: u8) {
         let Some(job) = self.jobs.get_mut(&number) else { return };
-        let (to, peer) = (job.link, &mut self.peers[&job.link]);
-        let account = net.links.get(to).expect("a job goes with its link").account;
-        // Work that went round a stalled link can have two outcomes.
-        let slots = result.as_ref().map_or_else(|failed| failed.slots, |it| 1 << it.leg.slot);
-        if slots & job.open == 0 {
+        let late = slots & job.open & !job.late;
+        if late == 0 {
             return;
         }
-        let frame = match result {
-            Ok(Proven { leg, proof, reading, queued, relays, .. }) => {
-                let body = reading.as_ref().map_or(0, |it| it.body.len());
-                let price = job.tariff.price(leg.keeper, !job.proven, body);
-                net.ledger.earn(net.now, account, price);
-                job.tab.on_proof(net.now, net.ledger, leg.keeper == ShortId::from(&self.id), body);
-                job.reserved -= price.total();
-                peer.reserved -= price.total();
-                job.proven = true;
-                job.open &= !(1 << leg.slot);
-                let queued = Queued::new(queued.max(peer.delay(job.lane)), job.lane);
-                let (id, slot, more) = (job.id, leg.slot, job.open != 0);
-                Frame::Done { id, slot, relays, queued, proof, reading, more }
+        if job.idle != 0 {
+            let paid = self.budget.spend();
+            if !paid && net.now - job.since < STUCK {
+                self.send_answers(net, number);
+                return self.set_timer(net.now, number);
             }
-            Err(Failed { slots, reason, .. }) => {
-                let slots = slots & job.open;
-                job.open &= !slots;
-                Frame::Refused { id: job.id, slots, reason: passed_on(reason) }
-            }
-        };
-        if job.open == 0 {
-            let wasted = if job.proven { 0 } else { FAILED_ATTEMPT };
-            if job.reserved > 0 {
-                net.ledger.release(net.now, account, job.reserved, wasted);
-            }
-            peer.reserved -= job.reserved;
-            job.tab.close(net.now, net.ledger, account, job.proven);
-            peer.arrears.on_answered(job.proven);
-            self.jobs.swap_remove(&number);
+            job.hedges += u8::from(paid);
+            net.counters.hedges += 1;
         }
-        self.send(to, frame);
+        job.late |= late;
+        let legs = job.order.legs.clone();
+        match job.relay {
+            Some((relay, _)) => self.note_failure(net.links, relay),
+            None => {
+                let slow = legs.iter().filter(|leg| late >> leg.slot & 1 == 1);
+                slow.for_each(|leg| self.doubt(net.now, leg.keeper, None));
+            }
+        }
+        self.advance(net, number);
     }
 
     pub(super) fn expire_jobs(&mut self, net: &mut Net) {
         let old = self.jobs.iter().filter(|(_, job)| net.now - job.since > JOB_LIFE);
         for number in old.map(|(&number, _)| number).collect::<Vec<_>>() {
-            self.answer(net, number, Err(Failed::new(u8::MAX, Refusal::Unreachable)));
+            let (reason, word) = (Refusal::Unreachable, Word::Doubtful);
+            self.on_failed(net, number, Failed { slots: u8::MAX, reason, word, via: LOCAL });
         }
+    }
+
+    /// Asks as many more keepers as the job is short of, and tells its asker once it is over.
+    fn advance(&mut self, net: &mut Net, number: u64) {
+        let mut asked = false;
+        while let job = &self.jobs[&number]
+            && job.short() > 0
+            && job.idle != 0
+        {
+            self.ask_more(net, number);
+            asked = true;
+        }
+        let job = &mut self.jobs[&number];
+        debug_assert!(job.idle & job.open == 0);
+        if job.lacking > 0 && job.open & !job.late != 0 {
+            // A keeper has nobody to turn to.
+            if asked && (job.link() == LOCAL || job.order.legs.len() > 1 || job.sent) {
+                self.set_timer(net.now, number);
+            }
+            return;
+        }
+        let (first, done) =
+            (!std::mem::replace(&mut job.over, true), job.lacking == 0 || job.open == 0);
+        job.wake = Instant::MAX;
+        if let (Asker::Own(ticket), true) = (&job.asker, first) {
+            let late = if done { 0 } else { job.open };
+            let over = Over { late, relay: job.relay.map(|it| it.0), sent: job.sent };
+            self.actions.push_back(Action::Outcome(*ticket, Outcome::Over(over)));
+        }
+        self.send_answers(net, number);
+        if done
+            && let Some(Job { asker: Asker::Neighbour(bill), .. }) = self.jobs.swap_remove(&number)
+        {
+            self.close_bill(net, bill);
+        }
+    }
+
+    /// Opens or refuses at least one idle leg.
+    fn ask_more(&mut self, net: &mut Net, number: u64) {
+        let (job, me) = (&self.jobs[&number], ShortId::from(&self.id));
+        let (short, kind, ways) = (job.short(), job.kind(), job.order.ways.clone());
+        let link_to = |leg: &Leg| {
+            net.links.ready_to(leg.keeper).map(|it| it.0).filter(|id| !ways.avoid.contains(id))
+        };
+        let blocked = |leg: &Leg| self.blocks(link_to(leg)?, kind);
+        let mut idle: Legs =
+            job.order.legs.iter().copied().filter(|it| job.idle >> it.slot & 1 == 1).collect();
+        if idle.len() > short && ways.through.is_none() {
+            // A relay knows its links better than the origin does.
+            idle.sort_by_key(|leg| {
+                (blocked(leg).is_some(), self.doubts(net.links, net.ledger, leg.keeper))
+            });
+        }
+        let chosen = &idle[..short.min(idle.len())];
+        let far = chosen.iter().any(|leg| leg.keeper != me && link_to(leg).is_none());
+        let blocked: ArrayVec<_, GROUP> = idle.iter().map(blocked).collect();
+
+        let relay = if far && job.relay.is_none() {
+            self.relay_for(net, number, chosen, &ways)
+        } else {
+            None
+        };
+        if let Some(relay) = ways.through.map(|link| (link, 1)).or(relay) {
+            let own = chosen.iter().find(|leg| leg.keeper == me && ways.through.is_none());
+            let legs: Legs = idle
+                .iter()
+                .copied()
+                .filter(|leg| own.is_none_or(|it| it.slot != leg.slot))
+                .collect();
+            let need = chosen.len() - usize::from(own.is_some());
+            own.into_iter().for_each(|&leg| self.serve(number, leg));
+            self.jobs[&number].relay = Some(relay);
+            return self.open(net, number, relay, &legs, need as u8);
+        }
+        if let Some(leg) = chosen.iter().find(|leg| leg.keeper != me && link_to(leg).is_none()) {
+            let (reason, word) = self.why_no_way(net, number, leg.keeper);
+            return self.refuse(
+                net,
+                number,
+                Failed { slots: 1 << leg.slot, reason, word, via: LOCAL },
+            );
+        }
+        if blocked[..chosen.len()].iter().any(Option::is_some) {
+            // Copies that cannot make a quorum would be wasted, so none is asked for.
+            for (leg, blocked) in idle.iter().zip(blocked) {
+                let said = blocked.or(self.doubted.get(&leg.keeper).and_then(|it| it.1));
+                let (reason, word) =
+                    said.map_or((Refusal::RelayBusy, Word::Doubtful), |it| (it, Word::FirstHand));
+                self.refuse(net, number, Failed { slots: 1 << leg.slot, reason, word, via: LOCAL });
+            }
+            return;
+        }
+        for &leg in chosen {
+            match link_to(&leg) {
+                Some(link) => self.open(net, number, (link, 0), &[leg], 1),
+                None => self.serve(number, leg),
+            }
+        }
+    }
+
+    fn serve(&mut self, number: u64, leg: Leg) {
+        let job = &mut self.jobs[&number];
+        (job.idle, job.open) = (job.idle & !(1 << leg.slot), job.open | 1 << leg.slot);
+        let owner = Owner { job: number, link: job.link(), lane: job.bill().map(|it| it.lane) };
+        let (attempt, work) = (job.order.attempt, job.order.work.clone());
+        self.actions.push_back(Action::Serve(Service { owner, attempt, work, leg }));
+    }
+
+    /// Asks a neighbour for `need` of `legs`, across so many relays.
+    fn open(&mut self, net: &mut Net, number: u64, way: (LinkId, u8), legs: &[Leg], need: u8) {
+        let slots = slots_of(legs);
+        if let Err(reason) = self.ask(net, number, way, legs, need) {
+            let word = if way.1 == 0 { Word::FirstHand } else { Word::Doubtful };
+            return self.refuse(net, number, Failed { slots, reason, word, via: way.0 });
+        }
+        let job = &mut self.jobs[&number];
+        (job.idle, job.open, job.sent) = (job.idle & !slots, job.open | slots, true);
+    }
+
+    /// Closes those of the legs that are unanswered.
+    fn refuse(&mut self, net: &Net, number: u64, mut failed: Failed) {
+        let job = &self.jobs[&number];
+        failed.slots &= job.idle | job.open;
+        // The asker would take "unreachable" for a refusal to serve, if it reached them itself.
+        if failed.reason == Refusal::Unreachable && job.link() != LOCAL && self.is_relinking(net) {
+            failed.reason = Refusal::Relinking;
+        }
+        let job = &mut self.jobs[&number];
+        (job.idle, job.open) = (job.idle & !failed.slots, job.open & !failed.slots);
+        match &mut job.asker {
+            _ if failed.slots == 0 => {}
+            Asker::Own(ticket) => {
+                self.actions.push_back(Action::Outcome(*ticket, Outcome::Failed(failed)))
+            }
+            Asker::Neighbour(bill) => bill.refuse(failed.slots, failed.reason.passed_on()),
+        }
+    }
+
+    fn set_timer(&mut self, now: Instant, number: u64) {
+        let job = &mut self.jobs[&number];
+        let relays = job.relay.map_or(0, |it| it.1);
+        job.wake = now + self.pace.hedge_after(job.order.work.is_read(), relays);
+        self.timers.set(job.wake, Timer::Job(number));
     }
 }

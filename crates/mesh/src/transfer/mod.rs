@@ -1,22 +1,25 @@
 //! Requests and proofs on each link: admission, forwarding and payment.
 //!
-//! A neighbour's request is a *job*, and ours to a neighbour is an *ask*. What the ledger has
-//! reserved for a link's jobs is always the sum of what they may still cost.
+//! A *job* gets the proofs of one piece of work, for this node or for a neighbour, who then has a
+//! *bill*. It makes an *ask* of each neighbour that it needs. What the ledger has reserved for a
+//! link's jobs is always the sum of what their bills may still come to.
 
 mod arrears;
 mod ask;
-pub mod backoff;
-mod forward;
+mod bill;
+mod credit;
 mod heat;
+mod hedge;
 mod job;
 mod order;
 mod origins;
 mod peer;
 mod repute;
 mod route;
-mod stall;
 mod tab;
 mod tariff;
+#[cfg(test)]
+mod tests;
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -26,21 +29,20 @@ use base::{Instant, Map, NodeId, Refusal, TopicId};
 use ledger::{Lane, Ledger};
 use membership::{Charter, Credential, Directory};
 
-use self::ask::Ask;
-pub use self::ask::Unanswered;
+use self::ask::{Ask, DEAD};
+pub use self::credit::Kind;
 use self::heat::Heat;
+use self::hedge::{Budget, Pace};
 use self::job::Job;
 pub use self::order::*;
 use self::origins::Origins;
 use self::peer::Peer;
 use self::repute::Repute;
-use self::route::Doubts;
-use self::stall::Patience;
 use crate::api::Counters;
 use crate::link::{Link, Links};
 use crate::machine::LinkId;
 use crate::timers::Timers;
-use crate::wire::frame::{Attempt, Frame, Work};
+use crate::wire::frame::{Frame, ShortId};
 
 /// What it needs of the rest of the node.
 pub struct Net<'a> {
@@ -56,19 +58,18 @@ pub enum Action {
         link: LinkId,
         frame: Frame,
     },
-    /// This node is the keeper. Answered through [`Transfer::finish`].
-    Serve {
-        owner: Owner,
-        attempt: Attempt,
-        work: Work,
-        leg: Leg,
-    },
+    /// This node is the keeper. Answered through [`Transfer::handle_served`].
+    Serve(Service),
     /// Of this node's own work.
-    Outcome(Outcome),
-    /// This node's own work waits on a link that has stalled.
-    Stranded(LinkId, Unanswered),
+    Outcome(Ticket, Outcome),
     /// The link has stalled for so long that streams should leave it too.
     Dead(LinkId),
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Timer {
+    Job(u64),
+    Stall(LinkId),
 }
 
 pub struct Transfer {
@@ -84,12 +85,13 @@ pub struct Transfer {
     heat: Heat,
     origins: Origins,
     repute: Repute,
-    doubts: Doubts,
-    patience: Patience,
-    stalls: Timers<LinkId>,
+    /// Keepers to ask last until they prove something, or until the time given; and what they said.
+    doubted: Map<ShortId, (Instant, Option<Refusal>)>,
+    pace: Pace,
+    budget: Budget,
+    timers: Timers<Timer>,
     /// When a neighbour's link last ended.
     lost_link: Option<Instant>,
-    outcomes: VecDeque<Outcome>,
     actions: VecDeque<Action>,
 }
 
@@ -107,53 +109,51 @@ impl Transfer {
             heat: Heat::default(),
             origins: Origins::new(charter),
             repute: Repute::default(),
-            doubts: Doubts::default(),
-            patience: Patience::default(),
-            stalls: Timers::default(),
+            doubted: Map::default(),
+            pace: Pace::default(),
+            budget: Budget::default(),
+            timers: Timers::default(),
             lost_link: None,
-            outcomes: VecDeque::new(),
             actions: VecDeque::new(),
         }
     }
 
     /// After any other call, poll until there is nothing more to do.
-    pub fn poll(&mut self, net: &mut Net) -> Option<Action> {
-        while self.actions.is_empty() {
-            let Some(outcome) = self.outcomes.pop_front() else {
-                self.drop_lapsed_timers();
-                break;
-            };
-            match outcome.owner {
-                Owner::Job { number, .. } => self.answer(net, number, outcome.result),
-                Owner::Errand { .. } => return Some(Action::Outcome(outcome)),
+    pub fn poll(&mut self) -> Option<Action> {
+        self.actions.pop_front().or_else(|| {
+            while self.timers.peek().is_some_and(|(at, timer)| !self.is_set(at, timer)) {
+                self.timers.pop();
             }
-        }
-        self.actions.pop_front()
+            None
+        })
     }
 
     pub fn next_wake(&self) -> Instant {
-        self.stalls.next_wake()
+        self.timers.next_wake()
+    }
+
+    pub fn wake(&mut self, net: &mut Net) {
+        while let Some((at, timer)) = self.timers.pop_due(net.now) {
+            match timer {
+                _ if !self.is_set(at, timer) => {}
+                Timer::Job(number) => self.on_late(net, number, u8::MAX),
+                Timer::Stall(link) => self.actions.push_back(Action::Dead(link)),
+            }
+        }
     }
 
     /// Call twice a second.
     pub fn tick(&mut self, net: &mut Net) {
         self.peers.values_mut().for_each(|peer| peer.tick(net.now));
-        self.doubts.tick(net.now);
-        self.patience.tick();
         self.origins.tick(net.now);
+        self.doubted.retain(|_, (until, _)| *until > net.now);
+        self.budget.tick();
         self.expire_jobs(net);
-        self.expire_asks(net.now);
+        self.abandon_asks(net, None);
         self.jobs.shrink_to(2 * self.jobs.len() + 8);
         self.asks.shrink_to(2 * self.asks.len() + 8);
         if cfg!(debug_assertions) {
             self.check(net);
-        }
-    }
-
-    /// Any frame has come over the link.
-    pub fn handle_heard(&mut self, link: LinkId) {
-        if let Some(peer) = self.peers.get_mut(&link) {
-            peer.waiting_since = None;
         }
     }
 
@@ -175,20 +175,19 @@ impl Transfer {
             self.lost_link = Some(net.now);
         }
         let Some(peer) = self.peers.swap_remove(&id) else { return };
-        self.jobs.retain(|_, job| job.link != id);
+        self.jobs.retain(|_, job| job.link() != id);
         net.ledger.release(net.now, link.account, peer.reserved, 0);
-        self.abandon_asks(|ask| ask.link == id);
+        self.abandon_asks(net, Some(id));
     }
 
-    /// Takes the outcome of an [`Action::Serve`].
-    pub fn finish(&mut self, outcome: Outcome) {
-        self.outcomes.push_back(outcome);
+    /// Takes a token of the budget for asking again, if there is one.
+    pub fn may_retry(&mut self) -> bool {
+        self.budget.spend()
     }
 
-    pub fn fail(&mut self, owner: Owner, via: LinkId, slots: u8, reason: Refusal) {
-        if slots != 0 {
-            self.finish(Outcome { owner, via, result: Err(Failed::new(slots, reason)) });
-        }
+    /// Gives back tokens that cost nobody anything, or that mended a path with no queue on it.
+    pub fn refund(&mut self, tokens: u8) {
+        self.budget.refund(tokens);
     }
 
     /// The standing queue at our end of a link.
@@ -214,6 +213,16 @@ impl Transfer {
         self.peer(link).returns_probe = expected;
     }
 
+    fn is_set(&self, at: Instant, timer: Timer) -> bool {
+        match timer {
+            Timer::Job(number) => self.jobs.get(&number).is_some_and(|job| job.wake == at),
+            Timer::Stall(link) => self
+                .peers
+                .get(&link)
+                .is_some_and(|it| it.stalled.map(|since| since + DEAD) == Some(at)),
+        }
+    }
+
     fn peer(&mut self, link: LinkId) -> &mut Peer {
         self.peers.entry(link).or_default()
     }
@@ -230,7 +239,8 @@ impl Transfer {
     /// Each link's totals are the sums of its work, and the ledger holds its reservation.
     fn check(&self, net: &Net) {
         let mut sums = Map::<LinkId, (u64, usize)>::default();
-        self.jobs.values().for_each(|job| sums.entry(job.link).or_default().0 += job.reserved);
+        let bills = self.jobs.values().filter_map(Job::bill);
+        bills.for_each(|bill| sums.entry(bill.link).or_default().0 += bill.reserved);
         self.asks.values().for_each(|ask| sums.entry(ask.link).or_default().1 += ask.weight());
         for (id, peer) in &self.peers {
             assert_eq!((peer.reserved, peer.asked), sums.swap_remove(id).unwrap_or_default());

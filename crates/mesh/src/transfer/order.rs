@@ -3,39 +3,17 @@
 use std::time::Duration;
 
 use arrayvec::ArrayVec;
-use base::{GROUP, Instant, Refusal};
+use base::{GROUP, Instant, Party, Refusal};
 use membership::View;
 
-use crate::link::LOCAL;
 use crate::machine::{Lane, LinkId};
 use crate::wire::frame::{Attempt, Reading, ShortId, Work};
 use crate::wire::proof::{Lock, Proof};
 
-/// Whom an outcome is for.
-#[derive(Clone, Copy, Debug)]
-pub enum Owner {
-    /// A neighbour's request.
-    Job { link: LinkId, number: u64, lane: Lane },
-    /// This node's own work.
-    Errand { number: u64, view: View },
-}
-
-impl Owner {
-    /// The link that the work came by.
-    pub fn link(self) -> LinkId {
-        if let Self::Job { link, .. } = self { link } else { LOCAL }
-    }
-
-    /// The lane that a neighbour sent it in.
-    pub fn lane(self) -> Option<Lane> {
-        if let Self::Job { lane, .. } = self { Some(lane) } else { None }
-    }
-}
-
 /// One keeper's part of a piece of work.
 #[derive(Clone, Copy, Debug)]
 pub struct Leg {
-    /// The owner's name for it, below [`GROUP`].
+    /// The asker's name for it, below [`GROUP`].
     pub slot: u8,
     pub keeper: ShortId,
     pub lock: Lock,
@@ -47,29 +25,78 @@ pub fn slots_of(legs: &[Leg]) -> u8 {
     legs.iter().fold(0, |slots, leg| slots | 1 << leg.slot)
 }
 
-/// A piece of work on its way.
-#[derive(Clone, Copy)]
-pub struct Order<'a> {
-    pub owner: Owner,
+/// Work that `need` keepers must prove. The legs are in order of choice, so the last are spares.
+pub struct Order {
     pub attempt: Attempt,
-    pub work: &'a Work,
+    pub work: Work,
+    pub legs: Legs,
+    pub need: u8,
+    pub ways: Ways,
 }
 
 /// Which ways an order may take.
-#[derive(Clone, Copy)]
-pub struct Ways<'a> {
+#[derive(Clone)]
+pub struct Ways {
     pub lane: Lane,
     pub relays: u8,
-    pub avoid: &'a [LinkId],
+    pub avoid: ArrayVec<LinkId, 4>,
     /// Try a relay even for a keeper that we ought to be linked to ourselves.
     pub detour: bool,
+    /// The relay to take, whatever else is better.
+    pub through: Option<LinkId>,
 }
 
-pub struct Outcome {
+/// Names this node's own order to its sender.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct Ticket {
+    pub errand: u64,
+    pub view: View,
+}
+
+/// The leg of a job that names this node's own store.
+pub struct Service {
     pub owner: Owner,
-    /// The link that it came over.
-    pub via: LinkId,
-    pub result: Result<Proven, Failed>,
+    pub attempt: Attempt,
+    pub work: Work,
+    pub leg: Leg,
+}
+
+/// What the store has made of it.
+pub struct Served {
+    pub owner: Owner,
+    pub slot: u8,
+    pub result: Result<Proven, Refusal>,
+}
+
+/// Names that job.
+#[derive(Clone, Copy, Debug)]
+pub struct Owner {
+    pub(super) job: u64,
+    pub(super) link: LinkId,
+    pub(super) lane: Option<Lane>,
+}
+
+impl Owner {
+    #[cfg(test)]
+    pub const OWN: Self = Self { job: 0, link: crate::link::LOCAL, lane: None };
+
+    /// The link that the work came by.
+    pub fn link(self) -> LinkId {
+        self.link
+    }
+
+    /// The lane that a neighbour sent it in.
+    pub fn lane(self) -> Option<Lane> {
+        self.lane
+    }
+}
+
+/// What becomes of an own order. Late legs are still reported after it is over.
+pub enum Outcome {
+    Proven(Proven),
+    Failed(Failed),
+    /// Once for each order: it has its proofs, or no more are expected in time.
+    Over(Over),
 }
 
 pub struct Proven {
@@ -79,36 +106,42 @@ pub struct Proven {
     pub asked: Instant,
     /// The longest standing queue on its path.
     pub queued: Duration,
-    pub relays: u8,
+    /// The links between this node and the keeper.
+    pub hops: u8,
 }
 
+#[derive(Clone, Copy, Debug, PartialEq)]
 pub struct Failed {
     pub slots: u8,
     pub reason: Refusal,
-    /// It is for a debt that we believe in.
-    pub believed: bool,
+    pub word: Word,
+    /// The link that it came over.
+    pub via: LinkId,
 }
 
-impl Failed {
-    pub fn new(slots: u8, reason: Refusal) -> Self {
-        Self { slots, reason, believed: false }
-    }
+/// How far a refusal can be taken for the cause, from least to most.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Word {
+    /// It is of one way only, or comes from a relay that we do not trust.
+    Doubtful,
+    /// A relay says it of the keeper.
+    Hearsay,
+    /// A relay refuses us for a debt that we believe in.
+    Believed,
+    /// The keeper said it, or we know it of our own link to the keeper.
+    FirstHand,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct Over {
+    /// The slots that were asked for, and are still unanswered.
+    pub late: u8,
+    pub relay: Option<LinkId>,
+    /// Whether anybody was asked.
+    pub sent: bool,
 }
 
 /// Whether another keeper is a better remedy than another path.
 pub fn blames_keeper(reason: Refusal) -> bool {
-    !matches!(
-        reason,
-        Refusal::Throttled | Refusal::OverQuota | Refusal::Overloaded | Refusal::Invalid
-    )
-}
-
-/// A downstream refusal as we pass it on: our own debts are not the asker's.
-pub fn passed_on(reason: Refusal) -> Refusal {
-    match reason {
-        Refusal::Throttled | Refusal::OverQuota | Refusal::NotSigning | Refusal::NotServing => {
-            Refusal::Overloaded
-        }
-        other => other,
-    }
+    matches!(reason.party(), Party::Keeper | Party::Origin) && !reason.is_for_load()
 }

@@ -6,14 +6,11 @@ use base::Instant;
 use ledger::Lane;
 
 use super::arrears::Arrears;
-use super::backoff::Backoff;
-use super::stall::Stall;
+use super::credit::Credit;
 
 /// The most request bytes that a link has unanswered. More would only wait in its queue, in front
 /// of our answers to the peer, until all were too late.
 const MAX_ASKED: usize = 8 << 20;
-/// A link that owes us an answer and has sent nothing for this long may be frozen.
-const SILENCE: Duration = Duration::from_millis(400);
 /// The weight of the newest outcome in a link's failure rate.
 const LEARNING: f32 = 0.2;
 /// What is left of the failure rate after each tick: it halves in about 20 s.
@@ -25,13 +22,12 @@ pub struct Peer {
     pub reserved: u64,
     /// The weight of our asks to it.
     pub asked: usize,
-    pub backoff: Backoff,
+    pub credit: Credit,
     pub arrears: Arrears,
     /// It has a probe to pass back to us.
     pub returns_probe: bool,
-    /// When we first asked for something since we last heard from it.
-    pub waiting_since: Option<Instant>,
-    pub stall: Option<Stall>,
+    /// Since when nothing that we sent it has been acknowledged in time.
+    pub stalled: Option<Instant>,
     /// The standing queue at our end of its link, for ordinary and for hot work.
     delays: [Duration; 2],
     /// It steers routing, and never affects standing.
@@ -42,7 +38,7 @@ pub struct Peer {
 impl Peer {
     pub fn tick(&mut self, now: Instant) {
         self.failure_rate *= FADING;
-        self.backoff.tick(now);
+        self.credit.tick(now);
         // A link that we shed everything for brings no news that its queue is gone.
         self.delays = self.delays.map(|delay| delay / 4);
     }
@@ -75,13 +71,5 @@ impl Peer {
     /// Whether further requests must go elsewhere, or be refused.
     pub fn is_full(&self) -> bool {
         self.asked >= MAX_ASKED
-    }
-
-    pub fn is_stalled(&self) -> bool {
-        self.stall.is_some_and(|stall| stall.sure)
-    }
-
-    pub fn is_silent(&self, now: Instant) -> bool {
-        self.waiting_since.is_some_and(|since| now - since > SILENCE)
     }
 }

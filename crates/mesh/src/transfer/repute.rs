@@ -9,7 +9,7 @@ use arrayvec::ArrayVec;
 use base::{GROUP, Instant, Refusal};
 use ledger::Debt;
 
-use super::{Net, Transfer, passed_on};
+use super::{Net, Transfer};
 use crate::machine::LinkId;
 use crate::wire::frame::ShortId;
 
@@ -55,31 +55,35 @@ impl Transfer {
         self.repute.on_admitted(now, peer);
     }
 
-    /// Takes in a neighbour's refusal. Returns whether it is for a debt that we believe in.
-    pub(super) fn hear_refusal(&mut self, net: &Net, id: LinkId, reason: Refusal) -> bool {
-        let Some(link) = net.links.get(id).filter(|link| link.member) else { return false };
+    /// Takes in a neighbour's refusal. Returns it if it is for a debt that we believe in.
+    pub(super) fn hear_refusal(
+        &mut self,
+        net: &Net,
+        id: LinkId,
+        reason: Refusal,
+    ) -> Option<Refusal> {
+        let link = net.links.get(id).filter(|link| link.member)?;
         let (now, peer) = (net.now, ShortId::from(&link.peer));
         if reason.is_for_allowance() {
-            return false;
+            return None;
         }
         if !reason.is_for_debt() {
-            if reason != Refusal::Overloaded {
+            if !reason.is_for_load() {
                 self.repute.on_admitted(now, peer);
             }
-            return false;
+            return None;
         }
         let debt = net.ledger.our_debt(link.account);
         if debt != Debt::Never {
             self.repute.on_refused(now, peer);
         }
         // A stranger can be refused before it owes anything, for an empty pool.
-        !self.member
-            || debt == Debt::Deep
-            || self.repute.is_bad(net.links.keepers().len().min(GROUP))
+        let agreed = || self.repute.is_bad(net.links.keepers().len().min(GROUP));
+        (!self.member || debt == Debt::Deep || agreed()).then_some(reason)
     }
 
     /// The reason for which a neighbour ended a stream, as far as we believe it.
     pub fn believed(&mut self, net: &Net, id: LinkId, reason: Refusal) -> Refusal {
-        if self.hear_refusal(net, id, reason) { reason } else { passed_on(reason) }
+        self.hear_refusal(net, id, reason).unwrap_or(reason.passed_on())
     }
 }

@@ -2,15 +2,15 @@
 
 use std::time::Duration;
 
-use base::{Instant, Map, NodeId, Refusal};
+use base::{Instant, Refusal};
 use ledger::Ledger;
 
-use super::backoff::Kind;
+use super::credit::Kind;
 use super::peer::Peer;
-use super::{Net, Transfer};
+use super::{Leg, Net, Transfer, Ways, Word};
 use crate::link::{Link, Links};
 use crate::machine::LinkId;
-use crate::wire::frame::ShortId;
+use crate::wire::frame::{ShortId, Work};
 
 /// A new neighbour takes little from us until we have signed and served, which takes about this long.
 const INTRODUCTION: Duration = Duration::from_millis(500);
@@ -22,7 +22,6 @@ const MAX_DOUBTED: usize = 256;
 
 // What makes a neighbour a worse next hop, counted in hops.
 const ALWAYS_FAILS: f32 = 5.0;
-const SILENT: f32 = 2.5;
 const STALLED: f32 = 5.0;
 const NO_CREDIT: f32 = 2.5;
 const JUST_MET: f32 = 1.0;
@@ -31,21 +30,6 @@ const UNPROVEN_STRANGER: f32 = 10.0;
 const UNTRUSTED: f32 = 20.0;
 /// Spreads traffic over neighbours that are about as good.
 const NOISE: f32 = 0.3;
-
-/// Keepers to ask last, and until when.
-#[derive(Default)]
-pub struct Doubts {
-    failed: Map<ShortId, Instant>,
-    /// They kept work waiting, and have proven nothing since.
-    overdue: Map<ShortId, Instant>,
-}
-
-impl Doubts {
-    pub fn tick(&mut self, now: Instant) {
-        self.failed.retain(|_, until| *until > now);
-        self.overdue.retain(|_, until| *until > now);
-    }
-}
 
 impl Transfer {
     /// The best neighbour through which `position` is within `relays` relays, with the number of
@@ -64,21 +48,6 @@ impl Transfer {
         })
     }
 
-    /// One of `keepers` that can pass work on to its fellows.
-    pub fn fellow_hop(
-        &self,
-        now: Instant,
-        links: &Links,
-        ledger: &Ledger,
-        keepers: &[NodeId],
-        avoid: &[LinkId],
-    ) -> Option<(LinkId, u8)> {
-        let linked = keepers.iter().filter_map(|keeper| links.ready_to(keeper));
-        let usable = linked.filter(|(id, _)| !avoid.contains(id));
-        let costs = usable.map(|(id, link)| (id, self.penalty(now, ledger, id, link)));
-        costs.min_by(|a, b| a.1.total_cmp(&b.1)).map(|(id, _)| (id, 1))
-    }
-
     /// Makes a neighbour a worse next hop.
     pub fn note_failure(&mut self, links: &Links, link: LinkId) {
         if links.get(link).is_some() {
@@ -86,38 +55,72 @@ impl Transfer {
         }
     }
 
-    pub fn doubt(&mut self, now: Instant, keeper: &NodeId) {
-        if self.doubts.failed.len() < MAX_DOUBTED {
-            self.doubts.failed.insert(keeper.into(), now + DOUBT);
+    /// Has a keeper asked last for a while.
+    pub fn doubt(&mut self, now: Instant, keeper: ShortId, said: Option<Refusal>) {
+        if self.doubted.len() < MAX_DOUBTED {
+            self.doubted.insert(keeper, (now + DOUBT, said));
         }
-    }
-
-    pub fn miss(&mut self, now: Instant, keeper: &NodeId) {
-        if self.doubts.overdue.len() < MAX_DOUBTED {
-            self.doubts.overdue.insert(keeper.into(), now + DOUBT);
-        }
-    }
-
-    pub fn hear_from(&mut self, keeper: ShortId) {
-        self.doubts.overdue.swap_remove(&keeper);
     }
 
     /// Whether `keeper` has failed lately, seems frozen, has all it can take, or has lost our trust.
-    pub fn doubts(&self, now: Instant, links: &Links, ledger: &Ledger, keeper: ShortId) -> bool {
-        let unfit = |peer: &Peer| peer.is_full() || peer.is_stalled() || peer.is_silent(now);
-        self.doubts.failed.contains_key(&keeper)
-            || self.doubts.overdue.contains_key(&keeper)
+    pub fn doubts(&self, links: &Links, ledger: &Ledger, keeper: ShortId) -> bool {
+        self.doubted.contains_key(&keeper)
             || links.to(keeper).is_some_and(|(id, link)| {
-                self.peers.get(&id).is_some_and(unfit) || !ledger.trusted(link.account)
+                self.is_full(id) || self.is_stalled(id) || !ledger.trusted(link.account)
             })
     }
 
-    /// Why not to ask `keeper`, if it is a neighbour that has all that it will take from us.
-    pub fn backs_off(&self, links: &Links, keeper: &NodeId, kind: Kind) -> Option<Refusal> {
-        self.peers.get(&links.to(keeper)?.0)?.backoff.forbids(kind)
+    pub fn is_stalled(&self, link: LinkId) -> bool {
+        self.peers.get(&link).is_some_and(|peer| peer.stalled.is_some())
     }
 
-    pub fn is_full(&self, link: LinkId) -> bool {
+    /// The relay for keepers that we are not all linked to, and the relays on that path.
+    pub(super) fn relay_for(
+        &mut self,
+        net: &Net,
+        number: u64,
+        keepers: &[Leg],
+        ways: &Ways,
+    ) -> Option<(LinkId, u8)> {
+        let work = &self.jobs[&number].order.work;
+        let position = work.topic().prefix();
+        if ways.relays == 0 || self.is_beside_keepers(net, number) && !ways.detour {
+            return None;
+        }
+        // A keeper that relays saves a copy and a proof, if it is as good as the rest.
+        let sender = if let Work::Read(read) = work { read.only } else { None };
+        let keepers = sender.into_iter().chain(keepers.iter().map(|leg| leg.keeper));
+        let linked = keepers.filter_map(|keeper| net.links.ready_to(keeper));
+        let mut usable = linked.filter(|(id, _)| !ways.avoid.contains(id) && !self.is_full(*id));
+        let fellow = usable.find(|(id, link)| self.penalty(net.now, net.ledger, *id, link) < 0.5);
+        fellow
+            .map(|(id, _)| (id, 1))
+            .or_else(|| self.next_hop(net, position, ways.relays, &ways.avoid))
+    }
+
+    /// Whether we ought to have links to a job's keepers, so that one without is down.
+    fn is_beside_keepers(&self, net: &Net, number: u64) -> bool {
+        let position = self.jobs[&number].order.work.topic().prefix();
+        net.links.cell().distance(position) == 0
+            || net.directory.group(position).keepers.contains(&self.id)
+    }
+
+    /// Why there is no way to a keeper.
+    pub(super) fn why_no_way(&self, net: &Net, number: u64, keeper: ShortId) -> (Refusal, Word) {
+        if net.links.is_isolated() {
+            return (Refusal::Isolated, Word::FirstHand);
+        }
+        let down = self.is_beside_keepers(net, number) && net.links.ready_to(keeper).is_none();
+        (Refusal::Unreachable, if down { Word::FirstHand } else { Word::Doubtful })
+    }
+
+    /// Why a link takes no more of a kind of work, if so.
+    pub(super) fn blocks(&self, link: LinkId, kind: Kind) -> Option<Refusal> {
+        let peer = self.peers.get(&link)?;
+        peer.credit.lacks(kind).or(peer.is_full().then_some(Refusal::Overloaded))
+    }
+
+    fn is_full(&self, link: LinkId) -> bool {
         self.peers.get(&link).is_some_and(Peer::is_full)
     }
 
@@ -125,15 +128,11 @@ impl Transfer {
         self.peers.get(&link).is_some_and(Peer::has_served)
     }
 
-    pub fn always_fails(&self, link: LinkId) -> bool {
-        self.peers.get(&link).is_some_and(|peer| peer.failure_rate() > 0.8)
-    }
-
     /// Whether a neighbour has just come, gone or stalled, so that a missing link may soon be there.
     pub(super) fn is_relinking(&self, net: &Net) -> bool {
         let recent = |at: Instant| net.now - at < RELINKING;
         self.lost_link.is_some_and(recent)
-            || self.peers.values().any(Peer::is_stalled)
+            || self.peers.values().any(|peer| peer.stalled.is_some())
             || recent(net.links.changed_at())
     }
 
@@ -143,8 +142,7 @@ impl Transfer {
         let spent = 1.0 - ledger.headroom(link.account);
         let conduct = self.peers.get(&id).map_or(NEVER_SERVED, |peer| {
             ALWAYS_FAILS * peer.failure_rate()
-                + flag(peer.is_silent(now), SILENT)
-                + flag(peer.is_stalled(), STALLED)
+                + flag(peer.stalled.is_some(), STALLED)
                 + flag(!peer.has_served(), NEVER_SERVED)
         });
         conduct

@@ -1,5 +1,9 @@
 //! What a request costs on one link. Both ends work it out here, so their totals match.
 
+use std::cmp::Reverse;
+
+use arrayvec::ArrayVec;
+use base::GROUP;
 use ledger::Price;
 
 use crate::wire::frame::{MAX_ANSWER, Question, ShortId, Work};
@@ -47,10 +51,6 @@ impl Tariff {
         self.relays
     }
 
-    pub fn is_read(&self) -> bool {
-        matches!(self.kind, Kind::Read { .. })
-    }
-
     /// About what the request takes in its link's queue.
     pub fn weight(&self) -> usize {
         match self.kind {
@@ -77,9 +77,11 @@ impl Tariff {
         }
     }
 
-    /// The most that asking `keepers` can cost.
-    pub fn ceiling(&self, keepers: impl Iterator<Item = ShortId>) -> Price {
+    /// The most that the proofs of any `need` of `keepers` can cost.
+    pub fn ceiling(&self, keepers: impl Iterator<Item = ShortId>, need: u8) -> Price {
         let prices = keepers.enumerate().map(|(n, keeper)| self.price(keeper, n == 0, usize::MAX));
-        prices.fold(Price::default(), |sum, price| sum + price)
+        let mut prices: ArrayVec<_, GROUP> = prices.collect();
+        prices.sort_unstable_by_key(|price| Reverse(price.total()));
+        prices.into_iter().take(need.into()).fold(Price::default(), |sum, price| sum + price)
     }
 }

@@ -33,10 +33,9 @@ pub enum Frame {
         /// The relays that the work crossed beyond the sender. It only serves to count hops.
         relays: u8,
         queued: Queued,
+        grant: Grant,
         proof: Proof,
         reading: Option<Box<Reading>>,
-        /// Other keepers of the request have yet to answer.
-        more: bool,
     },
     /// The keepers whose places are set in `slots` will not do it.
     Refused {
@@ -116,52 +115,17 @@ pub enum Urgency {
     Bulk,
 }
 
-impl Urgency {
-    /// Whether a second copy is worth its bytes where packets get lost.
-    pub fn is_repeated(self) -> bool {
-        matches!(self, Self::First | Self::Urgent | Self::Hot)
-    }
-}
-
 /// Whether a transport may keep a frame back, so that it shares a packet.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Wait {
     No,
-    /// Briefly, for the rest of an answer, without which it is of little use.
-    ForRest,
     /// On a busy link, for whatever is sent next.
     ForCompany,
 }
 
-/// What it costs if a frame's packet is lost, and nobody notices for some seconds.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
-pub enum Loss {
-    /// It also comes another way.
-    #[default]
-    Harmless,
-    /// One user waits, which must be rare.
-    Bearable,
-    /// It must be noticed at once, as must a peer that has died.
-    Costly,
-}
-
 impl Frame {
-    pub fn loss(&self) -> Loss {
-        match self {
-            Self::Item { .. } | Self::Done { reading: Some(_), .. } | Self::Refused { .. } => {
-                Loss::Bearable
-            }
-            Self::Replica(note) if note.is_beat() => Loss::Bearable,
-            // It is asked for again.
-            Self::Keeper(_) => Loss::Harmless,
-            // Receipts too: by them a subscriber finds out that its source is dead.
-            _ => Loss::Costly,
-        }
-    }
-
     pub fn wait(&self) -> Wait {
         match self {
-            Self::Done { more: true, .. } => Wait::ForRest,
             Self::Item { .. }
             | Self::Receipts(_)
             | Self::Poll { .. }
@@ -246,12 +210,14 @@ impl Purpose {
     ];
 }
 
-/// One piece of work for up to five keepers. It splits where their paths part.
+/// One piece of work for `need` of up to five keepers, which are in order of choice.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Request {
     pub id: u64,
     pub attempt: Attempt,
     pub path: Path,
+    /// The sender pays for no more proofs.
+    pub need: u8,
     pub targets: ArrayVec<Target, GROUP>,
     pub work: Work,
     /// The origin's, from a relay whose neighbour may lack it.
@@ -270,9 +236,6 @@ pub struct Attempt {
 pub struct Path(u8);
 
 impl Path {
-    /// The receiver is the only keeper asked.
-    pub const DIRECT: Self = Self(0);
-
     pub fn new(paid: u8, allowed: u8) -> Self {
         Self(paid << 4 | allowed)
     }
@@ -312,6 +275,15 @@ impl Queued {
     pub fn delay(self) -> Duration {
         Duration::from_millis(u64::from(self.0 & !HOT) * Self::STEP_MS)
     }
+}
+
+/// How many sixteenths of a new request an answer lets its receiver send on that link.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Grant(pub u8);
+
+impl Grant {
+    /// The link has no standing queue.
+    pub const OPEN: Self = Self(u8::MAX);
 }
 
 /// The bit of a [`Path`] or a [`Queued`] that names the hot lane.

@@ -64,7 +64,6 @@ impl Handling {
         let trip = trip.min(FAR);
         let at = match self.wait {
             Wait::No => now,
-            Wait::ForRest => now + trip / 4,
             Wait::ForCompany => {
                 let turn = last + 4 * trip;
                 self.usual.map_or(turn, |usual| turn.min(usual + 2 * trip))

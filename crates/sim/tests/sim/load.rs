@@ -46,7 +46,7 @@ fn a_bad_record_does_not_fail_the_rest_of_its_bundle() {
 }
 
 #[test]
-fn a_full_link_refuses_before_any_copy_is_sent_and_then_recovers() {
+fn a_burst_that_would_overfill_a_link_waits_at_its_origin() {
     let mut world = World::running(lossy(3, 3, 1));
     let (origin, payload) = (world.relays()[0], vec![0; 64 << 10]);
     let before = world.traffic(origin).bytes;
@@ -54,8 +54,7 @@ fn a_full_link_refuses_before_any_copy_is_sent_and_then_recovers() {
         world.send(origin, &topic(0), &payload);
     }
     world.run_for(SECOND / 100);
-    assert_eq!(outcomes(&mut world, origin), [Err(Refusal::Overloaded); 72]);
     assert!(world.traffic(origin).bytes - before < 3 * (9 << 20));
     world.run_for(10 * SECOND);
-    world.publish(origin, &topic(0), &payload).unwrap();
+    assert_eq!(outcomes(&mut world, origin), [Ok(()); 200]);
 }

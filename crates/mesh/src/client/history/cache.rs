@@ -1,4 +1,4 @@
-//! The newest messages of the topics that this node's users read often.
+//! The newest messages of the topics that this node's users have read lately.
 //!
 //! It never decides what a page holds: a quorum still lists the keys. It only spares the keepers
 //! sending records that are already here.
@@ -22,8 +22,6 @@ pub struct Cache {
 
 struct Shelf {
     read: Instant,
-    /// Most topics are read only once, so messages are kept from the second read on.
-    wanted: bool,
     /// In key order.
     messages: Vec<Message>,
 }
@@ -44,18 +42,18 @@ impl Cache {
     /// Notes a read of a topic's latest page, and returns what is here of it, in key order.
     pub fn read(&mut self, now: Instant, topic: TopicId) -> Vec<Message> {
         if let Some(shelf) = self.topics.get_mut(&topic) {
-            (shelf.read, shelf.wanted) = (now, true);
+            shelf.read = now;
             return shelf.messages.clone();
         }
-        self.topics.insert(topic, Shelf { read: now, wanted: false, messages: Vec::new() });
+        self.topics.insert(topic, Shelf { read: now, messages: Vec::new() });
         self.weight += SHELF_WEIGHT;
         self.make_room();
         Vec::new()
     }
 
-    /// Keeps a message, if its topic is wanted and it is among the newest.
+    /// Keeps a message, if its topic has been read lately and it is among the newest.
     pub fn offer(&mut self, topic: TopicId, message: &Message) {
-        let Some(shelf) = self.topics.peek_mut(&topic).filter(|shelf| shelf.wanted) else { return };
+        let Some(shelf) = self.topics.peek_mut(&topic) else { return };
         let Err(at) = shelf.messages.binary_search_by_key(&message.key, |it| it.key) else {
             return;
         };
@@ -95,7 +93,7 @@ mod tests {
     use super::*;
 
     #[test]
-    fn it_keeps_the_newest_of_topics_read_twice_within_its_weight_and_then_lapses() {
+    fn it_keeps_the_newest_of_topics_that_are_read_within_its_weight_and_then_lapses() {
         let (mut cache, payload) = (Cache::default(), bytes::Bytes::from(vec![0; 4000]));
         let message = |at| Message {
             key: Key::first_at(Stamp(at)),
@@ -106,7 +104,6 @@ mod tests {
         };
         for number in 0..100 {
             let (now, topic) = (Instant(number.into()), TopicId([number; 16]));
-            cache.read(now, topic);
             cache.offer(topic, &message(1000));
             assert!(cache.read(now, topic).is_empty());
             (0..100).for_each(|at| cache.offer(topic, &message(at)));

@@ -19,7 +19,7 @@ pub use self::paging::Paging;
 use self::paging::{MAX_ROUNDS, Step, Waiting};
 use self::wide::Wide;
 pub use self::wide::{Answer, Cut};
-use super::errand::Whom;
+use super::quorum::Whom;
 use super::read_quorum;
 use crate::api::{Call, Start};
 use crate::transfer::blames_keeper;

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use base::{Instant, Map, Now};
 use mesh::{Command, Core, Input, Lane, Machine, Output, Reply, Start};
-use sim::{Node, Settings, Wires, World};
+use sim::{Node, Settings, World};
 
 use crate::{SECOND, lossy, topic};
 
@@ -21,8 +21,8 @@ const FRAME_TIME: Duration = Duration::from_millis(2);
 enum Sees {
     /// The wait of each frame, as on busy links.
     Queues,
-    /// Only that it is short of CPU, as when the links are quiet or the queue is outside the node.
-    Shortage,
+    /// As when the links are quiet, or the queue is outside the node.
+    Nothing,
 }
 
 /// Handles one frame at a time, in order, and reports their waits as the real shell does.
@@ -42,8 +42,6 @@ impl Machine for SlowCpu {
                     for lane in [Lane::Ordinary, Lane::Hot] {
                         self.core.handle(now, Input::Delay { link: Some(link), lane, delay }, out);
                     }
-                } else if !delay.is_zero() {
-                    self.core.handle(now, Input::Shortage { trip: Wires::default().rtt }, out);
                 }
             }
             self.core.handle(now, input, out);
@@ -140,20 +138,24 @@ impl Trial {
     }
 
     fn hedges(&mut self) -> u64 {
-        self.world.statuses(&self.nodes).iter().map(|status| status.counters.hedges).sum()
+        self.world
+            .statuses(&self.nodes)
+            .iter()
+            .map(|status| status.counters.hedges + status.counters.retries)
+            .sum()
     }
 }
 
 #[test]
 fn a_saturated_network_keeps_working_and_recovers_by_itself() {
-    for load in [2, 5] {
+    for load in [2, 5, 20] {
         let mut trial = Trial::new(Sees::Queues);
         let calm = trial.offer(CAPACITY / 2, 4);
         let [onset, flood] = [4, 8].map(|seconds| trial.offer(load * CAPACITY, seconds));
         let [ebb, after] = [3, 4].map(|seconds| trial.offer(CAPACITY / 4, seconds));
         println!("{load}x: {calm:?}\n{onset:?}\n{flood:?}\n{ebb:?}\n{after:?}");
         assert_eq!((calm.refused, after.refused), (0, 0));
-        assert!(flood.served >= 8 * CAPACITY as usize * 8 / 10 && flood.hedges < 8 * 100);
+        assert!(flood.served >= 8 * CAPACITY as usize * 9 / 10 && flood.hedges < 8 * 100);
         assert!([onset, flood, ebb].iter().all(|tally| tally.slowest < 5 * SECOND));
         assert!(after.slowest < SECOND);
     }
@@ -161,7 +163,7 @@ fn a_saturated_network_keeps_working_and_recovers_by_itself() {
 
 #[test]
 fn queues_that_no_node_can_measure_bring_no_collapse() {
-    let mut trial = Trial::new(Sees::Shortage);
+    let mut trial = Trial::new(Sees::Nothing);
     let calm = trial.offer(CAPACITY / 2, 4);
     let [_, flood] = [8, 8].map(|seconds| trial.offer(2 * CAPACITY, seconds));
     let [_, after] = [4, 4].map(|seconds| trial.offer(CAPACITY / 4, seconds));

@@ -47,7 +47,7 @@ fn a_subscriber_that_cannot_follow_slows_a_topic_down_only_to_the_free_rate() {
             }
             last_second = outcomes(&mut world, writer);
         }
-        assert!(last_second.iter().all(|it| matches!(it, Ok(()) | Err(Refusal::Overloaded))));
+        assert!(last_second.iter().all(|it| it.err().is_none_or(Refusal::is_for_load)));
         let served = last_second.iter().filter(|it| it.is_ok()).count() as u32 / 50;
         let expected = if slowed { 4..=15 } else { megabytes - 1..=megabytes };
         assert!(expected.contains(&served), "{served} of {megabytes} MB");

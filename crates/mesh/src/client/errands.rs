@@ -1,0 +1,230 @@
+//! The errands that are under way: their gates, their timers, and who waits for each.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use base::{Instant, Map, Refusal};
+use ledger::Lane;
+use membership::View;
+
+use super::Context;
+use super::bars::Bars;
+use super::errand::{Errand, Next, Task};
+use super::gate::{Gate, PATIENCE, Turn};
+use crate::api::DEADLINE;
+use crate::timers::Timers;
+use crate::transfer::{Kind, Outcome, Ticket};
+
+/// Bounds the work of a node whose keepers cannot be reached.
+const MAX_ERRANDS: usize = 1 << 16;
+/// An outage is forgotten this long after its last refusal.
+const OUTAGE: Duration = Duration::from_secs(60);
+const MAX_OUTAGES: usize = 1024;
+
+/// Each errand is for some purpose `P`, which gets it back once, with its result.
+pub struct Errands<P> {
+    table: Map<u64, Box<Entry<P>>>,
+    numbers: u64,
+    nonce: u32,
+    timers: Timers<u64>,
+    /// One for each [`Kind`] of work.
+    gates: [Gate; 4],
+    /// Groups that have failed an errand for all its time, and have served none of its kind since.
+    outages: Map<(View, bool), Instant>,
+    bars: Bars,
+    ended: VecDeque<Box<Entry<P>>>,
+}
+
+struct Entry<P> {
+    purpose: P,
+    errand: Errand,
+    next: Next,
+    stage: Stage,
+    wake: Instant,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Stage {
+    InLine,
+    /// It takes up room at its gate, which it does for its first attempt only. So those for a dead
+    /// group hold up no others.
+    Counted,
+    Free,
+}
+
+impl<P> Errands<P> {
+    pub fn new(nonce: u32) -> Self {
+        let (table, numbers, timers, gates, outages, bars, ended) = Default::default();
+        Self { table, numbers, nonce, timers, gates, outages, bars, ended }
+    }
+
+    pub fn start(&mut self, cx: &mut Context, purpose: P, task: Task) {
+        self.numbers += 1;
+        let (now, number) = (cx.net.now, self.numbers);
+        let turn = match task.gated {
+            _ if self.table.len() >= MAX_ERRANDS => Turn::Refuse,
+            true => self.gates[gate_of(task.kind())].enter(now, number),
+            false => Turn::Pass,
+        };
+        let stage = match turn {
+            Turn::Wait => Stage::InLine,
+            Turn::Pass if task.gated => Stage::Counted,
+            _ => Stage::Free,
+        };
+        let (errand, next, wake) = (Errand::new(task), Next::Outcomes, Instant::MAX);
+        self.table.insert(number, Box::new(Entry { purpose, errand, next, stage, wake }));
+        match turn {
+            Turn::Pass => self.attempt(cx, number),
+            Turn::Wait => self.go(cx, number, Next::Retry(now + PATIENCE)),
+            Turn::Refuse => self.go(cx, number, Next::End(Err(Refusal::Backlogged))),
+        }
+    }
+
+    pub fn handle_outcome(&mut self, cx: &mut Context, ticket: Ticket, outcome: Outcome) {
+        let strained = self.is_strained(cx.net.now);
+        let Some(entry) = self.table.get_mut(&ticket.errand) else { return };
+        let errand = &mut entry.errand;
+        let next = match outcome {
+            _ if errand.quorum.view() != Some(ticket.view) => return,
+            Outcome::Proven(proven) => match errand.on_proven(cx, &mut self.bars, proven, strained)
+            {
+                true => Next::End(Ok(())),
+                false => return,
+            },
+            Outcome::Failed(failed) => return errand.on_failed(cx, &mut self.bars, failed),
+            Outcome::Over(over) => {
+                let next = errand.on_over(cx, over, strained);
+                // A known outage gets a try and a detour, and its users then hear of it at once.
+                let known = self.outages.contains_key(&(ticket.view, errand.task.work.is_read()));
+                let lost =
+                    matches!(errand.quorum.cause(), Some(Refusal::Unreachable | Refusal::Isolated));
+                let futile =
+                    known && lost && over.late == 0 && errand.attempts >= 2 && errand.task.gated;
+                if futile { errand.give_up(strained) } else { next }
+            }
+        };
+        self.go(cx, ticket.errand, next);
+    }
+
+    /// Whether most of this node's ordinary work has lately met long queues.
+    pub fn is_strained(&self, now: Instant) -> bool {
+        self.gates[..2].iter().any(|gate| gate.is_strained(now))
+    }
+
+    pub fn next_wake(&self) -> Instant {
+        self.timers.next_wake()
+    }
+
+    pub fn wake(&mut self, cx: &mut Context) {
+        let now = cx.net.now;
+        while let Some((at, number)) = self.timers.pop_due(now) {
+            let strained = self.is_strained(now);
+            let Some(entry) = self.table.get_mut(&number).filter(|it| it.wake == at) else {
+                continue;
+            };
+            let (errand, in_line) = (&entry.errand, entry.stage == Stage::InLine);
+            let next = if in_line && self.gates[gate_of(errand.task.kind())].is_strained(now) {
+                Next::End(Err(Refusal::Backlogged))
+            } else if now < errand.task.deadline {
+                // A line that no queue explains is held up by dead nodes, and turns nobody away.
+                entry.stage = if in_line { Stage::Free } else { entry.stage };
+                Next::Retry(now)
+            } else if errand.attempts > 0 || in_line {
+                errand.give_up(strained)
+            } else {
+                let linked = !cx.net.links.is_isolated();
+                Next::End(Err(if linked { Refusal::TooFewStores } else { Refusal::Isolated }))
+            };
+            self.go(cx, number, next);
+        }
+    }
+
+    /// Call twice a second.
+    pub fn tick(&mut self, now: Instant) {
+        self.gates.iter_mut().for_each(|gate| gate.tick(now));
+        self.outages.retain(|_, refused| now - *refused < OUTAGE);
+        self.table.shrink_to(2 * self.table.len() + 8);
+        let counted = || self.table.values().filter(|it| it.stage == Stage::Counted).count();
+        debug_assert_eq!(self.gates.iter().map(Gate::under_way).sum::<usize>(), counted());
+    }
+
+    /// Starts an errand that waits at a gate with room. Returns whether there was one.
+    pub fn start_waiting(&mut self, cx: &mut Context) -> bool {
+        let in_line = |number| self.table.get(&number).is_some_and(|it| it.stage == Stage::InLine);
+        let Some(number) = self.gates.iter_mut().find_map(|gate| gate.next(in_line)) else {
+            let is_set = |(at, number)| self.table.get(&number).is_some_and(|it| it.wake == at);
+            while self.timers.peek().is_some_and(|timer| !is_set(timer)) {
+                self.timers.pop();
+            }
+            return false;
+        };
+        self.table[&number].stage = Stage::Counted;
+        self.attempt(cx, number);
+        true
+    }
+
+    pub fn poll(&mut self) -> Option<(P, Errand, Result<(), Refusal>)> {
+        let Entry { purpose, errand, next: Next::End(result), .. } = *self.ended.pop_front()?
+        else {
+            unreachable!("it has ended");
+        };
+        Some((purpose, errand, result))
+    }
+
+    fn attempt(&mut self, cx: &mut Context, number: u64) {
+        self.nonce = self.nonce.wrapping_add(1);
+        let strained = self.is_strained(cx.net.now);
+        let next = self.table[&number].errand.attempt(cx, &self.bars, number, self.nonce, strained);
+        self.go(cx, number, next);
+    }
+
+    fn go(&mut self, cx: &mut Context, number: u64, next: Next) {
+        let (now, entry) = (cx.net.now, &mut self.table[&number]);
+        let (errand, gate) = (&entry.errand, &mut self.gates[gate_of(entry.errand.task.kind())]);
+        if next != Next::Outcomes && entry.stage == Stage::Counted {
+            entry.stage = Stage::Free;
+            gate.leave();
+        }
+        entry.next = next;
+        match next {
+            Next::Retry(at) if at <= now && now < errand.task.deadline => {
+                return self.attempt(cx, number);
+            }
+            Next::Retry(at) => entry.wake = at.min(errand.task.deadline),
+            Next::Outcomes => entry.wake = errand.task.deadline,
+            Next::End(result) => {
+                match result {
+                    _ if !errand.task.gated || errand.attempts == 0 => {}
+                    Ok(()) => gate.on_served(
+                        now,
+                        errand.queued,
+                        (errand.attempts == 1).then_some(errand.started),
+                    ),
+                    Err(Refusal::Overloaded | Refusal::RelayBusy) => gate.on_shed(now),
+                    // Or a gate that has closed would stay so, and hide the true cause from users.
+                    Err(_) => gate.on_refused(now),
+                }
+                if let Some(group) = errand.quorum.view().map(|it| (it, errand.task.work.is_read()))
+                {
+                    let new = now - errand.started >= DEADLINE - PATIENCE
+                        && self.outages.len() < MAX_OUTAGES;
+                    match result {
+                        Ok(()) => _ = self.outages.swap_remove(&group),
+                        Err(Refusal::Unreachable | Refusal::Isolated)
+                            if new || self.outages.contains_key(&group) =>
+                        {
+                            self.outages.insert(group, now);
+                        }
+                        Err(_) => {}
+                    }
+                }
+                return self.ended.extend(self.table.swap_remove(&number));
+            }
+        }
+        self.timers.set(entry.wake, number);
+    }
+}
+
+fn gate_of(kind: Kind) -> usize {
+    2 * usize::from(kind.lane == Lane::Hot) + usize::from(kind.is_read)
+}

@@ -1,0 +1,185 @@
+//! A neighbour's request: admitted against its limits, answered once, and charged by proof.
+//!
+//! It never pays for more proofs than it said it needs. A relay that gets more bears their cost.
+
+use arrayvec::ArrayVec;
+use base::{GROUP, Refusal};
+use ledger::{Lane, Payer};
+
+use super::credit::grant;
+use super::job::Asker;
+use super::tab::Tab;
+use super::tariff::Tariff;
+use super::{Action, Leg, Legs, Net, Order, Proven, Transfer, Ways, slots_of};
+use crate::link::Link;
+use crate::machine::LinkId;
+use crate::wire::frame::{Frame, Queued, Request, ShortId, Target, Work};
+
+/// What an admitted request that proves nothing counts against the asker's limit.
+const FAILED_ATTEMPT: u64 = 1;
+const MAX_JOBS: usize = 1 << 20;
+
+/// The asker's side of a job.
+pub struct Bill {
+    pub link: LinkId,
+    /// The asker's name for the job.
+    id: u64,
+    pub lane: Lane,
+    tariff: Tariff,
+    tab: Tab,
+    /// What is left of its reservation.
+    pub reserved: u64,
+    /// The proofs that it has asked for, and has been sent.
+    need: u8,
+    paid: u8,
+    /// Answers wait here until the job is over, so that they leave in one packet.
+    pub proofs: Vec<Proven>,
+    refusals: ArrayVec<(Refusal, u8), GROUP>,
+}
+
+impl Bill {
+    pub fn refuse(&mut self, slots: u8, reason: Refusal) {
+        match self.refusals.iter_mut().find(|it| it.0 == reason) {
+            Some((_, all)) => *all |= slots,
+            None => self.refusals.push((reason, slots)),
+        }
+    }
+}
+
+impl Transfer {
+    pub fn handle_request(&mut self, net: &mut Net, from: LinkId, mut request: Request) {
+        let Some(link) = net.links.get(from) else { return };
+        let neighbour = net.ledger.lineage(link.account);
+        let first_hand = request.work.origin() == link.peer;
+        let origin = match first_hand {
+            true => Some(neighbour),
+            false => self.origins.identify(from, &mut request, net.directory),
+        };
+        let Request { id, attempt, path, need, targets, work, .. } = request;
+        let me = ShortId::from(&self.id);
+        let leg = |(slot, target): (u8, Target)| Leg {
+            slot,
+            keeper: target.keeper.unwrap_or(me),
+            lock: target.lock,
+        };
+        let legs: Legs = (0..).zip(targets).map(leg).collect();
+        // Only a probe names its own sender as a keeper, and then the way back is the right one.
+        let back = legs.iter().any(|leg| leg.keeper == ShortId::from(&link.peer));
+        let ways = Ways {
+            lane: self.heat.note_all(&work),
+            relays: path.allowed().saturating_sub(1),
+            avoid: (!back).then_some(from).into_iter().collect(),
+            detour: false,
+            through: None,
+        };
+        let (lane, tariff) = (path.lane(), Tariff::new(&work, path.paid()));
+        let others = legs.iter().filter(|leg| leg.keeper != me).count();
+        let payer = origin.map_or(Payer::Through(neighbour), Payer::Operator);
+        let tab = Tab::new(payer, first_hand, &work, others < legs.len(), others.min(need.into()));
+        let (proofs, refusals) = Default::default();
+        let mut bill = Bill {
+            link: from,
+            id,
+            lane,
+            tariff,
+            tab,
+            reserved: 0,
+            need,
+            paid: 0,
+            proofs,
+            refusals,
+        };
+        let order = Order { attempt, work, legs, need, ways };
+        if let Err(reason) = self.admit(net, link, &mut bill, &order) {
+            net.counters.refusals_sent += 1;
+            self.peer(from).arrears.on_answered(false);
+            return self.send(from, Frame::Refused { id, slots: slots_of(&order.legs), reason });
+        }
+        bill.tab.open(net.now, net.ledger);
+        self.peer(from).reserved += bill.reserved;
+        net.counters.requests_relayed += u64::from(path.paid() > 0);
+        self.start(net, Asker::Neighbour(bill), order);
+    }
+
+    /// Reserves the most that the order can cost.
+    fn admit(
+        &mut self,
+        net: &mut Net,
+        link: &Link,
+        bill: &mut Bill,
+        order: &Order,
+    ) -> Result<(), Refusal> {
+        let Order { work, legs, need, ways, .. } = order;
+        let for_us = legs.iter().all(|leg| leg.keeper == ShortId::from(&self.id));
+        let busy = if for_us { Refusal::Overloaded } else { Refusal::RelayBusy };
+        if !(1..=legs.len()).contains(&usize::from(*need)) || (bill.tariff.relays() == 0 && !for_us)
+        {
+            return Err(Refusal::Invalid);
+        }
+        // It has yet to hear that it is no longer our neighbour. Or its read has gone in a circle,
+        // and a keeper would answer us unsigned, which no hop can pay for.
+        let circled = matches!(work, Work::Read(read) if read.origin == self.id) && !for_us;
+        if !link.is_neighbour() || circled {
+            return Err(Refusal::Unreachable);
+        }
+        // Keepers would charge us for work whose operator we cannot name.
+        let nameless = matches!(bill.tab.payer, Payer::Through(_)) && !for_us;
+        if nameless || self.jobs.len() >= MAX_JOBS {
+            return Err(busy);
+        }
+        let ceiling = bill.tariff.ceiling(legs.iter().map(|leg| leg.keeper), *need);
+        let peer = self.peers.entry(bill.link).or_default();
+        if peer.returns_probe && work.origin() == self.id && for_us {
+            peer.returns_probe = false;
+            net.ledger.admit_own(link.account, ceiling);
+        } else {
+            net.ledger.allows(net.now, link.account, bill.tab.payer, bill.tab.expected)?;
+            // Hot work is shed early only if it came among the ordinary, where it holds up others.
+            let haste = if bill.lane == Lane::Hot { Lane::Ordinary } else { ways.lane };
+            let borne = net.ledger.bears(net.now, Some(link.account), haste, peer.delay(bill.lane));
+            borne.map_err(|reason| reason.shed_as(busy))?;
+            let admitted = net.ledger.admit(net.now, link.account, ceiling);
+            admitted.map_err(|reason| reason.shed_as(Refusal::Unsettled))?;
+        }
+        bill.reserved = ceiling.total();
+        Ok(())
+    }
+
+    /// Sends a neighbour the answers that its job holds.
+    pub(super) fn send_answers(&mut self, net: &mut Net, number: u64) {
+        let Asker::Neighbour(bill) = &mut self.jobs[&number].asker else { return };
+        let (link, id, peer) = (bill.link, bill.id, &mut self.peers[&bill.link]);
+        let account = net.links.get(link).expect("a job goes with its link").account;
+        let delay = peer.delay(bill.lane);
+        for Proven { leg, proof, reading, queued, hops, .. } in bill.proofs.drain(..) {
+            let body = reading.as_ref().map_or(0, |it| it.body.len());
+            let price = bill.tariff.price(leg.keeper, bill.paid == 0, body);
+            net.ledger.earn(net.now, account, price);
+            bill.tab.on_proof(net.now, net.ledger, hops == 0, body);
+            bill.paid += 1;
+            bill.reserved -= price.total();
+            peer.reserved -= price.total();
+            let queued = Queued::new(queued.max(delay), bill.lane);
+            let grant = grant(delay, || net.ledger.patience(account));
+            let frame =
+                Frame::Done { id, slot: leg.slot, relays: hops, queued, grant, proof, reading };
+            self.actions.push_back(Action::Send { link, frame });
+        }
+        for (reason, slots) in bill.refusals.drain(..).filter(|_| bill.paid < bill.need) {
+            self.actions
+                .push_back(Action::Send { link, frame: Frame::Refused { id, slots, reason } });
+        }
+    }
+
+    pub(super) fn close_bill(&mut self, net: &mut Net, bill: Bill) {
+        let peer = &mut self.peers[&bill.link];
+        peer.reserved -= bill.reserved;
+        peer.arrears.on_answered(bill.paid > 0);
+        let account = net.links.get(bill.link).expect("a job goes with its link").account;
+        bill.tab.close(net.now, net.ledger, account, bill.paid > 0);
+        if bill.reserved > 0 {
+            let wasted = if bill.paid > 0 { 0 } else { FAILED_ATTEMPT };
+            net.ledger.release(net.now, account, bill.reserved, wasted);
+        }
+    }
+}

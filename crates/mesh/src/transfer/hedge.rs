@@ -1,0 +1,107 @@
+//! When to ask again: one timer and one budget, for spares and for retries alike.
+
+use std::time::Duration;
+
+/// What a link is taken to take before any has been timed, in seconds.
+const FIRST_GUESS: f32 = 0.1;
+const MIN_HEDGE: Duration = Duration::from_millis(50);
+const MAX_HEDGE: Duration = Duration::from_millis(1500);
+
+/// What a job earns if it met no queue.
+const EARNED: f32 = 0.25;
+/// What is left after each tick, so that the budget follows the last two seconds of work.
+const FADING: f32 = 0.75;
+/// A node with little work gets this much in each tick, up to a few tokens.
+const TRICKLE: f32 = 0.5;
+const FEW: f32 = 8.0;
+
+/// How long a write and a read take for each link that they cross, and back.
+#[derive(Default)]
+pub struct Pace([Option<Estimate>; 2]);
+
+/// A running mean and mean deviation, in seconds.
+#[derive(Clone, Copy)]
+struct Estimate {
+    mean: f32,
+    deviation: f32,
+}
+
+impl Pace {
+    /// When an answer is late. Across relays, the last gets the time to turn to a spare first.
+    pub fn hedge_after(&self, is_read: bool, relays: u8) -> Duration {
+        let known = self.0[usize::from(is_read)].or(self.0[usize::from(!is_read)]);
+        let Estimate { mean, deviation } =
+            known.unwrap_or(Estimate { mean: FIRST_GUESS, deviation: 0.0 });
+        let trip = Duration::from_secs_f32(mean);
+        let direct = (trip + Duration::from_secs_f32(4.0 * deviation).max(trip / 2)).max(MIN_HEDGE);
+        // A page has many packets to lose, and a spare only lists it, so it is worth waiting for.
+        let direct = if is_read { 2 * direct } else { direct };
+        (if relays == 0 { direct } else { 2 * direct + trip * relays.into() }).min(MAX_HEDGE)
+    }
+
+    pub fn record(&mut self, is_read: bool, took: Duration, relays: u8) {
+        let each = took.min(MAX_HEDGE).as_secs_f32() / f32::from(relays + 1);
+        let estimate = self.0[usize::from(is_read)]
+            .get_or_insert(Estimate { mean: each, deviation: each / 8.0 });
+        // A few that waited for a dead node must not put off the hedges of all the rest.
+        let error = (each - estimate.mean).min(estimate.mean + 0.01);
+        estimate.mean += error / 16.0;
+        estimate.deviation += (error.abs() - estimate.deviation) / 16.0;
+    }
+}
+
+/// Asking again mends a dead path, and only adds to a full one. So it is earned by work that meets
+/// no queue: there is plenty when one node fails, and little when all are slow or refusing.
+pub struct Budget(f32);
+
+impl Default for Budget {
+    fn default() -> Self {
+        Self(FEW)
+    }
+}
+
+impl Budget {
+    /// Work has succeeded, with the help of the tokens that it `spent`.
+    pub fn earn(&mut self, queued: Duration, spent: u8) {
+        if queued.is_zero() {
+            self.0 += EARNED + f32::from(spent);
+        }
+    }
+
+    pub fn spend(&mut self) -> bool {
+        let allowed = self.0 >= 1.0;
+        self.0 -= f32::from(allowed);
+        allowed
+    }
+
+    pub fn refund(&mut self, tokens: u8) {
+        self.0 += f32::from(tokens);
+    }
+
+    pub fn tick(&mut self) {
+        self.0 = (self.0 * FADING).max((self.0 + TRICKLE).min(FEW));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn an_origin_waits_until_its_relay_has_had_time_for_a_spare() {
+        let (mut pace, trip) = (Pace::default(), Duration::from_millis(40));
+        (0..50).for_each(|turn| pace.record(false, trip * (1 + turn % 2), turn as u8 % 2));
+        let [relay, origin] = [0, 1].map(|relays| pace.hedge_after(false, relays));
+        assert!(trip < relay && relay + 2 * trip < origin && origin < 5 * trip);
+    }
+
+    #[test]
+    fn work_that_meets_queues_earns_no_retries() {
+        let spendable = |queued| {
+            let mut budget = Budget::default();
+            (0..400).for_each(|_| budget.earn(queued, 0));
+            (0..400).filter(|_| budget.spend()).count()
+        };
+        assert_eq!([Duration::ZERO, MIN_HEDGE].map(spendable), [108, 8]);
+    }
+}

@@ -1,0 +1,206 @@
+//! One relay alone, between an origin and five keepers.
+
+use base::{Identity, Record, Refusal, Stamp};
+use ledger::Admission;
+use membership::View;
+use membership::mint::Mint;
+
+use super::*;
+use crate::wire::frame::{Attempt, Grant, Path, Request, Target, Work};
+use crate::wire::grid::Cell;
+use crate::wire::proof::Proof;
+
+const ORIGIN: LinkId = LinkId(9);
+const TRIP: Duration = Duration::from_millis(40);
+
+/// Keeper `n` is on link `n + 1`.
+struct Relay {
+    transfer: Transfer,
+    now: Instant,
+    links: Links,
+    ledger: Ledger,
+    directory: Directory,
+    counters: Counters,
+    /// The relay's latest request to each keeper.
+    asked: [u64; 5],
+}
+
+/// What the relay has sent.
+#[derive(Debug, PartialEq)]
+enum Sent {
+    Ask(u8),
+    Done(u8),
+    Refused(u8, Refusal),
+}
+use Sent::*;
+
+fn node(number: u8) -> NodeId {
+    NodeId([number + 1; 32])
+}
+
+fn proof(keeper: u8) -> Proof {
+    [keeper; 16].into()
+}
+
+impl Relay {
+    /// It has timed its links.
+    fn new() -> Self {
+        let (identity, now) = (Arc::new(Identity::from_seed([1; 32])), Instant(0));
+        let charter = Arc::new(Mint::new("test", 1, 1).charter().clone());
+        let member = Admission::Member { operator: identity.operator_id() };
+        let mut ledger =
+            Ledger::new(<_>::default(), identity.clone(), charter.network(), Vec::new(), now);
+        let transfer = Transfer::new(identity.id(), true, charter, fastrand::Rng::with_seed(1));
+        let mut links = Links::in_cell(Cell::default());
+        for number in (0..5).chain([8]) {
+            let account = ledger.open(now, node(number), member, None).unwrap();
+            links.add_neighbour(
+                LinkId(u64::from(number) + 1),
+                node(number),
+                account,
+                Cell::default(),
+            );
+        }
+        let (directory, counters, asked) = Default::default();
+        let mut relay = Self { transfer, now, links, ledger, directory, counters, asked };
+        relay.wait(Duration::from_secs(10));
+        relay.request();
+        relay.wait(TRIP);
+        (0..3).for_each(|keeper| _ = relay.prove(keeper));
+        relay
+    }
+
+    fn run(&mut self, call: impl FnOnce(&mut Transfer, &mut Net)) -> Vec<Sent> {
+        let Self { transfer, now, links, directory, ledger, counters, asked } = self;
+        let mut net = Net { now: *now, links, directory, ledger, counters };
+        call(transfer, &mut net);
+        transfer.check(&net);
+        let sent = |action| match action {
+            Action::Send { link, frame: Frame::Request(request) } => {
+                asked[link.0 as usize - 1] = request.id;
+                Ask(link.0 as u8 - 1)
+            }
+            Action::Send { link: ORIGIN, frame: Frame::Done { slot, .. } } => Done(slot),
+            Action::Send { frame: Frame::Refused { slots, reason, .. }, .. } => {
+                Refused(slots, reason)
+            }
+            _ => unreachable!(),
+        };
+        std::iter::from_fn(|| transfer.poll()).map(sent).collect()
+    }
+
+    fn request(&mut self) -> Vec<Sent> {
+        let target = |it| Target { keeper: Some((&node(it)).into()), lock: proof(it).lock() };
+        let request = Request {
+            id: 0,
+            attempt: Attempt { view: View(0), nonce: [0; 4] },
+            path: Path::new(1, 2),
+            need: 3,
+            credential: None,
+            targets: (0..5).map(target).collect(),
+            work: Work::Store(
+                Record::decoy(TopicId([0; 16]), node(8), Stamp(1), 0, &[0; 99]).into(),
+            ),
+        };
+        self.run(|transfer, net| transfer.handle_request(net, ORIGIN, request))
+    }
+
+    fn prove(&mut self, keeper: u8) -> Vec<Sent> {
+        let (link, ask) = (LinkId(u64::from(keeper) + 1), (self.asked[usize::from(keeper)], 0));
+        let news = (0, <_>::default(), Grant::OPEN);
+        self.run(|transfer, net| transfer.handle_done(net, link, ask, news, proof(keeper), None))
+    }
+
+    fn refuse(&mut self, keeper: u8, reason: Refusal) -> Vec<Sent> {
+        let (link, ask) = (LinkId(u64::from(keeper) + 1), (self.asked[usize::from(keeper)], 0b1));
+        self.run(|transfer, net| transfer.handle_refused(net, link, ask, reason))
+    }
+
+    fn wait(&mut self, span: Duration) -> Vec<Sent> {
+        self.now = self.now + span;
+        self.run(Transfer::wake)
+    }
+
+    /// What the origin has reserved and has been charged.
+    fn account(&self) -> (u64, u64) {
+        let report = self.ledger.reports().into_iter().find(|it| it.id == node(8)).unwrap();
+        (report.live.reserved, report.unsigned)
+    }
+}
+
+/// Three small copies and one relay.
+const PRICE: u64 = 13;
+
+#[test]
+fn the_homes_are_asked_and_the_origin_is_answered_once() {
+    let mut relay = Relay::new();
+    assert_eq!(relay.request(), [Ask(0), Ask(1), Ask(2)]);
+    assert_eq!(relay.account(), (PRICE, PRICE));
+    assert_eq!([1, 0].map(|keeper| relay.prove(keeper)), [[], []]);
+    assert_eq!(relay.prove(2), [Done(1), Done(0), Done(2)]);
+    assert_eq!((relay.account(), relay.transfer.next_wake()), ((0, 2 * PRICE), Instant::MAX));
+}
+
+#[test]
+fn a_late_keeper_gives_way_to_a_spare_at_the_relays_own_cost() {
+    let mut relay = Relay::new();
+    relay.request();
+    assert_eq!([relay.wait(TRIP), relay.prove(0), relay.prove(2)], [[], [], []]);
+    assert_eq!(relay.wait(TRIP), [Ask(3)]);
+    assert_eq!(relay.prove(3), [Done(0), Done(2), Done(3)]);
+    assert_eq!((relay.prove(1), relay.account()), (vec![], (0, 2 * PRICE)));
+}
+
+#[test]
+fn a_keeper_is_asked_last_until_it_answers_again() {
+    let mut relay = Relay::new();
+    relay.request();
+    assert_eq!(relay.run(|transfer, net| transfer.handle_overdue(net, LinkId(1), true)), [Ask(3)]);
+    let late = relay.asked[0];
+    assert_eq!(relay.request(), [Ask(1), Ask(2), Ask(3)]);
+    relay.run(|transfer, net| transfer.handle_overdue(net, LinkId(1), false));
+    relay.asked[0] = late;
+    relay.prove(0);
+    assert_eq!(relay.request(), [Ask(0), Ask(1), Ask(2)]);
+}
+
+#[test]
+fn each_refusal_keeps_its_cause_but_a_relays_debt_is_not_the_origins() {
+    let mut relay = Relay::new();
+    relay.request();
+    assert_eq!(relay.refuse(0, Refusal::Full), [Ask(3)]);
+    assert_eq!(relay.refuse(1, Refusal::OverQuota), [Ask(4)]);
+    assert_eq!([relay.refuse(2, Refusal::Full), relay.prove(3)], [[], []]);
+    let answer =
+        [Done(3), Done(4), Refused(0b101, Refusal::Full), Refused(0b10, Refusal::RelayBusy)];
+    assert_eq!((relay.prove(4), relay.account().0), (answer.into(), 0));
+}
+
+#[test]
+fn no_copy_is_asked_for_while_credit_is_too_short_for_a_quorum() {
+    let mut relay = Relay::new();
+    while let [Ask(_), ..] = relay.request()[..] {
+        (0..5).for_each(|keeper| _ = relay.refuse(keeper, Refusal::DiskFailing));
+    }
+    assert!(matches!(relay.request()[..], [Refused(_, Refusal::DiskFailing), ..]));
+}
+
+#[test]
+fn whatever_happens_every_reservation_is_earned_or_released() {
+    let (mut relay, mut rng) = (Relay::new(), fastrand::Rng::with_seed(1));
+    for _ in 0..3000 {
+        match rng.u8(..8) {
+            0 => relay.request(),
+            1 => relay.refuse(rng.u8(..5), Refusal::CatchingUp),
+            2 => relay.wait(TRIP * rng.u32(..3)),
+            3 => relay.run(Transfer::tick),
+            _ => relay.prove(rng.u8(..5)),
+        };
+        assert_eq!(relay.account().0, relay.transfer.peers[&ORIGIN].reserved);
+    }
+    relay.wait(Duration::from_secs(16));
+    relay.run(Transfer::tick);
+    assert!(
+        relay.account().0 == 0 && relay.transfer.jobs.is_empty() && relay.transfer.asks.is_empty()
+    );
+}
