@@ -14,7 +14,7 @@ pub struct Config {
     pub max_bytes: u64,
     /// The size at which a segment is closed, unless `max_bytes` calls for a smaller one.
     pub segment_bytes: u64,
-    /// About how much one round of upkeep reads to look for damage.
+    /// About how much one step of the scrub reads to look for damage.
     pub scrub_bytes: u64,
 }
 

@@ -1,7 +1,8 @@
 //! What the segments cannot say of themselves: which should exist, and how long each was.
 //!
 //! It trails the appends by a round of upkeep, so it is a lower bound that costs them nothing.
-//! Two copies are written in turn, so that a power cut leaves one whole.
+//! Two copies are synced in turn, so that a power cut leaves one whole. While only the last segment
+//! grows, the older copy is overwritten without a sync.
 
 use std::collections::BTreeMap;
 use std::io;
@@ -53,6 +54,8 @@ pub struct Extent {
 #[derive(Debug, Default)]
 pub struct Saved {
     pub manifest: Manifest,
+    /// What the other copy holds, if that is newer and not synced.
+    draft: Option<Manifest>,
     /// Zero if there is none.
     generation: u64,
     /// Which copies have a name that is sure to be on the disk, once the folder is synced.
@@ -79,6 +82,10 @@ impl Saved {
                 }
             }
         }
+        // It may be a draft, and the other copy is about to be overwritten.
+        if !saved.is_absent() {
+            disk.sync(FileName::Manifest(saved.generation % COPIES))?;
+        }
         Ok(saved)
     }
 
@@ -86,24 +93,46 @@ impl Saved {
         self.generation == 0
     }
 
+    /// Like [`Self::save`], but does not wait for the disk if appends have made the only change.
+    pub fn note(&mut self, disk: &dyn Disk, manifest: Manifest) -> io::Result<()> {
+        let (old, new) = (&self.manifest, &manifest);
+        let only_grown = History { last_arrival: old.history.last_arrival, ..new.history }
+            == old.history
+            && old.segments.keys().eq(new.segments.keys());
+        if self.generation < COPIES || !only_grown {
+            return self.save(disk, manifest);
+        }
+        if *self.draft.as_ref().unwrap_or(old) != manifest {
+            // Set first, since a write that fails may still have changed the copy.
+            self.draft = Some(Manifest::default());
+            self.write_next(disk, &manifest)?;
+            self.draft = Some(manifest);
+        }
+        Ok(())
+    }
+
     /// Does nothing if `manifest` is saved already.
     pub fn save(&mut self, disk: &dyn Disk, manifest: Manifest) -> io::Result<()> {
         // The first save writes both copies, while there is room for them.
-        while self.manifest != manifest || self.generation < COPIES {
-            let generation = self.generation.saturating_add(1);
-            let copy = generation % COPIES;
-            let name = FileName::Manifest(copy);
-            if !self.exists[copy as usize] {
-                disk.create(name)?;
-                disk.sync_folder()?;
-                self.exists[copy as usize] = true;
-            }
-            let mut bytes = envelope::wrap(&(generation, &manifest));
-            bytes.resize(bytes.len().next_multiple_of(STEP), 0);
-            disk.write(name, 0, &bytes)?;
-            disk.sync(name)?;
-            (self.generation, self.manifest) = (generation, manifest.clone());
+        while self.manifest != manifest || self.draft.is_some() || self.generation < COPIES {
+            disk.sync(self.write_next(disk, &manifest)?)?;
+            self.generation = self.generation.saturating_add(1);
+            (self.manifest, self.draft) = (manifest.clone(), None);
         }
         Ok(())
+    }
+
+    fn write_next(&mut self, disk: &dyn Disk, manifest: &Manifest) -> io::Result<FileName> {
+        let generation = self.generation.saturating_add(1);
+        let copy = generation % COPIES;
+        let name = FileName::Manifest(copy);
+        if !self.exists[copy as usize] {
+            disk.create(name)?;
+            disk.sync_folder()?;
+            self.exists[copy as usize] = true;
+        }
+        let mut bytes = envelope::wrap(&(generation, manifest));
+        bytes.resize(bytes.len().next_multiple_of(STEP), 0);
+        disk.write(name, 0, &bytes).map(|()| name)
     }
 }

@@ -153,7 +153,7 @@ impl<'a> Reader<'a> {
             let (first, last, base) = (run[0].1, run[run.len() - 1].1, buffer.len());
             buffer.resize(base + end(last) - start(first), 0);
             let name = FileName::Segment(first.segment);
-            let read = self.blocks.disk.read(name, start(first) as u64, &mut buffer[base..]);
+            let read = self.blocks.read(name, start(first) as u64, &mut buffer[base..]);
             read.map_err(|error| Fault::reading(first.segment, error))?;
             run.iter().for_each(|&(at, held)| places[at] = base + start(held) - start(first));
         }

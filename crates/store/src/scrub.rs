@@ -8,31 +8,37 @@ use crate::index::Blocks;
 use crate::segment::{Fault, Index, Segment};
 use crate::{FileName, Store, StoreError, frame};
 
-/// Rounds of upkeep from the start of one pass to the next, so that a small log is mostly left alone.
-const PASS_INTERVAL: u32 = 10;
+/// After the first pass, steps are at least this many rounds of upkeep apart, and a whole one twice
+/// as many. At the usual settings that reads 18 GB a day.
+const LEAST_REST: u64 = 10;
 
 #[derive(Default)]
 pub struct Scrub {
     /// The segment and offset that this pass has reached. `None` between passes.
     next: Option<(u64, u32)>,
-    /// Rounds until another may start.
-    rest: u32,
+    /// The first pass is over. It takes a step in every round, since the log was not watched before.
+    settled: bool,
+    /// Rounds until the next step.
+    rest: u64,
 }
 
 impl Store {
     pub(crate) fn scrub(&self) -> Result<(), StoreError> {
         let mut scrub = self.scrub.lock();
         scrub.rest = scrub.rest.saturating_sub(1);
-        if scrub.next.is_none() && scrub.rest > 0 {
+        if scrub.rest > 0 {
             return Ok(());
         }
-        self.mending(|segments| {
+        let read = self.mending(|segments| {
             self.check_lengths(segments)?;
-            if scrub.next.is_none() {
-                *scrub = Scrub { next: Some((0, 0)), rest: PASS_INTERVAL };
-            }
+            scrub.next.get_or_insert((0, 0));
             self.check_frames(segments, &mut scrub.next)
-        })
+        })?;
+        scrub.settled |= scrub.next.is_none();
+        if scrub.settled {
+            scrub.rest = LEAST_REST.max(2 * LEAST_REST * read / self.config.scrub_bytes.max(1));
+        }
+        Ok(())
     }
 
     /// Finds files that were removed or cut short, which an open descriptor could hide for long.
@@ -44,12 +50,14 @@ impl Store {
         short.map_or(Ok(()), |facts| Err(Fault::Damaged(facts.number)))
     }
 
+    /// Returns the bytes that it read.
     fn check_frames(
         &self,
         segments: &[Arc<Segment>],
         next: &mut Option<(u64, u32)>,
-    ) -> Result<(), Fault> {
-        let mut budget = self.config.scrub_bytes.try_into().unwrap_or(u32::MAX);
+    ) -> Result<u64, Fault> {
+        let whole = self.config.scrub_bytes.try_into().unwrap_or(u32::MAX);
+        let mut budget = whole;
         let mut blocks = Blocks::new(&*self.disk);
         while let Some((number, offset)) = *next
             && budget > 0
@@ -78,6 +86,6 @@ impl Store {
                 false => facts.number.checked_add(1).map(|number| (number, 0)),
             };
         }
-        Ok(())
+        Ok((whole - budget).into())
     }
 }

@@ -24,6 +24,8 @@ const CROWDING_FACTOR: u64 = 4;
 const CROWDING_SHARE: u64 = 8;
 /// The log counts as full once publishes have less than this share of the cap left.
 const NEARLY_FULL: u64 = 20;
+/// The most messages that [`Store::query_cached`] looks for.
+const SMALL_QUERY: usize = 64;
 /// How often a request may find one segment damaged, so that a disk which fails at random ends it.
 const MAX_MENDS: usize = 3;
 
@@ -113,6 +115,26 @@ impl Store {
         })?
     }
 
+    /// The answer to a small query, if it can be had without waiting for the disk. A thread that must
+    /// not block may ask this first, which saves waking another.
+    pub fn query_cached(&self, query: &Query) -> Option<Answer> {
+        let count = match query {
+            Query::Page(scan) | Query::Keys(scan) => scan.limit,
+            Query::Locate { keys, .. } => keys.len(),
+            Query::Fetch { entries, .. } => entries.len(),
+            Query::Summary { .. } | Query::List { .. } | Query::Draw { .. } => return None,
+        };
+        let (segments, horizon) = {
+            let state = self.state.read();
+            let sound = state.history.damage <= self.reported.load(Relaxed);
+            (sound && count <= SMALL_QUERY)
+                .then(|| (state.segments.clone(), state.expiry.horizon()))?
+        };
+        let mut reader = Reader::new(&*self.disk, &segments, horizon);
+        reader.blocks.cached_only = true;
+        query::answer(&mut reader, &self.summaries, query).ok()
+    }
+
     /// The highest arrival on the disk. An append that repeats a message does not raise it.
     pub fn last_arrival(&self) -> Stamp {
         self.state.read().history.last_arrival
@@ -200,7 +222,7 @@ impl State {
         std::mem::replace(slot.expect("a segment in use is listed"), Arc::new(segment))
     }
 
-    fn manifest(&self) -> Manifest {
+    pub fn manifest(&self) -> Manifest {
         let kept = self.segments.iter().filter(|it| !self.doomed.contains(&it.facts.number));
         let extents = kept
             .map(|it| &it.facts)

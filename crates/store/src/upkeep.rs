@@ -39,7 +39,9 @@ impl Store {
     pub(crate) fn upkeep_manifest(&self) {
         // A disk that was never appended to stays empty.
         if self.state.read().history.next_segment > 0 {
-            report("write its manifest", self.save_manifest());
+            let mut saved = self.saved.lock();
+            let manifest = self.state.read().manifest();
+            report("write its manifest", saved.note(&*self.disk, manifest));
         }
     }
 
@@ -47,8 +49,9 @@ impl Store {
     fn close_active(&self, is_due: impl Fn(u64, Stamp) -> bool) {
         let due = || self.state.read().active.is_some_and(|(number, began)| is_due(number, began));
         if due() {
-            let _between_appends = self.writer.lock();
+            let mut writer = self.writer.lock();
             if due() {
+                report("cut a segment to its length", writer.trim(&*self.disk));
                 self.state.write().active = None;
             }
         }

@@ -5,6 +5,7 @@ mod marker;
 mod state;
 mod workers;
 
+use std::collections::VecDeque;
 use std::fs::{File, TryLockError};
 use std::io;
 use std::path::Path;
@@ -30,6 +31,8 @@ pub const LOG_FOLDER: &str = "log";
 const STATE_FILE: &str = "state.redb";
 /// Threads for queries that a user may be waiting for.
 const READERS: usize = 2;
+/// A lone query costs less than waking one of those. More than this many at once go to them.
+const QUERIES_HERE: usize = 2;
 const ALIVE: &str = "a disk thread runs until its queue is closed";
 
 /// Fields drop in order: the queues close, the threads finish, and only then is the lock released.
@@ -40,6 +43,9 @@ pub struct Disk {
     changes: Vec<Change>,
     reporter: Reporter,
     results: Receiver<Input>,
+    /// Queries that needed no other thread, and how many were tried since the last submit.
+    ready: VecDeque<Input>,
+    answered_here: usize,
     threads: Threads,
     marker: Option<Marker>,
     lock: Option<File>,
@@ -83,6 +89,8 @@ impl Disk {
             changes: Vec::new(),
             reporter: Reporter { results: sender, waker },
             results,
+            ready: VecDeque::new(),
+            answered_here: 0,
             threads: Threads::default(),
             marker: None,
             lock: None,
@@ -148,6 +156,12 @@ impl Disk {
     }
 
     pub fn query(&mut self, ticket: u64, query: Query) {
+        if self.answered_here < QUERIES_HERE {
+            self.answered_here += 1;
+            if let Some(answer) = self.log().store.query_cached(&query) {
+                return self.ready.push_back(Input::Answered { ticket, result: Ok(answer) });
+            }
+        }
         let log = self.log();
         let is_survey = matches!(query, Query::Summary { .. } | Query::List { .. });
         let pool = if is_survey { &log.surveyor } else { &log.readers };
@@ -160,6 +174,10 @@ impl Disk {
 
     /// Starts the appends and saves of this turn.
     pub fn submit(&mut self) {
+        self.answered_here = 0;
+        if !self.ready.is_empty() {
+            crate::shell::wake(&self.reporter.waker);
+        }
         if let Some(log) = self.log.as_mut().filter(|log| !log.appends.is_empty()) {
             log.appender.send(std::mem::take(&mut log.appends)).expect(ALIVE);
         }
@@ -174,12 +192,15 @@ impl Disk {
 
     /// The next piece of finished work.
     pub fn poll(&mut self) -> Option<Input> {
-        self.results.try_recv().ok().inspect(|input| self.note(input))
+        self.ready
+            .pop_front()
+            .or_else(|| self.results.try_recv().ok().inspect(|input| self.note(input)))
     }
 
     /// The same, but waits up to `time` for it. `None` if there is no time.
     pub fn wait(&mut self, time: Duration) -> Option<Input> {
-        self.results.recv_timeout(Some(time).filter(|it| !it.is_zero())?).ok()
+        let time = Some(time).filter(|it| !it.is_zero())?;
+        self.ready.pop_front().or_else(|| self.results.recv_timeout(time).ok())
     }
 
     fn note(&mut self, input: &Input) {

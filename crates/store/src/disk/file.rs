@@ -13,6 +13,7 @@ use super::{Disk, FileName};
 
 /// Leaves most of the usual limit of 1,024 descriptors to sockets.
 const MAX_OPEN_FILES: usize = 256;
+const PADDING: usize = 64 << 10;
 
 #[derive(Debug)]
 pub struct FileDisk {
@@ -87,6 +88,18 @@ impl Disk for FileDisk {
 
     fn read(&self, name: FileName, at: u64, buffer: &mut [u8]) -> io::Result<()> {
         self.file(name)?.read_exact_at(buffer, at)
+    }
+
+    #[cfg(target_os = "linux")]
+    fn read_cached(&self, name: FileName, at: u64, buffer: &mut [u8]) -> io::Result<()> {
+        let file = self.open.read().get(&name).cloned().ok_or(io::ErrorKind::WouldBlock)?;
+        let (len, flags) = (buffer.len(), rustix::io::ReadWriteFlags::NOWAIT);
+        let read = rustix::io::preadv2(&*file, &mut [io::IoSliceMut::new(buffer)], at, flags)?;
+        if read == len { Ok(()) } else { Err(io::ErrorKind::WouldBlock.into()) }
+    }
+
+    fn padding(&self) -> usize {
+        PADDING
     }
 
     fn write(&self, name: FileName, at: u64, bytes: &[u8]) -> io::Result<()> {

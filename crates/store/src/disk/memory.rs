@@ -28,6 +28,7 @@ struct State {
     capacity: Option<u64>,
     ignore_syncs: bool,
     read_only: bool,
+    padding: usize,
     changes_left: Option<u64>,
 }
 
@@ -70,6 +71,11 @@ impl MemoryDisk {
         self.0.lock().capacity = bytes;
     }
 
+    /// See [`Disk::padding`].
+    pub fn set_padding(&self, bytes: usize) {
+        self.0.lock().padding = bytes;
+    }
+
     /// Makes every change fail.
     pub fn set_read_only(&self, read_only: bool) {
         self.0.lock().read_only = read_only;
@@ -110,6 +116,14 @@ impl MemoryDisk {
 }
 
 impl Disk for MemoryDisk {
+    fn padding(&self) -> usize {
+        self.0.lock().padding
+    }
+
+    fn read_cached(&self, name: FileName, at: u64, buffer: &mut [u8]) -> io::Result<()> {
+        self.read(name, at, buffer)
+    }
+
     fn check_writable(&self) -> io::Result<()> {
         if self.0.lock().read_only { Err(ErrorKind::ReadOnlyFilesystem.into()) } else { Ok(()) }
     }

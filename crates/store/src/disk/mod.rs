@@ -15,6 +15,10 @@ pub trait Disk: Send + Sync + 'static {
     fn list(&self) -> io::Result<Vec<(FileName, u64)>>;
     /// Makes an empty file, in place of any with that name.
     fn create(&self, name: FileName) -> io::Result<()>;
+    /// Like [`Disk::read`], but fails where that would wait for the device.
+    fn read_cached(&self, _name: FileName, _at: u64, _buffer: &mut [u8]) -> io::Result<()> {
+        Err(io::ErrorKind::WouldBlock.into())
+    }
     /// Fills `buffer`, or fails with [`io::ErrorKind::UnexpectedEof`].
     fn read(&self, name: FileName, at: u64, buffer: &mut [u8]) -> io::Result<()>;
     /// Any part of `bytes` may have been written if this fails.
@@ -23,6 +27,10 @@ pub trait Disk: Send + Sync + 'static {
     fn sync(&self, name: FileName) -> io::Result<()>;
     fn remove(&self, name: FileName) -> io::Result<()>;
     fn sync_folder(&self) -> io::Result<()>;
+    /// How many zeros to write ahead of small appends. A sync is cheaper if the file has not grown.
+    fn padding(&self) -> usize {
+        0
+    }
     /// Fails if no file could be made, which writes to open files need not show.
     fn check_writable(&self) -> io::Result<()> {
         Ok(())

@@ -46,27 +46,35 @@ struct Block {
 /// Reads index blocks for one request, and keeps the last, which a run of lookups often shares.
 pub struct Blocks<'a> {
     pub disk: &'a dyn Disk,
+    /// Reads fail where they would wait for the device.
+    pub cached_only: bool,
     loaded: Option<(u64, usize)>,
     rows: Vec<Row>,
 }
 
 impl<'a> Blocks<'a> {
     pub fn new(disk: &'a dyn Disk) -> Self {
-        Self { disk, loaded: None, rows: Vec::new() }
+        Self { disk, cached_only: false, loaded: None, rows: Vec::new() }
+    }
+
+    pub fn read(&self, name: FileName, at: u64, buffer: &mut [u8]) -> io::Result<()> {
+        let read = if self.cached_only { Disk::read_cached } else { Disk::read };
+        read(self.disk, name, at, buffer)
     }
 
     fn load(&mut self, index: &FileIndex, block: usize) -> Result<&[Row], Fault> {
         if self.loaded != Some((index.number, block)) {
             self.loaded = None;
             let rows = BLOCK_ROWS.min(index.rows as usize - block * BLOCK_ROWS);
-            self.rows.resize(rows, Row::new_zeroed());
-            let (bytes, at) = (self.rows.as_mut_bytes(), (block * BLOCK_BYTES) as u64);
-            let read = self.disk.read(FileName::Index(index.number), at, bytes);
+            let mut buffer = std::mem::take(&mut self.rows);
+            buffer.resize(rows, Row::new_zeroed());
+            let (bytes, at) = (buffer.as_mut_bytes(), (block * BLOCK_BYTES) as u64);
+            let read = self.read(FileName::Index(index.number), at, bytes);
             read.map_err(|error| Fault::reading(index.number, error))?;
             if crc32fast::hash(bytes) != index.blocks[block].checksum {
                 return Err(Fault::Damaged(index.number));
             }
-            self.loaded = Some((index.number, block));
+            (self.loaded, self.rows) = (Some((index.number, block)), buffer);
         }
         Ok(&self.rows)
     }

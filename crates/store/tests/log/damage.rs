@@ -245,3 +245,17 @@ fn a_mutated_disk_opens_and_keeps_every_whole_record_and_admits_any_loss() {
         log.assert_repairs(&store);
     }
 }
+
+#[test]
+fn the_scrub_hurries_through_its_first_pass_and_goes_on_slowly() {
+    let log = Log::new();
+    let config = store::Config { scrub_bytes: 4 << 10, ..small_segments() };
+    let steps = log.disk.used() as usize / (4 << 10) + 2;
+    let store = Store::open(log.disk.clone(), config, START).unwrap();
+    let rounds_until = |damage| (1..).find(|_| store.upkeep().damage == damage).unwrap();
+    log.flip(FileName::Segment(2), 100);
+    assert!(rounds_until(1) <= steps);
+    (0..steps).for_each(|_| _ = store.upkeep());
+    log.flip(FileName::Segment(2), 1000);
+    assert!((steps..20 * steps).contains(&rounds_until(2)));
+}

@@ -73,3 +73,21 @@ fn pages_are_whole_while_other_threads_append_seal_and_expire() {
         }
     });
 }
+
+#[test]
+fn lone_appends_seldom_grow_the_file_and_the_padding_is_no_damage() {
+    let dir = tempfile::tempdir().unwrap();
+    let open =
+        || Store::open(FileDisk::open(dir.path()).unwrap(), Config::default(), START).unwrap();
+    let (store, sent) = (open(), publishes(START, 100));
+    let length = || std::fs::metadata(dir.path().join("0000000000.log")).unwrap().len();
+    let mut lengths: Vec<_> =
+        sent.chunks(1).map(|it| store.append(it).map(|()| length())).collect();
+    lengths.dedup();
+    assert_eq!(lengths.len(), 1);
+    let query = latest(&topic(0), 50);
+    assert!(store.query_cached(&query).is_none_or(|it| Ok(it) == store.query(&query)));
+    drop(store);
+    let store = open();
+    assert_eq!((store.upkeep().damage, listed(&store).len()), (0, 100));
+}
