@@ -1,7 +1,6 @@
 //! The group commit.
 
 use std::io;
-use std::ops::Range;
 use std::sync::Arc;
 
 use base::{Map, MessageId, Record, Stamp};
@@ -17,8 +16,6 @@ use crate::{Append, Disk, DiskFault, Entry, FileName, REARRIVAL, Store, StoreErr
 const MAX_SEGMENT_ROWS: u32 = 1 << 18;
 /// If upkeep falls this many index files behind, appends write them, which bounds memory.
 const MAX_UNSEALED: usize = 2;
-/// Padding pays only if it lasts for this many batches.
-const SMALL_BATCH: usize = 8;
 /// The most that the frame buffer keeps between batches.
 const KEPT_BUFFER: usize = 4 << 20;
 
@@ -27,13 +24,6 @@ pub struct Writer {
     frames: Vec<u8>,
     /// A segment, and its length before a write that failed and is not yet undone.
     failed: Option<(u64, u32)>,
-    padded: Option<Padded>,
-}
-
-/// The zeros at the end of the active segment's file. A start takes them for a torn tail.
-struct Padded {
-    segment: u64,
-    zeros: Range<u32>,
 }
 
 /// A frame to be written.
@@ -123,10 +113,10 @@ impl Store {
         let mut writer = self.writer.lock();
         let result = result.and_then(|()| {
             writer.undo_failure(&*self.disk)?;
-            let facts = self.segment_for(&mut writer, frame::MAX_FRAME as u64)?.facts;
+            let facts = self.segment_for(frame::MAX_FRAME as u64)?.facts;
             writer.frames = vec![0; frame::MAX_FRAME];
-            writer.write(&*self.disk, facts.number, facts.len, 0)?;
-            (writer.failed, writer.padded) = (Some((facts.number, facts.len)), None);
+            writer.write(&*self.disk, facts.number, facts.len)?;
+            writer.failed = Some((facts.number, facts.len));
             writer.undo_failure(&*self.disk)
         });
         self.note_fault(result.as_ref().err());
@@ -145,7 +135,7 @@ impl Store {
 
     fn write(&self, writer: &mut Writer, plan: &[Planned], len: u64) -> io::Result<()> {
         writer.undo_failure(&*self.disk)?;
-        let mut segment = self.segment_for(writer, len)?;
+        let mut segment = self.segment_for(len)?;
         let (number, start) = (segment.facts.number, segment.facts.len);
 
         writer.frames.clear();
@@ -157,9 +147,7 @@ impl Store {
             row
         };
         let rows: Vec<Row> = plan.iter().map(encode).collect();
-        let room = self.config.segment_limit().saturating_sub(u64::from(start) + len);
-        let room = room.min(self.config.max_bytes.saturating_sub(self.state.read().bytes() + len));
-        writer.write(&*self.disk, number, start, room)?;
+        writer.write(&*self.disk, number, start)?;
 
         segment.extend(&rows, start + len as u32);
         let mut state = self.state.write();
@@ -169,7 +157,7 @@ impl Store {
     }
 
     /// The active segment if it has room for `len` more bytes, or else a new one.
-    fn segment_for(&self, writer: &mut Writer, len: u64) -> io::Result<Segment> {
+    fn segment_for(&self, len: u64) -> io::Result<Segment> {
         let number = {
             let state = self.state.read();
             let active = state.active.and_then(|(number, _)| state.get(number));
@@ -186,7 +174,6 @@ impl Store {
             // From here on, segments without a manifest are a sign of damage.
             self.save_manifest()?;
         }
-        writer.trim(&*self.disk)?;
         // The last segment is the only one that may have a torn tail, so the old one is closed
         // even if the new one's file turns out to be unusable.
         self.state.write().active = None;
@@ -202,25 +189,9 @@ impl Store {
 }
 
 impl Writer {
-    /// Writes and syncs `frames`, and pads the file by up to `room` if they are few and outgrow it.
-    fn write(&mut self, disk: &dyn Disk, number: u64, at: u32, room: u64) -> io::Result<()> {
-        let (name, len) = (FileName::Segment(number), self.frames.len());
-        let end = at + len as u32;
-        let mut padded_to = self.padded.take().map_or(0, |it| it.zeros.end);
-        let written = disk.write(name, at.into(), &self.frames).and_then(|()| {
-            let zeros = room.min(disk.padding() as u64) as usize;
-            if padded_to < end && len < zeros / SMALL_BATCH {
-                // On a disk without room for them, some may be written all the same.
-                match disk.write(name, end.into(), &vec![0; zeros]) {
-                    Ok(()) => padded_to = end + zeros as u32,
-                    Err(_) => disk.truncate(name, end.into())?,
-                }
-            }
-            disk.sync(name)
-        });
-        if written.is_ok() && padded_to > end {
-            self.padded = Some(Padded { segment: number, zeros: end..padded_to });
-        }
+    fn write(&mut self, disk: &dyn Disk, number: u64, at: u32) -> io::Result<()> {
+        let name = FileName::Segment(number);
+        let written = disk.write(name, at.into(), &self.frames).and_then(|()| disk.sync(name));
         self.frames.clear();
         self.frames.shrink_to(KEPT_BUFFER);
         if written.is_err() {
@@ -229,13 +200,6 @@ impl Writer {
             self.undo_failure(disk).map_err(io::Error::other)?;
         }
         written
-    }
-
-    /// Cuts off the padding, which only the last segment may have.
-    pub fn trim(&mut self, disk: &dyn Disk) -> io::Result<()> {
-        let padded = self.padded.take().map(|it| (it.segment, it.zeros.start));
-        self.failed = self.failed.or(padded);
-        self.undo_failure(disk)
     }
 
     /// A sync that failed is never tried again, as the second would succeed without writing

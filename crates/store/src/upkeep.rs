@@ -49,9 +49,8 @@ impl Store {
     fn close_active(&self, is_due: impl Fn(u64, Stamp) -> bool) {
         let due = || self.state.read().active.is_some_and(|(number, began)| is_due(number, began));
         if due() {
-            let mut writer = self.writer.lock();
+            let _between_appends = self.writer.lock();
             if due() {
-                report("cut a segment to its length", writer.trim(&*self.disk));
                 self.state.write().active = None;
             }
         }

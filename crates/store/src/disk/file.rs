@@ -13,7 +13,6 @@ use super::{Disk, FileName};
 
 /// Leaves most of the usual limit of 1,024 descriptors to sockets.
 const MAX_OPEN_FILES: usize = 256;
-const PADDING: usize = 64 << 10;
 
 #[derive(Debug)]
 pub struct FileDisk {
@@ -96,10 +95,6 @@ impl Disk for FileDisk {
         let (len, flags) = (buffer.len(), rustix::io::ReadWriteFlags::NOWAIT);
         let read = rustix::io::preadv2(&*file, &mut [io::IoSliceMut::new(buffer)], at, flags)?;
         if read == len { Ok(()) } else { Err(io::ErrorKind::WouldBlock.into()) }
-    }
-
-    fn padding(&self) -> usize {
-        PADDING
     }
 
     fn write(&self, name: FileName, at: u64, bytes: &[u8]) -> io::Result<()> {

@@ -28,7 +28,6 @@ struct State {
     capacity: Option<u64>,
     ignore_syncs: bool,
     read_only: bool,
-    padding: usize,
     changes_left: Option<u64>,
 }
 
@@ -71,11 +70,6 @@ impl MemoryDisk {
         self.0.lock().capacity = bytes;
     }
 
-    /// See [`Disk::padding`].
-    pub fn set_padding(&self, bytes: usize) {
-        self.0.lock().padding = bytes;
-    }
-
     /// Makes every change fail.
     pub fn set_read_only(&self, read_only: bool) {
         self.0.lock().read_only = read_only;
@@ -116,10 +110,6 @@ impl MemoryDisk {
 }
 
 impl Disk for MemoryDisk {
-    fn padding(&self) -> usize {
-        self.0.lock().padding
-    }
-
     fn read_cached(&self, name: FileName, at: u64, buffer: &mut [u8]) -> io::Result<()> {
         self.read(name, at, buffer)
     }

@@ -27,10 +27,6 @@ pub trait Disk: Send + Sync + 'static {
     fn sync(&self, name: FileName) -> io::Result<()>;
     fn remove(&self, name: FileName) -> io::Result<()>;
     fn sync_folder(&self) -> io::Result<()>;
-    /// How many zeros to write ahead of small appends. A sync is cheaper if the file has not grown.
-    fn padding(&self) -> usize {
-        0
-    }
     /// Fails if no file could be made, which writes to open files need not show.
     fn check_writable(&self) -> io::Result<()> {
         Ok(())

@@ -75,19 +75,19 @@ fn pages_are_whole_while_other_threads_append_seal_and_expire() {
 }
 
 #[test]
-fn lone_appends_seldom_grow_the_file_and_the_padding_is_no_damage() {
+fn a_query_that_must_not_wait_is_answered_rightly_or_not_at_all() {
     let dir = tempfile::tempdir().unwrap();
-    let open =
-        || Store::open(FileDisk::open(dir.path()).unwrap(), Config::default(), START).unwrap();
-    let (store, sent) = (open(), publishes(START, 100));
-    let length = || std::fs::metadata(dir.path().join("0000000000.log")).unwrap().len();
-    let mut lengths: Vec<_> =
-        sent.chunks(1).map(|it| store.append(it).map(|()| length())).collect();
-    lengths.dedup();
-    assert_eq!(lengths.len(), 1);
-    let query = latest(&topic(0), 50);
-    assert!(store.query_cached(&query).is_none_or(|it| Ok(it) == store.query(&query)));
-    drop(store);
-    let store = open();
-    assert_eq!((store.upkeep().damage, listed(&store).len()), (0, 100));
+    let store = Store::open(FileDisk::open(dir.path()).unwrap(), small_segments(), START).unwrap();
+    publishes(START, 200).chunks(10).for_each(|batch| store.append(batch).unwrap());
+    store.upkeep();
+    let (small, absent) = (latest(&topic(0), 50), latest(&topic(9), 50));
+    let expected = store.query(&small).unwrap();
+    // Not every file system can tell what is cached.
+    assert!(store.query_cached(&small).is_none_or(|it| it == expected));
+    assert_eq!(store.query_cached(&absent), store.query(&absent).ok());
+    assert_eq!(store.query_cached(&latest(&topic(0), 500)), None);
+
+    std::fs::write(dir.path().join("0000000001.log"), [0; 8 << 10]).unwrap();
+    assert_eq!(store.query_cached(&small), None);
+    assert_eq!(store.query(&small), Err(store::StoreError::Damaged));
 }

@@ -38,7 +38,6 @@ impl Run {
         let retention = pace * [10, 50, 10_000][rng.usize(..3)];
         let config = Config { segment_bytes, scrub_bytes: 3000, ..Config::default() };
         let disk = MemoryDisk::new();
-        disk.set_padding(if seed % 2 == 1 { 1 << 16 } else { 0 });
         let store = Store::open(disk.clone(), config, START).unwrap();
         let topics = (0..rng.u64(1..40)).map(|n| topic(seed * 100 + n)).collect();
         let (model, sent) = (Model::new(retention), Vec::new());
@@ -257,7 +256,7 @@ impl Run {
 #[test]
 fn many_small_segments_agree_with_the_model() {
     for seed in seeds(150) {
-        let mut run = Run::new(seed, 6 << 10, if seed % 4 == 1 { 2 } else { 12 });
+        let mut run = Run::new(seed, 6 << 10, 12);
         (0..120).for_each(|_| run.step());
     }
 }
