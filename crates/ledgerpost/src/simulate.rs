@@ -110,7 +110,10 @@ fn run_trials(seeds: Range<u64>, options: &Options) -> Result<()> {
     let acknowledged: usize = all.iter().map(|(_, findings)| findings.acknowledged).sum();
     let repeats: usize = all.iter().map(|(_, findings)| findings.repeats).sum();
     let seconds = began.elapsed().as_secs_f64();
-    println!("\n{} seeds, {acknowledged} messages, {repeats} repeats, {seconds:.1} s", all.len());
+    let owed: usize = all.iter().map(|(_, findings)| findings.owed).sum();
+    let refused: usize = all.iter().map(|(_, findings)| findings.refused).sum();
+    println!("\n{owed} requests had to succeed; {refused} others were refused");
+    println!("{} seeds, {acknowledged} messages, {repeats} repeats, {seconds:.1} s", all.len());
     ensure!(failed.is_empty(), "{} seeds broke a promise; replay one with --seeds N", failed.len());
     Ok(())
 }

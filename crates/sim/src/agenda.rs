@@ -33,6 +33,8 @@ pub(crate) enum Event {
     /// The saves under way are synced.
     Saves,
     Upkeep,
+    /// The CPU has time for the next input.
+    Cpu,
 }
 
 /// Events sort by time, then by who made them, then by the maker's own count. No two are equal,

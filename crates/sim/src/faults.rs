@@ -1,5 +1,7 @@
 //! What a script can do to machines, disks, clocks and wires.
 
+use std::time::Duration;
+
 use crate::network::State;
 use crate::storage::Crash;
 use crate::{Blocks, Cut, Disk, Node, World};
@@ -67,6 +69,11 @@ impl World {
     /// Loses at least this share of the packets to and from the node, until it is set to zero.
     pub fn set_loss(&mut self, node: Node, loss: f64) {
         self.network.stations[node.index()].loss = loss;
+    }
+
+    /// Makes each frame cost the node this much CPU time, until it is set to zero.
+    pub fn set_frame_time(&mut self, node: Node, time: Duration) {
+        self.hosts[node.index()].cpu.frame_time = time;
     }
 
     /// Cuts `nodes` off from the rest. They still reach each other.

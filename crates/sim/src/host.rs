@@ -10,6 +10,7 @@ use store::StoreError;
 
 use crate::Node;
 use crate::agenda::{Agenda, Event, Mailbox, Turn};
+use crate::cpu::Cpu;
 use crate::network::Network;
 use crate::storage::{Crash, Storage};
 use crate::transport::Transport;
@@ -82,6 +83,7 @@ pub(crate) struct Host {
     pub timeline: Timeline,
     pub transport: Transport,
     pub storage: Storage,
+    pub cpu: Cpu,
     pub heard: Vec<Heard>,
     process: Option<Process>,
 }
@@ -97,6 +99,7 @@ impl Host {
             timeline: Timeline { node, now: Instant(0), rng, serial: 0, agenda: Agenda::default() },
             transport: Transport::default(),
             storage: Storage::default(),
+            cpu: Cpu::default(),
             heard: Vec::new(),
             process: None,
         }
@@ -135,6 +138,7 @@ impl Host {
         }
         self.transport.fall_silent(&mut self.timeline.turn(around));
         self.transport.forget();
+        self.cpu.forget();
         self.storage.crash(how, &mut self.timeline.rng);
         if how == Crash::PowerCut {
             self.storage.disk.log.power_cut(self.timeline.rng.u64(..));
@@ -189,10 +193,13 @@ impl Host {
         match entry.event {
             Event::Packet { link, packet } => {
                 self.transport.on_packet(turn, entry.from, link, packet, inputs);
+                self.cpu.take(turn, inputs);
             }
             Event::Timer { link, timer } => {
-                inputs.extend(self.transport.on_timer(turn, link, timer))
+                inputs.extend(self.transport.on_timer(turn, link, timer));
+                self.cpu.take(turn, inputs);
             }
+            Event::Cpu => self.cpu.finish(turn, inputs),
             Event::Input(input) => inputs.push(*input),
             Event::Appends => inputs.push(self.storage.finish_appends(turn)),
             Event::Query => inputs.push(self.storage.finish_query(turn)),

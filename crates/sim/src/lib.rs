@@ -14,6 +14,7 @@
 //! ```
 
 mod agenda;
+mod cpu;
 mod faults;
 mod founding;
 mod host;

@@ -2,11 +2,12 @@
 
 use std::time::Duration;
 
-use base::{Instant, Key, Map, MessageId, Refusal, Set, Topic};
+use base::{Instant, Key, MAX_PAYLOAD, Map, MessageId, Refusal, Set, Topic};
 use lab::checker::PATIENCE;
 use mesh::{Call, Command, Cursor, Input, Page, Published, Reply, Start};
 
-use super::findings::{Breach, Findings, seconds};
+use super::duty::Duty;
+use super::findings::{Breach, Case, Findings, seconds};
 use crate::{Heard, Node, World};
 
 const FOLLOWER_PACE: Duration = Duration::from_millis(1500);
@@ -50,6 +51,30 @@ struct Open {
     purpose: Purpose,
 }
 
+impl Open {
+    /// Checks that a refusal has a reason.
+    fn judge(&self, reply: &Reply, at: Instant, duty: &Duty, findings: &mut Findings) {
+        let refusal = match reply {
+            Reply::Published(result) => result.as_ref().err(),
+            Reply::Page(result) => result.as_ref().err(),
+            Reply::Subscribed(result) => {
+                result.as_ref().err().filter(|it| **it != Refusal::TooLate)
+            }
+            _ => return,
+        };
+        let owed = duty.owed(self.node, self.sent);
+        findings.owed += usize::from(owed);
+        let Some(&refusal) = refusal else { return };
+        findings.refused += usize::from(!owed);
+        findings.cases.extend(refusal.is_for_load().then_some(Case::Overloaded));
+        findings.cases.extend((refusal == Refusal::Full).then_some(Case::Full));
+        if owed {
+            let detail = format!("{} was asked at {} s: {reply:?}", self.node, seconds(self.sent));
+            findings.breach(Breach::NeedlessRefusal, at, detail);
+        }
+    }
+}
+
 pub(super) struct Acknowledgement {
     pub at: Instant,
     pub id: MessageId,
@@ -60,6 +85,8 @@ pub(super) struct Clients {
     channels: Vec<Channel>,
     open: Map<Call, Open>,
     rng: fastrand::Rng,
+    /// Some messages are as long as they may be, and some pages have room for hardly any.
+    pub at_limits: bool,
 }
 
 impl Clients {
@@ -75,7 +102,7 @@ impl Clients {
             Ok(Channel { topic, sent: Set::default(), acknowledged: Vec::new(), readers })
         };
         let channels = (0..topics).map(channel).collect::<Result<_, String>>()?;
-        Ok(Self { channels, open: Map::default(), rng })
+        Ok(Self { channels, open: Map::default(), rng, at_limits: false })
     }
 
     /// Now and then several at once, so that faults meet bundles too.
@@ -87,7 +114,8 @@ impl Clients {
     fn publish_one(&mut self, world: &mut World, node: Node) {
         let channel = self.rng.usize(..self.channels.len());
         let longest = if self.rng.u8(..20) == 0 { 5000 } else { 300 };
-        let payload = vec![b'x'; self.rng.usize(..longest)];
+        let huge = self.at_limits && self.rng.u8(..50) == 0;
+        let payload = vec![b'x'; if huge { MAX_PAYLOAD } else { self.rng.usize(..longest) }];
         let record = world.seal(node, world.now(), &self.channels[channel].topic, &payload);
         self.channels[channel].sent.insert(record.id());
         self.ask(world, node, channel, Purpose::Publish(record.key()), Command::Publish(record));
@@ -124,7 +152,7 @@ impl Clients {
                             topic,
                             start,
                             limit,
-                            max_bytes: usize::MAX,
+                            max_bytes: self.max_bytes(),
                             partial: false,
                         },
                     )
@@ -147,13 +175,19 @@ impl Clients {
     }
 
     /// Checks the replies that have come, and returns the acknowledgements among them.
-    pub fn hear(&mut self, world: &mut World, findings: &mut Findings) -> Vec<Acknowledgement> {
+    pub fn hear(
+        &mut self,
+        world: &mut World,
+        duty: &Duty,
+        findings: &mut Findings,
+    ) -> Vec<Acknowledgement> {
         let mut acknowledgements = Vec::new();
         for Heard { at, node, call, reply } in world.replies() {
             let Some(mut open) = self.open.swap_remove(&call) else {
                 findings.breach(Breach::WrongAnswer, at, format!("{node} answered twice"));
                 continue;
             };
+            open.judge(&reply, at, duty, findings);
             let channel = &mut self.channels[open.channel];
             match (&mut open.purpose, reply) {
                 (Purpose::Publish(key), Reply::Published(Ok(published))) => {
@@ -263,10 +297,14 @@ impl Clients {
         }
     }
 
+    fn max_bytes(&mut self) -> usize {
+        if self.at_limits && self.rng.bool() { self.rng.usize(1..4000) } else { usize::MAX }
+    }
+
     fn page(&mut self, world: &mut World, node: Node, channel: usize, start: Start, before: Key) {
         let (topic, limit) = (self.channels[channel].topic.clone(), self.rng.usize(1..60));
         let command =
-            Command::History { topic, start, limit, max_bytes: usize::MAX, partial: false };
+            Command::History { topic, start, limit, max_bytes: self.max_bytes(), partial: false };
         self.ask(world, node, channel, Purpose::Page { before, limit }, command);
     }
 
@@ -282,7 +320,7 @@ impl Clients {
 
     fn read_backlog(&mut self, world: &mut World, node: Node, call: Call) {
         let limit = if self.rng.bool() { mesh::MAX_WIDE_PAGE } else { self.rng.usize(20..200) };
-        let command = Command::More { limit, max_bytes: usize::MAX };
+        let command = Command::More { limit, max_bytes: self.max_bytes() };
         world.inject(node, world.now(), Input::Command { call, command });
     }
 }

@@ -23,6 +23,10 @@ pub enum Breach {
     WrongAnswer,
     #[error("a request was not answered in time")]
     Silence,
+    #[error("a request was refused though its node and enough stores were sound")]
+    NeedlessRefusal,
+    #[error("an operator was needed though no copy could have been lost")]
+    NeedlessOperator,
     #[error("a signature left before its totals were on disk")]
     UnsavedSignature,
     #[error("a checkpoint rolled back")]
@@ -72,6 +76,10 @@ pub enum Case {
     DamagedDisk,
     #[error("a disk is full")]
     FullDisk,
+    #[error("a request is refused for lack of CPU")]
+    Overloaded,
+    #[error("a publish is refused for lack of room")]
+    Full,
     #[error("every machine loses power at once")]
     Blackout,
     #[error("a store leaves and hands over")]
@@ -83,7 +91,7 @@ pub enum Case {
 }
 
 impl Case {
-    pub const ALL: [Self; 16] = [
+    pub const ALL: [Self; 18] = [
         Self::TwoJoin,
         Self::DiskLostBeforeAcknowledgement,
         Self::TwoDisksLost,
@@ -96,6 +104,8 @@ impl Case {
         Self::OldDisk,
         Self::DamagedDisk,
         Self::FullDisk,
+        Self::Overloaded,
+        Self::Full,
         Self::Blackout,
         Self::Handover,
         Self::Destroyed,
@@ -111,6 +121,9 @@ pub struct Findings {
     /// Every fault, with its time.
     pub story: Vec<String>,
     pub acknowledged: usize,
+    /// Requests that had to succeed, and those that were refused for good reason.
+    pub owed: usize,
+    pub refused: usize,
     /// Messages that a stream or a forward cursor gave a second time.
     pub repeats: usize,
     /// An honest node lost a neighbour's trust for a time, because of a fault behind it.

@@ -10,7 +10,7 @@ use base::{COPIES, GROUP, Instant};
 use clap::ValueEnum;
 use mesh::{Command, Status};
 
-use super::findings::Case;
+use super::findings::{Breach, Case};
 use super::witness::Trap;
 use super::{Options, Trial, VOTE_OUT_SOON};
 use crate::storage::Crash;
@@ -42,6 +42,9 @@ pub enum Fault {
     OldStoppedDisk,
     Damage,
     FullDisk,
+    SmallDisk,
+    SmallLimits,
+    ShortOfCpu,
     Join,
     TwoJoin,
     JoinBehindPartition,
@@ -55,13 +58,34 @@ pub enum Fault {
 enum Undo {
     Start(Node),
     Resume(Node),
-    Heal(Cut),
+    Heal(Cut, Vec<Node>),
     EndLoss(Node),
     FreeDisk(Node),
     SetClock(Node),
-    EndTwin(Node),
+    /// The store, and its twin.
+    EndTwin(Node, Node),
+    SpeedUp(Node),
+    Enlarge(Node),
     /// Not an undoing: the second half of [`Fault::OldDisk`].
     Restore(Node, Box<Disk>),
+}
+
+impl Undo {
+    /// The nodes that are in trouble until then.
+    fn nodes(&self) -> &[Node] {
+        match self {
+            Self::Start(node)
+            | Self::Resume(node)
+            | Self::EndLoss(node)
+            | Self::FreeDisk(node)
+            | Self::SetClock(node)
+            | Self::EndTwin(node, _)
+            | Self::SpeedUp(node)
+            | Self::Enlarge(node) => std::slice::from_ref(node),
+            Self::Heal(_, nodes) => nodes,
+            Self::Restore(..) => &[],
+        }
+    }
 }
 
 #[derive(Default)]
@@ -96,7 +120,7 @@ impl Mischief {
     pub fn found(&mut self, world: &mut World, rng: &mut fastrand::Rng) {
         world.nodes().for_each(|node| self.wind_clock(world, node, rng));
         let stores = world.stores();
-        if self.faults.contains(&Fault::ShortRetention) {
+        if self.draws(Fault::ShortRetention) {
             let count = rng.usize(1..=2);
             for &store in rng.choose_multiple(&stores, count) {
                 world
@@ -106,7 +130,19 @@ impl Mischief {
                     .for_each(|it| it.retention = SHORT_RETENTION);
             }
         }
-        if self.faults.contains(&Fault::WildClock) && rng.bool() {
+        if self.draws(Fault::SmallDisk) {
+            // Any operator would soon have used its share of such a disk.
+            world.settings.ledger.allowances = false;
+            world.nodes().for_each(|node| world.setup_mut(node).ledger.allowances = false);
+        }
+        if self.draws(Fault::SmallLimits) {
+            for &store in &stores {
+                world.log_mut(store).segment_bytes = rng.u64(4000..100_000);
+                let setup = world.setup_mut(store).store.as_mut().expect("it is a store");
+                setup.replica.repair_rate = rng.u64(200_000..1_000_000);
+            }
+        }
+        if self.draws(Fault::WildClock) && rng.bool() {
             let store = stores[rng.usize(..stores.len())];
             world.set_clock(store, self.wild_ms);
             self.pending.push((world.now(), Undo::SetClock(store)));
@@ -115,13 +151,17 @@ impl Mischief {
 
     /// Sets the clock of a node that is about to start: if clocks are at fault, to any time.
     pub fn wind_clock(&self, world: &mut World, node: Node, rng: &mut fastrand::Rng) {
-        if self.faults.contains(&Fault::Clock) {
+        if self.draws(Fault::Clock) {
             world.set_clock(node, skew_ms(rng));
         }
     }
 
+    pub fn draws(&self, fault: Fault) -> bool {
+        self.faults.contains(&fault)
+    }
+
     pub fn partitioned(&self) -> bool {
-        self.pending.iter().any(|(_, undo)| matches!(undo, Undo::Heal(_)))
+        self.pending.iter().any(|(_, undo)| matches!(undo, Undo::Heal(..)))
     }
 }
 
@@ -173,7 +213,21 @@ impl Trial {
                 }
                 self.findings.cases.insert(Case::WildClock);
             }
-            Fault::ShortRetention => {}
+            Fault::ShortRetention | Fault::SmallLimits => {}
+            Fault::ShortOfCpu => {
+                let time = Duration::from_millis(self.rng.u64(2..60));
+                for node in if self.rng.bool() { running } else { vec![node] } {
+                    self.tell(format!("a frame takes {node} {time:?}"));
+                    self.world.set_frame_time(node, time);
+                    self.later(Undo::SpeedUp(node));
+                }
+            }
+            Fault::SmallDisk => {
+                let store = store?;
+                let max_bytes = self.world.disk(store).log.used() + self.rng.u64(1..20_000);
+                self.resize(store, max_bytes);
+                self.later(Undo::Enlarge(store));
+            }
             Fault::Twin => {
                 // A smaller group can be read from the stale one of the two alone.
                 let bearable = self.staying().len() >= GROUP && self.mischief.twins.is_empty();
@@ -184,7 +238,7 @@ impl Trial {
                 self.witnesses.start(&mut self.world, twin);
                 self.accounts.ledgers.wiped(self.world.id(store));
                 self.findings.cases.insert(Case::Twin);
-                self.later(Undo::EndTwin(twin));
+                self.later(Undo::EndTwin(store, twin));
             }
             Fault::OldStoppedDisk => {
                 let store = self.may_lose_data(store?)?;
@@ -237,8 +291,7 @@ impl Trial {
                 self.join(1)?;
             }
             Fault::Leave => {
-                let least =
-                    if self.mischief.faults.contains(&Fault::Twin) { GROUP } else { COPIES + 1 };
+                let least = if self.mischief.draws(Fault::Twin) { GROUP } else { COPIES + 1 };
                 let store = store.filter(|_| self.staying().len() > least)?;
                 self.world.status(store).store.filter(|listed| listed.replica.spans > 0)?;
                 self.tell(format!("{store} leaves"));
@@ -302,6 +355,9 @@ impl Trial {
             return false;
         }
         self.findings.cases.insert(Case::GivenUp);
+        if !self.duty.may_need_operator() {
+            self.findings.breach(Breach::NeedlessOperator, self.world.now(), destroyed);
+        }
         for gone in self.mischief.departed.clone() {
             if let Some(store) = waiting_for(&self.world, gone) {
                 self.tell(format!("{store} gives {gone} up"));
@@ -309,6 +365,20 @@ impl Trial {
             }
         }
         true
+    }
+
+    /// Tells [`Duty`](super::duty::Duty) which nodes have a fault on them.
+    pub(super) fn note_trouble(&mut self) {
+        let Mischief { pending, unlucky, departed, twins, destroyed, .. } = &self.mischief;
+        let struck = pending.iter().flat_map(|(_, undo)| undo.nodes());
+        // Damage can come to light at any time.
+        let frail = unlucky.iter().filter(|_| self.mischief.draws(Fault::Damage));
+        let stopped = self.world.nodes().filter(|&node| !self.world.is_running(node));
+        let troubled = struck.chain(frail).chain(departed).chain(twins).copied().chain(stopped);
+        let troubled = troubled.chain(self.witnesses.sprung().into_keys());
+        let mut stores = self.world.stores();
+        stores.retain(|store| !twins.contains(store));
+        self.duty.observe(self.world.now(), troubled, (&stores, self.staying().len()), *destroyed);
     }
 
     /// The stores that have not departed.
@@ -330,17 +400,19 @@ impl Trial {
                 self.tell(format!("resume {node}"));
                 self.world.resume(node);
             }
-            Undo::Heal(cut) => {
+            Undo::Heal(cut, _) => {
                 self.tell(format!("heal {cut:?}"));
                 self.world.heal(cut);
             }
             Undo::EndLoss(node) => self.world.set_loss(node, 0.0),
             Undo::FreeDisk(node) => self.world.disk(node).log.set_capacity(None),
+            Undo::SpeedUp(node) => self.world.set_frame_time(node, Duration::ZERO),
+            Undo::Enlarge(store) => self.resize(store, self.world.settings.log.max_bytes),
             Undo::SetClock(node) => {
                 self.tell(format!("{node}'s clock is right"));
                 self.world.set_clock(node, 0);
             }
-            Undo::EndTwin(twin) => {
+            Undo::EndTwin(_, twin) => {
                 self.tell(format!("kill {twin}"));
                 self.hear();
                 self.world.kill(twin);
@@ -362,6 +434,16 @@ impl Trial {
         self.later(Undo::Start(node));
     }
 
+    /// As an operator would, with a restart.
+    fn resize(&mut self, store: Node, max_bytes: u64) {
+        self.tell(format!("{store} may hold {max_bytes} bytes"));
+        self.world.log_mut(store).max_bytes = max_bytes;
+        if self.world.is_running(store) {
+            self.stop(store, Crash::Stop);
+            self.start(store);
+        }
+    }
+
     fn replace_disk(&mut self, node: Node, disk: Disk) {
         self.tell(format!("kill {node} and give it a disk with {} bytes", disk.log.used()));
         self.stop(node, Crash::Kill);
@@ -378,7 +460,7 @@ impl Trial {
         let cut = self.world.partition(&nodes, blocks);
         let names: Vec<String> = nodes.iter().map(Node::to_string).collect();
         self.tell(format!("{cut:?} blocks {blocks:?} for {}", names.join(" ")));
-        self.later(Undo::Heal(cut));
+        self.later(Undo::Heal(cut, nodes));
     }
 
     fn join(&mut self, count: usize) -> Option<()> {

@@ -5,6 +5,7 @@
 
 mod accounts;
 mod clients;
+mod duty;
 mod findings;
 mod mischief;
 mod sabotage;
@@ -21,6 +22,7 @@ use crate::storage::Crash;
 use crate::{Node, Settings, Wires, World};
 use accounts::Accounts;
 use clients::{Acknowledgement, Clients};
+use duty::Duty;
 pub use findings::{Breach, Case, Findings};
 pub use mischief::Fault;
 use mischief::Mischief;
@@ -58,7 +60,7 @@ pub fn run(seed: u64, options: &Options) -> Findings {
     let topics = rng.usize(2..=6);
     let clients =
         world.settle(CONVERGENCE).and_then(|()| Clients::new(&mut world, topics, rng.fork()));
-    let clients = match clients {
+    let mut clients = match clients {
         Ok(clients) => clients,
         Err(why) => {
             findings.breach(Breach::Stuck, world.now(), why);
@@ -66,7 +68,9 @@ pub fn run(seed: u64, options: &Options) -> Findings {
         }
     };
     let accounts = Accounts::new(&world);
-    let mut trial = Trial { world, witnesses, clients, accounts, mischief, findings, rng };
+    clients.at_limits = mischief.draws(Fault::SmallLimits);
+    let duty = Duty::default();
+    let mut trial = Trial { world, witnesses, clients, accounts, mischief, duty, findings, rng };
     if let Err(panic) = catch_unwind(AssertUnwindSafe(|| trial.run())) {
         let text = panic.downcast_ref::<String>().map(String::as_str);
         let text = text.or(panic.downcast_ref::<&str>().copied()).unwrap_or_default();
@@ -115,6 +119,7 @@ struct Trial {
     clients: Clients,
     accounts: Accounts,
     mischief: Mischief,
+    duty: Duty,
     findings: Findings,
     rng: fastrand::Rng,
 }
@@ -258,7 +263,8 @@ impl Trial {
     }
 
     fn hear(&mut self) {
-        for acknowledgement in self.clients.hear(&mut self.world, &mut self.findings) {
+        self.note_trouble();
+        for acknowledgement in self.clients.hear(&mut self.world, &self.duty, &mut self.findings) {
             self.check(acknowledgement);
         }
         self.witnesses.testify(&mut self.findings);
@@ -302,6 +308,7 @@ impl Trial {
 
     fn start(&mut self, node: Node) {
         self.tell(format!("start {node}"));
+        self.note_trouble();
         self.mischief.wind_clock(&mut self.world, node, &mut self.rng);
         self.witnesses.start(&mut self.world, node);
         self.accounts.watch(&mut self.world, &[node], &mut self.findings);
