@@ -14,7 +14,6 @@ use std::sync::LazyLock;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use arrayvec::ArrayVec;
-use aws_lc_rs::signature::{ED25519, UnparsedPublicKey};
 use ed25519_dalek::VerifyingKey;
 use sha2::{Digest, Sha256};
 
@@ -125,8 +124,7 @@ impl Claim {
         if self.is_known() {
             return true;
         }
-        let key = UnparsedPublicKey::new(&ED25519, &self.origin.0);
-        let holds = key.verify(&signed(&self.root), &self.signature.0).is_ok();
+        let holds = self.origin.verify(&signed(&self.root), &self.signature);
         if holds {
             self.remember();
         }
@@ -158,7 +156,8 @@ pub fn check_together(claims: impl Iterator<Item = Claim>) {
     }
     let mut parsed = Map::default();
     let key = |claim: &Claim| {
-        let parse = || VerifyingKey::from_bytes(&claim.origin.0).ok();
+        let parse =
+            || VerifyingKey::from_bytes(&claim.origin.0).ok().filter(|_| !claim.origin.is_weak());
         *parsed.entry(claim.origin).or_insert_with(parse)
     };
     let Some(keys) = claims.iter().map(key).collect::<Option<Vec<_>>>() else { return };

@@ -1,9 +1,10 @@
 //! Signing keys, and the secret that any two nodes share.
 
-use std::sync::Arc;
+use std::sync::{Arc, LazyLock};
 
 use aws_lc_rs::agreement::{PrivateKey, UnparsedPublicKey, X25519, agree};
-use aws_lc_rs::signature::Ed25519KeyPair;
+use aws_lc_rs::signature::{self, Ed25519KeyPair};
+use curve25519_dalek::constants::EIGHT_TORSION;
 use ed25519_dalek::{SigningKey, VerifyingKey};
 
 use crate::{NodeId, OperatorId, Signature};
@@ -72,9 +73,19 @@ impl NodeId {
     }
 
     pub fn verify(&self, bytes: &[u8], signature: &Signature) -> bool {
-        let signature = ed25519_dalek::Signature::from_bytes(&signature.0);
-        VerifyingKey::from_bytes(&self.0)
-            .is_ok_and(|key| key.verify_strict(bytes, &signature).is_ok())
+        let key = signature::UnparsedPublicKey::new(&signature::ED25519, &self.0);
+        !self.is_weak() && key.verify(bytes, &signature.0).is_ok()
+    }
+
+    /// Whether it is a point of small order, for which anybody can sign.
+    pub(crate) fn is_weak(&self) -> bool {
+        static WEAK: LazyLock<[[u8; 32]; 8]> =
+            LazyLock::new(|| EIGHT_TORSION.map(|point| point.compress().0));
+        // A point and its negative differ only in the top bit.
+        let mut y = self.0;
+        y[31] &= 0x7f;
+        let is_reduced = y[0] < 0xed || y[1..31] != [0xff; 30] || y[31] != 0x7f;
+        !is_reduced || WEAK.contains(&y)
     }
 }
 
@@ -94,6 +105,25 @@ mod tests {
         assert_eq!(a.shared_key(&b.id()), b.shared_key(&a.id()));
         assert_ne!(a.shared_key(&b.id()), c.shared_key(&b.id()));
         assert_eq!(a.shared_key(&NodeId([0; 32])), None);
+    }
+
+    #[test]
+    fn no_form_of_a_weak_key_verifies_anything() {
+        let above_the_prime = [0xed, 0xee].map(|low| {
+            let mut y = [0xff; 32];
+            y[0] = low;
+            y
+        });
+        let mut anybodys = Signature([0; 64]);
+        anybodys.0[0] = 1;
+        for mut key in EIGHT_TORSION.map(|it| it.compress().0).into_iter().chain(above_the_prime) {
+            for _ in 0..2 {
+                key[31] ^= 0x80;
+                assert!(VerifyingKey::from_bytes(&key).unwrap().is_weak());
+                // Without the check, this signature fits one message in eight or more.
+                assert!((0..64).all(|message| !NodeId(key).verify(&[message], &anybodys)));
+            }
+        }
     }
 
     #[test]

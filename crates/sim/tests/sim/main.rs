@@ -4,6 +4,7 @@ mod adversaries;
 mod circles;
 mod engine;
 mod expiry;
+mod forgery;
 mod health;
 mod load;
 mod notices;

@@ -1,0 +1,46 @@
+//! Readers drop a message that its origin did not sign, though every keeper and relay vouches for it.
+
+use base::{Draft, Identity, Message, NetworkId, Topic};
+use mesh::{Command, Reply};
+use sim::{Settings, World};
+
+use crate::SECOND;
+
+/// Stores forgeries in the reader's own name, and then a real message. Returns what the reader gets
+/// live and from history, each with whether it is verified.
+fn seen_in(topic: &Topic) -> [Vec<(String, bool)>; 2] {
+    let mut world = World::running(Settings { stores: 5, relays: 2, ..Settings::default() });
+    let reader = world.relays()[0];
+    let stream = world.subscribe(reader, topic, None).unwrap();
+    let forger = Identity::from_seed([66; 32]);
+    for salt in 0..4 {
+        let (origin, sent_at) = (world.id(reader), world.wall(reader, world.now()));
+        let draft = |payload| Draft { origin, sent_at, salt, sender: "admin", payload };
+        let forged = match salt {
+            0 => topic.seal_unsigned(draft(b"unsigned")),
+            _ => topic.seal(draft(b"signed by another"), &forger),
+        };
+        // Keepers take a record only from its origin. Going through that stands for their lying.
+        let call = world.command(reader, Command::Publish(forged.unwrap()));
+        assert!(matches!(world.wait(call), Reply::Published(Ok(_))));
+    }
+    world.publish(reader, topic, b"real").unwrap();
+    world.run_for(2 * SECOND);
+    let shown = |it: Message| (String::from_utf8(it.payload.into()).unwrap(), it.verified);
+    let live = world.events(stream).into_iter().map(|event| shown(event.message)).collect();
+    [live, world.history(reader, topic).unwrap().into_iter().map(shown).collect()]
+}
+
+#[test]
+fn a_new_network_shows_no_forgery() {
+    let real = vec![("real".to_owned(), true)];
+    let topic = Topic::bound_to(&NetworkId([1; 32]), "general").unwrap();
+    assert_eq!(seen_in(&topic), [real.clone(), real]);
+}
+
+#[test]
+fn an_upgraded_network_shows_an_unsigned_record_only_in_history_and_marked() {
+    let (real, unsigned) = (("real".to_owned(), true), ("unsigned".to_owned(), false));
+    let topic = Topic::new("general").unwrap();
+    assert_eq!(seen_in(&topic), [vec![real.clone()], vec![unsigned, real]]);
+}
