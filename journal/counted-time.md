@@ -1,0 +1,42 @@
+# Expiry goes by counted time, and by a vote
+
+**Problem.** A store expired messages by its own wall clock and its own `store.retention`. On real processes, release 0.1.0:
+
+| fault, after 200 messages | 0.1.0 | now |
+|---|---|---|
+| one clock of three steps 40 days for 8 s | its pages are empty and "complete"; 200 are left on two disks | all on three, all pages whole |
+| three of five | 200 are left on one disk | the same |
+| three of three | not run | the same |
+| one store of five has `retention = "10s"` | 150 are left on two disks | the same |
+| all have 20 s | | all there at 18 s, hidden at 21 s, deleted at 25 s |
+
+**Options for the time.** All but the last were weighed on paper.
+
+| option | why not |
+|---|---|
+| the median of the fellows' wall clocks | one bad time server steps them all |
+| the shared arrival clock | it follows the fastest store, jumps a minute at each cold start, and may now jump by years |
+| each store's own running time, and copies carry their age | a store that was down ten days keeps messages ten days longer, and repair copies them back to those that had deleted them |
+| a count that fellows share, with no wall clock in it | stamps of 0.1.0 and the keys of cursors are wall times, and after each outage the two would drift further apart |
+| **a count in wall time, which a wall clock moves only with a second witness** | chosen |
+
+The second witness is either the fellows' counts, or time itself. If most clocks have stayed ahead for a whole retention, every message
+from before has had its time, and every later one was dated by those clocks. So the count can then jump, with no harm done even if the clocks are wrong.
+A gap between ticks counts for 5 s at most, so a jump of the monotonic clock does nothing either.
+
+A message is dated by the middle wall clock of its group, not by its store's own. With its own, a store that is five minutes fast would keep
+everything five minutes longer than its fellows, and their comparison every ten minutes would copy half of all messages back.
+
+**Options for the retention.** A field in the charter is the plainest statement of a promise. But it changes the network's id, and a network of 0.1.0 with
+a short setting on every node would silently go to 30 days. A majority would let three of five operators end the promise for the other two. So
+shortening takes all fellows, and lengthening takes most. The price is that one store with defaults makes its fellows in a short-lived network keep 30 days.
+
+**What the tests of the part found.**
+- Fellows were first asked again after a sixteenth of the *default* retention, since the real one was not yet known. A short-lived network then took five minutes to follow a jump.
+- Fellows that had not been heard were taken to have counted nothing. That is safe for deleting, but not for dating: with slow clocks, a store that had just
+  restarted dated a message behind the group's count. Dating now assumes the most, and deleting the least.
+
+**Telling the reader.** Being exact needs a record of what has expired, for every topic, at keepers that may have joined since. So a page says
+that messages *may* have expired. The cursor's key alone is not enough: the last message of a quiet topic gets old while its reader misses nothing. Its
+marks alone are not either: a reader halfway through a backlog has new marks. So a cursor has one more bit, which says that it was at the end.
+A message is never dated before its `sent_at`, or the key would say nothing within 15 minutes of the horizon. It is a field and not an error, because programs of 0.1.0 would stop at an error.
