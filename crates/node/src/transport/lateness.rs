@@ -17,9 +17,17 @@ const STRAINED_SILENCE: Duration = Duration::from_secs(8);
 const LAG_LASTS: Duration = Duration::from_millis(500);
 /// No one peer's lateness counts for more.
 const LATEST: Duration = Duration::from_millis(300);
-/// What a late or lost packet leaves of the share of second copies, and what a timely one adds.
-const COPIES_KEPT: f32 = 0.9;
-const COPIES_GAINED: f32 = 0.02;
+/// A queue stands, and halves the share of second copies, once so many packets in a row have met it
+/// for so long. Another halving waits until the last can have shown.
+const QUEUE: Duration = Duration::from_millis(6);
+const STANDING_PACKETS: u8 = 6;
+const STANDING: Duration = Duration::from_millis(30);
+/// What a timely packet adds to that share, and what a lost one takes off: so it falls from 8% loss.
+const COPIES_GAINED: f32 = 0.001;
+const COPIES_LOST: f32 = 0.012;
+const COPIES_GAINED_A_SECOND: f32 = 0.02;
+/// The share rises past one, so that a stray loss costs no copy.
+const MOST_COPIES: f32 = 1.1;
 
 /// A running mean and mean deviation.
 #[derive(Clone, Copy, Default)]
@@ -53,31 +61,50 @@ pub struct Lateness {
     /// copy that has been earned.
     copy_share: f32,
     copy_earned: f32,
+    /// The late packets in a row, and since when they count.
+    queued: (u8, Instant),
+    sampled: Instant,
 }
 
 impl Default for Lateness {
     fn default() -> Self {
-        let (excess, usual_trip, lag, strained_until) = Default::default();
-        Self { excess, usual_trip, lag, strained_until, copy_share: 1.5, copy_earned: 0.0 }
+        let (excess, usual_trip, lag, strained_until, queued, sampled) = Default::default();
+        Self {
+            excess,
+            usual_trip,
+            lag,
+            strained_until,
+            copy_share: MOST_COPIES,
+            copy_earned: 0.0,
+            queued,
+            sampled,
+        }
     }
 }
 
 impl Lateness {
-    pub fn on_trip(&mut self, now: Instant, trip: Duration, shortest: Duration, late: bool) {
+    pub fn on_trip(&mut self, now: Instant, trip: Duration, shortest: Duration) {
         self.excess.add((trip - shortest).min(LATEST), 16);
         self.usual_trip.add(shortest, 16);
         if self.excess.mean >= STRAINING / 2 {
             self.strained_until = now + STRAIN_LASTS;
         }
-        match late {
-            true => self.on_loss(),
-            // It rises past one, so that a few late packets cost no copy.
-            false => self.copy_share = (self.copy_share + COPIES_GAINED).min(1.5),
+        let elapsed = now - std::mem::replace(&mut self.sampled, now);
+        let (late, since) = self.queued;
+        if trip < shortest + shortest / 8 + QUEUE {
+            let gained = COPIES_GAINED + COPIES_GAINED_A_SECOND * elapsed.as_secs_f32();
+            self.copy_share = (self.copy_share + gained).min(MOST_COPIES);
+            self.queued = (0, since.max(now));
+        } else if late >= STANDING_PACKETS && now - since >= STANDING {
+            self.copy_share /= 2.0;
+            self.queued = (0, now + shortest);
+        } else {
+            self.queued.0 = late.saturating_add(1);
         }
     }
 
     pub fn on_loss(&mut self) {
-        self.copy_share *= COPIES_KEPT;
+        self.copy_share = (self.copy_share - COPIES_LOST).max(0.0);
     }
 
     /// Takes how long packets waited to be read.
@@ -121,20 +148,21 @@ impl Lateness {
 mod tests {
     use super::*;
 
-    /// Of a hundred copies, when one packet in `every` is late.
-    fn copies(every: usize) -> usize {
+    /// Of the last hundred copies, when the packets that `late` picks meet a queue.
+    fn copies(late: impl Fn(u64) -> bool) -> usize {
         let (mut node, trip) = (Lateness::default(), Duration::from_millis(40));
-        let mut step = |count: &usize| {
-            node.on_trip(Instant(0), trip, trip, count.is_multiple_of(every));
+        let mut step = |&count: &u64| {
+            node.on_trip(Instant(5000 * count), trip * (1 + u32::from(late(count))), trip);
             node.grant_copy()
         };
-        (0..1000).filter(&mut step).filter(|&count| count >= 900).count()
+        (0..2000).filter(&mut step).filter(|&count| count >= 1900).count()
     }
 
     #[test]
-    fn copies_give_way_to_a_queue_but_not_to_scattered_loss() {
-        assert_eq!([copies(25), copies(1)], [100, 0]);
-        assert!((10..30).contains(&copies(2)));
+    fn copies_give_way_to_a_standing_queue_and_return_after_it() {
+        assert_eq!(copies(|count| count % 3 != 0), 100);
+        assert!(copies(|count| count > 1750) <= 1);
+        assert_eq!(copies(|count| count < 500), 100);
     }
 
     #[test]

@@ -12,6 +12,8 @@ use super::{Broken, MAX_SPAN, WINDOW};
 
 /// So many segments are acknowledged at once.
 const ACK_EVERY: u8 = 16;
+/// A segment that follows the last by so many times its delay is unlikely to be followed in time.
+const ALONE: u32 = 6;
 
 #[derive(Default)]
 pub struct Arrivals {
@@ -58,7 +60,7 @@ impl Arrivals {
         if let Some(delay) = timing.delay() {
             self.awaited = self.awaited.saturating_add(1);
             // Where nothing is likely to share it, waiting would only cost a wake-up.
-            let alone = matches!(timing, Timing::Within(_)) && quiet_for > 2 * delay;
+            let alone = matches!(timing, Timing::Within(_)) && quiet_for > ALONE * delay;
             self.ack_by(if alone || self.awaited >= ACK_EVERY { now } else { now + delay });
         }
         Ok(true)

@@ -3,24 +3,22 @@
 
 use std::time::Duration;
 
-use base::Instant;
+use base::{Bucket, Instant, Rate};
 
 use super::WINDOW;
 
 /// Lets the largest message leave a quiet link in one flight.
 const INITIAL: usize = 128 << 10;
 const MIN_PACKETS: usize = 4;
+/// A path that has been found full gets no longer bursts, unless they last under a turn of the loop.
+const BURST_PACKETS: usize = 6;
+const BURST_SECONDS: f64 = 0.002;
 /// The queue that a path may hold, besides a quarter of its round trip.
 const QUEUE_ALLOWED: Duration = Duration::from_millis(15);
 /// Lost packets that never count against a round.
 const STRAY_PACKETS: usize = 3;
 /// Beyond those, a round that loses one byte in this many has met a full path.
 const FULL_LOSS: usize = 12;
-
-/// Whether a round trip of this length shows a queue on a path of this `shortest` one.
-pub fn is_late(trip: Duration, shortest: Duration) -> bool {
-    trip > shortest + shortest / 4 + QUEUE_ALLOWED
-}
 
 pub struct Congestion {
     size: usize,
@@ -30,6 +28,7 @@ pub struct Congestion {
     last_cut: Option<Instant>,
     /// Whether every packet of the last round was late.
     was_late: bool,
+    pacer: Bucket,
 }
 
 /// Lasts until a packet sent after its start is acknowledged.
@@ -48,11 +47,41 @@ impl Round {
 
 impl Congestion {
     pub fn new(now: Instant, packet: usize) -> Self {
-        Self { size: INITIAL, packet, round: Round::new(now), last_cut: None, was_late: false }
+        Self {
+            size: INITIAL,
+            packet,
+            round: Round::new(now),
+            last_cut: None,
+            was_late: false,
+            pacer: Bucket::default(),
+        }
     }
 
     pub fn size(&self) -> usize {
         self.size
+    }
+
+    /// A little faster than one window in each round `trip`.
+    fn pace(&self, trip: Duration) -> Rate {
+        let per_second = 1.25 * self.size as f64 / trip.as_secs_f64().max(1e-4);
+        Rate::new(
+            per_second,
+            (per_second * BURST_SECONDS).max((BURST_PACKETS * self.packet) as f64),
+        )
+    }
+
+    /// When the next segment may leave, if that is later than `now`.
+    pub fn paced_until(&self, now: Instant, trip: Duration) -> Option<Instant> {
+        self.last_cut?;
+        let rate = self.pace(trip);
+        (self.pacer.left(now, rate) <= 0.0)
+            .then(|| now + self.pacer.wait(now, rate, rate.burst / 4.0))
+    }
+
+    pub fn on_sent(&mut self, now: Instant, trip: Duration, bytes: usize) {
+        if self.last_cut.is_some() {
+            self.pacer.spend(now, self.pace(trip), bytes as f64);
+        }
     }
 
     /// Whether the path has room to carry these bytes twice over.
@@ -73,15 +102,16 @@ impl Congestion {
     pub fn on_trip(&mut self, now: Instant, sent: Instant, trip: Duration, shortest: Duration) {
         self.round.shortest = self.round.shortest.min(trip);
         if sent >= self.round.start {
-            self.end_round(now, shortest);
+            self.end_round(now, trip, shortest);
         }
     }
 
-    fn end_round(&mut self, now: Instant, shortest: Duration) {
+    fn end_round(&mut self, now: Instant, last: Duration, shortest: Duration) {
         let round = std::mem::replace(&mut self.round, Round::new(now));
         // Packets sent before a cut still show the queue that caused it.
         let judged = self.last_cut != Some(round.start);
-        let late = is_late(round.shortest, shortest);
+        let allowed = shortest + shortest / 4 + QUEUE_ALLOWED;
+        let late = round.shortest > allowed;
         // A thin round may be one unlucky packet, so that takes two to convict.
         let was_late = std::mem::replace(&mut self.was_late, late);
         let queued = late && (was_late || round.acked > self.size / 4);
@@ -93,7 +123,7 @@ impl Congestion {
                 self.size = (self.size as f64 * drained.clamp(0.4, 0.7)) as usize;
                 self.last_cut = Some(now);
             }
-        } else if round.acked > self.size / 2 {
+        } else if round.acked > self.size / 4 * 3 && last <= allowed {
             let step = if self.last_cut.is_none() { self.size } else { self.size / 16 };
             self.size += step.max(self.packet);
         } else if !late && self.size < INITIAL {

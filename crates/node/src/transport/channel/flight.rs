@@ -17,7 +17,8 @@ pub struct Flight {
     segments: VecDeque<Option<Sent>>,
     first: u64,
     bytes: usize,
-    /// Those that are to be sent, for the first time or again.
+    /// How many of the last have yet to be sent, and those that are to be sent again.
+    fresh: u64,
     due: VecDeque<u64>,
     /// Whatever is unacknowledged, below this number and stamped before this time, was overtaken.
     overtaken: (u64, Instant),
@@ -33,7 +34,7 @@ pub struct Sent {
     chunks: Vec<Chunk>,
     pub needs: Needs,
     pub bytes: usize,
-    /// `None` while it is due.
+    /// `None` while it is to be sent.
     stamp: Option<Instant>,
     /// `None` until it is first sent.
     timing: Option<Timing>,
@@ -49,7 +50,7 @@ pub struct Losses {
 
 impl Flight {
     pub fn push(&mut self, chunks: Vec<Chunk>, needs: Needs, bytes: usize) {
-        self.due.push_back(self.end());
+        self.fresh += 1;
         self.bytes += bytes;
         self.segments.reserve_exact(usize::from(self.segments.capacity() == 0));
         self.segments.push_back(Some(Sent { chunks, needs, bytes, stamp: None, timing: None }));
@@ -72,7 +73,11 @@ impl Flight {
         self.segments.len() as u64 >= MAX_SPAN
     }
 
-    pub fn has_due(&self) -> bool {
+    pub fn has_fresh(&self) -> bool {
+        self.fresh > 0
+    }
+
+    pub fn has_lost(&self) -> bool {
         !self.due.is_empty()
     }
 
@@ -80,14 +85,19 @@ impl Flight {
         self.timer
     }
 
-    /// The next segment to send, in a packet with this `stamp`. A new one gets the `timing` chosen.
+    /// The next segment to send, in a packet with this `stamp`. A new one gets the `timing` chosen,
+    /// and a lost one goes only if it `may_resend`.
     pub fn send(
         &mut self,
         stamp: Instant,
         timeouts: Timeouts,
+        may_resend: bool,
         timing: impl FnOnce(&mut Needs) -> Timing,
     ) -> Option<(Segment, Needs)> {
-        let number = self.due.pop_front()?;
+        let number = self.due.pop_front_if(|_| may_resend).or_else(|| {
+            self.fresh = self.fresh.checked_sub(1)?;
+            Some(self.end() - self.fresh - 1)
+        })?;
         super::release_spare(&mut self.due);
         let sent = self.segments[(number - self.first) as usize].as_mut().expect("it is due");
         let timing = if sent.timing.is_some() { Timing::Overdue } else { timing(&mut sent.needs) };
@@ -101,7 +111,8 @@ impl Flight {
     pub fn on_ack(&mut self, ack: &Ack, mut arrived: impl FnMut(&Sent)) -> Result<(), Broken> {
         let (first, mut named) = (self.first, 0);
         for range in std::iter::once(&(0..ack.below)).chain(&ack.ranges) {
-            if range.start < named || range.end < range.start || range.end > self.end() {
+            if range.start < named || range.end < range.start || range.end > self.end() - self.fresh
+            {
                 return Err("an acknowledgement names what was never sent");
             }
             named = range.end;

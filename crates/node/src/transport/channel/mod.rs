@@ -76,6 +76,8 @@ pub struct Channel {
     last_cut: Instant,
     /// When the frames that are waiting for company must leave.
     release: Option<Instant>,
+    /// Until when the pace of a full path holds segments back.
+    paced: Option<Instant>,
     keep_alive: Option<Duration>,
     clean_segments: u16,
     overdue: bool,
@@ -103,6 +105,7 @@ impl Channel {
             echoed: now,
             last_cut: Instant(0),
             release: None,
+            paced: None,
             keep_alive,
             clean_segments: 0,
             overdue: false,
@@ -142,7 +145,8 @@ impl Channel {
 
     /// Whether [`Channel::cut`] has something to do. Whatever leaves takes all that waits along.
     pub fn can_cut(&self, now: Instant) -> bool {
-        (self.release.is_none() || self.arrivals.is_ack_due(now) || self.flight.has_due())
+        (self.release.is_none() || self.arrivals.is_ack_due(now) || self.flight.has_lost())
+            && self.paced.is_none()
             && self.flight.bytes() < self.congestion.size()
             && !self.flight.is_full()
             && self.outbox.can_cut()
@@ -157,9 +161,20 @@ impl Channel {
         {
             let bytes = chunks.iter().map(|it| it.bytes.len()).sum::<usize>() + SEGMENT_OVERHEAD;
             self.flight.push(chunks, needs, bytes);
+            self.pace(now, bytes);
             (self.release, self.last_cut, total) = (None, now, total + bytes);
         }
         total
+    }
+
+    fn pace(&mut self, now: Instant, bytes: usize) {
+        self.congestion.on_sent(now, self.trip.shortest(), bytes);
+        self.paced = self.congestion.paced_until(now, self.trip.shortest());
+    }
+
+    /// Whether [`Channel::poll`] has a segment.
+    fn has_segment(&self) -> bool {
+        self.flight.has_fresh() || self.flight.has_lost() && self.paced.is_none()
     }
 
     /// Sends what waits, and asks the peer to acknowledge all that it has.
@@ -188,7 +203,10 @@ impl Channel {
             (None, _) => Kind::Ack,
         };
         let mut contents = Contents { ack: None, segment };
-        if !self.flight.has_due() {
+        if kind == Kind::Resend {
+            self.pace(now, codec::encoded_len(&contents));
+        }
+        if !self.has_segment() {
             contents.ack = Some(self.arrivals.ack(now, self.inbox.read(), self.flight.end()));
             if codec::encoded_len(&contents) <= self.room {
                 self.arrivals.on_ack_sent(self.inbox.read());
@@ -210,14 +228,14 @@ impl Channel {
         node: &mut Lateness,
         may_copy: bool,
     ) -> Option<(Segment, Needs)> {
-        if !self.flight.has_due() {
+        if !self.has_segment() {
             return None;
         }
         let (bytes, timeouts) = (self.flight.bytes(), self.trip.timeouts(stamp, node));
         let may_copy = may_copy && self.is_lossy() && self.congestion.has_room_to_copy(bytes);
         let unasked = self.arrivals.is_awaited() && bytes <= MAX_UNASKED;
         let pressed = 2 * bytes >= self.congestion.size();
-        self.flight.send(stamp, timeouts, |needs| {
+        self.flight.send(stamp, timeouts, self.paced.is_none(), |needs| {
             needs.copy = needs.copy && may_copy && node.grant_copy();
             match needs.request {
                 _ if pressed => Timing::Within(Delay::default()),
@@ -277,7 +295,7 @@ impl Channel {
             let trip = (now - ack.newest).saturating_sub(age);
             self.trip.sample(now, trip);
             let shortest = self.trip.shortest();
-            node.on_trip(now, trip, shortest, congestion::is_late(trip, shortest));
+            node.on_trip(now, trip, shortest);
             // Waiting for the CPU, here and likely at the peer too, is no queue on the path.
             let on_path = trip.saturating_sub(2 * node.lag(now));
             self.congestion.on_trip(now, ack.newest, on_path, shortest);
@@ -313,12 +331,13 @@ impl Channel {
 
     /// When [`Channel::on_timer`] is next due. Never, on a quiet link.
     pub fn timer(&self) -> Option<Instant> {
-        let timers = [self.flight.timer(), self.arrivals.timer(), self.release, self.ping_at()];
+        let timers =
+            [self.flight.timer(), self.arrivals.timer(), self.release, self.paced, self.ping_at()];
         timers.into_iter().flatten().min()
     }
 
     fn ping_at(&self) -> Option<Instant> {
-        let idle = self.flight.timer().is_none() && !self.flight.has_due();
+        let idle = self.flight.timer().is_none() && !self.flight.has_lost();
         let blocked = self.outbox.bytes() > 0 && !self.outbox.can_cut();
         Some(self.stamp + if blocked { BLOCKED_PING } else { self.keep_alive? }).filter(|_| idle)
     }
@@ -326,6 +345,7 @@ impl Channel {
     pub fn on_timer(&mut self, now: Instant, node: &mut Lateness) -> Result<(), Broken> {
         let timeouts = self.trip.timeouts(now, node);
         self.release = self.release.filter(|&at| at > now);
+        self.paced = self.paced.filter(|&at| at > now);
         self.arrivals.on_timer(now, timeouts)?;
         if self.flight.timer().is_some_and(|at| at <= now) {
             self.review(now, timeouts, node)?;

@@ -28,6 +28,8 @@ struct Pair {
     /// Whether the packet of this number, counted from one, is lost.
     loses: Box<dyn FnMut(usize) -> bool>,
     jitter_us: u64,
+    /// Bytes a second and bytes of queue, for what the first end sends.
+    line: Option<(base::Bucket, base::Rate)>,
     rng: fastrand::Rng,
     /// The second end answers every frame.
     answering: bool,
@@ -59,6 +61,7 @@ impl Pair {
             packets: 0,
             loses,
             jitter_us: 0,
+            line: None,
             rng,
             answering: false,
         }
@@ -101,8 +104,15 @@ impl Pair {
             assert!(bytes.len() <= ROOM);
             for _ in 0..=u8::from(twice) {
                 self.packets += 1;
+                let mut queued = Duration::ZERO;
+                if let Some((line, rate)) = self.line.as_mut().filter(|_| at == 0) {
+                    if !line.take(now, *rate, bytes.len() as f64) {
+                        continue;
+                    }
+                    queued = line.wait(now, *rate, rate.burst);
+                }
                 let arrival =
-                    now + 20 * MS + Duration::from_micros(self.rng.u64(..=self.jitter_us));
+                    now + queued + 20 * MS + Duration::from_micros(self.rng.u64(..=self.jitter_us));
                 if !(self.loses)(self.packets) {
                     self.path.insert((arrival, self.packets), (1 - at, stamp, bytes.clone()));
                 }
@@ -279,5 +289,25 @@ fn no_packet_of_a_hostile_peer_panics_or_passes_the_window() {
             assert!(channel.bytes().1 <= WINDOW);
             while channel.poll(pair.now, node, true).is_some() {}
         }
+    }
+}
+
+#[test]
+fn bulk_fills_a_slow_line_and_leaves_room_for_requests() {
+    for queue in [10_000.0, 25_000.0, 1_250_000.0] {
+        let mut pair = Pair::new(|_| false);
+        pair.line = Some((base::Bucket::default(), base::Rate::new(2_500_000.0, queue)));
+        let start = pair.now;
+        let bulk = Handling { urgency: Urgency::Bulk, ..plain(Wait::No) };
+        (0..500).for_each(|_| pair.send(0, bulk, u32::MAX, 60_000));
+        for number in 0..2000 {
+            pair.send(0, request(), number, 500);
+            pair.run(5 * MS);
+        }
+        let (bulk, requests): (Vec<(u32, Instant)>, Vec<_>) =
+            pair.ends[1].frames.iter().partition(|it| it.0 == u32::MAX);
+        let slow = requests.iter().filter(|(number, at)| *at - start > (5 * number + 100) * MS);
+        let (percent, slow) = (bulk.len() * 60_000 / 250_000, slow.count());
+        assert!(percent >= 70 && slow < 60, "{percent}% and {slow} slow with a queue of {queue}");
     }
 }
