@@ -1,7 +1,7 @@
 //! Measures one relay's process in a network of 6,000 stores: `idle_relay LEDGERPOST NEW_DIR`.
 //!
-//! Only its neighbours run, inside this process: the keepers of its cell, and a relay in each cell
-//! of its row and column. Every other store is listed at a socket of ours that never answers.
+//! Only its neighbours run, inside this process: the keepers of its cell, and two relays in each
+//! other cell. Every other store is listed at a socket of ours that never answers.
 
 use std::net::{Ipv4Addr, SocketAddr, UdpSocket};
 use std::path::{Path, PathBuf};
@@ -77,8 +77,9 @@ async fn main() -> Result<()> {
         bail!("usage: idle_relay LEDGERPOST NEW_DIR");
     };
     std::fs::create_dir(dir).with_context(|| format!("cannot create {dir}"))?;
-    let (_claim, ports) = Claim::fresh(100)?;
-    let mut network = Network { mint: Mint::new("idle", 1, 5), dir: dir.into(), ports };
+    let (_claim, ports) = Claim::fresh(300)?;
+    let mut network =
+        Network { mint: Mint::new("idle", 1, 5), dir: std::path::absolute(dir)?, ports };
     let silent = UdpSocket::bind(network.address())?;
     let absent = silent.local_addr()?;
 
@@ -120,7 +121,8 @@ async fn main() -> Result<()> {
         sleep(Duration::from_millis(20)).await;
     }
     Client::connect(endpoint.clone()).await?.publish(&topic, "hello").await?;
-    println!("first publish acknowledged after {:.2?}", began.elapsed());
+    let usage = || Usage::of(process.pid()).context("the relay has ended");
+    println!("first publish after {:.2?} and {} s of CPU", began.elapsed(), usage()?.cpu_s);
 
     // The other relays must not settle for one of the keepers.
     let blocked = network.dir.join("blocked");
@@ -135,8 +137,8 @@ async fn main() -> Result<()> {
     }
     sleep(SETTLE).await;
 
-    let usage = || Usage::of(process.pid()).context("the relay has ended");
     let (before, cpu_before) = (endpoint.status().await?, usage()?.cpu_s);
+    println!("linked up with {cpu_before} s of CPU");
     sleep(IDLE).await;
     let (Usage { cpu_s, peak_rss_mb }, after) = (usage()?, endpoint.status().await?);
     let sent = after.counters["wire_bytes_sent"] - before.counters["wire_bytes_sent"];

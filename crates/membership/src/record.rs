@@ -196,6 +196,12 @@ impl Record {
         Ok(())
     }
 
+    /// Makes it cheaper to [`check`](Self::check) each of `records`.
+    pub(crate) fn prepare(records: &[Self], verifier: &Verifier) {
+        let unchecked = records.iter().filter(|it| it.0.good_in.get() != Some(&verifier.network));
+        verifier.prepare(|verifier| unchecked.for_each(|it| _ = it.check_signatures(verifier)));
+    }
+
     fn check_signatures(&self, verifier: &Verifier) -> Result<(), Error> {
         match self.body() {
             Body::Listing(listing, signature) => {

@@ -1,9 +1,14 @@
 //! Signatures that are bound to one network and one purpose.
+//!
+//! They are checked by the rules of ZIP 215, under which a batch and a single check always agree.
 
+use std::cell::RefCell;
 use std::collections::HashSet;
-use std::sync::Mutex;
+use std::convert::Infallible;
+use std::sync::{Mutex, MutexGuard};
 
-use base::{Identity, NetworkId, NodeId, Signature, codec};
+use base::{Identity, NetworkId, Signature, codec};
+use ed25519_zebra::{VerificationKeyBytes, batch};
 use serde::Serialize;
 
 use crate::{Charter, Error};
@@ -44,11 +49,13 @@ pub struct Verifier<'a> {
     pub charter: &'a Charter,
     pub network: NetworkId,
     remembered: &'a Remembered,
+    /// While set, signatures are only gathered here, with their hashes.
+    gathered: Option<RefCell<Vec<([u8; 16], batch::Item)>>>,
 }
 
 impl<'a> Verifier<'a> {
     pub fn new(charter: &'a Charter, remembered: &'a Remembered) -> Self {
-        Self { charter, network: charter.network(), remembered }
+        Self { charter, network: charter.network(), remembered, gathered: None }
     }
 
     pub fn check(
@@ -60,21 +67,73 @@ impl<'a> Verifier<'a> {
     ) -> Result<(), Error> {
         let message = message(&self.network, purpose, body);
         let hash = digest(&[&signer[..], &signature.0, &message].concat());
-        let remembered = || self.remembered.0.lock().expect("no holder panics");
-        if remembered().contains(&hash) {
+        if self.remembered.lock().contains(&hash) {
             return Ok(());
         }
-        if !NodeId(signer).verify(&message, signature) {
-            return Err(Error::BadSignature);
+        let signature = ed25519_zebra::Signature::from_bytes(&signature.0);
+        let item = batch::Item::from((VerificationKeyBytes::from(signer), signature, &message));
+        match &self.gathered {
+            Some(gathered) => gathered.borrow_mut().push((hash, item)),
+            None => {
+                item.verify_single().map_err(|_| Error::BadSignature)?;
+                self.remembered.extend([hash]);
+            }
         }
-        let mut remembered = remembered();
-        if remembered.len() == MAX_REMEMBERED {
+        Ok(())
+    }
+
+    /// Makes the checks that `rehearse` asks for cheap, if all their signatures are good, by
+    /// checking those together. What `rehearse` is told means nothing.
+    pub fn prepare(&self, rehearse: impl FnOnce(&Verifier)) {
+        let gathering = Verifier { gathered: Some(RefCell::default()), ..*self };
+        rehearse(&gathering);
+        let (mut batch, mut hashes) = (batch::Verifier::new(), Vec::new());
+        for (hash, item) in gathering.gathered.into_iter().flat_map(RefCell::into_inner) {
+            batch.queue(item);
+            hashes.push(hash);
+        }
+        let weights = Weights(blake3::Hasher::new().update(hashes.as_flattened()).finalize_xof());
+        if hashes.len() > 1 && batch.verify(weights).is_ok() {
+            self.remembered.extend(hashes);
+        }
+    }
+}
+
+impl Remembered {
+    fn lock(&self) -> MutexGuard<'_, HashSet<[u8; 16]>> {
+        self.0.lock().expect("no holder panics")
+    }
+
+    fn extend(&self, hashes: impl IntoIterator<Item = [u8; 16]>) {
+        let mut remembered = self.lock();
+        if remembered.len() >= MAX_REMEMBERED {
             remembered.clear();
         }
-        remembered.insert(hash);
+        remembered.extend(hashes);
+    }
+}
+
+/// The random weights of a batch. They are a hash of all that it holds, so no signer can aim at them.
+struct Weights(blake3::OutputReader);
+
+impl rand_core::TryRng for Weights {
+    type Error = Infallible;
+
+    fn try_next_u32(&mut self) -> Result<u32, Infallible> {
+        rand_core::utils::next_word_via_fill(self)
+    }
+
+    fn try_next_u64(&mut self) -> Result<u64, Infallible> {
+        rand_core::utils::next_word_via_fill(self)
+    }
+
+    fn try_fill_bytes(&mut self, bytes: &mut [u8]) -> Result<(), Infallible> {
+        self.0.fill(bytes);
         Ok(())
     }
 }
+
+impl rand_core::TryCryptoRng for Weights {}
 
 /// The first `N` bytes of a hash.
 pub fn digest<const N: usize>(bytes: &[u8]) -> [u8; N] {

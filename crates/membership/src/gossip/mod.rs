@@ -6,17 +6,15 @@
 
 mod note;
 mod own;
-mod pace;
 mod pull;
 
 use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
-use base::{Identity, Instant, Map, NodeId, codec};
+use base::{Bucket, Identity, Instant, Map, NodeId, Rate, codec};
 
 pub use note::Note;
-use pace::Pace;
 use pull::Pull;
 
 use crate::credential::Seat;
@@ -27,11 +25,10 @@ use crate::{Charter, Directory, Record};
 const FORMAT: u8 = 1;
 /// Snapshots are built, and pulls begun, this often at most, after a burst of three.
 const ROUND: Duration = Duration::from_millis(400);
-const ROUND_BURST: Duration = Duration::from_millis(1200);
-const RECONCILE_EVERY: Duration = Duration::from_secs(2);
-/// Whole directories go to newcomers at about 3.5 MB/s.
-const NEWCOMER_COST_PER_STORE: Duration = Duration::from_micros(100);
-const NEWCOMER_BURST: Duration = Duration::from_secs(2);
+const ROUNDS: Rate = Rate::new(2.5, 3.0);
+const RECONCILING: Rate = Rate::new(0.5, 1.0);
+/// Stores a second in the whole directories that go to newcomers: about 3.5 MB/s.
+const NEWCOMERS: Rate = Rate::new(10_000.0, 20_000.0);
 /// Own versions remembered. A neighbour that announces one of them has nothing new.
 const PAST_VERSIONS: usize = 16;
 
@@ -62,8 +59,8 @@ struct Peer {
     /// Pulls from it that failed in a row.
     strikes: u8,
     rests_until: Instant,
-    reconciled: Pace,
-    served: Pace,
+    reconciled: Bucket,
+    served: Bucket,
 }
 
 /// One node's part in keeping the directory. After any call, drain [`Gossip::poll`].
@@ -84,9 +81,9 @@ pub struct Gossip {
     behind: bool,
     pull: Option<Box<Pull>>,
     pulls: u32,
-    pulling: Pace,
-    publishing: Pace,
-    newcomers: Pace,
+    pulling: Bucket,
+    publishing: Bucket,
+    newcomers: Bucket,
     synced: bool,
     /// Of the credential given to `join`.
     seat: Option<Seat>,
@@ -108,7 +105,6 @@ impl Gossip {
         identity: Arc<Identity>,
         seed_directory: Directory,
         saved: Vec<(Vec<u8>, Vec<u8>)>,
-        now: Instant,
     ) -> Self {
         let mut table = seed_directory.table().clone();
         let mut actions = VecDeque::new();
@@ -133,9 +129,9 @@ impl Gossip {
             behind: false,
             pull: None,
             pulls: 0,
-            pulling: Pace::starting(now),
-            publishing: Pace::starting(now),
-            newcomers: Pace::starting(now),
+            pulling: Bucket::default(),
+            publishing: Bucket::default(),
+            newcomers: Bucket::default(),
             synced: false,
             seat: None,
             left: false,
@@ -159,8 +155,7 @@ impl Gossip {
 
     /// Whether to take on one more node that will pull the whole directory.
     pub fn admits_newcomer(&mut self, now: Instant) -> bool {
-        let cost = NEWCOMER_COST_PER_STORE * self.directory.len() as u32;
-        self.newcomers.allow(now, cost, cost + NEWCOMER_BURST)
+        self.newcomers.overdraw(now, NEWCOMERS, self.directory.len() as f64)
     }
 
     pub fn link_up(&mut self, now: Instant, peer: NodeId, their_version: u64) {
@@ -215,7 +210,7 @@ impl Gossip {
     /// Compares directories with `peer`, because something suggests that they differ.
     pub fn reconcile(&mut self, now: Instant, peer: NodeId) {
         let Some(state) = self.peers.get_mut(&peer) else { return };
-        if state.reconciled.allow(now, RECONCILE_EVERY, RECONCILE_EVERY) {
+        if state.reconciled.take(now, RECONCILING, 1.0) {
             let (sequence, version) = (state.sequence, state.version);
             self.announce(peer);
             self.on_version(peer, sequence, version);
@@ -233,7 +228,7 @@ impl Gossip {
             return;
         }
         let unpublished = self.unpublished && !self.partial;
-        if unpublished && self.publishing.allow(now, ROUND, ROUND_BURST) {
+        if unpublished && self.publishing.take(now, ROUNDS, 1.0) {
             self.publish();
         }
         if self.behind && (self.partial || !self.unpublished) {

@@ -1,14 +1,14 @@
 //! Both sides of a pull: `Compare`, `Offer`, then `Want` and `Records` until nothing is missing.
 //!
 //! Signatures are checked only on records that answer a `Want` and are news, and the first bad
-//! one ends the pull. So a peer can waste the check of one record, and must then wait.
+//! one ends the pull. So a peer can waste the check of one note, and must then wait.
 
 use std::time::Duration;
 
-use base::{Instant, NodeId};
+use base::{Instant, NodeId, Rate};
 
 use super::note::{BATCH, MAX_OFFER};
-use super::{Gossip, Note, ROUND, ROUND_BURST};
+use super::{Gossip, Note, ROUND, ROUNDS};
 use crate::Record;
 use crate::record::{Body, RecordId};
 
@@ -21,10 +21,10 @@ const TIME_PER_RECORD: Duration = Duration::from_millis(50);
 const MAX_PATIENCE: Duration = Duration::from_secs(6);
 /// A peer rests for [`ROUND`] after a pull, doubled for each strike up to this many.
 const MAX_STRIKES: u8 = 6;
-/// What answering costs a peer's pace: about 1 MB/s, after a burst of 20,000 records.
-const COMPARE_COST: Duration = Duration::from_millis(200);
-const WANT_COST: Duration = Duration::from_millis(25);
-const SERVE_BURST: Duration = Duration::from_secs(8);
+/// `Want`s that a peer is answered: about 1 MB/s, after a burst of 20,000 records.
+const SERVING: Rate = Rate::new(40.0, 320.0);
+/// A `Compare` counts as so many.
+const COMPARE_COST: f64 = 8.0;
 
 pub struct Pull {
     pub peer: NodeId,
@@ -53,7 +53,7 @@ impl Gossip {
         else {
             return;
         };
-        if !self.pulling.allow(now, ROUND, ROUND_BURST) {
+        if !self.pulling.take(now, ROUNDS, 1.0) {
             return;
         }
         state.ahead = false;
@@ -76,7 +76,7 @@ impl Gossip {
         self.continue_pull(now);
     }
 
-    pub(super) fn on_records(&mut self, now: Instant, records: Vec<Record>) {
+    pub(super) fn on_records(&mut self, now: Instant, mut records: Vec<Record>) {
         let Some(pull) = &self.pull else { return };
         if pull.in_flight == 0 || records.len() > BATCH {
             return self.fail_pull(now);
@@ -84,8 +84,10 @@ impl Gossip {
         let (peer, charter, directory) = (pull.peer, self.charter.clone(), self.directory.clone());
         let verifier = directory.verifier(&charter);
         let mut news = 0;
+        records.retain(|record| self.table.is_news(record) && !self.is_barred(peer, record));
+        Record::prepare(&records, &verifier);
         for record in records {
-            if !self.table.is_news(&record) || self.is_barred(peer, &record) {
+            if !self.table.is_news(&record) {
                 continue;
             }
             if record.check(&verifier).is_err() {
@@ -176,14 +178,14 @@ impl Gossip {
     }
 
     pub(super) fn on_want(&mut self, now: Instant, peer: NodeId, pull: u32, ids: &[RecordId]) {
-        if self.may_serve(now, peer, pull, WANT_COST) {
+        if self.may_serve(now, peer, pull, 1.0) {
             let records = ids.iter().take(BATCH).filter_map(|id| self.table.find(id));
             self.send(peer, Note::Records { pull, records: records.cloned().collect() });
         }
     }
 
-    fn may_serve(&mut self, now: Instant, peer: NodeId, pull: u32, cost: Duration) -> bool {
-        let allowed = self.peers[&peer].served.allow(now, cost, SERVE_BURST);
+    fn may_serve(&mut self, now: Instant, peer: NodeId, pull: u32, cost: f64) -> bool {
+        let allowed = self.peers[&peer].served.take(now, SERVING, cost);
         if !allowed {
             self.send(peer, Note::Busy { pull });
         }

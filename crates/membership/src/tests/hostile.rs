@@ -13,7 +13,7 @@ const LIAR: NodeId = NodeId([7; 32]);
 
 fn gossip(world: &World, directory: Directory) -> Gossip {
     let (charter, key) = (Arc::new(world.charter().clone()), Arc::new(world.keys[0].clone()));
-    Gossip::new(charter, key, directory, Vec::new(), Instant(0))
+    Gossip::new(charter, key, directory, Vec::new())
 }
 
 fn sent(gossip: &mut Gossip) -> Vec<Note> {
@@ -42,6 +42,26 @@ fn a_forged_record_ends_the_pull_and_its_sender_must_wait() {
         gossip.on_note(now, LIAR, Note::Records { pull: 1, records });
     }
     assert!(sent(&mut gossip).is_empty() && gossip.directory().is_empty() && !gossip.is_synced());
+}
+
+#[test]
+fn one_altered_record_is_not_hidden_by_the_good_ones_in_its_batch() {
+    let world = World::new(20, 1);
+    for altered in [None, Some(0), Some(11), Some(19)] {
+        let mut gossip = gossip(&world, Directory::default());
+        lure(&mut gossip);
+        let record = |n| {
+            let mut bytes = codec::encode(&world.listing(n, 0, 1, true));
+            let in_signature = bytes.len() - 20;
+            bytes[in_signature] ^= u8::from(altered == Some(n));
+            codec::decode(&bytes).unwrap()
+        };
+        let records = (0..20).map(record).collect();
+        gossip.on_note(Instant(0), LIAR, Note::Records { pull: 1, records });
+        let saved =
+            std::iter::from_fn(|| gossip.poll()).filter(|it| matches!(it, Action::Save { .. }));
+        assert_eq!(saved.count(), altered.unwrap_or(20));
+    }
 }
 
 #[test]

@@ -66,7 +66,7 @@ impl Network {
     fn boot(&self, n: usize, directory: Directory, disk: BTreeMap<Vec<u8>, Vec<u8>>) -> Node {
         let (charter, key) = (self.world.charter().clone(), self.world.keys[n].clone());
         let saved = disk.clone().into_iter().collect();
-        let gossip = Gossip::new(Arc::new(charter), Arc::new(key), directory, saved, self.now);
+        let gossip = Gossip::new(Arc::new(charter), Arc::new(key), directory, saved);
         Node { gossip, disk, stores: false, records_received: 0, bytes_received: 0, changes: 0 }
     }
 

@@ -119,7 +119,6 @@ impl Core {
             identity.clone(),
             setup.directory,
             saved.take(Shelf::Directory),
-            now.instant,
         );
         let keeper = setup.store.map(|store| {
             ledger.allowances_mut().set_disk(store.condition.max_bytes, store.condition.bytes);

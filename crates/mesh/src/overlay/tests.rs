@@ -47,7 +47,7 @@ impl Rig {
         };
         let ledger =
             Ledger::new(<_>::default(), key.clone(), charter.network(), vec![], now.instant);
-        let gossip = Gossip::new(charter, key, directory.clone(), Vec::new(), now.instant);
+        let gossip = Gossip::new(charter, key, directory.clone(), Vec::new());
         let (overlay, links) = (Overlay::new(config, now.instant), Links::default());
         let mut rig = Self { mint, nodes, directory, overlay, now, links, ledger, gossip };
         rig.call(Overlay::on_directory);

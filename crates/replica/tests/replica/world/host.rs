@@ -75,8 +75,7 @@ impl World {
     pub(super) fn relist(&self, host: usize, directory: Directory, live: bool) -> Directory {
         let Host { identity, credential, .. } = &self.hosts[host];
         let charter = Arc::new(self.mint.charter().clone());
-        let mut gossip =
-            Gossip::new(charter, identity.clone(), directory, Vec::new(), self.instant);
+        let mut gossip = Gossip::new(charter, identity.clone(), directory, Vec::new());
         gossip.join(self.instant, credential.clone(), ([127, 0, 0, 1], 1).into());
         if !live {
             gossip.leave(self.instant);
