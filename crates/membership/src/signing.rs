@@ -45,12 +45,15 @@ fn message(network: &NetworkId, purpose: Purpose, body: &impl Serialize) -> Vec<
 #[derive(Default)]
 pub struct Remembered(Mutex<HashSet<[u8; 16]>>);
 
+/// A signature and its hash.
+type Unchecked = ([u8; 16], batch::Item);
+
 pub struct Verifier<'a> {
     pub charter: &'a Charter,
     pub network: NetworkId,
     remembered: &'a Remembered,
-    /// While set, signatures are only gathered here, with their hashes.
-    gathered: Option<RefCell<Vec<([u8; 16], batch::Item)>>>,
+    /// While set, signatures are only gathered here.
+    gathered: Option<RefCell<Vec<Unchecked>>>,
 }
 
 impl<'a> Verifier<'a> {

@@ -25,6 +25,8 @@ pub enum Role {
     Client,
     /// It lies in another cell, and is our way in there.
     Entry,
+    /// No neighbour, but one of us is a store that feeds the other's streams.
+    Shortcut,
     /// No neighbour: here to join, to catch up or to settle accounts. It is given no work.
     Visitor,
 }
@@ -57,6 +59,8 @@ pub struct Link {
     pub named: u32,
     /// We have answered its `Recall`.
     pub recalled: bool,
+    /// Its account has been saved, as it is before any signature.
+    pub saved: bool,
 }
 
 impl Link {
@@ -79,6 +83,7 @@ impl Link {
             revision_heard: 0,
             named: 0,
             recalled: false,
+            saved: false,
         }
     }
 
@@ -88,6 +93,15 @@ impl Link {
 
     /// The peer may ask us for work.
     pub fn is_neighbour(&self) -> bool {
+        !matches!(self.role, Role::Visitor | Role::Shortcut)
+    }
+
+    pub fn is_shortcut(&self) -> bool {
+        self.role == Role::Shortcut
+    }
+
+    /// The peer may ask us for streams.
+    pub fn carries_streams(&self) -> bool {
         self.role != Role::Visitor
     }
 
@@ -101,6 +115,8 @@ impl Link {
 pub struct Links {
     cell: Cell,
     keepers: Set<NodeId>,
+    /// It is linked to only a few of its cell's keepers.
+    light: bool,
     /// Makes nodes differ in the links that they weigh for one position.
     salt: u64,
     /// Boxed, or the spare room of the table would take more than the links.
@@ -121,6 +137,11 @@ impl Links {
     /// The cell that this node lies in.
     pub fn cell(&self) -> Cell {
         self.cell
+    }
+
+    /// Whether we ought to be linked to every keeper of `position`.
+    pub fn is_beside(&self, position: u64) -> bool {
+        !self.light && self.cell.distance(position) == 0
     }
 
     /// The stores that we need links to.
@@ -151,6 +172,11 @@ impl Links {
 
     pub fn ready_to(&self, peer: impl Into<ShortId>) -> Option<(LinkId, &Link)> {
         self.to(peer).filter(|(_, link)| link.is_ready())
+    }
+
+    /// The link over which `store` may be asked for streams: a ready one, or a shortcut.
+    pub fn feed_to(&self, store: impl Into<ShortId>) -> Option<(LinkId, &Link)> {
+        self.to(store).filter(|(_, link)| link.carries_streams() && link.welcomed == Some(true))
     }
 
     pub fn of_account(&self, account: AccountId) -> Option<LinkId> {
@@ -240,8 +266,8 @@ impl Links {
         true
     }
 
-    pub fn set_place(&mut self, id: NodeId, cell: Cell, keepers: Set<NodeId>) {
-        (self.salt, self.cell, self.keepers) = (id.prefix(), cell, keepers);
+    pub fn set_place(&mut self, id: NodeId, cell: Cell, keepers: Set<NodeId>, light: bool) {
+        (self.salt, self.cell, self.keepers, self.light) = (id.prefix(), cell, keepers, light);
     }
 
     pub fn insert(&mut self, now: Instant, id: LinkId, link: Link) {
@@ -291,6 +317,11 @@ impl Links {
     /// Whether this is the peer's first `Recall` on the link.
     pub fn recall(&mut self, id: LinkId) -> bool {
         !std::mem::replace(&mut self.open[&id].recalled, true)
+    }
+
+    /// Whether this is the first save of the link's account.
+    pub fn set_saved(&mut self, id: LinkId) -> bool {
+        !std::mem::replace(&mut self.open[&id].saved, true)
     }
 
     /// Each link is in each index once.

@@ -7,7 +7,6 @@ use super::Core;
 use super::saved::Shelf;
 use crate::api::{Notice, Reply};
 use crate::machine::{LinkId, Output};
-use crate::overlay::Overlay;
 use crate::wire::frame::Frame;
 
 impl Core {
@@ -41,7 +40,7 @@ impl Core {
     fn for_ledger(&mut self, action: ledger::Action) {
         match action {
             ledger::Action::Save { peer, value } => {
-                self.overlay(Overlay::record_partners);
+                self.overlay(|overlay, cx| overlay.before_save(cx, &peer));
                 while self.overlay_step() {}
                 self.save(Shelf::Ledger, &peer.0, value);
             }

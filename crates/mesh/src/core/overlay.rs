@@ -30,6 +30,7 @@ impl Core {
             }
             Action::Replay(id, frame) => self.on_frame(id, frame),
             Action::Probe(id) => self.probe(id),
+            Action::Shortcut(_id) => {}
             Action::SavePartners(value) => self.save(Shelf::Partners, &[], Some(value)),
             Action::SaveDeposit { owner, value } => self.save(Shelf::Deposits, &owner.0, value),
         }
@@ -44,6 +45,11 @@ impl Core {
     /// The stores that the keeper needs links to may have changed.
     pub(super) fn dial_soon(&mut self) {
         self.overlay.set_wanted(self.now.instant, self.keeper_wants().collect());
+    }
+
+    #[allow(dead_code)]
+    pub(super) fn want_shortcut(&mut self, store: base::NodeId) {
+        self.overlay.want_shortcut(self.now.instant, &self.links, store);
     }
 
     pub(super) fn is_founder(&self) -> bool {

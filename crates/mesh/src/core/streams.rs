@@ -87,7 +87,7 @@ impl Host for Surroundings<'_> {
     }
 
     fn distance(&self, topic: TopicId) -> u8 {
-        self.net.links.cell().distance(topic.prefix())
+        (!self.net.links.is_beside(topic.prefix())).into()
     }
 
     fn next_hop(&mut self, topic: TopicId, relays: u8, avoid: &[LinkId]) -> Option<LinkId> {

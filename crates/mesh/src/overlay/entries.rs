@@ -39,7 +39,8 @@ struct Search {
 }
 
 pub struct Entries {
-    wanted: usize,
+    /// A stranger wants one entry in each cell, and takes a store without asking for another.
+    member: bool,
     searches: Map<Cell, Search>,
     /// Counts introductions. A link notes the count when it is named.
     turn: u32,
@@ -48,8 +49,7 @@ pub struct Entries {
 
 impl Entries {
     pub fn new(member: bool) -> Self {
-        let wanted = if member { PER_CELL } else { 1 };
-        Self { wanted, searches: Map::default(), turn: 0, own_turn: 0 }
+        Self { member, searches: Map::default(), turn: 0, own_turn: 0 }
     }
 
     pub fn on_plan(&mut self, plan: &Plan, moved: bool) {
@@ -80,7 +80,7 @@ impl Entries {
         let (now, mut dials) = (cx.now.instant, Vec::new());
         for cell in plan.far_cells() {
             let have = count(cx, cell);
-            if have >= self.wanted {
+            if have >= if self.member { PER_CELL } else { 1 } {
                 self.searches.swap_remove(&cell);
                 continue;
             }
@@ -90,8 +90,9 @@ impl Entries {
                 .calling
                 .take_if(|(to, _, made)| !busy(to) && (*made || cx.links.to(&to.id).is_some()));
             if search.calling.is_none() {
-                search.calling =
-                    search.next(cx, plan, cell, have).map(|(to, asks)| (to, asks, false));
+                search.calling = search
+                    .next(cx, plan, cell, have, self.member)
+                    .map(|(to, asks)| (to, asks, false));
             }
             dials.extend(search.calling.filter(|it| !it.2).map(|it| Dial::to(it.0)));
         }
@@ -164,6 +165,7 @@ impl Search {
         plan: &Plan,
         cell: Cell,
         have: usize,
+        member: bool,
     ) -> Option<(Contact, bool)> {
         let directory = cx.gossip.directory();
         if have > std::mem::replace(&mut self.had, have) && self.contacts.len() < 3 {
@@ -185,11 +187,12 @@ impl Search {
             .collect();
         // A store that has answered is asked again, since only it knows whose turn it is.
         let skipped = if have > 0 { self.visits / 2 } else { self.visits };
-        let first = (plan.cell().index() + skipped) as usize % stores.len().max(1);
+        let start = if member { plan.cell().index() } else { plan.id().prefix() as u32 / 2 };
+        let first = (start + skipped) as usize % stores.len().max(1);
         (self.visits, self.last) = (self.visits + 1, Some(cx.now.instant));
         let mut in_turn = stores[first..].iter().chain(&stores[..first]);
         let store = in_turn.find(|it| cx.links.to(&it.id).is_none())?;
-        Some((Contact { id: store.id, address: store.address }, true))
+        Some((Contact { id: store.id, address: store.address }, member))
     }
 }
 

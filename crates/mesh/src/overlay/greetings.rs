@@ -18,13 +18,21 @@ pub struct Greeting {
     pub reached_at: SocketAddr,
     pub dialed: bool,
     pub since: Instant,
+    /// We asked for a shortcut.
+    pub shortcut: bool,
     /// Frames that overtook the hello. They wait encoded, as decoding can make them far larger.
     early: Vec<u8>,
 }
 
 impl Greeting {
-    pub fn new(now: Instant, peer: NodeId, reached_at: SocketAddr, dialed: bool) -> Self {
-        Self { peer, reached_at, dialed, since: now, early: Vec::new() }
+    pub fn new(
+        now: Instant,
+        peer: NodeId,
+        reached_at: SocketAddr,
+        dialed: bool,
+        shortcut: bool,
+    ) -> Self {
+        Self { peer, reached_at, dialed, since: now, shortcut, early: Vec::new() }
     }
 
     /// Keeps `frame` until the hello has come, if there is room.

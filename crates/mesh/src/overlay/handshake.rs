@@ -12,7 +12,7 @@ use super::{Action, Context, Overlay, joining, silence};
 use crate::link::{Link, Role};
 use crate::machine::{LinkId, Output};
 use crate::wire::frame::Frame;
-use crate::wire::meeting::{Contacts, Hello, Note, Place, Welcome};
+use crate::wire::meeting::{Contacts, Hello, Note, Place, Seeks, Welcome};
 
 /// Two links to one peer that start this close together, in opposite directions, are a race.
 const RACE: Duration = Duration::from_secs(2);
@@ -31,9 +31,13 @@ impl Overlay {
             self.dialer.on_connected(now, reached_at);
             self.dial_soon(now);
         }
-        if peer == self.id
-            || !self.greetings.insert(id, Greeting::new(now, peer, reached_at, dialed))
-        {
+        let seeks = match dialed {
+            true if self.entries.seeks_at(&peer) => Some(Seeks::Entry),
+            true if self.shortcuts.wants(&peer) => Some(Seeks::Shortcut),
+            _ => None,
+        };
+        let greeting = Greeting::new(now, peer, reached_at, dialed, seeks == Some(Seeks::Shortcut));
+        if peer == self.id || !self.greetings.insert(id, greeting) {
             return self.close(cx, id, "no room to greet it");
         }
         let hello = Hello {
@@ -43,7 +47,7 @@ impl Overlay {
             directory: cx.gossip.directory().version(),
             clock: cx.now.wall,
             checkpoint: cx.ledger.last_checkpoint(&peer),
-            seeks: dialed && self.entries.seeks_at(&peer),
+            seeks,
         };
         let frame = Frame::Hello(Box::new(hello));
         self.actions.push_back(Action::Output(Output::Send { link: id, frame }));
@@ -86,8 +90,14 @@ impl Overlay {
         });
         let member = credential.is_some();
         let seat = self.plan.seat_of(&directory, &peer);
-        let place = self.plan.role_of(&directory, &peer);
-        if hello.seeks && place == Role::Entry && !expected {
+        let shortcut = greeting.shortcut
+            || hello.seeks == Some(Seeks::Shortcut) && directory.store(&self.id).is_some();
+        let place = match self.plan.role_of(&directory, &peer) {
+            Role::Entry if shortcut && member => Role::Shortcut,
+            Role::Entry if greeting.dialed && room::has_plenty(cx, seat) => Role::Visitor,
+            place => place,
+        };
+        if hello.seeks == Some(Seeks::Entry) && place == Role::Entry && !expected {
             let contacts = self.entries.introduce(cx, greeting.reached_at, member, &mut self.rng);
             if !contacts.is_empty() {
                 return self.turn_away(cx, id, contacts);
@@ -180,6 +190,8 @@ impl Overlay {
             self.actions.push_back(Action::Probe(id));
         } else if cx.links[id].is_ready() {
             cx.ledger.introduce(now, account);
+        } else if welcome && dialed && cx.links[id].is_shortcut() {
+            self.actions.push_back(Action::Shortcut(id));
         }
         self.put_to_use(cx, id);
     }
@@ -189,7 +201,10 @@ impl Overlay {
         let (Link { peer, member, role: old, .. }, directory) =
             (&cx.links[id], cx.gossip.directory());
         let (old, seat) = (*old, self.plan.seat_of(directory, peer));
-        let place = self.plan.role_of(directory, peer);
+        let place = match self.plan.role_of(directory, peer) {
+            Role::Entry if old == Role::Shortcut => old,
+            place => place,
+        };
         let role = if place == old || !member { place } else { room::granted(cx, place, seat) };
         cx.links.set_role(id, role, seat);
         // A peer that is down would no longer be found as a keeper or a client. This finds it out.
@@ -203,7 +218,8 @@ impl Overlay {
     fn put_to_use(&mut self, cx: &mut Context, id: LinkId) {
         let link = &cx.links[id];
         let (peer, regular) = (link.peer, link.is_ready() && link.member && self.is_member(cx));
-        let told = !regular || self.plan.gossips_with(cx.gossip.directory(), &peer);
+        let told = !link.is_shortcut()
+            && (!regular || self.plan.gossips_with(cx.gossip.directory(), &peer));
         cx.gossip.set_told(&peer, told);
         if regular && self.plan.may_remember(&peer) && self.depositor.asks(peer) {
             self.send(id, Note::Recall);

@@ -12,6 +12,7 @@ mod handshake;
 mod joining;
 mod plan;
 mod room;
+mod shortcuts;
 mod silence;
 #[cfg(test)]
 mod tests;
@@ -33,6 +34,7 @@ use self::entries::Entries;
 use self::greetings::Greetings;
 use self::joining::Joining;
 use self::plan::Plan;
+use self::shortcuts::Shortcuts;
 use crate::link::{Link, Links, Role};
 use crate::machine::{LinkId, Output};
 use crate::wire::frame::Frame;
@@ -42,6 +44,9 @@ use crate::wire::meeting::{Contact, Note};
 const SOON: Duration = Duration::from_millis(20);
 /// New partners are saved and deposited this often at most, unless a signature is about to be.
 const RECORD_EVERY: Duration = Duration::from_secs(2);
+
+/// A stranger links to only three stores of its cell for this long, since most do not stay.
+const STRANGERS_TRIAL: Duration = Duration::from_secs(20);
 
 /// What the overlay starts from.
 pub struct Config {
@@ -75,6 +80,8 @@ pub enum Action {
     /// A frame that had to wait. Route it as if it had just come.
     Replay(LinkId, Frame),
     Probe(LinkId),
+    /// A shortcut that we wanted can now be asked for streams.
+    Shortcut(LinkId),
     SavePartners(Vec<u8>),
     SaveDeposit {
         owner: NodeId,
@@ -95,6 +102,7 @@ pub struct Overlay {
     greetings: Greetings,
     dialer: Dialer,
     entries: Entries,
+    shortcuts: Shortcuts,
     joining: Joining,
     absent: Absent,
     depositor: Depositor,
@@ -105,6 +113,8 @@ pub struct Overlay {
     complete: bool,
     /// The partners have changed since they were saved.
     unsaved: bool,
+    /// Until when a stranger keeps to a few links.
+    trial_ends: Option<Instant>,
     next_record: Instant,
     next_sweep: Instant,
     /// Numbers our `Place` frames.
@@ -122,6 +132,7 @@ impl Overlay {
         Self {
             id,
             charter,
+            trial_ends: credential.is_none().then_some(now + STRANGERS_TRIAL),
             entries: Entries::new(credential.is_some()),
             credential,
             address,
@@ -130,6 +141,7 @@ impl Overlay {
             wanted: Set::default(),
             greetings: Greetings::default(),
             dialer: Dialer::default(),
+            shortcuts: Shortcuts::default(),
             joining: Joining::new(config.bootstrap),
             absent,
             depositor: Depositor::default(),
@@ -174,6 +186,13 @@ impl Overlay {
         }
     }
 
+    /// Asks for a link on which `store` can feed streams directly. It may or may not come.
+    pub fn want_shortcut(&mut self, now: Instant, links: &Links, store: NodeId) {
+        if self.credential.is_some() && store != self.id && self.shortcuts.want(now, links, store) {
+            self.dial_soon(now);
+        }
+    }
+
     /// Something may have changed whom to dial, such as the trust in an entry.
     pub fn dial_soon(&mut self, now: Instant) {
         self.complete = false;
@@ -185,8 +204,9 @@ impl Overlay {
         let (now, directory) = (cx.now.instant, cx.gossip.directory().clone());
         let (cell, keepers) = (self.plan.cell(), self.plan.keepers().clone());
         self.plan.update(&directory);
+        let light = self.trial_ends.is_some() && self.plan.lighten();
         let moved = cell != self.plan.cell();
-        cx.links.set_place(self.id, self.plan.cell(), self.plan.keepers().clone());
+        cx.links.set_place(self.id, self.plan.cell(), self.plan.keepers().clone(), light);
         cx.ledger.set_stakes(directory.stakes());
         self.entries.on_plan(&self.plan, moved);
         for id in cx.links.ids() {
@@ -248,6 +268,9 @@ impl Overlay {
     /// Call about twice a second.
     pub fn tick(&mut self, cx: &mut Context) {
         let now = cx.now.instant;
+        if self.trial_ends.take_if(|end| *end <= now).is_some() {
+            self.on_directory(cx);
+        }
         for id in self.greetings.late(now) {
             self.close(cx, id, "no hello");
         }
@@ -255,6 +278,9 @@ impl Overlay {
             self.next_sweep = now + silence::SWEEP_EVERY;
             for id in room::ended_visits(now, cx.links, &self.wanted) {
                 self.close(cx, id, "the visit is over");
+            }
+            for id in self.shortcuts.sweep(now, cx.links) {
+                self.close(cx, id, "the shortcut is unused");
             }
             for id in silence::due(cx, self.is_member(cx)) {
                 self.send(id, Note::Ping);
@@ -270,9 +296,16 @@ impl Overlay {
         cx.links.check();
     }
 
-    /// Saves and deposits whom to dial after a restart. Call it before an account is saved, so that
-    /// nobody holds a checkpoint with us and is not on that list.
-    pub fn record_partners(&mut self, cx: &mut Context) {
+    /// Call this before the account of `peer` is saved, so that nobody holds a checkpoint with us
+    /// and is not among the partners that we would dial after a restart.
+    pub fn before_save(&mut self, cx: &mut Context, peer: &NodeId) {
+        if let Some((id, link)) = cx.links.to(peer) {
+            self.unsaved |= link.is_shortcut() && cx.links.set_saved(id);
+        }
+        self.record_partners(cx);
+    }
+
+    fn record_partners(&mut self, cx: &mut Context) {
         let before = self.actions.len();
         if std::mem::take(&mut self.unsaved) {
             let unlisted = |it: &Contact| !self.plan.keepers().contains(&it.id);
@@ -301,7 +334,7 @@ impl Overlay {
     fn partners<'a>(&'a self, cx: &'a Context) -> impl Iterator<Item = Contact> {
         let linked = cx.links.all().filter(|it| {
             it.member
-                && (it.is_neighbour() || cx.ledger.last_checkpoint(&it.peer).is_some())
+                && (it.is_neighbour() || it.saved || cx.ledger.last_checkpoint(&it.peer).is_some())
                 && !self.absent.contains(&it.peer)
         });
         self.absent.all().chain(linked.filter_map(Link::contact))
@@ -326,6 +359,11 @@ impl Overlay {
         let meeting = |id: &NodeId| self.greetings.has(id) || cx.links.is_greeting(id);
         let busy = |it: &Contact| self.dialer.is_calling(it.address) || meeting(&it.id);
         dials.extend(self.entries.dials(cx, &self.plan, busy));
+        dials.extend(
+            self.shortcuts
+                .dials(directory)
+                .filter(|it| it.peer.is_some_and(|id| cx.links.feed_to(&id).is_none())),
+        );
         if cx.links.all().any(Link::is_ready) && directory.len() >= COPIES {
             self.joining.postpone(now);
             self.complete = dials.is_empty() && self.entries.is_complete();
@@ -338,6 +376,7 @@ impl Overlay {
         });
         for Dial { peer, address, .. } in self.dialer.choose(now, cx.links.len(), dials) {
             self.entries.on_dialed(now, address);
+            peer.inspect(|peer| self.shortcuts.on_dialed(peer));
             self.actions.push_back(Action::Output(Output::Dial { address, peer }));
         }
     }

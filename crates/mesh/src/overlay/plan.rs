@@ -1,7 +1,7 @@
 //! This node's place in the network, which follows from the directory alone.
 
 use arrayvec::ArrayVec;
-use base::{GROUP, NodeId, Set};
+use base::{COPIES, GROUP, NodeId, Set};
 use membership::Directory;
 
 use crate::link::Role;
@@ -52,6 +52,16 @@ impl Plan {
         self.served = Self::cells_served_by(directory, self.cell, &self.id);
     }
 
+    /// Keeps only the homes of our own position, through which the rest of the cell can be reached. Returns
+    /// false in a network that is too small for that to matter.
+    pub fn lighten(&mut self) -> bool {
+        let large = !self.far_cells.is_empty();
+        if large {
+            self.keepers.truncate(COPIES);
+        }
+        large
+    }
+
     /// The cells of `grid` whose nodes need a link to `store`.
     pub fn cells_served_by(directory: &Directory, grid: Cell, store: &NodeId) -> Set<Cell> {
         let kept: Set<_> =
@@ -61,6 +71,10 @@ impl Plan {
         } else {
             grid.all().collect()
         }
+    }
+
+    pub fn id(&self) -> NodeId {
+        self.id
     }
 
     pub fn cell(&self) -> Cell {

@@ -17,6 +17,7 @@ const MAX_CLIENTS: usize = 4096;
 /// Entries beyond those that a node wants: so many for each cell, and so many more. A small cell
 /// has more callers for each of its nodes than a large one.
 const SPARE_ENTRIES: (usize, usize) = (4, 32);
+const MAX_SHORTCUTS: usize = 2048;
 const MAX_VISITORS: usize = 64;
 const MAX_STRANGERS: usize = 32;
 /// A guest keeps its link against other guests at least this long, and a busy visitor longer.
@@ -42,6 +43,7 @@ pub fn granted(cx: &Context, role: Role, seat: Cell) -> Role {
     let most = match role {
         Role::Keeper | Role::Visitor => return role,
         Role::Client => MAX_CLIENTS,
+        Role::Shortcut => MAX_SHORTCUTS,
         Role::Entry if entries::count(cx, seat) < entries::PER_CELL => MAX_CLIENTS,
         Role::Entry => SPARE_ENTRIES.0 * seat.count() as usize + SPARE_ENTRIES.1,
     };
@@ -70,11 +72,17 @@ pub fn for_guest(cx: &Context, member: bool, needed: bool, wanted: &Set<NodeId>)
     leaving.map_or(Room::None, |(id, _)| Room::InPlaceOf(id))
 }
 
+/// Whether we have so many entries in `seat` that a partner we dial there need not become one.
+pub fn has_plenty(cx: &Context, seat: Cell) -> bool {
+    let entries = cx.links.seated_in(seat).filter(|it| it.1.role == Role::Entry && it.1.member);
+    entries.count() > 2 * entries::PER_CELL
+}
+
 pub fn ended_visits(now: Instant, links: &Links, wanted: &Set<NodeId>) -> Vec<LinkId> {
     // A lone node holds on to whoever it has.
     let settled = links.all().any(Link::is_ready);
     let over = |link: &Link| {
-        !link.is_ready()
+        !(link.carries_streams() && link.welcomed == Some(true))
             && now - link.last_heard > if link.dialed { VISIT } else { HOSTED_VISIT }
             && (settled || !link.dialed)
             && !wanted.contains(&link.peer)

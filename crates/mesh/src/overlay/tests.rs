@@ -6,6 +6,7 @@ use membership::mint::{self, Mint};
 
 use super::*;
 use crate::wire::frame::{Hello, Place, Welcome};
+use crate::wire::meeting::Seeks;
 
 const STORES: usize = 48;
 
@@ -81,7 +82,7 @@ impl Rig {
     }
 
     /// A link to `node` comes up. Its welcome overtakes its hello.
-    fn meet(&mut self, id: u64, node: usize, dialed: bool, seeks: bool) -> Vec<Output> {
+    fn meet(&mut self, id: u64, node: usize, dialed: bool, seeks: Option<Seeks>) -> Vec<Output> {
         let (id, peer) = (LinkId(id), self.id(node));
         let cell = self.links.cell().at(self.directory.position_of(&peer));
         let place =
@@ -127,13 +128,13 @@ fn a_node_needs_every_keeper_of_every_topic_in_its_cell() {
 fn a_store_introduces_itself_and_each_node_of_its_cell_in_turn() {
     let mut rig = Rig::new(0);
     let (near, far): (Vec<_>, Vec<_>) = (STORES..400).partition(|&node| rig.is_near(node));
-    near[..9].iter().for_each(|&node| drop(rig.meet(node as u64, node, false, false)));
+    near[..9].iter().for_each(|&node| drop(rig.meet(node as u64, node, false, None)));
     let callers = far
         .into_iter()
         .filter(|&node| rig.overlay.plan.role_of(&rig.directory, &rig.id(node)) == Role::Entry);
     let mut named = base::Map::<_, usize>::default();
     for node in callers.take(30).collect::<Vec<_>>() {
-        let outputs = rig.meet(node as u64, node, false, true);
+        let outputs = rig.meet(node as u64, node, false, Some(Seeks::Entry));
         let Place { welcome, contacts, .. } = place(&outputs);
         assert_eq!(*welcome == Welcome::Neighbour, contacts.is_empty());
         *named.entry(contacts.last().map(|it| it.id)).or_default() += 1;
@@ -150,7 +151,7 @@ fn entries_are_bounded_but_a_cell_that_lacks_them_finds_room() {
     let (late, crowd): (Vec<_>, Vec<_>) = far.partition(|&node| seat(node) == last);
     let mut welcomed = |nodes: &[usize]| {
         let welcome = |&&node: &&usize| {
-            place(&rig.meet(node as u64, node, false, false)).welcome == Welcome::Neighbour
+            place(&rig.meet(node as u64, node, false, None)).welcome == Welcome::Neighbour
         };
         nodes.iter().filter(welcome).count()
     };
@@ -163,8 +164,8 @@ fn of_two_links_that_cross_both_ends_keep_the_one_that_the_lower_id_dialed() {
     for (me, peer) in [(0, 1), (1, 0)] {
         for dialed_first in [true, false] {
             let mut rig = Rig::new(me);
-            rig.meet(1, peer, dialed_first, false);
-            rig.meet(2, peer, !dialed_first, false);
+            rig.meet(1, peer, dialed_first, None);
+            rig.meet(2, peer, !dialed_first, None);
             let (_, link) = rig.links.to(&rig.id(peer)).unwrap();
             assert_eq!((rig.links.len(), link.dialed), (1, rig.id(me) < rig.id(peer)));
         }
@@ -174,12 +175,45 @@ fn of_two_links_that_cross_both_ends_keep_the_one_that_the_lower_id_dialed() {
 #[test]
 fn a_revoked_member_loses_its_link_and_returns_as_a_stranger() {
     let mut rig = Rig::new(0);
-    rig.meet(1, 99, false, false);
-    rig.meet(2, 100, false, false);
+    rig.meet(1, 99, false, None);
+    rig.meet(2, 100, false, None);
     let revocation = rig.mint.founder(99 % 3).revoke(rig.nodes[99].1.chain()).unwrap();
     rig.gossip.revoke(rig.now.instant, revocation).unwrap();
     rig.call(Overlay::on_directory);
     assert_eq!(rig.links.ids(), [LinkId(2)]);
-    rig.meet(3, 99, false, false);
+    rig.meet(3, 99, false, None);
     assert!(!rig.links[LinkId(3)].member);
+}
+
+#[test]
+fn a_shortcut_is_dialed_once_carries_only_streams_and_closes_when_unused() {
+    let mut rig = Rig::new(100);
+    let far = |&store: &usize| !rig.links.keepers().contains(&rig.id(store));
+    let store = (0..STORES).filter(far).find(|&store| {
+        // Not one that it would ask for an entry.
+        let seat = rig.overlay.plan.seat_of(&rig.directory, &rig.id(store));
+        rig.directory.groups_in(seat.span()).nth(8).unwrap().keepers[0] == rig.id(store)
+    });
+    let (store, mut dials) = (store.unwrap(), 0);
+    let id = rig.id(store);
+    for _ in 0..6 {
+        rig.now.instant = rig.now.instant + Duration::from_millis(500);
+        rig.overlay.want_shortcut(rig.now.instant, &rig.links, id);
+        let to_it = |it: &&Output| matches!(it, Output::Dial { peer, .. } if *peer == Some(id));
+        dials += rig.call(Overlay::tick).iter().filter(to_it).count();
+    }
+    assert_eq!(dials, 1);
+    rig.meet(1, store, true, None);
+    assert!(rig.links.feed_to(&id).is_some() && rig.links.ready_to(&id).is_none());
+    let position = rig.directory.position_of(&id);
+    assert_eq!(rig.links.next_hop(position, 4, |_, _| Some(0.0)), None);
+    for (minutes, links) in [(9, 1), (2, 0)] {
+        rig.now.instant = rig.now.instant + Duration::from_secs(60 * minutes);
+        rig.call(Overlay::tick);
+        assert_eq!(rig.links.len(), links);
+    }
+
+    let mut host = Rig::new(store);
+    host.meet(1, 100, false, Some(Seeks::Shortcut));
+    assert!(host.links[LinkId(1)].is_shortcut());
 }

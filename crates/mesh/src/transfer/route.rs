@@ -101,8 +101,7 @@ impl Transfer {
     /// Whether we ought to have links to a job's keepers, so that one without is down.
     fn is_beside_keepers(&self, net: &Net, number: u64) -> bool {
         let position = self.jobs[&number].order.work.topic().prefix();
-        net.links.cell().distance(position) == 0
-            || net.directory.group(position).keepers.contains(&self.id)
+        net.links.is_beside(position) || net.directory.group(position).keepers.contains(&self.id)
     }
 
     /// Why there is no way to a keeper.

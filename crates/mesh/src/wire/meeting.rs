@@ -20,8 +20,15 @@ pub struct Hello {
     /// The sender's clock, which only serves to warn operators.
     pub clock: Stamp,
     pub checkpoint: Option<ledger::Checkpoint>,
-    /// The sender wants an entry in the receiver's cell, and any will do.
-    pub seeks: bool,
+    pub seeks: Option<Seeks>,
+}
+
+/// What a node has dialed a store of another cell for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Seeks {
+    /// Any node of that cell will do.
+    Entry,
+    Shortcut,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

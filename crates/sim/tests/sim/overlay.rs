@@ -45,6 +45,7 @@ fn visitors_and_strangers_have_bounded_places_and_take_no_neighbours() {
         let guests = world.traffic(host).most_links - world.status(host).neighbours;
         assert!((32..=64 + 32).contains(&guests), "{guests} guests");
         assert!(neighbours.iter().all(|it| world.neighbours(host).contains(it)));
+        world.settle(20 * SECOND).unwrap();
         world.publish(host, &topic(0), b"hello").unwrap();
     }
 }
@@ -213,4 +214,19 @@ fn dead_neighbours_cost_few_dials_and_a_cut_off_node_says_so() {
     world.run_for(5 * SECOND);
     assert!(world.neighbours(relay).len() >= neighbours);
     assert_eq!(world.status(relay).not_ready, None);
+}
+
+#[test]
+fn a_stranger_is_served_over_a_few_links_and_makes_the_rest_only_if_it_stays() {
+    let mut world = World::running(Settings { cells: Some(4), encode: false, ..lossy(5, 48, 40) });
+    let stranger = world.add(Role::Stranger);
+    world.start(stranger);
+    world.run_for(5 * SECOND);
+    for number in 0..12 {
+        world.publish(stranger, &topic(number), b"hello").unwrap();
+        world.run_for(SECOND);
+    }
+    assert_eq!(world.traffic(stranger).dials, 3 + 3);
+    world.run_for(10 * SECOND);
+    assert!(world.neighbours(stranger).len() >= 12 + 3);
 }
