@@ -16,6 +16,8 @@ mod host;
 mod outbox;
 mod recent;
 mod sink;
+#[cfg(test)]
+mod tests;
 
 use base::{Instant, Record, Stamp, Topic, TopicId};
 use store::{Answer, StoreError};
@@ -101,6 +103,7 @@ impl Streams {
                 channels.on_ended(cx, link, (topic, stream), reason)
             }
             Frame::Crowded { topic, stream } => channels.on_crowded(cx, link, topic, stream),
+            Frame::Offer(topic) => channels.on_offer(cx, link, topic),
             Frame::Poll { topic, stream } => feeds.on_poll(cx, link, topic, stream),
             Frame::Want { topic, stream, prints } => feeds.on_want(link, topic, stream, prints),
             Frame::Receipts(numbers) => cx.billing.on_receipts(cx.host, cx.out, link, numbers),
@@ -110,7 +113,7 @@ impl Streams {
 
     /// This keeper has synced a record.
     pub fn handle_stored(&mut self, now: Instant, topic: TopicId, record: &Record, arrived: Stamp) {
-        self.feeds.on_stored(now, topic, record, arrived);
+        self.feeds.on_stored(now, topic, (record, arrived), || self.channels.is_crowded(topic));
     }
 
     pub fn handle_answer(
@@ -171,11 +174,12 @@ impl Streams {
     }
 
     pub fn next_wake(&self) -> Instant {
-        self.channels.next_wake()
+        self.channels.next_wake().min(self.feeds.next_wake())
     }
 
     pub fn wake(&mut self, host: &mut dyn Host) {
-        let (cx, _, channels, _) = &mut self.split(host);
+        let (cx, feeds, channels, _) = &mut self.split(host);
+        feeds.wake(cx.now);
         channels.wake(cx);
     }
 

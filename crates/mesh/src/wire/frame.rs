@@ -66,6 +66,8 @@ pub enum Frame {
         stream: u64,
         prints: Vec<Print>,
     },
+    /// The sender subscribes to this popular topic, and would pass it on.
+    Offer(TopicId),
     /// Turns a subscription down, since the sender feeds enough others.
     Crowded {
         topic: TopicId,
@@ -129,6 +131,7 @@ impl Frame {
             Self::Item { .. }
             | Self::Receipts(_)
             | Self::Poll { .. }
+            | Self::Offer(_)
             | Self::Subscribe { .. }
             | Self::Unsubscribe { .. } => Wait::ForCompany,
             _ => Wait::No,

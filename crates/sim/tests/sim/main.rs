@@ -7,6 +7,7 @@ mod expiry;
 mod forgery;
 mod health;
 mod load;
+mod multitudes;
 mod notices;
 mod overlay;
 mod overload;

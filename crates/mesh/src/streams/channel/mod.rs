@@ -7,6 +7,7 @@
 
 mod branch;
 mod choice;
+mod offer;
 mod root;
 mod search;
 mod source;
@@ -17,6 +18,7 @@ use base::{Instant, Map, Refusal, TopicId};
 
 use self::branch::Branch;
 pub use self::choice::enough_witnesses;
+use self::offer::Offers;
 use self::root::Root;
 use self::search::{Agenda, Search};
 use self::source::Source;
@@ -47,6 +49,7 @@ struct Channel {
     sources: Vec<Source>,
     root: Option<Box<Root>>,
     search: Search,
+    offers: Offers,
     branch: Branch,
 }
 
@@ -61,7 +64,7 @@ impl Channels {
     /// Adds this node's followers to a topic's channel. Returns its start, if it is live.
     pub fn follow(&mut self, cx: &mut Cx, topic: TopicId) -> Result<Option<Start>, Refusal> {
         let (channel, agenda) = self.open(cx.now, topic, MAX_RELAYS + 1)?;
-        if channel.branch.is_unused() {
+        if channel.branch.is_unused() || channel.search.is_queued() {
             channel.seek(agenda, true);
         }
         channel.branch.follow(true);
@@ -80,6 +83,10 @@ impl Channels {
 
     pub fn sinks(&self, topic: TopicId) -> impl Iterator<Item = LinkId> {
         self.channels.get(&topic).into_iter().flat_map(|channel| channel.branch.links())
+    }
+
+    pub fn is_crowded(&self, topic: TopicId) -> bool {
+        self.sinks(topic).count() >= CROWD
     }
 
     pub fn news(&mut self) -> &mut VecDeque<News> {
@@ -104,6 +111,8 @@ impl Channels {
         let (reach, insist) = match from {
             Upstream::Root { view, insist } => cx.host.log(topic, view).map(|_| (0, insist))?,
             Upstream::Spreader { insist } => (MAX_RELAYS, insist),
+            Upstream::Peer if self.keepers(topic).is_none() => return Err(Refusal::Unreachable),
+            Upstream::Peer => (0, false),
             Upstream::Relay(relays) => (relays.clamp(1, MAX_RELAYS), true),
             Upstream::Witness { .. } => unreachable!("a feed takes those"),
         };
@@ -120,7 +129,7 @@ impl Channels {
             return Ok(());
         }
         channel.branch.add(cx, sink)?;
-        if new {
+        if new || channel.search.is_queued() {
             // The asker's budget has paid for it.
             channel.connect(cx, agenda);
         } else if channel.search.is_over() {
@@ -171,6 +180,12 @@ impl Channels {
         if let Some(channel) = self.channels.get_mut(&topic).filter(|it| it.has(link, stream)) {
             channel.give_way(cx, &mut self.agenda, link);
             self.tidy(cx, topic);
+        }
+    }
+
+    pub fn on_offer(&mut self, cx: &mut Cx, link: LinkId, topic: TopicId) {
+        if let Some(channel) = self.channels.get_mut(&topic) {
+            channel.on_offer(cx, &mut self.agenda, link);
         }
     }
 
@@ -251,7 +266,14 @@ impl Channels {
         }
         let channel = self.channels.entry(topic).or_insert_with(|| {
             let (search, branch) = (Search::new(now), Branch::default());
-            Box::new(Channel { topic, sources: Vec::new(), root: None, search, branch })
+            Box::new(Channel {
+                topic,
+                sources: Vec::new(),
+                root: None,
+                offers: Offers::default(),
+                search,
+                branch,
+            })
         });
         channel.search.reach = channel.search.reach.max(reach);
         Ok((channel, &mut self.agenda))

@@ -22,6 +22,10 @@ use crate::wire::frame::{Batch, Item, MAX_ARRIVALS, Print, Report};
 /// The most records in one batch, and the bytes beyond which it takes no more.
 const BATCH_RECORDS: usize = 64;
 const BATCH_BYTES: usize = 64 << 10;
+/// A topic with many subscribers and more than a message a second is sent in batches this far apart.
+/// Each message would otherwise cost every one of them a packet and a signature.
+const LINGER: Duration = Duration::from_millis(150);
+const BRISK: Duration = Duration::from_secs(1);
 /// A poll's answer leaves out what arrived so lately that the root may still be storing it.
 const SETTLING: Duration = Duration::from_secs(1);
 /// A root that has not polled by then may lack the message.
@@ -37,8 +41,9 @@ const FREE_BURST: Duration = Duration::from_millis(125);
 #[derive(Default)]
 pub struct Feeds {
     feeds: Map<TopicId, Box<Feed>>,
-    /// Those with records to send.
+    /// Those with records to send: now, and at these times.
     dirty: VecDeque<TopicId>,
+    lingering: VecDeque<(Instant, TopicId)>,
     /// When to look for arrivals that nobody has asked about.
     reminders: VecDeque<(Instant, TopicId)>,
     /// By their tickets: at the disk, and waiting for it.
@@ -201,11 +206,18 @@ impl Feeds {
     }
 
     /// A record is on disk. It is sent at the next [`Feeds::step`], with those that were synced with it.
-    pub fn on_stored(&mut self, now: Instant, topic: TopicId, record: &Record, arrived: Stamp) {
+    pub fn on_stored(
+        &mut self,
+        now: Instant,
+        topic: TopicId,
+        (record, arrived): (&Record, Stamp),
+        is_crowded: impl FnOnce() -> bool,
+    ) {
         let Some(feed) = self.feeds.get_mut(&topic) else { return };
         if Came::of(arrived) == Came::Backdated || arrived <= feed.tail.last() {
             return;
         }
+        let is_brisk = feed.tail.came_within(BRISK, arrived);
         feed.tail.push(arrived, record.key());
         let takes = Duration::from_micros(record.bytes().len() as u64 * 1_000_000 / FREE_RATE);
         feed.due = (feed.due.max(now) + takes).min(now + 2 * FREE_BURST);
@@ -213,7 +225,13 @@ impl Feeds {
             return;
         }
         if feed.roots.iter().any(|root| root.eager) {
-            self.dirty.extend(feed.unsent.is_empty().then_some(topic));
+            match feed.unsent.len() {
+                0 if is_brisk && is_crowded() && linger() > Duration::ZERO => {
+                    self.lingering.push_back((now + linger(), topic))
+                }
+                0 | BATCH_RECORDS => self.dirty.push_back(topic),
+                _ => {}
+            }
             feed.unsent.push((arrived, record.clone()));
         }
         for root in feed.roots.iter_mut().filter(|root| !root.eager) {
@@ -317,6 +335,16 @@ impl Feeds {
         true
     }
 
+    pub fn next_wake(&self) -> Instant {
+        self.lingering.front().map_or(Instant::MAX, |first| first.0)
+    }
+
+    pub fn wake(&mut self, now: Instant) {
+        while let Some((_, topic)) = self.lingering.pop_front_if(|it| it.0 <= now) {
+            self.dirty.push_back(topic);
+        }
+    }
+
     pub fn tick(&mut self, cx: &mut Cx) {
         while let Some((_, topic)) = self.reminders.pop_front_if(|it| it.0 <= cx.now) {
             let Some(feed) = self.feeds.get_mut(&topic) else { continue };
@@ -349,4 +377,12 @@ fn keys(
 fn within(floor: Stamp, until: Stamp, arrivals: Vec<(Key, Stamp)>) -> Vec<(Stamp, Key)> {
     let counts = |at| floor < at && at <= until && Came::of(at) != Came::Backdated;
     arrivals.into_iter().filter(|it| counts(it.1)).map(|(key, at)| (at, key)).collect()
+}
+
+fn linger() -> Duration {
+    static IT: std::sync::OnceLock<Duration> = std::sync::OnceLock::new();
+    *IT.get_or_init(|| {
+        std::env::var("TRIAL_LINGER")
+            .map_or(LINGER, |it| Duration::from_millis(it.parse().unwrap()))
+    })
 }

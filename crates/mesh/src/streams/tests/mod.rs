@@ -1,0 +1,94 @@
+mod rig;
+
+use base::{Key, Set};
+
+use self::rig::{CALL, READER, RELAY, Rig};
+use super::Host;
+use crate::wire::frame::{Frame, Item};
+
+const HOMES: [usize; 3] = [0, 1, 2];
+
+fn sends(rig: &Rig) -> Vec<(usize, usize)> {
+    let with_messages = rig.frames.iter().filter(|it| it.2.live_messages().next().is_some());
+    with_messages.map(|&(from, to, _)| (from, to)).collect()
+}
+
+#[test]
+fn a_message_crosses_two_links_and_each_is_paid_once() {
+    let mut rig = Rig::subscribed();
+    let (key, _) = rig.publish(&HOMES);
+    assert_eq!(rig.heard(), [key]);
+    rig.run(25);
+    assert_eq!(sends(&rig), [(0, RELAY), (RELAY, READER)]);
+    let books = |node: usize| (rig.nodes[node].1.earned, rig.nodes[node].1.owed);
+    assert_eq!([0, RELAY, READER].map(books), [(1, 0), (1, 1), (0, 1)]);
+    assert!(rig.nodes.iter().all(|(_, node)| node.reserved == 0) && rig.reads == 0);
+}
+
+#[test]
+fn every_three_keepers_that_can_acknowledge_a_message_get_it_to_the_subscriber() {
+    let all = (0..5).flat_map(|a| (0..a).flat_map(move |b| (0..b).map(move |c| [c, b, a])));
+    for keepers in all {
+        let mut rig = Rig::subscribed();
+        let (key, _) = rig.publish(&keepers);
+        // Only what both the root and its spare lack must wait for a report.
+        assert_eq!(rig.events.is_empty(), keepers == [1, 2, 4], "{keepers:?}");
+        rig.run(25);
+        assert_eq!((rig.heard(), rig.reads), (vec![key], 0), "{keepers:?}");
+    }
+}
+
+#[test]
+fn an_idle_stream_sends_only_beats_and_one_that_ends_leaves_nothing() {
+    let mut rig = Rig::subscribed();
+    rig.publish(&HOMES);
+    rig.run(25);
+    rig.frames.clear();
+    rig.run(20);
+    assert!(rig.frames.iter().all(|it| matches!(&it.2, Frame::Receipts(none) if none.is_empty())));
+    rig.nodes[READER].0.unsubscribe(CALL);
+    rig.run(1);
+    rig.frames.clear();
+    rig.publish(&[0, 1, 2, 3, 4]);
+    rig.run(100);
+    assert!(rig.frames.is_empty());
+}
+
+#[test]
+fn whatever_a_relay_does_to_a_stream_no_cursor_passes_a_message_that_was_not_given() {
+    for seed in 0..60 {
+        let (mut rig, mut rng) = (Rig::subscribed(), fastrand::Rng::with_seed(seed));
+        let (mut liar, mut earlier) = (rng.fork(), Vec::new());
+        rig.tamper = Box::new(move |frame| {
+            let Frame::Item { item: Item::Batch(batch), .. } = frame else { return };
+            earlier.push(batch.clone());
+            let report = liar.usize(..batch.reports.len());
+            match liar.u8(..40) {
+                0 => batch.deliveries.clear(),
+                1 => _ = batch.reports.remove(report),
+                2 => batch.reports[report].arrivals.clear(),
+                3 => batch.reports[report].to.0 += 1 << 30,
+                4 => batch.reports.reverse(),
+                5 => *batch = liar.choice(&earlier).unwrap().clone(),
+                _ => {}
+            }
+        });
+        let mut sent = Vec::new();
+        for _ in 0..30 {
+            let mut keepers = [0, 1, 2, 3, 4];
+            rng.shuffle(&mut keepers[..if seed % 2 == 0 { 4 } else { 5 }]);
+            sent.push((rig.publish(&keepers[..3]), keepers));
+            rig.run(rng.u32(..4));
+        }
+        let mut given = Set::<Key>::default();
+        for event in &rig.events {
+            assert!(given.insert(event.message.key), "seed {seed}");
+            for ((key, arrived), keepers) in sent.iter().filter(|it| !given.contains(&it.0.0)) {
+                let mark = |keeper: &usize| event.cursor.marks.since(rig.nodes[*keeper].1.id());
+                assert!(keepers[..3].iter().all(|it| mark(it) < *arrived), "seed {seed}: {key:?}");
+            }
+        }
+        rig.run(25);
+        assert!(rig.events.len() == sent.len() || rig.reads > 0, "seed {seed}");
+    }
+}

@@ -1,0 +1,252 @@
+//! The streams of five keepers, a relay and a reader, with nothing else of a node.
+//!
+//! Frames arrive at once. The reader is linked to the relay alone, and link `n + 1` leads to node `n`.
+
+use std::time::Duration;
+
+use base::{
+    Draft, GROUP, Identity, Instant, Key, NodeId, Now, Record, Refusal, Stamp, Topic, TopicId,
+};
+use membership::mint::{self, Mint};
+use membership::{Group, View};
+use store::{Append, MemoryDisk, Store};
+
+use crate::api::{Call, Event, Reply};
+use crate::machine::LinkId;
+use crate::streams::{Action, Host, Log, Manner, Streams};
+use crate::wire::frame::Frame;
+
+pub const RELAY: usize = GROUP;
+pub const READER: usize = GROUP + 1;
+pub const CALL: Call = Call { session: 1, number: 1 };
+const TICK: Duration = Duration::from_millis(500);
+
+pub struct Rig {
+    pub nodes: Vec<(Streams, Node)>,
+    pub topic: Topic,
+    /// Every frame so far, with its sender and receiver.
+    pub frames: Vec<(usize, usize, Frame)>,
+    pub events: Vec<Event>,
+    /// The reads of history that were asked for. None is answered.
+    pub reads: usize,
+    /// Changes what the relay sends to the reader.
+    pub tamper: Box<dyn FnMut(&mut Frame)>,
+}
+
+pub struct Node {
+    place: usize,
+    identity: Identity,
+    ids: Vec<NodeId>,
+    group: Group,
+    now: Now,
+    rng: fastrand::Rng,
+    log: Store,
+    pub reserved: u64,
+    pub earned: u64,
+    pub owed: u64,
+}
+
+fn link(node: usize) -> LinkId {
+    LinkId(node as u64 + 1)
+}
+
+impl Rig {
+    /// The keepers come first, in the order in which they are wanted as the root.
+    pub fn subscribed() -> Self {
+        let (mut mint, topic) = (Mint::new("test", 1, GROUP), Topic::new("t").unwrap());
+        let mut keys: Vec<_> = (0..=READER).map(|n| mint::identity(1, "node", n)).collect();
+        let address = |n| ([10, 0, 0, n], 1).into();
+        let stores = (1..).zip(&keys[..GROUP]);
+        let stores: Vec<_> =
+            stores.map(|(n, it)| (it, mint.credential(&it.id()), address(n))).collect();
+        let group = mint::provision(mint.charter(), stores).group(topic.id().prefix()).clone();
+        keys[..GROUP].sort_by_key(|key| group.keepers.iter().position(|id| *id == key.id()));
+        keys[..3].rotate_left(usize::from(topic.id().0[15]) % 3);
+        let ids: Vec<_> = keys.iter().map(Identity::id).collect();
+        let now = Now { instant: Instant(0), wall: Stamp(1 << 50) };
+        let node = |(place, identity)| {
+            let log = Store::open(MemoryDisk::new(), <_>::default(), now.wall).unwrap();
+            let (ids, group, rng) = (ids.clone(), group.clone(), fastrand::Rng::with_seed(1));
+            let (reserved, earned, owed) = (0, 0, 0);
+            (
+                Streams::default(),
+                Node { place, identity, ids, group, now, rng, log, reserved, earned, owed },
+            )
+        };
+        let nodes = keys.into_iter().enumerate().map(node).collect();
+        let (frames, events, tamper) = (Vec::new(), Vec::new(), Box::new(|_: &mut Frame| {}));
+        let mut rig = Self { nodes, topic, frames, events, reads: 0, tamper };
+        let (streams, node) = &mut rig.nodes[READER];
+        streams.subscribe(node, CALL, rig.topic.clone(), Manner::Prompt(None));
+        rig.run(1);
+        rig.frames.clear();
+        rig
+    }
+
+    /// Stores a new message on these keepers. Returns it with its arrival.
+    pub fn publish(&mut self, keepers: &[usize]) -> (Key, Stamp) {
+        self.advance(Duration::from_millis(8));
+        let Node { now, ref identity, .. } = self.nodes[READER].1;
+        let draft = Draft {
+            origin: identity.id(),
+            sent_at: now.wall,
+            salt: 0,
+            sender: "u",
+            payload: b"hi",
+        };
+        let record: Record = self.topic.seal(draft).unwrap();
+        for &keeper in keepers {
+            let (streams, node) = &mut self.nodes[keeper];
+            let append = Append {
+                record: record.clone(),
+                arrived: now.wall,
+                stored_at: now.wall,
+                copy: false,
+            };
+            node.log.append(&[append]).unwrap();
+            streams.handle_stored(now.instant, record.topic(), &record, now.wall);
+        }
+        self.settle();
+        (record.key(), now.wall)
+    }
+
+    pub fn run(&mut self, seconds: u32) {
+        self.settle();
+        for _ in 0..2 * seconds {
+            self.advance(TICK);
+            for (streams, node) in &mut self.nodes {
+                streams.wake(node);
+                streams.tick(node);
+            }
+            self.settle();
+        }
+    }
+
+    pub fn heard(&self) -> Vec<Key> {
+        self.events.iter().map(|event| event.message.key).collect()
+    }
+
+    fn advance(&mut self, by: Duration) {
+        for (_, Node { now, .. }) in &mut self.nodes {
+            *now = Now { instant: now.instant + by, wall: now.wall + by };
+        }
+    }
+
+    fn settle(&mut self) {
+        while (0..=READER).filter(|&place| self.step(place)).count() > 0 {}
+    }
+
+    fn step(&mut self, from: usize) -> bool {
+        let (streams, node) = &mut self.nodes[from];
+        match streams.poll(node) {
+            Some(Action::Send(to, frame)) => {
+                let mut frames = streams.riders(node.now.instant, to, &frame);
+                frames.push(frame);
+                frames.into_iter().for_each(|frame| self.carry(from, to.0 as usize - 1, frame));
+            }
+            Some(Action::Query(ticket, query)) => {
+                let answer = node.log.query(&query);
+                streams.handle_answer(node, ticket, answer);
+            }
+            Some(Action::Reply(_, Reply::Event(event))) => self.events.push(*event),
+            Some(Action::Read(_)) => self.reads += 1,
+            Some(_) => {}
+            None => return false,
+        }
+        true
+    }
+
+    fn carry(&mut self, from: usize, to: usize, mut frame: Frame) {
+        if to == READER {
+            (self.tamper)(&mut frame);
+        }
+        self.frames.push((from, to, frame.clone()));
+        let (streams, node) = &mut self.nodes[to];
+        streams.handle_frame(node, link(from), frame);
+    }
+}
+
+impl Host for Node {
+    fn now(&self) -> Now {
+        self.now
+    }
+
+    fn id(&self) -> NodeId {
+        self.ids[self.place]
+    }
+
+    fn identity(&self) -> &Identity {
+        &self.identity
+    }
+
+    fn rng(&mut self) -> &mut fastrand::Rng {
+        &mut self.rng
+    }
+
+    fn is_strained(&self) -> bool {
+        false
+    }
+
+    fn group(&self, _: TopicId) -> &Group {
+        &self.group
+    }
+
+    fn log(&self, _: TopicId, _: View) -> Result<Log, Refusal> {
+        let log = Log { ready_since: Stamp(1), mark: self.now.wall };
+        if self.place < GROUP { Ok(log) } else { Err(Refusal::StaleView) }
+    }
+
+    fn peer(&self, link: LinkId) -> Option<NodeId> {
+        self.ids.get((link.0 as usize).checked_sub(1)?).copied()
+    }
+
+    fn link_to(&self, peer: &NodeId) -> Option<LinkId> {
+        let place = self.ids.iter().position(|id| id == peer)?;
+        (place != self.place && self.place != READER).then(|| link(place))
+    }
+
+    fn members(&self) -> Vec<(LinkId, NodeId)> {
+        Vec::new()
+    }
+
+    fn is_doubtful(&self, _: LinkId) -> bool {
+        false
+    }
+
+    fn is_isolated(&self) -> bool {
+        false
+    }
+
+    fn distance(&self, _: TopicId) -> u8 {
+        (self.place == READER).into()
+    }
+
+    fn next_hop(&mut self, _: TopicId, _: u8, avoid: &[LinkId]) -> Option<LinkId> {
+        Some(link(RELAY)).filter(|relay| self.place == READER && !avoid.contains(relay))
+    }
+
+    fn stores_near(&self, _: TopicId) -> Vec<NodeId> {
+        self.group.keepers.to_vec()
+    }
+
+    fn admit_stream(&mut self, _: LinkId, _: usize) -> Result<(), Refusal> {
+        Ok(())
+    }
+
+    fn reserve(&mut self, _: LinkId, units: u64) -> Result<(), Refusal> {
+        self.reserved += units;
+        Ok(())
+    }
+
+    fn earn(&mut self, _: LinkId, units: u64) {
+        (self.reserved, self.earned) = (self.reserved - units, self.earned + units);
+    }
+
+    fn write_off(&mut self, _: LinkId, units: u64) {
+        self.reserved -= units;
+    }
+
+    fn owe(&mut self, _: LinkId, units: u64) {
+        self.owed += units;
+    }
+}
