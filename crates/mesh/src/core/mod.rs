@@ -246,7 +246,6 @@ impl Core {
             | Frame::Poll { .. }
             | Frame::Want { .. }
             | Frame::Crowded { .. }
-            | Frame::Offer(_)
             | Frame::Ended { .. }
             | Frame::Unsubscribe { .. }
             | Frame::Receipts(_) => self.on_stream_frame(id, frame),

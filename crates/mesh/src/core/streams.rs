@@ -77,11 +77,6 @@ impl Host for Surroundings<'_> {
         Some(self.net.links.ready_to(peer)?.0)
     }
 
-    fn members(&self) -> Vec<(LinkId, NodeId)> {
-        let members = self.net.links.all().filter(|link| link.member);
-        members.filter_map(|link| Some((self.link_to(&link.peer)?, link.peer))).collect()
-    }
-
     fn is_doubtful(&self, link: LinkId) -> bool {
         let is_trusted = |link: &Link| self.net.ledger.trusted(link.account);
         self.transfer.is_stalled(link) || !self.net.links.get(link).is_some_and(is_trusted)

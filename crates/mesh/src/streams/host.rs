@@ -27,8 +27,6 @@ pub trait Host {
     fn peer(&self, link: LinkId) -> Option<NodeId>;
     /// The link over which `peer` may be asked for work.
     fn link_to(&self, peer: &NodeId) -> Option<LinkId>;
-    /// The members that may be asked for work.
-    fn members(&self) -> Vec<(LinkId, NodeId)>;
     /// The link is stalled, or its peer is not trusted.
     fn is_doubtful(&self, link: LinkId) -> bool;
     /// No neighbour is left.

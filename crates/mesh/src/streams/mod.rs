@@ -103,7 +103,6 @@ impl Streams {
                 channels.on_ended(cx, link, (topic, stream), reason)
             }
             Frame::Crowded { topic, stream } => channels.on_crowded(cx, link, topic, stream),
-            Frame::Offer(topic) => channels.on_offer(cx, link, topic),
             Frame::Poll { topic, stream } => feeds.on_poll(cx, link, topic, stream),
             Frame::Want { topic, stream, prints } => feeds.on_want(link, topic, stream, prints),
             Frame::Receipts(numbers) => cx.billing.on_receipts(cx.host, cx.out, link, numbers),

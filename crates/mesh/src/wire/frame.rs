@@ -66,8 +66,6 @@ pub enum Frame {
         stream: u64,
         prints: Vec<Print>,
     },
-    /// The sender subscribes to this popular topic, and would pass it on.
-    Offer(TopicId),
     /// Turns a subscription down, since the sender feeds enough others.
     Crowded {
         topic: TopicId,
@@ -131,7 +129,6 @@ impl Frame {
             Self::Item { .. }
             | Self::Receipts(_)
             | Self::Poll { .. }
-            | Self::Offer(_)
             | Self::Subscribe { .. }
             | Self::Unsubscribe { .. } => Wait::ForCompany,
             _ => Wait::No,

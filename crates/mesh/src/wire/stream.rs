@@ -23,8 +23,6 @@ pub enum Upstream {
     Root { view: View, insist: bool },
     /// A store of the topic's cell that takes part of a crowd off the keepers.
     Spreader { insist: bool },
-    /// A fellow subscriber, which has offered the topic.
-    Peer,
     /// The first of at most this many relays.
     Relay(u8),
 }
@@ -53,8 +51,6 @@ pub struct Start {
     pub through: Key,
     /// The relays between the sender and the root.
     pub depth: u8,
-    /// The tree has outgrown the keepers.
-    pub is_popular: bool,
     /// Those of a read quorum, oldest first. The stream goes on from each keeper's last.
     pub reports: Vec<Report>,
     /// Messages that went by earlier, and that reports to come may list.

@@ -122,7 +122,7 @@ impl Chooser<'_> {
         let (me, view) = (self.host.id(), self.host.group(self.topic).view);
         let mut ranked = self.host.stores_near(self.topic);
         ranked.retain(|store| !homes.contains(store));
-        ranked.sort_by_key(|store| rank(self.topic, store));
+        ranked.sort_by_key(|store| (store.prefix() ^ self.topic.prefix()).wrapping_mul(SCRAMBLE));
         ranked.splice(..0, homes.iter().copied());
         let (range, insist) = match ranked.iter().position(|&store| store == me) {
             Some(own) => (0..own / BRANCHING + 1, true),
@@ -149,8 +149,5 @@ impl Chooser<'_> {
     }
 }
 
-/// A node's place in a topic's own order of all nodes. The lowest ranks highest.
-pub fn rank(topic: TopicId, node: &NodeId) -> u64 {
-    // An odd number with its bits well mixed: 2^64 over the golden ratio.
-    (node.prefix() ^ topic.prefix()).wrapping_mul(0x9e37_79b9_7f4a_7c15)
-}
+/// An odd number with its bits well mixed: 2^64 over the golden ratio.
+const SCRAMBLE: u64 = 0x9e37_79b9_7f4a_7c15;

@@ -7,7 +7,6 @@
 
 mod branch;
 mod choice;
-mod offer;
 mod root;
 mod search;
 mod source;
@@ -18,7 +17,6 @@ use base::{Instant, Map, Refusal, TopicId};
 
 use self::branch::Branch;
 pub use self::choice::enough_witnesses;
-use self::offer::Offers;
 use self::root::Root;
 use self::search::{Agenda, Search};
 use self::source::Source;
@@ -49,7 +47,6 @@ struct Channel {
     sources: Vec<Source>,
     root: Option<Box<Root>>,
     search: Search,
-    offers: Offers,
     branch: Branch,
 }
 
@@ -111,8 +108,6 @@ impl Channels {
         let (reach, insist) = match from {
             Upstream::Root { view, insist } => cx.host.log(topic, view).map(|_| (0, insist))?,
             Upstream::Spreader { insist } => (MAX_RELAYS, insist),
-            Upstream::Peer if self.keepers(topic).is_none() => return Err(Refusal::Unreachable),
-            Upstream::Peer => (0, false),
             Upstream::Relay(relays) => (relays.clamp(1, MAX_RELAYS), true),
             Upstream::Witness { .. } => unreachable!("a feed takes those"),
         };
@@ -180,12 +175,6 @@ impl Channels {
         if let Some(channel) = self.channels.get_mut(&topic).filter(|it| it.has(link, stream)) {
             channel.give_way(cx, &mut self.agenda, link);
             self.tidy(cx, topic);
-        }
-    }
-
-    pub fn on_offer(&mut self, cx: &mut Cx, link: LinkId, topic: TopicId) {
-        if let Some(channel) = self.channels.get_mut(&topic) {
-            channel.on_offer(cx, &mut self.agenda, link);
         }
     }
 
@@ -266,14 +255,7 @@ impl Channels {
         }
         let channel = self.channels.entry(topic).or_insert_with(|| {
             let (search, branch) = (Search::new(now), Branch::default());
-            Box::new(Channel {
-                topic,
-                sources: Vec::new(),
-                root: None,
-                offers: Offers::default(),
-                search,
-                branch,
-            })
+            Box::new(Channel { topic, sources: Vec::new(), root: None, search, branch })
         });
         channel.search.reach = channel.search.reach.max(reach);
         Ok((channel, &mut self.agenda))

@@ -119,11 +119,6 @@ impl Search {
         Self { view: View(0), reach: 0, crowding: 0, outage, rebuffed: None, may_leave }
     }
 
-    /// Whether the keepers had no room for it.
-    pub fn was_crowded_out(&self) -> bool {
-        self.crowding > 1
-    }
-
     pub fn is_over(&self) -> bool {
         self.outage.is_none()
     }
@@ -194,17 +189,7 @@ impl Channel {
         self.ask_sources(cx, agenda, false);
     }
 
-    /// Leaves a sound source for a better one.
-    pub(super) fn move_on(&mut self, cx: &mut Cx, agenda: &mut Agenda) {
-        self.search.outage(cx.now);
-        self.drop_sources(cx, agenda, |_| true);
-        self.seek(agenda, true);
-    }
-
     fn choose(&self, cx: &mut Cx) -> Option<Choice> {
-        if let Some(neighbour) = self.offers.best.filter(|&link| cx.host.peer(link).is_some()) {
-            return Some(Choice::One(neighbour, Upstream::Peer));
-        }
         let Search { reach, crowding, .. } = self.search;
         let failed = self.search.outage.as_ref().map_or(&[][..], |outage| &outage.avoid);
         let sinks = self.branch.links().collect();
@@ -265,7 +250,6 @@ impl Channel {
 
     pub(super) fn go_live(&mut self, cx: &mut Cx, agenda: &mut Agenda) {
         self.search.end(agenda);
-        self.offer(cx);
         if self.branch.is_awaited() || self.branch.is_followed() {
             let start = self.start();
             self.branch.start_waiting(cx, &start);
@@ -280,7 +264,6 @@ impl Channel {
             Phase::Paused(until) if until == at => self.seek_again(cx.now, agenda),
             Phase::Asking { deadline, .. } if deadline == at => {
                 self.sources.iter().filter(|it| !it.started).for_each(|it| outage.shun(it.link));
-                self.offers.best = None;
                 let is_own = self.source(LOCAL).is_some_and(|source| !source.started);
                 self.drop_sources(cx, agenda, |source| !source.started || is_own);
                 self.try_again(cx, agenda, Refusal::Unreachable);
@@ -291,9 +274,6 @@ impl Channel {
 
     /// The source on `link` has sent us away from its crowd.
     pub(super) fn give_way(&mut self, cx: &mut Cx, agenda: &mut Agenda, link: LinkId) {
-        if self.offers.best.take().is_some() {
-            return self.move_on(cx, agenda);
-        }
         let may_refuse = self.source(link).is_some_and(|source| {
             use Upstream::{Root, Spreader};
             !source.started
@@ -316,7 +296,6 @@ impl Channel {
 
     pub(super) fn lose(&mut self, cx: &mut Cx, agenda: &mut Agenda, link: LinkId, reason: Refusal) {
         let (now, was_live) = (cx.now, self.search.is_over());
-        self.offers.best = None;
         // When the group changes, the other sources are ending too, and nobody is at fault.
         let regrouping = self.search.view != cx.host.group(self.topic).view;
         self.drop_sources(cx, agenda, |source| source.link == link || link == LOCAL || regrouping);

@@ -109,7 +109,6 @@ impl Channel {
         self.branch.advance(cx.host.now().wall, start.through);
         self.branch.depth = start.depth + 1;
         self.sources[0].started = true;
-        self.offers.is_popular = start.is_popular || self.search.was_crowded_out();
         let start = Start { reports: start.reports, ..self.start() };
         self.branch.start_again(cx, &start);
         self.go_live(cx, agenda);
@@ -158,10 +157,7 @@ impl Channel {
     /// Where a newcomer to a live channel starts.
     pub(super) fn start(&self) -> Start {
         let (retired, later) = self.root.as_deref().map(|root| root.unsent()).unwrap_or_default();
-        Start {
-            is_popular: self.offers.is_popular,
-            ..self.branch.start(self.topic, retired, later)
-        }
+        self.branch.start(self.topic, retired, later)
     }
 
     /// A channel that only relayed has taken its reports on trust.

@@ -23,8 +23,9 @@ use crate::wire::frame::{Batch, Item, MAX_ARRIVALS, Print, Report};
 const BATCH_RECORDS: usize = 64;
 const BATCH_BYTES: usize = 64 << 10;
 /// A topic with many subscribers and more than a message a second is sent in batches this far apart.
-/// Each message would otherwise cost every one of them a packet and a signature.
-const LINGER: Duration = Duration::from_millis(150);
+/// Each message would otherwise cost every one of them a packet and a signature. It is just
+/// longer than a link waits for company, so that those waits do not come on top.
+const LINGER: Duration = Duration::from_millis(170);
 const BRISK: Duration = Duration::from_secs(1);
 /// A poll's answer leaves out what arrived so lately that the root may still be storing it.
 const SETTLING: Duration = Duration::from_secs(1);
@@ -226,9 +227,7 @@ impl Feeds {
         }
         if feed.roots.iter().any(|root| root.eager) {
             match feed.unsent.len() {
-                0 if is_brisk && is_crowded() && linger() > Duration::ZERO => {
-                    self.lingering.push_back((now + linger(), topic))
-                }
+                0 if is_brisk && is_crowded() => self.lingering.push_back((now + LINGER, topic)),
                 0 | BATCH_RECORDS => self.dirty.push_back(topic),
                 _ => {}
             }
@@ -377,12 +376,4 @@ fn keys(
 fn within(floor: Stamp, until: Stamp, arrivals: Vec<(Key, Stamp)>) -> Vec<(Stamp, Key)> {
     let counts = |at| floor < at && at <= until && Came::of(at) != Came::Backdated;
     arrivals.into_iter().filter(|it| counts(it.1)).map(|(key, at)| (at, key)).collect()
-}
-
-fn linger() -> Duration {
-    static IT: std::sync::OnceLock<Duration> = std::sync::OnceLock::new();
-    *IT.get_or_init(|| {
-        std::env::var("TRIAL_LINGER")
-            .map_or(LINGER, |it| Duration::from_millis(it.parse().unwrap()))
-    })
 }

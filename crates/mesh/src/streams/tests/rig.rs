@@ -205,10 +205,6 @@ impl Host for Node {
         (place != self.place && self.place != READER).then(|| link(place))
     }
 
-    fn members(&self) -> Vec<(LinkId, NodeId)> {
-        Vec::new()
-    }
-
     fn is_doubtful(&self, _: LinkId) -> bool {
         false
     }
