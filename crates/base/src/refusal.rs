@@ -116,6 +116,11 @@ impl Refusal {
         self.is_for_allowance() || matches!(self, Self::Throttled | Self::OverQuota)
     }
 
+    /// Whether users hear it as `over_quota`.
+    pub fn is_over_quota(self) -> bool {
+        matches!(self, Self::OverQuota | Self::OverAllowance)
+    }
+
     /// Whether less work would cure it, through nobody's fault.
     pub fn is_for_load(self) -> bool {
         let held = self.party() == Party::Asker && !self.is_for_debt();

@@ -32,7 +32,7 @@ pub enum Listener {
 impl Listener {
     /// The hard limit is a refusal, which every client that can resume must hear as one.
     pub fn is_ended_by(self, reason: base::Refusal) -> bool {
-        self == Self::WithCursor && reason == base::Refusal::OverQuota
+        self == Self::WithCursor && reason.is_over_quota()
     }
 }
 

@@ -83,7 +83,7 @@ impl Host for Surroundings<'_> {
     }
 
     fn is_isolated(&self) -> bool {
-        !self.net.links.all().any(Link::is_ready)
+        self.net.links.is_isolated()
     }
 
     fn distance(&self, topic: TopicId) -> u8 {
@@ -114,6 +114,11 @@ impl Host for Surroundings<'_> {
         self.net.ledger.admit(now, link.account, price)?;
         self.net.ledger.release(now, link.account, price.total(), 0);
         Ok(())
+    }
+
+    fn meter(&mut self, link: LinkId, bytes: usize, relayed: bool) -> Result<(), Refusal> {
+        let account = self.net.links.get(link).ok_or(Refusal::Unreachable)?.account;
+        self.net.ledger.deliver(self.now.instant, account, bytes as u64, relayed)
     }
 
     fn reserve(&mut self, link: LinkId, units: u64) -> Result<(), Refusal> {

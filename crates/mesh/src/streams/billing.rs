@@ -10,6 +10,7 @@ use ledger::Price;
 
 use super::host::Host;
 use super::outbox::Outbox;
+use super::sink::Sink;
 use crate::machine::LinkId;
 use crate::window::Window;
 
@@ -63,7 +64,12 @@ fn units(record: &Record) -> u64 {
 }
 
 impl Billing {
-    pub fn open_stream(&mut self, host: &mut dyn Host, link: LinkId) -> Result<(), Refusal> {
+    pub fn open_stream(
+        &mut self,
+        host: &mut dyn Host,
+        &Sink { link, relayed, .. }: &Sink,
+    ) -> Result<(), Refusal> {
+        host.meter(link, 0, relayed)?;
         host.admit_stream(link, self.accounts.get(&link).map_or(0, |account| account.streams))?;
         self.accounts.entry(link).or_default().streams += 1;
         Ok(())
@@ -81,13 +87,14 @@ impl Billing {
     pub fn charge(
         &mut self,
         host: &mut dyn Host,
-        link: LinkId,
+        &Sink { link, relayed, .. }: &Sink,
         parcels: &[Parcel],
     ) -> Result<Vec<Option<u64>>, Refusal> {
         let account = self.accounts.get_mut(&link).filter(|it| !it.unconfirmed.is_full());
         let (account, since) = (account.ok_or(Refusal::Overloaded)?, host.now().instant);
         let total = parcels.iter().filter(|it| it.new).map(|it| units(&it.record)).sum();
         if total > 0 {
+            host.meter(link, parcels.iter().map(|it| it.record.bytes().len()).sum(), relayed)?;
             host.reserve(link, total)?;
         }
         account.reserved += total;

@@ -40,6 +40,8 @@ pub trait Host {
 
     /// Whether a neighbour that takes `streams` from us may take one more.
     fn admit_stream(&mut self, link: LinkId, streams: usize) -> Result<(), Refusal>;
+    /// Counts deliveries against the allowance of the neighbour's operator. With no bytes, only asks.
+    fn meter(&mut self, link: LinkId, bytes: usize, relayed: bool) -> Result<(), Refusal>;
     /// Reserves the price of deliveries against the neighbour's limits.
     fn reserve(&mut self, link: LinkId, units: u64) -> Result<(), Refusal>;
     /// The neighbour has confirmed a delivery.

@@ -86,13 +86,20 @@ impl Streams {
     pub fn handle_frame(&mut self, host: &mut dyn Host, link: LinkId, frame: Frame) {
         let (cx, feeds, channels, _) = &mut self.split(host);
         match frame {
-            Frame::Subscribe { topic, stream, from: Upstream::Witness { view, eager } } => {
-                if let Err(reason) = feeds.open(cx, topic, Sink::new(link, stream), (view, eager)) {
+            Frame::Subscribe {
+                topic,
+                stream,
+                from: Upstream::Witness { view, eager },
+                relayed,
+            } => {
+                if let Err(reason) =
+                    feeds.open(cx, topic, Sink::new(link, stream, relayed), (view, eager))
+                {
                     cx.out.send(link, Frame::Ended { topic, stream, reason });
                 }
             }
-            Frame::Subscribe { topic, stream, from } => {
-                channels.on_subscribe(cx, topic, Sink::new(link, stream), from)
+            Frame::Subscribe { topic, stream, from, relayed } => {
+                channels.on_subscribe(cx, topic, Sink::new(link, stream, relayed), from)
             }
             Frame::Unsubscribe { topic, stream } => {
                 feeds.close(link, topic, stream);

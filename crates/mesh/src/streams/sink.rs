@@ -12,12 +12,14 @@ use crate::wire::frame::{Frame, Item};
 pub struct Sink {
     pub link: LinkId,
     pub stream: u64,
+    /// The neighbour takes it for others.
+    pub relayed: bool,
     next_seq: u64,
 }
 
 impl Sink {
-    pub fn new(link: LinkId, stream: u64) -> Self {
-        Self { link, stream, next_seq: 0 }
+    pub fn new(link: LinkId, stream: u64, relayed: bool) -> Self {
+        Self { link, stream, relayed, next_seq: 0 }
     }
 
     pub fn send(&mut self, cx: &mut Cx, item: Item) {

@@ -48,6 +48,8 @@ pub enum Frame {
         topic: TopicId,
         stream: u64,
         from: Upstream,
+        /// It is for others, and not for the sender's own users.
+        relayed: bool,
     },
     /// Item number `seq` of a stream, counted from zero.
     Item {

@@ -70,7 +70,7 @@ impl Branch {
     }
 
     pub fn add(&mut self, cx: &mut Cx, sink: Sink) -> Result<(), Refusal> {
-        cx.billing.open_stream(cx.host, sink.link)?;
+        cx.billing.open_stream(cx.host, &sink)?;
         self.waiting.push(sink);
         Ok(())
     }
@@ -86,9 +86,12 @@ impl Branch {
 
     /// Ends the sinks that have yet to start, or `all`.
     pub fn end(&mut self, cx: &mut Cx, topic: TopicId, reason: Refusal, all: bool) {
+        // What this node has used up is not theirs.
+        let reason =
+            if reason.is_for_allowance() { Refusal::RelayBusy } else { reason.passed_on() };
         for sink in self.waiting.drain(..).chain(self.sinks.extract_if(.., |_| all)) {
             cx.billing.close_stream(sink.link);
-            sink.end(cx, topic, reason.passed_on());
+            sink.end(cx, topic, reason);
         }
     }
 
@@ -151,7 +154,7 @@ impl Branch {
             self.advance(cx.host.now().wall, parcel.record.key());
             self.last_message = Some(cx.now);
         }
-        self.sinks.retain_mut(|sink| match cx.billing.charge(cx.host, sink.link, parcels) {
+        self.sinks.retain_mut(|sink| match cx.billing.charge(cx.host, sink, parcels) {
             Ok(numbers) => {
                 let records = parcels.iter().map(|parcel| parcel.record.clone());
                 let deliveries =

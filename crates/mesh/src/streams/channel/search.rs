@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use arrayvec::ArrayVec;
-use base::{GROUP, Instant, Map, Party, Refusal, TopicId};
+use base::{GROUP, Instant, Map, Refusal, TopicId};
 use membership::View;
 
 use super::choice::{Choice, Chooser, MOST_CROWDED, enough_witnesses};
@@ -99,7 +99,7 @@ struct Outage {
     tries: u8,
     avoid: ArrayVec<LinkId, { GROUP + 1 }>,
     /// A neighbour has refused us at our hard limit, which explains whatever else fails.
-    over_quota: bool,
+    over_quota: Option<Refusal>,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -152,7 +152,7 @@ impl Search {
 impl Outage {
     fn new(began: Instant) -> Box<Self> {
         let (phase, avoid) = (Phase::Paused(began), ArrayVec::new());
-        Box::new(Self { began, phase, tries: 0, avoid, over_quota: false })
+        Box::new(Self { began, phase, tries: 0, avoid, over_quota: None })
     }
 
     fn shun(&mut self, link: LinkId) {
@@ -303,7 +303,7 @@ impl Channel {
         let again = |last| now - last < REBUFF_MEMORY;
         let pauses = was_live && is_rebuff && self.search.rebuffed.replace(now).is_some_and(again);
         let outage = self.search.outage(now);
-        outage.over_quota |= reason == Refusal::OverQuota;
+        outage.over_quota = outage.over_quota.or(Some(reason).filter(|it| it.is_over_quota()));
         outage.tries = if pauses { 2 * QUICK_TRIES - 1 } else { outage.tries };
         if !regrouping {
             outage.shun(link);
@@ -325,12 +325,8 @@ impl Channel {
         if cx.host.rng().u8(..4) == 0 {
             outage.avoid.clear();
         }
-        let reason = match reason.party() {
-            _ if cx.host.is_isolated() => Refusal::Isolated,
-            _ if over_quota => Refusal::OverQuota,
-            Party::Origin => Refusal::Unreachable,
-            _ => reason,
-        };
+        let reason =
+            if cx.host.is_isolated() { Refusal::Isolated } else { over_quota.unwrap_or(reason) };
         self.branch.end(cx, self.topic, reason, cx.now - began >= SINK_PATIENCE);
         agenda.news.extend(self.branch.is_followed().then_some(News::Failed(self.topic, reason)));
         let pause = RETRY_PAUSE * u32::from(tries - QUICK_TRIES + 1).min(8);

@@ -58,7 +58,10 @@ impl Channel {
         self.sources.reserve_exact(1);
         self.sources.push(Source { link, stream, role, started: false, inbox: Inbox::default() });
         cx.out.add_source(cx.now, link);
-        cx.out.send(link, Frame::Subscribe { topic, stream, from: role });
+        cx.out.send(
+            link,
+            Frame::Subscribe { topic, stream, from: role, relayed: !self.branch.is_followed() },
+        );
     }
 
     pub(super) fn drop_sources(

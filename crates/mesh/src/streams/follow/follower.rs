@@ -198,7 +198,7 @@ impl Follower {
             }
             Err(reason) => {
                 (sweep.turn, sweep.failures) = (queue.fail(self.call), sweep.failures % 128 + 1);
-                if sweep.failures > 2 || reason == Refusal::OverQuota {
+                if sweep.failures > 2 || reason.is_over_quota() {
                     self.tell(cx, Some(reason));
                 }
                 return Ok(());

@@ -229,6 +229,10 @@ impl Host for Node {
         Ok(())
     }
 
+    fn meter(&mut self, _: LinkId, _: usize, _: bool) -> Result<(), Refusal> {
+        Ok(())
+    }
+
     fn reserve(&mut self, _: LinkId, units: u64) -> Result<(), Refusal> {
         self.reserved += units;
         Ok(())
