@@ -2,10 +2,11 @@
 
 use std::sync::Arc;
 
-use base::{MessageId, Now, Set};
+use base::{Identity, MessageId, Now, Set};
 use lab::adversary::{Filter, Pass, filter};
-use mesh::frame::Item;
-use mesh::{Call, Cell, Core, Frame, Input, Output, Start};
+use membership::View;
+use mesh::frame::{Item, Print, Report};
+use mesh::{Call, Cell, Core, Frame, Output, Setup, Start};
 use sim::{Node, Settings, World};
 
 use crate::{SECOND, ids, lossy, topic};
@@ -109,55 +110,59 @@ fn a_source_that_falls_silent_is_found_out_and_then_holds_nothing_up_for_long() 
     }
 }
 
-/// A root that signs reports without a message, and tells its subscribers nothing of its witnesses
-/// if it is `secretive`. It does so by storing none, and never learning what a witness has.
+/// A root that leaves long messages out of its own reports, and signs those anew. If `secretive`,
+/// it also passes on none of its witnesses'.
 struct FalseRoot {
+    identity: Arc<Identity>,
+    view: View,
     secretive: bool,
 }
 
 impl Filter for FalseRoot {
-    fn on_input(&mut self, _: Now, mut input: Input, pass: &mut Pass) {
-        match &mut input {
-            Input::Frame { frame: Frame::Request(it), .. }
-                if !it.work.is_read() && base::codec::encoded_len(it) > LONG =>
-            {
-                return;
+    fn on_output(&mut self, _: Now, mut output: Output, pass: &mut Pass) {
+        if let Output::Send { frame: Frame::Item { item: Item::Batch(batch), .. }, .. } =
+            &mut output
+        {
+            let hidden = batch.deliveries.extract_if(.., |it| it.record.bytes().len() > LONG);
+            let hidden: Vec<_> = hidden.map(|it| Print::of(it.record.key())).collect();
+            let is_own = |report: &Report| report.keeper == self.identity.id().into();
+            batch.reports.retain(|report| is_own(report) || !self.secretive);
+            for report in batch.reports.iter_mut().filter(|report| is_own(report)) {
+                report.arrivals.retain(|(_, print)| !hidden.contains(print));
+                let (span, arrivals) = ((report.from, report.to), report.arrivals.clone());
+                *report = Report::sign(&self.identity, (batch.topic, self.view), span, arrivals);
             }
-            Input::Frame {
-                frame: Frame::Item { item: Item::Batch(batch), seq: 1.., .. }, ..
-            } => {
-                if self.secretive {
-                    return;
-                }
-                batch.deliveries.clear();
-            }
-            Input::Frame { frame: Frame::Replica(note), .. } if note.is_bulk() => return,
-            _ => {}
         }
-        pass.inward(input);
+        pass.outward(output);
     }
 }
 
 #[test]
 fn a_message_that_the_root_leaves_out_of_its_reports_comes_all_the_same() {
-    for (liar, secretive) in (0..5).map(Node).flat_map(|it| [(it, false), (it, true)]) {
-        let mut world = World::new(lossy(6, 5, 1));
-        let build =
-            move |setup, now| filter(Box::new(Core::new(setup, now)), FalseRoot { secretive });
-        world.set_build(liar, Arc::new(build));
+    for (secretive, seconds) in [(false, 20), (true, 45)] {
+        let (mut world, id) = (World::new(lossy(6, 5, 1)), topic(0).id());
+        let group = world.setup(Node(0)).directory.group(id.prefix()).clone();
+        let build = move |setup: Setup, now| {
+            let liar = FalseRoot { identity: setup.identity.clone(), view: group.view, secretive };
+            filter(Box::new(Core::new(setup, now)), liar)
+        };
+        let root = world.node(group.keepers[usize::from(id.0[15]) % 3]).unwrap();
+        world.set_build(root, Arc::new(build));
         world.nodes().for_each(|node| world.start(node));
         world.settle(60 * SECOND).unwrap();
         let user = world.relays()[0];
-        // So many that its own checks are rare.
-        let streams: Vec<_> =
-            (0..20).map(|n| world.subscribe(user, &topic(n), None).unwrap()).collect();
+        // The last of so many is checked too rarely for that to find it.
+        let streams = (0..20).rev().map(|n| world.subscribe(user, &topic(n), None).unwrap());
+        let stream = streams.collect::<Vec<_>>()[19];
         let (hidden, _) = world.publish(user, &topic(0), &[0; LONG]).unwrap();
-        for _ in 0..45 {
+        world.run_for(SECOND);
+        assert!(world.events(stream).is_empty());
+        for _ in 0..seconds {
             world.publish(user, &topic(0), b"chat").unwrap();
             world.run_for(SECOND);
         }
-        let events = world.events(streams[0]);
-        assert_eq!(events.len(), 46, "{liar}, {secretive}");
+        let events = world.events(stream);
+        assert_eq!(events.len(), seconds + 1, "secretive: {secretive}");
         assert!(events.iter().any(|event| event.message.key.id == hidden));
     }
 }

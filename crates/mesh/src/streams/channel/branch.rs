@@ -106,7 +106,7 @@ impl Branch {
         let standing = self.standing.iter().filter(|report| !retired.contains(&report.keeper));
         let reports: Vec<_> = standing.chain(later).cloned().collect();
         let marks: Marks = reports.iter().map(|report| (report.keeper, report.to)).collect();
-        let passed = self.recent.after(marks.oldest() - USUAL_SPREAD).take(MAX_PASSED).collect();
+        let passed = self.recent.after(marks.covered() - USUAL_SPREAD).take(MAX_PASSED).collect();
         Start { topic, through: self.through, depth: self.depth, reports, passed }
     }
 
@@ -138,7 +138,7 @@ impl Branch {
                 None => {}
             }
         }
-        self.recent.forget(self.standing.iter().map(|it| it.to).min().unwrap_or_default());
+        self.recent.forget(self.marks().covered());
     }
 
     /// Sends a batch to every sink, and ends those that cannot pay.

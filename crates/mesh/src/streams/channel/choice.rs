@@ -113,6 +113,11 @@ impl Chooser<'_> {
             needs_lazy &= !lazy;
             added.push((link, fellow.into(), !lazy));
         }
+        // What the root misses, a lazy witness would tell only late. It is on one of the spares.
+        if !needs_lazy && is_home(&me) {
+            fellows.retain(|(_, fellow)| !is_home(fellow));
+            added.extend(fellows.into_iter().map(|(link, spare)| (link, spare.into(), true)));
+        }
         let has_quorum = have.len() + added.len() >= read_quorum(keepers.len());
         (has_quorum && !self.failed.contains(&LOCAL)).then_some(Choice::Root(added))
     }

@@ -1,9 +1,9 @@
-//! The root of a tree: a keeper that feeds a topic, with two fellows as its *witnesses*.
+//! The root of a tree: a home that feeds a topic, with its fellows as *witnesses*.
 //!
-//! The three are a read quorum, so together they see every acknowledged message. A spare has only
-//! what a home missed, and sends that at once. A second home has what the root has, and only
-//! reports on it now and then. Those reports ride down on the next message, so subscribers see
-//! whether the root left anything out.
+//! Together they are a read quorum, and so see every acknowledged message. The spares have only what
+//! a home missed, and send that at once. A second home has what the root has, and only reports on it
+//! now and then. Those reports ride down on the next message, so subscribers see whether the root
+//! left anything out.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -20,7 +20,7 @@ use crate::streams::billing::Parcel;
 use crate::streams::host::Cx;
 use crate::streams::sink::weight;
 use crate::wire::cursor::{Marks, Name};
-use crate::wire::frame::{Batch, Frame, Item, Print, Report};
+use crate::wire::frame::{Batch, Frame, Item, Print, Report, Upstream};
 
 /// Witnesses are polled this long after a message,
 const POLL_AFTER: Duration = Duration::from_secs(10);
@@ -218,7 +218,11 @@ impl Channel {
     fn poll(&mut self, cx: &mut Cx) {
         let root = self.root.as_mut().expect("only a root polls");
         (root.polled, root.unpolled) = (cx.now, 0);
-        for source in self.sources.iter().filter(|it| it.link != LOCAL && it.started) {
+        // Two make a quorum with the root, and each further report would cost every subscriber.
+        let mut polled: Vec<_> =
+            self.sources.iter().filter(|it| it.link != LOCAL && it.started).collect();
+        polled.sort_by_key(|source| matches!(source.role, Upstream::Witness { eager: true, .. }));
+        for source in polled.into_iter().take(2) {
             root.witnesses[&source.link].asked.get_or_insert(cx.now);
             let poll = Frame::Poll { topic: self.topic, stream: source.stream };
             cx.out.send_later(cx.now, source.link, poll);

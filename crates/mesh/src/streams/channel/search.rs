@@ -7,7 +7,7 @@ use arrayvec::ArrayVec;
 use base::{GROUP, Instant, Map, Refusal, TopicId};
 use membership::View;
 
-use super::choice::{Choice, Chooser, MOST_CROWDED, enough_witnesses};
+use super::choice::{Choice, Chooser, MOST_CROWDED};
 use super::{Channel, News};
 use crate::link::LOCAL;
 use crate::machine::LinkId;
@@ -241,8 +241,9 @@ impl Channel {
 
     /// A root that went live with few witnesses takes more when it can.
     pub(super) fn add_witnesses(&mut self, cx: &mut Cx, agenda: &mut Agenda) {
-        let keepers = cx.host.group(self.topic).keepers.len();
-        if self.search.is_over() && self.sources.len() < enough_witnesses(keepers) {
+        if self.search.is_over()
+            && matches!(self.choose(cx), Some(Choice::Root(more)) if !more.is_empty())
+        {
             self.search.outage(cx.now);
             self.seek(agenda, true);
         }

@@ -3,6 +3,8 @@
 //! A keeper's mark moves only along that keeper's own reports, and only past messages that the
 //! user has had. So whatever a relay does, a cursor never skips a message.
 
+use std::time::Duration;
+
 use base::{Instant, Key, Map, Message, Refusal, Stamp, TopicId};
 
 use crate::api::Event;
@@ -10,6 +12,9 @@ use crate::streams::given::{Given, Novelty};
 use crate::streams::recent::Recent;
 use crate::wire::cursor::{Cursor, Marks};
 use crate::wire::frame::{Print, Report, Start};
+
+/// The reports that a stream starts with are made within about this time.
+const MOMENT: Duration = Duration::from_secs(1);
 
 /// A batch whose records have been opened.
 #[derive(Clone)]
@@ -94,8 +99,16 @@ impl Tally {
         reports.iter().for_each(|report| _ = self.follow(now, report, &nothing, false));
         let rest: Vec<_> = reports.iter().map(|it| self.follow(now, it, &nothing, false)).collect();
         self.cursor.marks.trim(keep);
-        let gaps = rest.into_iter().filter_map(Result::err);
-        gaps.max_by_key(|&gap| gap == Gap::Certain).map_or(Ok(()), Err)
+        // A keeper that has restarted cannot say what came before, but a quorum of others may.
+        let theirs: Marks = reports.iter().map(|report| (report.keeper, report.to)).collect();
+        let joined = |report: &&Report| self.cursor.marks.since(report.keeper) >= report.to;
+        let ours: Marks = reports.iter().filter(joined).map(|it| (it.keeper, it.to)).collect();
+        match () {
+            _ if rest.contains(&Err(Gap::Certain)) => Err(Gap::Certain),
+            _ if rest.iter().all(Result::is_ok) => Ok(()),
+            _ if ours.len() >= keep && theirs.covered() - ours.covered() < MOMENT => Ok(()),
+            _ => Err(Gap::Possible),
+        }
     }
 
     /// Gives a batch's messages up to the first gap. `regardless` gives them all, since history has

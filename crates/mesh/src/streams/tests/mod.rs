@@ -26,16 +26,23 @@ fn a_message_crosses_two_links_and_each_is_paid_once() {
 }
 
 #[test]
-fn every_three_keepers_that_can_acknowledge_a_message_get_it_to_the_subscriber() {
+fn every_three_keepers_that_can_acknowledge_a_message_get_it_to_the_subscriber_at_once() {
     let all = (0..5).flat_map(|a| (0..a).flat_map(move |b| (0..b).map(move |c| [c, b, a])));
     for keepers in all {
         let mut rig = Rig::subscribed();
         let (key, _) = rig.publish(&keepers);
-        // Only what both the root and its spare lack must wait for a report.
-        assert_eq!(rig.events.is_empty(), keepers == [1, 2, 4], "{keepers:?}");
+        assert_eq!(rig.heard(), [key], "{keepers:?}");
         rig.run(25);
         assert_eq!((rig.heard(), rig.reads), (vec![key], 0), "{keepers:?}");
     }
+}
+
+#[test]
+fn the_root_fetches_what_only_its_lazy_witness_has() {
+    let mut rig = Rig::subscribed();
+    let (key, _) = rig.publish(&[1]);
+    rig.run(25);
+    assert_eq!((rig.heard(), rig.reads), (vec![key], 0));
 }
 
 #[test]

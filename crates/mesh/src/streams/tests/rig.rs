@@ -94,7 +94,7 @@ impl Rig {
             sender: "u",
             payload: b"hi",
         };
-        let record: Record = self.topic.seal(draft).unwrap();
+        let record: Record = self.topic.seal(draft, identity).unwrap();
         for &keeper in keepers {
             let (streams, node) = &mut self.nodes[keeper];
             let append = Append {
