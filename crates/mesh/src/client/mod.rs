@@ -210,7 +210,7 @@ impl Client {
 
     /// Does one piece of the work that calls have left, and returns whether there was any. `given`
     /// says whether a stream has had a message.
-    pub fn step(&mut self, cx: &mut Context, given: &dyn Fn(Call, Key) -> bool) -> bool {
+    pub fn step(&mut self, cx: &mut Context, given: &dyn Fn(Call, Key) -> Option<bool>) -> bool {
         if let Some((purpose, errand, result)) = self.errands.poll() {
             self.conclude(cx, purpose, errand, result, given);
         } else if let Some(action) = self.history.poll() {
@@ -287,7 +287,7 @@ impl Client {
         purpose: Purpose,
         errand: Errand,
         result: Result<(), Refusal>,
-        given: &dyn Fn(Call, Key) -> bool,
+        given: &dyn Fn(Call, Key) -> Option<bool>,
     ) {
         match purpose {
             Purpose::Publish(calls) => self.on_published(cx, &calls, &errand, result),

@@ -11,7 +11,7 @@ mod billing;
 mod channel;
 mod feed;
 mod follow;
-pub mod given;
+mod given;
 mod host;
 mod outbox;
 mod recent;
@@ -19,7 +19,7 @@ mod sink;
 #[cfg(test)]
 mod tests;
 
-use base::{Instant, Record, Stamp, Topic, TopicId};
+use base::{Instant, Key, Record, Stamp, Topic, TopicId};
 use store::{Answer, StoreError};
 
 use self::billing::Billing;
@@ -27,7 +27,6 @@ use self::channel::{Channels, News};
 use self::feed::Feeds;
 pub use self::follow::Manner;
 use self::follow::{Followers, Wish};
-use self::given::Given;
 use self::host::Cx;
 pub use self::host::{Action, Host, Log, Reading, Way};
 use self::outbox::Outbox;
@@ -52,9 +51,9 @@ impl Streams {
         self.followers.len()
     }
 
-    /// What a subscription has given, which its reads need not fetch.
-    pub fn given(&self, call: Call) -> Option<&Given> {
-        self.followers.given(call)
+    /// Whether a subscription has had a message, if it knows that better than the keepers do.
+    pub fn has_given(&self, call: Call, key: Key) -> Option<bool> {
+        self.followers.has_given(call, key)
     }
 
     /// The links to a topic's subscribers, if it is faster than anybody must be allowed to publish.

@@ -27,7 +27,7 @@ fn outlive_restarts(count: usize, stores: usize) {
         world.kill(store);
         world.run_for(2 * SECOND);
         world.start(store);
-        let (mut sent, mut slowest, mut heard) = (Map::default(), SECOND * 0, 0);
+        let (mut sent, mut slowest, mut heard) = (Map::default(), std::time::Duration::ZERO, 0);
         for second in 0..60 {
             if second < 20 {
                 let (call, _) = subscribe(&mut world, count + 20 * turn + second);

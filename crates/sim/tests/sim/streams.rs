@@ -85,6 +85,25 @@ fn however_late_a_message_comes_one_stream_neither_repeats_nor_misses_it() {
 }
 
 #[test]
+fn a_listener_without_a_cursor_outlives_what_would_end_a_stream_with_no_gap_or_repeat() {
+    let mut world = World::running(lossy(1, 5, 2));
+    let (writer, reader) = (world.relays()[0], world.relays()[1]);
+    let stream = world.command(reader, Command::Listen { topic: topic(0) });
+    assert!(matches!(world.wait(stream), Reply::Subscribed(Ok(_))));
+    let late = world.seal(writer, world.now(), &topic(0), b"late");
+    let mut sent = chat(&mut world, &[writer], 400);
+    sent.push(late.id());
+    world.command(writer, Command::Publish(late));
+    world.run_for(SECOND);
+    let cut = world.partition(&[reader], sim::Blocks::Both);
+    sent.extend(chat(&mut world, &[writer], 20));
+    world.heal(cut);
+    sent.extend(chat(&mut world, &[writer], 20));
+    let heard: Vec<_> = world.events(stream).iter().map(|it| it.message.key.id).collect();
+    assert_eq!(heard, sent);
+}
+
+#[test]
 fn a_slow_clock_does_not_end_a_stream() {
     let mut world = World::running(lossy(2, 5, 3));
     let relays = world.relays();
@@ -221,7 +240,9 @@ fn a_resumed_stream_reads_again_only_if_it_missed_something_after_its_backlog() 
         sent.extend(chat(&mut world, &[writer], 2));
         let heard: Vec<_> = world.events(stream).iter().map(|it| it.message.key.id).collect();
         let read_again = scans.count() > before + 1;
-        assert_eq!((Set::from_iter(heard), read_again), (Set::from_iter(sent), missed > 0));
+        // Those that were sent at one moment are in the order of their ids.
+        sent[..missed].sort();
+        assert_eq!((heard, read_again), (sent, missed > 0));
     }
 }
 

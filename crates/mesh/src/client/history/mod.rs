@@ -215,14 +215,14 @@ impl History {
         self.actions.push_back(Action::Ask { paging, read: Box::new(read), whom, deadline });
     }
 
-    /// `given` says whether a stream has had a message.
+    /// `given` says whether a stream has had a message, if it knows.
     pub fn handle_findings(
         &mut self,
         at: &Outlook,
         mut paging: Box<Paging>,
         findings: Vec<(NodeId, Finding)>,
         result: Result<(), Refusal>,
-        given: &dyn Fn(Call, Key) -> bool,
+        given: &dyn Fn(Call, Key) -> Option<bool>,
     ) {
         let bounds = paging.bounds();
         let merged = bounds.merge(findings.iter().filter(|_| paging.waiting.is_none()));
@@ -250,7 +250,7 @@ impl History {
         }
         let group = &at.directory.group(paging.topic.id().prefix()).keepers;
         let stream = paging.reader.stream();
-        let given = |key| stream.is_some_and(|call| given(call, key));
+        let given = |key| stream.and_then(|call| given(call, key));
         let sound = |id: &NodeId| findings.iter().any(|it| it.0 == *id) || !(at.doubts)(id);
         let keepers = || group.iter().copied().partition(sound);
         let has_page =

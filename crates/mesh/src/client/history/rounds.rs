@@ -87,7 +87,7 @@ impl Paging {
         group: (Vec<NodeId>, Vec<NodeId>),
         findings: &[(NodeId, Finding)],
         mut merged: Merged,
-        given: impl Fn(Key) -> bool,
+        given: impl Fn(Key) -> Option<bool>,
     ) -> Step {
         // Where every keeper was to send records, a bare key is a lie.
         merged.entries.retain(|entry| self.thrifty || self.listing.is_some() || entry.1.is_ok());
@@ -130,9 +130,11 @@ impl Paging {
 
         // A cursor's own key is that of a message already read, or of none. And a stream knows what
         // it has given, which saves asking the keepers.
-        let had = |key| key == passed || (key < passed && given(key));
+        let had = |key| key == passed || (key < passed && given(key) == Some(true));
         round.merged.entries.retain(|entry| !had(entry.0));
-        let late = Late::new(findings, group, |key| key <= through.min(passed) && !had(key));
+        let late = Late::new(findings, group, |key| {
+            key <= through.min(passed) && !had(key) && given(key).is_none()
+        });
         self.take_located(round, late, &[])
     }
 

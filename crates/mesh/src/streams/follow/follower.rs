@@ -205,7 +205,7 @@ impl Follower {
             }
         };
         let mut unheard = page.messages.iter().filter(|it| !tally.given().has(it.key));
-        if matches!(cause, Cause::Skip | Cause::Check)
+        if cause.is_doubt()
             && let Some(print) = unheard.next().map(|it| Print::of(it.key))
             && !sweep.holds(print)
         {

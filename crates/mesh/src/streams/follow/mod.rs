@@ -7,14 +7,13 @@ mod watch;
 
 use std::collections::VecDeque;
 
-use base::{Instant, Map, Refusal, Topic, TopicId};
+use base::{Instant, Key, Map, Refusal, Topic, TopicId};
 
 use self::follower::{Follower, Outcome, Stage};
 use self::sweep::{Cause, Turn};
 use self::tally::Opened;
 use self::watch::{Verdict, Watch, usual_interval};
 use super::billing::Parcel;
-use super::given::Given;
 use super::host::{Action, Cx, Reading, Way};
 use crate::api::{Call, DEADLINE, Reply};
 use crate::client::Answer;
@@ -93,8 +92,12 @@ impl Followers {
         self.all.len()
     }
 
-    pub fn given(&self, call: Call) -> Option<&Given> {
-        Some(self.all.get(&call)?.tally.as_ref()?.given())
+    pub fn has_given(&self, call: Call, key: Key) -> Option<bool> {
+        let follower = self.all.get(&call)?;
+        let has = follower.tally.as_ref()?.has(key)?;
+        // The keepers would go by the root's mark, and the root may be the one that skipped it.
+        let is_wary = matches!(&follower.stage, Stage::Sweeping(it) if it.cause.is_doubt());
+        (has || is_wary).then_some(has)
     }
 
     pub fn next_wish(&mut self) -> Option<Wish> {

@@ -24,6 +24,13 @@ pub enum Cause {
     Check,
 }
 
+impl Cause {
+    /// Whether its source may be withholding messages.
+    pub fn is_doubt(self) -> bool {
+        matches!(self, Self::Skip | Self::Check)
+    }
+}
+
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Turn {
     Queued {

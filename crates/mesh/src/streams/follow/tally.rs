@@ -83,6 +83,12 @@ impl Tally {
         self.given.judge(message) == Novelty::New || self.had.has(Print::of(message.key))
     }
 
+    /// Whether the user has had a message, or came after it. `None` if that may be forgotten.
+    pub fn has(&self, key: Key) -> Option<bool> {
+        let has = self.given.has(key) || self.had.has(Print::of(key));
+        (has || self.given.is_above_floors(key)).then_some(has)
+    }
+
     pub fn is_unsure(&self, message: &Message) -> bool {
         self.given.judge(message) == Novelty::Unsure
     }
