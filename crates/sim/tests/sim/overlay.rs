@@ -230,3 +230,19 @@ fn a_stranger_is_served_over_a_few_links_and_makes_the_rest_only_if_it_stays() {
     world.run_for(10 * SECOND);
     assert!(world.neighbours(stranger).len() >= 12 + 3);
 }
+
+#[test]
+fn stores_that_start_long_after_the_rest_are_linked_and_ready_in_seconds() {
+    let mut world = World::new(eight_cells(6));
+    let (late, early): (Vec<_>, Vec<_>) = world.nodes().partition(|node| node.index() % 10 == 9);
+    early.into_iter().for_each(|node| world.start(node));
+    world.run_for(100 * SECOND);
+    late.into_iter().for_each(|node| world.start(node));
+    world.settle(8 * SECOND).unwrap();
+    for node in world.relays() {
+        world.send(node, &topic(node.index()), b"hello");
+    }
+    world.run_for(SECOND);
+    let stored = |it: &&sim::Heard| matches!(it.reply, mesh::Reply::Published(Ok(_)));
+    assert_eq!(world.replies().iter().filter(stored).count(), 544);
+}
