@@ -34,3 +34,15 @@ replays the same. A real node uses the same set to check each shared link of a c
 **Still open.** Versions and bucket digests have 64 bits. A member who spends about 2³² signatures can
 make two of its own listings collide, so that nodes hold different ones without noticing, until
 something else in that bucket changes.
+
+## The result
+
+Gossip alone, simulated on a random graph with 54 links a node and no loss, from
+`cargo test --release -p ledgerpost-membership figures -- --ignored --nocapture`. CPU times are from
+one core of a shared 32-core machine.
+
+| case | result |
+|---|---|
+| one join reaches 6,000 nodes, at round trips of 40-80 ms | 0.46 s, 3.7 KB a node |
+| a new node pulls 6,000 stores, at round trips of 40 and 120 ms | 0.28 and 0.84 s, plus 0.96 s of CPU; 2.1 MB |
+| 1,000 stores join at once | 11.7 s, 440 KB and at most 32 snapshots a node |

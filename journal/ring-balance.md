@@ -57,3 +57,16 @@ powers, within 0.1. The keeper rule is unchanged.
 
 **Still open.** The choice needs a view of the ring: stores that all join blind get the random 4.5, and keep their
 places, since moving means copying their data.
+
+## The result
+
+Balance of 6,000 stores, worst of 3 seeds, from
+`cargo run --release -p ledgerpost-membership --example balance`:
+
+| founders | joining | fullest store against the mean, as a home | as any keeper | groups whose homes share one founder |
+|---|---|---|---|---|
+| 1 | in turn | 1.36 | 1.28 | 100% |
+| 3 | in turn | 1.37 | 1.81 | 0.6% |
+| 5 | in turn | 1.45 | 1.95 | 0.0% |
+| 20 | in turn | 1.36 | 1.45 | 0.0% |
+| 3 | all at once, knowing of no other | 4.87 | 4.54 | 11% |

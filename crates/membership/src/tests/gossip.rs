@@ -197,7 +197,7 @@ fn a_store_with_only_ipv6_is_not_listed_among_ipv4_ones() {
     }
 }
 
-/// Prints the figures in `docs/membership.md`.
+/// Prints the figures in `journal/directory-gossip.md`.
 #[test]
 #[ignore = "a measurement; run it with --release --nocapture"]
 fn figures() {

@@ -1,0 +1,48 @@
+# Two hops on many links, against three on few
+
+**Problem.** On one-core machines a publish's p99 was 682 ms, and the cost was packets. The grid of rows and columns kept a relay under 64 links,
+because each link cost keep-alives. It paid with a third hop, and with quotas, gap reports and a split at the origin that served only to stay under the caps.
+Once an idle link costs no packet, that trade is the wrong way round.
+
+**Options.**
+
+| | links of a relay, at 6,000 stores | verdict |
+|---|---|---|
+| three hops on a 16 x 16 grid | 58 | Measured below. Last at 3df86a0. |
+| one row, one entry a cell | 161 | Reasoned only. Every lost packet's hedge and every dead entry is a third hop, and a perfect matching needs the gap reports back. |
+| **one row, two entries a cell** | 224 | Chosen. Each node dials one and is dialed by about one, so no matching is needed. |
+| only stores are entries | 32 | Reasoned only. Links are computable and far fewer. But a relay would then serve nobody, so an honest one and a freeloader would look alike. |
+| one cell | 6,000 | Reasoned only. One hop, and it would win at 600 stores, but a store would hold 40,000 links. |
+
+**Measured** in the simulator, on the same seeds, at 3df86a0 and with this change alone. It has no CPU time, so latencies are floors.
+
+| | three hops | two hops |
+|---|---|---|
+| `harborline.toml` at 4,000 nodes, 30 s: publish p50, p99 | 130, 136 ms | 89, 92 ms |
+| delivery p99, history p99 | 211, 381 ms | 169, 290 ms |
+| hops; bytes for a publish; sends for a delivery | 2.65; 93 kB; 3.3 | 1.94; 81 kB; 3.0 |
+| neighbours of a relay, and of a store | 46, 181 | 77, 327 |
+| dials of a node at the start | 48 | 71 |
+| freeloaders' share of the last third of 60 s | 0 | **4.0%** |
+| `main.toml`, 30 s: publish p99; hops; bytes | 135 ms; 2.21; 31 kB | 93 ms; 1.84; 27 kB |
+| `harborline-churn.toml` at 4,000 nodes: acknowledged | 98.55% | 98.59% |
+| its delivery p99, before streams had a beat of their own | 2.0 s | **8.1 s** |
+
+On 100 real machines 0.66% of publishes took a third hop, while they were overloaded.
+
+**What it costs.** A freeloader collects an opening allowance from each link, about five requests, so more links feed it longer. And silence hides a dead source.
+
+**Cells.** A relay has `stores / cells` keepers and `2 x cells` entries, which is least at the root of half the stores. The count stays a power of two, so
+that growth splits cells and does not shuffle them. A store at a cell's edge simply takes both cells' nodes: the quota for foreign clients, which caused a third of the old fourth hops, is gone.
+
+**Even entries.** One store introduces for each pair of cells, and names the node that it has named least lately. A cursor into its list of links was the first idea, and skips
+newcomers whenever callers run ahead of them. At 4,000 nodes that start together, no relay has more than 86 neighbours for a mean of 77. Through one address it is 116 for 72, since the first to come are named most.
+
+**Gossip** told every link of each new directory. That would be 13 million packets for one join. Now a relay hears from the five keepers of its own position, and stores tell a few dozen of each other.
+
+**Strangers.** Each throwaway identity dialed 71 nodes. Three links were tried, and an honest stranger then had half its publishes refused: a second relay takes no work whose operator it cannot name.
+So it takes one store in each cell, without an introduction, which is 18 dials.
+
+**A cold start** was thought to be the price, and is not the larger part. One relay among 6,000 stores spent 1.43 s of CPU on the directory and 0.2 s on its 224 links. Signatures were 70% of the first.
+aws-lc verified no faster than dalek (48 against 41 µs). dalek's own batch check can accept what its single check refuses, which would let a member split the directory. So all
+membership signatures follow ZIP 215, where the two agree, and the directory takes 0.59 s. Both figures were taken beside other work.
