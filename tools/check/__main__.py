@@ -7,7 +7,8 @@ import time
 from contextlib import suppress
 from pathlib import Path
 
-from . import load, local
+from . import load, local, overload
+from .network import RECORD
 from .provision import ROLES, provision
 from .record import NOTES, Journal, Note, read_nodes, read_record
 from .report import report
@@ -50,7 +51,13 @@ def arguments() -> argparse.Namespace:
     command.add_argument("--faults", nargs="*", choices=local.FAULTS, help="only these, in this order")
     command.add_argument("--stores", type=int, default=local.STORES, help="the last may start only when it is to join")
     command.add_argument("--store", action="append", default=[], metavar="LINE", help="for each store's [store] table")
+    command.add_argument("--from", dest="old", type=Path, metavar="BINARY", help="start on this release, and upgrade")
     add_load(command)
+
+    command = commands.add_parser("overload", help="overload one store on this machine, and see whom it serves")
+    command.add_argument("out", type=Path)
+    command.add_argument("--binary", type=Path, default=BINARY)
+    command.add_argument("--seed", type=int, default=1)
 
     command = commands.add_parser("note", help="add a fault to the record, on the machine that records")
     command.add_argument("record", type=Path)
@@ -76,9 +83,11 @@ def main() -> int:
             with load.running(read_nodes(args.nodes), args.record, args.rate, args.seed), suppress(KeyboardInterrupt):
                 time.sleep(args.seconds)
         case "local":
-            network = local.Network(args.binary, args.out, args.seed, args.stores, args.store)
+            network = local.prepare(args.binary, args.old, args.out, args.seed, args.stores, args.store)
             disks = local.run(network, args.faults, args.rate, args.seed)
-            return 0 if report(read_record(args.out / "cluster.json", args.out / local.RECORD, disks), True) else 1
+            return 0 if report(read_record(args.out / "cluster.json", args.out / RECORD, disks), True) else 1
+        case "overload":
+            return 0 if overload.run(args.binary, args.out, args.seed) else 1
         case "note":
             Journal(args.record).add(Note(time.time(), args.kind, args.node))
         case "judge":

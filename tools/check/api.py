@@ -40,7 +40,8 @@ def acknowledge(publish: Publish, body: dict[str, Any]) -> None:
 
 def fill(page: Page, body: dict[str, Any]) -> None:
     page.messages = [message(page.topic, each) for each in body["messages"]]
-    page.complete = body["complete"]
+    page.complete, page.expired = body["complete"], body.get("expired", False)
+    page.unverified = sum(not each.get("verified") for each in body["messages"])
     page.last = not body["more"] if page.forwards else body["older"] is None
 
 
@@ -77,14 +78,14 @@ class Connection:
 
 
 def events(response: HTTPResponse) -> Iterator[dict[str, str]]:
-    """The fields of each whole server-sent event, until the stream ends or breaks. A comment has none."""
+    """The fields of each whole server-sent event, until the stream ends or breaks. A comment's name is empty."""
     fields: dict[str, str] = {}
     try:
         for line in response:
             if line == b"\n":
                 yield fields
                 fields = {}
-            elif line.endswith(b"\n") and not line.startswith(b":"):
+            elif line.endswith(b"\n"):
                 name, _, value = line[:-1].decode().partition(":")
                 fields[name] = value.removeprefix(" ")
     except BROKEN:

@@ -4,13 +4,16 @@ from collections import Counter
 from collections.abc import Iterator
 
 from .ledgers import OVERSHOOT, accounts
-from .record import Call, Page, Publish, Record
+from .messages import COPIES
+from .record import STORE_BYTES, Call, Page, Publish, Record
 
 OPENING_LIMIT = 64_000
 BASE_LIMIT = 2_000
 MOST_SHARE = 0.05
 # It serves what it is asked, so only the gift bounds it.
 UNBOUNDED = "minimal_server"
+# They serve and sign, so it is not a link's account that stops them.
+SERVERS = (UNBOUNDED, "taker")
 
 
 def cheats_are_refused(record: Record) -> Iterator[str]:
@@ -21,7 +24,7 @@ def cheats_are_refused(record: Record) -> Iterator[str]:
         refused = (node.name, "over_quota") in told and node.id in counted
         if node.adversary == "sybil":
             refused = (node.name, "over_quota") in told or (node.name, "throttled") in told
-        if node.adversary not in (None, UNBOUNDED) and not refused:
+        if node.adversary not in (None, *SERVERS) and not refused:
             yield f"{node.name}, a {node.adversary}, was never told that it is over its quota"
 
 
@@ -29,12 +32,28 @@ def cheats_get_one_allowance(record: Record) -> Iterator[str]:
     """Counts all that a link ever gave, forgiven or not, less what came back."""
     kinds = {node.id: node.adversary for node in record.nodes.values()}
     for node, poll, account in accounts(record):
-        if (kind := kinds.get(account["id"], "sybil")) in (None, UNBOUNDED):
+        if (kind := kinds.get(account["id"], "sybil")) in (None, *SERVERS):
             continue
         owed = account["checkpoint"]["owed"] if account["checkpoint"] else {}
         taken = owed.get(account["id"], 0) + account["unsigned"] - owed.get(node.id, 0)
         if taken > (BASE_LIMIT if kind == "sybil" else OPENING_LIMIT) + OVERSHOOT:
             yield f"by {poll.start:.1f}, {node.name} had given {taken} units to a {kind}"
+
+
+def takers_are_stopped(record: Record) -> Iterator[str]:
+    """One gets at most a twentieth of any store's disk, and is told so if it asks for more."""
+    stores = sum("store" in node.roles for node in record.nodes.values())
+    for taker in (node.name for node in record.nodes.values() if node.adversary == "taker"):
+        publishes = [publish for publish in record.all(Publish) if publish.node == taker]
+        held: Counter[str] = Counter()
+        for publish in publishes:
+            held.update(dict.fromkeys(publish.copies, publish.size))
+        for store, size in held.items():
+            if size > MOST_SHARE * STORE_BYTES:
+                yield f"{taker} has {size} bytes on {store[:8]}"
+        asked = COPIES * sum(publish.size for publish in publishes)
+        if asked > MOST_SHARE * STORE_BYTES * stores and all(it.error != "over_quota" for it in publishes):
+            yield f"{taker} asked for {asked} bytes of disk, and was never told that it is over its quota"
 
 
 def lies_earn_nothing(record: Record) -> Iterator[str]:
@@ -45,7 +64,11 @@ def lies_earn_nothing(record: Record) -> Iterator[str]:
 
 
 def shares(record: Record) -> dict[str, dict[str, float]]:
-    """Each kind of adversary's share of each kind of work, in the last third of the load."""
+    """Each kind of adversary's share of each kind of work, in the last third of the load.
+
+    A taker counts from when its allowance is spent.
+    """
+    spent = {it.node: it.end for it in reversed(record.all(Publish)) if it.error == "over_quota"}
     starts = [publish.start for publish in record.all(Publish)] or [0.0]
     begin, end = (min(starts) + 2 * max(starts)) / 3, max(starts)
     served: dict[str, list[tuple[Call, int]]] = {
@@ -56,8 +79,9 @@ def shares(record: Record) -> dict[str, dict[str, float]]:
     for work, calls in served.items():
         counts: Counter[str | None] = Counter()
         for call, count in calls:
-            if begin <= call.start <= end:
-                counts[record.nodes[call.node].adversary] += count
+            kind = record.nodes[call.node].adversary
+            if begin <= call.start <= end and (kind != "taker" or call.start > spent.get(call.node, end)):
+                counts[kind] += count
         found[work] = {kind: count / counts.total() for kind, count in counts.items() if kind}
     return found
 
@@ -68,4 +92,4 @@ def cheats_get_little(record: Record) -> Iterator[str]:
             yield f"adversaries got {share:.1%} of the last third's {work}"
 
 
-CHECKS = [cheats_are_refused, cheats_get_one_allowance, lies_earn_nothing, cheats_get_little]
+CHECKS = [cheats_are_refused, cheats_get_one_allowance, takers_are_stopped, lies_earn_nothing, cheats_get_little]

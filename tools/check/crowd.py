@@ -8,6 +8,11 @@ from .record import Journal, Node
 
 PAUSE = 0.25
 LARGEST = 65_536
+HOARD = 20
+
+
+def largest(number: int) -> bytes:
+    return f"{number}\n".encode().ljust(LARGEST, b"\xff")
 
 
 class Crowd:
@@ -18,6 +23,8 @@ class Crowd:
     ) -> None:
         self.honest = [node for node in nodes if node.honest]
         self.topics, self.journal = topics, journal
+        self.hoard = [f"{topic} taken" for topic in topics[:HOARD]]
+        """The topics that takers fill."""
         self.weights = list(itertools.accumulate(1 / rank for rank in range(1, len(topics) + 1)))
         self.random = random.Random(seed * count + index)
         self.numbers = itertools.count(index + count, count)
@@ -29,7 +36,7 @@ class Crowd:
     def payload(self, number: int) -> bytes:
         """A quarter are not text, and a few are as large as allowed."""
         if self.random.random() < 0.0005:
-            return f"{number}\n".encode().ljust(LARGEST, b"\xff")
+            return largest(number)
         size = min(int(self.random.lognormvariate(5.0, 1.2)), 32_000)
         filler = self.random.randbytes(size)
         return f"{number}\n".encode() + (filler if size % 4 == 0 else filler.hex().encode())

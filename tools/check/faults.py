@@ -26,13 +26,8 @@ def outages(record: Record, node: str) -> list[tuple[float, float]]:
 
 def hindrances(record: Record, node: str) -> list[tuple[float, float]]:
     """When the node could not be expected to talk or to sign."""
-    spans = outages(record, node)
-    for note in record.notes:
-        if note.kind == "cut" or (note.kind, note.node) == ("full", node):
-            ends = ("heal", "") if note.kind == "cut" else ("freed", node)
-            later = (end.at for end in record.notes if (end.kind, end.node) == ends and end.at > note.at)
-            spans.append((note.at, min(later, default=math.inf)))
-    return spans
+    own = record.spans("full", "freed", node) + record.spans("twin", "single", node)
+    return outages(record, node) + record.spans("cut", "heal") + own
 
 
 def calm(record: Record) -> Callable[[Call], bool]:
@@ -47,6 +42,7 @@ def calm(record: Record) -> Callable[[Call], bool]:
         for start, end in own
     }
     troubles |= {(note.at, note.at + RECOVERY) for note in record.notes}
+    troubles |= {(start, end + RECOVERY) for start, end in record.spans("wild", "tame")}
     avoided = {node: [*troubles, *own] for node, own in spans.items()}
     return lambda call: call.node in avoided and not overlaps(call, avoided[call.node])
 

@@ -10,7 +10,7 @@ from urllib.parse import urlencode
 
 from . import api
 from .crowd import LARGEST, PAUSE, Crowd
-from .record import Delivery, Health, Mistake, Node, Page, Peers, Publish, Subscribe
+from .record import Delivery, Health, Mistake, Node, Notice, Page, Peers, Publish, Subscribe
 
 POLL = 0.5
 # Well within the 10 minutes for which a key is remembered.
@@ -89,28 +89,33 @@ def read_all(crowd: Crowd, topic: str) -> None:
             return
 
 
-def subscribe(crowd: Crowd, topic: str) -> None:
-    """Resumes through any node when the stream breaks, and now and then for no reason."""
+def subscribe(crowd: Crowd, topic: str, nodes: list[Node]) -> None:
+    """Resumes through any of `nodes` when the stream breaks, and now and then for no reason."""
     reader = next(crowd.numbers)
     resume: dict[str, str] = {}
     if crowd.random.random() < 0.5:
         # A page's cursor starts a stream too, so the page is recorded as this reader's first stream.
-        call, body = connection(crowd.random.choice(crowd.honest)).call(api.topic_path(topic, "messages?limit=1"))
+        call, body = connection(crowd.random.choice(nodes)).call(api.topic_path(topic, "messages?limit=1"))
         crowd.journal.add(Subscribe(**vars(call), topic=topic, reader=reader))
+        crowd.journal.add(Notice(reader, call.end, "ended"))
         resume = {"Last-Event-ID": body["newer"]} if body else {}
     while not crowd.stop_reading.wait(PAUSE):
-        stream = api.Connection(crowd.random.choice(crowd.honest))
+        stream = api.Connection(crowd.random.choice(nodes))
         call, response = stream.call(api.topic_path(topic, "events"), headers=resume)
         crowd.journal.add(Subscribe(**vars(call), topic=topic, reader=reader))
         leave_at = time.time() + crowd.stay()
         for event in api.events(response) if response else ():
             if "data" in event:
                 crowd.journal.add(Delivery(reader, time.time(), api.message(topic, json.loads(event["data"]))))
+            if event.get("", "").startswith("{"):
+                said = json.loads(event[""])
+                crowd.journal.add(Notice(reader, time.time(), said.get("notice", "ended"), said.get("error", "")))
             if "id" in event:
                 resume = {"Last-Event-ID": event["id"]}
             if crowd.stop_reading.is_set() or time.time() > leave_at:
                 break
         stream.http.close()
+        crowd.journal.add(Notice(reader, time.time(), "ended"))
 
 
 def blunder(crowd: Crowd) -> None:

@@ -27,6 +27,8 @@ SYBILS_AT_ONCE = 8
 HTTP_SHARE = 0.15
 PAGE_SHARE = 0.1
 ADVERSARY_SHARE = 0.1
+# These also listen to the busiest topic, so their streams meet their limits.
+LISTENERS = ("freeloader", "non_signer")
 # For late deliveries and last checkpoints, once the load has stopped.
 SETTLE = 15.0
 
@@ -37,7 +39,8 @@ def writers(crowd: Crowd, node: Node, rate: float) -> list[Client]:
     if not node.honest:
         count = SYBILS_AT_ONCE if node.adversary == "sybil" else 1
         each = ADVERSARY_SHARE * rate / count
-        return [Pipeline(crowd, node, each, each).run for _ in range(count)]
+        pages = 0 if node.adversary == "taker" else each
+        return [Pipeline(crowd, node, each, pages).run for _ in range(count)]
     own = rate / len(crowd.honest)
     waiting: list[Client] = [partial(http_users.write, crowd, node, HTTP_SHARE * own / WRITERS_A_NODE)]
     return [*waiting * WRITERS_A_NODE, Pipeline(crowd, node, (1 - HTTP_SHARE) * own, PAGE_SHARE * own).run]
@@ -48,7 +51,7 @@ def readers(crowd: Crowd, topics: list[str]) -> list[Client]:
         partial(http_users.browse, crowd),
         partial(http_users.blunder, crowd),
         Subscriber(crowd, topics).run,
-        *(partial(http_users.subscribe, crowd, topic) for topic in topics[: STREAMED // PROCESSES]),
+        *(partial(http_users.subscribe, crowd, topic, crowd.honest) for topic in topics[: STREAMED // PROCESSES]),
         *(partial(http_users.follow, crowd, topic) for topic in topics[: FOLLOWED // PROCESSES]),
     ]
 
@@ -61,6 +64,8 @@ def play(crowd: Crowd, nodes: list[Node], topics: list[str], rate: float, ended:
         try:
             reading = [pool.submit(reader) for reader in (readers(crowd, topics) if topics else [])]
             reading += [pool.submit(http_users.watch, crowd, node) for node in nodes]
+            limited = [node for node in nodes if node.adversary in LISTENERS]
+            reading += [pool.submit(http_users.subscribe, crowd, crowd.topics[0], [node]) for node in limited]
             writing = [pool.submit(writer) for node in nodes for writer in writers(crowd, node, rate)]
             ended.wait()
             crowd.stop_writing.set()
@@ -70,6 +75,8 @@ def play(crowd: Crowd, nodes: list[Node], topics: list[str], rate: float, ended:
             time.sleep(SETTLE)
             with ThreadPoolExecutor(4) as few:
                 list(few.map(partial(http_users.read_all, crowd), topics))
+                if any(node.adversary == "taker" for node in nodes):
+                    list(few.map(partial(http_users.read_all, crowd), crowd.hoard))
             together.wait()
             crowd.stop_reading.set()
             time.sleep(SETTLE)

@@ -6,7 +6,7 @@ from collections import Counter, defaultdict
 from collections.abc import Callable, Iterator
 from itertools import accumulate
 
-from .record import Call, Delivery, Message, Page, Publish, Record, Subscribe
+from .record import Call, Delivery, Message, Notice, Page, Publish, Record, Subscribe
 
 COPIES = 3
 
@@ -42,6 +42,24 @@ def messages_are_unaltered(record: Record) -> Iterator[str]:
             yield f"{message.id} was served with another time than its stamp"
 
 
+def messages_are_verified(record: Record) -> Iterator[str]:
+    """Only those of release 0.1.0 are not signed."""
+    if not any(note.kind == "upgrade" for note in record.notes):
+        for page in record.all(Page):
+            if page.unverified:
+                yield f"a page from {page.node} at {page.start:.1f} had {page.unverified} unverified messages"
+
+
+def nothing_is_said_to_have_expired(record: Record) -> Iterator[str]:
+    """No run lasts 30 days, whatever the clocks and one store's config say."""
+    for page in record.all(Page):
+        if page.expired:
+            yield f"a page of {page.topic} from {page.node} at {page.start:.1f} said so"
+    for notice in record.all(Notice):
+        if notice.kind == "expired":
+            yield f"the stream of reader {notice.reader} said so at {notice.at:.1f}"
+
+
 def a_retry_is_the_same_message(record: Record) -> Iterator[str]:
     versions = defaultdict(list)
     for message in served(record):
@@ -49,9 +67,9 @@ def a_retry_is_the_same_message(record: Record) -> Iterator[str]:
     for fingerprint, attempts in record.attempts.items():
         first, last = attempts[0], attempts[-1]
         # A key is on the disk of the node that took the publish. A stamp needs no disk.
-        if len(versions[fingerprint]) > 1 and (
-            first.stamp or not record.noted("disk", first.node, first.start, last.end)
-        ):
+        lost_its_key = not first.stamp and record.noted("disk", first.node, first.start, last.end)
+        upgraded = record.noted("upgrade", first.node, first.start, last.end)
+        if len(versions[fingerprint]) > 1 and not (lost_its_key or upgraded):
             yield f"one publish through {first.node} at {first.start:.1f} became {versions[fingerprint]}"
 
 
@@ -141,7 +159,7 @@ def arrivals(record: Record) -> Iterator[tuple[Subscribe, Message, float, float 
     """Each delivery that was owed: its reader's first stream, the message, its acknowledgement and its arrival."""
     first: dict[int, Subscribe] = {}
     for stream in record.all(Subscribe):
-        if stream.status == 200:
+        if stream.status == 200 and record.nodes[stream.node].honest:
             first.setdefault(stream.reader, stream)
     arrived = {(delivery.reader, delivery.message): delivery.at for delivery in reversed(record.all(Delivery))}
     for stream in first.values():
@@ -187,6 +205,8 @@ CHECKS = [
     three_stores_acknowledge,
     three_disks_hold,
     messages_are_unaltered,
+    messages_are_verified,
+    nothing_is_said_to_have_expired,
     a_retry_is_the_same_message,
     writers_keep_their_order,
     pages_are_well_formed,

@@ -5,7 +5,7 @@ import re
 import subprocess
 from pathlib import Path
 
-from .record import ADVERSARIES
+from .record import ADVERSARIES, STORE_BYTES
 
 ROLES = {"store": ["relay", "store"], "relay": ["relay"], **{kind: [kind] for kind in ADVERSARIES}}
 FOUNDERS = 3
@@ -26,13 +26,14 @@ def provision(binary: Path, out: Path, hosts: list[tuple[str, str]], port: int, 
         home = out / name
         run("invite", name, "--from", f"founder-{index % FOUNDERS + 1}.json")
         api = address if host.startswith("127.") else f"0.0.0.0:{port + index}"
-        store = ["--store", "2GB"] if role == "store" else []
+        store = ["--store", f"{STORE_BYTES // 10**9}GB"] if role == "store" else []
         said = run("join", f"{name}.json", f"--config={name}/node.toml", f"--address={address}", f"--api={api}", *store)
         [identity] = re.findall("[0-9a-f]{64}", said)
         if cells:
             config = home / "node.toml"
             config.write_text(f"cells = {cells}\n{config.read_text()}")
-        if role in ADVERSARIES:
+        # A taker runs the stock program.
+        if role in ADVERSARIES and role != "taker":
             (home / "adversary.json").write_text(json.dumps(role))
         token = (home / "admin.token").read_text().strip()
         nodes.append({"name": name, "id": identity, "roles": ROLES[role], "api": f"http://{address}", "token": token})

@@ -5,6 +5,7 @@ All times are seconds on the clock of the one machine that records.
 
 import gc
 import json
+import math
 from collections import defaultdict
 from collections.abc import Iterable
 from dataclasses import dataclass, field
@@ -12,7 +13,10 @@ from pathlib import Path
 from typing import Any, NamedTuple, TypeVar, get_args
 
 NO_ANSWER = 0
-ADVERSARIES = ("freeloader", "liar", "non_signer", "minimal_server", "sybil")
+ADVERSARIES = ("freeloader", "liar", "non_signer", "minimal_server", "taker", "sybil")
+# A second process with a store's key. Its users are owed right answers, but no service.
+TWIN = "twin"
+STORE_BYTES = 2_000_000_000
 
 
 @dataclass
@@ -29,7 +33,7 @@ class Node:
 
     @property
     def honest(self) -> bool:
-        return self.adversary is None
+        return self.adversary is None and TWIN not in self.roles
 
 
 class Message(NamedTuple):
@@ -64,6 +68,7 @@ class Publish(Call):
     copies: list[str] = field(default_factory=list)
     stamp: int | None = None
     """The time that the client chose for it, if any."""
+    size: int = 0
 
 
 @dataclass(kw_only=True)
@@ -80,6 +85,8 @@ class Page(Call):
     partial: bool = False
     """The reader would take a page that is not complete."""
     complete: bool = True
+    expired: bool = False
+    unverified: int = 0
 
 
 @dataclass(kw_only=True)
@@ -105,6 +112,16 @@ class Delivery:
     reader: int
     at: float
     message: Message
+
+
+@dataclass
+class Notice:
+    """What that stream said beside messages: `interrupted`, `live` or `expired`. Its last is `ended`, by either side."""
+
+    reader: int
+    at: float
+    kind: str
+    error: str = ""
 
 
 @dataclass(kw_only=True)
@@ -139,9 +156,16 @@ NOTES = {
     "freed": "this node's disk has room again",
     "leave": "this store is about to leave",
     "clock": "this node's clock is about to be set",
+    "wild": "this node's clock is about to be more than 15 minutes off",
+    "tame": "this node's clock is no longer that far off",
+    "twin": "a second process is about to run with this store's key",
+    "single": "that process has stopped",
+    "upgrade": "this stopped node's program was replaced by a later release",
+    "overload": "this store is about to be asked for more than it can serve",
+    "relief": "that load has ended",
 }
 
-Event = Publish | Page | Subscribe | Mistake | Delivery | Peers | Health | Note
+Event = Publish | Page | Subscribe | Mistake | Delivery | Notice | Peers | Health | Note
 KINDS = {kind.__name__: kind for kind in get_args(Event)}
 E = TypeVar("E")
 
@@ -201,6 +225,15 @@ class Record:
 
     def noted(self, kind: str, node: str, start: float, end: float) -> int:
         return sum(note.kind == kind and note.node == node and start <= note.at <= end for note in self.notes)
+
+    def spans(self, begins: str, ends: str, node: str | None = None) -> list[tuple[float, float]]:
+        """From each note of one kind, on `node` or on any, to that node's next of the other."""
+        spans = []
+        for note in self.notes:
+            if note.kind == begins and node in (None, note.node):
+                later = (it.at for it in self.notes if (it.kind, it.node) == (ends, note.node) and it.at > note.at)
+                spans.append((note.at, min(later, default=math.inf)))
+        return spans
 
 
 def read_record(nodes: Path, record: Path, disks: list[Path]) -> Record:

@@ -3,11 +3,11 @@
 from collections import Counter, defaultdict
 from collections.abc import Sequence
 
-from . import answers, cheats, ledgers, messages
+from . import answers, cheats, ledgers, messages, silence
 from .faults import calm, outages
-from .record import NO_ANSWER, Call, Delivery, Page, Peers, Publish, Record, Subscribe
+from .record import NO_ANSWER, Call, Delivery, Notice, Page, Peers, Publish, Record, Subscribe
 
-CHECKS = [*messages.CHECKS, *ledgers.CHECKS, *cheats.CHECKS, *answers.CHECKS]
+CHECKS = [*messages.CHECKS, *ledgers.CHECKS, *cheats.CHECKS, *silence.CHECKS, *answers.CHECKS]
 EXAMPLES = 5
 SLICE = 5
 
@@ -53,9 +53,9 @@ def print_figures(record: Record) -> None:
         print(f"{kind.__name__} in calm times: {outcomes(calls)}")
     for node in record.nodes.values():
         if not node.honest:
-            print(
-                f"{node.adversary} {node.name}:", outcomes([it for it in record.all(Publish) if it.node == node.name])
-            )
+            for kind in (Publish, Page, Subscribe):
+                if calls := [it for it in record.all(Call) if isinstance(it, kind) and it.node == node.name]:
+                    print(f"{node.roles[0]} {node.name}, {kind.__name__}: {outcomes(calls)}")
     for work, shares in cheats.shares(record).items():
         print(f"shares of the last third's {work}:", *(f"{kind} {share:.2%}" for kind, share in shares.items()))
     print("outages:", {node: len(outages(record, node)) for node in record.nodes})
@@ -66,6 +66,7 @@ def print_figures(record: Record) -> None:
     print(f"deliveries: {len(delays)}, after the acknowledgement by {spread(delays)}")
     live = list(messages.live_delays(record, is_calm))
     print(f"live deliveries in calm times: {len(live)}, after the sending by {spread(live)}")
+    print("notices:", dict(Counter(f"{it.kind} {it.error}".strip() for it in record.all(Notice))))
     print("repeated by streams:", len(deliveries) - len(set(deliveries)))
     read = [(page.reader, message) for page in record.all(Page) if page.forwards for message in page.messages]
     print(f"repeated by forward cursors: {len(read) - len(set(read))} of {len(read)}")
@@ -86,7 +87,10 @@ def report(record: Record, timeline: bool) -> bool:
     if timeline:
         print_timeline(record)
     print_figures(record)
-    found = violations(record)
+    return print_verdicts(violations(record))
+
+
+def print_verdicts(found: dict[str, list[str]]) -> bool:
     for name, lines in found.items():
         print(f"{f'FAILED {len(lines)}' if lines else 'ok':12} {name.replace('_', ' ')}")
         for line in lines[:EXAMPLES]:

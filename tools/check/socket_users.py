@@ -9,8 +9,8 @@ from dataclasses import replace
 from typing import Any
 
 from . import api
-from .crowd import PAUSE, Crowd
-from .record import NO_ANSWER, Call, Delivery, Node, Page, Publish, Subscribe
+from .crowd import PAUSE, Crowd, largest
+from .record import NO_ANSWER, Call, Delivery, Node, Notice, Page, Publish, Subscribe
 from .websocket import WebSocket
 
 STATUS = {"invalid": 400, "throttled": 429, "over_quota": 429, "overloaded": 503, "unavailable": 503}
@@ -51,7 +51,7 @@ class Session:
         for answer in self.socket.receive(wait):
             if answer["type"] == "hello":
                 self.origin, self.offset = answer["node"], answer["now"] - int(time.time() * 1e6)
-            if call := self.waiting.pop(answer["tag"], None):
+            if call := None if answer["type"] == "notice" else self.waiting.pop(answer["tag"], None):
                 self.finish(call, answer)
             answers.append((call, answer))
         if self.waiting and time.time() - next(iter(self.waiting.values())).start > api.TIMEOUT:
@@ -128,15 +128,16 @@ class Pipeline:
 
     def publish(self, session: Session) -> None:
         crowd = self.crowd
-        topic, number = crowd.topic(), next(crowd.numbers)
-        payload = crowd.payload(number)
+        number = next(crowd.numbers)
+        takes = self.node.adversary == "taker"
+        topic = crowd.random.choice(crowd.hoard) if takes else crowd.topic()
+        payload = largest(number) if takes else crowd.payload(number)
         stamp = session.clock() - int(1e6 * crowd.random.uniform(0, BACKDATED) if crowd.random.random() < 0.01 else 0)
         mark = api.fingerprint(topic, session.origin, payload)
         body = base64.b64encode(payload).decode()
         self.requests[mark] = {"type": "publish", "base64": body, "stamp": {"sent_at": stamp, "salt": number % 2**32}}
-        session.send(
-            Publish(**session.call(), topic=topic, writer=number, fingerprint=mark, stamp=stamp), self.requests[mark]
-        )
+        call = Publish(**session.call(), topic=topic, writer=number, fingerprint=mark, stamp=stamp, size=len(payload))
+        session.send(call, self.requests[mark])
 
     def consider(self, call: Call | None) -> None:
         """Honest users try half of their failures again, and a few of their successes."""
@@ -167,6 +168,8 @@ class Subscriber:
             if session := connect(self.crowd, self.crowd.random.choice(self.crowd.honest)):
                 with closing(session), suppress(*api.BROKEN):
                     self.listen(session, time.time() + self.crowd.stay())
+                for reader in self.readers.values():
+                    self.crowd.journal.add(Notice(reader, time.time(), "ended"))
 
     def listen(self, session: Session, until: float) -> None:
         due = deque((0.0, topic) for topic in self.readers)
@@ -182,6 +185,9 @@ class Subscriber:
                 topic = topics[answer["tag"]]
                 if answer["type"] == "error":
                     due.append((time.time() + PAUSE, topic))
+                if answer["type"] in ("error", "notice"):
+                    said = answer.get("notice", "ended"), answer.get("error", "")
+                    self.crowd.journal.add(Notice(self.readers[topic], time.time(), *said))
                     continue
                 self.cursors[topic] = answer["cursor"]
                 if answer["type"] == "event":

@@ -3,11 +3,12 @@
 import struct
 import tempfile
 import unittest
+from contextlib import redirect_stdout
 from dataclasses import replace
 from pathlib import Path
 from typing import Any
 
-from . import ed25519, ledgers
+from . import ed25519, ledgers, overload, silence
 from .record import (
     Delivery,
     Event,
@@ -17,6 +18,7 @@ from .record import (
     Mistake,
     Node,
     Note,
+    Notice,
     Page,
     Peers,
     Publish,
@@ -133,6 +135,56 @@ class Checks(unittest.TestCase):
     def test_a_stamp_that_is_not_kept(self) -> None:
         self.publishes[1].stamp = 7
         self.expect("messages_are_unaltered")
+
+    def test_an_unverified_message_passes_only_after_an_upgrade(self) -> None:
+        self.backwards[0].unverified = 1
+        self.expect("messages_are_verified")
+        self.more.append(Note(3, "upgrade", "a"))
+        self.expect()
+
+    def test_a_page_or_stream_that_claims_expiry(self) -> None:
+        self.forwards[1].expired = True
+        self.expect("nothing_is_said_to_have_expired")
+        self.forwards[1].expired = False
+        self.more.append(Notice(0, 4, "expired"))
+        self.expect("nothing_is_said_to_have_expired")
+
+    def test_a_taker_that_gets_too_much_or_is_never_told(self) -> None:
+        refusal = self.adversary("taker")
+        refusal.size = 200_000_000
+        self.expect()
+        refusal.error = "throttled"
+        self.expect("takers_are_stopped")
+        refusal.error, refusal.copies = "over_quota", [LOW]
+        self.expect("takers_are_stopped")
+
+    def test_a_freeloaders_stream_that_is_never_told(self) -> None:
+        self.adversary("freeloader")
+        self.more.append(Subscribe("f", 0, 0.1, 200, topic="t", reader=7))
+        self.expect("a_freeloaders_stream_ends_over_quota")
+        self.more.append(Notice(7, 5, "ended", "over_quota"))
+        self.expect()
+
+    def test_a_stream_that_goes_quiet(self) -> None:
+        def silent(count: int, *said: Event) -> bool:
+            publishes = [publish("a", 1 + n / 100, Message(n, f"id{n}", f"mark{n}")) for n in range(count)]
+            events: list[Event] = [self.stream, *publishes, *said, Notice(0, 8, "ended")]
+            return any(silence.streams_are_never_silent(Record(self.nodes, events)))
+
+        self.assertEqual([silent(500), silent(501)], [False, True])
+        self.assertFalse(silent(600, Notice(0, 1.5, "interrupted")))
+        self.assertTrue(silent(600, Notice(0, 1.2, "interrupted"), Notice(0, 1.5, "live")))
+        self.assertFalse(silent(600, Delivery(0, 4, FIRST)))
+
+    def test_a_creditor_that_is_refused_or_a_store_that_has_room(self) -> None:
+        def fails(creditor: int, other: int) -> bool:
+            poll = Peers("a", 0, 0.1, 200, peers=[{**account(HIGH), "standing": "in_credit"}])
+            calls = [replace(publish("b", 2, FIRST), status=creditor), replace(publish("c", 2, SECOND), status=other)]
+            events: list[Event] = [poll, Note(1, "overload", "a"), *calls, Note(3, "relief", "a")]
+            with redirect_stdout(None):
+                return any(overload.creditors_come_first(Record(self.nodes, events)))
+
+        self.assertEqual([fails(201, 503), fails(503, 503), fails(201, 201)], [False, True, True])
 
     def test_a_retry_with_another_id(self) -> None:
         self.more += [replace(self.publishes[0], start=4, end=4.1), Delivery(0, 5, FIRST._replace(id="other"))]

@@ -21,9 +21,8 @@ class WebSocket:
         http = api.Connection(node).http
         key = base64.b64encode(secrets.token_bytes(16)).decode()
         upgrade = {"Connection": "Upgrade", "Upgrade": "websocket", "Sec-WebSocket-Version": "13"}
-        http.request(
-            "GET", "/v1/ws", headers={"Authorization": f"Bearer {node.token}", "Sec-WebSocket-Key": key, **upgrade}
-        )
+        headers = {"Authorization": f"Bearer {node.token}", "Sec-WebSocket-Key": key, **upgrade}
+        http.request("GET", "/v1/ws?notices=true", headers=headers)
         self.socket, self.unsent, self.buffer, self.heard = http.sock, bytearray(), bytearray(), time.time()
         while b"\r\n\r\n" not in self.buffer:
             self.read()
