@@ -16,7 +16,7 @@ const STRAINED_SILENCE: Duration = Duration::from_secs(8);
 /// How long the longest wait for the CPU is remembered.
 const LAG_LASTS: Duration = Duration::from_millis(500);
 /// No one peer's lateness counts for more.
-const LATEST: Duration = Duration::from_millis(300);
+const LATEST: Duration = Duration::from_secs(1);
 /// A queue stands, and halves the share of second copies, once so many packets in a row have met it
 /// for so long. Another halving waits until the last can have shown.
 const QUEUE: Duration = Duration::from_millis(6);
@@ -124,6 +124,12 @@ impl Lateness {
     /// What to allow a round trip beyond its link's shortest.
     pub fn margin(&self) -> Duration {
         self.excess.bound()
+    }
+
+    /// What to allow a peer beyond its usual time to answer. Were its acknowledgement to leave
+    /// before the answer, both would need packets of their own just when those are dearest.
+    pub fn slowness(&self) -> Duration {
+        3 * self.excess.mean
     }
 
     pub fn usual_trip(&self) -> Duration {

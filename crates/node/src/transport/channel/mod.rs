@@ -239,7 +239,8 @@ impl Channel {
             needs.copy = needs.copy && may_copy && node.grant_copy();
             match needs.request {
                 _ if pressed => Timing::Within(Delay::default()),
-                true => Timing::WithAnswer(needs.ack_within),
+                true if needs.ack_within == Delay::default() => Timing::Within(needs.ack_within),
+                true => Timing::WithAnswer((node.slowness() + needs.ack_within.into()).into()),
                 false if unasked => Timing::Never,
                 false => Timing::Within(needs.ack_within),
             }

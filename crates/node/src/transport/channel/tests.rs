@@ -27,6 +27,7 @@ struct Pair {
     packets: usize,
     /// Whether the packet of this number, counted from one, is lost.
     loses: Box<dyn FnMut(usize) -> bool>,
+    one_way: Duration,
     jitter_us: u64,
     /// Bytes a second and bytes of queue, for what the first end sends.
     line: Option<(base::Bucket, base::Rate)>,
@@ -60,6 +61,7 @@ impl Pair {
             path,
             packets: 0,
             loses,
+            one_way: 20 * MS,
             jitter_us: 0,
             line: None,
             rng,
@@ -111,8 +113,10 @@ impl Pair {
                     }
                     queued = line.wait(now, *rate, rate.burst);
                 }
-                let arrival =
-                    now + queued + 20 * MS + Duration::from_micros(self.rng.u64(..=self.jitter_us));
+                let arrival = now
+                    + queued
+                    + self.one_way
+                    + Duration::from_micros(self.rng.u64(..=self.jitter_us));
                 if !(self.loses)(self.packets) {
                     self.path.insert((arrival, self.packets), (1 - at, stamp, bytes.clone()));
                 }
@@ -310,4 +314,35 @@ fn bulk_fills_a_slow_line_and_leaves_room_for_requests() {
         let (percent, slow) = (bulk.len() * 60_000 / 250_000, slow.count());
         assert!(percent >= 70 && slow < 60, "{percent}% and {slow} slow with a queue of {queue}");
     }
+}
+
+#[test]
+fn a_wait_for_the_cpu_is_no_full_path() {
+    for (lag, shrinks) in [(Duration::ZERO, true), (60 * MS, false)] {
+        let mut pair = Pair::new(|_| false);
+        let initial = pair.ends[0].channel.congestion.size();
+        pair.one_way = 60 * MS;
+        for number in 0..4 {
+            pair.ends[0].node.on_wait(pair.now, lag);
+            pair.send(0, plain(Wait::No), number, 100);
+            pair.run(300 * MS);
+        }
+        assert_eq!(pair.ends[0].channel.congestion.size() < initial, shrinks);
+    }
+}
+
+#[test]
+fn where_everything_is_late_an_exchange_still_takes_two_packets() {
+    let mut pair = Pair::new(|_| false);
+    (pair.one_way, pair.answering) = (250 * MS, true);
+    let mut ask = |count| {
+        let before = pair.packets;
+        for number in 0..count {
+            pair.send(0, request(), number, 100);
+            pair.run(700 * MS);
+        }
+        pair.packets - before
+    };
+    ask(10);
+    assert_eq!(ask(10), 20);
 }
