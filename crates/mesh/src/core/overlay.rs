@@ -30,7 +30,7 @@ impl Core {
             }
             Action::Replay(id, frame) => self.on_frame(id, frame),
             Action::Probe(id) => self.probe(id),
-            Action::Shortcut(_id) => {}
+            Action::Shortcut(id) => self.streams_on_shortcut(id),
             Action::SavePartners(value) => self.save(Shelf::Partners, &[], Some(value)),
             Action::SaveDeposit { owner, value } => self.save(Shelf::Deposits, &owner.0, value),
         }
@@ -47,7 +47,6 @@ impl Core {
         self.overlay.set_wanted(self.now.instant, self.keeper_wants().collect());
     }
 
-    #[allow(dead_code)]
     pub(super) fn want_shortcut(&mut self, store: base::NodeId) {
         self.overlay.want_shortcut(self.now.instant, &self.links, store);
     }

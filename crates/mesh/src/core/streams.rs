@@ -77,6 +77,10 @@ impl Host for Surroundings<'_> {
         Some(self.net.links.ready_to(peer)?.0)
     }
 
+    fn feed_from(&self, store: &NodeId) -> Option<LinkId> {
+        Some(self.net.links.feed_to(store)?.0)
+    }
+
     fn is_doubtful(&self, link: LinkId) -> bool {
         let is_trusted = |link: &Link| self.net.ledger.trusted(link.account);
         self.transfer.is_stalled(link) || !self.net.links.get(link).is_some_and(is_trusted)
@@ -103,8 +107,12 @@ impl Host for Surroundings<'_> {
 
     fn admit_stream(&mut self, link: LinkId, streams: usize) -> Result<(), Refusal> {
         let queue = self.transfer.delay(link, Lane::Ordinary);
-        let link =
-            self.net.links.get(link).filter(|it| it.is_neighbour()).ok_or(Refusal::Unreachable)?;
+        let link = self
+            .net
+            .links
+            .get(link)
+            .filter(|it| it.carries_streams())
+            .ok_or(Refusal::Unreachable)?;
         if streams >= if link.member { MAX_STREAMS } else { MAX_STRANGER_STREAMS } {
             return Err(Refusal::RelayBusy);
         }
@@ -172,11 +180,18 @@ impl Core {
             Action::Send(link, frame) => {
                 self.counters.deliveries_sent += frame.live_messages().count() as u64;
                 self.counters.refusals_sent += u64::from(matches!(frame, Frame::Ended { .. }));
+                // Only a link that feeds us gets beats and receipts, so it is still of use.
+                if matches!(frame, Frame::Receipts(_))
+                    && let Some(shortcut) = self.links.get(link).filter(|it| it.is_shortcut())
+                {
+                    self.want_shortcut(shortcut.peer);
+                }
                 self.send(link, frame)
             }
             Action::Reply(call, reply) => self.reply(call, reply),
             Action::Query(ticket, query) => self.query(ticket, query),
             Action::Read(reading) => self.read_for_stream(*reading),
+            Action::Shortcut(store) => self.want_shortcut(store),
             Action::Cache(topic, message) => self.client.offer(topic, &message),
         }
         true
@@ -260,6 +275,11 @@ impl Core {
         if !host.is_strained {
             streams.handle_stall(host, id);
         }
+    }
+
+    pub(super) fn streams_on_shortcut(&mut self, id: LinkId) {
+        let (streams, host) = &mut self.streams();
+        host.peer(id).into_iter().for_each(|store| streams.handle_shortcut(host, &store));
     }
 
     /// The ledger no longer trusts the peer.

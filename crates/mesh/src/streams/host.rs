@@ -27,6 +27,8 @@ pub trait Host {
     fn peer(&self, link: LinkId) -> Option<NodeId>;
     /// The link over which `peer` may be asked for work.
     fn link_to(&self, peer: &NodeId) -> Option<LinkId>;
+    /// That link, or else a shortcut, which carries only streams.
+    fn feed_from(&self, store: &NodeId) -> Option<LinkId>;
     /// The link is stalled, or its peer is not trusted.
     fn is_doubtful(&self, link: LinkId) -> bool;
     /// No neighbour is left.
@@ -67,6 +69,8 @@ pub enum Action {
     Query(u64, Query),
     /// Reads history. Answered by [`Streams::handle_page`](super::Streams::handle_page).
     Read(Box<Reading>),
+    /// Wants a link to this store, for streams. Answered by [`Streams::handle_shortcut`](super::Streams::handle_shortcut).
+    Shortcut(NodeId),
     /// A live message that the read cache may want.
     Cache(TopicId, Message),
 }

@@ -19,7 +19,7 @@ mod sink;
 #[cfg(test)]
 mod tests;
 
-use base::{Instant, Key, Record, Stamp, Topic, TopicId};
+use base::{Instant, Key, NodeId, Record, Stamp, Topic, TopicId};
 use store::{Answer, StoreError};
 
 use self::billing::Billing;
@@ -147,6 +147,12 @@ impl Streams {
         let (cx, feeds, channels, _) = &mut self.split(host);
         feeds.review(cx);
         channels.review(cx);
+    }
+
+    /// A shortcut to `store` is up.
+    pub fn handle_shortcut(&mut self, host: &mut dyn Host, store: &NodeId) {
+        let (cx, _, channels, _) = &mut self.split(host);
+        channels.on_shortcut(cx, store);
     }
 
     /// The neighbour seems dead.

@@ -51,6 +51,8 @@ pub struct Start {
     pub through: Key,
     /// The relays between the sender and the root.
     pub depth: u8,
+    /// The store that a relay takes the topic from, which a subscriber can link to itself.
+    pub feeder: Option<NodeId>,
     /// Those of a read quorum, oldest first. The stream goes on from each keeper's last.
     pub reports: Vec<Report>,
     /// Messages that went by earlier, and that reports to come may list.

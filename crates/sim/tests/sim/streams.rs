@@ -104,6 +104,29 @@ fn a_listener_without_a_cursor_outlives_what_would_end_a_stream_with_no_gap_or_r
 }
 
 #[test]
+fn a_far_subscriber_leaves_its_relay_out_and_comes_back_to_one_when_its_root_dies() {
+    let mut world = World::running(Settings { cells: Some(4), ..lossy(1, 24, 40) });
+    let (writer, everybody) = (world.relays()[0], world.nodes().collect::<Vec<_>>());
+    let readers = world.relays().split_off(10);
+    let streams: Vec<_> =
+        readers.iter().map(|&it| world.subscribe(it, &topic(0), None).unwrap()).collect();
+    world.run_for(2 * SECOND);
+    let mut sent = chat(&mut world, &[writer], 20);
+    let sends: Vec<_> =
+        world.statuses(&everybody).iter().map(|it| it.counters.deliveries_sent).collect();
+    let each = sends.iter().sum::<u64>() as f64 / (sent.len() * streams.len()) as f64;
+    assert!(each < 1.3, "{each} sends for each delivery");
+
+    let busiest = everybody.iter().zip(sends).max_by_key(|it| it.1).unwrap().0;
+    world.kill(*busiest);
+    sent.extend(chat(&mut world, &[writer], 20));
+    for stream in streams {
+        let heard: Vec<_> = world.events(stream).iter().map(|it| it.message.key.id).collect();
+        assert_eq!(heard, sent);
+    }
+}
+
+#[test]
 fn a_slow_clock_does_not_end_a_stream() {
     let mut world = World::running(lossy(2, 5, 3));
     let relays = world.relays();

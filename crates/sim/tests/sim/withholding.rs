@@ -28,6 +28,12 @@ enum Withholder {
 
 impl Filter for Withholder {
     fn on_output(&mut self, _: Now, mut output: Output, pass: &mut Pass) {
+        // Or the subscriber would go round it.
+        if let Output::Send { frame: Frame::Item { item: Item::Started(start), .. }, .. } =
+            &mut output
+        {
+            start.feeder = None;
+        }
         if let Output::Send { frame: Frame::Item { item: Item::Batch(batch), .. }, .. } =
             &mut output
         {

@@ -107,7 +107,7 @@ impl Branch {
         let reports: Vec<_> = standing.chain(later).cloned().collect();
         let marks: Marks = reports.iter().map(|report| (report.keeper, report.to)).collect();
         let passed = self.recent.after(marks.covered() - USUAL_SPREAD).take(MAX_PASSED).collect();
-        Start { topic, through: self.through, depth: self.depth, reports, passed }
+        Start { topic, through: self.through, depth: self.depth, feeder: None, reports, passed }
     }
 
     pub fn start_waiting(&mut self, cx: &mut Cx, start: &Start) {

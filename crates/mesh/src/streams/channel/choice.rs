@@ -13,7 +13,7 @@ use crate::link::LOCAL;
 use crate::machine::LinkId;
 use crate::streams::host::Host;
 use crate::wire::cursor::Name;
-use crate::wire::frame::Upstream;
+use crate::wire::frame::{MAX_RELAYS, Upstream};
 
 /// One that has been sent away this often insists.
 pub const MOST_CROWDED: u8 = 4;
@@ -60,8 +60,18 @@ impl Chooser<'_> {
         {
             return Some(store);
         }
+        let shortcut = self.host.feed_from(&homes[0]).filter(|link| {
+            !(self.failed.contains(link)
+                || self.sinks.contains(link)
+                || self.host.is_doubtful(*link))
+        });
+        if let Some(root) = shortcut.filter(|_| self.crowding == 0 && self.reach > MAX_RELAYS) {
+            return Some(Choice::One(root, Upstream::Root { view, insist: false }));
+        }
         let insist = !is_near || self.reach == 1 || self.crowding > 0;
-        if let Some(home) = self.first_of(homes) {
+        if let Some(home) =
+            self.first_of(homes).filter(|_| is_near || self.crowding == 0 || self.reach == 1)
+        {
             return Some(Choice::One(home, Upstream::Root { view, insist }));
         }
         // A spare may be linked to a home, and otherwise is a root itself.

@@ -9,16 +9,18 @@ mod branch;
 mod choice;
 mod root;
 mod search;
+mod shortcut;
 mod source;
 
 use std::collections::VecDeque;
 
-use base::{Instant, Map, Refusal, TopicId};
+use base::{Instant, Map, NodeId, Refusal, TopicId};
 
 use self::branch::Branch;
 pub use self::choice::enough_witnesses;
 use self::root::Root;
 use self::search::{Agenda, Search};
+use self::shortcut::Shortcut;
 use self::source::Source;
 use super::billing::Parcel;
 use super::host::Cx;
@@ -47,6 +49,7 @@ struct Channel {
     sources: Vec<Source>,
     root: Option<Box<Root>>,
     search: Search,
+    shortcut: Shortcut,
     branch: Branch,
 }
 
@@ -128,7 +131,7 @@ impl Channels {
             // The asker's budget has paid for it.
             channel.connect(cx, agenda);
         } else if channel.search.is_over() {
-            let start = channel.start();
+            let start = channel.start(cx);
             channel.branch.start_waiting(cx, &start);
         }
         Ok(())
@@ -175,6 +178,12 @@ impl Channels {
         if let Some(channel) = self.channels.get_mut(&topic).filter(|it| it.has(link, stream)) {
             channel.give_way(cx, &mut self.agenda, link);
             self.tidy(cx, topic);
+        }
+    }
+
+    pub fn on_shortcut(&mut self, cx: &mut Cx, store: &NodeId) {
+        for channel in self.channels.values_mut().filter(|it| it.shortcut.leads_to(store)) {
+            channel.cut_short(cx, &mut self.agenda);
         }
     }
 
@@ -255,7 +264,14 @@ impl Channels {
         }
         let channel = self.channels.entry(topic).or_insert_with(|| {
             let (search, branch) = (Search::new(now), Branch::default());
-            Box::new(Channel { topic, sources: Vec::new(), root: None, search, branch })
+            Box::new(Channel {
+                topic,
+                sources: Vec::new(),
+                root: None,
+                shortcut: Shortcut::default(),
+                search,
+                branch,
+            })
         });
         channel.search.reach = channel.search.reach.max(reach);
         Ok((channel, &mut self.agenda))

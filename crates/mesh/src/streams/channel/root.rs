@@ -200,7 +200,7 @@ impl Channel {
         if !std::mem::replace(&mut root.begun, true) | std::mem::take(&mut root.has_gap) {
             self.branch.advance(cx.host.now().wall, base::Key::first_at(cx.host.now().wall));
             self.branch.depth = 0;
-            let start = self.start();
+            let start = self.start(cx);
             self.root().take_unsent();
             self.branch.start_again(cx, &start);
         } else if self.search.is_over() {

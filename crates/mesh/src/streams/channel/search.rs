@@ -226,6 +226,27 @@ impl Channel {
                 return self.try_again(cx, agenda, reason.unwrap_or(Refusal::Unreachable));
             }
         }
+        self.await_start(cx, agenda, budgeted);
+        if self.root.is_some() {
+            self.settle(cx, agenda);
+        }
+    }
+
+    /// Leaves a sound source for a better one.
+    pub(super) fn move_to(
+        &mut self,
+        cx: &mut Cx,
+        agenda: &mut Agenda,
+        link: LinkId,
+        role: Upstream,
+    ) {
+        // First, or the store might close its channel between the two.
+        self.ask(cx, agenda, link, role);
+        self.drop_sources(cx, agenda, |source| source.started);
+        self.await_start(cx, agenda, true);
+    }
+
+    fn await_start(&mut self, cx: &mut Cx, agenda: &mut Agenda, budgeted: bool) {
         // A source that is only slow has done most of the work, and the next would be as slow.
         let hops =
             if self.root.is_some() { 2 } else { u32::from(cx.host.distance(self.topic)) + 3 };
@@ -234,9 +255,6 @@ impl Channel {
         let deadline = cx.now + START_PATIENCE * hops * slowness;
         self.search.enter(agenda, Phase::Asking { deadline, budgeted });
         agenda.timers.set(deadline, self.topic);
-        if self.root.is_some() {
-            self.settle(cx, agenda);
-        }
     }
 
     /// A root that went live with few witnesses takes more when it can.
@@ -252,7 +270,7 @@ impl Channel {
     pub(super) fn go_live(&mut self, cx: &mut Cx, agenda: &mut Agenda) {
         self.search.end(agenda);
         if self.branch.is_awaited() || self.branch.is_followed() {
-            let start = self.start();
+            let start = self.start(cx);
             self.branch.start_waiting(cx, &start);
             agenda.news.extend(self.branch.is_followed().then_some(News::Started(start)));
         }

@@ -112,9 +112,13 @@ impl Channel {
         self.branch.advance(cx.host.now().wall, start.through);
         self.branch.depth = start.depth + 1;
         self.sources[0].started = true;
-        let start = Start { reports: start.reports, ..self.start() };
+        // One that has been sent to a spreader is meant to stay there.
+        self.shortcut
+            .learn(start.feeder.filter(|_| matches!(self.sources[0].role, Upstream::Relay(_))));
+        let start = Start { reports: start.reports, ..self.start(cx) };
         self.branch.start_again(cx, &start);
         self.go_live(cx, agenda);
+        self.cut_short(cx, agenda);
         Ok(())
     }
 
@@ -125,7 +129,7 @@ impl Channel {
         link: LinkId,
         Batch { topic, reports, deliveries, retired }: Batch,
     ) -> Result<(), Refusal> {
-        let is_sampled = cx.host.rng().u8(..SAMPLING) == 0;
+        let is_sampled = self.branch.links().next().is_some() && cx.host.rng().u8(..SAMPLING) == 0;
         let is_checked = self.branch.is_followed() || is_sampled;
         let foreign = deliveries.iter().any(|it| it.record.topic() != topic);
         if foreign || !fit(&reports) || is_checked && !self.are_genuine(cx, &reports, !is_sampled) {
@@ -141,6 +145,7 @@ impl Channel {
         let parcels: Vec<_> = deliveries.into_iter().map(&mut parcel).collect();
         cx.out.on_message(cx.now, link);
         self.pass(cx, agenda, (reports, retired), parcels);
+        self.cut_short(cx, agenda);
         Ok(())
     }
 
@@ -158,9 +163,9 @@ impl Channel {
     }
 
     /// Where a newcomer to a live channel starts.
-    pub(super) fn start(&self) -> Start {
+    pub(super) fn start(&self, cx: &Cx) -> Start {
         let (retired, later) = self.root.as_deref().map(|root| root.unsent()).unwrap_or_default();
-        self.branch.start(self.topic, retired, later)
+        Start { feeder: self.feeder(cx), ..self.branch.start(self.topic, retired, later) }
     }
 
     /// A channel that only relayed has taken its reports on trust.
@@ -169,7 +174,7 @@ impl Channel {
         cx: &mut Cx,
         agenda: &mut Agenda,
     ) -> Option<Start> {
-        let start = self.search.is_over().then(|| self.start())?;
+        let start = self.search.is_over().then(|| self.start(cx))?;
         if self.root.is_none()
             && let Err(reason) = self.check_start(cx, &start, true)
         {
@@ -190,8 +195,8 @@ impl Channel {
 
     /// With `first_hand`, the link vouches for the reports of the keeper at its other end.
     fn are_genuine(&self, cx: &Cx, reports: &[Report], first_hand: bool) -> bool {
-        let asked = self.sources.first().filter(|it| matches!(it.role, Upstream::Root { .. }));
-        let direct = asked.filter(|_| first_hand).and_then(|source| cx.host.peer(source.link));
+        let direct =
+            self.sources.first().filter(|_| first_hand).and_then(|it| cx.host.peer(it.link));
         let group = cx.host.group(self.topic);
         reports.iter().all(|report| {
             let signed = |keeper: &NodeId| {

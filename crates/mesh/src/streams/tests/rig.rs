@@ -205,6 +205,10 @@ impl Host for Node {
         (place != self.place && self.place != READER).then(|| link(place))
     }
 
+    fn feed_from(&self, store: &NodeId) -> Option<LinkId> {
+        self.link_to(store)
+    }
+
     fn is_doubtful(&self, _: LinkId) -> bool {
         false
     }

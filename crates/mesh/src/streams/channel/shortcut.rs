@@ -1,0 +1,63 @@
+//! Leaving the relay out. An idle link is free, and each hop costs a delivery two packets.
+//!
+//! A subscriber starts through a relay, which says what store feeds it. The subscriber then links
+//! to that store, and takes its place there. So the shape of a crowd's tree stays as it was.
+
+use std::time::Duration;
+
+use base::{Instant, NodeId};
+
+use super::Channel;
+use super::search::Agenda;
+use crate::streams::host::{Action, Cx};
+use crate::wire::frame::Upstream;
+
+/// A channel that is back at a relay so soon stays there until then. The store may be refusing it.
+const PAUSE: Duration = Duration::from_secs(20);
+
+#[derive(Default)]
+pub struct Shortcut {
+    /// The store that feeds its relay.
+    feeder: Option<NodeId>,
+    not_before: Instant,
+}
+
+impl Shortcut {
+    pub fn learn(&mut self, feeder: Option<NodeId>) {
+        self.feeder = feeder;
+    }
+
+    pub fn leads_to(&self, store: &NodeId) -> bool {
+        self.feeder == Some(*store)
+    }
+}
+
+impl Channel {
+    /// The store that this channel takes from.
+    pub(super) fn feeder(&self, cx: &Cx) -> Option<NodeId> {
+        let is_store = |role| matches!(role, Upstream::Root { .. } | Upstream::Spreader { .. });
+        cx.host.peer(self.sources.first().filter(|source| is_store(source.role))?.link)
+    }
+
+    /// Moves to the feeder if there is a link to it, and otherwise asks for one.
+    pub(super) fn cut_short(&mut self, cx: &mut Cx, agenda: &mut Agenda) {
+        let may_move = self.search.is_over()
+            && self.branch.is_followed()
+            && cx.now >= self.shortcut.not_before;
+        let Some(store) = self.shortcut.feeder.filter(|&it| may_move && it != cx.host.id()) else {
+            return;
+        };
+        let Some(link) = cx.host.feed_from(&store) else {
+            return cx.out.push(Action::Shortcut(store));
+        };
+        if !cx.host.is_doubtful(link) && self.branch.links().all(|sink| sink != link) {
+            self.shortcut = Shortcut { feeder: None, not_before: cx.now + PAUSE };
+            let group = cx.host.group(self.topic);
+            let role = match group.keepers.contains(&store) {
+                true => Upstream::Root { view: group.view, insist: true },
+                false => Upstream::Spreader { insist: true },
+            };
+            self.move_to(cx, agenda, link, role);
+        }
+    }
+}
