@@ -240,7 +240,8 @@ impl Errand {
         // A relay that was only slow has now brought the proof itself.
         self.suspect.take_if(|it| asked < it.2);
         let done = self.quorum.lacking() == 0 || self.task.probes.is_some();
-        if done && self.queued.is_zero() {
+        // A retry that has mended a path is free. One that was overtaken only added to a queue.
+        if done && asked >= self.attempted && self.queued.is_zero() && !strained {
             cx.transfer.refund(self.spent);
         }
         if let Some((relay, evidence, failed)) = self.suspect.filter(|_| done && !strained)

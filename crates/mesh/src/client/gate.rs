@@ -169,7 +169,8 @@ impl Lateness {
         self.samples = (self.samples + 1).min(16);
         self.recent = (self.recent * u32::from(self.samples - 1) + took) / self.samples.into();
         self.usual = if self.samples <= 4 { self.recent } else { self.usual.min(self.recent) };
-        let hidden = took.saturating_sub(2 * self.usual);
+        // It is shared by the two machines that a path crosses, and gates go by the longest one queue.
+        let hidden = took.saturating_sub(2 * self.usual) / 2;
         if hidden < TARGET / 4 {
             self.late_since.take_if(|_| !strained);
             return Some(hidden);

@@ -8,11 +8,11 @@ const MIN_HEDGE: Duration = Duration::from_millis(50);
 const MAX_HEDGE: Duration = Duration::from_millis(1500);
 
 /// What a job earns if it met no queue.
-const EARNED: f32 = 0.25;
+const EARNED: f32 = 0.1;
 /// What is left after each tick, so that the budget follows the last two seconds of work.
 const FADING: f32 = 0.75;
 /// A node with little work gets this much in each tick, up to a few tokens.
-const TRICKLE: f32 = 0.5;
+const TRICKLE: f32 = 0.1;
 const FEW: f32 = 8.0;
 
 /// How long a write and a read take for each link that they cross, and back.
@@ -61,10 +61,10 @@ impl Default for Budget {
 }
 
 impl Budget {
-    /// Work has succeeded, with the help of the tokens that it `spent`.
-    pub fn earn(&mut self, queued: Duration, spent: u8) {
+    /// A job has its proofs, the last of which met this queue.
+    pub fn earn(&mut self, queued: Duration) {
         if queued.is_zero() {
-            self.0 += EARNED + f32::from(spent);
+            self.0 += EARNED;
         }
     }
 
@@ -99,9 +99,9 @@ mod tests {
     fn work_that_meets_queues_earns_no_retries() {
         let spendable = |queued| {
             let mut budget = Budget::default();
-            (0..400).for_each(|_| budget.earn(queued, 0));
+            (0..405).for_each(|_| budget.earn(queued));
             (0..400).filter(|_| budget.spend()).count()
         };
-        assert_eq!([Duration::ZERO, MIN_HEDGE].map(spendable), [108, 8]);
+        assert_eq!([Duration::ZERO, MIN_HEDGE].map(spendable), [48, 8]);
     }
 }

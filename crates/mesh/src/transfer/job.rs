@@ -35,8 +35,6 @@ pub struct Job {
     /// Its relay, and the relays on that path.
     relay: Option<(LinkId, u8)>,
     sent: bool,
-    /// The budget's tokens that it has spent.
-    hedges: u8,
     /// Its asker has been told that no more is expected in time.
     over: bool,
     since: Instant,
@@ -76,10 +74,9 @@ impl Transfer {
 
     pub(super) fn start(&mut self, net: &mut Net, asker: Asker, order: Order) {
         let (number, idle, lacking) = (self.next_number(), slots_of(&order.legs), order.need);
-        let (open, late, relay, sent, hedges, over) = Default::default();
+        let (open, late, relay, sent, over) = Default::default();
         let (since, wake) = (net.now, Instant::MAX);
-        let job =
-            Job { order, asker, idle, open, late, lacking, relay, sent, hedges, over, since, wake };
+        let job = Job { order, asker, idle, open, late, lacking, relay, sent, over, since, wake };
         self.jobs.insert(number, job);
         self.advance(net, number);
     }
@@ -103,7 +100,7 @@ impl Transfer {
         };
         (job.open, job.lacking) = (job.open & !slot, job.lacking - 1);
         if job.lacking == 0 && job.wake != Instant::MAX {
-            self.budget.earn(proven.queued, job.hedges);
+            self.budget.earn(proven.queued);
         }
         match &mut job.asker {
             Asker::Own(ticket) => {
@@ -129,12 +126,10 @@ impl Transfer {
             return;
         }
         if job.idle != 0 {
-            let paid = self.budget.spend();
-            if !paid && net.now - job.since < STUCK {
+            if !self.budget.spend() && net.now - job.since < STUCK {
                 self.send_answers(net, number);
                 return self.set_timer(net.now, number);
             }
-            job.hedges += u8::from(paid);
             net.counters.hedges += 1;
         }
         job.late |= late;

@@ -9,7 +9,7 @@ fn reason(world: &mut World, node: Node) -> String {
     world.status(node).not_ready.unwrap_or_default()
 }
 
-fn set_disk(world: &World, store: Node, trouble: Option<Refusal>) {
+pub fn set_disk(world: &World, store: Node, trouble: Option<Refusal>) {
     let log = &world.disk(store).log;
     log.set_read_only(trouble == Some(Refusal::DiskFailing));
     log.set_capacity((trouble == Some(Refusal::Full)).then(|| log.used()));

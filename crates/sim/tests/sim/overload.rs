@@ -1,5 +1,6 @@
 //! Promise 5 through the whole core. The simulator has no queues, so a filter reports one.
 
+mod outages;
 mod saturation;
 mod stalls;
 
