@@ -53,9 +53,10 @@ pub struct Origins {
     neighbours: Map<NodeId, Box<Credential>>,
     /// Those of origins further off, whose work we pass on.
     distant: Fading<NodeId, Box<Credential>>,
-    /// By link and the start of an origin's id: what it has told us, and when we first told it.
+    /// By link and the start of an origin's id: what it has told us.
     heard: Fading<(LinkId, u64), Lineage>,
-    told: Map<(LinkId, u64), Instant>,
+    /// When we first told it, as a keeper or as a relay. Only a relay keeps the credential.
+    told: Map<(LinkId, u64, bool), Instant>,
     periods: u64,
     next_period: Instant,
 }
@@ -122,7 +123,8 @@ impl Origins {
         if self.told.len() >= MAX_ENTRIES {
             self.told.clear();
         }
-        if now - *self.told.entry((link, origin.prefix())).or_insert(now) < OVERLAP {
+        let key = (link, origin.prefix(), request.path.paid() > 0);
+        if now - *self.told.entry(key).or_insert(now) < OVERLAP {
             request.credential = Some(credential.clone());
         }
     }
