@@ -121,7 +121,8 @@ impl Errand {
             if is_scattered(cx.net.directory, work) {
                 return Next::End(Err(Refusal::StaleView));
             }
-            (self.quorum, self.suspect) = (Quorum::new(group, work, whom), None);
+            (self.quorum, self.suspect) =
+                (Quorum::new(group.view, &group.keepers, work, whom), None);
             for (slot, id) in (0..).zip(&group.keepers) {
                 if let Some(reason) = bars.forbids(now, id, work.is_read()) {
                     let (word, via) = (Word::FirstHand, LOCAL);

@@ -233,9 +233,23 @@ mod tests {
     }
 
     #[test]
+    fn under_strain_errands_wait_in_order_in_a_short_line() {
+        let (mut gate, now) = warm();
+        (0..100).for_each(|_| gate.on_shed(now));
+        let turns: Vec<_> = (0..11).map(|errand| gate.enter(now, errand)).collect();
+        assert_eq!(turns, [&[Turn::Pass][..], &[Turn::Wait; 9], &[Turn::Refuse]].concat());
+        // The second in line has lost patience.
+        for next in [1, 3] {
+            assert_eq!(gate.next(|errand| errand != 2), None);
+            gate.leave();
+            assert_eq!(gate.next(|errand| errand != 2), Some(next));
+        }
+    }
+
+    #[test]
     fn lateness_is_a_queue_only_if_it_outlasts_a_pause() {
         let (mut gate, mut now) = warm();
-        for (took, strained) in [(50, false), (1, false), (5, false), (5, true)] {
+        for (took, strained) in [(50, false), (1, false), (8, false), (8, true)] {
             round(&mut gate, &mut now, 100, took * TRIP, |_| Duration::ZERO);
             assert_eq!(gate.is_strained(now), strained);
         }

@@ -8,7 +8,6 @@ mod errand;
 mod errands;
 mod gate;
 mod history;
-mod portion;
 mod probe;
 mod publish;
 mod quorum;

@@ -3,17 +3,21 @@
 //! Those that come before the next wake, and have the same keepers, go as one errand. The wake is
 //! asked for at once, so none waits for company.
 
+use std::time::Duration;
+
 use base::{Instant, Map, Record};
 use ledger::Lane;
 use membership::Directory;
 
-use super::portion::Portion;
 use crate::api::Call;
 use crate::wire::bundle::{Bundle, Filling};
 use crate::wire::frame::Work;
 
 /// Once so many bytes of a burst have left, each further bundle may be twice the last.
 const SLOW_START: usize = 2 << 10;
+/// The time whose acknowledged bytes a bundle may hold, and how many such the rate is counted over.
+const MOMENT: Duration = Duration::from_millis(2);
+const MOMENTS: u32 = 32;
 
 /// A bundle, with one call for each record.
 pub struct Publish {
@@ -96,4 +100,45 @@ fn group_of(directory: &Directory, record: &Record) -> u64 {
 pub fn is_scattered(directory: &Directory, work: &Work) -> bool {
     let Work::Store(bundle) = work else { return false };
     bundle.windows(2).any(|pair| group_of(directory, &pair[0]) != group_of(directory, &pair[1]))
+}
+
+/// A keeper serves a bundle whole, while others wait. So a bundle holds no more than this node gets
+/// acknowledged in a moment: a full one where keepers are fast, and one record where a flood outruns them.
+#[derive(Default)]
+struct Portion {
+    /// Bytes acknowledged in the period that `ends` next, and in the one before it.
+    current: usize,
+    previous: usize,
+    ends: Instant,
+}
+
+impl Portion {
+    fn on_acknowledged(&mut self, now: Instant, billed_bytes: usize) {
+        if now >= self.ends {
+            (self.previous, self.current) = (self.current, 0);
+            self.ends = now + MOMENT * MOMENTS;
+        }
+        self.current += billed_bytes;
+    }
+
+    fn billed_bytes(&self) -> usize {
+        self.current.max(self.previous) / MOMENTS as usize
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_bundle_holds_what_is_acknowledged_in_two_milliseconds() {
+        let (mut portion, mut now) = (Portion::default(), Instant(0));
+        for per_s in [100_000, 250] {
+            for _ in 0..per_s {
+                now = now + Duration::from_secs(1) / per_s;
+                portion.on_acknowledged(now, 1024);
+            }
+            assert_eq!(portion.billed_bytes() / 1024, per_s as usize / 500);
+        }
+    }
 }

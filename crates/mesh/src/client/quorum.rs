@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use arrayvec::ArrayVec;
 use base::{COPIES, GROUP, Instant, NodeId, Refusal, Stamp, codec};
-use membership::{Group, View};
+use membership::View;
 use replica::{PROOF_LIFE, Terms};
 
 use crate::link::LOCAL;
@@ -60,7 +60,7 @@ struct Keeper {
 }
 
 impl Quorum {
-    pub fn new(group: &Group, work: &Work, whom: &Whom) -> Self {
+    pub fn new(view: View, group: &[NodeId], work: &Work, whom: &Whom) -> Self {
         let keeper = |&id| Keeper {
             id,
             proven: None,
@@ -74,10 +74,10 @@ impl Quorum {
         let need = match (whom, work) {
             (Whom::Exactly(ids), _) => ids.len(),
             (_, Work::Store(_)) => COPIES,
-            (_, Work::Read(_)) => read_quorum(group.keepers.len()),
+            (_, Work::Read(_)) => read_quorum(group.len()),
         };
-        let keepers = group.keepers.iter().map(keeper).collect();
-        Self { view: Some(group.view), keepers, need, ..Self::default() }
+        let keepers = group.iter().map(keeper).collect();
+        Self { view: Some(view), keepers, need, ..Self::default() }
     }
 
     pub fn view(&self) -> Option<View> {
@@ -284,5 +284,79 @@ fn hardness(reason: Refusal) -> u8 {
         _ if reason.is_lasting() => 5,
         Refusal::Unreachable | Refusal::Isolated => 4,
         _ => 3,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use Refusal::*;
+    use base::{Record, TopicId};
+
+    use super::*;
+    use crate::transfer::Leg;
+    use crate::wire::proof::Proof;
+
+    const KEY: SharedKey = SharedKey([1; 32]);
+    const NOW: Instant = Instant(60_000_000);
+
+    fn work() -> Work {
+        Work::Store(Record::decoy(TopicId([0; 16]), NodeId([9; 32]), Stamp(1), 0, &[0; 99]).into())
+    }
+
+    fn five() -> Quorum {
+        Quorum::new(View(1), &[0, 1, 2, 3, 4].map(|it| NodeId([it; 32])), &work(), &Whom::Any)
+    }
+
+    fn prove(quorum: &mut Quorum, slot: u8, key: SharedKey, second: u64) -> Result<(), Refusal> {
+        let proof = key.dated(Proof::from([slot; 16]), Stamp(second * 1_000_000), Terms::default());
+        let leg = Leg { slot, keeper: (&quorum.id(slot)).into(), lock: proof.lock() };
+        let proven =
+            Proven { leg, proof, reading: None, asked: NOW, queued: Duration::ZERO, hops: 1 };
+        quorum.take_proof(NOW, &work(), &KEY, proven)
+    }
+
+    fn refuse(quorum: &mut Quorum, slots: u8, reason: Refusal, word: Word, via: u64) {
+        quorum.take_failure(Failed { slots, reason, word, via: LinkId(via) });
+    }
+
+    #[test]
+    fn three_genuine_proofs_count_once_their_clocks_agree() {
+        let mut quorum = five();
+        assert_eq!(prove(&mut quorum, 0, SharedKey([2; 32]), 100), Err(Invalid));
+        [(0, 100), (0, 100), (1, 900)]
+            .into_iter()
+            .for_each(|it| prove(&mut quorum, it.0, KEY, it.1).unwrap());
+        assert_eq!(quorum.lacking(), 1);
+        prove(&mut quorum, 2, KEY, 100).unwrap();
+        assert_eq!((quorum.lacking(), quorum.candidates(|_, _| ()).last()), (3, Some(&1)));
+        [0, 2, 3].into_iter().for_each(|slot| prove(&mut quorum, slot, KEY, 100).unwrap());
+        assert_eq!(quorum.lacking(), 0);
+    }
+
+    #[test]
+    fn the_cause_is_what_would_still_stand_in_the_way_of_the_easiest_quorum() {
+        for (said, cause) in [
+            ([OverQuota, OverQuota, Unreachable, Unreachable, Unreachable], Unreachable),
+            ([OverQuota, OverQuota, OverQuota, Unreachable, Unreachable], OverQuota),
+            ([Overloaded, Overloaded, CatchingUp, Unreachable, Full], CatchingUp),
+            ([Overloaded, Overloaded, Overloaded, DiskFailing, Full], Overloaded),
+        ] {
+            let mut quorum = five();
+            (0..)
+                .zip(said)
+                .for_each(|(slot, it)| refuse(&mut quorum, 1 << slot, it, Word::FirstHand, 1));
+            // A relay's later excuse changes nothing that we know better.
+            refuse(&mut quorum, 0b11111, RelayBusy, Word::Doubtful, 2);
+            assert_eq!(quorum.cause(), Some(cause));
+        }
+    }
+
+    #[test]
+    fn one_relays_word_rules_no_keeper_out() {
+        let mut quorum = five();
+        for (relay, hopeless) in [(1, false), (2, true)] {
+            refuse(&mut quorum, 0b111, Full, Word::Hearsay, relay);
+            assert_eq!(quorum.is_hopeless(), hopeless);
+        }
     }
 }
