@@ -62,11 +62,7 @@ impl Job {
 
     /// How many more keepers it should ask now.
     fn short(&self) -> usize {
-        // A write that we take to its keepers ourselves goes to one spare at once.
-        let eager =
-            self.lacking > 0 && self.sent && self.relay.is_none() && !self.order.work.is_read();
-        usize::from(self.lacking + u8::from(eager))
-            .saturating_sub((self.open & !self.late).count_ones() as usize)
+        usize::from(self.lacking).saturating_sub((self.open & !self.late).count_ones() as usize)
     }
 }
 
