@@ -207,7 +207,7 @@ impl Quorum {
     }
 
     pub fn take_failure(&mut self, Failed { slots, reason, word, via }: Failed) {
-        for keeper in in_slots(&mut self.keepers, slots) {
+        for keeper in in_slots(&mut self.keepers, slots).filter(|it| !it.out) {
             // One relay's word does not rule a keeper out.
             let seconded = keeper
                 .cause
