@@ -21,7 +21,7 @@ const DOUBT: Duration = Duration::from_secs(2);
 const MAX_DOUBTED: usize = 256;
 
 // What makes a neighbour a worse next hop, counted in hops.
-const ALWAYS_FAILS: f32 = 5.0;
+const ALWAYS_FAILS: f32 = 2.5;
 const STALLED: f32 = 5.0;
 const NO_CREDIT: f32 = 2.5;
 const JUST_MET: f32 = 1.0;
