@@ -35,6 +35,10 @@ shortening takes all fellows, and lengthening takes most. The price is that one 
 - Fellows were first asked again after a sixteenth of the *default* retention, since the real one was not yet known. A short-lived network then took five minutes to follow a jump.
 - Fellows that had not been heard were taken to have counted nothing. That is safe for deleting, but not for dating: with slow clocks, a store that had just
   restarted dated a message behind the group's count. Dating now assumes the most, and deleting the least.
+- That let one liar date new messages for ever, while a fellow was down. A flat cap on its word broke the safety test again, for a store that had been down for longer
+  than the retention and came back with a slow clock. So the cap holds only while the store's own clock is not plainly behind its count.
+- Dates were once capped at a day after `sent_at`, so that a step of most clocks would not keep a few minutes' messages for 70 days. 150 seeds passed, but in 22 of 5,000
+  a slow store then dated a message before the group's jump. The cap is gone, and 20,000 seeds pass.
 
 **Telling the reader.** Being exact needs a record of what has expired, for every topic, at keepers that may have joined since. So a page says
 that messages *may* have expired. The cursor's key alone is not enough: the last message of a quiet topic gets old while its reader misses nothing. Its

@@ -13,7 +13,7 @@ use base::{COPIES, Instant, Map, NodeId, Now, Stamp, codec};
 use serde::{Deserialize, Serialize};
 use store::Expiry;
 
-use crate::api::{MAX_AHEAD, MAX_BEHIND, RETENTION};
+use crate::api::{MAX_AHEAD, RETENTION};
 use crate::wire::cursor::Reach;
 use crate::wire::keeping::Reckoning;
 
@@ -118,8 +118,7 @@ impl Retention {
     /// When a message that is published now counts as stored. That is never before `sent_at`, so
     /// that a cursor can tell whether anything beyond it may have expired.
     pub fn stamp(&self, now: Now, sent_at: Stamp) -> Stamp {
-        let counted = self.count.max(self.group.map(|it| it.0)).unwrap_or_default();
-        self.latest(now).min(sent_at + MAX_BEHIND).max(counted).max(sent_at)
+        self.latest(now).max(sent_at)
     }
 
     /// The same for a copy. Its source must not make us keep it for longer than a new message.
@@ -214,7 +213,11 @@ impl Retention {
         if 2 * (heard().count() + 1) <= self.fellows.len() + 1 {
             return;
         }
-        let wall = middle(heard().map(|it| it.wall + (now.instant - it.at)).chain([now.wall]));
+        // A count goes on being true once its store is gone, but a wall clock may have been put right.
+        let lately = heard().filter(|it| now.instant - it.at < 2 * (self.period() + PATIENCE));
+        let walls = lately.map(|it| it.wall + (now.instant - it.at)).chain([now.wall]);
+        let walls: Vec<_> = walls.collect();
+        let (wall, witnessed) = (*middle(&walls), 2 * walls.len() > self.fellows.len() + 1);
         let counts = || heard().filter_map(|it| Some(it.count? + (self.ran.0 - it.ran)));
         let mut count = self.count.unwrap_or_else(|| counts().fold(now.wall, Stamp::min));
         // Those that have not been heard may have counted anything. Those that have nothing to count
@@ -231,12 +234,21 @@ impl Retention {
             // A long outage must not wait for a short one to be made up first.
             self.lead.filter(|lead| least < 2 * lead.least).map_or(
                 Lead { least, lasted: Duration::ZERO },
-                |lead| Lead { least: lead.least.min(least), lasted: lead.lasted + step },
+                |lead| Lead {
+                    least: lead.least.min(least),
+                    lasted: lead.lasted + step * u32::from(witnessed),
+                },
             )
         });
         if let Some(lead) = self.lead.take_if(|lead| lead.lasted >= retention) {
             count = count + lead.least;
         }
+        // One fellow's word must not have new messages kept for ever. But that is all there is to
+        // date them by, if our own clock is plainly behind.
+        let most = match now.wall + MAX_AHEAD < count {
+            true => walls.into_iter().fold(most, Stamp::max),
+            false => most.min(count.max(wall) + retention),
+        };
         (self.count, self.group) = (Some(count), Some((most, wall)));
         self.expiry = Expiry { now: count.min(least), retention };
     }

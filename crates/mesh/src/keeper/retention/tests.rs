@@ -172,7 +172,7 @@ fn one_clock_that_stays_wrong_neither_shortens_nor_lengthens() {
 
 #[test]
 fn no_message_expires_early_whatever_the_clocks_do_for_less_than_a_retention() {
-    for seed in 0..150 {
+    for seed in (0..150).chain([1473, 11129]) {
         let mut rng = fastrand::Rng::with_seed(seed);
         let count = rng.usize(3..=7);
         let mut group = Group::new(&vec![SHORT; count]);
@@ -200,5 +200,24 @@ fn no_message_expires_early_whatever_the_clocks_do_for_less_than_a_retention() {
                 assert!(horizon <= Some(stamp), "seed {seed}, step {step}");
             }
         }
+    }
+}
+
+#[test]
+fn one_liar_neither_ends_messages_early_nor_has_them_kept_for_ever() {
+    for (time, setting) in [(Stamp::MAX, SHORT), (Stamp::MAX, Duration::ZERO), (Stamp(1), SHORT)] {
+        // The third fellow is dead, so the liar's word is half of all that is heard.
+        let mut group = Group::new(&[SHORT; 3]);
+        group.start(0);
+        let (mut now, own) = (group.now(0), group.stores[0].running.as_mut().unwrap());
+        let (liar, before) = (NodeId([1; 32]), now.wall);
+        for _ in 0..20 {
+            now = Now { instant: now.instant + TICK, wall: now.wall + TICK };
+            own.tick(now, [liar, NodeId([2; 32])].into_iter());
+            let lie = Reckoning { setting, count: Some(time), wall: time };
+            own.on_reckoning(now.instant, liar, now.instant, lie);
+        }
+        assert!(own.expiry().horizon() < before);
+        assert!((now.wall..=now.wall + SHORT).contains(&own.stamp(now, now.wall)));
     }
 }
