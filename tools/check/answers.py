@@ -66,6 +66,16 @@ def service_recovers(record: Record) -> Iterator[str]:
             yield f"{len(failed)} of {len(calls)} calls to {kind.__name__} failed in calm times, the first {first}"
 
 
+def a_twin_stops_only_its_own_store(record: Record) -> Iterator[str]:
+    """Every group has four other keepers, so most of what is sent through other nodes must still be served."""
+    for note in (note for note in record.notes if note.kind == "twin"):
+        others = {node.name for node in record.nodes.values() if node.honest} - {note.node}
+        spans = record.spans("twin", "single", note.node)
+        calls = [call for call in record.all(Publish) if call.node in others and overlaps(call, spans)]
+        if (failed := sum(call.status != 201 for call in calls)) > len(calls) / 10:
+            yield f"{failed} of {len(calls)} publishes through other nodes failed while {note.node} ran twice"
+
+
 def nodes_become_ready(record: Record) -> Iterator[str]:
     """Four keepers can hide a fifth that never catches up. A store that leaves need not be ready."""
     is_calm = calm(record)
@@ -99,6 +109,7 @@ CHECKS = [
     honest_users_are_not_throttled,
     every_node_serves,
     service_recovers,
+    a_twin_stops_only_its_own_store,
     nodes_become_ready,
     calm_times_are_fast,
 ]

@@ -68,8 +68,7 @@ def a_retry_is_the_same_message(record: Record) -> Iterator[str]:
         first, last = attempts[0], attempts[-1]
         # A key is on the disk of the node that took the publish. A stamp needs no disk.
         lost_its_key = not first.stamp and record.noted("disk", first.node, first.start, last.end)
-        upgraded = record.noted("upgrade", first.node, first.start, last.end)
-        if len(versions[fingerprint]) > 1 and not (lost_its_key or upgraded):
+        if len(versions[fingerprint]) > 1 and not lost_its_key:
             yield f"one publish through {first.node} at {first.start:.1f} became {versions[fingerprint]}"
 
 

@@ -1,5 +1,6 @@
 """A stream that gets no messages says why."""
 
+import math
 from bisect import bisect_left
 from collections import defaultdict
 from collections.abc import Iterator
@@ -37,11 +38,15 @@ def silences(record: Record) -> Iterator[tuple[Subscribe, Call, int]]:
 
 
 def streams_are_never_silent(record: Record) -> Iterator[str]:
-    """For 500 messages. Near a fault, it may take as long to find out as any answer does."""
+    """For 500 messages. Near a fault, it may take as long to find out as any answer does.
+
+    Release 0.1.0 had no notices, so a node counts from its upgrade.
+    """
     is_calm, down = calm(record), {node: outages(record, node) for node in record.nodes}
     honest = next(node.name for node in record.nodes.values() if node.honest)
     for stream, gap, missed in silences(record):
-        if missed > OVERSHOOT and not overlaps(gap, down[gap.node]):
+        is_old = record.noted("upgrade", gap.node, gap.start, math.inf)
+        if missed > OVERSHOOT and not (is_old or overlaps(gap, down[gap.node])):
             took = gap.end - gap.start
             if took > ANSWER_WITHIN or is_calm(Call(honest, gap.start, gap.end, 200)):
                 yield f"{gap.node} told reader {stream.reader} nothing of {missed} messages in {took:.1f} s from {gap.start:.1f}"

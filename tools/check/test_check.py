@@ -186,6 +186,13 @@ class Checks(unittest.TestCase):
 
         self.assertEqual([fails(201, 503), fails(503, 503), fails(201, 201)], [False, True, True])
 
+    def test_a_twin_that_stops_the_others(self) -> None:
+        refused = Publish("c", 4, 5, 503, "unavailable", "why", True, topic="t", writer=9, fingerprint="f")
+        self.more += [Note(0.5, "twin", "c"), refused, Note(6, "single", "c")]
+        self.expect()
+        refused.node = "a"
+        self.expect("a_twin_stops_only_its_own_store")
+
     def test_a_retry_with_another_id(self) -> None:
         self.more += [replace(self.publishes[0], start=4, end=4.1), Delivery(0, 5, FIRST._replace(id="other"))]
         self.expect("a_retry_is_the_same_message")
