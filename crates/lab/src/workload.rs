@@ -4,7 +4,7 @@ use std::path::Path;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use base::{COPIES, MAX_PAYLOAD};
+use base::{COPIES, MAX_PAYLOAD, Size};
 use serde::{Deserialize, Serialize};
 
 const MAX_NODES: u32 = 1_000_000;
@@ -54,6 +54,9 @@ pub struct Network {
     pub loss_percent: f64,
     #[serde(default)]
     pub joining: Joining,
+    /// Each store's disk, and each node's traffic budget, in place of the defaults.
+    pub store_bytes: Option<Size>,
+    pub monthly_traffic: Option<Size>,
 }
 
 /// How the nodes come by the directory. All but the first are for the simulator alone.
@@ -128,6 +131,7 @@ pub enum AdversaryKind {
     Liar,
     NonSigner,
     MinimalServer,
+    Taker,
     Sybil,
 }
 
@@ -138,6 +142,7 @@ impl AdversaryKind {
             Self::Liar => "liar",
             Self::NonSigner => "non_signer",
             Self::MinimalServer => "minimal_server",
+            Self::Taker => "taker",
             Self::Sybil => "sybil",
         }
     }

@@ -24,7 +24,7 @@ pub fn claim(id: u64, slot: u8, proof: Proof) -> Frame {
 
 /// Makes `core` behave as `kind`.
 ///
-/// A sybil is a freeloader without an invitation. Its identity is part of its transport, so
+/// A taker is the honest core, whose operator runs no store. A sybil is a freeloader without an invitation. Its identity is part of its transport, so
 /// whoever runs it throws the node away and starts the next.
 pub fn wrap(kind: AdversaryKind, core: Core) -> Box<dyn Machine> {
     let core = Box::new(core);
@@ -34,6 +34,7 @@ pub fn wrap(kind: AdversaryKind, core: Core) -> Box<dyn Machine> {
             filter(filter(core, miser::Miser::freeloader()), sybil::Sybil::default())
         }
         AdversaryKind::MinimalServer => filter(core, miser::Miser::minimal_server()),
+        AdversaryKind::Taker => core,
         AdversaryKind::Liar => filter(core, liar::Liar::new()),
         AdversaryKind::NonSigner => filter(core, non_signer::NonSigner::default()),
     }

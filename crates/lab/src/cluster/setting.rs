@@ -34,7 +34,18 @@ impl Setting {
     pub fn of(network: &Network) -> Vec<Self> {
         let &Network { cells, rtt_ms, jitter_ms, loss_percent, .. } = network;
         let some = |figure: f64| (figure > 0.0).then_some(figure);
-        Self::network(cells, some(rtt_ms), some(jitter_ms), some(loss_percent))
+        let mut settings = Self::network(cells, some(rtt_ms), some(jitter_ms), some(loss_percent));
+        settings.extend(Self::budgets(network));
+        settings
+    }
+
+    pub fn budgets(network: &Network) -> impl Iterator<Item = Self> + use<> {
+        [
+            ("store.max_bytes", network.store_bytes),
+            ("ledger.monthly_traffic", network.monthly_traffic),
+        ]
+        .into_iter()
+        .filter_map(|(key, size)| Some(Self::new(key, String::from(size?))))
     }
 
     /// The settings for a forced grid and a bad network, where they are given.

@@ -56,7 +56,9 @@ pub fn open(
     )?;
     let network = match impair {
         true => Setting::of(&workload.network),
-        false => Setting::network(cells, None, None, None),
+        false => (Setting::network(cells, None, None, None).into_iter())
+            .chain(Setting::budgets(&workload.network))
+            .collect(),
     };
     let settings = [&network, settings].concat();
     Cluster::open_share(binary, dir, &shape, &sites, &settings)

@@ -256,7 +256,7 @@ impl Allowances {
         if after <= limit && !self.notices.contains_key(&key) {
             return Ok(());
         }
-        if room.is_short() && room.is_in_proportion(share, used) {
+        if room.is_short_for(share, used) {
             return if after <= limit { Ok(()) } else { Err(shortage) };
         }
         if matches!(payer, Payer::Through(_)) && kind == Kind::Links {

@@ -1,6 +1,6 @@
 //! Budgets and allowances as an operator sees them.
 
-use base::{GROUP, Instant, Lineage, Map, OperatorId, Refusal};
+use base::{COPIES, GROUP, Instant, Lineage, Map, OperatorId, Refusal};
 use serde::{Deserialize, Serialize};
 
 use super::rule::{Kind, Room};
@@ -85,7 +85,7 @@ pub struct Operators {
     pub operators: Vec<OperatorReport>,
 }
 
-/// A cautious estimate of the bytes that an operator can publish and read in 30 days.
+/// An estimate of the bytes that an operator can publish and read in 30 days.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Allowance {
     pub store_bytes: u64,
@@ -102,19 +102,20 @@ impl Allowances {
         }
     }
 
-    /// What `own` can expect of the network, if others are half used and have the usual budgets.
+    /// What `own` can expect of the network, if others are half used, have the usual budgets
+    /// and give to nobody else.
     pub fn estimate(&self, own: Lineage) -> Option<Allowance> {
         let stores = self.stakes.stores();
         let share = self.stakes.of_operator(&own.operator).share;
         let reach = |kind, capacity: u64| {
-            let each = Room::new(kind, stores, capacity, capacity / 2, capacity / 8).reach(share);
+            let each = Room::new(kind, stores, capacity, capacity / 2, 0).reach(share);
             each.saturating_mul((stores / GROUP).max(1) as u64)
         };
         let month = Config::default().monthly_traffic.0;
         let month = month.min(self.traffic.saturating_mul(WINDOWS_A_MONTH));
         (self.enforced && stores > 0).then(|| Allowance {
             store_bytes: reach(Kind::Disk, self.stakes.typical_bytes()),
-            read_bytes: reach(Kind::Answers, month),
+            read_bytes: reach(Kind::Answers, month).saturating_mul(COPIES as u64),
         })
     }
 
@@ -172,7 +173,7 @@ impl Allowances {
                 took: 0,
                 gave: 0,
                 disk,
-                traffic: Use { used, limit: used.saturating_add(left) },
+                traffic: Use { used, limit: used + left.min(rooms[Kind::Links as usize].free()) },
                 refused_total,
             }
         };

@@ -56,6 +56,8 @@ pub(super) struct Room {
     free: f64,
     pool_free: f64,
     gift: f64,
+    /// Its part of the capacity while nothing is used.
+    whole_gift: f64,
     breadth: f64,
 }
 
@@ -65,7 +67,14 @@ impl Room {
         let (stores, free) = (stores.max(1) as f64, capacity.saturating_sub(used) as f64);
         let pool_free = (kind.pool() * capacity as f64 - given as f64).clamp(0.0, free);
         let (gift, breadth) = (kind.gift(stores), kind.breadth(stores));
-        Self { capacity: capacity as f64, free, pool_free, gift, breadth }
+        Self {
+            capacity: capacity as f64,
+            free,
+            pool_free,
+            gift,
+            whole_gift: gift * kind.pool(),
+            breadth,
+        }
     }
 
     /// What an operator has earned with this `share` of the stores.
@@ -83,13 +92,14 @@ impl Room {
         self.gift() / 2 + (GUESTS_EARN * family_share * self.breadth * self.free) as u64
     }
 
-    /// Whether so little is free that even an operator in proportion may be at its limit.
-    pub fn is_short(&self) -> bool {
-        self.free * EARNED <= self.capacity * (IN_PROPORTION + 1.0)
+    /// Whether an operator that is refused at `used` has met a shortage, and not its own excess.
+    pub fn is_short_for(&self, share: f64, used: u64) -> bool {
+        let modest = (IN_PROPORTION * share * self.breadth + self.whole_gift / 2.0) * self.capacity;
+        self.free * EARNED <= self.capacity * (IN_PROPORTION + 1.0) && used as f64 <= modest
     }
 
-    pub fn is_in_proportion(&self, share: f64, used: u64) -> bool {
-        used as f64 <= IN_PROPORTION * share * self.breadth * self.capacity && share > 0.0
+    pub fn free(&self) -> u64 {
+        self.free as u64
     }
 
     /// The most of a disk that one operator may fill in a tenth of the retention.

@@ -240,3 +240,11 @@ fn what_was_not_stored_costs_nothing() {
     }
     assert_eq!(store.flood(payer, DISK), Store::among(3).flood(payer, DISK));
 }
+
+#[test]
+fn a_light_member_is_not_blamed_for_a_disk_that_others_have_filled() {
+    let mut store = Store::among(3);
+    store.ask(operator(100), DISK).unwrap();
+    store.allowances.set_disk(BUDGET, BUDGET + 1);
+    assert_eq!(store.ask(operator(100), DISK), Err(Refusal::Full));
+}

@@ -61,7 +61,7 @@ fn list(mut peers: Vec<Peer>) -> Result<()> {
     peers.sort_by_key(|peer| (!peer.connected, std::cmp::Reverse(peer.balance), peer.id));
     let head = [
         "PEER", "LINK", "STANDING", "OWES US", "UNSIGNED", "SOFT", "HARD", "SLOWED", "REFUSED",
-        "TOOK", "GAVE", "OPERATOR",
+        "TOOK", "GAVE", "REFUSES US", "OPERATOR",
     ];
     let rows = peers.iter().map(|peer| {
         [
@@ -76,6 +76,7 @@ fn list(mut peers: Vec<Peer>) -> Result<()> {
             peer.refused_total.to_string(),
             units(peer, "took"),
             units(peer, "gave"),
+            peer.other.get("refuses_us").and_then(|it| it.as_str()).unwrap_or("-").to_owned(),
             operator(peer),
         ]
     });

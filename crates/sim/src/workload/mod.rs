@@ -31,7 +31,12 @@ const ENCODE_UP_TO: u32 = 32;
 pub fn settings(workload: &Workload) -> Settings {
     let network = &workload.network;
     let millis = |ms: f64| Duration::from_secs_f64(ms / 1e3);
+    let (mut ledger, mut log) = (ledger::Config::default(), store::Config::default());
+    ledger.monthly_traffic = network.monthly_traffic.unwrap_or(ledger.monthly_traffic);
+    log.max_bytes = network.store_bytes.map_or(log.max_bytes, |size| size.0);
     Settings {
+        ledger,
+        log,
         seed: workload.seed,
         stores: network.stores as usize,
         relays: (network.nodes - network.stores) as usize,
