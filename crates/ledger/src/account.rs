@@ -48,8 +48,10 @@ pub(crate) struct Account {
     pub connected: bool,
     /// A member that is new to us, and gets its opening limit only once it has signed and served.
     pub probation: Probation,
-    /// It failed the first work asked of it, and waits until it has done some.
-    pub suspect: bool,
+    /// If it has still not served by then, it waits until it has.
+    pub suspect_from: Instant,
+    /// The link is a shortcut, which only brings it live messages.
+    pub listens_only: bool,
     pub state: State,
     pub exchange: Exchange,
     /// When it is next served whatever the overload.
@@ -82,7 +84,8 @@ impl Account {
             refused_us: None,
             connected: false,
             probation: Probation::Pending,
-            suspect: false,
+            suspect_from: Instant::MAX,
+            listens_only: false,
             state: State::default(),
             exchange: Exchange::new(own, peer, None),
             next_token: Instant::default(),
@@ -160,7 +163,7 @@ impl Account {
         let claim = Claim {
             account,
             admission: self.admission,
-            served: check.served,
+            served: check.served || self.listens_only,
             worked: book.ours.owed.total(),
             given: *given,
             losses: book.losses(),

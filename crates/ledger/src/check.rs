@@ -36,7 +36,7 @@ const MAX_AUDIT_PENALTY: u16 = 4 * AUDIT_PENALTY;
 const UNTESTED_PROBE_UNITS: u64 = 256;
 const SERVED_PROBE_UNITS: u64 = 4096;
 /// A taker can spread relaying and storing thinly over all its links. Until it has served, they count
-/// this many times.
+/// this many times; and in a large network its second request brings the probe.
 const FIRST_WEIGHT: u64 = 5;
 /// Probes that a peer leaves undone come up to this many rounds apart.
 const MAX_PROBE_GAP: u8 = 16;
@@ -146,6 +146,11 @@ impl Check {
         !self.served && (self.flat_refusals > 0 || now_too)
     }
 
+    /// Whether it has failed lately, or has served before but left its last probe undone.
+    pub fn is_doubted(&self) -> bool {
+        self.failed_last || self.failing || self.failed_audit() || self.served && self.probes > 1
+    }
+
     /// Whether it has failed what was asked of it, and has never served.
     pub fn has_only_failed(&self) -> bool {
         !(self.served || self.is_untested())
@@ -183,8 +188,9 @@ impl Check {
         self.untested = self.untested.saturating_add(units);
     }
 
-    pub fn on_earned(&mut self, price: Price) {
-        let weight = if price.send < price.total() && !self.served { FIRST_WEIGHT } else { 1 };
+    pub fn on_earned(&mut self, price: Price, large: bool) {
+        let first = if large { UNTESTED_PROBE_UNITS } else { FIRST_WEIGHT };
+        let weight = if price.send < price.total() && !self.served { first } else { 1 };
         self.on_taken(price.total().saturating_mul(weight));
     }
 
@@ -288,6 +294,8 @@ impl Check {
         let gap = match () {
             () if self.blamed => self.probes.saturating_sub(1).saturating_mul(2),
             () if stranger && !self.served => self.probes.saturating_mul(3),
+            // Nothing is known against it, but that it leaves probes undone.
+            () if self.is_untested() => self.probes.saturating_sub(1).saturating_mul(4),
             () => self.probes.saturating_sub(2 * FLAT_REFUSALS),
         };
         let gap = gap.clamp(1, MAX_PROBE_GAP);

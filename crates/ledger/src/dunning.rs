@@ -18,14 +18,10 @@ const REMINDER_GAP: Duration = Duration::from_secs(1);
 /// Reminders without any answer after which the peer must wait: if it has signed before, and if not.
 const LATE: u8 = 8;
 const FIRST_LATE: u8 = 1;
-/// Reminders without any answer after which we stop. Only a peer that has never signed is blamed
-/// for them: another may have a full disk.
+/// Reminders without any answer after which we stop. Nobody is blamed for them: a disk may be full.
 const MAX_IGNORED: u8 = 60;
-/// What `ignored` becomes once any peer has insisted for too long, which no full disk explains.
+/// What `ignored` becomes once a peer has insisted for too long, which no full disk explains.
 const DEFIED: u8 = u8::MAX;
-/// For such a peer a reminder counts for each second since the last, up to this many. Or a tourist
-/// that stays a moment at each call would never be blamed.
-const MAX_ABSENCE: u64 = 20;
 /// Reminders answered with a checkpoint that leaves out the work.
 const MAX_EVADED: u8 = 12;
 
@@ -48,8 +44,8 @@ pub(crate) struct Dunning {
 }
 
 impl Dunning {
-    pub fn defaulted(&self, has_signed: bool) -> bool {
-        self.ignored >= if has_signed { DEFIED } else { MAX_IGNORED } || self.evaded >= MAX_EVADED
+    pub fn defaulted(&self) -> bool {
+        self.ignored == DEFIED || self.evaded >= MAX_EVADED
     }
 
     pub fn is_late(&self, has_signed: bool) -> bool {
@@ -75,15 +71,14 @@ impl Dunning {
     }
 
     /// The peer seeks more work. True if a demand is overdue, and has been made again.
-    pub fn remind(&mut self, now: Instant, has_signed: bool) -> bool {
+    pub fn remind(&mut self, now: Instant) -> bool {
         // A peer that crashed cannot sign for what it has forgotten, so it can evade only recent work.
         let open = self.awaited || self.demanded > 0 && self.fresh > 0;
-        if !open || now < self.next_reminder || self.defaulted(false) {
+        if !open || now < self.next_reminder || self.ignored >= MAX_IGNORED || self.defaulted() {
             return false;
         }
         if self.awaited {
-            let absence = if has_signed { 0 } else { (now - self.next_reminder).as_secs() };
-            self.ignored += (1 + absence).min(MAX_ABSENCE) as u8;
+            self.ignored += 1;
         } else {
             self.evaded += 1;
         }
@@ -125,14 +120,14 @@ mod tests {
             if answers {
                 dunning.on_signed(0, u64::MAX);
             }
-            dunning.remind(Instant(0) + REMINDER_GAP * round, answers);
-            dunning.defaulted(answers)
+            dunning.remind(Instant(0) + REMINDER_GAP * round);
+            dunning.defaulted()
         })
     }
 
     #[test]
-    fn a_peer_defaults_by_long_silence_or_by_leaving_out_work_that_it_could_sign_for() {
-        assert_eq!([reminders(0, false), reminders(1, false)], [Some(60); 2]);
+    fn a_peer_defaults_not_by_silence_but_by_leaving_out_work_that_it_could_sign_for() {
+        assert_eq!([reminders(0, false), reminders(1, false)], [None; 2]);
         assert_eq!([reminders(0, true), reminders(1, true)], [None, Some(12)]);
     }
 }

@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use base::{Identity, Instant, NetworkId, NodeId, Stakes};
 
-use crate::account::Account;
+use crate::account::{Account, State};
 use crate::exchange::Signer;
 use crate::gift::Gift;
 use crate::newcomers::Newcomers;
@@ -22,14 +22,15 @@ use crate::{AccountId, Action, Admission, Checkpoint, Config, Counters, Evidence
 use crate::{Allowances, Debt, PeerReport, Standing};
 
 /// Links that are made this soon after a start need no probation. They fill our bounded slots once,
-/// and most will stay too quiet to be worth a signature and a probe.
+/// and most will stay too quiet to be worth a signature and a probe. Nor does any link of a large
+/// network, where nearly all are that quiet.
 const FOUNDING: Duration = Duration::from_secs(30);
-/// A larger network takes longer to start.
-const FOUNDING_A_STORE: Duration = Duration::from_millis(50);
-/// How long a member on probation has for its first work.
+/// How long a member has for the first work asked of it.
 const FIRST_WORK: Duration = Duration::from_secs(2);
 /// With more stores, a taker has so many neighbours that it could live on their patience in turn.
 const SMALL_NETWORK: usize = 32;
+/// A peer that has been held for this many requests is worth the probes that would convict it.
+const PRESSING: u64 = 32;
 
 /// One node's accounts with all its neighbours. After any call, [`poll`](Self::poll) it until it
 /// has nothing more to do.
@@ -48,7 +49,6 @@ pub struct Ledger {
     /// Whether the network is large, so that a member waits from its first failure until it serves.
     strict: bool,
     started: Instant,
-    founding: Duration,
     connected: u32,
     /// The time of the last tick.
     ticked: Instant,
@@ -89,7 +89,6 @@ impl Ledger {
             saves_done: 0,
             strict: false,
             started: now,
-            founding: FOUNDING,
             connected: 0,
             ticked: now,
             counters,
@@ -101,7 +100,6 @@ impl Ledger {
     pub fn set_stakes(&mut self, stakes: Arc<Stakes>) {
         let stores = stakes.stores();
         self.allowances.set_stakes(stakes);
-        self.founding = FOUNDING + FOUNDING_A_STORE * stores as u32;
         self.strict = stores > SMALL_NETWORK;
         self.newcomers.set_scale(stores as f64 / SMALL_NETWORK as f64);
     }
@@ -134,11 +132,12 @@ impl Ledger {
         let id = known.unwrap_or_else(|| self.accounts.insert(Account::new(own, peer)));
         let account = &mut self.accounts[id];
         (account.admission, account.connected, account.since) = (admission, true, now);
-        account.damaged = false;
+        (account.damaged, account.listens_only) = (false, false);
         self.connected += 1;
         // A founding link stays exempt, or each outage would end in a storm of introductions.
-        let founding = now - self.started <= self.founding || account.probation == Probation::None;
-        let exempt = founding || account.is_stranger() || account.has_signed_and_served();
+        let founding = now - self.started <= FOUNDING || account.probation == Probation::None;
+        let exempt =
+            founding || self.strict || account.is_stranger() || account.has_signed_and_served();
         account.probation = if exempt { Probation::None } else { Probation::Pending };
         if account.is_stranger() {
             // Its first probe is the caller's to send, once the link can carry work.
@@ -152,19 +151,11 @@ impl Ledger {
         Ok(id)
     }
 
-    /// The link can carry work. In a large network most links never will, so nothing is asked of
-    /// the peer until it asks for some.
+    /// The link can carry work. A member on probation is asked at once to sign and to serve, so
+    /// that an honest one has done both before it needs much.
     pub fn introduce(&mut self, now: Instant, id: AccountId) {
-        if !self.strict {
-            self.begin_probation(now, id);
-        }
-    }
-
-    /// A member on probation is asked to sign and to serve, so that an honest one has done both
-    /// before it needs much.
-    fn begin_probation(&mut self, now: Instant, id: AccountId) {
         let account = &mut self.accounts[id];
-        if account.probation != Probation::Pending {
+        if account.probation != Probation::Pending || account.listens_only {
             return;
         }
         account.probation = Probation::Until(now + FIRST_WORK);
@@ -211,7 +202,9 @@ impl Ledger {
         let before = (check.served, check.round_ends());
         check.observe(now, evidence);
         let (after, on_trial) = ((check.served, check.round_ends()), check.is_on_trial());
-        self.accounts[account].suspect |= self.strict && on_trial;
+        if self.strict && on_trial {
+            self.accounts[account].suspect_from = now;
+        }
         if evidence != Evidence::Served || before != after {
             self.review(now, account);
         }
@@ -234,6 +227,24 @@ impl Ledger {
     /// Whether the peer has passed the ratio check, and is still trusted.
     pub fn proven(&self, account: AccountId) -> bool {
         self.trusted(account) && self.accounts[account].state.check.proven()
+    }
+
+    /// Whether the network has so many stores that a node has far more links than work for them.
+    pub fn is_large(&self) -> bool {
+        self.strict
+    }
+
+    /// Whether a probe of the peer should give evidence against it if it fails, which takes a publish
+    /// and then another by a second way. If not, one read by one keeper will do, since a peer that
+    /// has never served is held until it does.
+    pub fn needs_evidence(&self, account: AccountId) -> bool {
+        let State { check, deferred_total, .. } = &self.accounts[account].state;
+        !self.strict || check.is_doubted() || !check.served && *deferred_total >= PRESSING
+    }
+
+    pub fn is_held(&self, now: Instant, account: AccountId) -> bool {
+        let account = &self.accounts[account];
+        account.is_held(account.hold(now), &self.config)
     }
 
     /// Our estimate, from 0 to 1, of how much of our credit with the peer is left.
@@ -341,6 +352,9 @@ impl Ledger {
     fn probe(&mut self, now: Instant, id: AccountId) {
         let account = &mut self.accounts[id];
         account.state.check.on_probe(now, account.is_stranger());
+        if self.strict && !account.is_stranger() {
+            account.suspect_from = account.suspect_from.min(now + FIRST_WORK);
+        }
         self.counters.probes += 1;
         self.actions.push_back(Action::Probe { account: id });
     }

@@ -240,7 +240,7 @@ fn explain(now: Instant, account: &Account) -> (String, String) {
 /// What the peer's conduct has earned it, and how it can do better.
 fn conduct(now: Instant, account: &Account) -> (&'static str, String) {
     let State { check, dunning, .. } = &account.state;
-    if dunning.defaulted(account.exchange.has_checkpoint()) {
+    if dunning.defaulted() {
         let reason = "It keeps asking for work without signing for it, so it has the least limits.";
         (reason, "It must countersign a checkpoint for that work.".into())
     } else if check.blamed() {

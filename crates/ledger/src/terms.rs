@@ -39,7 +39,7 @@ impl Account {
     /// Whether it has done what slowness and loss do not explain.
     pub fn blamed(&self) -> bool {
         let State { check, dunning, .. } = &self.state;
-        check.blamed() || check.failed_audit() || dunning.defaulted(self.exchange.has_checkpoint())
+        check.blamed() || check.failed_audit() || dunning.defaulted()
     }
 
     pub fn trusted(&self) -> bool {
@@ -59,6 +59,7 @@ impl Account {
         let check = &self.state.check;
         let unproven = match self.probation {
             Probation::None => false,
+            _ if self.listens_only => false,
             Probation::Until(end) if now >= end && check.is_untested() => {
                 !self.exchange.has_checkpoint()
             }
@@ -67,7 +68,7 @@ impl Account {
         match () {
             () if check.failing() => Some(Hold::Failing),
             () if unproven => Some(Hold::Probation),
-            () if self.suspect && !check.served => Some(Hold::Suspect),
+            () if now >= self.suspect_from && !check.served => Some(Hold::Suspect),
             () => self.is_late().then_some(Hold::Late),
         }
     }
@@ -88,7 +89,13 @@ impl Account {
     /// Whether it has taken all that it may under `hold`.
     pub fn is_held(&self, hold: Option<Hold>, config: &Config) -> bool {
         let taken = || self.state.book.pressure().saturating_sub(self.state.book.wasted);
-        hold.is_some() && !self.blamed() && taken() >= self.least_limit(config) + self.growth()
+        let floor = match hold {
+            None => return false,
+            // It has too many links for each to allow it more than it took while it was tested.
+            Some(Hold::Suspect) => 0,
+            Some(_) => self.least_limit(config) + self.growth(),
+        };
+        !self.blamed() && taken() >= floor
     }
 
     pub fn standing(&self) -> Standing {

@@ -298,7 +298,7 @@ impl Allowances {
     fn share(&self, payer: Payer, kind: Kind) -> f64 {
         match payer {
             Payer::Operator(it) => self.stakes.of_operator(&it.operator).share,
-            Payer::Through(it) if kind == Kind::Links => self.stakes.of_family(&it.family).share,
+            Payer::Through(it) if kind != Kind::Disk => self.stakes.of_family(&it.family).share,
             Payer::Through(_) => 0.0,
         }
     }

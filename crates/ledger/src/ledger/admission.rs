@@ -18,7 +18,7 @@ impl Ledger {
     pub fn admit(&mut self, now: Instant, id: AccountId, price: Price) -> Result<(), Refusal> {
         let (hold, saving) = (self.accounts[id].hold(now), self.is_saving(id));
         match self.admit_under(now, id, price, hold) {
-            Err(Refusal::Overloaded) if hold.is_some() => Err(self.name_arrears(now, id, saving)),
+            Err(Refusal::Unsettled) if hold.is_some() => Err(self.name_arrears(now, id, saving)),
             outcome => outcome,
         }
     }
@@ -48,7 +48,7 @@ impl Ledger {
         }
         let state = &mut account.state;
         state.book.earn(units);
-        state.check.on_earned(price);
+        state.check.on_earned(price, self.strict);
         state.settled_by_us.add(units);
         if state.dunning.on_earned(units, &state.book, state.limits.soft) {
             self.demand_checkpoint(now, id);
@@ -151,8 +151,8 @@ impl Ledger {
             self.save_standing(id);
             self.review(now, id);
         }
-        if matches!(outcome, Ok(()) | Err(Refusal::Overloaded)) {
-            self.begin_probation(now, id);
+        if matches!(outcome, Ok(()) | Err(Refusal::Unsettled)) {
+            self.introduce(now, id);
             self.remind(now, id);
         }
         self.consider_probe(now, id, outcome);
@@ -175,7 +175,7 @@ impl Ledger {
             return Err(Refusal::OverQuota);
         }
         if account.is_held(hold, &self.config) || pressure.saturating_add(units) > hard {
-            return Err(Refusal::Overloaded);
+            return Err(Refusal::Unsettled);
         }
         if account.is_stranger()
             && let Ok(loan @ 1..) = u64::try_from(account.uncovered(units))
@@ -194,12 +194,13 @@ impl Ledger {
     fn name_arrears(&mut self, now: Instant, id: AccountId, saving: bool) -> Refusal {
         let account = &mut self.accounts[id];
         let (blamed, late) = (account.blamed(), account.is_late());
+        let suspect = now >= account.suspect_from && !account.state.check.served;
         let State { check, dunning, limits, .. } = &mut account.state;
         let (refusal, defiant) = match () {
             () if check.failing() => (Refusal::NotServing, check.on_refused(now)),
             () if late => (Refusal::NotSigning, !saving && !blamed && dunning.on_refused(now)),
-            () if check.has_only_failed() => (Refusal::NotServing, false),
-            () => (Refusal::Overloaded, false),
+            () if suspect || check.has_only_failed() => (Refusal::NotServing, false),
+            () => (Refusal::Unsettled, false),
         };
         if defiant && !blamed {
             // It has had its notice.
@@ -220,7 +221,7 @@ impl Ledger {
                 state.refused_total += 1;
                 self.counters.refused += 1;
             }
-            Refusal::Overloaded => {
+            Refusal::Unsettled => {
                 state.deferred_total += 1;
                 state.check.on_taken(0);
                 self.counters.deferred += 1;
@@ -232,8 +233,7 @@ impl Ledger {
     /// Asks again for an overdue signature, unless our own disk is what holds it up.
     fn remind(&mut self, now: Instant, id: AccountId) {
         let account = &mut self.accounts[id];
-        let has_signed = account.exchange.has_checkpoint();
-        if account.saving.is_none() && account.state.dunning.remind(now, has_signed) {
+        if account.saving.is_none() && account.state.dunning.remind(now) {
             account.exchange.want(Want::BothTotals);
             self.advance_exchange(now, id);
             self.save_standing(id);
@@ -247,10 +247,10 @@ impl Ledger {
         let needs_work = match outcome {
             // Work would not mend a missing signature.
             _ if account.is_late() => false,
-            Err(Refusal::Throttled | Refusal::OverQuota | Refusal::Overloaded) => true,
+            Err(Refusal::Throttled | Refusal::OverQuota | Refusal::Unsettled) => true,
             _ => account.is_stranger() && !check.proven(),
         };
-        if check.wants_probe(now, needs_work) {
+        if check.wants_probe(now, needs_work) && !account.listens_only {
             self.probe(now, id);
         }
     }

@@ -50,6 +50,12 @@ impl Ledger {
         })
     }
 
+    /// Says whether the link is a shortcut, which only brings the peer live messages. No work is asked
+    /// of it there, and once its small allowance for that is used it must listen through a relay.
+    pub fn set_listens_only(&mut self, id: AccountId, listens_only: bool) {
+        self.accounts[id].listens_only = listens_only;
+    }
+
     /// Charges `bytes` of live messages to the neighbour's operator, if it may have them. With no
     /// bytes, it only asks. A stream that the neighbour has `relayed` to others is metered apart, so
     /// that they cannot use up its own allowance.
@@ -60,7 +66,16 @@ impl Ledger {
         bytes: u64,
         relayed: bool,
     ) -> Result<(), Refusal> {
-        let payer = if relayed { Payer::Through } else { Payer::Operator }(self.lineage(id));
+        let lineage = self.lineage(id);
+        if self.accounts[id].listens_only {
+            // Every store can be dialed, so the limit is the one that shrinks with their number.
+            let (payer, usage) =
+                (Payer::Through(lineage), |answers| Usage { answers, ..<_>::default() });
+            self.allowances.check(now, payer, usage(bytes.max(1))).or(Err(Refusal::RelayBusy))?;
+            self.allowances.charge(now, payer, usage(bytes));
+            return Ok(());
+        }
+        let payer = if relayed { Payer::Through(lineage) } else { Payer::Operator(lineage) };
         self.allows(now, id, payer, Usage { links: bytes.max(1), ..Usage::default() })?;
         self.allowances.charge(now, payer, Usage { links: bytes, ..Usage::default() });
         Ok(())

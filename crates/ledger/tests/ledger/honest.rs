@@ -57,7 +57,7 @@ fn slowness_of_any_degree_only_makes_a_peer_wait() {
         (net.latency, net.working) = (ms(latency), ms(working));
         net.connect(0, 1);
         let refusals = net.load(&[(1, 0)], 5_000, ms(40_000));
-        let waits = |it: &Refusal| matches!(it, Refusal::Overloaded | Refusal::NotSigning);
+        let waits = |it: &Refusal| matches!(it, Refusal::Unsettled | Refusal::NotSigning);
         assert!(refusals.iter().all(waits), "{:?}", net.report(0, 1));
         assert!(net.report(0, 1).trusted);
 
@@ -248,5 +248,43 @@ fn a_stranger_can_publish_and_read_on_an_idle_node() {
     net.connect(0, 1);
     assert_eq!(net.request(1, 0, PUBLISH), Ok(()));
     assert_eq!(net.request(1, 0, Price::send(150 << 10)), Ok(()));
+    assert_eq!(net.report(0, 1).standing, Standing::Newcomer);
+}
+
+#[test]
+fn a_listener_that_cannot_sign_for_ten_minutes_is_not_blamed() {
+    let mut net = Net::pair(21);
+    let account = net.account(0, 1);
+    net.nodes[1].signs = false;
+    for _ in 0..6_000 {
+        let (now, ledger) = (net.now, &mut net.nodes[0].ledger);
+        ledger.admit_delivery(now, account, Price::send(1)).unwrap();
+        ledger.earn(now, account, Price::send(1));
+        net.run(ms(100));
+    }
+    assert!(!net.report(0, 1).blamed);
+}
+
+#[test]
+fn a_listener_on_a_shortcut_is_forgiven_and_never_probed() {
+    let mut net = Net::new(22, 2, Config::default());
+    net.nodes[1].serves = false;
+    net.connect(0, 1);
+    let account = net.account(0, 1);
+    net.nodes[0].ledger.set_listens_only(account, true);
+    for _ in 0..6_000 {
+        let (now, ledger) = (net.now, &mut net.nodes[0].ledger);
+        ledger.deliver(now, account, 100 << 10, false).unwrap();
+        ledger.admit_delivery(now, account, Price::send(100 << 10)).unwrap();
+        ledger.earn(now, account, Price::send(100 << 10));
+        let keeper = net.account(1, 0);
+        net.nodes[1].ledger.owe(now, keeper, Price::send(100 << 10));
+        net.run(ms(100));
+    }
+    let (now, ledger) = (net.now, &mut net.nodes[0].ledger);
+    assert_eq!(ledger.counters().probes, 0);
+    let refusal = (0..100).find_map(|_| ledger.deliver(now, account, 10 << 20, false).err());
+    assert_eq!(refusal, Some(Refusal::RelayBusy));
+    assert_eq!(ledger.deliver(now, account, 0, false), Err(Refusal::RelayBusy));
     assert_eq!(net.report(0, 1).standing, Standing::Newcomer);
 }

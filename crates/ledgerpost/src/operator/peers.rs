@@ -60,8 +60,19 @@ pub async fn find(endpoint: &Endpoint, prefix: &str) -> Result<Peer> {
 fn list(mut peers: Vec<Peer>) -> Result<()> {
     peers.sort_by_key(|peer| (!peer.connected, std::cmp::Reverse(peer.balance), peer.id));
     let head = [
-        "PEER", "LINK", "STANDING", "OWES US", "UNSIGNED", "SOFT", "HARD", "SLOWED", "REFUSED",
-        "TOOK", "GAVE", "REFUSES US", "OPERATOR",
+        "PEER",
+        "LINK",
+        "STANDING",
+        "OWES US",
+        "UNSIGNED",
+        "SOFT",
+        "HARD",
+        "SLOWED",
+        "REFUSED",
+        "TOOK",
+        "GAVE",
+        "REFUSES US",
+        "OPERATOR",
     ];
     let rows = peers.iter().map(|peer| {
         [

@@ -129,6 +129,12 @@ impl<P> Errands<P> {
                 // A line that no queue explains is held up by dead nodes, and turns nobody away.
                 entry.stage = if in_line { Stage::Free } else { entry.stage };
                 Next::Retry(now)
+            } else if errand.give_up(true) == Next::End(Err(Refusal::Overloaded))
+                && errand.attempts > 0
+                && cx.transfer.is_cut_off(&cx.net)
+            {
+                // Under overload it is served last, so even its refusals may not come in time.
+                Next::End(Err(Refusal::OverQuota))
             } else if errand.attempts > 0 || in_line {
                 errand.give_up(strained)
             } else {

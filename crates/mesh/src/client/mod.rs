@@ -160,12 +160,11 @@ impl Client {
     /// Gives a neighbour work, to see whether it does it.
     pub fn probe(&mut self, cx: &mut Context, link: LinkId) {
         let strained = self.is_strained(cx.net.now);
-        let Some((decoy, patience)) = probe::plan(cx, &mut self.rng, link, strained) else {
+        let Some((work, whom, patience)) = probe::plan(cx, &mut self.rng, link, strained) else {
             return;
         };
         cx.net.counters.probes += 1;
-        let work = Work::Store(decoy.into());
-        let task = self.task(cx, work, Whom::Any, cx.net.now + patience, None);
+        let task = self.task(cx, work, whom, cx.net.now + patience, None);
         self.errands.start(cx, Purpose::Probe, Task { probes: Some(link), ..task });
     }
 

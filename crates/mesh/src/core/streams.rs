@@ -118,6 +118,7 @@ impl Host for Surroundings<'_> {
         }
         // Subscribing is free, but not for a peer that could not pay for one message.
         let (now, price) = (self.now.instant, Price::send(0));
+        self.net.ledger.set_listens_only(link.account, link.is_shortcut());
         self.net.ledger.bears(now, Some(link.account), Lane::Ordinary, queue)?;
         self.net.ledger.admit(now, link.account, price)?;
         self.net.ledger.release(now, link.account, price.total(), 0);
@@ -125,8 +126,9 @@ impl Host for Surroundings<'_> {
     }
 
     fn meter(&mut self, link: LinkId, bytes: usize, relayed: bool) -> Result<(), Refusal> {
-        let account = self.net.links.get(link).ok_or(Refusal::Unreachable)?.account;
-        self.net.ledger.deliver(self.now.instant, account, bytes as u64, relayed)
+        let link = self.net.links.get(link).ok_or(Refusal::Unreachable)?;
+        self.net.ledger.set_listens_only(link.account, link.is_shortcut());
+        self.net.ledger.deliver(self.now.instant, link.account, bytes as u64, relayed)
     }
 
     fn reserve(&mut self, link: LinkId, units: u64) -> Result<(), Refusal> {

@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use base::{Instant, Refusal};
+use base::{Instant, Party, Refusal};
 
 /// One request goes this often even so, in case two nodes each wait for the other to serve.
 const RETRY: Duration = ledger::LULL.saturating_add(Duration::from_secs(10));
@@ -17,6 +17,8 @@ pub struct Arrears {
     /// It said that we do not serve, and is not to be asked before then.
     unserved: Option<Instant>,
     failed_its_last: bool,
+    /// We refused that for the neighbour's own standing, which is no excuse.
+    by_choice: bool,
 }
 
 impl Arrears {
@@ -30,7 +32,7 @@ impl Arrears {
             }
             Refusal::NotServing => {
                 self.unserved = Some(now + RETRY);
-                self.failed_its_last
+                self.failed_its_last && !self.by_choice
             }
             other => return other,
         };
@@ -43,8 +45,19 @@ impl Arrears {
 
     /// We have finished a request of the neighbour's, or refused it.
     pub fn on_answered(&mut self, served: bool) {
-        self.failed_its_last = !served;
+        (self.failed_its_last, self.by_choice) = (!served, false);
         self.unserved = self.unserved.filter(|_| !served);
+    }
+
+    /// We have not admitted a request of the neighbour's.
+    pub fn on_turned_down(&mut self, reason: Refusal) {
+        self.on_answered(false);
+        self.by_choice = reason.party() == Party::Asker;
+    }
+
+    /// Whether we have stopped asking only because each of us holds the other.
+    pub fn is_standoff(&self) -> bool {
+        self.unserved.is_some() && self.by_choice
     }
 
     /// Whether to send it a request. While we are `saving`, a signature may be waiting for our disk.
@@ -56,5 +69,20 @@ impl Arrears {
             _ => {}
         }
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn holding_a_neighbour_is_no_excuse_for_not_serving_it() {
+        let heard = [Refusal::Overloaded, Refusal::NotSigning].map(|ours| {
+            let mut arrears = Arrears::default();
+            arrears.on_turned_down(ours);
+            (arrears.on_refused(Instant(0), Refusal::NotServing, false), arrears.is_standoff())
+        });
+        assert_eq!(heard, [(Refusal::NotServing, false), (Refusal::OverQuota, true)]);
     }
 }

@@ -73,7 +73,11 @@ impl Transfer {
         // A probe that goes back the way it came is work for the neighbour, and not for us.
         if from != id {
             let allowed = peer.arrears.may_ask(net.now, || net.ledger.is_saving(link.account));
-            allowed.inspect_err(|_| peer.failed())?;
+            if let Err(reason) = allowed {
+                peer.failed();
+                let ours = from == LOCAL && peer.arrears.is_standoff() && self.is_cut_off(net);
+                return Err(if ours { Refusal::OverQuota } else { reason });
+            }
         }
         let order = &self.jobs[&job].order;
         let tariff = Tariff::new(&order.work, relays);

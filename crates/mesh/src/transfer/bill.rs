@@ -92,7 +92,7 @@ impl Transfer {
         let order = Order { attempt, work, legs, need, ways };
         if let Err(reason) = self.admit(net, link, &mut bill, &order) {
             net.counters.refusals_sent += 1;
-            self.peer(from).arrears.on_answered(false);
+            self.peer(from).arrears.on_turned_down(reason);
             return self.send(from, Frame::Refused { id, slots: slots_of(&order.legs), reason });
         }
         bill.tab.open(net.now, net.ledger);

@@ -13,6 +13,7 @@ use super::{Net, Transfer};
 use crate::machine::LinkId;
 use crate::wire::frame::ShortId;
 
+const LATELY: Duration = Duration::from_secs(30);
 const WITNESSES: usize = 8;
 /// A neighbour that throttles us also serves us in between.
 const THROTTLING: Duration = Duration::from_secs(2);
@@ -80,6 +81,12 @@ impl Transfer {
         // A stranger can be refused before it owes anything, for an empty pool.
         let agreed = || self.repute.is_bad(net.links.keepers().len().min(GROUP));
         (!self.member || debt == Debt::Deep || agreed()).then_some(reason)
+    }
+
+    /// Whether most of the members that answered last refuse this node for debt, and one just has.
+    pub fn is_cut_off(&self, net: &Net) -> bool {
+        let lately = self.repute.0.iter().any(|it| it.1.is_some_and(|at| net.now - at < LATELY));
+        lately && self.repute.is_bad(net.links.keepers().len().min(GROUP))
     }
 
     /// The reason for which a neighbour ended a stream, as far as we believe it.

@@ -112,9 +112,15 @@ fn a_subscriber_that_is_shed_makes_no_storm_and_misses_nothing() {
 
 #[test]
 fn repair_does_not_let_one_topic_fill_a_disk() {
+    // With allowances it refuses the user early, so the topic crowds it by whole passes of repair.
+    for (allowances, percent) in [(false, 85), (true, 93)] {
+        crowd_a_small_home(allowances, percent);
+    }
+}
+
+fn crowd_a_small_home(allowances: bool, percent: u64) {
     const ROOM: u64 = 8_000_000;
-    // Or the small store would refuse the user's allowance before the topic could crowd it.
-    let ledger = ledger::Config { allowances: false, ..Default::default() };
+    let ledger = ledger::Config { allowances, ..Default::default() };
     let mut world = World::running(Settings { ledger, ..lossy(1, 5, 1) });
     let (user, flooded) = (world.relays()[0], topic(1000));
     let home = world.setup(Node(0)).directory.group(flooded.id().prefix()).keepers[0];
@@ -130,7 +136,7 @@ fn repair_does_not_let_one_topic_fill_a_disk() {
     world.run_for(30 * SECOND);
     assert_eq!(outcomes(&mut world, user), [Ok(()); 1500]);
     let used = world.status(small).store.unwrap().log.bytes;
-    assert!((ROOM / 2..ROOM * 85 / 100).contains(&used), "{used}");
+    assert!((ROOM / 2..ROOM * percent / 100).contains(&used), "{used}");
 }
 
 #[test]
