@@ -7,7 +7,7 @@ use std::sync::Arc;
 use base::{Message, NodeId, Record, Refusal, Topic};
 use serde::Serialize;
 
-use crate::Cursor;
+use crate::wire::cursor::Cursor;
 
 /// A publish or a read is answered within this time.
 pub const DEADLINE: Duration = Duration::from_secs(8);

@@ -9,10 +9,10 @@ mod keeper;
 mod link;
 mod machine;
 mod overlay;
+mod slots;
 mod streams;
 mod timers;
 mod transfer;
-mod window;
 mod wire;
 
 pub use api::*;

@@ -8,7 +8,8 @@ pub use ledger::Lane;
 use membership::{Charter, Credential, Directory};
 use store::{Answer, Append, Condition, Expiry, Query, StoreError};
 
-use crate::{Call, Command, Frame, Reply};
+use crate::api::{Call, Command, Reply};
+use crate::wire::frame::Frame;
 
 /// What a shell drives: the [`Core`](crate::Core), or something that wraps it.
 pub trait Machine: Send {

@@ -55,7 +55,7 @@ impl Server {
     }
 
     /// Sends `standing` once our pledges are on disk.
-    pub fn hold(&mut self, cx: &Context, asker: Asker, standing: Standing) {
+    pub fn postpone(&mut self, cx: &Context, asker: Asker, standing: Standing) {
         self.held.push_back((cx.saves.pledges, asker, standing, self.losses));
     }
 

@@ -2,7 +2,8 @@
 
 use std::sync::Arc;
 
-use base::{Map, Span};
+use base::Span;
+use hashlink::LruCache;
 use parking_lot::Mutex;
 
 use crate::Bucket;
@@ -20,11 +21,15 @@ const ENTRY_COST: usize = 2;
 #[derive(Default)]
 pub struct Summaries(Mutex<Cache>);
 
-#[derive(Default)]
 struct Cache {
-    /// Oldest first.
-    entries: Map<Question, Arc<[Tally]>>,
+    entries: LruCache<Question, Arc<[Tally]>>,
     cost: usize,
+}
+
+impl Default for Cache {
+    fn default() -> Self {
+        Self { entries: LruCache::new_unbounded(), cost: 0 }
+    }
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
@@ -95,9 +100,10 @@ impl Cache {
         let cost = |tallies: &Arc<[Tally]>| tallies.len() + ENTRY_COST;
         self.cost += cost(&tallies);
         self.cost -= self.entries.insert(question, tallies).as_ref().map_or(0, cost);
-        while self.cost > MAX_CACHED_TALLIES {
-            let older = self.entries.drain(..self.entries.len().div_ceil(2));
-            self.cost -= older.map(|(_, tallies)| cost(&tallies)).sum::<usize>();
+        while self.cost > MAX_CACHED_TALLIES
+            && let Some((_, oldest)) = self.entries.remove_lru()
+        {
+            self.cost -= cost(&oldest);
         }
     }
 }

@@ -40,7 +40,7 @@ struct Refused {
 type Pieces = Box<dyn Iterator<Item = Vec<u8>> + Send>;
 
 pub async fn updates(mut session: Session, body: Body) -> Result<Response> {
-    let mut memory = Vec::from_iter(session.hold(extract::most_bytes(&body, MAX_BODY))?);
+    let mut memory = Vec::from_iter(session.lease(extract::most_bytes(&body, MAX_BODY))?);
     let Question { topics, limit } = extract::json(body, MAX_BODY).await?;
     if topics.len() > MAX_TOPICS {
         return Err(invalid(format!("ask for at most {MAX_TOPICS} topics at once")).into());

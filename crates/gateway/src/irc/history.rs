@@ -157,7 +157,7 @@ impl Client {
         let Some(scan) = scans.find(|scan| scan.tag == tag) else { return };
         let before = scan.size();
         let next = page.map(|page| scan.take(page, &out.node)).and_then(|next| {
-            let memory = self.session.hold(COPIES * (scan.size() - before));
+            let memory = self.session.lease(COPIES * (scan.size() - before));
             scan.memory.extend(memory.inspect_err(|_| scan.found.clear())?);
             Ok(next)
         });

@@ -202,7 +202,7 @@ impl Session {
     }
 
     /// Counts `bytes` of a buffer against the user, until the result is dropped.
-    pub fn hold(&self, bytes: usize) -> Result<Option<Lease>, Refusal> {
+    pub fn lease(&self, bytes: usize) -> Result<Option<Lease>, Refusal> {
         self.user.buffers.as_ref().map(|share| share.take(bytes).ok_or_else(no_buffers)).transpose()
     }
 
@@ -293,7 +293,7 @@ impl Session {
             self.service.totals.api_clients_dropped.fetch_add(dropped, Relaxed);
         })?;
         if mail.weight > BITE {
-            self.unwritten.extend(self.hold(2 * mail.weight)?);
+            self.unwritten.extend(self.lease(2 * mail.weight)?);
         }
         let first = self.ready.len();
         for Letter { number, item, .. } in mail.letters {

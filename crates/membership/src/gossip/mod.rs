@@ -139,6 +139,10 @@ impl Gossip {
         }
     }
 
+    pub fn id(&self) -> NodeId {
+        self.identity.id()
+    }
+
     pub fn directory(&self) -> &Directory {
         &self.directory
     }

@@ -13,7 +13,7 @@ use crate::wire::frame::Read;
 
 impl Core {
     fn client(&mut self) -> (&mut Client, Context<'_>, &Streams) {
-        let informed = self.gossip.is_synced() || self.is_founder();
+        let informed = self.is_informed();
         let Self { id, now, links, gossip, ledger, counters, transfer, identity, keys, .. } = self;
         let net = Net { now: now.instant, links, directory: gossip.directory(), ledger, counters };
         let cx = Context { id: *id, wall: now.wall, informed, net, transfer, identity, keys };
@@ -29,8 +29,12 @@ impl Core {
         match action {
             Action::Reply { call, reply } => self.reply(call, reply),
             Action::Swept { call, ticket, page } => self.on_swept(call, ticket, *page),
-            Action::Stored { bundle, homes } => self.sample_for_audit(&bundle, &homes),
-            Action::Inquired { ticket, finding } => self.on_inquired(ticket, finding.map(|it| *it)),
+            Action::Stored { bundle, homes } => {
+                self.auditor(|auditor, cx| auditor.handle_stored(cx, &bundle, &homes))
+            }
+            Action::Inquired { ticket, finding } => {
+                self.auditor(|auditor, cx| auditor.handle_finding(cx, ticket, finding.as_deref()))
+            }
             Action::Reconcile(peer) => self.gossip.reconcile(self.now.instant, peer),
         }
         true
@@ -76,7 +80,7 @@ impl Core {
         );
     }
 
-    pub(crate) fn read(
+    pub(super) fn read(
         &mut self,
         reader: Reader,
         topic: Topic,
@@ -87,22 +91,22 @@ impl Core {
         client.read(&mut cx, reader, topic, extent, feeding);
     }
 
-    pub(crate) fn widen(&mut self, reader: Reader, topic: Topic, page: Page, cut: Cut) {
+    pub(super) fn widen(&mut self, reader: Reader, topic: Topic, page: Page, cut: Cut) {
         let (client, cx, _) = self.client();
         client.widen(&cx, reader, topic, page, cut);
     }
 
-    pub(crate) fn inquire(&mut self, ticket: u64, keeper: NodeId, read: Read, until: Instant) {
+    pub(super) fn inquire(&mut self, ticket: u64, keeper: NodeId, read: Read, until: Instant) {
         let (client, mut cx, _) = self.client();
         client.inquire(&mut cx, ticket, keeper, read, until);
     }
 
-    pub(crate) fn probe(&mut self, link: LinkId) {
+    pub(super) fn probe(&mut self, link: LinkId) {
         let (client, mut cx, _) = self.client();
         client.probe(&mut cx, link);
     }
 
-    pub(crate) fn is_strained(&self) -> bool {
+    pub(super) fn is_strained(&self) -> bool {
         self.client.is_strained(self.now.instant)
     }
 }

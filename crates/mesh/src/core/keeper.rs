@@ -65,7 +65,9 @@ impl Core {
                 self.streams.handle_stored(self.now.instant, topic, &record, arrived);
             }
             Action::Answered { ticket, result } => self.streams_on_answer(ticket, result),
-            Action::Verdict { home, blame } => self.on_inspected(home, blame),
+            Action::Verdict { home, blame } => {
+                self.auditor(|auditor, cx| auditor.handle_inspected(cx, home, blame))
+            }
             Action::Replica(action) => self.for_replica(*action),
         }
         true
@@ -93,25 +95,12 @@ impl Core {
     }
 
     pub(super) fn keeper_tick(&mut self) {
-        self.run_audits();
-        let (now, founder) = (self.now.instant, self.is_founder());
+        let (now, informed) = (self.now.instant, self.is_informed());
         let Some(keeper) = &mut self.keeper else { return };
         keeper.tick(self.now);
-        if keeper.is_leaving() && keeper.replica().report().drained {
-            self.gossip.leave(now);
-        }
-        // A store announces itself once it knows the directory, which may already list it.
-        if let (Some(credential), Some(address)) = (&self.credential, self.address)
-            && !keeper.is_leaving()
-            && (self.gossip.is_synced() || founder)
-        {
-            if self.gossip.directory().store(&self.id).is_none() {
-                keeper.replica_mut().found_unlisted();
-            }
-            self.gossip.join(now, credential.clone(), address);
-            let disk = self.ledger.allowances().budgets(now).disk;
-            disk.inspect(|disk| self.gossip.offer(now, disk.budget));
-        }
+        let listing = self.credential.as_ref().zip(self.address).filter(|_| informed);
+        let disk = self.ledger.allowances().budgets(now).disk.map(|disk| disk.budget);
+        keeper.announce(now, &mut self.gossip, listing, disk);
     }
 
     pub(super) fn serve(&mut self, service: Service) {
@@ -129,7 +118,7 @@ impl Core {
     }
 
     /// Reads the log for the streams.
-    pub(crate) fn query(&mut self, ticket: u64, query: Query) {
+    pub(super) fn query(&mut self, ticket: u64, query: Query) {
         if let Some(keeper) = &mut self.keeper {
             keeper.query(ticket, query);
         }
@@ -174,7 +163,7 @@ impl Core {
         }
     }
 
-    pub(crate) fn keeper_link_up(&mut self, peer: NodeId) {
+    pub(super) fn keeper_link_up(&mut self, peer: NodeId) {
         if let Some(keeper) = &mut self.keeper {
             keeper.handle_link_up(self.now, peer);
         }
@@ -192,7 +181,7 @@ impl Core {
         if let Some(keeper) = &mut self.keeper {
             keeper.replica_mut().set_directory(self.now, directory);
         }
-        self.audits.forget(|id| directory.store(id).is_none_or(|store| !store.live));
+        self.auditor.handle_directory(directory);
         self.streams_on_regrouping();
     }
 
@@ -204,7 +193,7 @@ impl Core {
     }
 
     /// The stores that the replica needs links to, beside its fellows.
-    pub(crate) fn keeper_wants(&self) -> impl Iterator<Item = NodeId> {
+    pub(super) fn keeper_wants(&self) -> impl Iterator<Item = NodeId> {
         self.keeper.iter().flat_map(|keeper| keeper.replica().wanted())
     }
 

@@ -64,7 +64,7 @@ impl Core {
         }
     }
 
-    pub(crate) fn on_ledger_note(&mut self, id: LinkId, note: ledger::Note) {
+    pub(super) fn on_ledger_note(&mut self, id: LinkId, note: ledger::Note) {
         if let Err(violation) = self.ledger.on_note(self.now.instant, self.links[id].account, note)
         {
             self.close(id, &violation.to_string());

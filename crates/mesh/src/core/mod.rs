@@ -3,7 +3,7 @@
 //! A part has one file here. `*_step` carries out one of its actions, `*_wake` runs its timers that
 //! are due, and `*_tick` comes twice a second.
 
-mod audits;
+mod auditor;
 mod client;
 mod gossip;
 mod health;
@@ -29,7 +29,7 @@ use self::saved::{Saved, Saving, Shelf};
 use crate::api::{Call, Command, Counters, Reply};
 use crate::client::Client;
 use crate::keeper::Keeper;
-use crate::keeper::audit::Audits;
+use crate::keeper::auditor::Auditor;
 use crate::link::Links;
 use crate::machine::{Input, LinkId, Machine, Output, Setup};
 use crate::overlay::Overlay;
@@ -43,42 +43,33 @@ const TICK: Duration = Duration::from_millis(500);
 
 /// Every decision of one node.
 pub struct Core {
-    pub(crate) id: NodeId,
-    pub(crate) identity: Arc<Identity>,
-    pub(crate) credential: Option<Credential>,
-    pub(crate) address: Option<SocketAddr>,
-    pub(crate) started: Instant,
-    pub(crate) rng: fastrand::Rng,
-    pub(crate) counters: Counters,
+    id: NodeId,
+    identity: Arc<Identity>,
+    credential: Option<Credential>,
+    address: Option<SocketAddr>,
+    started: Instant,
+    rng: fastrand::Rng,
+    counters: Counters,
 
-    pub(crate) ledger: Ledger,
-    pub(crate) gossip: Gossip,
+    ledger: Ledger,
+    gossip: Gossip,
     saving: Saving,
     save_fault: Option<store::DiskFault>,
     next_tick: Instant,
 
-    // Overlay
-    pub(crate) links: Links,
+    links: Links,
     overlay: Overlay,
     twin: Twin,
-
-    // Transfer
-    pub(crate) transfer: Transfer,
-
-    // Keeper
-    pub(crate) keeper: Option<Box<Keeper>>,
-    pub(crate) audits: Audits,
-
-    // Client
+    transfer: Transfer,
+    keeper: Option<Box<Keeper>>,
+    auditor: Auditor,
     client: Client,
-    pub(crate) keys: KeyCache,
-
-    // Streams
-    pub(crate) streams: Streams,
+    keys: KeyCache,
+    streams: Streams,
 
     // What one call of `handle` works with. Queues keep modules from calling back into each other.
-    pub(crate) now: Now,
-    pub(crate) out: Vec<Output>,
+    now: Now,
+    out: Vec<Output>,
 }
 
 impl Machine for Core {
@@ -141,6 +132,7 @@ impl Core {
         let mut rng = fastrand::Rng::with_seed(setup.seed);
         let transfer = Transfer::new(id, setup.credential.is_some(), charter.clone(), rng.fork());
         let client = Client::new(rng.fork());
+        let auditor = Auditor::new(rng.fork());
         let config = crate::overlay::Config {
             id,
             charter,
@@ -170,15 +162,11 @@ impl Core {
             links: Links::default(),
             overlay,
             twin,
-
             transfer,
-
             keeper,
-            audits: Audits::default(),
-
+            auditor,
             client,
             keys: KeyCache::default(),
-
             streams: Streams::default(),
 
             now,
@@ -192,7 +180,7 @@ impl Core {
         self.id
     }
 
-    pub(crate) fn send(&mut self, link: LinkId, frame: Frame) {
+    fn send(&mut self, link: LinkId, frame: Frame) {
         if self.links.get(link).is_some() {
             let riders = self.streams.riders(self.now.instant, link, &frame).into_iter();
             self.out.extend(riders.chain([frame]).map(|frame| Output::Send { link, frame }));
@@ -205,7 +193,7 @@ impl Core {
         }
     }
 
-    pub(crate) fn reply(&mut self, call: Call, reply: Reply) {
+    fn reply(&mut self, call: Call, reply: Reply) {
         self.ledger_on_reply(&reply);
         self.out.push(Output::Reply { call, reply });
     }
@@ -233,7 +221,7 @@ impl Core {
         }
     }
 
-    pub(crate) fn on_frame(&mut self, id: LinkId, frame: Frame) {
+    fn on_frame(&mut self, id: LinkId, frame: Frame) {
         if !self.links.on_heard(self.now.instant, id) {
             return self.overlay(|overlay, cx| overlay.on_early_frame(cx, id, frame));
         }
@@ -293,6 +281,7 @@ impl Core {
             || self.gossip_step()
             || self.twin_step()
             || self.keeper_step()
+            || self.auditor_step()
             || self.ledger_step()
             || self.transfer_step()
             || self.client_step()
@@ -310,6 +299,7 @@ impl Core {
             self.client_tick();
             self.ledger.tick(self.now.instant);
             self.gossip.tick(self.now.instant);
+            self.auditor(Auditor::tick);
             self.keeper_tick();
             self.streams_tick();
             self.overlay_tick();

@@ -51,11 +51,12 @@ impl Core {
         self.overlay.want_shortcut(self.now.instant, &self.links, store);
     }
 
-    pub(super) fn is_founder(&self) -> bool {
-        self.overlay.is_founder()
+    /// Whether this node's directory is the network's, as far as it can tell.
+    pub(super) fn is_informed(&self) -> bool {
+        self.gossip.is_synced() || self.overlay.is_founder()
     }
 
-    pub(crate) fn close(&mut self, id: LinkId, why: &str) {
+    pub(super) fn close(&mut self, id: LinkId, why: &str) {
         self.overlay(|overlay, cx| overlay.close(cx, id, why));
     }
 }

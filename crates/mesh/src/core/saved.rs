@@ -50,12 +50,12 @@ impl Saved {
 }
 
 impl Core {
-    pub(crate) fn save(&mut self, shelf: Shelf, key: &[u8], value: Option<Vec<u8>>) {
+    pub(super) fn save(&mut self, shelf: Shelf, key: &[u8], value: Option<Vec<u8>>) {
         self.saving.push_back(shelf);
         self.out.push(Output::Save { key: [&[shelf as u8], key].concat(), value });
     }
 
-    pub(crate) fn on_saved(&mut self, count: usize) {
+    pub(super) fn on_saved(&mut self, count: usize) {
         for _ in 0..count {
             let Some(shelf) = self.saving.pop_front() else { return };
             match shelf {

@@ -12,7 +12,7 @@ use crate::link::Link;
 const LINKING: Duration = Duration::from_secs(4);
 
 impl Core {
-    pub(crate) fn status(&self) -> Status {
+    pub(super) fn status(&self) -> Status {
         let store = self.keeper.as_ref().map(|it| it.status());
         Status {
             id: self.id,

@@ -236,18 +236,18 @@ impl Core {
         streams.handle_frame(host, link, frame);
     }
 
-    pub(crate) fn on_swept(&mut self, call: Call, ticket: u64, page: client::Answer) {
+    pub(super) fn on_swept(&mut self, call: Call, ticket: u64, page: client::Answer) {
         let (streams, host) = &mut self.streams();
         streams.handle_page(host, call, ticket, page);
     }
 
-    pub(crate) fn streams_on_answer(&mut self, ticket: u64, answer: Result<Answer, StoreError>) {
+    pub(super) fn streams_on_answer(&mut self, ticket: u64, answer: Result<Answer, StoreError>) {
         let (streams, host) = &mut self.streams();
         streams.handle_answer(host, ticket, answer);
     }
 
     /// The longest queue on the way to a topic's subscribers, if publishers must heed it.
-    pub(crate) fn feed_queue(&self, topic: TopicId) -> Duration {
+    pub(super) fn feed_queue(&self, topic: TopicId) -> Duration {
         let links = self.streams.pressed_links(self.now.instant, topic);
         links.map(|link| self.transfer.longest_delay(link)).max().unwrap_or_default()
     }

@@ -7,7 +7,7 @@ use base::{Instant, Key, Map, NodeId, TopicId};
 
 use super::inspection::MAX_GRACE as GRACE;
 use crate::api::RETENTION;
-use crate::window::Window;
+use crate::slots::Slots;
 use crate::wire::cursor::Reach;
 use crate::wire::frame::{Finding, Found};
 
@@ -33,7 +33,7 @@ const MAX_WATCHED: usize = 1024;
 pub struct Audits {
     watched: Map<NodeId, Watch>,
     /// Those under way, by their tickets.
-    asked: Window<Audit>,
+    asked: Slots<Audit>,
     /// One publish is considered in each tick.
     sampling: bool,
     /// No audit is due before this.

@@ -5,7 +5,8 @@
 
 mod answer;
 mod arrival;
-pub mod audit;
+mod audit;
+pub mod auditor;
 mod backlog;
 mod inspection;
 mod retention;
@@ -13,10 +14,11 @@ mod serve;
 mod writes;
 
 use std::collections::VecDeque;
+use std::net::SocketAddr;
 use std::sync::Arc;
 
 use base::{Identity, Instant, NodeId, Now, Record, Refusal, Stamp, TopicId};
-use membership::{Directory, View};
+use membership::{Credential, Directory, Gossip, View};
 use replica::{Access, Replica};
 use store::{Answer, Append, Condition, DiskFault, Expiry, Query, StoreError};
 
@@ -28,8 +30,8 @@ pub use self::serve::Host;
 use self::writes::Writes;
 use crate::api::StoreStatus;
 use crate::machine::StoreSetup;
+use crate::slots::Slots;
 use crate::transfer::Served;
-use crate::window::Window;
 use crate::wire::arrival::original;
 use crate::wire::frame::KeeperNote;
 
@@ -85,7 +87,7 @@ pub struct Keeper {
     so_far: Result<(), Refusal>,
     /// Copies that are on disk, of which the replica has yet to hear.
     copied: usize,
-    lookups: Window<Lookup>,
+    lookups: Slots<Lookup>,
     condition: Condition,
     save_fault: Option<DiskFault>,
     /// It has left the directory on purpose, so it does not join again.
@@ -134,7 +136,7 @@ impl Keeper {
             writes: Writes::new(now.instant, condition.last_arrival),
             so_far: Ok(()),
             copied: 0,
-            lookups: Window::default(),
+            lookups: Slots::default(),
             condition,
             save_fault: None,
             leaving: false,
@@ -279,6 +281,28 @@ impl Keeper {
 
     pub fn stop(&mut self, now: Now) {
         self.replica.stop(now, self.writes.clock(now.instant));
+    }
+
+    /// Keeps this store's word in the directory current. It has a `listing` to make only once it
+    /// knows the directory, which may already list it.
+    pub fn announce(
+        &mut self,
+        now: Instant,
+        gossip: &mut Gossip,
+        listing: Option<(&Credential, SocketAddr)>,
+        disk: Option<u64>,
+    ) {
+        if self.is_leaving() {
+            if self.replica.report().drained {
+                gossip.leave(now);
+            }
+        } else if let Some((credential, address)) = listing {
+            if gossip.directory().store(&gossip.id()).is_none() {
+                self.replica.found_unlisted();
+            }
+            gossip.join(now, credential.clone(), address);
+            disk.inspect(|&disk| gossip.offer(now, disk));
+        }
     }
 
     pub fn is_leaving(&self) -> bool {

@@ -125,7 +125,7 @@ impl Keeper {
     }
 
     fn read(&mut self, now: Now, host: &impl Host, duty: Duty, read: &Read) -> Result<(), Refusal> {
-        if self.lookups.width() >= MAX_WAITING {
+        if self.lookups.len() >= MAX_WAITING {
             return Err(Refusal::Overloaded);
         }
         let clock = self.writes.clock(now.instant);

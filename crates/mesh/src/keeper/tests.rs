@@ -112,7 +112,8 @@ impl Rig {
                 }
                 Action::Send(peer, note) => self.find(peer).handle_note(now, from, note),
                 Action::Served(outcome) => {
-                    let finding = |it: Box<crate::frame::Reading>| codec::decode(&it.body).unwrap();
+                    let finding =
+                        |it: Box<crate::wire::frame::Reading>| codec::decode(&it.body).unwrap();
                     self.served.push(outcome.result.map(|it| it.reading.map(finding)));
                 }
                 Action::Stored { topic, arrived, .. } => {

@@ -10,20 +10,20 @@ use crate::wire::meeting::{Contact, Note};
 
 /// The most contacts that a store keeps for all owners. The longest unchanged deposit goes first.
 const MAX_KEPT: usize = 1 << 17;
-/// Additions after which the whole list is sent again, so that the holder drops what we have.
+/// Additions after which the whole list is sent again, so that the custodian drops what we have.
 const MAX_ADDED: usize = 256;
 
 /// The owner's side.
 #[derive(Default)]
 pub struct Depositor {
     list: Vec<Contact>,
-    /// What was added to it since a whole list last went to all holders, in order.
+    /// What was added to it since a whole list last went to all custodians, in order.
     added: Vec<Contact>,
-    holders: Map<NodeId, Holder>,
+    custodians: Map<NodeId, Custodian>,
 }
 
 #[derive(Clone, Copy, PartialEq)]
-enum Holder {
+enum Custodian {
     Asked,
     /// It has answered in this run, and needs the whole list.
     Answered,
@@ -37,50 +37,51 @@ impl Depositor {
         let known: Set<_> = self.list.iter().collect();
         self.added.extend(list.iter().filter(|it| !known.contains(it)));
         self.list = list;
-        let current = |it: &Holder| matches!(it, Holder::Current(_));
-        if self.added.len() > MAX_ADDED || !self.holders.values().any(current) {
+        let current = |it: &Custodian| matches!(it, Custodian::Current(_));
+        if self.added.len() > MAX_ADDED || !self.custodians.values().any(current) {
             self.added = Vec::new();
-            self.holders
+            self.custodians
                 .values_mut()
                 .filter(|it| current(it))
-                .for_each(|it| *it = Holder::Answered);
+                .for_each(|it| *it = Custodian::Answered);
         }
     }
 
     /// Whether to send `Recall` to a peer that may remember, now that its link is ready.
     pub fn asks(&mut self, peer: NodeId) -> bool {
-        !self.holders.contains_key(&peer) && self.holders.insert(peer, Holder::Asked).is_none()
+        !self.custodians.contains_key(&peer)
+            && self.custodians.insert(peer, Custodian::Asked).is_none()
     }
 
     /// Whether we asked for this answer.
     pub fn on_recalled(&mut self, peer: NodeId) -> bool {
-        let asked = self.holders.get_mut(&peer).filter(|it| **it == Holder::Asked);
-        asked.map(|holder| *holder = Holder::Answered).is_some()
+        let asked = self.custodians.get_mut(&peer).filter(|it| **it == Custodian::Asked);
+        asked.map(|custodian| *custodian = Custodian::Answered).is_some()
     }
 
     /// What was sent on the link may be lost, and so may the peer's disk.
     pub fn on_link_down(&mut self, peer: &NodeId) {
-        match self.holders.get_mut(peer) {
-            Some(Holder::Asked) => _ = self.holders.swap_remove(peer),
-            Some(holder) => *holder = Holder::Answered,
+        match self.custodians.get_mut(peer) {
+            Some(Custodian::Asked) => _ = self.custodians.swap_remove(peer),
+            Some(custodian) => *custodian = Custodian::Answered,
             None => {}
         }
     }
 
-    /// What `holder` has yet to be sent.
-    pub fn update_for(&mut self, holder: &NodeId) -> Option<Note> {
-        let holder = self.holders.get_mut(holder)?;
-        let (whole, contacts) = match *holder {
-            Holder::Asked => return None,
-            Holder::Answered => (true, self.list.clone()),
-            Holder::Current(sent) => (false, self.added[sent..].to_vec()),
+    /// What `custodian` has yet to be sent.
+    pub fn update_for(&mut self, custodian: &NodeId) -> Option<Note> {
+        let custodian = self.custodians.get_mut(custodian)?;
+        let (whole, contacts) = match *custodian {
+            Custodian::Asked => return None,
+            Custodian::Answered => (true, self.list.clone()),
+            Custodian::Current(sent) => (false, self.added[sent..].to_vec()),
         };
-        *holder = Holder::Current(self.added.len());
+        *custodian = Custodian::Current(self.added.len());
         (!contacts.is_empty()).then_some(Note::Deposit { whole, contacts })
     }
 }
 
-/// The holder's side. Each deposit is the last whole list, and what was added since.
+/// The custodian's side. Each deposit is the last whole list, and what was added since.
 #[derive(Default)]
 pub struct Vault {
     deposits: Map<NodeId, (Vec<Contact>, Vec<Contact>)>,
@@ -144,21 +145,21 @@ mod tests {
     }
 
     #[test]
-    fn a_holder_has_every_partner_and_few_others_however_notes_pass_each_other() {
-        let (owner, holder) = (contact(0).id, contact(1).id);
+    fn a_custodian_has_every_partner_and_few_others_however_notes_pass_each_other() {
+        let (owner, custodian) = (contact(0).id, contact(1).id);
         let (mut depositor, mut vault) = (Depositor::default(), Vault::default());
         let (mut rng, mut next) = (fastrand::Rng::with_seed(1), 100);
         let mut list: Vec<_> = (0..next).map(contact).collect();
         depositor.set(list.clone());
-        assert!(depositor.asks(holder) && depositor.update_for(&holder).is_none());
-        assert!(depositor.on_recalled(holder) && !depositor.on_recalled(holder));
+        assert!(depositor.asks(custodian) && depositor.update_for(&custodian).is_none());
+        assert!(depositor.on_recalled(custodian) && !depositor.on_recalled(custodian));
         for _ in 0..500 {
             let mut notes = Vec::new();
             for _ in 0..2 {
                 list[rng.usize(..100)] = contact(next);
                 next += 1;
                 depositor.set(list.clone());
-                notes.extend(depositor.update_for(&holder));
+                notes.extend(depositor.update_for(&custodian));
             }
             rng.shuffle(&mut notes);
             for note in notes {

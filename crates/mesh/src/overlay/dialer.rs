@@ -16,8 +16,8 @@ pub const DIALING: Duration = Duration::from_secs(4);
 const REDIAL: Duration = Duration::from_secs(1);
 const WINDOW: usize = 16;
 /// A dial leaves the window after four usual handshakes, within these bounds.
-const LEAST_HOLD: Duration = Duration::from_millis(250);
-const MOST_HOLD: Duration = Duration::from_secs(3);
+const LEAST_FRESH: Duration = Duration::from_millis(250);
+const MOST_FRESH: Duration = Duration::from_secs(3);
 /// Further tries a second: so many, and one for each hundred links.
 const RETRIES: f64 = 2.0;
 const RETRY_BURST: f64 = 16.0;
@@ -64,7 +64,7 @@ pub struct Dialer {
 impl Default for Dialer {
     fn default() -> Self {
         let (attempts, retries) = Default::default();
-        Self { attempts, retries, rate: Rate::new(RETRIES, RETRY_BURST), handshake: LEAST_HOLD }
+        Self { attempts, retries, rate: Rate::new(RETRIES, RETRY_BURST), handshake: LEAST_FRESH }
     }
 }
 
@@ -72,9 +72,9 @@ impl Dialer {
     /// Those of `dials` to make now, for a node with so many `links`.
     pub fn choose(&mut self, now: Instant, links: usize, mut dials: Vec<Dial>) -> Vec<Dial> {
         self.rate.per_second = RETRIES + links as f64 / 100.0;
-        let hold = (4 * self.handshake).clamp(LEAST_HOLD, MOST_HOLD);
-        let held = self.attempts.values().filter(|it| !it.ended && now - it.at < hold).count();
-        let mut free = WINDOW.saturating_sub(held);
+        let fresh = (4 * self.handshake).clamp(LEAST_FRESH, MOST_FRESH);
+        let busy = self.attempts.values().filter(|it| !it.ended && now - it.at < fresh).count();
+        let mut free = WINDOW.saturating_sub(busy);
         // The longest wait goes first among those that have failed often.
         dials.sort_by_cached_key(|dial| {
             let last = self.attempts.get(&dial.address);

@@ -315,9 +315,9 @@ impl Overlay {
             let far = |it: &Contact| self.plan.role_of(directory, &it.id) != Role::Client;
             self.depositor.set(partners.into_iter().filter(far).collect());
         }
-        for holder in self.plan.holders().iter().take(COPIES) {
-            if let Some((link, _)) = cx.links.ready_to(holder)
-                && let Some(note) = self.depositor.update_for(holder)
+        for custodian in self.plan.custodians().iter().take(COPIES) {
+            if let Some((link, _)) = cx.links.ready_to(custodian)
+                && let Some(note) = self.depositor.update_for(custodian)
             {
                 let frame = Frame::Overlay(Box::new(note));
                 self.actions.push_back(Action::Output(Output::Send { link, frame }));

@@ -18,14 +18,14 @@ pub struct Plan {
     far_cells: Vec<Cell>,
     /// The cells whose nodes need a link to this store.
     served: Set<Cell>,
-    holders: ArrayVec<NodeId, GROUP>,
+    custodians: ArrayVec<NodeId, GROUP>,
     fellows: Set<NodeId>,
 }
 
 impl Plan {
     pub fn new(id: NodeId, forced_cells: Option<u32>) -> Self {
-        let (cell, keepers, far_cells, served, holders, fellows) = Default::default();
-        Self { id, forced_cells, cell, keepers, far_cells, served, holders, fellows }
+        let (cell, keepers, far_cells, served, custodians, fellows) = Default::default();
+        Self { id, forced_cells, cell, keepers, far_cells, served, custodians, fellows }
     }
 
     pub fn update(&mut self, directory: &Directory) {
@@ -36,12 +36,13 @@ impl Plan {
         let others = |id: &NodeId| *id != self.id;
         let own = directory.groups_of(&self.id).flat_map(|group| &group.keepers);
         self.fellows = own.copied().filter(others).collect();
-        self.holders = directory.group(position).keepers.iter().copied().filter(others).collect();
+        self.custodians =
+            directory.group(position).keepers.iter().copied().filter(others).collect();
         let groups =
             [&self.cell].into_iter().chain(&bare).flat_map(|it| directory.groups_in(it.span()));
         let keepers = groups.flat_map(|group| &group.keepers);
         self.keepers = self
-            .holders
+            .custodians
             .iter()
             .chain(&self.fellows)
             .chain(keepers)
@@ -92,13 +93,13 @@ impl Plan {
     }
 
     /// The keepers of our own position, which hold our deposit and tell us of new directories.
-    pub fn holders(&self) -> &[NodeId] {
-        &self.holders
+    pub fn custodians(&self) -> &[NodeId] {
+        &self.custodians
     }
 
     /// Whether `peer` may know of partners that we have forgotten.
     pub fn may_remember(&self, peer: &NodeId) -> bool {
-        self.holders.contains(peer) || self.fellows.contains(peer)
+        self.custodians.contains(peer) || self.fellows.contains(peer)
     }
 
     /// The cell that `peer` lies in, by our own directory.
@@ -117,7 +118,7 @@ impl Plan {
     }
 
     /// Whether we tell this neighbour of each new directory. Stores tell enough of each other, and
-    /// every node hears from its holders.
+    /// every node hears from its custodians.
     pub fn gossips_with(&self, directory: &Directory, peer: &NodeId) -> bool {
         let stores = |id| directory.store(id).is_some_and(|store| store.live);
         let sampled =

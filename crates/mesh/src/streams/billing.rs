@@ -12,7 +12,7 @@ use super::host::Host;
 use super::outbox::Outbox;
 use super::sink::Sink;
 use crate::machine::LinkId;
-use crate::window::Window;
+use crate::slots::Slots;
 
 /// A delivery without a receipt by then counts as a failed attempt. A receipt may wait at each level.
 const PATIENCE: Duration = Duration::from_secs(40);
@@ -21,14 +21,14 @@ const PATIENCE: Duration = Duration::from_secs(40);
 pub struct Billing {
     accounts: Map<LinkId, Account>,
     /// Deliveries that we have received and not paid for.
-    bills: Window<Bill>,
+    bills: Slots<Bill>,
 }
 
 /// Exists while a neighbour takes a stream, or owes a receipt.
 #[derive(Default)]
 struct Account {
     streams: usize,
-    unconfirmed: Window<Unconfirmed>,
+    unconfirmed: Slots<Unconfirmed>,
     /// The sum of their units.
     reserved: u64,
 }

@@ -1,6 +1,7 @@
 //! Hash-lock proofs: a keeper shows that it did the work, and any relay can check with one hash.
 
-use base::{GROUP, Identity, Key, Map, NodeId, Record, Stamp, codec, short_hash};
+use base::{GROUP, Identity, Key, NodeId, Record, Stamp, codec, short_hash};
+use hashlink::LruCache;
 use replica::Terms;
 use serde::{Deserialize, Serialize};
 
@@ -11,7 +12,7 @@ pub(crate) const SHORT_BODY: usize = 2048;
 /// A date counts ticks of 2^20 microseconds, so that four bytes last for over a century.
 const TICK_SHIFT: u32 = 20;
 /// Shared keys kept, in each of two generations.
-const KEYS_KEPT: usize = 8192;
+const KEYS_KEPT: usize = 16_384;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Proof {
@@ -146,23 +147,21 @@ fn signed(lock: Lock, body: &[u8]) -> Vec<u8> {
 }
 
 /// Recently used shared keys, since deriving one costs as much as a hundred proofs.
-#[derive(Default)]
-pub(crate) struct KeyCache {
-    young: Map<NodeId, SharedKey>,
-    old: Map<NodeId, SharedKey>,
+pub(crate) struct KeyCache(LruCache<NodeId, SharedKey>);
+
+impl Default for KeyCache {
+    fn default() -> Self {
+        Self(LruCache::new(KEYS_KEPT))
+    }
 }
 
 impl KeyCache {
     pub fn get(&mut self, me: &Identity, peer: &NodeId) -> Option<SharedKey> {
-        if let Some(key) = self.young.get(peer) {
+        if let Some(key) = self.0.get(peer) {
             return Some(*key);
         }
-        let key = self.old.get(peer).copied().or_else(|| me.shared_key(peer).map(SharedKey))?;
-        if self.young.len() >= KEYS_KEPT {
-            self.old = std::mem::take(&mut self.young);
-        }
-        self.young.reserve_exact(base::growth(self.young.len(), self.young.capacity()));
-        self.young.insert(*peer, key);
+        let key = SharedKey(me.shared_key(peer)?);
+        self.0.insert(*peer, key);
         Some(key)
     }
 }

@@ -123,7 +123,7 @@ impl Replica {
                 cx.pledge(&mut share.memory);
                 share.standing(cx)
             });
-            self.server.hold(cx, asker, standing);
+            self.server.postpone(cx, asker, standing);
         } else {
             self.server.enqueue(cx, asker, epoch.span, question);
         }

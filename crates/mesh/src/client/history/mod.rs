@@ -22,8 +22,8 @@ pub use self::wide::{Answer, Cut};
 use super::quorum::Whom;
 use super::read_quorum;
 use crate::api::{Call, Start};
+use crate::slots::Slots;
 use crate::transfer::blames_keeper;
-use crate::window::Window;
 use crate::wire::cursor::{Cursor, Marks, Place};
 use crate::wire::frame::{Finding, Found, MAX_ANSWER, MAX_CACHED, Print, Question, Read, ShortId};
 
@@ -83,7 +83,7 @@ pub enum Action {
 #[derive(Default)]
 pub struct History {
     cache: Cache,
-    wides: Window<Wide>,
+    wides: Slots<Wide>,
     actions: VecDeque<Action>,
 }
 

@@ -141,7 +141,7 @@ impl Follower {
             self.sweep(queue, Cause::Skip, true);
         }
         if let (Stage::Sweeping(sweep), Some(tally)) = (&mut self.stage, &mut self.tally) {
-            sweep.hold(cx.host.now(), tally, batch.clone(), queue.is_full());
+            sweep.postpone(cx.host.now(), tally, batch.clone(), queue.is_full());
             if sweep.turn == (Turn::Queued { urgent: false }) {
                 sweep.turn = queue.join(self.call, true);
             }

@@ -132,7 +132,7 @@ impl Sweep {
 
     /// Keeps a batch until the sweep is over, so that the user gets messages in order. If the node
     /// `is_full` of such, it drops them all.
-    pub fn hold(&mut self, now: Now, tally: &mut Tally, mut batch: Opened, is_full: bool) {
+    pub fn postpone(&mut self, now: Now, tally: &mut Tally, mut batch: Opened, is_full: bool) {
         let mut newest = Key::MIN;
         let arrived = batch.reports.last().map(|report| report.to).unwrap_or_default();
         for slot in batch.messages.values_mut() {
