@@ -11,7 +11,7 @@ simulator, once, on the same schedule. The most generous of the kinds that passe
 cargo run --release -p ledgerpost-sim --example gift_rules -- workloads/gift-rules.toml barter:0 flat:1000 cap:64 traffic:16 budget:5000
 ```
 
-The figures are in [the plot and its table](../docs/fairness.md#rules-compared).
+The figures are in [the plot and its table](fairness-in-the-first-release.md#rules-compared).
 
 | rule | what happened |
 |---|---|

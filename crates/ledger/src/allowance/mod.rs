@@ -281,7 +281,7 @@ impl Allowances {
         let (earned, meter) = (room.earned(share), self.meters.get(&(payer.holder(), kind)));
         let used = meter.map_or(0, |meter| meter.used(slot));
         let gift = match (payer, payer.host()) {
-            (Payer::Through(_), _) => room.gift() / 2,
+            (Payer::Through(_), _) => room.gift_in_passing(),
             (_, None) => room.gift(),
             (_, Some(host)) => {
                 let given = used.saturating_sub(earned);

@@ -52,12 +52,11 @@ impl Kind {
 /// One budget as it stands, for one kind of use.
 #[derive(Clone, Copy)]
 pub(super) struct Room {
+    kind: Kind,
     capacity: f64,
     free: f64,
     pool_free: f64,
     gift: f64,
-    /// Its part of the capacity while nothing is used.
-    whole_gift: f64,
     breadth: f64,
 }
 
@@ -67,14 +66,7 @@ impl Room {
         let (stores, free) = (stores.max(1) as f64, capacity.saturating_sub(used) as f64);
         let pool_free = (kind.pool() * capacity as f64 - given as f64).clamp(0.0, free);
         let (gift, breadth) = (kind.gift(stores), kind.breadth(stores));
-        Self {
-            capacity: capacity as f64,
-            free,
-            pool_free,
-            gift,
-            whole_gift: gift * kind.pool(),
-            breadth,
-        }
+        Self { kind, capacity: capacity as f64, free, pool_free, gift, breadth }
     }
 
     /// What an operator has earned with this `share` of the stores.
@@ -87,15 +79,23 @@ impl Room {
         (self.gift * self.pool_free) as u64
     }
 
+    /// What a neighbour is given for work that it passes on for nobody known. Answers include
+    /// the streams of a shortcut.
+    pub fn gift_in_passing(&self) -> u64 {
+        self.gift() / if self.kind == Kind::Answers { 2 } else { 4 }
+    }
+
     /// What all the operators that one has invited are given together.
     pub fn gift_to_guests(&self, family_share: f64) -> u64 {
-        self.gift() / 2 + (GUESTS_EARN * family_share * self.breadth * self.free) as u64
+        self.gift() / 4 + (GUESTS_EARN * family_share * self.breadth * self.free) as u64
     }
 
     /// Whether an operator that is refused at `used` has met a shortage, and not its own excess.
     pub fn is_short_for(&self, share: f64, used: u64) -> bool {
-        let modest = (IN_PROPORTION * share * self.breadth + self.whole_gift / 2.0) * self.capacity;
-        self.free * EARNED <= self.capacity * (IN_PROPORTION + 1.0) && used as f64 <= modest
+        let modest = (IN_PROPORTION * share * self.breadth + self.gift * self.kind.pool() / 2.0)
+            * self.capacity;
+        let short = self.free * EARNED <= self.capacity * (IN_PROPORTION + 1.0);
+        self.free == 0.0 || short && used as f64 <= modest
     }
 
     pub fn free(&self) -> u64 {

@@ -245,6 +245,9 @@ fn what_was_not_stored_costs_nothing() {
 fn a_light_member_is_not_blamed_for_a_disk_that_others_have_filled() {
     let mut store = Store::among(3);
     store.ask(operator(100), DISK).unwrap();
-    store.allowances.set_disk(BUDGET, BUDGET + 1);
+    store.allowances.set_disk(BUDGET, BUDGET - CHUNK);
+    assert_eq!(store.ask(operator(100), DISK), Err(Refusal::Full));
+    // Nor for one that was made smaller than its log.
+    store.allowances.set_disk(CHUNK, BUDGET);
     assert_eq!(store.ask(operator(100), DISK), Err(Refusal::Full));
 }
