@@ -48,8 +48,8 @@ pub(crate) struct Account {
     pub connected: bool,
     /// A member that is new to us, and gets its opening limit only once it has signed and served.
     pub probation: Probation,
-    /// If it has still not served by then, it waits until it has.
-    pub suspect_from: Instant,
+    /// It failed the first work asked of it, and waits until it has done some.
+    pub suspect: bool,
     /// The link is a shortcut, which only brings it live messages.
     pub listens_only: bool,
     pub state: State,
@@ -84,7 +84,7 @@ impl Account {
             refused_us: None,
             connected: false,
             probation: Probation::Pending,
-            suspect_from: Instant::MAX,
+            suspect: false,
             listens_only: false,
             state: State::default(),
             exchange: Exchange::new(own, peer, None),
@@ -128,6 +128,11 @@ impl Account {
 
     pub fn is_stranger(&self) -> bool {
         self.admission == Admission::Stranger
+    }
+
+    /// When to probe it, whether or not it asks for work.
+    pub fn follow_up(&self, large: bool) -> Instant {
+        self.state.check.follow_up(large && !self.is_stranger())
     }
 
     pub fn lineage(&self) -> Lineage {

@@ -146,9 +146,9 @@ impl Check {
         !self.served && (self.flat_refusals > 0 || now_too)
     }
 
-    /// Whether it has failed lately, or has served before but left its last probe undone.
+    /// Whether it has failed lately, or has left the probe before this one undone.
     pub fn is_doubted(&self) -> bool {
-        self.failed_last || self.failing || self.failed_audit() || self.served && self.probes > 1
+        self.failed_last || self.failing || self.failed_audit() || self.probes > 1
     }
 
     /// Whether it has failed what was asked of it, and has never served.
@@ -274,9 +274,11 @@ impl Check {
     }
 
     /// When to probe a peer whether or not it asks for work: to end its trial, or to find that one
-    /// that failed without blame has recovered.
-    pub fn follow_up(&self) -> Instant {
-        let undecided = self.failing || self.is_on_trial() && !self.is_untested();
+    /// that failed without blame has recovered. In a `large` network a trial ends with a hold, and so
+    /// with the second probe.
+    pub fn follow_up(&self, large: bool) -> Instant {
+        let open = if large { self.probes == 1 } else { !self.is_untested() };
+        let undecided = self.failing || self.is_on_trial() && open;
         if undecided && !self.blamed && self.probes < MAX_FOLLOW_UPS {
             self.probe_allowed()
         } else {
@@ -289,13 +291,14 @@ impl Check {
     }
 
     /// Lets a round pass before the next probe, or more if they have been in vain.
-    pub fn on_probe(&mut self, now: Instant, stranger: bool) {
+    pub fn on_probe(&mut self, now: Instant, stranger: bool, large: bool) {
         self.probes = self.probes.saturating_add(1);
         let gap = match () {
             () if self.blamed => self.probes.saturating_sub(1).saturating_mul(2),
             () if stranger && !self.served => self.probes.saturating_mul(3),
-            // Nothing is known against it, but that it leaves probes undone.
-            () if self.is_untested() => self.probes.saturating_sub(1).saturating_mul(4),
+            () if large && !(self.served || self.failing) => {
+                self.probes.saturating_sub(1).saturating_mul(4)
+            }
             () => self.probes.saturating_sub(2 * FLAT_REFUSALS),
         };
         let gap = gap.clamp(1, MAX_PROBE_GAP);

@@ -25,7 +25,7 @@ use crate::{Allowances, Debt, PeerReport, Standing};
 /// and most will stay too quiet to be worth a signature and a probe. Nor does any link of a large
 /// network, where nearly all are that quiet.
 const FOUNDING: Duration = Duration::from_secs(30);
-/// How long a member has for the first work asked of it.
+/// How long a member on probation has for its first work.
 const FIRST_WORK: Duration = Duration::from_secs(2);
 /// With more stores, a taker has so many neighbours that it could live on their patience in turn.
 const SMALL_NETWORK: usize = 32;
@@ -141,7 +141,7 @@ impl Ledger {
         account.probation = if exempt { Probation::None } else { Probation::Pending };
         if account.is_stranger() {
             // Its first probe is the caller's to send, once the link can carry work.
-            account.state.check.on_probe(now, true);
+            account.state.check.on_probe(now, true, self.strict);
             if known.is_none() {
                 self.newcomers.welcome(now);
             }
@@ -202,9 +202,7 @@ impl Ledger {
         let before = (check.served, check.round_ends());
         check.observe(now, evidence);
         let (after, on_trial) = ((check.served, check.round_ends()), check.is_on_trial());
-        if self.strict && on_trial {
-            self.accounts[account].suspect_from = now;
-        }
+        self.accounts[account].suspect |= self.strict && on_trial;
         if evidence != Evidence::Served || before != after {
             self.review(now, account);
         }
@@ -235,11 +233,13 @@ impl Ledger {
     }
 
     /// Whether a probe of the peer should give evidence against it if it fails, which takes a publish
-    /// and then another by a second way. If not, one read by one keeper will do, since a peer that
-    /// has never served is held until it does.
+    /// and then another by a second way. In a large network that is only for a peer that has left
+    /// a lighter probe undone, and is not already held for it.
     pub fn needs_evidence(&self, account: AccountId) -> bool {
-        let State { check, deferred_total, .. } = &self.accounts[account].state;
-        !self.strict || check.is_doubted() || !check.served && *deferred_total >= PRESSING
+        let Account { suspect, state: State { check, deferred_total, .. }, .. } =
+            &self.accounts[account];
+        let held = *suspect && !(check.served || check.failing());
+        !self.strict || if held { *deferred_total >= PRESSING } else { check.is_doubted() }
     }
 
     pub fn is_held(&self, now: Instant, account: AccountId) -> bool {
@@ -285,7 +285,7 @@ impl Ledger {
             if self.accounts[id].checkpoint_due <= now {
                 self.on_checkpoint_due(now, id);
             }
-            if self.accounts[id].state.check.follow_up() <= now {
+            if self.accounts[id].follow_up(self.strict) <= now {
                 self.probe(now, id);
             }
             self.advance_exchange(now, id);
@@ -337,7 +337,8 @@ impl Ledger {
         let account = &mut self.accounts[id];
         let busy = account.needs_fading() || self.config.gift > 0 && account.claim(id).is_some();
         let check = &account.state.check;
-        let timer = account.checkpoint_due.min(check.round_ends()).min(check.follow_up());
+        let timer =
+            account.checkpoint_due.min(check.round_ends()).min(account.follow_up(self.strict));
         let current = (account.standing().rank(), (account.trusted(), account.blamed()));
         let announced = std::mem::replace(&mut account.announced, current);
         self.accounts.wake_by(id, if busy { now } else { timer });
@@ -351,10 +352,7 @@ impl Ledger {
 
     fn probe(&mut self, now: Instant, id: AccountId) {
         let account = &mut self.accounts[id];
-        account.state.check.on_probe(now, account.is_stranger());
-        if self.strict && !account.is_stranger() {
-            account.suspect_from = account.suspect_from.min(now + FIRST_WORK);
-        }
+        account.state.check.on_probe(now, account.is_stranger(), self.strict);
         self.counters.probes += 1;
         self.actions.push_back(Action::Probe { account: id });
     }

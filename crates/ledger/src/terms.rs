@@ -68,7 +68,7 @@ impl Account {
         match () {
             () if check.failing() => Some(Hold::Failing),
             () if unproven => Some(Hold::Probation),
-            () if now >= self.suspect_from && !check.served => Some(Hold::Suspect),
+            () if self.suspect && !check.served => Some(Hold::Suspect),
             () => self.is_late().then_some(Hold::Late),
         }
     }

@@ -194,12 +194,11 @@ impl Ledger {
     fn name_arrears(&mut self, now: Instant, id: AccountId, saving: bool) -> Refusal {
         let account = &mut self.accounts[id];
         let (blamed, late) = (account.blamed(), account.is_late());
-        let suspect = now >= account.suspect_from && !account.state.check.served;
         let State { check, dunning, limits, .. } = &mut account.state;
         let (refusal, defiant) = match () {
             () if check.failing() => (Refusal::NotServing, check.on_refused(now)),
             () if late => (Refusal::NotSigning, !saving && !blamed && dunning.on_refused(now)),
-            () if suspect || check.has_only_failed() => (Refusal::NotServing, false),
+            () if check.has_only_failed() => (Refusal::NotServing, false),
             () => (Refusal::Unsettled, false),
         };
         if defiant && !blamed {
