@@ -15,6 +15,10 @@ const SILENCE: Duration = Duration::from_secs(2);
 const STRAINED_SILENCE: Duration = Duration::from_secs(8);
 /// How long the longest wait for the CPU is remembered.
 const LAG_LASTS: Duration = Duration::from_millis(500);
+/// Round trips that are this much too long on average show a crowded line or CPU, unless none has
+/// been measured lately.
+const CROWDED: Duration = Duration::from_millis(25);
+const CROWDING_LASTS: Duration = Duration::from_secs(3);
 /// No one peer's lateness counts for more.
 const LATEST: Duration = Duration::from_secs(1);
 /// A queue stands, and halves the share of second copies, once so many packets in a row have met it
@@ -119,6 +123,13 @@ impl Lateness {
 
     pub fn lag(&self, now: Instant) -> Duration {
         if now - self.lag.1 < LAG_LASTS { self.lag.0 } else { Duration::ZERO }
+    }
+
+    /// How much too long round trips are, or zero if that is little. While they are, a packet
+    /// more would only make them longer, and a late peer is no sign of a dead one.
+    pub fn crowding(&self, now: Instant) -> Duration {
+        let crowded = self.excess.mean > CROWDED && now - self.sampled < CROWDING_LASTS;
+        if crowded { self.excess.mean } else { Duration::ZERO }
     }
 
     /// What to allow a round trip beyond its link's shortest.

@@ -167,6 +167,11 @@ impl Transport {
         timers.into_iter().flatten().fold(Instant::MAX, Ord::min)
     }
 
+    /// How much longer than they could be the round trips of all links are, or zero if that is little.
+    pub fn lateness(&self, now: Instant) -> Duration {
+        self.lateness.crowding(now)
+    }
+
     /// Whether links of a good rank have batches left to read.
     pub fn is_behind(&self) -> bool {
         self.readers.has_neighbours()

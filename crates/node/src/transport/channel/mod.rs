@@ -232,6 +232,7 @@ impl Channel {
             return None;
         }
         let (bytes, timeouts) = (self.flight.bytes(), self.trip.timeouts(stamp, node));
+        let may_copy = may_copy && node.crowding(stamp).is_zero();
         let may_copy = may_copy && self.is_lossy() && self.congestion.has_room_to_copy(bytes);
         let unasked = self.arrivals.is_awaited() && bytes <= MAX_UNASKED;
         let pressed = 2 * bytes >= self.congestion.size();
@@ -321,9 +322,10 @@ impl Channel {
         if losses.bytes > 0 {
             self.clean_segments = 0;
             self.congestion.on_lost(losses.bytes);
-            self.overdue |= losses.alarming || clean && self.flight.has_timed_out();
+            let alarming = losses.alarming || clean && self.flight.has_timed_out();
+            self.overdue |= alarming && node.crowding(now).is_zero();
             // A dead peer says nothing of the way to the others.
-            if !self.overdue {
+            if !alarming {
                 node.on_loss();
             }
         }

@@ -346,3 +346,14 @@ fn where_everything_is_late_an_exchange_still_takes_two_packets() {
     ask(10);
     assert_eq!(ask(10), 20);
 }
+
+#[test]
+fn a_node_whose_packets_are_all_late_copies_nothing_and_calls_nobody_overdue() {
+    let mut pair = Pair::new(|_| true);
+    (0..3).for_each(|_| pair.ends[0].node.on_trip(pair.now, 300 * MS, 40 * MS));
+    pair.send(0, Urgency::Urgent.into(), 0, 100);
+    pair.run(MS);
+    assert_eq!(pair.packets, 1);
+    pair.run(1500 * MS);
+    assert!(pair.packets > 2 && !pair.ends[0].channel.is_overdue());
+}
