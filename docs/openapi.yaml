@@ -226,6 +226,16 @@ paths:
               schema: { type: object, required: [leaving], properties: { leaving: { const: true } } }
         default: { $ref: "#/components/responses/Error" }
 
+  /v1/stores/{id}:
+    delete:
+      operationId: giveUp
+      summary: Stop waiting for a fellow store that will never run again. Admin only.
+      parameters:
+        - { name: id, in: path, required: true, schema: { $ref: "#/components/schemas/NodeId" } }
+      responses:
+        "204": { description: The store's other fellows are told too. }
+        default: { $ref: "#/components/responses/Error" }
+
   /v1/revocations:
     post:
       operationId: revokeInvitation

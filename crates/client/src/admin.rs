@@ -142,6 +142,11 @@ impl Endpoint {
         self.call(Method::POST, "/v1/leave", Vec::new()).await.map(drop)
     }
 
+    /// Tells a store, and through it the others, that its fellow `store` will never run again.
+    pub async fn give_up(&self, store: NodeId) -> Result<(), Error> {
+        self.call(Method::DELETE, &format!("/v1/stores/{store}"), Vec::new()).await.map(drop)
+    }
+
     /// Spreads an operator's signed revocation of an invitation.
     pub async fn revoke_invitation(&self, revocation: &impl Serialize) -> Result<(), Error> {
         let body = serde_json::to_vec(revocation).map_err(Error::protocol)?;

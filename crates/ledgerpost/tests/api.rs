@@ -115,7 +115,7 @@ fn fits(template: &str, path: &str) -> bool {
 
 #[tokio::test]
 async fn every_documented_operation_answers_as_documented() {
-    let (cluster, dir) = cluster().await;
+    let (mut cluster, dir) = cluster().await;
     let [node, other] = RELAYS.map(|relay| &cluster.nodes()[relay]);
     let mut spec = Spec::load();
 
@@ -164,6 +164,13 @@ async fn every_documented_operation_answers_as_documented() {
     spec.check(400, post(node, "/v1/revocations").body("{}")).await;
     spec.check(400, post(node, "/v1/leave")).await;
     spec.check(202, post(store, "/v1/leave")).await;
+
+    let (store, dead) = (store.clone(), format!("/v1/stores/{}", cluster.nodes()[3].id));
+    let give_up = || request(&store, &store.token, Method::DELETE, &dead);
+    spec.check(400, give_up()).await;
+    cluster.kill(3);
+    eventually(async || give_up().send().await.unwrap().status() == 204).await;
+    spec.check(204, give_up()).await;
     assert_eq!(spec.untried, BTreeSet::new());
 }
 

@@ -181,6 +181,36 @@ fn history_outlives_every_store_that_first_held_it() {
 }
 
 #[test]
+fn one_command_replaces_a_dead_store_of_three() {
+    let mut network = Network::running();
+    network.ok(&at(1, "publish t first"));
+    let dead = network.json(0, "status")[0]["id"].as_str().unwrap()[..8].to_owned();
+    let give_up = at(1, &format!("give-up {dead}"));
+    network.refused(&give_up, "no fellow that this store has lost");
+    network.running.remove(&0);
+    network.ok("invite op3 --from founder.json");
+    network.join_as_store(3, &format!("op3.json --bootstrap {}", network.address(1)));
+    network.await_output(&at(3, "status"), |it| it.contains("give-up") && it.contains(&dead));
+
+    network.await_output(&give_up, |it| it.contains("Gave up"));
+    (1..4).for_each(|n| network.await_ready(n));
+    network.ok(&at(3, "publish t second"));
+    assert_eq!(network.json(2, "history t --all").len(), 2);
+}
+
+#[test]
+fn a_copy_of_a_running_store_stands_by_and_says_why() {
+    let mut network = Network::running();
+    succeed(Command::new("cp").args(["-r", "n1", "n3"]).current_dir(&network.folder));
+    network.edit(&config(3), &format!(":{}", network.ports[1]), &format!(":{}", network.ports[3]));
+    network.start(3);
+    network.await_output(&at(3, "status"), |it| it.contains("running twice"));
+    network.await_output(&at(1, "status"), |it| it.contains(&network.address(3)));
+    network.ok(&at(0, "publish t hello"));
+    assert_eq!(network.json(1, "history t --all").len(), 1);
+}
+
+#[test]
 fn users_chat_until_revoked_and_their_text_stays_text() {
     let network = Network::running();
     let token = network.ok(&at(1, "user add ada --rate 50"));

@@ -124,6 +124,8 @@ pub struct Report {
     /// Totals since the start.
     pub copied_messages: u64,
     pub copied_bytes: u64,
+    /// Fellow keepers that we have no link to.
+    pub missing: Vec<NodeId>,
     /// Fellow keepers that have been silent for long enough to be repaired around.
     pub silent: Vec<NodeId>,
     /// Those of them that no span needs any more, even after a restart of all the others.

@@ -50,6 +50,11 @@ pub async fn leave(Admin(service): Admin) -> Result<(StatusCode, Json<Value>)> {
     Ok((StatusCode::ACCEPTED, Json(json!({ "leaving": true }))))
 }
 
+pub async fn give_up(Admin(service): Admin, uri: Uri) -> Result<StatusCode> {
+    service.give_up(extract::path_name(&uri)?.parse().map_err(invalid)?).await?;
+    Ok(StatusCode::NO_CONTENT)
+}
+
 pub async fn revoke_invitation(Admin(service): Admin, body: Body) -> Result<StatusCode> {
     service.revoke(extract::json(body, MAX_PAYLOAD).await?).await?;
     Ok(StatusCode::NO_CONTENT)

@@ -226,6 +226,16 @@ impl Service {
         Ok(())
     }
 
+    pub async fn give_up(&self, store: NodeId) -> Result<(), Refusal> {
+        match self.ask(Command::GiveUp(store)).await? {
+            Reply::GivenUp(true) => Ok(()),
+            Reply::GivenUp(false) => Err(invalid(
+                "that is no fellow keeper that this node has lost; ask a store that waits for it",
+            )),
+            other => unreachable!("the core answered GiveUp with {other:?}"),
+        }
+    }
+
     pub async fn revoke(&self, revocation: membership::Revocation) -> Result<(), Refusal> {
         match self.ask(Command::Revoke(Box::new(revocation))).await? {
             Reply::Revoked(result) => result.map_err(invalid),

@@ -2,6 +2,7 @@
 
 mod doctor;
 mod found;
+mod give_up;
 mod history;
 mod invite;
 mod join;
@@ -37,6 +38,8 @@ pub enum Command {
     Revoke(revoke::Args),
     /// Hands a store's messages over to others, and takes it out of the directory.
     Leave(leave::Args),
+    /// Tells a dead store's fellows to stop waiting for it.
+    GiveUp(give_up::Args),
     /// Adds, lists and revokes a node's users.
     User(user::Args),
     /// Shows a node's readiness, links, storage and totals.
@@ -73,6 +76,7 @@ async fn dispatch(command: Command) -> Result<()> {
         Command::Join(args) => join::run(args),
         Command::Revoke(args) => revoke::run(args).await,
         Command::Leave(args) => leave::run(args).await,
+        Command::GiveUp(args) => give_up::run(args).await,
         Command::User(args) => user::run(args).await,
         Command::Status(args) => status::run(args).await,
         Command::Peers(args) => peers::run(args).await,

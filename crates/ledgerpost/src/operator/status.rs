@@ -39,6 +39,8 @@ pub struct Replica {
     ready_spans: usize,
     backlog: u64,
     copied_messages: u64,
+    #[serde(default)]
+    pub missing: Vec<NodeId>,
     silent: Vec<NodeId>,
     pub handed_over: bool,
 }

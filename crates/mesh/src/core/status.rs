@@ -20,7 +20,7 @@ impl Core {
                 .or_else(|| self.not_ready())
                 .or_else(|| store.as_ref()?.replica.not_ready.clone())
                 .or_else(|| self.too_few_stores()),
-            warning: self.warning(),
+            warning: self.twin.warning().or_else(|| self.warning()),
             twin: self.twin.other(),
             member: self.credential.is_some() && !self.is_barred(),
             cell: self.links.cell().index(),

@@ -76,6 +76,11 @@ impl Twin {
         })
     }
 
+    pub fn warning(&self) -> Option<String> {
+        let (address, _) = self.follower?;
+        Some(format!("this store's key is running twice: stop the process at {address}"))
+    }
+
     pub fn owns(&self, link: LinkId) -> bool {
         self.calls.contains_key(&link)
     }

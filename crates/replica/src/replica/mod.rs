@@ -337,6 +337,7 @@ impl Replica {
             backlog: kept().map(Share::backlog).fold(0, u64::saturating_add),
             copied_messages: cx.port.copied_messages,
             copied_bytes: cx.port.copied_bytes,
+            missing: self.wanted().filter(|id| cx.is_missing(id)).collect(),
             silent: self.wanted().filter(|id| cx.is_silent(id)).collect(),
             excused: self.wanted().filter(excused).collect(),
             drained: self.retiring && kept().all(|share| share.is_drained(cx)),

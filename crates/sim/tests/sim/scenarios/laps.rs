@@ -100,7 +100,9 @@ fn keepers_that_fail_in_the_middle_of_a_backlog_repeat_only_what_the_others_lack
             reader.world.settle(30 * SECOND).unwrap();
         }
         reader.catch_up(MAX_PAGE);
-        assert!(loss > 0.0 || reader.repeats == 0, "seed {seed}: {} repeats", reader.repeats);
+        // Each of the two failures can cost two and a half pages.
+        let most = if loss == 0.0 { 0 } else { 5 * MAX_PAGE };
+        assert!(reader.repeats <= most, "seed {seed}: {} repeats", reader.repeats);
         repeats += reader.repeats;
     }
     assert!(repeats <= 20 * 700, "{repeats} repeats");
