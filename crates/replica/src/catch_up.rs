@@ -76,10 +76,14 @@ impl CatchUp {
         self.resuming = true;
     }
 
+    pub fn is_resuming(&self, memory: &Memory) -> bool {
+        self.resuming && memory.disk != Disk::Damaged
+    }
+
     /// Whether we can go on as after a pause, with no merge. Our disk is the latest unless a later
     /// life used another. That life would be on record with three fellows, and we would have heard.
     pub fn may_resume(&self, cx: &Context, memory: &Memory) -> bool {
-        if !self.resuming || memory.disk == Disk::Damaged {
+        if !self.is_resuming(memory) {
             return false;
         }
         let Quorum { sources, .. } = self.quorum(cx, memory);

@@ -10,6 +10,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::terms::Term;
 
+const MAX_WAITED: usize = 6;
+
 /// One start of a store. It is signed, so that fellows can pass it on and cannot make one up.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Life {
@@ -17,17 +19,48 @@ pub(crate) struct Life {
     pub number: u32,
     /// Differs in every process.
     pub process: u64,
+    /// The lives just before it, latest first, that ended while they waited to resume a span. Any
+    /// other with one of their numbers used another disk.
+    waited: [Option<Tag>; MAX_WAITED],
     signature: Option<Signature>,
 }
 
+/// Enough of a process to tell it from another.
+type Tag = [u8; 4];
+
 impl Life {
-    fn new(identity: &Identity, number: u32, process: u64) -> Self {
-        let life = Self { number, process, signature: None };
-        Self { signature: Some(identity.sign(&life.signed())), ..life }
+    /// The next life on the same disk, to be signed. With `waiting`, it takes up this one's wait.
+    /// Also returns whether it does.
+    pub fn next(&self, process: u64, waiting: bool) -> (Self, bool) {
+        let (mut waited, number) = ([None; MAX_WAITED], self.number.saturating_add(1));
+        let waits = waiting && self.waited[MAX_WAITED - 1].is_none();
+        if waits {
+            waited = self.waited;
+            waited.rotate_right(1);
+            waited[0] = Some(self.tag());
+        }
+        (Self { number, process, waited, signature: None }, waits)
+    }
+
+    fn tag(&self) -> Tag {
+        (self.process as u32).to_le_bytes()
+    }
+
+    /// Whether `old` lies behind this life, and not beside one that it follows on from.
+    fn follows(&self, old: &Self) -> bool {
+        let back = self.number.checked_sub(old.number).and_then(|gap| gap.checked_sub(1));
+        let rival =
+            |back| self.waited.get(back).copied().flatten().is_some_and(|it| it != old.tag());
+        back.is_some_and(|back| !rival(back as usize))
+    }
+
+    fn sign(self, identity: &Identity) -> Self {
+        Self { signature: Some(identity.sign(&self.signed())), ..self }
     }
 
     fn signed(&self) -> Vec<u8> {
-        [b"ledgerpost 1 life", &codec::encode(&(self.number, self.process))[..]].concat()
+        [b"ledgerpost 1 life", &codec::encode(&(self.number, self.process, self.waited))[..]]
+            .concat()
     }
 
     fn is_of(&self, store: &NodeId) -> bool {
@@ -64,15 +97,8 @@ pub(crate) struct Lives {
 }
 
 impl Lives {
-    /// Begins the life after number `last`.
-    pub fn new(
-        identity: Arc<Identity>,
-        last: u32,
-        process: u64,
-        others: Vec<(NodeId, Known)>,
-    ) -> Self {
-        let life = Life::new(&identity, last.saturating_add(1), process);
-        let own = Known { life, ..Known::default() };
+    pub fn new(identity: Arc<Identity>, life: Life, others: Vec<(NodeId, Known)>) -> Self {
+        let own = Known { life: life.sign(&identity), ..Known::default() };
         Self { identity, own, others: others.into_iter().collect() }
     }
 
@@ -97,7 +123,7 @@ impl Lives {
         let old = self.of(&id);
         let new = if told.life == old.life {
             Known { round: old.round.max(told.round), floor: old.floor.max(told.floor), ..old }
-        } else if told.life.number > old.life.number && told.life.is_of(&id) {
+        } else if told.life.follows(&old.life) && told.life.is_of(&id) {
             told
         } else {
             old
@@ -122,9 +148,10 @@ impl Lives {
             self.own.round = self.own.round.max(told.round).max(told.floor);
             return false;
         }
-        let overtaken = told.life.number >= own.number && told.life.is_of(&self.identity.id());
+        let overtaken = !own.follows(&told.life) && told.life.is_of(&self.identity.id());
         if overtaken {
-            let life = Life::new(&self.identity, told.life.number.saturating_add(1), own.process);
+            let last = if told.life.number > own.number { told.life } else { own };
+            let life = last.next(own.process, false).0.sign(&self.identity);
             self.own = Known { life, ..Known::default() };
         }
         overtaken
@@ -135,15 +162,28 @@ impl Lives {
 mod tests {
     use super::*;
 
+    /// The store with key `seed`, after starts by these processes, each but the first in vain.
+    fn after(seed: u8, processes: &[u64]) -> Lives {
+        let start = |last: Life, (at, process)| last.next(process, at > 0).0;
+        let life = (0..).zip(processes.iter().copied()).fold(Life::default(), start);
+        Lives::new(Arc::new(Identity::from_seed([seed; 32])), life, Vec::new())
+    }
+
     #[test]
     fn nobody_can_make_up_a_life_for_another_store() {
-        let [store, liar] = [1, 2].map(|seed| Arc::new(Identity::from_seed([seed; 32])));
-        let (id, twin) = (store.id(), Lives::new(store.clone(), 7, 1, Vec::new()).own());
-        let mut own = Lives::new(store, 0, 2, Vec::new());
-        let mut fellow = Lives::new(liar, 7, 3, Vec::new());
-        let forged = fellow.own();
+        let (mut own, mut fellow) = (after(1, &[1]), after(2, &[7, 8, 9]));
+        let (id, forged) = (own.identity.id(), fellow.own());
         assert!(!own.answer(forged) && !fellow.learn(id, forged));
-        assert!(fellow.learn(id, twin) && !fellow.learn(id, own.own()));
-        assert!(own.answer(twin) && fellow.learn(id, own.own()));
+    }
+
+    #[test]
+    fn a_life_on_another_disk_is_found_however_often_this_one_starts_again() {
+        for processes in [&[1][..], &[1, 2], &[1, 2, 3], &[1, 2, 3, 4]] {
+            let (mut own, mut fellow) = (after(1, processes), after(2, &[7]));
+            let (id, twin) = (own.identity.id(), after(1, &[1, 9]).own());
+            assert!(!own.answer(after(1, &[1]).own()));
+            assert!(fellow.learn(id, twin) && !fellow.learn(id, own.own()));
+            assert!(own.answer(twin) && fellow.learn(id, own.own()));
+        }
     }
 }

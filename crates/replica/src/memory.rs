@@ -8,7 +8,7 @@ use store::Condition;
 use crate::absent::Absent;
 use crate::clock::Anchor;
 use crate::fellows::Seen;
-use crate::lives::Known;
+use crate::lives::{Known, Life};
 
 const FORMAT: u8 = 2;
 /// It ends before [`Saved::roll`].
@@ -203,8 +203,9 @@ pub(crate) struct Fork {
 
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Roll {
-    /// The number of our own life.
-    pub life: u32,
+    pub life: Life,
+    /// The epochs that it has yet to resume.
+    pub resuming: Vec<Epoch>,
     pub others: Vec<(NodeId, Known)>,
     pub absent: Absent,
     pub fork: Fork,

@@ -151,6 +151,10 @@ impl Share {
         }
     }
 
+    pub fn is_resuming(&self) -> bool {
+        matches!(&self.state, State::CatchingUp(catch_up) if catch_up.is_resuming(&self.memory))
+    }
+
     pub fn awaits_standing(&self, peer: &NodeId, id: u64) -> bool {
         matches!(&self.state, State::CatchingUp(catch_up) if catch_up.awaits(peer, id))
     }

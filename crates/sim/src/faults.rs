@@ -58,7 +58,9 @@ impl World {
     /// returns the one it had.
     pub fn swap_disk(&mut self, node: Node, disk: Disk) -> Disk {
         assert_eq!(self.network.station(node).state, State::Down, "{node} must stop first");
-        std::mem::replace(&mut self.hosts[node.index()].storage.disk, disk)
+        let storage = &mut self.hosts[node.index()].storage;
+        storage.noted = false;
+        std::mem::replace(&mut storage.disk, disk)
     }
 
     /// Sets the node's wall clock this many milliseconds ahead of the right time, or behind it.

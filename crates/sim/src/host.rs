@@ -115,7 +115,8 @@ impl Host {
         setup.seed = self.timeline.rng.u64(..);
         setup.saved = self.storage.disk.saved.clone().into_iter().collect();
         if let Some(store) = &mut setup.store {
-            store.intact = std::mem::take(&mut self.storage.disk.stopped);
+            store.intact = std::mem::take(&mut self.storage.disk.stopped)
+                | std::mem::take(&mut self.storage.noted);
             let turn = &mut self.timeline.turn(around);
             store.condition = self.storage.open_log(turn, self.log, wall)?;
         }

@@ -72,6 +72,8 @@ pub(crate) struct Storage {
     pub disk: Disk,
     /// Saves take their time, and are then dropped.
     pub forgets: bool,
+    /// The process has saved something, and the note of how far it came is still in memory.
+    pub noted: bool,
     log: Option<Box<Log>>,
     saves: Vec<(Vec<u8>, Option<Vec<u8>>)>,
     /// How many of `saves` are being synced.
@@ -100,7 +102,6 @@ impl Storage {
 
     /// Ends the process. What was being written may have reached the disk, or part of it.
     pub fn crash(&mut self, how: Crash, rng: &mut fastrand::Rng) {
-        self.disk.stopped = how == Crash::Stop;
         if how == Crash::Stop {
             self.syncing = self.saves.len();
         }
@@ -108,6 +109,8 @@ impl Storage {
             self.commit_saves();
         }
         (self.saves, self.syncing) = (Vec::new(), 0);
+        self.disk.stopped |= how == Crash::Stop && self.noted;
+        self.noted &= how == Crash::Kill;
         let Some(log) = self.log.take() else { return };
         if log.syncing > 0 && rng.bool() {
             let steps = (how == Crash::PowerCut).then(|| rng.u64(..STEPS_IN_APPEND));
@@ -192,6 +195,7 @@ impl Storage {
     }
 
     fn commit_saves(&mut self) -> usize {
+        self.noted |= self.syncing > 0;
         for (key, value) in self.saves.drain(..self.syncing).filter(|_| !self.forgets) {
             match value {
                 Some(value) => self.disk.saved.insert(key, value),

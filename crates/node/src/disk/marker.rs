@@ -1,85 +1,141 @@
-//! The marker of a clean stop, by which a store knows that its folder is as its last process left it.
+//! How a store knows that its folder is as its last process left it, and has not gone back.
 //!
-//! It lists the length and the time of change of the state file and of each file of the log. So a
-//! folder that was restored in part, or copied while in use, has no marker that fits.
+//! The process notes how far the folder has come after each sync, before anybody is told of it.
+//! The note is in shared memory, which outlives a crash and is in no backup. A clean stop moves it
+//! into the folder, where it also outlives a reboot.
 
-use std::fmt::Write;
+use std::fs::{self, File};
+use std::os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
-use std::{fs, io};
+use std::sync::{Mutex, MutexGuard};
 
-use super::{LOG_FOLDER, STATE_FILE};
+use base::{Stamp, codec, short_hash};
+use serde::{Deserialize, Serialize};
+use store::Condition;
+
+use super::state::Version;
 
 const FILE: &str = "stopped";
+const MEMORY: &str = "/dev/shm";
+/// A note from another boot is ignored, in case that folder is on a disk after all.
+const BOOT_ID: &str = "/proc/sys/kernel/random/boot_id";
 
-/// Writes the marker when it is dropped, which must be after the last write to the folder.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Position {
+    pub state: Version,
+    pub last_arrival: Stamp,
+    /// Old copies do not raise the last arrival.
+    pub messages: u64,
+}
+
+impl Position {
+    pub fn of(state: Version, log: &Condition) -> Self {
+        Self { state, last_arrival: log.last_arrival, messages: log.messages }
+    }
+
+    fn has_reached(&self, noted: &Self) -> bool {
+        self.state.writer == noted.state.writer
+            && self.state.writes >= noted.state.writes
+            && self.last_arrival >= noted.last_arrival
+            && self.messages >= noted.messages
+    }
+}
+
+/// Moves the note into the folder when it is dropped, which must be after the last write.
 pub struct Marker {
-    data: PathBuf,
-    /// Until this process has saved something, the state is that of an earlier one.
-    pub has_saved: bool,
+    in_folder: PathBuf,
+    in_memory: Option<PathBuf>,
+    note: Mutex<(Position, Option<File>)>,
 }
 
 impl Marker {
-    pub fn new(data: &Path) -> Self {
-        Self { data: data.to_owned(), has_saved: false }
+    /// Also returns whether `found` is all that the last process had synced. `own` is the same, but
+    /// names this process as the writer: until it has saved, the folder is not of its leaving.
+    pub fn open(data: &Path, found: Position, own: Position) -> (Self, bool) {
+        let (in_folder, in_memory) = (data.join(FILE), memory_path(data));
+        let owner = fs::metadata(data.join(super::STATE_FILE)).map(|it| it.uid()).ok();
+        let notes = [Some(&in_folder), in_memory.as_ref()].map(|path| take(path?, owner?));
+        let intact = notes.iter().flatten().any(|noted| found.has_reached(noted));
+
+        let mut options = File::options();
+        let options = options.write(true).create_new(true).mode(0o600);
+        let file = in_memory.as_ref().and_then(|path| {
+            _ = fs::remove_file(path);
+            options.open(path).ok()
+        });
+        (Self { in_folder, in_memory, note: Mutex::new((own, file)) }, intact)
     }
 
-    /// Removes the marker, and returns whether it fitted. Call before anything is opened.
-    pub fn take(data: &Path) -> bool {
-        let (path, found) = (data.join(FILE), describe(data));
-        let marker =
-            fs::read_to_string(&path).and_then(|text| fs::remove_file(path).map(|()| text));
-        marker.is_ok_and(|marker| found.is_ok_and(|found| found == marker))
+    pub fn note(&self, change: impl FnOnce(&mut Position)) {
+        let (position, file) = &mut *self.lock();
+        change(position);
+        let written = |file: &mut File| file.write_all_at(&codec::encode(position), 0).is_ok();
+        if file.take_if(|file| !written(file)).is_some() {
+            self.forget();
+        }
+    }
+
+    fn forget(&self) {
+        self.in_memory.iter().for_each(|path| _ = fs::remove_file(path));
+    }
+
+    fn lock(&self) -> MutexGuard<'_, (Position, Option<File>)> {
+        self.note.lock().expect("nothing panics while it holds the note")
     }
 }
 
 impl Drop for Marker {
     fn drop(&mut self) {
         // It is not synced: one that is lost or cut short only costs the next start a catch-up.
-        if self.has_saved
-            && let Err(error) =
-                describe(&self.data).and_then(|it| fs::write(self.data.join(FILE), it))
-        {
-            tracing::warn!(%error, "cannot mark the data folder as cleanly stopped");
+        match fs::write(&self.in_folder, codec::encode(&self.lock().0)) {
+            Ok(()) => self.forget(),
+            Err(error) => tracing::warn!(%error, "cannot mark the data folder as cleanly stopped"),
         }
     }
 }
 
-fn describe(data: &Path) -> io::Result<String> {
-    let log = fs::read_dir(data.join(LOG_FOLDER))?;
-    let log = log.map(|entry| Ok(Path::new(LOG_FOLDER).join(entry?.file_name())));
-    let mut names = log.chain([Ok(STATE_FILE.into())]).collect::<io::Result<Vec<_>>>()?;
-    names.sort();
-    let mut text = String::new();
-    for name in names {
-        let file = fs::metadata(data.join(&name))?;
-        let changed = file.modified()?.duration_since(std::time::UNIX_EPOCH).unwrap_or_default();
-        _ = writeln!(text, "{} {} {}", name.display(), file.len(), changed.as_nanos());
-    }
-    Ok(text + "end\n")
+fn memory_path(data: &Path) -> Option<PathBuf> {
+    let (boot, data) = (fs::read(BOOT_ID).ok()?, data.canonicalize().ok()?);
+    let hash = short_hash(&[&boot, data.as_os_str().as_encoded_bytes()].concat());
+    Some(Path::new(MEMORY).join(format!("ledgerpost-{:032x}", u128::from_be_bytes(hash))))
+}
+
+/// Reads a note and removes it. Anybody can put a file in shared memory.
+fn take(path: &Path, owner: u32) -> Option<Position> {
+    fs::symlink_metadata(path).ok().filter(|it| it.is_file() && it.uid() == owner)?;
+    let bytes = fs::read(path).ok()?;
+    fs::remove_file(path).ok()?;
+    codec::decode_prefix(&bytes).ok().map(|(position, _)| position)
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
 
-    #[test]
-    fn a_marker_counts_once_and_only_for_the_folder_as_it_was_left() {
-        let folder = tempfile::tempdir().unwrap();
-        let (data, log) = (folder.path(), folder.path().join(LOG_FOLDER));
-        let stop = |has_saved| drop(Marker { data: data.to_owned(), has_saved });
-        fs::create_dir(&log).unwrap();
-        fs::write(data.join(STATE_FILE), "state").unwrap();
-        fs::write(log.join("1"), "messages").unwrap();
+    fn at(writer: u32, writes: u32, arrival: u64, messages: u64) -> Position {
+        Position { state: Version { writer, writes }, last_arrival: Stamp(arrival), messages }
+    }
 
-        stop(true);
-        assert!(Marker::take(data) && !Marker::take(data));
-        stop(false);
-        assert!(!Marker::take(data));
-        stop(true);
-        fs::write(log.join("1"), "fewer").unwrap();
-        assert!(!Marker::take(data));
-        stop(true);
-        fs::remove_file(log.join("1")).unwrap();
-        assert!(!Marker::take(data));
+    #[test]
+    fn only_a_folder_that_has_all_that_was_synced_is_intact() {
+        let folder = tempfile::tempdir().unwrap();
+        let (data, left) = (folder.path(), at(1, 5, 5, 5));
+        fs::write(data.join(super::super::STATE_FILE), "").unwrap();
+        let others = [at(2, 5, 5, 5), at(1, 4, 5, 5), at(1, 5, 4, 5), at(1, 5, 5, 4)];
+        let shared = memory_path(data).is_some_and(|_| Path::new(MEMORY).is_dir());
+        for crash in [false, true] {
+            for found in others.into_iter().chain([left]) {
+                let (marker, _) = Marker::open(data, Position::default(), at(1, 0, 0, 0));
+                marker.note(|position| *position = left);
+                if crash {
+                    std::mem::forget(marker);
+                } else {
+                    drop(marker);
+                }
+                let intact = |writer| Marker::open(data, found, at(writer, 0, 0, 0)).1;
+                assert_eq!(intact(3), found == left && (shared || !crash), "{found:?}");
+                assert!(!intact(4), "the last process saved nothing");
+            }
+        }
     }
 }

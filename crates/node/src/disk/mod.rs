@@ -10,7 +10,7 @@ use std::fs::{File, TryLockError};
 use std::io;
 use std::path::Path;
 use std::sync::mpsc::{self, Receiver, Sender};
-use std::sync::{Arc, Mutex};
+use std::sync::{Arc, Mutex, OnceLock};
 use std::thread::JoinHandle;
 use std::time::Duration;
 
@@ -19,9 +19,9 @@ use membership::Charter;
 use mesh::Input;
 use store::{Append, Condition, Expiry, FileDisk, Query, Store};
 
-use self::marker::Marker;
+use self::marker::{Marker, Position};
 pub use self::state::Saved;
-use self::state::{Change, State};
+use self::state::{Change, State, Version};
 use self::workers::Reporter;
 use crate::clock;
 use crate::config::Rate;
@@ -47,9 +47,11 @@ pub struct Disk {
     ready: VecDeque<Input>,
     answered_here: usize,
     threads: Threads,
-    marker: Option<Marker>,
+    marker: Arc<OnceLock<Marker>>,
     lock: Option<File>,
-    /// The folder was found as a clean stop had left it.
+    /// The state file as it was found, and before this process's first write.
+    versions: Option<[Version; 2]>,
+    /// The folder was found as its last process had left it.
     pub intact: bool,
 }
 
@@ -82,17 +84,18 @@ impl Drop for Threads {
 impl Disk {
     /// A disk that forgets what it is told to save.
     pub fn new(waker: Arc<mio::Waker>) -> Self {
-        let (sender, results) = mpsc::channel();
+        let ((sender, results), marker) = (mpsc::channel(), Arc::default());
         Self {
             log: None,
             saver: None,
             changes: Vec::new(),
-            reporter: Reporter { results: sender, waker },
+            reporter: Reporter { results: sender, waker, marker: Arc::clone(&marker) },
             results,
             ready: VecDeque::new(),
             answered_here: 0,
             threads: Threads::default(),
-            marker: None,
+            marker,
+            versions: None,
             lock: None,
             intact: false,
         }
@@ -101,9 +104,9 @@ impl Disk {
     /// Locks the data folder, reads what was saved there, and keeps later saves.
     pub fn open_state(&mut self, data: &Path, charter: &Charter) -> Result<Saved> {
         self.lock = Some(lock(data)?);
-        self.intact = Marker::take(data);
         let (state, saved) = State::open(data.join(STATE_FILE))?;
         label::claim(data, charter, &saved)?;
+        self.versions = Some([state.found, state.version]);
         let ((saver, queue), reporter) = (mpsc::channel(), self.reporter.clone());
         self.threads.spawn("save", || workers::save(state, queue, reporter))?;
         self.saver = Some(saver);
@@ -121,6 +124,13 @@ impl Disk {
         let open = || anyhow::Ok(Store::open(FileDisk::open(&folder)?, config, clock::wall())?);
         let store = Arc::new(open().with_context(|| format!("cannot open {}", folder.display()))?);
         let condition = store.condition();
+        if let Some([found, own]) =
+            self.versions.map(|it| it.map(|it| Position::of(it, &condition)))
+        {
+            let (marker, intact) = Marker::open(data, found, own);
+            self.marker.get_or_init(|| marker);
+            self.intact = intact;
+        }
         let share = || (Arc::clone(&store), self.reporter.clone());
 
         let ((upkeep, closed), (log, reporter)) = (mpsc::channel(), share());
@@ -136,7 +146,6 @@ impl Disk {
             }
             io::Result::Ok(sender)
         };
-        self.marker = self.saver.as_ref().map(|_| Marker::new(data));
         self.log = Some(Log {
             appender,
             readers: pool("read", READERS)?,
@@ -192,21 +201,13 @@ impl Disk {
 
     /// The next piece of finished work.
     pub fn poll(&mut self) -> Option<Input> {
-        self.ready
-            .pop_front()
-            .or_else(|| self.results.try_recv().ok().inspect(|input| self.note(input)))
+        self.ready.pop_front().or_else(|| self.results.try_recv().ok())
     }
 
     /// The same, but waits up to `time` for it. `None` if there is no time.
     pub fn wait(&mut self, time: Duration) -> Option<Input> {
         let time = Some(time).filter(|it| !it.is_zero())?;
         self.ready.pop_front().or_else(|| self.results.recv_timeout(time).ok())
-    }
-
-    fn note(&mut self, input: &Input) {
-        if let (Input::Saved { .. }, Some(marker)) = (input, &mut self.marker) {
-            marker.has_saved = true;
-        }
     }
 
     fn log(&mut self) -> &mut Log {

@@ -20,8 +20,18 @@ pub type Saved = Vec<(Vec<u8>, Vec<u8>)>;
 /// A key, and its new value or `None` to remove it.
 pub type Change = (Vec<u8>, Option<Vec<u8>>);
 
+/// Names one state of the file: the process that wrote it last, and how often that has written.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
+pub struct Version {
+    pub writer: u32,
+    pub writes: u32,
+}
+
 pub struct State {
     path: PathBuf,
+    /// As the file was when it was opened, and as this process has written it.
+    pub found: Version,
+    pub version: Version,
     /// Opened when needed, so that a node can start on a full disk. redb must also be opened afresh
     /// after any failure.
     database: Option<Database>,
@@ -31,7 +41,8 @@ impl State {
     /// Reads every value. A damaged file is moved aside, because a node can recover from an empty
     /// one: its neighbours hold the same checkpoints.
     pub fn open(path: PathBuf) -> Result<(Self, Saved)> {
-        let mut state = Self { path, database: None };
+        let version = Version { writer: u32::from_le_bytes(crate::files::random()), writes: 0 };
+        let mut state = Self { path, found: Version::default(), version, database: None };
         if !state.path.exists() {
             return Ok((state, Saved::new()));
         }
@@ -59,7 +70,11 @@ impl State {
     pub fn write(&mut self, changes: &[Change]) -> Result<(), redb::Error> {
         let database = self.take_database()?;
         let transaction = database.begin_write()?;
-        transaction.open_table(META)?.insert("format", FORMAT)?;
+        self.version.writes = self.version.writes.wrapping_add(1);
+        let Version { writer, writes } = self.version;
+        for (name, value) in [("format", FORMAT), ("writer", writer), ("writes", writes)] {
+            transaction.open_table(META)?.insert(name, value)?;
+        }
         let mut values = transaction.open_table(VALUES)?;
         for (key, value) in changes {
             match value {
@@ -76,10 +91,12 @@ impl State {
     fn read(&mut self) -> Result<(u32, Saved), redb::Error> {
         let database = self.take_database()?;
         let transaction = database.begin_read()?;
-        let format = match transaction.open_table(META) {
-            Err(TableError::TableDoesNotExist(_)) => 0,
-            meta => meta?.get("format")?.map_or(0, |format| format.value()),
+        let meta = |name| match transaction.open_table(META) {
+            Err(TableError::TableDoesNotExist(_)) => Ok::<_, redb::Error>(0),
+            meta => Ok(meta?.get(name)?.map_or(0, |value| value.value())),
         };
+        let (format, found) =
+            (meta("format")?, Version { writer: meta("writer")?, writes: meta("writes")? });
         let mut saved = Saved::new();
         if format == FORMAT {
             for entry in transaction.open_table(VALUES)?.iter()? {
@@ -87,7 +104,7 @@ impl State {
                 saved.push((key.value().to_vec(), value.value().to_vec()));
             }
         }
-        self.database = Some(database);
+        (self.database, self.found) = (Some(database), found);
         Ok((format, saved))
     }
 
@@ -198,6 +215,8 @@ mod tests {
     fn a_failed_sync_and_a_later_power_cut_lose_no_saved_value() {
         let open = |file: &Cached| State {
             path: PathBuf::new(),
+            found: Version::default(),
+            version: Version::default(),
             database: Some(open_database(file.clone()).unwrap()),
         };
         let set = |keys: std::ops::Range<u8>| -> Vec<Change> {

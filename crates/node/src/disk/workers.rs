@@ -1,13 +1,13 @@
 //! What each disk thread does. A thread ends when its queue is closed.
 
-use std::sync::Arc;
-use std::sync::Mutex;
 use std::sync::mpsc::{Receiver, RecvTimeoutError, Sender, TryRecvError};
+use std::sync::{Arc, Mutex, OnceLock};
 use std::time::{Duration, Instant};
 
 use mesh::Input;
 use store::{Append, DiskFault, Query, Store};
 
+use super::marker::{Marker, Position};
 use super::state::{Change, State};
 use crate::config::Rate;
 use crate::handicap::Drudge;
@@ -22,9 +22,18 @@ const SAVE_RETRY: Duration = Duration::from_millis(500);
 pub struct Reporter {
     pub results: Sender<Input>,
     pub waker: Arc<mio::Waker>,
+    /// A store has one.
+    pub marker: Arc<OnceLock<Marker>>,
 }
 
 impl Reporter {
+    /// Call before reporting what has moved the position.
+    fn note(&self, change: impl FnOnce(&mut Position)) {
+        if let Some(marker) = self.marker.get() {
+            marker.note(change);
+        }
+    }
+
     pub fn report(&self, input: Input) {
         // Nobody listens once the node is stopping.
         if self.results.send(input).is_ok() {
@@ -60,6 +69,12 @@ pub fn append(
         }
         last_result = result.clone();
         let result = result.map(|()| store.last_arrival());
+        reporter.note(|position| {
+            position.last_arrival = store.last_arrival();
+            if group.iter().any(|append| append.copy) {
+                position.messages = store.condition().messages;
+            }
+        });
         reporter.report(Input::Appended { count: group.len(), result });
         if std::mem::replace(&mut segments, store.segments_begun()) != segments {
             closed.send(()).expect("upkeep runs for as long as appends do");
@@ -87,6 +102,9 @@ pub fn upkeep(store: &Store, closed: Receiver<()>, reporter: Reporter) {
         }
         let condition = store.upkeep();
         due = Instant::now() + UPKEEP_INTERVAL;
+        if condition.messages < reported.messages || condition.bytes < reported.bytes {
+            reporter.note(|position| position.messages = store.condition().messages);
+        }
         if std::mem::replace(&mut reported, condition) != condition {
             reporter.report(Input::Condition(condition));
         }
@@ -125,6 +143,7 @@ pub fn save(mut state: State, queue: Receiver<Vec<Change>>, reporter: Reporter) 
             tracing::info!("the ledger is saved again");
             reporter.report(Input::SaveFault(None));
         }
+        reporter.note(|position| position.state = state.version);
         reporter.report(Input::Saved { count });
     }
 }
@@ -149,7 +168,9 @@ mod tests {
         let waker = Arc::new(mio::Waker::new(poll.registry(), mio::Token(0)).unwrap());
         let ((results, reports), (saves, queue)) =
             (std::sync::mpsc::channel(), std::sync::mpsc::channel());
-        let saver = std::thread::spawn(|| save(state, queue, Reporter { results, waker }));
+        let saver = std::thread::spawn(|| {
+            save(state, queue, Reporter { results, waker, marker: Arc::default() })
+        });
         saves.send(vec![(vec![1], Some(vec![1]))]).unwrap();
         assert!(matches!(reports.recv(), Ok(Input::SaveFault(Some(_)))));
         assert!(reports.recv_timeout(Duration::from_millis(100)).is_err());

@@ -53,8 +53,9 @@ impl Replica {
         let Saved { memories, seen, anchor, roll, .. } = saved.unwrap_or_default();
         let served =
             memories.iter().filter(|it| (it.stage, it.disk) == (Stage::Settled, Disk::Sound));
-        let resumed: Vec<_> =
-            served.filter(|_| intact && roll.life > 0).map(|it| it.epoch).collect();
+        let (life, waits) = roll.life.next(seed, intact && !roll.resuming.is_empty());
+        let resumed = served.map(|it| it.epoch).chain(roll.resuming.into_iter().filter(|_| waits));
+        let resumed: Vec<_> = resumed.filter(|_| intact && roll.life.number > 0).collect();
         let shares = memories.into_iter().map(|mut memory| {
             memory.disk = memory.disk.min(recovery.disk(false));
             Share { memory, state: State::Dormant }
@@ -76,7 +77,7 @@ impl Replica {
                 intake: Throttle::new(config.repair_rate),
                 config,
                 me: identity.id(),
-                lives: Lives::new(identity, roll.life, seed, roll.others),
+                lives: Lives::new(identity, life, roll.others),
                 absent: roll.absent,
                 now,
                 directory: Directory::default(),
@@ -93,9 +94,10 @@ impl Replica {
                 alone_at: now.instant,
             },
         };
-        replica.set_directory(now, directory);
+        replica.follow(directory);
         let resuming = replica.shares.iter_mut().filter(|it| resumed.contains(&it.memory.epoch));
         resuming.for_each(Share::resume);
+        replica.advance();
         replica
     }
 
@@ -160,6 +162,11 @@ impl Replica {
 
     pub fn set_directory(&mut self, now: Now, directory: &Directory) {
         self.cx.now = now;
+        self.follow(directory);
+        self.advance();
+    }
+
+    fn follow(&mut self, directory: &Directory) {
         let outline = |shares: &[Share]| -> Vec<_> {
             shares.iter().map(|share| (share.memory.epoch, share.is_kept())).collect()
         };
@@ -175,7 +182,6 @@ impl Replica {
         self.cx.wants_changed = true;
         // A fellow may be waiting for us to learn of its epoch, in a span that is not ours.
         self.cx.fellows.tell_all();
-        self.advance();
     }
 
     /// Call before the store lists itself in a directory that has never named it.
@@ -441,6 +447,7 @@ impl Replica {
             lives.retain(|id| fellows.table.contains_key(id));
             absent.prune(lives, |id| fellows.table.contains_key(id));
         }
+        let resuming = self.shares.iter().filter(|share| share.is_resuming());
         let saved = Saved {
             memories: self.shares.iter().map(|share| share.memory.clone()).collect(),
             seen: fellows.seen.iter().map(|(id, seen)| (*id, *seen)).collect(),
@@ -448,7 +455,8 @@ impl Replica {
             mended: self.recovery.mended,
             anchor: self.clock.anchor(*now),
             roll: Roll {
-                life: lives.own().life.number,
+                life: lives.own().life,
+                resuming: resuming.map(|share| share.memory.epoch).collect(),
                 others: lives.others(),
                 absent: absent.clone(),
                 fork: self.recovery.fork,

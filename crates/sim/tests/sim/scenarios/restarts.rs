@@ -43,6 +43,24 @@ fn clean_restarts_beside_a_dead_store_are_served_again_within_10_s() {
     }
 }
 
+/// Too soon for the dead store to be fenced, and again before any has been confirmed.
+#[test]
+fn crashes_without_a_reboot_beside_a_dead_store_need_no_operator() {
+    for seed in 0..4 {
+        let (mut world, mut sent, stores) = bereaved(seed, 5);
+        stores.iter().for_each(|&store| world.kill(store));
+        for &store in stores.iter().cycle().take(12) {
+            world.start(store);
+            world.run_for(SECOND / 2);
+            world.kill(store);
+        }
+        stores.iter().for_each(|&store| world.start(store));
+        world.settle(10 * SECOND).unwrap();
+        publish_to_all(&mut world, &mut sent);
+        assert_whole(&mut world, &sent);
+    }
+}
+
 #[test]
 fn a_power_cut_20_s_after_a_death_needs_no_operator() {
     for (seed, stores) in (0..8).zip([5, 5, 6, 20].repeat(2)) {
