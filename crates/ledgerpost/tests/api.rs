@@ -165,7 +165,8 @@ async fn every_documented_operation_answers_as_documented() {
     spec.check(400, post(node, "/v1/leave")).await;
     spec.check(202, post(store, "/v1/leave")).await;
 
-    let (store, dead) = (store.clone(), format!("/v1/stores/{}", cluster.nodes()[3].id));
+    let (store, dead) =
+        (cluster.nodes()[2].clone(), format!("/v1/stores/{}", cluster.nodes()[3].id));
     let give_up = || request(&store, &store.token, Method::DELETE, &dead);
     spec.check(400, give_up()).await;
     cluster.kill(3);

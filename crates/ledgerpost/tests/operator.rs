@@ -92,7 +92,7 @@ impl Network {
 
     fn join(&self, n: usize, args: &str) {
         self.ok(&at(n, &format!("join {args} --api {}", self.address(n))));
-        self.edit(&config(n), r#"# checkpoint_interval = "1m""#, "checkpoint_interval = '200ms'");
+        self.edit(&config(n), r#"# checkpoint_interval = "1h""#, "checkpoint_interval = '200ms'");
     }
 
     fn start(&mut self, n: usize) {

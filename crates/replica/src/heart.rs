@@ -54,7 +54,8 @@ impl Heart {
         for at in 0..cx.fellows.table.len() {
             let (&peer, fellow) = cx.fellows.table.get_index(at).expect("none is removed");
             let idle = fellow.told_at.is_some_and(|at| now - at >= period);
-            let asks = idle && is_out_of_date(now, fellow, clock);
+            let awaited = || shares.iter().any(|share| share.awaits(&peer));
+            let asks = idle && (is_out_of_date(now, fellow, clock) || awaited());
             let due = asks
                 || fellow.told_at.is_none()
                 || fellow.told != Some((yours(cx, &peer, fellow), cx.lives.own().term()))

@@ -127,6 +127,11 @@ impl Share {
         }
     }
 
+    /// Whether we are catching up, and might ask `id`. A refused question is asked again at its beat.
+    pub fn awaits(&self, id: &NodeId) -> bool {
+        matches!(&self.state, State::CatchingUp(catch_up) if catch_up.candidates().contains(id))
+    }
+
     /// Whether `id` is the first keeper, and we are the next that is in reach.
     pub fn watches(&self, cx: &Context, id: &NodeId) -> bool {
         let [first, rest @ ..] = &self.memory.keepers[..] else { return false };

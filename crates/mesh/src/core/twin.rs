@@ -23,7 +23,7 @@ impl Core {
                 return None;
             }
             Input::LinkDown { link } => self.twin.handle_link_down(link),
-            Input::DialFailed { address } => self.twin.handle_dial_failed(now, address),
+            Input::DialFailed { address } => self.twin.handle_dial_failed(address),
             _ => {}
         }
         Some(input)

@@ -18,7 +18,7 @@ const RECALL: Duration = Duration::from_secs(1);
 /// A call has ended by then, one way or another.
 const CALL_TIME: Duration = Duration::from_secs(4);
 /// A twin that has been met is taken to run for this long. One lost call must not wake the other.
-const REMEMBERED: Duration = Duration::from_secs(6);
+const REMEMBERED: Duration = Duration::from_secs(8);
 const MAX_CALLS: usize = 8;
 
 #[derive(Debug, PartialEq, Eq)]
@@ -97,6 +97,10 @@ impl Twin {
         self.follower.take_if(|(_, met)| now - *met > REMEMBERED);
         let late = self.calls.extract_if(.., |_, (_, since, _)| now - *since > CALL_TIME);
         self.actions.extend(late.map(|(link, _)| Action::Close(link)));
+        let gone = |met: Instant| now - met > REMEMBERED;
+        if let Some((address, _)) = self.rival.take_if(|(_, met)| met.is_some_and(gone)) {
+            tracing::warn!(%address, "the other process with this key has gone; serving again");
+        }
         if let Some((address, _)) = self.rival {
             self.suspect(now, address);
         }
@@ -116,13 +120,8 @@ impl Twin {
         self.calls.swap_remove(&link);
     }
 
-    pub fn handle_dial_failed(&mut self, now: Instant, address: SocketAddr) {
-        let gone = |(rival, met): &mut (SocketAddr, Option<Instant>)| {
-            *rival == address && met.is_none_or(|met| now - met > REMEMBERED)
-        };
-        if let Some((_, Some(_))) = self.rival.take_if(gone) {
-            tracing::warn!(%address, "the other process with this key has gone; serving again");
-        }
+    pub fn handle_dial_failed(&mut self, address: SocketAddr) {
+        self.rival.take_if(|rival| *rival == (address, None));
     }
 
     pub fn handle_claim(&mut self, now: Instant, link: LinkId, theirs: Claim) {

@@ -1,6 +1,7 @@
 //! Faults that similar systems have shipped. Each test covers its whole kind, over several seeds.
 
 mod chatter;
+mod cold;
 mod deaths;
 mod hot;
 mod laps;
