@@ -12,14 +12,17 @@ use super::search::Agenda;
 use crate::streams::host::{Action, Cx};
 use crate::wire::frame::Upstream;
 
-/// A channel that is back at a relay so soon stays there until then. The store may be refusing it.
+/// A channel that is back at a relay so soon stays there until then. The store may be refusing it,
+/// so each pause is twice the last.
 const PAUSE: Duration = Duration::from_secs(20);
+const LONGEST_PAUSE: Duration = Duration::from_secs(3600);
 
 #[derive(Default)]
 pub struct Shortcut {
     /// The store that feeds its relay.
     feeder: Option<NodeId>,
     not_before: Instant,
+    pause: Duration,
 }
 
 impl Shortcut {
@@ -51,7 +54,13 @@ impl Channel {
             return cx.out.push(Action::Shortcut(store));
         };
         if !cx.host.is_doubtful(link) && self.branch.links().all(|sink| sink != link) {
-            self.shortcut = Shortcut { feeder: None, not_before: cx.now + PAUSE };
+            let Shortcut { not_before, pause, .. } = self.shortcut;
+            let pause = if cx.now - not_before > pause {
+                PAUSE
+            } else {
+                (2 * pause).clamp(PAUSE, LONGEST_PAUSE)
+            };
+            self.shortcut = Shortcut { feeder: None, not_before: cx.now + pause, pause };
             let group = cx.host.group(self.topic);
             let role = match group.keepers.contains(&store) {
                 true => Upstream::Root { view: group.view, insist: true },
