@@ -82,9 +82,15 @@ impl Chooser<'_> {
         let spare = self.first_of(spares).map(|spare| Choice::One(spare, role));
         let spare = root.or(spare.filter(|_| is_near || self.reach == 1));
         spare.or_else(|| {
-            let (relays, avoid) = (self.reach - 1, [self.failed, &self.sinks].concat());
-            let hop = self.host.next_hop(self.topic, relays, &avoid)?;
-            Some(Choice::One(hop, Upstream::Relay(relays)))
+            // Only a subscriber may take a detour. Were every relay to, a partition would set off a storm.
+            let relays = if self.reach > MAX_RELAYS {
+                MAX_RELAYS
+            } else {
+                u8::from(!is_near && self.reach > 1)
+            };
+            let hop =
+                self.host.next_hop(self.topic, relays, &[self.failed, &self.sinks].concat())?;
+            Some(Choice::One(hop, Upstream::Relay(self.reach - 1)))
         })
     }
 

@@ -169,6 +169,7 @@ impl Channels {
         reason: Refusal,
     ) {
         if let Some(channel) = self.channels.get_mut(&topic).filter(|it| it.has(link, stream)) {
+            channel.source(link).into_iter().for_each(|source| source.has_ended = true);
             channel.lose(cx, &mut self.agenda, link, reason);
             self.tidy(cx, topic);
         }
@@ -176,6 +177,7 @@ impl Channels {
 
     pub fn on_crowded(&mut self, cx: &mut Cx, link: LinkId, topic: TopicId, stream: u64) {
         if let Some(channel) = self.channels.get_mut(&topic).filter(|it| it.has(link, stream)) {
+            channel.source(link).into_iter().for_each(|source| source.has_ended = true);
             channel.give_way(cx, &mut self.agenda, link);
             self.tidy(cx, topic);
         }
@@ -248,6 +250,9 @@ impl Channels {
                 channel.on_poll_due(cx, &mut self.agenda);
                 self.tidy(cx, topic);
             }
+        }
+        if self.agenda.take_recovery(cx.now) {
+            self.channels.values_mut().for_each(|it| it.end_pause(cx.now, &mut self.agenda));
         }
         self.agenda.shrink();
     }

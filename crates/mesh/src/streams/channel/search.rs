@@ -25,6 +25,10 @@ const STRAINED_SLOWNESS: u32 = 6;
 /// Tries with other sources that follow a failure at once.
 const QUICK_TRIES: u8 = 3;
 const RETRY_PAUSE: Duration = Duration::from_millis(250);
+/// Pauses grow until all channels that have one make about one try in this time,
+const RETRY_SPACING: Duration = Duration::from_millis(400);
+/// within these bounds. Once one has succeeded, the others try at once.
+const LONGEST_PAUSE: (Duration, Duration) = (Duration::from_secs(1), Duration::from_secs(10));
 /// Sinks are ended when an outage has lasted this long, as they may have a better way than we do.
 const SINK_PATIENCE: Duration = Duration::from_secs(2);
 /// A stream that is ended for overload or debt twice within this time pauses before it rejoins.
@@ -41,6 +45,10 @@ pub struct Agenda {
     /// Channels that wait for the budget: the urgent, and the rest.
     queues: [VecDeque<TopicId>; 2],
     asking: usize,
+    paused: usize,
+    /// A channel is live that had been failing for a while.
+    has_recovery: bool,
+    next_recovery: Instant,
     streams: u64,
     /// The weight of each link's items that wait for earlier ones.
     early: Map<LinkId, usize>,
@@ -55,6 +63,15 @@ impl Agenda {
     pub fn next_turn(&mut self) -> Option<TopicId> {
         let has_room = self.asking < BUDGET;
         self.queues.iter_mut().find_map(|queue| queue.pop_front_if(|_| has_room))
+    }
+
+    /// Whether to end all pauses, since what they wait for seems to be over.
+    pub fn take_recovery(&mut self, now: Instant) -> bool {
+        let is_due = now >= self.next_recovery && std::mem::take(&mut self.has_recovery);
+        if is_due {
+            self.next_recovery = now + 2 * LONGEST_PAUSE.0;
+        }
+        is_due && self.paused > 0
     }
 
     pub fn early(&self, link: LinkId) -> usize {
@@ -72,7 +89,7 @@ impl Agenda {
 
     /// Whether all that channels took has been given back.
     pub fn is_settled(&self) -> bool {
-        self.asking == 0 && self.early.is_empty()
+        self.asking == 0 && self.paused == 0 && self.early.is_empty()
     }
 
     pub fn shrink(&mut self) {
@@ -104,6 +121,7 @@ struct Outage {
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Phase {
+    Begun,
     Queued,
     /// Until `deadline`. It is `budgeted` unless it asks for a sink whose own budget has paid.
     Asking {
@@ -136,6 +154,8 @@ impl Search {
         let Some(outage) = &mut self.outage else { return };
         let cost = |phase| usize::from(matches!(phase, Phase::Asking { budgeted: true, .. }));
         agenda.asking = agenda.asking + cost(phase) - cost(outage.phase);
+        let pauses = |phase| usize::from(matches!(phase, Phase::Paused(_)));
+        agenda.paused = agenda.paused + pauses(phase) - pauses(outage.phase);
         outage.phase = phase;
     }
 
@@ -151,7 +171,7 @@ impl Search {
 
 impl Outage {
     fn new(began: Instant) -> Box<Self> {
-        let (phase, avoid) = (Phase::Paused(began), ArrayVec::new());
+        let (phase, avoid) = (Phase::Begun, ArrayVec::new());
         Box::new(Self { began, phase, tries: 0, avoid, over_quota: None })
     }
 
@@ -177,6 +197,16 @@ impl Channel {
     fn seek_again(&mut self, now: Instant, agenda: &mut Agenda) {
         let is_active = self.branch.last_message.is_some_and(|at| now - at < ACTIVE);
         self.seek(agenda, is_active || self.branch.is_awaited());
+    }
+
+    pub(super) fn end_pause(&mut self, now: Instant, agenda: &mut Agenda) {
+        // A pause for debt or load is not for want of a way.
+        let is_due = |it: &Outage| matches!(it.phase, Phase::Paused(_)) && it.over_quota.is_none();
+        if self.search.outage.as_deref().is_some_and(is_due)
+            && self.search.rebuffed.is_none_or(|at| now - at > REBUFF_MEMORY)
+        {
+            self.seek_again(now, agenda);
+        }
     }
 
     pub(super) fn take_turn(&mut self, cx: &mut Cx, agenda: &mut Agenda) {
@@ -268,6 +298,8 @@ impl Channel {
     }
 
     pub(super) fn go_live(&mut self, cx: &mut Cx, agenda: &mut Agenda) {
+        agenda.has_recovery |=
+            self.search.outage.as_ref().is_some_and(|it| it.tries >= QUICK_TRIES);
         self.search.end(agenda);
         if self.branch.is_awaited() || self.branch.is_followed() {
             let start = self.start(cx);
@@ -348,7 +380,9 @@ impl Channel {
             if cx.host.is_isolated() { Refusal::Isolated } else { over_quota.unwrap_or(reason) };
         self.branch.end(cx, self.topic, reason, cx.now - began >= SINK_PATIENCE);
         agenda.news.extend(self.branch.is_followed().then_some(News::Failed(self.topic, reason)));
-        let pause = RETRY_PAUSE * u32::from(tries - QUICK_TRIES + 1).min(8);
+        let longest =
+            (RETRY_SPACING * agenda.paused as u32).clamp(LONGEST_PAUSE.0, LONGEST_PAUSE.1);
+        let pause = (RETRY_PAUSE * (1 << (tries - QUICK_TRIES).min(8))).min(longest);
         let until = cx.now + pause.mul_f32(0.5 + cx.host.rng().f32());
         self.search.enter(agenda, Phase::Paused(until));
         agenda.timers.set(until, self.topic);

@@ -25,6 +25,8 @@ pub struct Source {
     pub stream: u64,
     pub role: Upstream,
     pub started: bool,
+    /// It has ended the stream itself, and need not be told to.
+    pub has_ended: bool,
     inbox: Inbox,
 }
 
@@ -56,7 +58,14 @@ impl Channel {
     pub(super) fn ask(&mut self, cx: &mut Cx, agenda: &mut Agenda, link: LinkId, role: Upstream) {
         let (topic, stream) = (self.topic, agenda.new_stream());
         self.sources.reserve_exact(1);
-        self.sources.push(Source { link, stream, role, started: false, inbox: Inbox::default() });
+        self.sources.push(Source {
+            link,
+            stream,
+            role,
+            started: false,
+            has_ended: false,
+            inbox: Inbox::default(),
+        });
         cx.out.add_source(cx.now, link);
         cx.out.send(
             link,
@@ -70,10 +79,14 @@ impl Channel {
         agenda: &mut Agenda,
         test: impl Fn(&Source) -> bool,
     ) {
-        for Source { link, stream, inbox, .. } in self.sources.extract_if(.., |it| test(it)) {
+        for Source { link, stream, inbox, has_ended, .. } in
+            self.sources.extract_if(.., |it| test(it))
+        {
             agenda.weigh(link, inbox.weight(), 0);
             cx.out.remove_source(link);
-            cx.out.send(link, Frame::Unsubscribe { topic: self.topic, stream });
+            if !has_ended {
+                cx.out.send(link, Frame::Unsubscribe { topic: self.topic, stream });
+            }
             self.root.iter_mut().for_each(|root| root.dismiss(link));
         }
         self.root.take_if(|_| self.sources.is_empty());
