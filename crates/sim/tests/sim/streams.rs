@@ -126,6 +126,29 @@ fn a_far_subscriber_leaves_its_relay_out_and_comes_back_to_one_when_its_root_die
     }
 }
 
+/// Links are silent at rest, so this is the price of a dead source that nobody else has met.
+#[test]
+fn a_quiet_topic_whose_source_dies_is_late_by_one_round_of_beats() {
+    for (topics, seconds) in [(1, 5), (28, 45)] {
+        let mut world = World::running(Settings { cells: Some(4), ..lossy(2, 40, 8) });
+        let (writer, reader) = (world.relays()[0], world.relays()[1]);
+        let streams: Vec<_> =
+            (0..topics).map(|n| world.subscribe(reader, &topic(n), None).unwrap()).collect();
+        world.run_for(100 * SECOND);
+        let id = topic(0).id();
+        let root =
+            world.setup(reader).directory.group(id.prefix()).keepers[usize::from(id.0[15]) % 3];
+        world.kill(world.node(root).unwrap());
+        let died = world.now();
+        world.publish(writer, &topic(0), b"anybody?").unwrap();
+        while world.events(streams[0]).is_empty() {
+            assert!(world.now() - died < seconds * SECOND, "with {topics} topics");
+            world.run_for(SECOND / 10);
+        }
+        println!("with {topics} topics: {:?}", world.now() - died);
+    }
+}
+
 #[test]
 fn a_slow_clock_does_not_end_a_stream() {
     let mut world = World::running(lossy(2, 5, 3));
