@@ -1,5 +1,7 @@
 # Mend a subscription tree at the break
 
+Trees are still mended at the break. `one-feed.md` replaced the replay from the keepers' logs.
+
 **Problem.** When a source failed, its whole branch ended, and each subscriber joined again and read from its cursor. A
 subscription rests on three keepers and up to two relays, so losing a tenth of the machines breaks about 40% of them. On 4,000 real nodes
 those reads saturated every machine, which broke more links, and the network stayed so until the subscribers left. In simulated

@@ -1,5 +1,7 @@
 # Live delivery without a leader, and paying for it
 
+This is the first design. `one-feed.md` replaced the merged feeds and the handling of replays; receipts remain.
+
 **Problem.** A write reaches any three of five keepers, so no single keeper sees every message. A relay cannot
 open a record, so it cannot tell a real delivery from a forged one, and yet a liar must gain nothing. The
 headline workload has about 250,000 subscriptions, so anything periodic for each one is too dear. These options

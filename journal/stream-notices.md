@@ -1,0 +1,15 @@
+# Telling a stream that it is held up
+
+**Problem.** A listener at its hard limit, or on a node that was cut off, saw only silence, and the chat page said "Live" throughout. Programs written for 0.1.0 had to keep working.
+These options were weighed on paper.
+
+| option | trouble |
+|---|---|
+| end the stream at every interruption | needs nothing new. But a standard `EventSource` gives up for good at the first `503`, and a simple bot used to outlive a partition |
+| a new event or frame for everybody | a program that parses each `data:` line as a message breaks, and so does the binary client on an unknown kind |
+| **end it at the hard limit; otherwise a comment, or a frame for those who ask** | a WebSocket client that does not ask learns nothing of a partition |
+
+The hard limit is a refusal, and 0.1.0 already said that a node may end a stream with an error. IRC has no cursor to resume from, so its channels stay, and get a `NOTICE` for both.
+
+A notice waits until three sources have failed, or every change of relay would give one. Once a neighbour has said `over_quota`, that stays the reason for the outage: the last
+source to fail is often just unreachable.
