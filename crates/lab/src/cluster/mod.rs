@@ -266,7 +266,7 @@ impl Cluster {
         nodes: impl Iterator<Item = usize>,
         check: impl Fn(Status) -> Result<()>,
     ) -> Result<()> {
-        let (within, deadline) = (self.ready_within, Instant::now() + self.ready_within);
+        let (within, began) = (self.ready_within, Instant::now());
         for node in nodes {
             let Member { name, log, roles, .. } = self.nodes()[node].clone();
             // Sybils are made on demand, so the one that answers has only just started.
@@ -282,10 +282,11 @@ impl Cluster {
                 }
                 let log = log.display();
                 ensure!(
-                    Instant::now() < deadline,
+                    began.elapsed() < within,
                     "{name} is not ready in {within:?}: {why}; see {log}"
                 );
-                tokio::time::sleep(POLL).await;
+                // Asking often would slow a machine that is already slow to start.
+                tokio::time::sleep(POLL.max(began.elapsed() / 100)).await;
             }
         }
         Ok(())
