@@ -4,7 +4,7 @@
 
 use arrayvec::ArrayVec;
 use base::{GROUP, Refusal};
-use ledger::{Lane, Payer};
+use ledger::{AccountId, Lane, Payer};
 
 use super::credit::grant;
 use super::job::Asker;
@@ -22,6 +22,8 @@ const MAX_JOBS: usize = 1 << 20;
 /// The asker's side of a job.
 pub struct Bill {
     pub link: LinkId,
+    /// Links can close together, and the first one's failures then end jobs of the rest.
+    account: AccountId,
     /// The asker's name for the job.
     id: u64,
     pub lane: Lane,
@@ -79,6 +81,7 @@ impl Transfer {
         let (proofs, refusals) = Default::default();
         let mut bill = Bill {
             link: from,
+            account: link.account,
             id,
             lane,
             tariff,
@@ -149,7 +152,7 @@ impl Transfer {
     pub(super) fn send_answers(&mut self, net: &mut Net, number: u64) {
         let Asker::Neighbour(bill) = &mut self.jobs[&number].asker else { return };
         let (link, id, peer) = (bill.link, bill.id, &mut self.peers[&bill.link]);
-        let account = net.links.get(link).expect("a job goes with its link").account;
+        let account = bill.account;
         let delay = peer.delay(bill.lane);
         for Proven { leg, proof, reading, queued, hops, .. } in bill.proofs.drain(..) {
             let body = reading.as_ref().map_or(0, |it| it.body.len());
@@ -175,7 +178,7 @@ impl Transfer {
         let peer = &mut self.peers[&bill.link];
         peer.reserved -= bill.reserved;
         peer.arrears.on_answered(bill.paid > 0);
-        let account = net.links.get(bill.link).expect("a job goes with its link").account;
+        let account = bill.account;
         bill.tab.close(net.now, net.ledger, account, bill.paid > 0);
         if bill.reserved > 0 {
             let wasted = if bill.paid > 0 { 0 } else { FAILED_ATTEMPT };
