@@ -83,7 +83,7 @@ impl Core {
             replica::Action::VoteOut(store) => self.gossip.vote_out(now, store),
             replica::Action::Pardon(store) => self.gossip.pardon(now, store),
             replica::Action::Reconcile(peer) => self.gossip.reconcile(now, peer),
-            replica::Action::Overtaken => self.look_for_twin(true),
+            replica::Action::Overtaken => self.look_for_twin(),
             replica::Action::Changed => {
                 self.streams_on_regrouping();
                 self.dial_soon();
@@ -98,7 +98,11 @@ impl Core {
         let (now, informed) = (self.now.instant, self.is_informed());
         let Some(keeper) = &mut self.keeper else { return };
         keeper.tick(self.now);
-        let listing = self.credential.as_ref().zip(self.address).filter(|_| informed);
+        let listing = self
+            .credential
+            .as_ref()
+            .zip(self.address)
+            .filter(|_| informed && !self.twin.stands_by());
         let disk = self.ledger.allowances().budgets(now).disk.map(|disk| disk.budget);
         keeper.announce(now, &mut self.gossip, listing, disk);
     }
@@ -176,7 +180,7 @@ impl Core {
     }
 
     pub(super) fn keeper_on_directory(&mut self) {
-        self.look_for_twin(false);
+        self.twin_on_directory();
         let directory = self.gossip.directory();
         if let Some(keeper) = &mut self.keeper {
             keeper.replica_mut().set_directory(self.now, directory);

@@ -126,9 +126,7 @@ impl Core {
                 setup.seed,
             ))
         });
-        let listed = gossip.directory().store(&id).filter(|it| it.live && keeper.is_some());
-        let elsewhere = listed.map(|it| it.address).filter(|it| setup.address != Some(*it));
-        let twin = Twin::new(now, setup.seed, elsewhere);
+        let twin = Twin::new(now, setup.seed);
         let mut rng = fastrand::Rng::with_seed(setup.seed);
         let transfer = Transfer::new(id, setup.credential.is_some(), charter.clone(), rng.fork());
         let client = Client::new(rng.fork());
@@ -173,6 +171,7 @@ impl Core {
             out: Vec::new(),
         };
         core.overlay(Overlay::on_directory);
+        core.twin_on_directory();
         core
     }
 

@@ -37,8 +37,7 @@ impl Core {
             Action::Close(link) => self.out.push(Output::Close { link }),
             Action::Yield => {
                 self.overlay(|overlay, cx| overlay.close_all(cx, "another process has our key"));
-                // The other may acknowledge what we lack.
-                self.keeper.iter_mut().for_each(|keeper| keeper.replica_mut().damaged(self.now));
+                self.keeper.iter_mut().for_each(|keeper| keeper.replica_mut().displaced(self.now));
             }
         }
         true
@@ -58,12 +57,18 @@ impl Core {
         }
     }
 
-    /// With `surely`, even our own address is called, since it may lead to the other.
-    pub(super) fn look_for_twin(&mut self, surely: bool) {
+    pub(super) fn twin_on_directory(&mut self) {
+        let elsewhere = self.listed_address().filter(|it| self.address != Some(*it));
+        self.twin.handle_listing(self.now.instant, elsewhere);
+    }
+
+    /// Even our own address is called, since it may lead to the other.
+    pub(super) fn look_for_twin(&mut self) {
+        self.listed_address().into_iter().for_each(|it| self.twin.suspect(self.now.instant, it));
+    }
+
+    fn listed_address(&self) -> Option<std::net::SocketAddr> {
         let listed = self.gossip.directory().store(&self.id);
-        let listed = listed.filter(|it| it.live && self.keeper.is_some()).map(|it| it.address);
-        if let Some(address) = listed.filter(|it| surely || self.address != Some(*it)) {
-            self.twin.suspect(self.now.instant, address);
-        }
+        listed.filter(|it| it.live && self.keeper.is_some()).map(|it| it.address)
     }
 }

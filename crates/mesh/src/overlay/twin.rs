@@ -19,6 +19,10 @@ const RECALL: Duration = Duration::from_secs(1);
 const CALL_TIME: Duration = Duration::from_secs(4);
 /// A twin that has been met is taken to run for this long. One lost call must not wake the other.
 const REMEMBERED: Duration = Duration::from_secs(8);
+/// Twins that cannot meet see only that the other has taken the listing, and each taking back changes
+/// their groups. So they wait this long first, and twice as long each time.
+const FIRST_WAIT: Duration = Duration::from_secs(15);
+const MOST_DOUBLINGS: u32 = 6;
 const MAX_CALLS: usize = 8;
 
 #[derive(Debug, PartialEq, Eq)]
@@ -33,8 +37,12 @@ pub enum Action {
 pub struct Twin {
     started: Stamp,
     process: u64,
-    /// Whom we stand by for, and when we last met it, if we have.
+    /// Whom we stand by for, and until when. With no time, until a call to it fails.
     rival: Option<(SocketAddr, Option<Instant>)>,
+    /// The address that the directory last gave for our key, unless it was ours.
+    listed_at: Option<SocketAddr>,
+    /// How often it has changed to another's.
+    displaced: u32,
     /// The last that stood by for us.
     follower: Option<(SocketAddr, Instant)>,
     /// The address that we last called, and when we may call it again.
@@ -45,11 +53,27 @@ pub struct Twin {
 }
 
 impl Twin {
-    /// If the key is listed `elsewhere`, we stand by until a call there has failed.
-    pub fn new(now: Now, process: u64, elsewhere: Option<SocketAddr>) -> Self {
-        let (follower, called, calls, actions) = Default::default();
-        let rival = elsewhere.map(|address| (address, None));
-        Self { started: now.wall, process, rival, follower, called, calls, actions }
+    pub fn new(now: Now, process: u64) -> Self {
+        let (rival, listed_at, displaced, follower, called, calls, actions) = Default::default();
+        let started = now.wall;
+        Self { started, process, rival, listed_at, displaced, follower, called, calls, actions }
+    }
+
+    /// The directory lists our key `elsewhere`, or it does not.
+    pub fn handle_listing(&mut self, now: Instant, elsewhere: Option<SocketAddr>) {
+        let before = std::mem::replace(&mut self.listed_at, elsewhere);
+        let Some(address) = elsewhere.filter(|it| before != Some(*it) && !self.stands_by()) else {
+            return;
+        };
+        // The first time, the store may just have moved.
+        let wait = self.displaced.checked_sub(1).map(|n| FIRST_WAIT * (1 << n.min(MOST_DOUBLINGS)));
+        if let Some(wait) = wait {
+            tracing::error!(%address, ?wait, "another process is running with this store's key; this one stands by");
+        }
+        (self.displaced, self.rival) =
+            (self.displaced + 1, Some((address, wait.map(|it| now + it))));
+        self.actions.push_back(Action::Yield);
+        self.suspect(now, address);
     }
 
     pub fn poll(&mut self) -> Option<Action> {
@@ -62,12 +86,12 @@ impl Twin {
 
     /// Where the other process runs, if one was met lately.
     pub fn other(&self) -> Option<SocketAddr> {
-        let met = self.rival.and_then(|(address, met)| met.and(Some(address)));
-        met.or(self.follower.map(|(address, _)| address))
+        let sure = self.rival.and_then(|(address, until)| until.and(Some(address)));
+        sure.or(self.follower.map(|(address, _)| address))
     }
 
     pub fn not_ready(&self) -> Option<String> {
-        self.rival.map(|(address, met)| match met {
+        self.rival.map(|(address, until)| match until {
             None => format!("checking that this store no longer runs at {address}"),
             Some(_) => format!(
                 "this store's key is running twice: the process at {address} serves, and this one \
@@ -97,9 +121,9 @@ impl Twin {
         self.follower.take_if(|(_, met)| now - *met > REMEMBERED);
         let late = self.calls.extract_if(.., |_, (_, since, _)| now - *since > CALL_TIME);
         self.actions.extend(late.map(|(link, _)| Action::Close(link)));
-        let gone = |met: Instant| now - met > REMEMBERED;
-        if let Some((address, _)) = self.rival.take_if(|(_, met)| met.is_some_and(gone)) {
-            tracing::warn!(%address, "the other process with this key has gone; serving again");
+        let over = |until: Instant| now >= until;
+        if let Some((address, _)) = self.rival.take_if(|(_, until)| until.is_some_and(over)) {
+            tracing::warn!(%address, "the other process with this key does not answer; serving again");
         }
         if let Some((address, _)) = self.rival {
             self.suspect(now, address);
@@ -141,7 +165,7 @@ impl Twin {
         if yields && !self.stands_by() {
             self.actions.push_back(Action::Yield);
         }
-        self.rival = yields.then_some((address, Some(now)));
+        self.rival = yields.then_some((address, Some(now + REMEMBERED)));
         self.follower = (!yields).then_some((address, now));
     }
 }

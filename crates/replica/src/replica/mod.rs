@@ -205,6 +205,13 @@ impl Replica {
         self.advance();
     }
 
+    /// Another process serves with our key, and may acknowledge what we lack.
+    pub fn displaced(&mut self, now: Now) {
+        if self.cx.clock_in_use {
+            self.damaged(now);
+        }
+    }
+
     /// Has the spares take our place, so that leaving pauses nobody. See [`Report::drained`].
     pub fn retire(&mut self, now: Now) {
         (self.cx.now, self.retiring) = (now, true);

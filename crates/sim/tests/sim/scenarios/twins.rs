@@ -1,6 +1,10 @@
 //! A store's folder is copied, and both copies run.
 
-use base::MessageId;
+use std::sync::Arc;
+
+use base::{MessageId, NodeId, Now};
+use lab::adversary::{Filter, Pass, filter};
+use mesh::{Core, Input, Output, Setup};
 use sim::{Blocks, Node, World};
 
 use crate::{SECOND, ids, lossy, topic};
@@ -67,5 +71,42 @@ fn a_store_that_was_replaced_behind_its_back_makes_no_quorum() {
         [copy].into_iter().chain(homes).for_each(|node| world.kill(node));
         world.heal(cut);
         exercise(&mut world, &[store], 2, &mut acknowledged);
+    }
+}
+
+/// Each change of the listing is a change of group, which all its fellows must catch up with.
+#[test]
+fn twins_that_cannot_meet_do_not_fight_over_the_listing() {
+    for seed in 0..4 {
+        let (mut world, mut acknowledged) = (World::new(lossy(seed, 7, 2)), Vec::new());
+        let blind = |setup: Setup, now| {
+            let id = setup.identity.id();
+            filter(Box::new(Core::new(setup, now)), Blind(id))
+        };
+        world.nodes().for_each(|node| world.set_build(node, Arc::new(blind)));
+        world.nodes().for_each(|node| world.start(node));
+        world.settle(20 * SECOND).unwrap();
+        let (relays, store) = (world.relays(), first_home(&mut world, &mut acknowledged));
+        let copy = world.add_twin(store, true);
+        world.set_build(copy, Arc::new(blind));
+        world.start(copy);
+        let started = world.now();
+        exercise(&mut world, &relays, 400, &mut acknowledged);
+        assert_eq!(acknowledged.len(), 401, "seed {seed}");
+        assert!(world.now() - started < 150 * SECOND, "seed {seed}: {:?}", world.now() - started);
+    }
+}
+
+/// Fails every call to its own key.
+struct Blind(NodeId);
+
+impl Filter for Blind {
+    fn on_output(&mut self, _: Now, output: Output, pass: &mut Pass) {
+        match output {
+            Output::Dial { address, peer } if peer == Some(self.0) => {
+                pass.inward(Input::DialFailed { address })
+            }
+            other => pass.outward(other),
+        }
     }
 }
