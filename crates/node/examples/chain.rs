@@ -1,5 +1,5 @@
 //! Measures the transport alone: requests cross a chain of relays on loopback, and short answers
-//! come back. `docs/transport.md` has the commands and their figures.
+//! come back. `--help` lists its arguments.
 
 use std::net::Ipv4Addr;
 use std::sync::Arc;

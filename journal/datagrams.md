@@ -1,0 +1,62 @@
+# Datagrams in which the answer is the acknowledgement
+
+**Problem.** On one-core machines with 40 nodes each, a packet costs 350 to 420 µs in all, and the profile is flat. A machine sent
+2,300 a second under load and 600 at rest. Under QUIC a lone request and its answer took four packets, or six with copies, and an idle
+link took 31 KiB and a keep-alive every 5 s. [Two hops](two-hops.md) would multiply the links by three.
+
+**Options.**
+
+| option | outcome |
+|---|---|
+| QUIC with a stopped clock, for lazy acknowledgements | Release 0.1.0. It saved a third of the sends, but noticed a loss only after 4 s, and depended on quinn's insides. |
+| QUIC without keep-alives | Built, in c7ccc11. See below. |
+| Datagrams under Noise | Built, in 73362e8, and kept. |
+| QUIC for bulk beside datagrams | On paper: two handshakes and two windows on one line. The datagrams moved 2.17 MB/s of a 2.5 MB/s line, as QUIC had. |
+| No acknowledgement for a lone delivery | On paper: 2% would then wait for the next frame, and the gate allows 1%. |
+
+The two commits have the same core, with two hops and one feed. On 100 machines, one run each:
+
+| | QUIC, no keep-alives | datagrams |
+|---|---|---|
+| `harborline.toml`, 30 s: median core, packets a second | 76%, 1,918 | 69%, 1,618 |
+| most memory: a store, a relay | 73, 29 MB | 32, 24 MB |
+| `harborline-stress.toml`: acknowledged | 37% | 6% |
+
+That comparison is poor. That core took up to 150 s to start, so only 17 and 48 of the machines drove their users, and both networks were
+overloaded. It shows memory and the direction. The stress row is a real loss, which [lateness](#what-went-wrong) had to mend. **The new transport
+alone did not meet the target:** 193 packets a publish, and a p99 that fell on refusals. It made [shortcuts](one-feed.md) cheap, and those did.
+
+**The design.** An answer leaves with the first acknowledgement of its request. If that packet is lost the asker sends again, and every
+later acknowledgement says how many segments exist, so the asker can always see what it lacks. The answer therefore needs no timer and no
+acknowledgement: two packets, with recovery in one round trip and 33 ms. It is limited to 4 KiB, since the sender keeps it until the link is next used.
+
+- A packet's nonce is its time of sending. Echoing it gives a round trip without ambiguity after a resend, and orders packets for finding losses.
+- The first call is padded to 1,452 B and later ones to 1,232, which finds the packet size at no cost in packets.
+- The call keeps QUIC's long header, so 0.1.0 answers it with a version list, and each side can name the other's version.
+- Noise comes from `snow`. Its split keys seal packets in place with aws-lc.
+- Given up: ECN, and moving a link to a new address.
+
+**Second copies, against a quick resend.** The `chain` example, 40 ms and 2% loss, on a busy machine:
+
+| | p99 | packets a request and hop |
+|---|---|---|
+| two hops with copies | 92 ms | 4.2 |
+| one hop with copies | 47 ms | 4.3 |
+| one hop on a 2 Mbit/s line, where they stop | 260 ms, with its queue | 2.6 |
+
+A resend costs a direct request 73 ms, and a relayed one 137, since its acknowledgement waits for the answer. One publish in seven loses a
+packet, so without copies the p99 would be near 190 ms before any load. Copies are 10 of a realistic publish's 113 packets. They are kept
+for publishes only.
+
+## What went wrong
+
+- *Resends were not paced.* On a 20 Mbit/s line with 10 ms of queue, each burst of resends was lost again: 0.3 MB/s, and requests beside it took
+  277 ms. With a pace from the first cut on: 2.17 MB/s and 53 ms.
+- *Copies kept the queue that was to stop them.* Each late packet cut their share by a tenth and each timely one added 2%, which settles where a
+  sixth of packets are late. 1.1 Mbit/s on a 2 Mbit/s line had a p50 of 72 ms. Halving at a standing queue gives 53 ms. The p99 is 260 ms with 2% loss
+  and 137 without, against 47 on a free line, so **the target of twice a free line is missed**.
+- *Dropping 0.1.0's shortage signal.* It looked like a part of lazy acknowledgements. But at the stress load the queue is in the machine's network
+  stack, where only round trips show it. Timeouts then looked like dead peers, and 200,000 publishes made 636,000 hedges and retries, of which 8% were
+  acknowledged. One figure for the whole node, the mean excess of its round trips, now stops copies, alarms and hedges.
+- *Batching was expected to halve deliveries.* The ten hottest topics make 55% of them. But a send was about 1,000 B, so a packet held 1.4.
+  Removing a hop was worth more than any wait.
