@@ -222,6 +222,11 @@ impl Ledger {
         self.accounts[account].blamed()
     }
 
+    /// Whether the peer has ever done anything for us.
+    pub fn has_served(&self, account: AccountId) -> bool {
+        self.accounts[account].state.check.served
+    }
+
     /// Whether the peer has passed the ratio check, and is still trusted.
     pub fn proven(&self, account: AccountId) -> bool {
         self.trusted(account) && self.accounts[account].state.check.proven()

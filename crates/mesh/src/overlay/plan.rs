@@ -56,7 +56,7 @@ impl Plan {
     /// Keeps only the homes of our own position, through which the rest of the cell can be reached. Returns
     /// false in a network that is too small for that to matter.
     pub fn lighten(&mut self) -> bool {
-        let large = !self.far_cells.is_empty();
+        let large = !self.far_cells.is_empty() && self.keepers.len() > 2 * GROUP;
         if large {
             self.keepers.truncate(COPIES);
         }

@@ -2,7 +2,6 @@
 //!
 //! Each kind has places of its own, so no flood of one can displace another.
 
-use std::cmp::Reverse;
 use std::time::Duration;
 
 use base::{Instant, NodeId, Set};
@@ -65,10 +64,10 @@ pub fn for_guest(cx: &Context, member: bool, needed: bool, wanted: &Set<NodeId>)
         let quiet = !it.member || now - it.last_heard >= MIN_STAY / 2;
         now - it.since >= if quiet { MIN_STAY } else { BUSY_STAY } && !proven(it)
     };
-    let leaving = alike().filter(|(_, it)| !wanted.contains(&it.peer) && (needed || may_go(it)));
-    let leaving = leaving.min_by_key(|(_, it)| {
-        (proven(it), Reverse(cx.ledger.standing(it.account).rank()), it.since)
-    });
+    // The least useful is chosen first. If it may not go yet, a better one must not go in its place.
+    let worth = |it: &Link| (proven(it), cx.ledger.has_served(it.account), it.last_heard);
+    let least = alike().filter(|(_, it)| !wanted.contains(&it.peer)).min_by_key(|it| worth(it.1));
+    let leaving = least.filter(|(_, it)| needed || may_go(it));
     leaving.map_or(Room::None, |(id, _)| Room::InPlaceOf(id))
 }
 
