@@ -61,3 +61,9 @@ three homes could give a mark beyond the date of a later copy, so a keeper now s
 just stepped overstated its records' ages, so a reply now says which reading they were measured from.
 
 **What is left.** A store that lies about its clock can cause steps, up to a day in all, and each holds writes up for a round of beats.
+
+## A cap that went by the wall clock
+
+A fellow's word could move the clock at most a day past the listener's own wall clock. A network founded with one clock two days ahead therefore ran at the cap, and each
+restart jumped beyond it, where nobody could follow. Every publish was refused for good. Any cap that differs between stores splits them so. It is now one date, the year 2500, which no
+wall clock can show, and two fellows can lead a store past it. A budget of steps would have bounded a liar better, but must allow decades at once all the same. Nothing but cursors uses this clock.

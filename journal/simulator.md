@@ -57,3 +57,11 @@ Each of these showed in one to three seeds. Those about stuck groups and witness
 | a cursor with a hole | marks on three refilled keepers let a fourth be skipped ahead, past a message whose copies were still to be listed. Its arrival there then counted as read | an arrival over 13 s before a listed copy shows nothing |
 | a cursor that never ends | a cursor holds five marks. Three from a former group left room for two of the three keepers being read | former keepers' marks go first. Eight marks cured it too, but made every frame larger in memory |
 | a cursor that never ends | each short page from another keeper dropped the old marks and began 13 s earlier, faster than the reader advanced | marks are kept while the boundary stands |
+
+## Holding trials to more than safety
+
+Trials took any number of refusals during a fault, and played the operator whenever a store was waited for. A percentage would have hidden one topic that is down for good.
+So each refusal must now have an excuse: its own node had a fault in the last 10 s, or more stores had one than a group can spare. That holds about three requests in five to succeed.
+
+In 0.1.0, seeds 230,000 to 239,999 acknowledged 6.9 million messages, and 117 of the 339 that destroyed a store needed an operator. Of the first 300, the sabotages
+`no-sync` and `sign-before-save` failed all, `no-catch-up` 241 and `no-fence` 164.
