@@ -9,7 +9,8 @@ Notes that a store sends in a second, in the simulator with 600 stores, 40 ms an
 |---|---|---|
 | before, at rest | 2.30 | 0.04 |
 | before, at 1,000 publishes/s | 8.01 | 6.04 |
-| AFTER_ROWS |
+| **now, at rest** | 0.34 | 0.04 |
+| **now, at 1,000 publishes/s** | 0.30 | 0.04 |
 
 | what the beats were for | options | chosen |
 |---|---|---|

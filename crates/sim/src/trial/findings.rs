@@ -76,7 +76,7 @@ pub enum Case {
     DamagedDisk,
     #[error("a disk is full")]
     FullDisk,
-    #[error("a request is refused for lack of CPU")]
+    #[error("a request is refused for load")]
     Overloaded,
     #[error("a publish is refused for lack of room")]
     Full,

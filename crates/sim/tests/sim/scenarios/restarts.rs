@@ -1,8 +1,11 @@
 //! Routine restarts beside a dead store, which need no operator, and those that must still wait.
 
+use std::sync::Arc;
 use std::time::Duration;
 
-use base::MessageId;
+use base::{Instant, MessageId, Now};
+use lab::adversary::{Filter, Pass, filter};
+use mesh::{Core, Frame, Input, Output};
 use sim::{Blocks, Node, World};
 
 use crate::{SECOND, ids, lossy, topic};
@@ -138,4 +141,47 @@ fn a_store_that_was_fenced_and_came_back_is_waited_for() {
         world.settle(20 * SECOND).unwrap();
         assert!(ids(&world.history(relay, &topic(0)).unwrap()).contains(&second));
     }
+}
+
+/// Ten seconds after its start, a store loses touch with its fellows, though not with origins.
+struct Estranged;
+
+const ESTRANGED_AT: Instant = Instant(10_000_000);
+
+impl Filter for Estranged {
+    fn on_input(&mut self, now: Now, input: Input, pass: &mut Pass) {
+        if now.instant < ESTRANGED_AT
+            || !matches!(input, Input::Frame { frame: Frame::Replica(_), .. })
+        {
+            pass.inward(input);
+        }
+    }
+
+    fn on_output(&mut self, now: Now, output: Output, pass: &mut Pass) {
+        if now.instant < ESTRANGED_AT
+            || !matches!(output, Output::Send { frame: Frame::Replica(_), .. })
+        {
+            pass.outward(output);
+        }
+    }
+}
+
+#[test]
+fn a_fenced_store_that_still_takes_writes_is_never_one_of_the_three() {
+    let (mut world, store) = (World::new(lossy(1, 5, 1)), Node(0));
+    let build = |setup, now| filter(Box::new(Core::new(setup, now)), Estranged);
+    world.set_build(store, Arc::new(build));
+    world.nodes().for_each(|node| world.start(node));
+    world.run_until(ESTRANGED_AT);
+    let cut = world.partition(&[store], Blocks::Both);
+    world.run_for(9 * SECOND);
+    world.heal(cut);
+    world.run_for(15 * SECOND);
+    let id = world.id(store);
+    assert_eq!(world.status(Node(1)).store.unwrap().replica.excused, [id]);
+    for number in 0..TOPICS {
+        let (_, published) = world.publish(world.relays()[0], &topic(number), b"m").unwrap();
+        assert!(!published.copies.contains(&id));
+    }
+    assert!(!world.disk(store).messages().is_empty());
 }
