@@ -31,3 +31,17 @@ concurrent retry, a failed write and a restart, with no state for "being written
 
 **What is left.** A retry through another node is another message, because the origin is part of the record.
 Emptying the data folder forgets the keys.
+
+## A key whose stamp was wild
+
+A key that was stamped by a wrong clock must get a new stamp once the clock is right, or its retries fail for ten minutes. The first
+rule gave it one after the keepers had refused the old. The outside check then found 15 doubled messages in one run: a store with a
+wild clock is one of its own keepers, accepted its own record, and repair spread it.
+
+"Every keeper refused" cannot be known, since a publish ends at the refusal that makes it hopeless. So the origin now refuses before it
+sends, if no neighbour's clock agrees with its own, and a key gets a new stamp only if none of its tries left the node. The median of the
+neighbours was the first idea. But their clocks are read only at the greeting, so a network that started wrong and was put right together would
+have refused for ever. One agreeing neighbour is enough, and while there is none a link is made again every 5 s.
+
+What is left: two nodes with the same wild clock vouch for each other. Their stores then keep a refused message, and its key is refused
+until it lapses. It is not doubled.

@@ -57,7 +57,20 @@ A step of the path is 16 B, and a byte costs about 11 ns to publish to three sto
 and one of a full batch by 129 B. The root is a whole hash, and the node picks a batched message's time and salt, so a user
 cannot use a collision of the short steps.
 
-MEASURED
+## What it costs
+
+Real processes, the signing commit against its parent, on a machine with two to eight times more work than cores. The bytes of
+`throughput.toml` are firm; the rest is rough.
+
+| | before | after |
+|---|---|---|
+| `throughput.toml` at 100,000/s, CPU for a publish, two runs | 17.5 and 17.6 µs | 20.3 and 22.1 µs |
+| the same, bytes between nodes | 677 | 930 |
+| `main.toml` at a quarter, both run at once (and both shed work): publishes a CPU-second | 168 | 152 |
+| the same, bytes for a publish | 26,031 | 27,406 |
+| the same, each run alone: curve arithmetic's share of a profile | 8.7% | 11.9% |
+
+The load generator sends neither keys nor stamps, so its batches were full. A client with stamps pays the whole signature.
 
 ## Old records, and topic keys
 
@@ -66,7 +79,12 @@ turn ids into names. Binding the id moves the topic to other keepers, so every p
 two halves, for as long as old messages last. So the **charter** says it: a new network has bound keys and opens no unsigned
 record, and an old one keeps its keys.
 
-On an old network an unsigned record is never given live, and in history it is marked. Hiding those dated after the upgrade
-was dropped, because no such date exists: nodes upgrade days apart, and a node that guessed too early would hide
-acknowledged messages. So a lying store there can still add an *unverified* message to history, and a program that ignores
-`verified` will believe it.
+On an old network an unsigned record is marked. Hiding those dated after the upgrade was dropped, because no such date
+exists: nodes upgrade days apart, and a node that guessed too early would hide acknowledged messages. So a lying keeper there can
+still add an *unverified* message, and a program that ignores `verified` will believe it. A relay cannot, since a stream
+gives only what a keeper has reported.
+
+**A retry across the upgrade** was at first a second message, with a note to let retries finish. The outside check showed that nobody can
+follow that note: stopping the node causes the retries. A node now remembers when it began to sign, and seals a key or stamp from
+before then in the old form. That undid another rule, that no unsigned record is given live, since such a retry may be the first
+copy that a stream sees.

@@ -38,6 +38,9 @@ pub enum Refusal {
     Isolated,
     #[error("the message's time is too far from the keepers' clocks; set this node's clock")]
     BadClock,
+    /// Said only by the origin, of a publish that it has not sent.
+    #[error("this node's clock is too far from all its neighbours'; set it")]
+    OwnClock,
     #[error("the network has fewer than three stores; start more")]
     TooFewStores,
     #[error("a message came so late that this stream may have given it before; resume the stream")]
@@ -85,7 +88,7 @@ impl Refusal {
         use Refusal::*;
         match self {
             Throttled | OverQuota | NotSigning | NotServing | Unsettled => Party::Asker,
-            Backlogged | Isolated | BadClock | TooFewStores | TooLate => Party::Origin,
+            Backlogged | Isolated | BadClock | OwnClock | TooFewStores | TooLate => Party::Origin,
             NearAllowance | OverAllowance | OwnBudget => Party::Origin,
             OverBudget => Party::Keeper,
             RelayBusy | Invalid => Party::Relay,

@@ -98,7 +98,7 @@ impl Topic {
         Ok(batch.seal(signer, &mut BytesMut::new()).remove(0))
     }
 
-    /// A record of format 1, as old logs hold them and as a forger could write one.
+    /// A record of format 1, as release 0.1.0 wrote them.
     pub fn seal_unsigned(&self, draft: Draft<'_>) -> Result<Record, RecordError> {
         let mut content = Vec::new();
         draft.write_content(&mut content)?;

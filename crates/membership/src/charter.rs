@@ -50,6 +50,10 @@ impl Charter {
 pub struct Namespace(Option<NetworkId>);
 
 impl Namespace {
+    pub fn has_unsigned(&self) -> bool {
+        self.0.is_none()
+    }
+
     /// Deriving the key costs less than finding it among thousands, so none is remembered.
     pub fn topic(&self, name: &str) -> Result<Topic, RecordError> {
         match &self.0 {

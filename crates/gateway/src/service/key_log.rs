@@ -75,7 +75,10 @@ impl Keys {
         let mut table = self.table.lock();
         let now = clock::now();
         match table.get(key, now) {
-            Some(known) if known.digest == digest => Ok(known),
+            Some(known) if known.digest == digest => {
+                table.count_try(key, 1);
+                Ok(known)
+            }
             Some(_) => Err(invalid("this key was used with another payload; use a new key")),
             None if table.count() >= self.max_keys => Err(Refusal::new(
                 Code::Overloaded,
@@ -100,9 +103,9 @@ impl Keys {
         self.table.lock().acknowledge(key, copies);
     }
 
-    /// Lets a retry take a new stamp, once this node's clock has been put right.
-    pub fn mistimed(&self, key: KeyId) {
-        self.table.lock().mistimed(key);
+    /// One try was refused before it left this node.
+    pub fn unsent(&self, key: KeyId) {
+        self.table.lock().count_try(key, -1);
     }
 }
 

@@ -15,10 +15,9 @@ use super::clock::{RETRY_WINDOW, distance, has_stepped, reckon};
 const GENERATION_KEYS: usize = (1 << 18) / 8 * 7;
 /// A generation takes stamps up to this far either side of its first, so whichever a client chooses.
 const GENERATION_REACH: Duration = Duration::from_secs(660);
-/// In place of a store's index, until the message is acknowledged.
+/// In place of a store's index, until the message is acknowledged. The second index then counts
+/// the tries that may have left this node.
 const UNKNOWN: u16 = u16::MAX;
-/// In the same place, once keepers have refused the message for its time.
-const MISTIMED: u16 = UNKNOWN - 1;
 
 /// A hash of user, topic and key.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -90,8 +89,9 @@ impl KeyTable {
         let (generation, entry) = newest_first.find_map(|g| Some((g, g.entries.get(&key)?)))?;
         let sent_at = Stamp(generation.base.0 + u64::from(u32::from_ne_bytes(entry.offset)));
         let age = reckon(generation.opened, now.instant) - sent_at;
-        // A new stamp makes a new message, so both the keepers and this clock must disown the old.
-        let is_void = entry.copies[0] == MISTIMED && distance(sent_at, now.wall) > mesh::MAX_AHEAD;
+        // A new stamp makes a new message, so the old must be wrong, and must never have been sent.
+        let is_void =
+            entry.copies[..2] == [UNKNOWN, 0] && distance(sent_at, now.wall) > mesh::MAX_AHEAD;
         let store = |&index: &u16| self.stores.get_index(index.into()).copied();
         let copies = entry.copies.iter().map(store).collect();
         (age <= RETRY_WINDOW && !is_void).then_some(Known { sent_at, digest: entry.digest, copies })
@@ -115,26 +115,28 @@ impl KeyTable {
         let generation = self.generations.last_mut().expect("there is one by now");
         let offset = ((sent_at.0 - generation.base.0) as u32).to_ne_bytes();
         generation.newest = generation.newest.max(sent_at);
-        generation.entries.insert(key, Entry { offset, digest, copies: [UNKNOWN; COPIES] });
+        generation.entries.insert(key, Entry { offset, digest, copies: [UNKNOWN, 1, 0] });
     }
 
     /// If the stores cannot be named, a retry is published again, which is only slower.
     pub fn acknowledge(&mut self, key: KeyId, copies: &[NodeId]) {
         let mut newest_first = self.generations.iter_mut().rev();
         let Some(entry) = newest_first.find_map(|g| g.entries.get_mut(&key)) else { return };
-        if self.stores.len() + COPIES <= usize::from(MISTIMED) {
+        if self.stores.len() + COPIES <= usize::from(UNKNOWN) {
             for (index, store) in entry.copies.iter_mut().zip(copies) {
                 *index = self.stores.insert_full(*store).0 as u16;
             }
         }
     }
 
-    /// Notes that keepers refused the key's message for its time.
-    pub fn mistimed(&mut self, key: KeyId) {
+    /// Adds a try that may be sent, or takes one off. A count that has overflowed stays.
+    pub fn count_try(&mut self, key: KeyId, change: i16) {
         let mut newest_first = self.generations.iter_mut().rev();
         let entry = newest_first.find_map(|g| g.entries.get_mut(&key));
-        if let Some(entry) = entry.filter(|entry| entry.copies[0] == UNKNOWN) {
-            entry.copies[0] = MISTIMED;
+        if let Some(entry) =
+            entry.filter(|entry| entry.copies[0] == UNKNOWN && entry.copies[1] < u16::MAX)
+        {
+            entry.copies[1] = entry.copies[1].saturating_add_signed(change);
         }
     }
 
@@ -181,13 +183,16 @@ mod tests {
     }
 
     #[test]
-    fn a_stamp_is_given_up_only_when_keepers_and_the_clock_both_disown_it() {
+    fn a_stamp_is_given_up_only_when_it_is_wrong_and_no_try_was_sent() {
         let (mut table, key) = (KeyTable::default(), KeyId([1; 8]));
         let right = Now { instant: Instant(0), wall: Stamp(1 << 50) };
         let ahead = Now { wall: right.wall + HOUR, ..right };
         table.insert(key, ahead.wall, [0; 4], ahead);
         assert!(table.get(key, right).is_some());
-        table.mistimed(key);
+        table.count_try(key, 1);
+        table.count_try(key, -1);
+        assert!(table.get(key, right).is_some());
+        table.count_try(key, -1);
         assert!(table.get(key, ahead).is_some() && table.get(key, right).is_none());
     }
 }

@@ -56,6 +56,7 @@ const DEADLINE: Duration = mesh::DEADLINE.saturating_add(Duration::from_secs(1))
 const USAGE_INTERVAL: Duration = Duration::from_secs(60);
 /// Health checks need no token, so they must not be able to flood the core.
 const MAX_REPORTS: usize = 8;
+const KEYS_FOLDER: &str = "idempotency";
 
 pub struct Service {
     pub id: NodeId,
@@ -97,16 +98,17 @@ struct Usage {
 impl Service {
     /// Users share `connections` among them.
     pub fn open(config: &Config, host: Host, connections: usize) -> anyhow::Result<Self> {
+        let topics = Topics::open(&host)?;
         let pools = Pools::new(config, connections);
         let max_backlog = limits::bytes(config.max_backlog);
         let switch = Arc::new(Switch::new(host.wake, max_backlog, pools.unread.clone()));
         Ok(Self {
             id: host.identity.id(),
-            topics: Topics::new(host.namespace, host.identity),
+            topics,
             users: Users::open(config, &host.home, &host.data, pools.clone())?,
             blocked: ArcSwap::from_pointee(config.blocked.clone()),
             hub: Hub::new(switch.clone()),
-            keys: Keys::open(host.data.join("idempotency"), config.max_keys, switch.clone())?,
+            keys: Keys::open(host.data.join(KEYS_FOLDER), config.max_keys, switch.clone())?,
             switch,
             activity: Mutex::default(),
             stamper: Stamper::default(),

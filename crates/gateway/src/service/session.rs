@@ -326,8 +326,8 @@ impl Session {
             self.pending.get(&number)
         {
             self.user.usage.refund(cost - REQUEST_COST + MESSAGE_OVERHEAD);
-            if let Some(key) = key.filter(|_| refusal == base::Refusal::BadClock) {
-                self.service.keys.mistimed(key);
+            if let Some(key) = key.filter(|_| refusal == base::Refusal::OwnClock) {
+                self.service.keys.unsent(key);
             }
         }
         self.fail(number, refused(refusal));

@@ -3,15 +3,19 @@
 use std::cell::RefCell;
 use std::hash::{BuildHasher, RandomState};
 
+use anyhow::Context;
 use base::{Batch, Draft, Identity, Record, Stamp, Topic};
 use bytes::BytesMut;
 use client::Refusal;
 use membership::Namespace;
 
-use super::invalid;
+use super::{clock, invalid};
+use crate::Host;
 
 /// A thread seals its records end to end in blocks of this size.
 const BLOCK: usize = 32 << 10;
+/// Beside the config, since a stamp's retry must be the same message on an emptied data folder too.
+const SIGNS_SINCE: &str = "signs-since";
 
 thread_local! {
     static ROOM: RefCell<BytesMut> = RefCell::new(BytesMut::with_capacity(BLOCK));
@@ -21,11 +25,15 @@ pub struct Topics {
     namespace: Namespace,
     identity: Identity,
     salts: RandomState,
+    /// Messages dated earlier may have been stored unsigned by this node's previous release.
+    signs_since: Stamp,
 }
 
 impl Topics {
-    pub fn new(namespace: Namespace, identity: Identity) -> Self {
-        Self { namespace, identity, salts: RandomState::new() }
+    pub fn open(host: &Host) -> anyhow::Result<Self> {
+        let (namespace, identity) = (host.namespace, host.identity.clone());
+        let signs_since = if namespace.has_unsigned() { signs_since(host)? } else { Stamp(0) };
+        Ok(Self { namespace, identity, salts: RandomState::new(), signs_since })
     }
 
     pub fn named(&self, name: &str) -> Result<Topic, Refusal> {
@@ -37,8 +45,12 @@ impl Topics {
         self.salts.hash_one(sent_at) as u32
     }
 
-    /// The same draft always gives the same record.
+    /// The same draft always gives the same record, across an upgrade too.
     pub fn seal_alone(&self, topic: Topic, draft: Draft<'_>) -> Result<Record, Refusal> {
+        // If the clock was ahead at the upgrade, that must not stop the signing until then.
+        if draft.sent_at < self.signs_since && self.signs_since <= clock::wall_clock() {
+            return topic.seal_unsigned(draft).map_err(invalid);
+        }
         let mut batch = Batch::default();
         batch.add(topic, draft).map_err(invalid)?;
         Ok(self.seal(&mut batch).next().expect("the batch has one draft"))
@@ -47,4 +59,23 @@ impl Topics {
     pub fn seal(&self, batch: &mut Batch) -> impl Iterator<Item = Record> + use<> {
         ROOM.with_borrow_mut(|room| batch.seal(&self.identity, room)).into_iter()
     }
+}
+
+/// When this node first ran a release that signs.
+fn signs_since(host: &Host) -> anyhow::Result<Stamp> {
+    let path = host.home.join(SIGNS_SINCE);
+    if path.exists() {
+        let since = durable::read_text(&path)?.trim().parse();
+        return since
+            .map(Stamp)
+            .with_context(|| format!("{} is damaged; remove it", path.display()));
+    }
+    let has_run = host.data.join(super::KEYS_FOLDER).exists();
+    let since = if has_run { clock::wall_clock() } else { Stamp(0) };
+    // A node must start on a full disk, or with its config on a read-only one.
+    if let Err(error) = durable::write_private(&path, format!("{}\n", since.0).as_bytes()) {
+        tracing::warn!(%error, "a retry from before the upgrade may become a second message");
+        return Ok(Stamp(0));
+    }
+    Ok(since)
 }

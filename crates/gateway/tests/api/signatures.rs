@@ -2,7 +2,7 @@
 
 use base::{Draft, Stamp, Topic};
 use client::Start;
-use client::wire::{Answer, Request};
+use client::wire::{self, Answer, Request};
 use tokio::io::{AsyncBufReadExt, AsyncWriteExt, BufReader};
 use tokio::net::TcpStream;
 
@@ -45,7 +45,6 @@ async fn an_unsigned_message_in_the_admins_name_is_marked_in_every_protocol() {
     let client = node.client().await;
     let mut subscription = client.subscribe("a", None).await.unwrap();
 
-    // A real core gives such a message only from history, as when a stream resumes.
     let (origin, sent_at) = (IDENTITY.id(), Stamp(1 << 50));
     let draft = Draft { origin, sent_at, salt: 0, sender: "admin", payload: b"old" };
     node.core().store(Topic::new("a").unwrap().seal_unsigned(draft).unwrap());
@@ -60,4 +59,34 @@ async fn an_unsigned_message_in_the_admins_name_is_marked_in_every_protocol() {
     assert_eq!([&messages[0]["verified"], &messages[1]["verified"]], [false, true]);
     assert_eq!(next().await, ":admin|unverified!admin@unverified PRIVMSG #a :old");
     assert!(next().await.starts_with(":admin!admin@"));
+}
+
+/// The id that a publish gets with a stamp for this time.
+async fn id_at(node: &Node, sent_at: u64) -> [u8; 16] {
+    let (mut sender, mut receiver, _) =
+        client::connection::open(&node.endpoint(TOKEN)).await.unwrap();
+    let stamp = Some(wire::Stamp { sent_at, salt: 7 });
+    sender.push(1, &Request::Publish { topic: "a", stamp, payload: b"m" });
+    sender.flush().await.unwrap();
+    match receiver.next().await.unwrap().answers().next() {
+        Some(Ok((_, Answer::Published(receipt)))) => receipt.id.0,
+        other => panic!("{other:?}"),
+    }
+}
+
+#[tokio::test]
+async fn a_retry_from_before_the_upgrade_is_the_same_message_and_later_ones_are_signed() {
+    let now = || std::time::UNIX_EPOCH.elapsed().unwrap().as_micros() as u64;
+    let (topic, origin) = (Topic::new("a").unwrap(), IDENTITY.id());
+    let draft = |at| Draft { origin, sent_at: Stamp(at), salt: 7, sender: "admin", payload: b"m" };
+    let (mut node, before) = (Node::start(), now());
+    // The first release left a data folder, but not this file.
+    std::fs::remove_file(node.home.path().join("signs-since")).unwrap();
+    node.restart();
+    let after = now();
+    for _ in 0..2 {
+        assert_eq!(id_at(&node, before).await, topic.seal_unsigned(draft(before)).unwrap().id().0);
+        assert_eq!(id_at(&node, after).await, topic.seal(draft(after), &IDENTITY).unwrap().id().0);
+        node.restart();
+    }
 }

@@ -1,9 +1,9 @@
 //! Routes this node's own publishes and reads.
 
-use base::{Instant, NodeId, Record, Topic};
+use base::{Instant, NodeId, Record, Refusal, Topic};
 
 use super::Core;
-use crate::api::{Call, Page, Start};
+use crate::api::{Call, Page, Reply, Start};
 use crate::client::{Action, Client, Context, Cut, Reader};
 use crate::machine::LinkId;
 use crate::streams::Streams;
@@ -27,6 +27,10 @@ impl Core {
             return client.step(&mut cx, &given);
         };
         match action {
+            // Only this node can know that nothing was sent.
+            Action::Reply { call, reply: Reply::Published(Err(Refusal::OwnClock)) } => {
+                self.reply(call, Reply::Published(Err(Refusal::BadClock)))
+            }
             Action::Reply { call, reply } => self.reply(call, reply),
             Action::Swept { call, ticket, page } => self.on_swept(call, ticket, *page),
             Action::Stored { bundle, homes } => {
@@ -59,6 +63,10 @@ impl Core {
     }
 
     pub(super) fn on_publish(&mut self, call: Call, record: Record) {
+        if let Err(reason) = self.check_clock() {
+            self.counters.publishes_refused += 1;
+            return self.reply(call, Reply::Published(Err(reason)));
+        }
         let (client, mut cx, _) = self.client();
         client.publish(&mut cx, call, record);
     }

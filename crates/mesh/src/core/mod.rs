@@ -5,6 +5,7 @@
 
 mod auditor;
 mod client;
+mod clock;
 mod gossip;
 mod health;
 mod keeper;
@@ -56,6 +57,7 @@ pub struct Core {
     saving: Saving,
     save_fault: Option<store::DiskFault>,
     next_tick: Instant,
+    next_clock_reading: Instant,
 
     links: Links,
     overlay: Overlay,
@@ -164,6 +166,7 @@ impl Core {
             keeper,
             auditor,
             client,
+            next_clock_reading: now.instant,
             keys: KeyCache::default(),
             streams: Streams::default(),
 

@@ -39,8 +39,9 @@ fn a_new_network_shows_no_forgery() {
 }
 
 #[test]
-fn an_upgraded_network_shows_an_unsigned_record_only_in_history_and_marked() {
+fn an_upgraded_network_shows_an_unsigned_record_as_unverified() {
     let (real, unsigned) = (("real".to_owned(), true), ("unsigned".to_owned(), false));
     let topic = Topic::new("general").unwrap();
-    assert_eq!(seen_in(&topic), [vec![real.clone()], vec![unsigned, real]]);
+    let both = vec![unsigned, real];
+    assert_eq!(seen_in(&topic), [both.clone(), both]);
 }

@@ -11,6 +11,7 @@ mod multitudes;
 mod notices;
 mod overlay;
 mod overload;
+mod own_clock;
 mod pitfalls;
 mod reasons;
 mod replays;

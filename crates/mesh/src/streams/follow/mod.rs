@@ -167,9 +167,7 @@ impl Followers {
         let audience = self.audience(id);
         let Some(opener) = audience.first().map(|call| &self.all[call].topic) else { return };
         opener.prepare_to_open(parcels.iter().map(|it| &it.record));
-        // Every node signs, so only history can hold an unsigned message that is real.
-        let signed = |record: &_| opener.open(record).filter(|it| it.verified);
-        let open = |it: &Parcel| (Print::of(it.record.key()), signed(&it.record));
+        let open = |it: &Parcel| (Print::of(it.record.key()), opener.open(&it.record));
         let batch = Opened { reports, messages: parcels.iter().map(open).collect() };
         let bills: Map<_, _> =
             parcels.iter().filter_map(|it| Some((Print::of(it.record.key()), it.bill?))).collect();
