@@ -5,6 +5,7 @@
 mod api;
 mod client;
 mod core;
+mod health;
 mod keeper;
 mod link;
 mod machine;

@@ -7,7 +7,6 @@ mod auditor;
 mod client;
 mod clock;
 mod gossip;
-mod health;
 mod keeper;
 mod ledger;
 mod overlay;

@@ -1,0 +1,145 @@
+//! What keeps a node from its work, in words for its operator.
+
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use base::{COPIES, Instant, NodeId, Now, Set};
+use membership::{Credential, Directory};
+use store::DiskFault;
+
+use crate::api::StoreStatus;
+use crate::keeper::Keeper;
+use crate::link::{Link, Links};
+use crate::overlay::twin::Twin;
+
+/// After this long, a node serves with the neighbours that it has, since others may be down.
+const LINKING: Duration = Duration::from_secs(4);
+
+/// A look at the other parts.
+pub struct Health<'a> {
+    pub id: NodeId,
+    pub now: Now,
+    pub started: Instant,
+    pub credential: Option<&'a Credential>,
+    pub address: Option<SocketAddr>,
+    pub directory: &'a Directory,
+    pub links: &'a Links,
+    /// The overlay lacks no link.
+    pub linked: bool,
+    pub twin: &'a Twin,
+    pub keeper: Option<&'a Keeper>,
+    pub save_fault: Option<DiskFault>,
+}
+
+impl Health<'_> {
+    /// The gravest reason why the node is not ready, if there is one.
+    pub fn not_ready(&self, store: Option<&StoreStatus>) -> Option<String> {
+        (self.twin.not_ready().or_else(|| self.disk_trouble()))
+            .or_else(|| self.not_joined())
+            .or_else(|| store?.replica.not_ready.clone())
+            .or_else(|| self.too_few_stores())
+    }
+
+    /// Trouble that leaves the node fit to serve its users.
+    pub fn warning(&self) -> Option<String> {
+        self.twin.warning().or_else(|| self.shortfall())
+    }
+
+    pub fn is_member(&self) -> bool {
+        self.credential.is_some() && !self.is_barred()
+    }
+
+    pub fn clock_ahead_ms(&self) -> Option<i64> {
+        let links = || self.links.all();
+        let any_member = links().any(|link| link.member);
+        let ahead = |link: &Link| {
+            let theirs = link.clock + (self.now.instant - link.since);
+            (self.now.wall.0 / 1000) as i64 - (theirs.0 / 1000) as i64
+        };
+        let mut offsets: Vec<_> =
+            links().filter(|link| link.member == any_member).map(ahead).collect();
+        offsets.sort_unstable();
+        offsets.get(offsets.len() / 2).copied()
+    }
+
+    /// Whether neighbours take this node for a stranger, because its invitation was revoked.
+    fn is_barred(&self) -> bool {
+        self.credential.is_some_and(|it| self.directory.is_revoked(it))
+    }
+
+    fn not_joined(&self) -> Option<String> {
+        let directory = self.directory;
+        let keepers = directory.group(self.id.prefix()).keepers.len();
+        let ready = || self.links.all().filter(|link| Link::is_ready(link));
+        let reason = if self.links.is_isolated() {
+            "no other node can be reached; check the bootstrap address, and that UDP gets through"
+        } else if keepers < COPIES {
+            return Some(format!(
+                "the network needs stores of {COPIES} operators, and {keepers} are known"
+            ));
+        } else if ready().next().is_none()
+            || !(self.linked || self.now.instant - self.started > LINKING)
+        {
+            "linking to neighbours"
+        } else if self.keeper.is_some()
+            && !directory.store(&self.id).is_some_and(|store| store.live)
+        {
+            match self.credential.and_then(|it| directory.holder(it)) {
+                Some(holder) if holder.id != self.id => {
+                    "another store uses this node's serial; admit nodes from one copy of the invitation"
+                }
+                _ if self.keeper.is_some_and(|it| it.is_leaving()) => "this store has left",
+                _ if self.is_barred() => {
+                    "its invitation was revoked, so it is no store; leave it running until it has handed over"
+                }
+                _ if self.address.is_some_and(|it| !directory.suits(&self.id, it)) => {
+                    "of IPv4 and IPv6, the network's stores use the other, so this one is not listed; give it such an address, or run it as a relay"
+                }
+                _ => "this store is not in the directory",
+            }
+        } else {
+            return None;
+        };
+        Some(reason.to_owned())
+    }
+
+    /// Trouble that somebody must mend. Unlike a start or a catch-up, it will not pass by itself.
+    fn disk_trouble(&self) -> Option<String> {
+        let own = self.keeper.and_then(|keeper| keeper.trouble());
+        own.or_else(|| Some(self.save_fault?.to_string()))
+    }
+
+    /// Set if no topic can be published to.
+    fn too_few_stores(&self) -> Option<String> {
+        let directory = self.directory;
+        let (down, stopped) = self.stopped_groups();
+        (stopped > 0 && stopped == directory.groups().len()).then(|| {
+            let stores = directory.len();
+            format!(
+                "only {} of the {stores} stores can be reached, and a publish needs {COPIES}; start the others",
+                stores - down
+            )
+        })
+    }
+
+    fn shortfall(&self) -> Option<String> {
+        let (down, stopped) = self.stopped_groups();
+        let stopped = (stopped > 0).then(|| {
+            format!("{down} stores cannot be reached, which leaves some topics too few keepers")
+        });
+        stopped.or_else(|| self.keeper?.warning())
+    }
+
+    /// How many of the stores that we should link to are down, and how many groups that stops.
+    fn stopped_groups(&self) -> (usize, usize) {
+        let directory = self.directory;
+        let is_down = |id: &&NodeId| {
+            self.links.to(*id).is_none() && directory.store(id).is_some_and(|store| store.live)
+        };
+        let down: Set<_> = self.links.keepers().iter().filter(is_down).collect();
+        let groups = down.iter().flat_map(|id| directory.groups_of(id));
+        let stopped =
+            groups.filter(|it| it.keepers.iter().filter(|id| !down.contains(id)).count() < COPIES);
+        (down.len(), stopped.map(|group| group.span).collect::<Set<_>>().len())
+    }
+}
