@@ -6,7 +6,6 @@
 //! and each node's real allowances admit or refuse them. There are no failures, and no checkpoints:
 //! the ledger forgives whatever the allowances let in.
 
-mod circles;
 mod network;
 mod report;
 mod server;
@@ -49,9 +48,6 @@ struct Args {
     chapter_mb: f64,
     #[arg(long, default_value_t = store::Config::default().max_bytes / 1_000_000_000)]
     store_gb: u64,
-    /// Also runs the rival rule.
-    #[arg(long)]
-    circles: bool,
 }
 
 struct Month<'a> {
@@ -73,9 +69,6 @@ fn main() -> Result<()> {
     let lacks = |node: usize| (0..cells).filter(|&it| network.ways[node][it].is_empty()).count();
     let gaps: usize = (0..network.ways.len()).map(lacks).sum();
     println!("{} nodes, {cells} cells, {links} links each, {gaps} ways missing", args.nodes);
-    if args.circles {
-        circles::compare(&network, &traffic, args.days);
-    }
     let run = |collude| Month { network: &network, traffic: &traffic, collude }.run(&args);
     let (apart, together) = rayon::join(|| run(false), || run(true));
     for (name, (servers, first_full)) in [("apart", apart), ("that collude", together)] {
