@@ -198,6 +198,23 @@ paths:
               schema: { $ref: "#/components/schemas/Peer" }
         default: { $ref: "#/components/responses/Error" }
 
+  /v1/operators:
+    get:
+      operationId: operators
+      summary: This node's budgets, and what each operator has used of them. Admin only.
+      responses:
+        "200":
+          description: The heaviest first.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [budgets, operators]
+                properties:
+                  budgets: { $ref: "#/components/schemas/Budgets" }
+                  operators: { type: array, items: { $ref: "#/components/schemas/Operator" } }
+        default: { $ref: "#/components/responses/Error" }
+
   /v1/activity:
     get:
       operationId: activity
@@ -470,6 +487,19 @@ components:
           description: The state of the log and of repair. Null for a node that only relays.
           type: [object, "null"]
           required: [leaving, log, replica]
+        standing:
+          description: How other nodes treat this one.
+          type: object
+          required: [state, reason, remedy]
+          properties:
+            state: { enum: [ok, throttled, cut_off] }
+            reason: { type: string }
+            remedy: { type: string }
+        allowance:
+          description: An estimate of the bytes that its operator can publish and read in 30 days.
+          type: [object, "null"]
+          required: [store_bytes, read_bytes]
+        budgets: { $ref: "#/components/schemas/Budgets" }
         counters: { $ref: "#/components/schemas/Counts", description: Totals since the node started. }
         users_restored: { type: boolean, description: "The users may be from a backup, with tokens that were revoked since." }
         api: { $ref: "#/components/schemas/Counts", description: What users hold now. }
@@ -483,6 +513,11 @@ components:
         standing: { enum: [cut_off, throttled, in_credit, contributor, newcomer, indebted] }
         reason: { type: string, description: Why the peer has this standing. }
         remedy: { type: string }
+        operator: { type: [string, "null"], description: Its operator's id. Null for a stranger. }
+        operator_name: { type: [string, "null"], description: What it calls its operator. Unchecked. }
+        took: { $ref: "#/components/schemas/Count", description: "Units of work that it has had, before forgiveness." }
+        gave: { $ref: "#/components/schemas/Count" }
+        refuses_us: { enum: [throttled, cut_off, null] }
         last_refusal: { type: [string, "null"], description: How the account stood when its latest run of refusals began. }
         balance: { type: integer, description: What the peer owes by the checkpoint. Negative if this node owes. }
         unsigned: { $ref: "#/components/schemas/Count" }
@@ -493,6 +528,27 @@ components:
         deferred_total: { $ref: "#/components/schemas/Count", description: Requests refused as overloaded because the peer had to wait. }
         checkpoint:
           oneOf: [{ $ref: "#/components/schemas/Checkpoint" }, { type: "null" }]
+
+    Budgets:
+      description: Bytes. Traffic is for the last fifth of a month. The disk is null on a node that only relays.
+      type: object
+      required: [disk, traffic]
+      additionalProperties: { type: [object, "null"], required: [budget, used] }
+
+    Operator:
+      type: object
+      required: [id, name, own, stores, standing, took, gave, disk, traffic, refused_total]
+      properties:
+        id: { type: string, pattern: "^[0-9a-f]{64}$" }
+        name: { type: [string, "null"], description: What a neighbour of this operator calls it. Unchecked. }
+        own: { type: boolean, description: Whether it runs this node. }
+        stores: { $ref: "#/components/schemas/Count" }
+        standing: { enum: [ok, throttled, cut_off] }
+        took: { $ref: "#/components/schemas/Count", description: "Units on this node's links to its nodes, before forgiveness." }
+        gave: { $ref: "#/components/schemas/Count" }
+        disk: { $ref: "#/components/schemas/Counts", required: [used, limit] }
+        traffic: { $ref: "#/components/schemas/Counts", required: [used, limit] }
+        refused_total: { $ref: "#/components/schemas/Count", description: Since it last reached a limit. }
 
     Checkpoint:
       description: Each map has the two nodes' ids as its keys.

@@ -217,3 +217,37 @@ fn a_bad_workload_is_refused_with_its_cause() {
 fn the_demo_reads_its_greeting_back() {
     assert!(stdout("demo --exit").contains(r#"Read "Hello, Ledgerpost!" back through n5"#));
 }
+
+#[tokio::test]
+async fn a_taker_is_cut_off_under_five_percent_and_both_sides_show_it() {
+    let dir = tempfile::tempdir().unwrap();
+    let (_running, nodes) = up(dir.path(), "--nodes 5 --stores 3 --set store.max_bytes=60MB").await;
+    let (store, taker) = (&nodes[0], &nodes[3]);
+    let refusal = async |code| {
+        let request = Request::Publish { topic: "t", stamp: None, payload: &[7; 60_000] };
+        ask(taker, request, |answer| match answer {
+            Answer::Refused(it) if it.code == code => Some(it.message.into_owned()),
+            _ => None,
+        })
+        .await
+    };
+    within(60, "throttle", async || refusal(client::Code::Throttled).await).await;
+    let told = within(60, "cut-off", async || refusal(client::Code::OverQuota).await).await;
+    assert!(told.contains("run a store"), "{told}");
+    for node in [&nodes[1], &nodes[4]] {
+        assert!(publish(node, b"the others go on").await.is_some());
+    }
+
+    let uses = store.endpoint().operators().await.unwrap();
+    let heaviest = &uses["operators"][0];
+    assert_eq!((&heaviest["name"], &heaviest["stores"]), (&"n3".into(), &0.into()));
+    assert!(heaviest["took"].as_u64() > heaviest["gave"].as_u64().map(|gave| 10 * gave));
+    assert!((1_000_000..3_000_000).contains(&uses["budgets"]["disk"]["used"].as_u64().unwrap()));
+    let show =
+        |command, node: &Member| stdout(&format!("{command} --config {}", node.config.display()));
+    assert!(show("peers --operators", store).lines().nth(1).unwrap().starts_with("n3 ("));
+    assert!(show("peers", taker).starts_with("Other nodes refuse this node's publishes"));
+    assert!(
+        show("status", taker).contains("Run a store") && !show("status", store).contains("limited")
+    );
+}
