@@ -86,6 +86,11 @@ pub enum Input {
         lane: Lane,
         delay: std::time::Duration,
     },
+    /// Round trips on all links take this much longer than they could, for queues that no node sees.
+    /// Sent when that changes, and as zero when it is little.
+    Lateness {
+        delay: std::time::Duration,
+    },
 }
 
 #[derive(Debug)]

@@ -32,6 +32,8 @@ const LONG_TURN_SHARES: usize = 8;
 const PEER_TIME: Duration = Duration::from_micros(1500);
 /// After this, a link waits for another turn with what is left of its batch.
 const LINK_TIME: Duration = Duration::from_micros(250);
+/// The core hears of changes in lateness of this size.
+const LATENESS_STEP: Duration = Duration::from_millis(8);
 /// What an event or a command counts for, besides its bytes.
 const EVENT_COST: usize = 256;
 
@@ -55,6 +57,8 @@ pub struct Shell {
     clock: Clock,
     /// Of the queue of commands.
     meter: Meter,
+    /// What the core was last told, in [`LATENESS_STEP`]s.
+    lateness: u128,
     usual_age: UsualAge,
     /// The time of this turn.
     now: Now,
@@ -81,6 +85,7 @@ impl Shell {
             transport,
             disk,
             meter: Meter::default(),
+            lateness: 0,
             usual_age: UsualAge::default(),
             now: clock.read(),
             clock,
@@ -116,6 +121,11 @@ impl Shell {
     fn turn(&mut self) {
         self.now = self.clock.read();
         self.transport.receive(self.now.instant);
+        let delay = self.transport.lateness(self.now.instant);
+        let steps = delay.as_micros() / LATENESS_STEP.as_micros();
+        if std::mem::replace(&mut self.lateness, steps) != steps {
+            self.handle(Input::Lateness { delay });
+        }
         self.serve_peers();
         // After the peers, so that what the disk has finished meanwhile leaves in this turn.
         self.serve_disk();

@@ -46,15 +46,16 @@ struct Entry<P> {
 #[derive(Clone, Copy, PartialEq)]
 enum Stage {
     InLine,
-    /// It takes up room at its gate, which it does for its first attempt only. So those for a dead
-    /// group hold up no others.
+    /// It takes up room at its gate, until it is refused or meets a stalled link. So those for a
+    /// dead group hold up no others, and those that wait in a queue do.
     Counted,
     Free,
 }
 
 impl<P> Errands<P> {
     pub fn new(nonce: u32) -> Self {
-        let (table, numbers, timers, gates, outages, bars, ended) = Default::default();
+        let (table, numbers, timers, outages, bars, ended) = Default::default();
+        let gates = std::array::from_fn(|_| Gate::new());
         Self { table, numbers, nonce, timers, gates, outages, bars, ended }
     }
 
@@ -93,6 +94,10 @@ impl<P> Errands<P> {
             },
             Outcome::Failed(failed) => return errand.on_failed(cx, &mut self.bars, failed),
             Outcome::Over(over) => {
+                if (over.late == 0 || over.stalled) && entry.stage == Stage::Counted {
+                    entry.stage = Stage::Free;
+                    self.gates[gate_of(errand.task.kind())].leave();
+                }
                 let next = errand.on_over(cx, over, strained);
                 // A known outage gets a try and a detour, and its users then hear of it at once.
                 let known = self.outages.contains_key(&(ticket.view, errand.task.work.is_read()));
@@ -123,19 +128,20 @@ impl<P> Errands<P> {
                 continue;
             };
             let (errand, in_line) = (&entry.errand, entry.stage == Stage::InLine);
-            let next = if in_line && self.gates[gate_of(errand.task.kind())].is_strained(now) {
+            let (gate, timely) =
+                (&self.gates[gate_of(errand.task.kind())], now < errand.task.deadline);
+            let next = if in_line && (gate.is_strained(now) || !timely) {
                 Next::End(Err(Refusal::Backlogged))
-            } else if now < errand.task.deadline {
-                // A line that no queue explains is held up by dead nodes, and turns nobody away.
-                entry.stage = if in_line { Stage::Free } else { entry.stage };
-                Next::Retry(now)
+            } else if timely {
+                // A line that no queue explains turns nobody away.
+                Next::Retry(if in_line { now + PATIENCE } else { now })
             } else if errand.give_up(true) == Next::End(Err(Refusal::Overloaded))
                 && errand.attempts > 0
                 && cx.transfer.is_cut_off(&cx.net)
             {
                 // Under overload it is served last, so even its refusals may not come in time.
                 Next::End(Err(Refusal::OverQuota))
-            } else if errand.attempts > 0 || in_line {
+            } else if errand.attempts > 0 {
                 errand.give_up(strained)
             } else {
                 let linked = !cx.net.links.is_isolated();
@@ -146,8 +152,8 @@ impl<P> Errands<P> {
     }
 
     /// Call twice a second.
-    pub fn tick(&mut self, now: Instant) {
-        self.gates.iter_mut().for_each(|gate| gate.tick(now));
+    pub fn tick(&mut self, now: Instant, hidden: Duration) {
+        self.gates.iter_mut().for_each(|gate| gate.tick(now, hidden));
         self.outages.retain(|_, refused| now - *refused < OUTAGE);
         self.table.shrink_to(2 * self.table.len() + 8);
         let counted = || self.table.values().filter(|it| it.stage == Stage::Counted).count();
@@ -187,7 +193,7 @@ impl<P> Errands<P> {
     fn go(&mut self, cx: &mut Context, number: u64, next: Next) {
         let (now, entry) = (cx.net.now, &mut self.table[&number]);
         let (errand, gate) = (&entry.errand, &mut self.gates[gate_of(entry.errand.task.kind())]);
-        if next != Next::Outcomes && entry.stage == Stage::Counted {
+        if matches!(next, Next::End(_)) && entry.stage == Stage::Counted {
             entry.stage = Stage::Free;
             gate.leave();
         }
@@ -201,11 +207,7 @@ impl<P> Errands<P> {
             Next::End(result) => {
                 match result {
                     _ if !errand.task.gated || errand.attempts == 0 => {}
-                    Ok(()) => gate.on_served(
-                        now,
-                        errand.queued,
-                        (errand.attempts == 1).then_some(errand.started),
-                    ),
+                    Ok(()) => gate.on_served(now, now - errand.started, errand.queued),
                     Err(Refusal::Overloaded | Refusal::RelayBusy) => gate.on_shed(now),
                     // Or a gate that has closed would stay so, and hide the true cause from users.
                     Err(_) => gate.on_refused(now),

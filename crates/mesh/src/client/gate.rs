@@ -3,6 +3,7 @@
 //! The gate limits how many errands are under way, as a congestion window does. While they meet no
 //! queue the limit triples in each round trip, and nothing is refused. While most meet a long one
 //! the gate is *strained*: it steers the limit to hold that queue short, and refuses what cannot go soon.
+//! But a queue may be of others' making, so a load that has not risen is let through still.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -19,20 +20,28 @@ const GAIN: f32 = 0.15;
 const MEMORY: Duration = Duration::from_millis(300);
 /// Strain ends after this long without a queue.
 const CALM: Duration = Duration::from_secs(2);
-/// How long an errand waits in line.
+/// That load is given up too once errands take this long, or are shed.
+const UNBEARABLE: Duration = Duration::from_secs(1);
+/// How long an errand waits in line at a strained gate.
 pub const PATIENCE: Duration = Duration::from_millis(500);
 
+#[derive(Default)]
 pub struct Gate {
     under_way: usize,
     limit: f32,
     /// The most that have lately been under way.
     peak: f32,
     line: VecDeque<u64>,
+    /// Errands offered and served since the last tick, and served in a usual tick before the strain.
+    offered: f32,
+    served: f32,
+    carried: f32,
     /// The mean queue that errands met, from 0 for none to 2 for twice the target or more.
     pressure: f32,
     sampled: Instant,
     strained_until: Instant,
-    lateness: Lateness,
+    /// The mean time of the last errands.
+    took: Duration,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -42,15 +51,11 @@ pub enum Turn {
     Refuse,
 }
 
-impl Default for Gate {
-    fn default() -> Self {
-        let (under_way, peak, line, pressure, sampled, strained_until, lateness) =
-            Default::default();
-        Self { under_way, limit: OPENING, peak, line, pressure, sampled, strained_until, lateness }
-    }
-}
-
 impl Gate {
+    pub fn new() -> Self {
+        Self { limit: OPENING, ..Self::default() }
+    }
+
     pub fn is_strained(&self, now: Instant) -> bool {
         now < self.strained_until
     }
@@ -60,6 +65,10 @@ impl Gate {
     }
 
     pub fn enter(&mut self, now: Instant, errand: u64) -> Turn {
+        self.offered += 1.0;
+        if self.offered > 1.5 * self.carried + OPENING / 4.0 && self.pressure > 0.5 {
+            self.carried = 0.0;
+        }
         if self.line.is_empty() && self.has_room() {
             self.count();
             Turn::Pass
@@ -83,18 +92,15 @@ impl Gate {
         self.under_way -= 1;
     }
 
-    /// An errand has met this queue, by its proofs. `started`: when, if it took one attempt.
-    pub fn on_served(&mut self, now: Instant, queued: Duration, started: Option<Instant>) {
-        let strained = self.is_strained(now);
-        let hidden =
-            started.map_or(Some(Duration::ZERO), |it| self.lateness.observe(now, it, strained));
-        if let Some(hidden) = hidden.or((!queued.is_zero()).then_some(queued)) {
-            self.observe(now, queued.max(hidden).div_duration_f32(TARGET));
-        }
+    /// An errand `took` so long, and by its proofs met this queue.
+    pub fn on_served(&mut self, now: Instant, took: Duration, queued: Duration) {
+        (self.served, self.took) = (self.served + 1.0, (7 * self.took + took) / 8);
+        self.observe(now, queued.div_duration_f32(TARGET));
     }
 
     /// An errand was refused for overload.
     pub fn on_shed(&mut self, now: Instant) {
+        self.carried = (self.carried - 1.0).max(0.0);
         self.observe(now, 4.0);
     }
 
@@ -103,12 +109,24 @@ impl Gate {
         self.observe(now, 0.0);
     }
 
-    pub fn tick(&mut self, now: Instant) {
+    /// Call twice a second, with the queue that all this node's packets meet.
+    pub fn tick(&mut self, now: Instant, hidden: Duration) {
+        // If all errands are slow, none brings that news in time.
+        if hidden > TARGET {
+            self.pressure = 2.0;
+            self.observe(now, hidden.div_duration_f32(TARGET));
+        }
+        let served = std::mem::take(&mut self.served);
+        self.offered = 0.0;
+        self.carried = match self.is_strained(now) {
+            false => self.carried + (served - self.carried) / 8.0,
+            true if self.took > UNBEARABLE => self.carried / 2.0,
+            true => self.carried,
+        };
         self.peak = (self.peak * 0.75).max(self.under_way as f32);
         // A limit that is not reached must not stay, or it would not hold the next flood.
-        let least = if self.is_strained(now) { 1.0 } else { OPENING };
+        let least = if self.is_strained(now) { self.floor() } else { OPENING };
         self.limit = self.limit.min(self.ceiling()).max(least);
-        self.lateness.tick(!self.is_strained(now) || self.limit <= 1.0);
         self.line.shrink_to(2 * self.line.len());
     }
 
@@ -127,13 +145,18 @@ impl Gate {
             true => {
                 self.limit
                     + GAIN * (1.0 - level.min(if most { 1.0 / GAIN } else { 2.0 }))
-                    + 0.25 / self.limit
+                    + if level < 1.5 { 0.25 / self.limit } else { 0.0 }
             }
             false if most => self.limit.min(self.under_way as f32 / 2.0),
             false if level < 0.25 => self.limit + 2.0,
             false => self.limit,
         };
-        self.limit = limit.clamp(1.0, self.ceiling());
+        self.limit = limit.min(self.ceiling()).max(self.floor());
+    }
+
+    /// Room for the load before the strain, and a quarter more, at the time that errands now take.
+    fn floor(&self) -> f32 {
+        (1.25 * 2.0 * self.carried * self.took.min(UNBEARABLE).as_secs_f32()).max(1.0)
     }
 
     fn ceiling(&self) -> f32 {
@@ -147,42 +170,6 @@ impl Gate {
     fn count(&mut self) {
         self.under_way += 1;
         self.peak = self.peak.max(self.under_way as f32);
-    }
-}
-
-/// Queues that no node reports. When many machines are short of CPU, packets wait in their kernels,
-/// and each link is too quiet to measure that. It shows only in how long errands take.
-#[derive(Default)]
-struct Lateness {
-    samples: u8,
-    /// The mean time of the last errands, and the least that that has lately been.
-    recent: Duration,
-    usual: Duration,
-    late_since: Option<Instant>,
-}
-
-impl Lateness {
-    /// The time that an errand took beyond twice the usual. Those that a pause held up all end
-    /// together, so nothing is known until one that started after the first late one is late too.
-    fn observe(&mut self, now: Instant, started: Instant, strained: bool) -> Option<Duration> {
-        let took = now - started;
-        self.samples = (self.samples + 1).min(16);
-        self.recent = (self.recent * u32::from(self.samples - 1) + took) / self.samples.into();
-        self.usual = if self.samples <= 4 { self.recent } else { self.usual.min(self.recent) };
-        // It is shared by the two machines that a path crosses, and gates go by the longest one queue.
-        let hidden = took.saturating_sub(2 * self.usual) / 2;
-        if hidden < TARGET / 4 {
-            self.late_since.take_if(|_| !strained);
-            return Some(hidden);
-        }
-        (strained || started >= *self.late_since.get_or_insert(now)).then_some(hidden)
-    }
-
-    /// Paths may really grow longer, so the usual time rises slowly unless we may be the cause.
-    fn tick(&mut self, may_rise: bool) {
-        if may_rise {
-            self.usual = self.recent.min(self.usual + self.usual / 32 + Duration::from_millis(1));
-        }
     }
 }
 
@@ -201,9 +188,9 @@ mod tests {
         queued: impl Fn(usize) -> Duration,
     ) -> [usize; 3] {
         let turns: Vec<_> = (0..count).map(|errand| gate.enter(*now, errand)).collect();
-        let started = std::mem::replace(now, *now + took);
+        *now = *now + took;
         for at in 0..gate.under_way() {
-            gate.on_served(*now, queued(at), Some(started));
+            gate.on_served(*now, took, queued(at));
         }
         (gate.under_way, gate.line) = Default::default();
         [Turn::Pass, Turn::Wait, Turn::Refuse]
@@ -211,7 +198,7 @@ mod tests {
     }
 
     fn warm() -> (Gate, Instant) {
-        let (mut gate, mut now) = (Gate::default(), Instant(1));
+        let (mut gate, mut now) = (Gate::new(), Instant(1));
         for passed in [16, 48, 100, 100] {
             assert_eq!(
                 round(&mut gate, &mut now, 100, TRIP, |_| Duration::ZERO),
@@ -247,10 +234,28 @@ mod tests {
     }
 
     #[test]
-    fn lateness_is_a_queue_only_if_it_outlasts_a_pause() {
+    fn a_steady_load_is_not_refused_for_a_queue_of_others_making() {
         let (mut gate, mut now) = warm();
-        for (took, strained) in [(50, false), (1, false), (8, false), (8, true)] {
-            round(&mut gate, &mut now, 100, took * TRIP, |_| Duration::ZERO);
+        let mut second = |gate: &mut Gate, count, queued: Duration| {
+            let halves = [(); 2].map(|()| {
+                gate.tick(now, Duration::ZERO);
+                let began = now;
+                let [.., refused] = round(gate, &mut now, count, TRIP + queued, |_| queued);
+                now = began + PATIENCE;
+                refused
+            });
+            halves[1]
+        };
+        (0..20).for_each(|_| _ = second(&mut gate, 40, Duration::ZERO));
+        (0..30).for_each(|_| assert_eq!(second(&mut gate, 40, 4 * TARGET), 0));
+        assert!([(); 2].map(|()| second(&mut gate, 400, 4 * TARGET))[1] > 350);
+    }
+
+    #[test]
+    fn a_queue_that_all_packets_meet_needs_no_answer_to_show_it() {
+        let (mut gate, now) = warm();
+        for (hidden, strained) in [(TARGET / 2, false), (2 * TARGET, true)] {
+            gate.tick(now, hidden);
             assert_eq!(gate.is_strained(now), strained);
         }
     }

@@ -201,8 +201,8 @@ impl Client {
     }
 
     /// Call twice a second.
-    pub fn tick(&mut self, now: Instant) {
-        self.errands.tick(now);
+    pub fn tick(&mut self, now: Instant, transfer: &Transfer) {
+        self.errands.tick(now, transfer.hidden_queue());
         self.history.tick(now);
     }
 

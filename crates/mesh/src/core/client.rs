@@ -54,7 +54,7 @@ impl Core {
     }
 
     pub(super) fn client_tick(&mut self) {
-        self.client.tick(self.now.instant);
+        self.client.tick(self.now.instant, &self.transfer);
     }
 
     pub(super) fn client_on_outcome(&mut self, ticket: Ticket, outcome: Outcome) {

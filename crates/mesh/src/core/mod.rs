@@ -218,6 +218,7 @@ impl Core {
             Input::SaveFault(fault) => self.on_save_fault(fault),
             Input::Condition(condition) => self.on_condition(condition),
             Input::Sent { bytes } => self.ledger.allowances_mut().on_sent(now, bytes),
+            Input::Lateness { delay } => self.transfer.handle_lateness(delay),
             Input::Delay { link, lane, delay } => self.on_delay(link, lane, delay),
         }
     }

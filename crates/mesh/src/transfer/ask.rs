@@ -143,7 +143,7 @@ impl Transfer {
             net.ledger.observe(now, link.account, Evidence::Served);
         }
         (ask.open, ask.paid) = (ask.open & !(1 << place), ask.paid + 1);
-        let queued = queued.delay().max(peer.delay(ask.kind.lane));
+        let queued = queued.delay().max(peer.delay(ask.kind.lane)).max(self.pace.hidden_queue());
         let hops = relays.min(MAX_RELAYS) + 1;
         let (job, proven) =
             (ask.job, Proven { leg, proof, reading, asked: ask.sent, queued, hops });

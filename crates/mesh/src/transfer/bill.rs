@@ -162,7 +162,7 @@ impl Transfer {
             bill.paid += 1;
             bill.reserved -= price.total();
             peer.reserved -= price.total();
-            let queued = Queued::new(queued.max(delay), bill.lane);
+            let queued = Queued::new(queued.max(delay).max(self.pace.hidden_queue()), bill.lane);
             let grant = grant(delay, || net.ledger.patience(account));
             let frame =
                 Frame::Done { id, slot: leg.slot, relays: hops, queued, grant, proof, reading };

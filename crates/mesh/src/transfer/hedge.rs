@@ -7,6 +7,9 @@ const FIRST_GUESS: f32 = 0.1;
 const MIN_HEDGE: Duration = Duration::from_millis(50);
 const MAX_HEDGE: Duration = Duration::from_millis(1500);
 
+/// While all round trips are late, one that is no later than this many times as much is no news.
+const LATE_TRIPS: u32 = 8;
+
 /// What a job earns if it met no queue.
 const EARNED: f32 = 0.1;
 /// What is left after each tick, so that the budget follows the last two seconds of work.
@@ -17,7 +20,11 @@ const FEW: f32 = 8.0;
 
 /// How long a write and a read take for each link that they cross, and back.
 #[derive(Default)]
-pub struct Pace([Option<Estimate>; 2]);
+pub struct Pace {
+    estimates: [Option<Estimate>; 2],
+    /// How much too long all round trips are now.
+    lateness: Duration,
+}
 
 /// A running mean and mean deviation, in seconds.
 #[derive(Clone, Copy)]
@@ -29,7 +36,7 @@ struct Estimate {
 impl Pace {
     /// When an answer is late. Across relays, the last gets the time to turn to a spare first.
     pub fn hedge_after(&self, is_read: bool, relays: u8) -> Duration {
-        let known = self.0[usize::from(is_read)].or(self.0[usize::from(!is_read)]);
+        let known = self.estimates[usize::from(is_read)].or(self.estimates[usize::from(!is_read)]);
         let Estimate { mean, deviation } =
             known.unwrap_or(Estimate { mean: FIRST_GUESS, deviation: 0.0 });
         let trip = Duration::from_secs_f32(mean);
@@ -37,11 +44,21 @@ impl Pace {
         // A page has many packets to lose, and a spare only lists it, so it is worth waiting for.
         let direct = if is_read { 2 * direct } else { direct };
         (if relays == 0 { direct } else { 2 * direct + trip * relays.into() }).min(MAX_HEDGE)
+            + LATE_TRIPS * self.lateness * u32::from(relays + 1)
+    }
+
+    pub fn set_lateness(&mut self, lateness: Duration) {
+        self.lateness = lateness;
+    }
+
+    /// A round trip waits at both its ends, so the longer of the two queues is a part of it.
+    pub fn hidden_queue(&self) -> Duration {
+        self.lateness * 2 / 3
     }
 
     pub fn record(&mut self, is_read: bool, took: Duration, relays: u8) {
         let each = took.min(MAX_HEDGE).as_secs_f32() / f32::from(relays + 1);
-        let estimate = self.0[usize::from(is_read)]
+        let estimate = self.estimates[usize::from(is_read)]
             .get_or_insert(Estimate { mean: each, deviation: each / 8.0 });
         // A few that waited for a dead node must not put off the hedges of all the rest.
         let error = (each - estimate.mean).min(estimate.mean + 0.01);

@@ -38,6 +38,8 @@ pub struct Job {
     /// Its asker has been told that no more is expected in time.
     over: bool,
     since: Instant,
+    /// When its timer was last started.
+    timed: Instant,
     pub wake: Instant,
 }
 
@@ -76,7 +78,20 @@ impl Transfer {
         let (number, idle, lacking) = (self.next_number(), slots_of(&order.legs), order.need);
         let (open, late, relay, sent, over) = Default::default();
         let (since, wake) = (net.now, Instant::MAX);
-        let job = Job { order, asker, idle, open, late, lacking, relay, sent, over, since, wake };
+        let job = Job {
+            order,
+            asker,
+            idle,
+            open,
+            late,
+            lacking,
+            relay,
+            sent,
+            over,
+            since,
+            timed: since,
+            wake,
+        };
         self.jobs.insert(number, job);
         self.advance(net, number);
     }
@@ -162,6 +177,7 @@ impl Transfer {
             self.ask_more(net, number);
             asked = true;
         }
+        let stalled = self.waits_on_a_stall(net, number);
         let job = &mut self.jobs[&number];
         debug_assert!(job.idle & job.open == 0);
         if job.lacking > 0 && job.open & !job.late != 0 {
@@ -176,7 +192,7 @@ impl Transfer {
         job.wake = Instant::MAX;
         if let (Asker::Own(ticket), true) = (&job.asker, first) {
             let late = if done { 0 } else { job.open };
-            let over = Over { late, relay: job.relay.map(|it| it.0), sent: job.sent };
+            let over = Over { late, stalled, relay: job.relay.map(|it| it.0), sent: job.sent };
             self.actions.push_back(Action::Outcome(*ticket, Outcome::Over(over)));
         }
         self.send_answers(net, number);
@@ -185,6 +201,14 @@ impl Transfer {
         {
             self.close_bill(net, bill);
         }
+    }
+
+    fn waits_on_a_stall(&self, net: &Net, number: u64) -> bool {
+        let job = &self.jobs[&number];
+        let late = job.order.legs.iter().filter(|leg| (job.open & job.late) >> leg.slot & 1 == 1);
+        let mut links = late
+            .filter_map(|leg| job.relay.map(|it| it.0).or(net.links.to(leg.keeper).map(|it| it.0)));
+        links.any(|link| self.is_stalled(link))
     }
 
     /// Opens or refuses at least one idle leg.
@@ -288,8 +312,17 @@ impl Transfer {
         }
     }
 
+    /// Round trips may have grown since the timer was set.
+    pub(super) fn on_timer(&mut self, net: &mut Net, number: u64) {
+        self.set_timer(self.jobs[&number].timed, number);
+        if self.jobs[&number].wake <= net.now {
+            self.on_late(net, number, u8::MAX);
+        }
+    }
+
     fn set_timer(&mut self, now: Instant, number: u64) {
         let job = &mut self.jobs[&number];
+        job.timed = now;
         let relays = job.relay.map_or(0, |it| it.1);
         job.wake = now + self.pace.hedge_after(job.order.work.is_read(), relays);
         self.timers.set(job.wake, Timer::Job(number));

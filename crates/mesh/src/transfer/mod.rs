@@ -136,7 +136,7 @@ impl Transfer {
         while let Some((at, timer)) = self.timers.pop_due(net.now) {
             match timer {
                 _ if !self.is_set(at, timer) => {}
-                Timer::Job(number) => self.on_late(net, number, u8::MAX),
+                Timer::Job(number) => self.on_timer(net, number),
                 Timer::Stall(link) => self.actions.push_back(Action::Dead(link)),
             }
         }
@@ -166,6 +166,15 @@ impl Transfer {
     /// A member has shown this valid credential in its greeting.
     pub fn handle_member_up(&mut self, peer: NodeId, credential: Credential) {
         self.origins.handle_member_up(peer, credential);
+    }
+
+    pub fn handle_lateness(&mut self, delay: Duration) {
+        self.pace.set_lateness(delay);
+    }
+
+    /// The queue that all this node's packets meet.
+    pub fn hidden_queue(&self) -> Duration {
+        self.pace.hidden_queue()
     }
 
     /// The link has left the table. Its account closes after this.

@@ -136,6 +136,8 @@ pub enum Word {
 pub struct Over {
     /// The slots that were asked for, and are still unanswered.
     pub late: u8,
+    /// A link that they wait on has stalled, so no queue need be what holds them up.
+    pub stalled: bool,
     pub relay: Option<LinkId>,
     /// Whether anybody was asked.
     pub sent: bool,

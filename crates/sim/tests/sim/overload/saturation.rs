@@ -21,14 +21,16 @@ const FRAME_TIME: Duration = Duration::from_millis(2);
 enum Sees {
     /// The wait of each frame, as on busy links.
     Queues,
-    /// As when the links are quiet, or the queue is outside the node.
-    Nothing,
+    /// Only that its round trips are long, as when links are quiet or the queue is outside the node.
+    Lateness,
 }
 
 /// Handles one frame at a time, in order, and reports their waits as the real shell does.
 struct SlowCpu {
     core: Core,
     sees: Sees,
+    /// The mean wait of a round trip, if its other end is as slow.
+    lateness: Duration,
     /// Each frame, with when it came and when it is done.
     queue: VecDeque<(Instant, Instant, Input)>,
 }
@@ -42,6 +44,11 @@ impl Machine for SlowCpu {
                     for lane in [Lane::Ordinary, Lane::Hot] {
                         self.core.handle(now, Input::Delay { link: Some(link), lane, delay }, out);
                     }
+                } else {
+                    self.lateness = (15 * self.lateness + 2 * delay) / 16;
+                    let delay =
+                        if self.lateness > SECOND / 40 { self.lateness } else { Duration::ZERO };
+                    self.core.handle(now, Input::Lateness { delay }, out);
                 }
             }
             self.core.handle(now, input, out);
@@ -84,6 +91,7 @@ impl Trial {
             let slow = move |setup, now| SlowCpu {
                 core: Core::new(setup, now),
                 sees,
+                lateness: Duration::ZERO,
                 queue: VecDeque::new(),
             };
             world.set_build(node, Arc::new(move |setup, now| Box::new(slow(setup, now))));
@@ -163,11 +171,13 @@ fn a_saturated_network_keeps_working_and_recovers_by_itself() {
 
 #[test]
 fn queues_that_no_node_can_measure_bring_no_collapse() {
-    let mut trial = Trial::new(Sees::Nothing);
-    let calm = trial.offer(CAPACITY / 2, 4);
-    let [_, flood] = [8, 8].map(|seconds| trial.offer(2 * CAPACITY, seconds));
-    let [_, after] = [4, 4].map(|seconds| trial.offer(CAPACITY / 4, seconds));
-    println!("{calm:?}\n{flood:?}\n{after:?}");
-    assert_eq!((calm.refused, after.refused), (0, 0));
-    assert!(flood.served >= 8 * CAPACITY as usize * 8 / 10);
+    for load in [2, 20] {
+        let mut trial = Trial::new(Sees::Lateness);
+        let calm = trial.offer(CAPACITY / 2, 4);
+        let [_, flood] = [8, 8].map(|seconds| trial.offer(load * CAPACITY, seconds));
+        let [_, after] = [4, 4].map(|seconds| trial.offer(CAPACITY / 4, seconds));
+        println!("{load}x: {calm:?}\n{flood:?}\n{after:?}");
+        assert_eq!((calm.refused, after.refused), (0, 0));
+        assert!(flood.served >= 8 * CAPACITY as usize * 9 / 10);
+    }
 }
