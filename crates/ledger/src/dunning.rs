@@ -88,9 +88,9 @@ impl Dunning {
     }
 
     /// The peer was refused for its overdue signature. True if it has now defaulted.
-    pub fn on_refused(&mut self, now: Instant) -> bool {
+    pub fn on_refused(&mut self, now: Instant, linked: Instant, has_signed: bool) -> bool {
         self.insistence.on_refused(now);
-        if self.insistence.is_defiant() {
+        if self.insistence.is_defiant() || !has_signed && self.insistence.keeps_returning(linked) {
             self.ignored = DEFIED;
         }
         self.ignored == DEFIED

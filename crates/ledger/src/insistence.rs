@@ -11,11 +11,17 @@ const SECOND: Duration = Duration::from_secs(1);
 pub const LULL: Duration = Duration::from_secs(20);
 /// Far longer than requests can be on their way.
 const MOST_SECONDS: u8 = 60;
+const MOST_LINKS: u8 = 5;
+const MOST_REFUSALS: u32 = 100;
 
 #[derive(Default)]
 pub(crate) struct Insistence {
     seconds: u8,
     latest: Option<Instant>,
+    /// Its refusals, the links that they came on, and when the latest of those was made.
+    refusals: u32,
+    links: u8,
+    linked: Option<Instant>,
 }
 
 impl Insistence {
@@ -25,6 +31,15 @@ impl Insistence {
             self.seconds = self.seconds.saturating_add((gap < LULL).into());
             self.latest = Some(now);
         }
+    }
+
+    /// Counts a refusal on the link that was made at `linked`. True if the peer has come back for
+    /// many, again and again, which is how one that keeps hanging up insists.
+    pub fn keeps_returning(&mut self, linked: Instant) -> bool {
+        self.refusals = self.refusals.saturating_add(1);
+        self.links =
+            self.links.saturating_add((self.linked.replace(linked) != Some(linked)).into());
+        self.links >= MOST_LINKS && self.refusals >= MOST_REFUSALS
     }
 
     pub fn is_defiant(&self) -> bool {

@@ -194,10 +194,14 @@ impl Ledger {
     fn name_arrears(&mut self, now: Instant, id: AccountId, saving: bool) -> Refusal {
         let account = &mut self.accounts[id];
         let (blamed, late) = (account.blamed(), account.is_late());
+        let (linked, has_signed) = (account.since, account.exchange.has_checkpoint());
         let State { check, dunning, limits, .. } = &mut account.state;
         let (refusal, defiant) = match () {
             () if check.failing() => (Refusal::NotServing, check.on_refused(now)),
-            () if late => (Refusal::NotSigning, !saving && !blamed && dunning.on_refused(now)),
+            () if late => (
+                Refusal::NotSigning,
+                !saving && !blamed && dunning.on_refused(now, linked, has_signed),
+            ),
             () if check.has_only_failed() => (Refusal::NotServing, false),
             () => (Refusal::Unsettled, false),
         };

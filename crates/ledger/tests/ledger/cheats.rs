@@ -123,7 +123,7 @@ fn a_tourist_that_will_not_sign_or_will_not_serve_gets_a_few_requests() {
 }
 
 #[test]
-fn a_non_signer_that_calls_now_and_then_gets_nothing_and_is_cut_off_if_it_insists() {
+fn a_non_signer_that_calls_now_and_then_is_cut_off_too() {
     let mut net = Net::new(11, 2, Config::default());
     net.run(ms(60_000));
     net.nodes[1].signs = false;
@@ -134,10 +134,9 @@ fn a_non_signer_that_calls_now_and_then_gets_nothing_and_is_cut_off_if_it_insist
         net.disconnect(0, 1);
         net.run(ms(20_000));
     }
-    // A node with a very slow disk does just the same, so it is told and held, but not blamed.
-    assert!(!net.report(0, 1).blamed && refusals == [Refusal::NotSigning; 200]);
+    assert!(net.report(0, 1).blamed && !refusals.contains(&Refusal::Unsettled));
     net.connect(0, 1);
-    assert_eq!(net.load(&[(1, 0)], 100, ms(70_000)).last(), Some(&Refusal::OverQuota));
+    assert_eq!(net.load(&[(1, 0)], 100, ms(30_000)).last(), Some(&Refusal::OverQuota));
 }
 
 #[test]
