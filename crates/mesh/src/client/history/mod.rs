@@ -263,7 +263,7 @@ impl History {
             (None, Ok(())) => paging.take_scanned(keepers(), &findings, merged, given),
             (None, Err(reason))
                 if paging.keeps_keepers()
-                    && blames_keeper(reason)
+                    && (blames_keeper(reason) || reason == Refusal::Overloaded && !at.strained)
                     && at.now.instant < paging.deadline =>
             {
                 paging.failed = true;
