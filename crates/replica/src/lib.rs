@@ -25,6 +25,7 @@ mod quorum;
 mod recovery;
 mod repair;
 mod replica;
+mod report;
 mod serve;
 mod share;
 mod strays;

@@ -229,3 +229,19 @@ impl Saved {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_first_format_is_read_whole() {
+        let epoch = Epoch { span: Span::ALL, view: View(7), departures: 9 };
+        let (keepers, none) = (vec![NodeId([1; 32])], Vec::<u8>::new());
+        let memory = (epoch, &keepers, &none, Stage::Settled, Disk::Sound, &none);
+        let old = (1u8, vec![memory], &none, true, (3u64, Stamp(4)), Some((Stamp(5), Stamp(6))));
+        let saved = Saved::decode(&codec::encode(&old)).unwrap();
+        assert_eq!((saved.memories[0].epoch, &saved.memories[0].keepers), (epoch, &keepers));
+        assert!(saved.witness && saved.mended == Damage(3, Stamp(4)) && saved.anchor.is_some());
+    }
+}

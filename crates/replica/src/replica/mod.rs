@@ -20,13 +20,10 @@ use crate::port::{Port, Saves, Throttle};
 use crate::recovery::Recovery;
 use crate::serve::Server;
 use crate::share::{self, Share, State};
-use crate::{Access, Action, Arrival, PROOF_LIFE, Report, Setup, Terms, vote};
+use crate::{Access, Action, Arrival, PROOF_LIFE, Report, Setup, Terms, report, vote};
 
 /// How long a failed copy makes us say that we can take no more.
 const UNABLE_FOR: Duration = Duration::from_secs(30);
-/// A store counts as full once less than one part in this many of its room is left. Repair
-/// then stops, and what the log reserves for copies is there for catching up.
-const LAST_ROOM: u64 = 16;
 
 /// One store's part in replication. After any call that takes `&mut self`, drain [`Replica::poll`].
 #[derive(Debug)]
@@ -324,38 +321,7 @@ impl Replica {
     }
 
     pub fn report(&self) -> Report {
-        let cx = &self.cx;
-        let kept = || self.shares.iter().filter(|share| share.is_kept());
-        let catching_up = self.shares.iter().find_map(|share| match &share.state {
-            State::CatchingUp(catch_up) => Some(catch_up.reason(cx, &share.memory)),
-            _ => None,
-        });
-        let not_ready = match cx.directory.store(&cx.me) {
-            None => Some("this store is not in the directory yet".to_owned()),
-            Some(store) if store.live && cx.directory.len() < COPIES => {
-                Some(format!("the network has fewer than {COPIES} stores"))
-            }
-            Some(_) => catching_up,
-        };
-        let excused = |id: &NodeId| {
-            let spans =
-                kept().filter(|it| it.memory.keepers.contains(id)).map(|it| it.memory.epoch.span);
-            let mut cleared = spans.map(|span| cx.absent.is_cleared(&cx.lives, id, [span; 2]));
-            cx.is_dead(id) || (cx.is_silent(id) && cleared.all(|is| is))
-        };
-        Report {
-            not_ready,
-            spans: kept().count(),
-            ready_spans: kept().filter(|share| share.is_ready()).count(),
-            backlog: kept().map(Share::backlog).fold(0, u64::saturating_add),
-            copied_messages: cx.port.copied_messages,
-            copied_bytes: cx.port.copied_bytes,
-            missing: self.wanted().filter(|id| cx.is_missing(id)).collect(),
-            silent: self.wanted().filter(|id| cx.is_silent(id)).collect(),
-            excused: self.wanted().filter(excused).collect(),
-            drained: self.retiring && kept().all(|share| share.is_drained(cx)),
-            handed_over: cx.has_departed(&cx.me) && self.shares.is_empty(),
-        }
+        report::of(&self.cx, &self.shares)
     }
 
     fn share_at(&self, position: u64) -> Option<&Share> {
@@ -387,23 +353,12 @@ impl Replica {
         }
     }
 
-    fn health(&self) -> Health {
-        let now = self.cx.now.instant;
-        let Condition { bytes, max_bytes, .. } = self.condition;
-        let full = bytes > max_bytes - max_bytes / LAST_ROOM || self.condition.fault.is_some();
-        let copying_for = self.cx.port.copying_since().map_or(Duration::ZERO, |since| now - since);
-        if self.retiring {
-            Health::Retiring
-        } else if full || now < self.unable_until || copying_for > self.cx.config.repair_after {
-            Health::Unable
-        } else {
-            self.condition.crowding.map_or(Health::Able, |topic| Health::Crowded(topic.prefix()))
-        }
-    }
-
     /// Does whatever the last input has made possible.
     fn advance(&mut self) {
-        self.cx.health = self.health();
+        self.cx.health = match self.retiring {
+            true => Health::Retiring,
+            false => report::health(&self.cx, &self.condition, self.unable_until),
+        };
         let cx = &mut self.cx;
         cx.check_company();
         cx.clock_in_use = self.clock.is_in_use();

@@ -9,6 +9,7 @@ mod duty;
 mod findings;
 mod mischief;
 mod sabotage;
+mod strike;
 mod witness;
 
 use std::fmt::Display;

@@ -1,0 +1,61 @@
+//! What a store says of itself, to its operator and to its fellows.
+
+use std::time::Duration;
+
+use base::{COPIES, Instant, NodeId};
+use store::Condition;
+
+use crate::Report;
+use crate::context::Context;
+use crate::note::Health;
+use crate::share::{Share, State};
+
+/// A store counts as full once less than one part in this many of its room is left. Repair
+/// then stops, and what the log reserves for copies is there for catching up.
+const LAST_ROOM: u64 = 16;
+
+pub(crate) fn of(cx: &Context, shares: &[Share]) -> Report {
+    let kept = || shares.iter().filter(|share| share.is_kept());
+    let catching_up = shares.iter().find_map(|share| match &share.state {
+        State::CatchingUp(catch_up) => Some(catch_up.reason(cx, &share.memory)),
+        _ => None,
+    });
+    let not_ready = match cx.directory.store(&cx.me) {
+        None => Some("this store is not in the directory yet".to_owned()),
+        Some(store) if store.live && cx.directory.len() < COPIES => {
+            Some(format!("the network has fewer than {COPIES} stores"))
+        }
+        Some(_) => catching_up,
+    };
+    let excused = |id: &NodeId| {
+        let spans =
+            kept().filter(|it| it.memory.keepers.contains(id)).map(|it| it.memory.epoch.span);
+        let mut cleared = spans.map(|span| cx.absent.is_cleared(&cx.lives, id, [span; 2]));
+        cx.is_dead(id) || (cx.is_silent(id) && cleared.all(|is| is))
+    };
+    Report {
+        not_ready,
+        spans: kept().count(),
+        ready_spans: kept().filter(|share| share.is_ready()).count(),
+        backlog: kept().map(Share::backlog).fold(0, u64::saturating_add),
+        copied_messages: cx.port.copied_messages,
+        copied_bytes: cx.port.copied_bytes,
+        missing: cx.fellows.wanted().filter(|id| cx.is_missing(id)).collect(),
+        silent: cx.fellows.wanted().filter(|id| cx.is_silent(id)).collect(),
+        excused: cx.fellows.wanted().filter(excused).collect(),
+        drained: cx.health == Health::Retiring && kept().all(|share| share.is_drained(cx)),
+        handed_over: cx.has_departed(&cx.me) && shares.is_empty(),
+    }
+}
+
+pub(crate) fn health(cx: &Context, condition: &Condition, unable_until: Instant) -> Health {
+    let now = cx.now.instant;
+    let Condition { bytes, max_bytes, .. } = *condition;
+    let full = bytes > max_bytes - max_bytes / LAST_ROOM || condition.fault.is_some();
+    let copying_for = cx.port.copying_since().map_or(Duration::ZERO, |since| now - since);
+    if full || now < unable_until || copying_for > cx.config.repair_after {
+        Health::Unable
+    } else {
+        condition.crowding.map_or(Health::Able, |topic| Health::Crowded(topic.prefix()))
+    }
+}
