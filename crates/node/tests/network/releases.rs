@@ -73,8 +73,8 @@ async fn reason_for_waiting(store: Endpoint, absent: NodeId) -> String {
 #[tokio::test]
 async fn the_folders_of_every_release_open_whole() {
     for release in releases().read_dir().unwrap() {
-        let folder = tempfile::tempdir().unwrap();
-        copy_folder(&release.unwrap().path(), folder.path());
+        let (release, folder) = (release.unwrap(), tempfile::tempdir().unwrap());
+        copy_folder(&release.path(), folder.path());
         let expected: Expected = files::read_json(&folder.path().join(EXPECTED)).unwrap();
         let _absent = UdpSocket::bind((Ipv4Addr::LOCALHOST, PORTS[2])).unwrap();
         let start_both = |dead: &[NodeId]| {
@@ -98,7 +98,8 @@ async fn the_folders_of_every_release_open_whole() {
         assert_eq!(messages(&user, Start::Latest).await, expected.messages);
         assert_eq!(messages(&user, Start::After(&expected.cursor)).await, expected.messages[1..]);
         let old = user.history(TOPIC, Start::Latest, 50).await.unwrap().messages;
-        assert!(old.iter().all(|it| !it.verified));
+        let signed = release.file_name() != "0.1.0";
+        assert!(old.iter().all(|it| it.verified == signed));
         let peer = endpoint(&nodes[0], TOKEN).peer(expected.absent).await.unwrap();
         assert_eq!(peer.checkpoint, Some(expected.checkpoint));
         for node in &nodes {
