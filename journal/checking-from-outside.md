@@ -71,7 +71,7 @@ showed every group slow in the same four seconds, so the likelier cause is the o
 **libfaketime failed.** It does not move the kernel's stamps on packets, by which a node measures its queue. Nodes with a fast clock
 saw a standing queue and refused everything, so seed 9000 failed three verdicts. `wrong_clock.c` moves both. A setting in the node would have put test code behind every reading of the clock.
 
-These are the other runs before [the last](../docs/guarantees.md#last-result). None lost, altered or skipped a message.
+These are the other runs before [the last](#the-last-run-of-release-010). None lost, altered or skipped a message.
 
 | seed | what | acknowledged | finding | outcome |
 |---|---|---|---|---|
@@ -84,5 +84,50 @@ These are the other runs before [the last](../docs/guarantees.md#last-result). N
 | 9100 | real machines | 589,921 | The last read of a topic ran out of its 60 s, after 196 full pages and no refusal. | The checker was wrong. The 60 s now count from the last page. |
 | 9200 | real machines | 576,110 | Calm deliveries had a p99 of 2.5 s. 97% of the slow ones were on three streams of the busiest topic, most on one that had just resumed after the blackout. | Open. |
 
-**What it cannot see.** Priority under overload, expiry, peak speed, IRC, the binary WebSocket, and whether a `503` gives the right reason. It takes a node whose polls fail to be down, so it
+**What it could not see then.** Priority under overload, expiry, peak speed, IRC, the binary WebSocket, and whether a `503` gives the right reason. It takes a node whose polls fail to be down, so it
 cannot tell a hang from a pause; it prints each node's outages, to be compared with the faults that were caused.
+
+## The last run of release 0.1.0
+
+The nodes of commit fa8625c, with fresh keys and seeds: two relays and all five kinds of adversary, in four cells, with 40 ms round
+trips and 2% loss. Honest users offered 1,500 publishes a second, less the share of any node that was down.
+
+**Real machines.** Nine stores, on thirteen virtual machines of two cores with 1,500-byte packets, went through this in 430 s. A fourteenth ran the clients.
+
+- power cuts of two and three stores, and of every machine; repeated kills; a pause of 13 s; a store lost for good;
+- partitions of 16 s and 50 s, and a one-way one; a store joining during a partition, and one leaving;
+- two empty disks at once, two old ones, an empty one beside damaged logs and state, a full disk and a slow one;
+- four clocks 2 to 4 minutes off from the start, and two jumps of over 3 minutes, one each way.
+
+**One machine.** Two runs of `local` with nine stores, of three minutes each, shared its 15 faults. They have no power cuts.
+
+**A small network.** One run of `local` had three stores and a fourth that joined, `vote_out_after = "15s"`, and two splits of over 40 s in which no side had a quorum.
+Between them clocks jumped, and all nodes were killed and one disk emptied.
+
+| what | real machines | one machine | a small network |
+|---|---|---|---|
+| verdicts that failed, of 29 | **2** | 0; 0 | 0 |
+| messages acknowledged | 579,644 | 242,378; 283,762 | 218,518 |
+| of those: lost, altered, skipped by a reader or on fewer than three disks | 0 | 0 | 0 |
+| checkpoints verified | 2,059 | 1,210; 1,381 | 648 |
+| of those: rolled back, or not agreed in 10 s | 0 | 0 | 0 |
+| between honest nodes: throttles | 0 | 0 | 0 |
+| between honest nodes: deferrals, all near a fault | 664 | 0; 0 | 815 |
+| publishes in calm times, none refused | 109,034 | 60,198; 84,854 | 70,152 |
+| their p99 | 95 ms | 53; 93 ms | 51 ms |
+| pages in calm times: p99 | 376 ms | 351; 347 ms | 315 ms |
+| deliveries, none missing or given twice by one stream | 1,040,588 | 434,718; 508,950 | 391,939 |
+| live ones in calm times: p99 from the sending | **1,374 ms** | 213; 126 ms | 107 ms |
+| the longest of any, from the acknowledgement | 59 s | 19; 14 s | 19 s |
+| the longest that a forward reader was behind | 168 s | 28; 27 s | 59 s |
+| given again: by resumed streams, by forward cursors | 1.5%, 6.8% | 1.5%, 1.8%; 1.8%, 1.5% | 6.0%, 36% |
+| publishes refused as `overloaded`, of all `503`s | 6.5% | 34%; 23% | **12%** |
+| the last third's publishes: all adversaries but the minimal server | 0.3% | 0.02%; 0.1% | 1.0% |
+| the minimal server, which got most of what it asked for | 10% | 10%; 10% | 9% |
+
+**Calm times are fast: failed.** 1.7% of calm deliveries took over 600 ms, and the slowest 5.4 s. Of those, 93% were on two streams of the busiest topic,
+which had resumed after the power cut of every machine. They came 21 to 29 s after the restart. A run of the same faults on slightly earlier code failed likewise.
+
+**Nodes become ready: failed.** After that power cut, the emptied store and the damaged one were still catching up 21 and 22 s after their start, against 20 s. No publish was refused in calm times.
+
+**The wrong cause.** The small network's `overloaded` refusals came during its splits or within seconds of a heal, when keepers were missing.
