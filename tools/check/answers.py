@@ -8,6 +8,7 @@ from .record import NO_ANSWER, Call, Health, Mistake, Page, Publish, Record
 
 ANSWER_WITHIN = 10.0
 REFUSALS = {429: {"throttled", "over_quota"}, 503: {"overloaded", "unavailable"}}
+GROUP = 5
 # Of the requests sent in calm times, the share that may fail.
 MAY_FAIL = 0.001
 # A client learns of a node's clock from its greetings, which are 15 s apart.
@@ -67,7 +68,9 @@ def service_recovers(record: Record) -> Iterator[str]:
 
 
 def a_twin_stops_only_its_own_store(record: Record) -> Iterator[str]:
-    """Every group has four other keepers, so most of what is sent through other nodes must still be served."""
+    """Where a group has keepers to spare, most of what is sent through other nodes must still be served."""
+    if sum("store" in node.roles for node in record.nodes.values()) < GROUP:
+        return
     for note in (note for note in record.notes if note.kind == "twin"):
         others = {node.name for node in record.nodes.values() if node.honest} - {note.node}
         spans = record.spans("twin", "single", note.node)

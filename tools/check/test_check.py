@@ -191,6 +191,9 @@ class Checks(unittest.TestCase):
         self.more += [Note(0.5, "twin", "c"), refused, Note(6, "single", "c")]
         self.expect()
         refused.node = "a"
+        self.expect()
+        self.nodes += [Node(name, name * 64, ["store"], "", "") for name in "de"]
+        self.more += [replace(self.publishes[0], node=name, start=9, end=9.1) for name in "de"]
         self.expect("a_twin_stops_only_its_own_store")
 
     def test_a_retry_with_another_id(self) -> None:
