@@ -246,3 +246,31 @@ fn stores_that_start_long_after_the_rest_are_linked_and_ready_in_seconds() {
     let stored = |it: &&sim::Heard| matches!(it.reply, mesh::Reply::Published(Ok(_)));
     assert_eq!(world.replies().iter().filter(stored).count(), 544);
 }
+
+#[test]
+fn every_pair_agrees_within_ten_seconds_of_a_heal_while_a_tenth_stay_dead() {
+    let mut apart = 0;
+    for seed in 1..=3 {
+        let mut settings = Settings { cells: Some(8), encode: false, ..lossy(seed, 48, 112) };
+        settings.ledger.checkpoint_interval = SECOND;
+        let mut world = World::running(settings);
+        let tenth =
+            |rest| -> Vec<_> { world.nodes().filter(|it| it.index() % 10 == rest).collect() };
+        let (dead, restarted, cut_off) = (tenth(0), tenth(1), tenth(2));
+        let alive: Vec<_> = world.nodes().filter(|node| !dead.contains(node)).collect();
+        let old: Vec<_> = restarted.iter().map(|&node| world.disk(node).snapshot()).collect();
+        offer(&mut world, &alive, 4, 3 * SECOND);
+        dead.iter().chain(&restarted).for_each(|&node| world.power_cut(node));
+        let cut = world.partition(&cut_off, Blocks::Both);
+        world.run_for(5 * SECOND);
+        for (node, disk) in restarted.into_iter().zip(old) {
+            world.swap_disk(node, disk);
+            world.start(node);
+        }
+        world.run_for(10 * SECOND);
+        apart += world.disagreements(&alive).len();
+        world.heal(cut);
+        assert_eq!(world.disagreements(&alive), [], "seed {seed}");
+    }
+    assert!(apart > 0, "the cut kept no checkpoint from an old disk");
+}
