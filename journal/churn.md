@@ -63,3 +63,16 @@ The middle row is the price of never trusting a disk that has just started: the 
 |---|---|
 | Count a restarted store if the steady keepers compared everything after it fell silent. | It may have been only cut off, and taken writes with the other two. To rule that out, a keeper that is unheard for about 4 s must give up its readiness, so each pause would cost a catch-up. |
 | Let it take copies, and fence four keepers of five so that two forgetful ones cannot revive an old view. | Writes would reach 99.1%, and reads gain nothing. A join or leave would stop each group that has two keepers down, which is 8% of them here. |
+
+## With two hops, silent links and numbered lives
+
+Simulator, c064e07, one run each.
+
+| | nodes | acknowledged | target | publish p99 | delivery p99, all topics |
+|---|---|---|---|---|---|
+| `harborline-outages.toml` | 2,000 | 99.84% | 99% | 172 ms | 1.9 s |
+| `harborline-churn.toml` | 4,000 | **98.98%**, from 98.55% | 99.1% | refused | 2.2 s |
+| a two-hundredth of the nodes killed each second, for 20 s each | 2,000 | **98.84%** | 99.95% | refused | 2.9 s |
+
+With a tenth down, 0.86% of groups lack three keepers, so the last target needs a silent keeper replaced before a third one fails. Voting one out as soon as two are silent would do that
+in a simulator, whose disks are nearly empty. It was not built: a changed group serves nothing until its spares have copied what the two held, which for 15 GB is a quarter of an hour.

@@ -46,3 +46,12 @@ So it takes one store in each cell, without an introduction, which is 18 dials.
 **A cold start** was thought to be the price, and is not the larger part. One relay among 6,000 stores spent 1.43 s of CPU on the directory and 0.2 s on its 224 links. Signatures were 70% of the first.
 aws-lc verified no faster than dalek (48 against 41 µs). dalek's own batch check can accept what its single check refuses, which would let a member split the directory. So all
 membership signatures follow ZIP 215, where the two agree, and the directory takes 0.59 s. Both figures were taken beside other work.
+
+**At the full size** (simulator, `harborline-join.toml`, 7c4f51c, one run), 40,000 nodes that know one address were ready after 86 s, as with three hops: the first node's 500 handshakes a second set the pace.
+Each made 237 dials, against 124. The publish p99 was 94 ms, at 1.98 hops. A relay had 231 neighbours on average and 387 at most; a store 826 and 1,594. The simulator took 30 GB, where it had taken 20.
+A real relay with 6,000 stores and 224 neighbours peaked at 30 MiB, and at rest sent 1 byte a second (`idle_relay`, with no subscriptions).
+
+A machine of 40 nodes would then check 34 directories (20 s, and 71 MB) and greet about 19,000 link ends, at perhaps 1.7 ms each (32 s). That is an estimate; it was not run.
+
+**Guests.** Choosing whom to displace among strangers that had stayed a second made the one honest stranger the only candidate in a flood. On one seed in six it lost every link.
+Now the least useful is chosen first, and the newcomer waits if that one may not go yet.
