@@ -39,9 +39,13 @@ rule gave it one after the keepers had refused the old. The outside check then f
 wild clock is one of its own keepers, accepted its own record, and repair spread it.
 
 "Every keeper refused" cannot be known, since a publish ends at the refusal that makes it hopeless. So the origin now refuses before it
-sends, if no neighbour's clock agrees with its own, and a key gets a new stamp only if none of its tries left the node. The median of the
+sends, if its neighbours' clocks disagree with its own, and a key gets a new stamp only if none of its tries left the node. The median of the
 neighbours was the first idea. But their clocks are read only at the greeting, so a network that started wrong and was put right together would
-have refused for ever. One agreeing neighbour is enough, and while there is none a link is made again every 5 s.
+have refused for ever. Letting one agreeing neighbour suffice failed the outside check: three wild stores vouched for each other, and
+their keys were then refused for ten minutes. So half of all links must agree, or half of the newest five, and until they do a link is made again
+every 2 s.
 
-What is left: two nodes with the same wild clock vouch for each other. Their stores then keep a refused message, and its key is refused
-until it lapses. It is not doubled.
+A restart forgot which tries were unsent, which the check also found, so the log now records that too.
+
+What is left: a wild try that did leave, or that was under way at a crash. Its key is refused for good, with the
+cause, and is not doubled.

@@ -39,7 +39,7 @@ pub enum Refusal {
     #[error("the message's time is too far from the keepers' clocks; set this node's clock")]
     BadClock,
     /// Said only by the origin, of a publish that it has not sent.
-    #[error("this node's clock is too far from all its neighbours'; set it")]
+    #[error("this node's clock is too far from its neighbours'; set it")]
     OwnClock,
     #[error("the network has fewer than three stores; start more")]
     TooFewStores,

@@ -9,6 +9,8 @@
 //! | 8 | `sent_at`, little-endian |
 //! | 4 | the payload's digest |
 //! | 4 | the digest of the fields above |
+//!
+//! Each try has a record. One whose `sent_at` has the bit [`UNSENT`] takes a try back.
 
 use std::collections::VecDeque;
 use std::fs::{self, File};
@@ -26,12 +28,16 @@ use mesh::{Call, Command};
 use parking_lot::Mutex;
 
 use super::clock::{self, RETRY_WINDOW};
-use super::invalid;
 use super::key_table::{Digest, KeyId, KeyTable, Known, digest};
 use super::switch::Switch;
+use super::{invalid, refused};
 
 const EXTENSION: &str = "v1";
 const RECORD: usize = 24;
+const UNSENT: u64 = 1 << 63;
+/// Once the core has refused this node's clock, new tries are refused unlogged for this long. A try
+/// that is logged just before a crash cannot be told from one that was sent.
+const DOUBT: Duration = Duration::from_secs(2);
 /// A file takes records for this long. Old files and keys are removed as often.
 const FILE_SPAN: Duration = Duration::from_secs(30);
 /// The most publishes that wait for the disk.
@@ -40,13 +46,14 @@ const MAX_QUEUED: usize = 8192;
 pub struct Keys {
     table: Arc<Mutex<KeyTable>>,
     max_keys: usize,
+    /// When the core last refused this node's clock.
+    doubted: Mutex<Option<Now>>,
     queue: mpsc::SyncSender<Box<Queued>>,
 }
 
 struct Queued {
     entry: [u8; RECORD],
-    call: Call,
-    record: Record,
+    publish: Option<(Call, Record)>,
 }
 
 impl Keys {
@@ -57,7 +64,7 @@ impl Keys {
         let (queue, queued) = mpsc::sync_channel(MAX_QUEUED);
         let writer = Writer { folder, file: None, written, table: table.clone(), switch };
         thread::Builder::new().name("gateway-keys".into()).spawn(move || writer.run(&queued))?;
-        Ok(Self { table, max_keys, queue })
+        Ok(Self { table, max_keys, doubted: Mutex::default(), queue })
     }
 
     pub fn count(&self) -> usize {
@@ -74,7 +81,11 @@ impl Keys {
         let digest = digest(payload);
         let mut table = self.table.lock();
         let now = clock::now();
+        let holds =
+            |then: Now| now.instant - then.instant < DOUBT && !clock::has_stepped(then, now);
         match table.get(key, now) {
+            Some(known) if known.digest == digest && known.copies.is_some() => Ok(known),
+            _ if self.doubted.lock().is_some_and(holds) => Err(refused(base::Refusal::OwnClock)),
             Some(known) if known.digest == digest => {
                 table.count_try(key, 1);
                 Ok(known)
@@ -96,7 +107,7 @@ impl Keys {
     /// knowledge of how the first attempt's write is doing.
     pub fn publish(&self, key: KeyId, known: &Known, call: Call, record: Record) -> bool {
         let entry = encode(key, known.sent_at, known.digest);
-        self.queue.try_send(Box::new(Queued { entry, call, record })).is_ok()
+        self.queue.try_send(Box::new(Queued { entry, publish: Some((call, record)) })).is_ok()
     }
 
     pub fn acknowledge(&self, key: KeyId, copies: &[NodeId]) {
@@ -104,8 +115,14 @@ impl Keys {
     }
 
     /// One try was refused before it left this node.
-    pub fn unsent(&self, key: KeyId) {
+    pub fn unsent(&self, key: KeyId, sent_at: Stamp) {
         self.table.lock().count_try(key, -1);
+        // The clock may have been put right since that try.
+        let now = clock::now();
+        *self.doubted.lock() = (clock::distance(sent_at, now.wall) < RETRY_WINDOW).then_some(now);
+        let entry = encode(key, Stamp(sent_at.0 | UNSENT), Digest::default());
+        // If it is lost, the try counts as sent, which is the safe side.
+        _ = self.queue.try_send(Box::new(Queued { entry, publish: None }));
     }
 }
 
@@ -153,15 +170,15 @@ impl Writer {
 
     fn commit(&mut self, batch: Vec<Queued>) {
         let bytes: Vec<u8> = batch.iter().flat_map(|queued| queued.entry).collect();
+        let publishes = batch.into_iter().filter_map(|queued| queued.publish);
         match self.append(&bytes) {
             Ok(()) => {
-                let publish = |queued: Queued| (queued.call, Command::Publish(queued.record));
-                self.switch.submit(batch.into_iter().map(publish));
+                self.switch.submit(publishes.map(|(call, it)| (call, Command::Publish(it))));
             }
             Err(error) => {
                 let message = format!("this node cannot save the idempotency key: {error}");
                 let refusal = Refusal::new(Code::Unavailable, message);
-                batch.iter().for_each(|queued| self.switch.refuse(queued.call, refusal.clone()));
+                publishes.for_each(|(call, _)| self.switch.refuse(call, refusal.clone()));
             }
         }
     }
@@ -203,8 +220,15 @@ fn load(folder: &Path, now: Now) -> io::Result<(KeyTable, Written)> {
         // Keys from the future last one window too.
         let clock = Now { wall: now.wall.max(created), ..now };
         for (key, sent_at, digest) in fs::read(&path)?.as_chunks().0.iter().filter_map(decode) {
-            if now.wall - sent_at <= RETRY_WINDOW && table.get(key, now).is_none() {
-                table.insert(key, sent_at, digest, clock);
+            let (is_try, sent_at) = (sent_at.0 & UNSENT == 0, Stamp(sent_at.0 & !UNSENT));
+            match table.get(key, now) {
+                Some(known) if known.sent_at == sent_at => {
+                    table.count_try(key, if is_try { 1 } else { -1 });
+                }
+                None if is_try && now.wall - sent_at <= RETRY_WINDOW => {
+                    table.insert(key, sent_at, digest, clock);
+                }
+                _ => {}
             }
         }
         written.push_back((now.instant, path));
@@ -260,6 +284,18 @@ mod tests {
             let known = load(&folder, then).unwrap().0.get(key, then).unwrap();
             assert_eq!(known.digest, digest(b"once"));
         }
+    }
+
+    #[test]
+    fn a_wild_stamp_is_given_up_after_a_restart_only_if_every_try_was_taken_back() {
+        let folder = tempfile::tempdir().unwrap();
+        let now = Now { instant: Instant(0), wall: Stamp(1 << 50) };
+        let wild = now.wall + 10 * RETRY_WINDOW;
+        let tries = [(1, 0), (2, 0), (1, 0), (2, 0), (1, UNSENT), (2, UNSENT), (1, UNSENT)];
+        let records = tries.map(|(key, bit)| encode(KeyId([key; 8]), Stamp(wild.0 | bit), [0; 4]));
+        fs::write(folder.path().join(format!("{}.v1", wild.0)), records.concat()).unwrap();
+        let (table, _) = load(folder.path(), now).unwrap();
+        assert_eq!([1, 2].map(|key| table.get(KeyId([key; 8]), now).is_some()), [false, true]);
     }
 
     #[test]

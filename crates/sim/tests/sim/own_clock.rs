@@ -43,3 +43,19 @@ fn clocks_that_were_all_wrong_at_the_greeting_do_not_stop_publishes_for_good() {
     world.run_for(3 * SECOND);
     world.publish(origin, &topic(0), b"second").unwrap();
 }
+
+#[test]
+fn a_few_wild_clocks_do_not_vouch_for_each_other_or_stop_the_rest() {
+    let mut world = World::running(Settings { stores: 9, relays: 0, ..Settings::default() });
+    let stores = world.stores();
+    for &wild in &stores[..2] {
+        world.set_clock(wild, DAYS_40);
+        world.kill(wild);
+        world.start(wild);
+    }
+    world.run_for(10 * SECOND);
+    for (index, &store) in stores.iter().enumerate() {
+        let is_refused = world.publish(store, &topic(0), b"m").err() == Some(Refusal::OwnClock);
+        assert_eq!(is_refused, index < 2, "store {index}");
+    }
+}
