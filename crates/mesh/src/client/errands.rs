@@ -100,7 +100,9 @@ impl<P> Errands<P> {
                 }
                 let next = errand.on_over(cx, over, strained);
                 // A known outage gets a try and a detour, and its users then hear of it at once.
-                let known = self.outages.contains_key(&(ticket.view, errand.task.work.is_read()));
+                let known = self.outages.contains_key(&(ticket.view, errand.task.work.is_read()))
+                    || cx.net.now - cx.net.links.changed_at() >= DEADLINE
+                        && errand.quorum.lacks_links(cx.net.links);
                 let lost =
                     matches!(errand.quorum.cause(), Some(Refusal::Unreachable | Refusal::Isolated));
                 let futile =

@@ -7,7 +7,7 @@ use base::{COPIES, GROUP, Instant, NodeId, Refusal, Stamp, codec};
 use membership::View;
 use replica::{PROOF_LIFE, Terms};
 
-use crate::link::LOCAL;
+use crate::link::{LOCAL, Links};
 use crate::machine::LinkId;
 use crate::transfer::{Failed, Proven, Word};
 use crate::wire::arrival::DATE_SPREAD;
@@ -227,6 +227,14 @@ impl Quorum {
         for keeper in in_slots(&mut self.keepers, slots) {
             (keeper.waiting, keeper.strikes) = (direct, keeper.strikes.saturating_add(1));
         }
+    }
+
+    /// Whether too many of the keepers are ones that we ought to have a link to, and have none.
+    pub fn lacks_links(&self, links: &Links) -> bool {
+        let gone = |it: &&Keeper| {
+            it.proven.is_none() && links.keepers().contains(&it.id) && links.to(&it.id).is_none()
+        };
+        self.keepers.iter().filter(gone).count() + self.need > self.keepers.len()
     }
 
     pub fn is_hopeless(&self) -> bool {

@@ -21,7 +21,7 @@ use self::wide::Wide;
 pub use self::wide::{Answer, Cut};
 use super::quorum::Whom;
 use super::read_quorum;
-use crate::api::{Call, Start};
+use crate::api::{Call, DEADLINE, Start};
 use crate::slots::Slots;
 use crate::transfer::blames_keeper;
 use crate::wire::cursor::{Cursor, Marks, Place};
@@ -255,6 +255,7 @@ impl History {
         let keepers = || group.iter().copied().partition(sound);
         let has_page =
             findings.iter().any(|(_, finding)| matches!(finding.found, Found::Page { .. }));
+        let waited = at.now.instant - (paging.deadline - DEADLINE);
         let step = match (paging.waiting.take().map(|it| *it), result) {
             (Some(Waiting::Located(round, late)), _) => paging.take_located(round, late, &findings),
             (Some(Waiting::Missing(round)), _) => paging.take_missing(round, &findings),
@@ -263,7 +264,8 @@ impl History {
             (None, Ok(())) => paging.take_scanned(keepers(), &findings, merged, given),
             (None, Err(reason))
                 if paging.keeps_keepers()
-                    && (blames_keeper(reason) || reason == Refusal::Overloaded && !at.strained)
+                    && (blames_keeper(reason)
+                        || reason.is_for_load() && waited >= BRIEF_PATIENCE)
                     && at.now.instant < paging.deadline =>
             {
                 paging.failed = true;

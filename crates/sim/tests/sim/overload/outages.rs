@@ -171,6 +171,14 @@ fn only_the_first_users_of_an_outage_wait_for_their_deadline() {
     world.run_for(5 * SECOND);
     world.publish(user, &topic(0), b"").unwrap();
 
+    // A node that has long been without the link need not find that out again.
+    let mut world = World::running(lossy(1, 3, 1));
+    world.stop(Node(0));
+    world.run_for(12 * SECOND);
+    let (user, asked) = (world.relays()[0], world.now());
+    assert_eq!(world.publish(user, &topic(0), b"").err(), Some(Refusal::Unreachable));
+    assert!(world.now() - asked < SECOND / 2);
+
     let mut world = World::new(lossy(1, 2, 1));
     world.nodes().for_each(|node| world.start(node));
     world.run_for(5 * SECOND);
