@@ -1,0 +1,55 @@
+# One window, one grant, one budget
+
+**Problem.** The core's overload rules were 15 files with 53 constants, counting those of retries, and each fed the others. At 5 and 20 times what a network could do, it served
+two thirds and under a quarter of its best. A creditor lost a third or more of its requests to twelve debtors. They are now 9 files with 38 constants; the disk's queue is unchanged.
+
+## Creditors first
+
+A weight of eight for each link is no priority when the others have twelve links. Strict order alone would leave the rest unanswered, so each worse class as a whole gets 1/64.
+Real processes, a store that can do 200 requests a second, twelve debtors at 100 each, default limits, single runs on a busy machine:
+
+| | creditor at 140 a second: served | useful work | at 180: served |
+|---|---|---|---|
+| 0.1.0 | 54% | 84% | 44% |
+| strict order | 100% | 74% | 100% |
+| and grants of credit, with the new gate | 100% | 92% | 100% |
+
+Senders used to guess their share from refusals, and so always sent some work to be refused, which other keepers had by then stored. A grant comes before the first refusal.
+
+## The origin's window
+
+Credit on links cannot hold a large network: 600 links with one request each are already a long queue. So the gate stays. It used to open fully in calm, and a flood had half a second
+before any news came back. It is now always on, as a congestion window is.
+
+The simulator, with 2 ms for each frame, carries about 1,000 requests a second. Served in the 8 s after the first four of a flood, three seeds. *Seen* queues are reported by each link, and *hidden* ones by none.
+
+| step | seen, 20x | hidden, 5x | hidden, 20x |
+|---|---|---|---|
+| a late request gives up its place; the line is let through after 500 ms | 720 to 960 | 190 | 10 |
+| it keeps its place unless its link has stalled; nobody is let through | 970 to 1,000 | 930 to 990 | 890 to 990 |
+| a floor at the load before the strain | 740 to 960 | 880 to 1,000 | 860 to 990 |
+| the floor is lost when the load rises; the transport reports lateness | 970 to 1,020 | 970 to 1,040 | 960 to 1,000 |
+
+**Wrong guess.** Both rules of the first row were there so that dead nodes would hold up nobody. We had tested hidden queues only at 2x, where they did no harm. On 100 one-core machines
+the stress load then fell to 8% acknowledged, against 52% before.
+
+**Lateness.** The gate first judged hidden queues by its own requests' times. A quiet node has few, may take its first under load, and learns nothing while none ends.
+The transport has each link's shortest round trip from its handshake, so its figure replaced ours.
+
+**The floor.** On real machines the busiest origin sat on a slow one, and refused 8% of its users for a queue that its own load had not made. Steering by delay cannot see that.
+A floor for everyone kept floods too high, so it holds only for a load that has not risen.
+
+## The budget
+
+Hedges that won were first refunded. Under hidden queues a spare often wins by chance, so they never ran out: 300 a second, and 76% of the best goodput. Earning a tenth, with no refund, gave 120 and 95%.
+
+## Refusals
+
+`Overloaded` stood for six things. A struct of cause, party and time was considered, but party and time follow from the cause once it is named finely enough. So it is still one enum, with more names.
+The origin keeps each keeper's best-founded cause, and reports the hardest on the easiest way to a quorum. That one rule replaced three that guessed.
+With 70 of 200 simulated nodes cut off from the rest, all 1,900 refusals named unreachable keepers.
+
+## Not tried
+
+**Lanes replaced by one queue at the sender.** If credit kept a receiver's queue at a few milliseconds, a fair queue at the sender would protect bystanders, and hot lanes could go. But a machine with
+40 nodes pauses for longer than that at normal load, and a flood's first round trip comes before any grant.
