@@ -321,6 +321,11 @@ impl Errand {
         Next::End(Err(self.quorum.cause_if_silence_is(silence).unwrap_or(silence)))
     }
 
+    /// Whether it is silence, and no refusal, that has cost it its quorum.
+    pub fn is_unanswered(&self) -> bool {
+        self.attempts > 0 && self.give_up(true) == Next::End(Err(Refusal::Overloaded))
+    }
+
     fn pause(&self, now: Instant) -> Duration {
         ((now - self.started) / 4).clamp(PAUSE, MAX_PAUSE)
     }

@@ -32,13 +32,14 @@ pub struct Errands<P> {
     /// Groups that have failed an errand for all its time, and have served none of its kind since.
     outages: Map<(View, bool), Instant>,
     bars: Bars,
-    ended: VecDeque<Box<Entry<P>>>,
+    ended: VecDeque<Ended<P>>,
 }
+
+type Ended<P> = (Box<Entry<P>>, Result<(), Refusal>);
 
 struct Entry<P> {
     purpose: P,
     errand: Errand,
-    next: Next,
     stage: Stage,
     wake: Instant,
 }
@@ -72,8 +73,8 @@ impl<P> Errands<P> {
             Turn::Pass if task.gated => Stage::Counted,
             _ => Stage::Free,
         };
-        let (errand, next, wake) = (Errand::new(task), Next::Outcomes, Instant::MAX);
-        self.table.insert(number, Box::new(Entry { purpose, errand, next, stage, wake }));
+        let (errand, wake) = (Errand::new(task), Instant::MAX);
+        self.table.insert(number, Box::new(Entry { purpose, errand, stage, wake }));
         match turn {
             Turn::Pass => self.attempt(cx, number),
             Turn::Wait => self.go(cx, number, Next::Retry(now + PATIENCE)),
@@ -137,12 +138,6 @@ impl<P> Errands<P> {
             } else if timely {
                 // A line that no queue explains turns nobody away.
                 Next::Retry(if in_line { now + PATIENCE } else { now })
-            } else if errand.give_up(true) == Next::End(Err(Refusal::Overloaded))
-                && errand.attempts > 0
-                && cx.transfer.is_cut_off(&cx.net)
-            {
-                // Under overload it is served last, so even its refusals may not come in time.
-                Next::End(Err(Refusal::OverQuota))
             } else if errand.attempts > 0 {
                 errand.give_up(strained)
             } else {
@@ -178,11 +173,8 @@ impl<P> Errands<P> {
     }
 
     pub fn poll(&mut self) -> Option<(P, Errand, Result<(), Refusal>)> {
-        let Entry { purpose, errand, next: Next::End(result), .. } = *self.ended.pop_front()?
-        else {
-            unreachable!("it has ended");
-        };
-        Some((purpose, errand, result))
+        let (entry, result) = self.ended.pop_front()?;
+        Some((entry.purpose, entry.errand, result))
     }
 
     fn attempt(&mut self, cx: &mut Context, number: u64) {
@@ -194,44 +186,49 @@ impl<P> Errands<P> {
 
     fn go(&mut self, cx: &mut Context, number: u64, next: Next) {
         let (now, entry) = (cx.net.now, &mut self.table[&number]);
-        let (errand, gate) = (&entry.errand, &mut self.gates[gate_of(entry.errand.task.kind())]);
-        if matches!(next, Next::End(_)) && entry.stage == Stage::Counted {
-            entry.stage = Stage::Free;
+        let deadline = entry.errand.task.deadline;
+        entry.wake = match next {
+            Next::End(result) => return self.end(cx, number, result),
+            Next::Retry(at) if at <= now && now < deadline => return self.attempt(cx, number),
+            Next::Retry(at) => at.min(deadline),
+            Next::Outcomes => deadline,
+        };
+        self.timers.set(entry.wake, number);
+    }
+
+    fn end(&mut self, cx: &Context, number: u64, mut result: Result<(), Refusal>) {
+        let entry = self.table.swap_remove(&number).expect("it is under way");
+        let (now, errand) = (cx.net.now, &entry.errand);
+        // Under overload such a node is served last, so even its refusals may not come in time.
+        let unheard = result.is_err_and(|it| it.is_for_load() || errand.is_unanswered());
+        if unheard && cx.transfer.is_cut_off(&cx.net) {
+            result = Err(Refusal::OverQuota);
+        }
+        let gate = &mut self.gates[gate_of(errand.task.kind())];
+        if entry.stage == Stage::Counted {
             gate.leave();
         }
-        entry.next = next;
-        match next {
-            Next::Retry(at) if at <= now && now < errand.task.deadline => {
-                return self.attempt(cx, number);
-            }
-            Next::Retry(at) => entry.wake = at.min(errand.task.deadline),
-            Next::Outcomes => entry.wake = errand.task.deadline,
-            Next::End(result) => {
-                match result {
-                    _ if !errand.task.gated || errand.attempts == 0 => {}
-                    Ok(()) => gate.on_served(now, now - errand.started, errand.queued),
-                    Err(Refusal::Overloaded | Refusal::RelayBusy) => gate.on_shed(now),
-                    // Or a gate that has closed would stay so, and hide the true cause from users.
-                    Err(_) => gate.on_refused(now),
-                }
-                if let Some(group) = errand.quorum.view().map(|it| (it, errand.task.work.is_read()))
+        match result {
+            _ if !errand.task.gated || errand.attempts == 0 => {}
+            Ok(()) => gate.on_served(now, now - errand.started, errand.queued),
+            Err(Refusal::Overloaded | Refusal::RelayBusy) => gate.on_shed(now),
+            // Or a gate that has closed would stay so, and hide the true cause from users.
+            Err(_) => gate.on_refused(now),
+        }
+        if let Some(group) = errand.quorum.view().map(|it| (it, errand.task.work.is_read())) {
+            let new =
+                now - errand.started >= DEADLINE - PATIENCE && self.outages.len() < MAX_OUTAGES;
+            match result {
+                Ok(()) => _ = self.outages.swap_remove(&group),
+                Err(Refusal::Unreachable | Refusal::Isolated)
+                    if new || self.outages.contains_key(&group) =>
                 {
-                    let new = now - errand.started >= DEADLINE - PATIENCE
-                        && self.outages.len() < MAX_OUTAGES;
-                    match result {
-                        Ok(()) => _ = self.outages.swap_remove(&group),
-                        Err(Refusal::Unreachable | Refusal::Isolated)
-                            if new || self.outages.contains_key(&group) =>
-                        {
-                            self.outages.insert(group, now);
-                        }
-                        Err(_) => {}
-                    }
+                    self.outages.insert(group, now);
                 }
-                return self.ended.extend(self.table.swap_remove(&number));
+                Err(_) => {}
             }
         }
-        self.timers.set(entry.wake, number);
+        self.ended.push_back((entry, result));
     }
 }
 

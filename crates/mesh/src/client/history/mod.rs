@@ -256,6 +256,9 @@ impl History {
         let has_page =
             findings.iter().any(|(_, finding)| matches!(finding.found, Found::Page { .. }));
         let waited = at.now.instant - (paging.deadline - DEADLINE);
+        let others_may_do = |reason: Refusal| {
+            blames_keeper(reason) || reason == Refusal::Overloaded || waited >= BRIEF_PATIENCE
+        };
         let step = match (paging.waiting.take().map(|it| *it), result) {
             (Some(Waiting::Located(round, late)), _) => paging.take_located(round, late, &findings),
             (Some(Waiting::Missing(round)), _) => paging.take_missing(round, &findings),
@@ -264,8 +267,7 @@ impl History {
             (None, Ok(())) => paging.take_scanned(keepers(), &findings, merged, given),
             (None, Err(reason))
                 if paging.keeps_keepers()
-                    && (blames_keeper(reason)
-                        || reason.is_for_load() && waited >= BRIEF_PATIENCE)
+                    && others_may_do(reason)
                     && at.now.instant < paging.deadline =>
             {
                 paging.failed = true;
