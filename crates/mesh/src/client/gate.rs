@@ -6,6 +6,7 @@
 //! But a queue may be of others' making, so a load that has not risen is let through still.
 
 use std::collections::VecDeque;
+use std::ops::Range;
 use std::time::Duration;
 
 use base::Instant;
@@ -39,7 +40,7 @@ pub struct Gate {
     /// The mean queue that errands met, from 0 for none to 2 for twice the target or more.
     pressure: f32,
     sampled: Instant,
-    strained_until: Instant,
+    strained: Range<Instant>,
     /// The mean time of the last errands.
     took: Duration,
 }
@@ -57,13 +58,14 @@ impl Gate {
     }
 
     pub fn is_strained(&self, now: Instant) -> bool {
-        now < self.strained_until
+        now < self.strained.end
     }
 
     pub fn under_way(&self) -> usize {
         self.under_way
     }
 
+    /// A strain that has only begun may pass, so its line is not yet kept short.
     pub fn enter(&mut self, now: Instant, errand: u64) -> Turn {
         self.offered += 1.0;
         if self.offered > 1.5 * self.carried + OPENING / 4.0 && self.pressure > 0.5 {
@@ -72,7 +74,10 @@ impl Gate {
         if self.line.is_empty() && self.has_room() {
             self.count();
             Turn::Pass
-        } else if self.is_strained(now) && self.line.len() as f32 >= self.limit + OPENING / 2.0 {
+        } else if self.is_strained(now)
+            && now - self.strained.start >= 2 * PATIENCE
+            && self.line.len() as f32 >= self.limit + OPENING / 2.0
+        {
             Turn::Refuse
         } else {
             self.line.push_back(errand);
@@ -137,7 +142,7 @@ impl Gate {
         self.sampled = now;
         let (strained, most) = (self.is_strained(now), self.pressure > 1.0);
         if most || strained && self.pressure > 0.5 {
-            self.strained_until = now + CALM;
+            self.strained = if strained { self.strained.start } else { now }..now + CALM;
         }
         let limit = match strained {
             // A few long queues must not outweigh many short ones. The last term evens out the
@@ -213,7 +218,8 @@ mod tests {
         for (tenths, refuses) in [(2, false), (10, true)] {
             let (mut gate, mut now) = warm();
             let queued = |at| if at % 10 < tenths { 10 * TARGET } else { Duration::ZERO };
-            let [.., refused] = [(); 3].map(|()| round(&mut gate, &mut now, 100, TRIP, queued))[2];
+            let [.., refused] =
+                [(); 20].map(|()| round(&mut gate, &mut now, 100, TRIP, queued))[19];
             assert_eq!(refused > 0, refuses);
             assert!(!gate.is_strained(now + CALM));
         }
@@ -223,6 +229,7 @@ mod tests {
     fn under_strain_errands_wait_in_order_in_a_short_line() {
         let (mut gate, now) = warm();
         (0..100).for_each(|_| gate.on_shed(now));
+        let now = now + 2 * PATIENCE;
         let turns: Vec<_> = (0..11).map(|errand| gate.enter(now, errand)).collect();
         assert_eq!(turns, [&[Turn::Pass][..], &[Turn::Wait; 9], &[Turn::Refuse]].concat());
         // The second in line has lost patience.

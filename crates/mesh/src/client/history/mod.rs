@@ -257,7 +257,9 @@ impl History {
             findings.iter().any(|(_, finding)| matches!(finding.found, Found::Page { .. }));
         let waited = at.now.instant - (paging.deadline - DEADLINE);
         let others_may_do = |reason: Refusal| {
-            blames_keeper(reason) || reason == Refusal::Overloaded || waited >= BRIEF_PATIENCE
+            blames_keeper(reason)
+                || reason == Refusal::Overloaded && !at.strained
+                || waited >= BRIEF_PATIENCE
         };
         let step = match (paging.waiting.take().map(|it| *it), result) {
             (Some(Waiting::Located(round, late)), _) => paging.take_located(round, late, &findings),
