@@ -63,7 +63,9 @@ impl Key {
 /// A sealed message. Cheap to clone.
 #[derive(Clone, PartialEq, Eq)]
 pub struct Record {
-    id: MessageId,
+    key: Key,
+    /// Like the key, it is asked for long after the bytes have left this core's cache.
+    topic: TopicId,
     bytes: Bytes,
 }
 
@@ -80,7 +82,8 @@ impl Record {
         {
             return Err(RecordError::Malformed);
         }
-        Ok(Self { id, bytes })
+        let sent_at = Stamp(u64::from_be_bytes(field(&bytes, SENT_AT)));
+        Ok(Self { key: Key { sent_at, id }, topic: TopicId(field(&bytes, TOPIC_AT)), bytes })
     }
 
     /// A record that nobody can open, or tell from a real one. `noise` is 17 to 65,536 random bytes.
@@ -90,7 +93,7 @@ impl Record {
     }
 
     pub fn id(&self) -> MessageId {
-        self.id
+        self.key.id
     }
 
     pub fn bytes(&self) -> &Bytes {
@@ -98,11 +101,11 @@ impl Record {
     }
 
     pub fn topic(&self) -> TopicId {
-        TopicId(field(&self.bytes, TOPIC_AT))
+        self.topic
     }
 
     pub fn sent_at(&self) -> Stamp {
-        Stamp(u64::from_be_bytes(field(&self.bytes, SENT_AT)))
+        self.key.sent_at
     }
 
     pub fn origin(&self) -> NodeId {
@@ -110,13 +113,13 @@ impl Record {
     }
 
     pub fn key(&self) -> Key {
-        Key { sent_at: self.sent_at(), id: self.id }
+        self.key
     }
 }
 
 impl std::fmt::Debug for Record {
     fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
-        write!(f, "Record({:?} in {:?}, {} B)", self.id, self.topic(), self.bytes.len())
+        write!(f, "Record({:?} in {:?}, {} B)", self.id(), self.topic, self.bytes.len())
     }
 }
 

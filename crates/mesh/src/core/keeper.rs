@@ -60,9 +60,9 @@ impl Core {
             Action::SaveCount(value) => self.save(Shelf::Retention, &[], Some(value)),
             Action::Send(peer, note) => self.send_to(&peer, Frame::Keeper(Box::new(note))),
             Action::Served(served) => self.on_served(served),
-            Action::Stored { topic, record, arrived } => {
+            Action::Stored { record, arrived } => {
                 self.counters.copies_stored += 1;
-                self.streams.handle_stored(self.now.instant, topic, &record, arrived);
+                self.streams.handle_stored(self.now.instant, &record, arrived);
             }
             Action::Answered { ticket, result } => self.streams_on_answer(ticket, result),
             Action::Verdict { home, blame } => {

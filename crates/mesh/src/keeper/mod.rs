@@ -51,7 +51,6 @@ pub enum Action {
     Served(Served),
     /// A message is on disk. No mark has passed it yet.
     Stored {
-        topic: TopicId,
         record: Record,
         arrived: Stamp,
     },

@@ -151,12 +151,13 @@ impl Keeper {
 
     /// A bundle is proven only if every one of its records is on disk under the same view.
     pub(super) fn on_finished(&mut self, now: Now, finished: Finished) {
-        let Finished { record, topic, arrived, result, cause } = finished;
+        let Finished { record, arrived, result, cause } = finished;
+        let topic = record.topic();
         if result.is_ok() {
             if let Cause::Publish { .. } = cause {
                 self.replica.stored(now, store::Entry { topic, key: record.key() });
             }
-            self.actions.push_back(Action::Stored { topic, record, arrived });
+            self.actions.push_back(Action::Stored { record, arrived });
         }
         match (cause, result) {
             (Cause::Copy, Ok(())) => self.copied += 1,

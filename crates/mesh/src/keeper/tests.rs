@@ -116,7 +116,8 @@ impl Rig {
                         |it: Box<crate::wire::frame::Reading>| codec::decode(&it.body).unwrap();
                     self.served.push(outcome.result.map(|it| it.reading.map(finding)));
                 }
-                Action::Stored { topic, arrived, .. } => {
+                Action::Stored { record, arrived } => {
+                    let topic = record.topic();
                     self.stored.push((arrived, keeper.mark(now.instant, topic, Stamp(0))))
                 }
                 Action::Replica(action) => match *action {

@@ -6,7 +6,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use base::{Instant, Now, Record, Refusal, Stamp, TopicId};
+use base::{Instant, Now, Record, Refusal, Stamp};
 use ledger::Standing;
 use store::{Append, StoreError};
 
@@ -50,8 +50,6 @@ enum Task {
 
 struct Write {
     record: Record,
-    /// The record's, whose bytes will have left the cache.
-    topic: TopicId,
     arrived: Stamp,
     /// For a publish: whether it ends its bundle.
     last: Option<bool>,
@@ -63,7 +61,6 @@ struct Write {
 /// An append that has ended.
 pub struct Finished {
     pub record: Record,
-    pub topic: TopicId,
     pub arrived: Stamp,
     pub result: Result<(), StoreError>,
     pub cause: Cause,
@@ -194,7 +191,7 @@ impl Writes {
         let (left, result) = self.ended.front_mut()?;
         let result = result.clone();
         *left -= 1;
-        let Write { record, topic, arrived, last, .. } = self.writes.pop_front()?;
+        let Write { record, arrived, last, .. } = self.writes.pop_front()?;
         self.unsynced_bytes -= record.bytes().len();
         if let Ok(logged) = result {
             // A repeat writes nothing, and a restart must not fall behind what we have claimed.
@@ -207,7 +204,7 @@ impl Writes {
         if self.ended.pop_front_if(|it| it.0 == 0).is_some() {
             self.release(now, retention);
         }
-        Some(Finished { record, topic, arrived, result: result.map(drop), cause })
+        Some(Finished { record, arrived, result: result.map(drop), cause })
     }
 
     /// Begins as much of the backlog as the disk has room for.
@@ -245,7 +242,7 @@ impl Writes {
     fn begin(&mut self, since: Instant, append: Append, last: Option<bool>) {
         let (record, arrived, ahead) = (append.record.clone(), append.arrived, self.unsynced_bytes);
         self.unsynced_bytes += record.bytes().len();
-        self.writes.push_back(Write { topic: record.topic(), record, arrived, last, since, ahead });
+        self.writes.push_back(Write { record, arrived, last, since, ahead });
         self.appends.push_back(append);
     }
 }

@@ -117,7 +117,8 @@ impl Streams {
     }
 
     /// This keeper has synced a record.
-    pub fn handle_stored(&mut self, now: Instant, topic: TopicId, record: &Record, arrived: Stamp) {
+    pub fn handle_stored(&mut self, now: Instant, record: &Record, arrived: Stamp) {
+        let topic = record.topic();
         self.feeds.on_stored(now, topic, (record, arrived), || self.channels.is_crowded(topic));
     }
 

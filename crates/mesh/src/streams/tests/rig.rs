@@ -104,7 +104,7 @@ impl Rig {
                 copy: false,
             };
             node.log.append(&[append]).unwrap();
-            streams.handle_stored(now.instant, record.topic(), &record, now.wall);
+            streams.handle_stored(now.instant, &record, now.wall);
         }
         self.settle();
         (record.key(), now.wall)
