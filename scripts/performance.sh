@@ -1,57 +1,42 @@
 #!/usr/bin/env bash
-# Takes the figures in docs/performance.md. Needs Linux, 32 idle cores and about 40 minutes.
+# Takes the figures in docs/performance.md. Needs Linux, 32 idle cores and about 15 minutes.
 #
-#   scripts/performance.sh [throughput|relayed|longer|interfaces]...    # by default, all four
+#   scripts/performance.sh [main|throughput|stalls|busy-node|failures|cheats]...    # by default, all
 #
-# Reports are kept in $REPORTS. $PEER is a command that measures another broker before each round of throughput.
+# $RUNS names the rounds of the first three parts, by default "1 2 3". Reports are kept in $REPORTS.
+# $LEDGERPOST is a program to time in place of this checkout's, and $RATES replaces the offered rates.
+# $PEER is a command that measures another broker after each round of throughput.
 set -uo pipefail
 cd "$(dirname "$0")/.." || exit
 out=${REPORTS:-target/performance}
-mkdir -p "$out" && cargo build --release -p ledgerpost || exit
+mkdir -p "$out" || exit
+[ -n "${LEDGERPOST:-}" ] || cargo build --quiet --release -p ledgerpost || exit
 status=0
 
 bench() {
-  local name=$1 workload=$2
+  local report=$out/$1.json workload=workloads/$2.toml
   shift 2
-  echo "$name" >&2
-  target/release/ledgerpost bench "workloads/$workload.toml" --json "$@" >"$out/$name.json" || status=1
+  "${LEDGERPOST:-target/release/ledgerpost}" bench "$workload" --json "$@" >"$report" || status=1
+  python3 scripts/summarise.py "$report" || status=1
 }
 
 throughput() {
-  for run in 1 2 3; do
-    [ -z "${PEER:-}" ] || bash -c "$PEER" >"$out/peer-$run.txt" || status=1
-    for rate in 5000 200000 400000 500000 600000 700000; do
-      bench "throughput-$rate-$run" throughput --rate "$rate"
-    done
+  for rate in ${RATES:-5000 200000 400000 500000}; do
+    bench "throughput-$rate-$1" throughput --rate "$rate" --duration-s 6
   done
+  [ -z "${PEER:-}" ] || bash -c "$PEER" | tee "$out/peer-$1.txt" || status=1
 }
 
-relayed() {
-  for workload in main failures cheats stalls busy-node; do
-    bench "$workload" "$workload"
-  done
-  bench main-honest main --no-adversaries
-}
-
-longer() {
-  for seconds in 5 50; do
-    bench "history-$seconds" history --duration-s "$seconds"
-    bench "length-$seconds" throughput --rate 200000 --duration-s "$seconds"
-  done
-  bench length-25 throughput --rate 200000 --duration-s 25
-  bench topics many-topics --rate 200000 --duration-s 5
-}
-
-interfaces() {
-  cargo bench -p ledgerpost --bench interfaces | tee "$out/interfaces.txt" || status=1
-}
-
-[ $# -gt 0 ] || set -- throughput relayed longer interfaces
+[ $# -gt 0 ] || set -- main throughput stalls busy-node failures cheats
 for part in "$@"; do
   case $part in
-    throughput | relayed | longer | interfaces) "$part" ;;
+    main) for run in ${RUNS:-1 2 3}; do bench "main-$run" main --duration-s 30; done ;;
+    throughput) for run in ${RUNS:-1 2 3}; do throughput "$run"; done ;;
+    stalls) for run in ${RUNS:-1 2 3}; do bench "stalls-far-$run" stalls-far; done ;;
+    busy-node) bench busy-node busy-node --duration-s 45 ;;
+    failures) bench failures failures ;;
+    cheats) bench cheats cheats --duration-s 60 ;;
     *) echo "no part is named $part" >&2 && exit 2 ;;
   esac
 done
-echo "to draw the plot: python3 scripts/plot_latency.py $out" >&2
 exit "$status"
