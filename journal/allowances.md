@@ -59,7 +59,7 @@ topic. But no gift tried both spared every giver and held the taker to 20. It bo
   that had. An origin now asks a keeper that refused it before the others: 4.2% and 26%. We then cut the disk's pool from a quarter to a sixth. A home also pulls what
   spares took in its place, so a small store among large ones is not protected at all: 90% full in one test, where the guard against crowding alone kept it under 85%.
 - **Whose credential.** Any operator can sign a credential for any node. A table of origins for the whole keeper would let a taker enrol a victim, so each link has its own.
-- **Collusion.** With half a gift for guests and half for work passed on, colluders got 3.05 times the traffic, since their own relays reach every keeper. Both are now a quarter.
+- **Collusion.** With half a gift for guests and half for work passed on, colluders got 3.05 times the traffic, since their own relays reach every keeper. Both are now a quarter, except for streams on a shortcut.
 - **Hot streams.** With each stream fixed to one relay, 174 light members were throttled even when topics moved. The run now shares a stream among a node's relays, as moving on after a refusal would.
 
 ## On real processes
@@ -76,5 +76,6 @@ Loopback, beside other heavy work, with the defaults except as stated. The first
 | a month and a retention of 40 s, on 50 MB stores | in four months a taker stores 1.9, 1.8, 1.8 and 1.7 MB; disks level off; a light member is never refused |
 | 100 MB for a month of 50 s, and a flood | the busiest node sends 80 and 73 MB, and 19 MB in the first fifth |
 | 10 sybils, and 10,000, at 1,000 requests/s | 296 requests served; 328 and 350 in two runs. In those two the machine was so loaded that only 90% and 99.5% of honest publishes were acknowledged |
+| `workloads/takers.toml`: a taker and a minimal server | 0.09% of the work in the last third. With 5 GB a month in place of 2, their gifts lasted into that third, and they had 19% |
 
 **Left open.** A relay can replay a request, and the keeper charges its origin again. A window of nonces would stop that, but an origin could then shift its own use to its relay.

@@ -19,7 +19,7 @@ machines about 400 µs. Every link with any work signed within a minute. On 100 
 4.7% of the work late in a run.
 
 - Work that a relay passes on for another member is proof enough, so a keeper need not probe the relays that feed it.
-- In a large network the first probe comes at the second request, and is one read by one keeper. Freeloaders got 0.002% at 2,000 nodes, simulated, in the version of the next line.
+- In a large network the first probe comes at the second request, and is one read by one keeper. Simulated at 4,000 nodes, freeloaders now get 1.4%. Each link still gives them about three requests, so with 225 links a run of one minute may pass 5%; that was not run.
 - **Wrong at first:** we held a peer as soon as that read was left undone. In a partition the keeper was often the one at fault, and honest users were refused. A light probe that fails is now followed by one that is tried a second way.
 - A large network has no probation. It deferred 10,511 honest requests in one run, to stop a tourist whom its allowance stops anyway.
 
@@ -28,7 +28,7 @@ machines about 400 µs. Every link with any work signed within a minute. On 100 
 A cheat that stopped signing heard `over_quota` after 20,000 messages, since a hold was passed to users as overload until blame was certain.
 Counting refusals at the server cannot mend that: a busy honest link has over 500 in flight, and a node with 155 links would need 500 on each. The hold already says what is
 owed. So the held node now tells its users `over_quota` at once, unless it knows why it cannot sign or serve. Under overload the check of debt now comes before shedding, and a node that most neighbours refuse takes a timeout for the same:
-174 of 174 refusals on real processes, against 58 of 70 without that last part.
+174 of 174 refusals on real processes, against 58 of 70 in an earlier run without that last part.
 
 A peer that had never signed was blamed after a minute of reminders, which live messages also counted for. That throttled honest nodes on one very slow disk 1,694 times. We removed it, and the outside check then found that a non-signer
 which kept hanging up was held for ever and never cut off. It is now blamed for coming back on five links to be refused 100 times.

@@ -48,9 +48,9 @@ pub enum Outcome {
 impl From<Refusal> for Outcome {
     fn from(refusal: Refusal) -> Self {
         match refusal {
-            Refusal::Throttled => Self::Throttled,
-            Refusal::OverQuota => Self::OverQuota,
-            Refusal::Overloaded => Self::Overloaded,
+            Refusal::Throttled | Refusal::NearAllowance => Self::Throttled,
+            Refusal::OverQuota | Refusal::OverAllowance => Self::OverQuota,
+            _ if refusal.is_for_load() => Self::Overloaded,
             _ => Self::Unavailable,
         }
     }
