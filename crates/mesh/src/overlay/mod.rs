@@ -115,6 +115,8 @@ pub struct Overlay {
     unsaved: bool,
     /// Until when a stranger keeps to a few links.
     trial_ends: Option<Instant>,
+    /// Since when the directory has shown this store as departed.
+    departed_at: Option<Instant>,
     next_record: Instant,
     next_sweep: Instant,
     /// Numbers our `Place` frames.
@@ -149,6 +151,7 @@ impl Overlay {
             round: None,
             complete: false,
             unsaved: false,
+            departed_at: None,
             next_record: now,
             next_sweep: now,
             revision: 0,
@@ -216,6 +219,8 @@ impl Overlay {
                 self.review(cx, id, moved);
             }
         }
+        let departed = directory.store(&self.id).is_some_and(|store| !store.live);
+        self.departed_at = self.departed_at.or(Some(now)).filter(|_| departed);
         self.unsaved |= keepers != *self.plan.keepers();
         if directory.len() >= COPIES {
             self.joining.postpone(now);
@@ -282,7 +287,8 @@ impl Overlay {
             for id in self.shortcuts.sweep(now, cx.links) {
                 self.close(cx, id, "the shortcut is unused");
             }
-            for id in silence::due(cx, self.is_member(cx)) {
+            let leaving = self.departed_at.is_some_and(|at| now - at < silence::FAREWELL);
+            for id in silence::due(cx, self.is_member(cx) && !leaving) {
                 self.send(id, Note::Ping);
             }
             self.dialer.forget_old(now);

@@ -11,13 +11,16 @@ pub const SWEEP_EVERY: Duration = Duration::from_secs(2);
 const LONG_SILENCE: Duration = Duration::from_secs(6 * 3600);
 /// Nobody keeps a stranger's address, so it finds out by itself that a partner has restarted.
 const STRANGERS_SILENCE: Duration = Duration::from_secs(4);
+/// A store that has departed does the same for this long. A partner that lost its disk just before
+/// had not deposited its address, since a keeper's is in the directory.
+pub const FAREWELL: Duration = Duration::from_secs(60);
 /// A link that dies has been silent this long.
 const DYING: Duration = Duration::from_secs(2);
 
-/// The links to ping in this sweep.
-pub fn due(cx: &Context, member: bool) -> Vec<LinkId> {
+/// The links to ping in this sweep, by a node that its partners have `remembered` or may not have.
+pub fn due(cx: &Context, remembered: bool) -> Vec<LinkId> {
     let silence = |link: &Link| cx.now.instant - link.last_heard;
-    if member {
+    if remembered {
         let oldest = cx.links.iter().find(|(_, it)| silence(it) > LONG_SILENCE);
         return oldest.map(|(id, _)| id).into_iter().collect();
     }
