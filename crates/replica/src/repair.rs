@@ -25,8 +25,10 @@ const RETRY: Duration = Duration::from_secs(3);
 /// would copy everything.
 const STEADY: Duration = Duration::from_secs(1);
 
-#[derive(Debug, Default)]
+#[derive(Debug)]
 pub(crate) struct Repair {
+    /// When the span became ready.
+    pub since: Instant,
     /// `None` unless we are an acting home.
     home: Option<Home>,
     taken: Taken,
@@ -52,6 +54,10 @@ struct Home {
 type Footing = (NodeId, Option<u64>, bool);
 
 impl Repair {
+    pub fn new(since: Instant) -> Self {
+        Self { since, home: None, taken: Taken::default() }
+    }
+
     pub fn merge(&mut self) -> Option<&mut Merge> {
         self.home.as_mut()?.pass.as_mut().map(|(merge, _)| merge)
     }

@@ -52,7 +52,7 @@ pub(crate) fn follow(
         let memory = Memory::inherit(group, epoch, &memories, previous, &cx.me, disk);
         let continues = |old: &Share| old.is_ready() && old.memory.epoch.continues_as(&epoch);
         let state = if old.iter().any(continues) {
-            State::Ready(Repair::default())
+            State::Ready(Repair::new(cx.now.instant))
         } else if group.keepers.contains(&cx.me) {
             State::CatchingUp(CatchUp::new(cx.now.instant))
         } else if memory.members().any(|id| *id == cx.me) {
@@ -199,7 +199,7 @@ impl Share {
             } else {
                 return false;
             }
-            self.state = State::Ready(Repair::default());
+            self.state = State::Ready(Repair::new(cx.now.instant));
         }
         let State::Ready(repair) = &mut self.state else { return false };
         let silent = absent::silent_to_all(cx, &self.memory);

@@ -133,7 +133,8 @@ impl Keeper {
             foreign: self.replica.foreign_marks(),
             mark: self.mark(now.instant, read.topic, answer::reached(self.id, read)),
             clock,
-            ready_for: now.instant - self.changed,
+            ready_for: now.instant
+                - self.replica.ready_since(read.topic.prefix()).unwrap_or(self.changed),
             reach: self.retention.reach(now, clock),
         };
         let link = duty.owner.link();

@@ -267,7 +267,8 @@ impl Overlay {
         let pressing = cx.ledger.doubt(&peer) > 0;
         // A link that ends before the peer's word may have been a neighbour's.
         let hopeful = link.is_neighbour() && link.welcomed != Some(false);
-        if pressing || hopeful {
+        let forgotten = self.is_leaving(now) && silence::has_died(now, link);
+        if pressing || hopeful || forgotten {
             self.absent.miss(now, contact, pressing);
         } else if cx.ledger.last_checkpoint(&peer).is_some() {
             self.absent.part(contact);

@@ -287,8 +287,7 @@ impl Overlay {
             for id in self.shortcuts.sweep(now, cx.links) {
                 self.close(cx, id, "the shortcut is unused");
             }
-            let leaving = self.departed_at.is_some_and(|at| now - at < silence::FAREWELL);
-            for id in silence::due(cx, self.is_member(cx) && !leaving) {
+            for id in silence::due(cx, self.is_member(cx) && !self.is_leaving(now)) {
                 self.send(id, Note::Ping);
             }
             self.dialer.forget_old(now);
@@ -309,6 +308,10 @@ impl Overlay {
             self.unsaved |= link.is_shortcut() && cx.links.set_saved(id);
         }
         self.record_partners(cx);
+    }
+
+    fn is_leaving(&self, now: Instant) -> bool {
+        self.departed_at.is_some_and(|at| now - at < silence::FAREWELL)
     }
 
     fn record_partners(&mut self, cx: &mut Context) {

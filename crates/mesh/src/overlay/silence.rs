@@ -29,6 +29,11 @@ pub fn due(cx: &Context, remembered: bool) -> Vec<LinkId> {
     links.map(|(id, _)| id).collect()
 }
 
+/// Whether a link that is pinged when silent has ended for lack of an answer.
+pub fn has_died(now: base::Instant, link: &Link) -> bool {
+    now - link.last_heard > STRANGERS_SILENCE
+}
+
 /// The links to ping after a neighbour was lost, to tell whether it is we who are cut off.
 pub fn after_loss(cx: &Context, rng: &mut fastrand::Rng) -> Vec<LinkId> {
     let count = match cx.links.unanswered_losses() {

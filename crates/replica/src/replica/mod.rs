@@ -110,6 +110,12 @@ impl Replica {
         }
     }
 
+    /// Since when `position` has been ready without a break.
+    pub fn ready_since(&self, position: u64) -> Option<Instant> {
+        let State::Ready(repair) = &self.share_at(position)?.state else { return None };
+        Some(repair.since)
+    }
+
     /// Whether a publish at `position` may be stamped `arrival`. It may not once we have heard too
     /// few fellows for minutes, nor after a step in the clock until they have followed.
     pub fn may_stamp(&self, now: Instant, position: u64, arrival: Stamp) -> bool {
