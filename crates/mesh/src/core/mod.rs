@@ -57,6 +57,7 @@ pub struct Core {
     save_fault: Option<store::DiskFault>,
     next_tick: Instant,
     next_clock_reading: Instant,
+    clock_witnesses: clock::Witnesses,
 
     links: Links,
     overlay: Overlay,
@@ -166,6 +167,7 @@ impl Core {
             auditor,
             client,
             next_clock_reading: now.instant,
+            clock_witnesses: clock::Witnesses::new(now),
             keys: KeyCache::default(),
             streams: Streams::default(),
 

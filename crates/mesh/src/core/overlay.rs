@@ -20,6 +20,9 @@ impl Core {
                 if let Some(credential) = credential {
                     self.transfer.handle_member_up(peer, *credential);
                 }
+                if let Some((_, link)) = self.links.to(&peer) {
+                    self.clock_witnesses.on_greeted(self.now, link);
+                }
                 self.keeper_link_up(peer);
             }
             Action::Closed(id, link) => {
