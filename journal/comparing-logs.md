@@ -37,3 +37,7 @@ All measured in the crate's tests: simulated time, 40 ms round trips, 2% loss.
 
 A spare that stands in skips what three others hold, while a home does not. If homes skipped too they would never
 agree; if spares did not, three full homes would fill both spares with fourth and fifth copies.
+
+## The steps
+
+Homes compare a count and a sum of ids for each 72 minutes, then for each 4 s and 4 ms where those differ.

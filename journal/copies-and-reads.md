@@ -53,3 +53,7 @@ its acknowledgement. So the quorum still lists the page, and the cache only save
 adds little here, as this workload's readers are chosen apart from its subscribers; it stays because it is one line, and in chat they are the same people. And that fewer
 bytes would save CPU: it was 300 s before and 295 s after. A profile of 96 such nodes is flat, with a third in the kernel, a fifth in QUIC and the shell, and about 5% each in the core and in
 curve arithmetic. Task switches are the largest single item, so keepers' signatures were left alone.
+
+## What the cache holds
+
+The newest 64 messages of each topic whose latest page the node has read in the last two minutes, and those that its subscribers get.

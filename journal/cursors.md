@@ -94,3 +94,15 @@ A run in between also gave streams 2.2%, so that may be a real loss. Its cause w
 
 **What is left.** Repeats remain when the keepers that held a message are down or have lost their disks, and when a publish is retried over 5 s later. Clients
 drop them by id; within one stream the node does (`one-stream-once.md`). A page is short where a lap ends.
+
+## Each case
+
+A message that is late at one keeper may have been read at another, so a further round asks the marked keepers that did not list it.
+
+| case | what happens |
+|---|---|
+| a marked keeper is slow | The read waits 1 s for it, or 2 s within a lap, and then turns to another. |
+| a keeper has no mark | It is read from 13 s before the oldest mark, up to 2,048 keys a round, and the marked keepers say what the reader has had. |
+| the marked keepers that held a message are down | Up to those 13 s come again: **readers may get repeats when keepers fail, and drop them by id.** |
+| a lap loses a keeper, or one restarts | The lap stops at the boundary, and the next reads unmarked keepers from before the older marks. If it loses all, it starts again. |
+| a copy is repaired over 16 s after its message arrived | It is dated back to 10.6 s after that arrival, so repair does not make old messages late. Such copies are read from the oldest mark. |

@@ -58,3 +58,11 @@ One refusal for both kinds of hold would not do. A node whose disk had recovered
 
 **Result.** At 200 publishes a second, users of a cheat that stops signing, goes silent or pleads overload hear `over_quota` 106, 120 and 131 s after it begins. Before, the first never did,
 and a silent one not in 240 s. That is more than the minute because the hold, and the throttle after it, take their time too.
+
+## The finer rules
+
+- Reminders to sign are a second or more apart. Work adds no growth while a signature is overdue.
+- A new member is held only if it links over 30 s after this node started. It is asked to sign and to serve as it links.
+- Live messages are not held for a late signature or a first failed probe.
+- An honest node that is told to sign stops asking while that account waits for its disk. One that is told to serve stops while it has
+  failed the neighbour's last request, but for one request every 30 s.

@@ -67,3 +67,13 @@ just stepped overstated its records' ages, so a reply now says which reading the
 A fellow's word could move the clock at most a day past the listener's own wall clock. A network founded with one clock two days ahead therefore ran at the cap, and each
 restart jumped beyond it, where nobody could follow. Every publish was refused for good. Any cap that differs between stores splits them so. It is now one date, the year 2500, which no
 wall clock can show, and two fellows can lead a store past it. A budget of steps would have bounded a liar better, but must allow decades at once all the same. Nothing but cursors uses this clock.
+
+## The rules
+
+Each keeper saves its horizon every minute.
+
+| rule | effect |
+|---|---|
+| A keeper stamps a publish only if three keepers' horizons lie 17 s beyond it. | One that hears too few fellows for minutes refuses writes. |
+| Three keepers' clocks must be known to have come within 3 s of it. | After a step, writes wait for a round trip. |
+| The origin acknowledges only proofs whose [dates](../docs/protocol.md#requests) agree. | A publish that a step falls across is stored again, by the new clock. |
