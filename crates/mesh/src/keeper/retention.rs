@@ -122,9 +122,10 @@ impl Retention {
     }
 
     /// The same for a copy. Its source must not make us keep it for longer than a new message.
-    pub fn stamp_copy(&self, now: Now, sent_at: Stamp, stored_at: Stamp) -> Stamp {
+    /// But all that we know of the time may be far behind, and the arrival `clock` never goes back.
+    pub fn stamp_copy(&self, now: Now, clock: Stamp, sent_at: Stamp, stored_at: Stamp) -> Stamp {
         let latest = self.latest(now);
-        stored_at.min(latest).max(sent_at.min(latest + MAX_AHEAD))
+        stored_at.min(latest).max(sent_at.min(latest.max(clock) + MAX_AHEAD))
     }
 
     /// What may have expired, when the arrival clock shows `clock`.

@@ -217,7 +217,8 @@ impl Writes {
                 Task::Copy { record, age, seen, stored_at } => {
                     let age = age.saturating_add(now.instant - seen);
                     let arrived = self.clock.for_copy(now.instant, age);
-                    let stored_at = retention.stamp_copy(now, record.sent_at(), stored_at);
+                    let clock = self.clock.read(now.instant);
+                    let stored_at = retention.stamp_copy(now, clock, record.sent_at(), stored_at);
                     self.begin(
                         now.instant,
                         Append { record, arrived, stored_at, copy: true },

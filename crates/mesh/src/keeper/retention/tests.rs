@@ -221,3 +221,13 @@ fn one_liar_neither_ends_messages_early_nor_has_them_kept_for_ever() {
         assert!((now.wall..=now.wall + SHORT).contains(&own.stamp(now, now.wall)));
     }
 }
+
+#[test]
+fn an_emptied_store_whose_clock_is_years_behind_dates_no_copy_by_it() {
+    let (sent_at, year) = (Stamp(1 << 51), Duration::from_secs(365 * 86_400));
+    let now = Now { instant: Instant(0), wall: sent_at - year };
+    let retention = Retention::new(now, RETENTION, Stamp(0), None);
+    assert_eq!(retention.stamp_copy(now, sent_at, sent_at, sent_at), sent_at);
+    let forged = sent_at + year;
+    assert_eq!(retention.stamp_copy(now, sent_at, forged, forged), sent_at + MAX_AHEAD);
+}
