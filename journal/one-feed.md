@@ -29,6 +29,9 @@ The first build had the root, a second home and one spare, which is a read quoru
 second home's report, seconds late. That was expected to need two failures at once. The fuzzer showed it in 1% of seeds, since origins pass over a keeper that they doubt. Both spares are now
 witnesses (992933a). It costs one more frame each way when a feed opens, and nothing after, since only two are polled.
 
+That left a fault which no test showed: a root that lost its second home still had a quorum, and so took no other. It then had no witness that holds
+what it holds. A new home cannot list the last 13 s of a busy topic, so its mark is adopted only once the spares have covered its start. Without that, each subscriber read those 13 s.
+
 A report starts no earlier than its keeper's last catching up, as the keeper may have lost what came before. With four reports, any three will do after a restart.
 
 ## Measured
@@ -70,3 +73,6 @@ somebody waits for it. The slowest delivery after a store's restart was 7 to 8.5
 
 **Beats.** A beat on each link every 5 s would cost what all keep-alives did. A node now sends about 0.6 a second however many links feed it, and its checks 0.23 packets more. The price is a quiet topic's delay
 after its source dies: 3.6 s with one subscription and 25.6 s with 28 in one test, and up to a minute. Busy links are tried within a second, and they carry most deliveries.
+
+**Real processes.** 100,000 subscriptions on one node took 23 s and 308 MB, and its five stores about 70 MB each. After one was killed and restarted, 300 messages came within 1.2 s,
+and 30 new subscriptions were taken. In a first run, with four times as much work as cores, 443 of the 100,000 were refused as unavailable.

@@ -243,6 +243,15 @@ impl Marks {
         self.each.len()
     }
 
+    /// Those of them whose keepers `other` names too.
+    pub(crate) fn among(&self, other: &Self) -> Self {
+        self.each
+            .iter()
+            .filter(|it| other.find(it.name).is_some())
+            .map(|it| (it.name, it.at))
+            .collect()
+    }
+
     pub(crate) fn same_keepers(&self, other: &Self) -> bool {
         self.each.len() == other.each.len()
             && self.each.iter().all(|mark| other.find(mark.name).is_some())

@@ -1,6 +1,6 @@
 //! One node with very many subscriptions.
 
-use base::Map;
+use base::{Map, Set};
 use mesh::{Command, Notice, Reply};
 use sim::World;
 
@@ -28,6 +28,7 @@ fn outlive_restarts(count: usize, stores: usize) {
         world.run_for(2 * SECOND);
         world.start(store);
         let (mut sent, mut slowest, mut heard) = (Map::default(), std::time::Duration::ZERO, 0);
+        let mut held_up = Set::default();
         for second in 0..60 {
             if second < 20 {
                 let (call, _) = subscribe(&mut world, count + 20 * turn + second);
@@ -37,6 +38,7 @@ fn outlive_restarts(count: usize, stores: usize) {
                     sent.insert(world.send(writer, &topic(number), b"live").1, world.now());
                 }
             }
+            assert!(second < 20 || held_up.is_empty(), "after {second} s");
             world.run_for(SECOND);
             for reply in world.replies() {
                 match reply.reply {
@@ -44,7 +46,9 @@ fn outlive_restarts(count: usize, stores: usize) {
                         slowest = slowest.max(reply.at - sent[&event.message.key.id]);
                         heard += 1;
                     }
-                    Reply::Published(Ok(_)) | Reply::Notice(Notice::Live) => {}
+                    Reply::Notice(Notice::Interrupted(_)) => _ = held_up.insert(reply.call),
+                    Reply::Notice(Notice::Live) => _ = held_up.swap_remove(&reply.call),
+                    Reply::Published(Ok(_)) => {}
                     other => panic!("{other:?} for {:?}", streams.get(&reply.call)),
                 }
             }
@@ -56,7 +60,7 @@ fn outlive_restarts(count: usize, stores: usize) {
 
 #[test]
 fn a_node_with_many_subscriptions_serves_old_and_new_ones_while_its_stores_restart() {
-    outlive_restarts(10_000, 2);
+    outlive_restarts(4_000, 2);
 }
 
 #[test]

@@ -149,6 +149,30 @@ fn a_quiet_topic_whose_source_dies_is_late_by_one_round_of_beats() {
     }
 }
 
+/// The home that takes its place cannot list the last 13 s in one report.
+#[test]
+fn a_busy_topic_that_loses_a_witness_is_not_read_from_history() {
+    let (mut world, scans) = counting_scans(lossy(1, 5, 2));
+    let (reader, writer, id) = (world.relays()[0], world.relays()[1], topic(0).id());
+    let homes = world.setup(reader).directory.group(id.prefix()).keepers.clone();
+    let witness = world.node(homes[(usize::from(id.0[15]) + 1) % 3]).unwrap();
+    // The last of so many is not checked meanwhile.
+    let streams = (0..20).rev().map(|n| world.subscribe(reader, &topic(n), None).unwrap());
+    let stream = streams.collect::<Vec<_>>()[19];
+    for step in 0..3000 {
+        if step == 600 {
+            world.kill(witness);
+        }
+        (0..4).for_each(|_| _ = world.send(writer, &topic(0), b"busy"));
+        world.run_for(SECOND / 50);
+    }
+    world.run_for(2 * SECOND);
+    let events = world.events(stream);
+    assert_eq!((events.len(), scans.of(id)), (12_000, 0));
+    let after = Start::After(events.last().unwrap().cursor.clone());
+    assert_eq!(ids(&world.page(writer, &topic(0), after, 50).unwrap().messages), []);
+}
+
 #[test]
 fn a_slow_clock_does_not_end_a_stream() {
     let mut world = World::running(lossy(2, 5, 3));

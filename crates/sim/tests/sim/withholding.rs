@@ -145,7 +145,7 @@ impl Filter for FalseRoot {
 
 #[test]
 fn a_message_that_the_root_leaves_out_of_its_reports_comes_all_the_same() {
-    for (secretive, seconds) in [(false, 20), (true, 45)] {
+    for (secretive, seconds, lost) in [(false, 20, false), (true, 45, false), (false, 20, true)] {
         let (mut world, id) = (World::new(lossy(6, 5, 1)), topic(0).id());
         let group = world.setup(Node(0)).directory.group(id.prefix()).clone();
         let build = move |setup: Setup, now| {
@@ -160,6 +160,11 @@ fn a_message_that_the_root_leaves_out_of_its_reports_comes_all_the_same() {
         // The last of so many is checked too rarely for that to find it.
         let streams = (0..20).rev().map(|n| world.subscribe(user, &topic(n), None).unwrap());
         let stream = streams.collect::<Vec<_>>()[19];
+        if lost {
+            // Its first witness has died, and it has had to take another home.
+            world.kill(world.node(group.keepers[(usize::from(id.0[15]) + 1) % 3]).unwrap());
+            world.run_for(30 * SECOND);
+        }
         let (hidden, _) = world.publish(user, &topic(0), &[0; LONG]).unwrap();
         world.run_for(SECOND);
         assert!(world.events(stream).is_empty());

@@ -129,6 +129,11 @@ impl Chooser<'_> {
             needs_lazy &= !lazy;
             added.push((link, fellow.into(), !lazy));
         }
+        // The spares make a quorum with the root, but only a home can show what it leaves out.
+        if let Some(&(link, home)) = fellows.iter().find(|it| needs_lazy && is_home(&it.1)) {
+            added.push((link, home.into(), false));
+            needs_lazy = false;
+        }
         // What the root misses, a lazy witness would tell only late. It is on one of the spares.
         if !needs_lazy && is_home(&me) {
             fellows.retain(|(_, fellow)| !is_home(fellow));

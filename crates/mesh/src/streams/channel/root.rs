@@ -217,12 +217,14 @@ impl Channel {
 
     fn poll(&mut self, cx: &mut Cx) {
         let root = self.root.as_mut().expect("only a root polls");
+        let is_busy = root.unpolled >= POLL_MESSAGES;
         (root.polled, root.unpolled) = (cx.now, 0);
         // Two make a quorum with the root, and each further report would cost every subscriber.
+        // But a busy topic's subscribers must be ready to lose one, as a new home has much to list.
         let mut polled: Vec<_> =
             self.sources.iter().filter(|it| it.link != LOCAL && it.started).collect();
         polled.sort_by_key(|source| matches!(source.role, Upstream::Witness { eager: true, .. }));
-        for source in polled.into_iter().take(2) {
+        for source in polled.into_iter().take(if is_busy { usize::MAX } else { 2 }) {
             root.witnesses[&source.link].asked.get_or_insert(cx.now);
             let poll = Frame::Poll { topic: self.topic, stream: source.stream };
             cx.out.send_later(cx.now, source.link, poll);

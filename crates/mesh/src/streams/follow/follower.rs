@@ -125,6 +125,11 @@ impl Follower {
             Some((cause, urgent)) => self.sweep(queue, cause, urgent),
             None => self.tell(cx, None),
         }
+        if let Stage::Sweeping(sweep) = &mut self.stage
+            && sweep.cause == Cause::Move
+        {
+            sweep.listed.clone_from(&start.reports);
+        }
     }
 
     pub fn on_batch(&mut self, cx: &mut Cx, queue: &mut Queue, batch: &Opened) -> Outcome {
@@ -189,7 +194,7 @@ impl Follower {
             && let Some(cursor) = sweep.give_up()
         {
             tally.go_back(cursor);
-            return self.go_live(cx);
+            return self.go_live(cx, queue);
         }
         let (page, is_last) = match page {
             Ok((page, cut)) => {
@@ -215,7 +220,7 @@ impl Follower {
             sweep.turn = queue.join(self.call, true);
         }
         self.take_page(cx, page, cause == Cause::Absence);
-        if is_last { self.go_live(cx) } else { self.give(cx) }
+        if is_last { self.go_live(cx, queue) } else { self.give(cx) }
     }
 
     /// Gives a page of the backlog, less its repeats. Returns whether the backlog goes on.
@@ -250,12 +255,13 @@ impl Follower {
         self.tally.as_mut().expect("it has read").take_page(cx.now, read, (page.newer, lately));
     }
 
-    fn go_live(&mut self, cx: &mut Cx) -> Outcome {
+    fn go_live(&mut self, cx: &mut Cx, queue: &mut Queue) -> Outcome {
         let keep = self.marks_needed(cx);
         if let (Stage::Sweeping(sweep), Some(tally)) =
             (std::mem::replace(&mut self.stage, Stage::Live), &mut self.tally)
+            && sweep.finish(cx.now, tally, keep)
         {
-            sweep.finish(cx.now, tally, keep);
+            self.sweep(queue, Cause::Skip, true);
         }
         self.told_of_expiry = false;
         self.tell(cx, self.outage.map(|(reason, _)| reason));

@@ -1,13 +1,13 @@
 //! A *sweep*: reading a follower's gap from history, while its live messages wait.
 
-use base::{Instant, Key, Message, Now};
+use base::{COPIES, Instant, Key, Message, Now};
 
 use super::tally::{Opened, Tally};
 use crate::api::{MAX_PAGE, MAX_WIDE_PAGE};
 use crate::client::Cut;
 use crate::streams::host::Way;
 use crate::wire::cursor::{Cursor, Marks};
-use crate::wire::frame::Print;
+use crate::wire::frame::{Print, Report};
 
 /// The weight of the live messages that one sweep holds back. Beyond it, it starts again.
 const MAX_HELD: usize = 16 << 20;
@@ -47,6 +47,8 @@ pub struct Sweep {
     pub cause: Cause,
     pub turn: Turn,
     pub failures: u8,
+    /// What a new source started with. The keepers that were read may lack some of it.
+    pub listed: Vec<Report>,
     /// Where a check began.
     before: Option<Cursor>,
     large: bool,
@@ -68,6 +70,7 @@ impl Sweep {
             cause,
             turn,
             failures,
+            listed: Vec::new(),
             before,
             large,
             is_stale,
@@ -112,7 +115,12 @@ impl Sweep {
                 limit: if self.large { MAX_WIDE_PAGE } else { MAX_PAGE },
                 max_bytes: usize::MAX,
             },
-            _ => Way::From { keepers, large: self.large },
+            _ => {
+                // One without a mark is read from 13 s back, which is much of a busy topic.
+                let marked = keepers.among(&cursor.marks);
+                let suffice = self.cause != Cause::Skip && marked.len() >= COPIES;
+                Way::From { keepers: if suffice { marked } else { keepers }, large: self.large }
+            }
         }
     }
 
@@ -157,9 +165,11 @@ impl Sweep {
         }
     }
 
-    /// Gives what it held.
-    pub fn finish(self, now: Instant, tally: &mut Tally, keep: usize) {
+    /// Gives what it held. Returns whether something that was listed is still missing.
+    pub fn finish(self, now: Instant, tally: &mut Tally, keep: usize) -> bool {
+        let is_short = tally.lacks_any(&self.listed);
         self.held.iter().for_each(|batch| _ = tally.take(now, batch, true, keep));
         tally.given_mut().join();
+        is_short
     }
 }

@@ -10,11 +10,11 @@ use base::{Instant, Key, Map, Message, Refusal, Stamp, TopicId};
 use crate::api::Event;
 use crate::streams::given::{Given, Novelty};
 use crate::streams::recent::Recent;
-use crate::wire::cursor::{Cursor, Marks};
+use crate::wire::cursor::{Cursor, Marks, Name};
 use crate::wire::frame::{Print, Report, Start};
 
-/// The reports that a stream starts with are made within about this time.
-const MOMENT: Duration = Duration::from_secs(1);
+/// A busy topic's witnesses have reported within this time.
+const MOMENT: Duration = Duration::from_secs(6);
 
 /// A batch whose records have been opened.
 #[derive(Clone)]
@@ -37,6 +37,8 @@ pub struct Tally {
     /// Everything behind it has been given.
     cursor: Cursor,
     had: Recent,
+    /// A keeper without a mark, and how far back and on its reports have joined up.
+    joining: Option<(Name, Stamp, Stamp)>,
     given: Given,
     /// A message that may have been given and forgotten is given. Otherwise it ends the stream.
     may_repeat: bool,
@@ -47,7 +49,7 @@ pub struct Tally {
 impl Tally {
     pub fn resume(cursor: Cursor, may_repeat: bool) -> Self {
         let (had, given, events) = Default::default();
-        Self { cursor, had, given, may_repeat, events, is_too_late: false }
+        Self { cursor, had, joining: None, given, may_repeat, events, is_too_late: false }
     }
 
     /// For one who wants only what comes after `start`.
@@ -89,6 +91,14 @@ impl Tally {
         (has || self.given.is_above_floors(key)).then_some(has)
     }
 
+    /// Whether `reports` list a message that lies ahead of the cursor, and has not been had.
+    pub fn lacks_any(&self, reports: &[Report]) -> bool {
+        let unread = |report: &Report| {
+            report.after(self.cursor.marks.since(report.keeper)).any(|it| !self.had.has(it.1))
+        };
+        reports.iter().any(unread)
+    }
+
     pub fn is_unsure(&self, message: &Message) -> bool {
         self.given.judge(message) == Novelty::Unsure
     }
@@ -127,11 +137,29 @@ impl Tally {
         keep: usize,
     ) -> Result<(), Gap> {
         for report in &batch.reports {
-            self.follow(now, report, &batch.messages, regardless)?;
+            let is_news = report.arrivals.iter().any(|it| batch.messages.contains_key(&it.1));
+            let is_new_witness = !is_news && self.cursor.marks.get(report.keeper).is_none();
+            match self.follow(now, report, &batch.messages, regardless && !is_new_witness) {
+                Err(Gap::Possible) if is_new_witness => self.join(report),
+                Err(gap) if !regardless => return Err(gap),
+                _ => {}
+            }
         }
         self.cursor.marks.trim(keep);
         self.had.forget(self.cursor.marks.covered());
         Ok(())
+    }
+
+    /// A new witness gets a mark once the others have covered what came before its first report.
+    /// If they do not, [`Watch`](super::watch::Watch) notices.
+    fn join(&mut self, report: &Report) {
+        let goes_on = |it: &(Name, Stamp, Stamp)| it.0 == report.keeper && report.from <= it.2;
+        let from = self.joining.filter(goes_on).map_or(report.from, |(_, from, _)| from);
+        let since = self.cursor.marks.since(report.keeper);
+        self.joining = (from > since).then_some((report.keeper, from, report.to));
+        if from <= since {
+            self.cursor.marks.advance(report.keeper, since, report.to);
+        }
     }
 
     fn follow(
