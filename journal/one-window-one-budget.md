@@ -39,6 +39,21 @@ The transport has each link's shortest round trip from its handshake, so its fig
 **The floor.** On real machines the busiest origin sat on a slow one, and refused 8% of its users for a queue that its own load had not made. Steering by delay cannot see that.
 A floor for everyone kept floods too high, so it holds only for a load that has not risen.
 
+**Wrong guess.** Beside a flood of pages, a bystander lost 3% of its reads, and we took that for its gate and lengthened the line of a new strain. The refusals stayed. They were the API's
+cap on one user's unanswered pages: the experiment gives the flood and the bystander the same user.
+
+## Bystanders
+
+The target is a p99 within 1.25 times that of a user alone. Real processes, an unoptimised build, at a load average of 45 to 110; ranges are over two runs, and the disk had one.
+
+| flood | CPU | uplink | disk |
+|---|---|---|---|
+| one topic | 1.7 to 1.8 | that cap; 1.2 to 1.3 after the onset | 1.5 |
+| one user | 1.0 to 1.1 | 1.1 to 1.2 | 1.3 |
+| a minimal server | 1.4 to 1.5 | 1.2 to 1.3 | 1.4 |
+
+So it is still missed, and on so busy a machine we cannot say whether it is worse than [before](overload-measured.md#nobody-starves-the-rest). Hot lanes and the disk's queue were not changed.
+
 ## The budget
 
 Hedges that won were first refunded. Under hidden queues a spare often wins by chance, so they never ran out: 300 a second, and 76% of the best goodput. Earning a tenth, with no refund, gave 120 and 95%.

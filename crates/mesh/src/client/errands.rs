@@ -41,6 +41,7 @@ struct Entry<P> {
     purpose: P,
     errand: Errand,
     stage: Stage,
+    since: Instant,
     wake: Instant,
 }
 
@@ -74,7 +75,7 @@ impl<P> Errands<P> {
             _ => Stage::Free,
         };
         let (errand, wake) = (Errand::new(task), Instant::MAX);
-        self.table.insert(number, Box::new(Entry { purpose, errand, stage, wake }));
+        self.table.insert(number, Box::new(Entry { purpose, errand, stage, since: now, wake }));
         match turn {
             Turn::Pass => self.attempt(cx, number),
             Turn::Wait => self.go(cx, number, Next::Retry(now + PATIENCE)),
@@ -133,10 +134,12 @@ impl<P> Errands<P> {
             let (errand, in_line) = (&entry.errand, entry.stage == Stage::InLine);
             let (gate, timely) =
                 (&self.gates[gate_of(errand.task.kind())], now < errand.task.deadline);
-            let next = if in_line && (gate.is_strained(now) || !timely) {
+            // One that left the line with little time would blame its keepers for that.
+            let weary = !timely || now - entry.since >= DEADLINE / 2;
+            let next = if in_line && (gate.is_strained(now) || weary) {
                 Next::End(Err(Refusal::Backlogged))
             } else if timely {
-                // A line that no queue explains turns nobody away.
+                // A line that no queue explains may soon move.
                 Next::Retry(if in_line { now + PATIENCE } else { now })
             } else if errand.attempts > 0 {
                 errand.give_up(strained)

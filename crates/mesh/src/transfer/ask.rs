@@ -153,10 +153,8 @@ impl Transfer {
             self.asks.swap_remove(&number);
         }
         self.on_proven(net, job, proven);
-        // Only if our own store is a keeper too can the job outlast the ask.
         if let Some(slots @ 1..) = unused {
-            let (reason, word) = (Refusal::RelayBusy, Word::Doubtful);
-            self.on_failed(net, job, Failed { slots, reason, word, via: id });
+            self.on_unused(net, job, slots);
         }
     }
 

@@ -133,6 +133,17 @@ impl Transfer {
         }
     }
 
+    /// A relay has brought its proofs without these spares. They are idle again, for a job that our
+    /// own store may yet fail.
+    pub(super) fn on_unused(&mut self, net: &mut Net, number: u64, slots: u8) {
+        if let Some(job) = self.jobs.get_mut(&number) {
+            let slots = slots & job.open;
+            (job.idle, job.open, job.late) =
+                (job.idle | slots, job.open & !slots, job.late & !slots);
+            self.advance(net, number);
+        }
+    }
+
     /// The job's timer has run out, or the link that these `slots` wait on has stalled.
     pub(super) fn on_late(&mut self, net: &mut Net, number: u64, slots: u8) {
         let Some(job) = self.jobs.get_mut(&number) else { return };

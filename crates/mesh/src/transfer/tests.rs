@@ -204,3 +204,50 @@ fn whatever_happens_every_reservation_is_earned_or_released() {
         relay.account().0 == 0 && relay.transfer.jobs.is_empty() && relay.transfer.asks.is_empty()
     );
 }
+
+#[test]
+fn spares_that_a_relay_did_not_need_are_not_taken_for_refused() {
+    let Relay { mut transfer, now, links, directory, mut ledger, mut counters, .. } = Relay::new();
+    let net = &mut Net {
+        now,
+        links: &links,
+        directory: &directory,
+        ledger: &mut ledger,
+        counters: &mut counters,
+    };
+    // This node is a keeper itself, and reaches the last three only through keeper 0.
+    let keepers = [transfer.id, node(0), node(20), node(21), node(22)];
+    let leg =
+        |(slot, id): (u8, NodeId)| Leg { slot, keeper: (&id).into(), lock: proof(slot).lock() };
+    let order = Order {
+        attempt: Attempt { view: View(0), nonce: [0; 4] },
+        work: Work::Store(Record::decoy(TopicId([0; 16]), node(8), Stamp(1), 0, &[0; 150]).into()),
+        legs: (0..).zip(keepers).map(leg).collect(),
+        need: 3,
+        ways: Ways {
+            lane: Lane::Ordinary,
+            relays: 2,
+            avoid: <_>::default(),
+            detour: true,
+            through: None,
+        },
+    };
+    transfer.order(net, Ticket { errand: 1, view: View(0) }, order);
+    let (Some(Action::Serve(own)), Some(Action::Send { link, frame: Frame::Request(ask) })) =
+        (transfer.poll(), transfer.poll())
+    else {
+        panic!("it serves one leg and passes the rest on");
+    };
+    transfer
+        .handle_served(net, Served { owner: own.owner, slot: 0, result: Err(Refusal::CatchingUp) });
+    for place in 0..ask.need {
+        let news = (0, <_>::default(), Grant::OPEN);
+        transfer.handle_done(net, link, (ask.id, place), news, proof(place + 1), None);
+    }
+    let reasons = std::iter::from_fn(|| transfer.poll()).filter_map(|action| match action {
+        Action::Outcome(_, Outcome::Failed(failed)) => Some(failed.reason),
+        _ => None,
+    });
+    assert_eq!(reasons.filter(|it| it.is_for_load()).count(), 0);
+    assert!(transfer.jobs.is_empty());
+}
