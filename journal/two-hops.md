@@ -55,3 +55,8 @@ A machine of 40 nodes would then check 34 directories (20 s, and 71 MB) and gree
 
 **Guests.** Choosing whom to displace among strangers that had stayed a second made the one honest stranger the only candidate in a flood. On one seed in six it lost every link.
 Now the least useful is chosen first, and the newcomer waits if that one may not go yet.
+
+**Open: freeloaders bring the third hop back on `main.toml`.** At 84a5f95 its simulated p99 is 94 ms without them and 133 ms with them, over 20 s and over 60 s; it was 93 ms with them when two hops landed.
+In the first 12 s about 3% of publishes took three hops, and nearly every failed try went through a neighbour that had never served. The likely cause is a node whose two entries in a cell are both freeloaders,
+which the ledger, now that it probes less, does not convict, so no third is sought. That is not shown. Two remedies left the p99 of a 30 s run at 133 ms, and were dropped: not counting an entry that has only failed, and a penalty
+for never having served that exceeds the noise.
