@@ -82,7 +82,9 @@ impl Trial {
             Fault::Twin => {
                 // A smaller group can be read from the stale one of the two alone.
                 let bearable = self.staying().len() >= GROUP && self.mischief.twins.is_empty();
-                let store = self.may_lose_data(store.filter(|_| bearable)?)?;
+                let status = self.world.status(store.filter(|_| bearable)?);
+                let settled = status.stores >= GROUP && status.not_ready.is_none();
+                let store = self.may_lose_data(store.filter(|_| settled)?)?;
                 let twin = self.world.add_twin(store, self.rng.bool());
                 self.tell(format!("{twin} is a copy of {store}"));
                 self.mischief.twins.push(twin);
