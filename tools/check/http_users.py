@@ -44,7 +44,8 @@ def write(crowd: Crowd, node: Node, rate: float) -> None:
             if body:
                 api.acknowledge(publish, body)
             crowd.journal.add(publish)
-            if (body and crowd.random.random() > 0.03) or time.time() > deadline or crowd.stop_writing.wait(PAUSE):
+            done = (body and crowd.random.random() > 0.03) or call.error == "invalid"
+            if done or time.time() > deadline or crowd.stop_writing.wait(PAUSE):
                 break
 
 
