@@ -131,3 +131,37 @@ which had resumed after the power cut of every machine. They came 21 to 29 s aft
 **Nodes become ready: failed.** After that power cut, the emptied store and the damaged one were still catching up 21 and 22 s after their start, against 20 s. No publish was refused in calm times.
 
 **The wrong cause.** The small network's `overloaded` refusals came during its splits or within seconds of a heal, when keepers were missing.
+
+## Wild clocks, twins, takers and upgrades
+
+**Problem.** The faults that broke release 0.1.0 were ones that the check never drew. Its clocks were at most 5 minutes off, its stores shared one
+config, no key ran twice, and no client listened at a limit. Promise 5 had only an experiment, written beside the code.
+
+| gap | now |
+|---|---|
+| clocks | Three stores jump 40 days ahead while two other nodes go anywhere, or all jump together. One restarts meanwhile. |
+| configs | One store has `retention = "10s"`, one 400 days, and one a short `repair_after`. No reader may hear `expired`. |
+| a key that runs twice | A copy of a store's folder runs on another port, with users of its own. |
+| takers | A stock relay publishes 64 KiB without end. Its bytes are counted from the `copies` of its own receipts. |
+| streams at a limit | The freeloader and the non-signer listen too. No stream may miss 500 messages without a word. |
+| promise 5 | A network of its own, since overload would fail the other verdicts. The run fails if the store was not overloaded. |
+| upgrades | The old release founds the network, and is replaced node by node under load. The record spans both. |
+
+**Does it notice?** In the seconds before an upgrade, it caught release 0.1.0 leaving a freeloader's stream silent for 532 messages.
+
+These runs shared a machine whose load was 20 to 190 on 32 cores. None lost, altered or skipped a message.
+
+| seed | finding | cause | outcome |
+|---|---|---|---|
+| 41002, 41004 | 15 and 21 keyed publishes became two messages each. | A key was freed when keepers refused its time. But the origin, a keeper too, had stored it. | A key is freed only if no try was sent. |
+| 41006 | After that mend, 24 keys stayed refused once the clocks were right. | Three wrong clocks agreed with each other, so their nodes did send. | A node must agree with most neighbours. A key that was sent all the same gets a `400`. 41009 passed. |
+| 41003 | Retries across the upgrade became second messages. The old TypeScript client sent 193, and history had 194. | Signing changed the id. The changelog said to let retries finish, but stopping a node is what causes them. | Such a retry stays unsigned. |
+| 41003, 41004 | One twin made all nine stores unready, and over 80% of publishes failed while it lasted. No verdict saw it; the timeline did. | The two took the listing from each other, and each change restarted every catch-up. | They take turns ever more slowly. It has a verdict now. |
+| overload | The creditor got 99.86% and 99.58%. | Its own node shed its load for the queues of others. | 100% |
+| 41005 to 41007 | A non-signer that kept hanging up stayed a `contributor`, and was held for ever. | A mend for slow disks had removed blame for silence. | It is cut off again. Its users still hear `503` three times in four. |
+| 41001 | 25 s after a store died, a new link between honest nodes deferred 14 requests. | A new neighbour may have only a few outstanding. | Not seen again. No user was refused. |
+
+**Wrong guesses.** The first twin could reach its original, which was paused to make it take over. It stood by throughout, so the run showed nothing. The fault that
+matters is two that reach everybody but each other. The check also excused a retry across an upgrade at first, because the changelog did. Running the old client showed that no operator could follow that step.
+
+**Two excuses were added**, each as wide as its cause: the silence of a node that still runs release 0.1.0, and the `400` for a key that was first tried while clocks were far off.
