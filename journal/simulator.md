@@ -66,7 +66,7 @@ So each refusal must now have an excuse: its own node had a fault in the last 10
 In 0.1.0, seeds 230,000 to 239,999 acknowledged 6.9 million messages, and 117 of the 339 that destroyed a store needed an operator. Of the first 300, the sabotages
 `no-sync` and `sign-before-save` failed all, `no-catch-up` 241 and `no-fence` 164.
 
-The first 12,000 seeds under those rules, and a few narrow mixes, found these. Each is mended, but for the last two.
+The first 12,000 seeds under those rules, and a few narrow mixes, found these. Each is mended, but for the last.
 
 | finding | cause |
 |---|---|
@@ -76,5 +76,5 @@ The first 12,000 seeds under those rules, and a few narrow mixes, found these. E
 | a page refused while stores joined | A change in any span made a keeper's answer void its fellows' earlier ones. |
 | a sound node refused publishes for its own clock | It went by its neighbours' clocks as they had been at a wild moment. |
 | checkpoints that never agreed | A node lost its disk just as a keeper left, so neither the directory nor its deposit named that store. |
-| a publish refused as `RelayBusy` while a store joined | Not found. One of 600 seeds of joins, leaves and lost disks. |
+| a publish refused as `RelayBusy` while a store joined | Probably spares that were not needed, which were named as busy. That is mended, but the seed could not be replayed. |
 | a stale page from a twin, in a group of four and a partition | The [stated limit](../docs/replication.md#what-it-assumes). Twins are now drawn only for a store that is ready in a group of five. |
