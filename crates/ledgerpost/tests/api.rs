@@ -150,7 +150,9 @@ async fn every_documented_operation_answers_as_documented() {
     let keeper = format!("/v1/peers/{}", receipt["copies"][0].as_str().unwrap());
     eventually(async || spec.check(200, get(node, &keeper)).await["checkpoint"].is_object()).await;
     let store = &cluster.nodes()[0];
-    for path in ["/v1/health", "/v1/status", "/v1/peers", "/v1/activity", "/metrics"] {
+    for path in
+        ["/v1/health", "/v1/status", "/v1/peers", "/v1/operators", "/v1/activity", "/metrics"]
+    {
         spec.check(200, get(node, path)).await;
         spec.check(200, get(store, path)).await;
     }

@@ -105,7 +105,7 @@ impl Invitation {
         Ok(Self::unused(self.charter.clone(), bootstrap, key, chain))
     }
 
-    /// Bars new admissions under `invitee`, which must hang below this operator.
+    /// Revokes all that is under `invitee`, which must hang below this operator.
     pub fn revoke(&self, invitee: &Chain) -> Result<Revocation, Error> {
         Revocation::sign(&self.charter.network(), &self.key, invitee.clone())
     }

@@ -6,8 +6,8 @@ import { brief, bytes, count, nodeId } from "../page/format.ts";
 import { bar, card, facts } from "./parts.ts";
 import { KIND_NAMES, KINDS, sides, sum, sumWork, total } from "./work.ts";
 
-/** From here a store starts to refuse its heaviest unpaid takers. */
-const DISK_PRESSURE = 0.85;
+/** From here the disk is shown as nearly full. */
+const NEARLY_FULL = 0.85;
 
 export function totals(node: string, peers: Peer[]): Element {
   const links = peers.map((peer) => sides(node, peer));
@@ -63,7 +63,7 @@ function storage({ log, replica }: StoreStatus): Element {
   const used = log.bytes / log.max_bytes;
   return card(
     "Storage",
-    bar([[used < DISK_PRESSURE ? "store" : "warn", used]], DISK_PRESSURE),
+    bar([[used < NEARLY_FULL ? "store" : "warn", used]]),
     facts(
       ["Disk", `${bytes(log.bytes)} of ${bytes(log.max_bytes)}`],
       ["Messages", count(log.messages)],

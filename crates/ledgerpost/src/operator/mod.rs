@@ -34,7 +34,7 @@ pub enum Command {
     /// Sets up a node from an invitation, or from a charter as a stranger.
     #[command(visible_alias = "init")]
     Join(join::Args),
-    /// Bars new nodes under an invitation that you made.
+    /// Ends the standing of the nodes under an invitation that you made, and removes its stores.
     Revoke(revoke::Args),
     /// Hands a store's messages over to others, and takes it out of the directory.
     Leave(leave::Args),
