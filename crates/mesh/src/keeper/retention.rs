@@ -228,6 +228,10 @@ impl Retention {
         let [least, most] = [Stamp(0), all().fold(count, Stamp::max)]
             .map(|guess| middle(all().chain(vec![guess; unheard])));
         count = count.clamp(least.min(now.wall), most.max(now.wall));
+        // A restart must not bring back a count that was too high.
+        if self.count.is_some_and(|old| old - count > TOLERANCE) {
+            self.next_save = now.instant;
+        }
 
         let settings = self.fellows.values().map(|it| it.setting.unwrap_or(RETENTION));
         let retention = agreed(settings.chain([self.setting]));

@@ -231,3 +231,18 @@ fn an_emptied_store_whose_clock_is_years_behind_dates_no_copy_by_it() {
     let forged = sent_at + year;
     assert_eq!(retention.stamp_copy(now, sent_at, forged, forged), sent_at + MAX_AHEAD);
 }
+
+#[test]
+fn a_count_that_was_too_high_is_saved_again_once_it_is_put_right() {
+    let mut group = Group::new(&[RETENTION; 3]);
+    let wild = Some(EPOCH + 400 * DAY);
+    group.stores[0].saved = Some(codec::encode(&Saved { count: wild, ..Saved::default() }));
+    group.stores[2].running = None;
+    group.start(0);
+    group.run(4 * SECOND);
+    let saved = |group: &Group| codec::decode::<Saved>(group.stores[0].saved.as_ref().unwrap());
+    assert!(saved(&group).unwrap().count >= wild);
+    group.start(2);
+    group.run(4 * SECOND);
+    assert!(saved(&group).unwrap().count < Some(EPOCH + DAY));
+}
