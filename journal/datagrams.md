@@ -26,6 +26,15 @@ That comparison is poor. That core took up to 150 s to start, so only 17 and 48 
 overloaded. It shows memory and the direction. The stress row is a real loss, which [lateness](#what-went-wrong) had to mend. **The new transport
 alone did not meet the target:** 193 packets a publish, and a p99 that fell on refusals. It made [shortcuts](one-feed.md) cheap, and those did.
 
+| `harborline.toml` on 100 machines | packets a publish | median core | publish p50, p99 |
+|---|---|---|---|
+| 0.1.0 | 230 | 79% | 158, 682 ms |
+| two hops, one feed, datagrams (73362e8) | 193 | 76% | 168 ms, refused |
+| rare beats and checkpoints, the relay turns to a spare (cffbeac) | 162 | 64% | 109, 764 ms |
+| shortcuts, batched deliveries, fewer probes (bdacf62) | 113 | 46% | 94, 169 ms |
+
+The last row ran on another set of machines than the two before it, whose busiest origin sat on a slow one.
+
 **The design.** An answer leaves with the first acknowledgement of its request. If that packet is lost the asker sends again, and every
 later acknowledgement says how many segments exist, so the asker can always see what it lacks. The answer therefore needs no timer and no
 acknowledgement: two packets, with recovery in one round trip and 33 ms. It is limited to 4 KiB, since the sender keeps it until the link is next used.
@@ -57,6 +66,7 @@ for publishes only.
   and 137 without, against 47 on a free line, so **the target of twice a free line is missed**.
 - *Dropping 0.1.0's shortage signal.* It looked like a part of lazy acknowledgements. But at the stress load the queue is in the machine's network
   stack, where only round trips show it. Timeouts then looked like dead peers, and 200,000 publishes made 636,000 hedges and retries, of which 8% were
-  acknowledged. One figure for the whole node, the mean excess of its round trips, now stops copies, alarms and hedges.
+  acknowledged. One figure for the whole node, the mean excess of its round trips, now stops copies, alarms and hedges. That was tried only in the
+  simulator, where goodput behind a hidden queue at 20 times the capacity went from 1% of the best to 96%.
 - *Batching was expected to halve deliveries.* The ten hottest topics make 55% of them. But a send was about 1,000 B, so a packet held 1.4.
   Removing a hop was worth more than any wait.
