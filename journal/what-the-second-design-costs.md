@@ -34,3 +34,15 @@ A bundle's check that its records share an origin now takes the first miss, 3% o
 
 Bytes fell by 31% and CPU by only 6%. A profile at a quarter of the size has no peak to cut: 32% is the kernel, 11% is curve
 arithmetic that the first release did not do, and no other function passes about 3%. Nothing was changed for it.
+
+## Timed again
+
+The change to `Record` did not show in a timing. On another machine of the kind, 058664b made 53,200, 61,000 and 65,300 publishes a
+CPU-second at 200,000/s, against 76,500, 82,900 and 96,900 for a06651c: 0.74 of it, where d340025 had 0.72. It still refused at
+500,000/s, in all three rounds. The host withheld CPU in the first two, and the two commits were not timed against each other.
+So the profile is the only evidence for the change, and the misses may just have moved to the next reader of the bytes.
+
+Not tried: hashing arriving records off the event loop, and sending a batch's signature once for a bundle.
+
+Two figures are worse than the first release's, and were not looked into. The delivery p99 of `main.toml` rose from 270 ms to 360.
+`busy-node.toml` had a p50 of 91 ms over 45 s, where that release had 53 ms over 90 s.

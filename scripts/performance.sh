@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
 # Takes the figures in docs/performance.md. Needs Linux, 32 idle cores and about 15 minutes.
 #
-#   scripts/performance.sh [main|throughput|stalls|busy-node|failures|cheats]...    # by default, all
+#   scripts/performance.sh [main|throughput|stalls|relays|busy-node|failures|cheats]...    # by default, all
 #
 # $RUNS names the rounds of the first three parts, by default "1 2 3". Reports are kept in $REPORTS.
 # $LEDGERPOST is a program to time in place of this checkout's, and $RATES replaces the offered rates.
@@ -27,12 +27,13 @@ throughput() {
   [ -z "${PEER:-}" ] || bash -c "$PEER" | tee "$out/peer-$1.txt" || status=1
 }
 
-[ $# -gt 0 ] || set -- main throughput stalls busy-node failures cheats
+[ $# -gt 0 ] || set -- main throughput stalls relays busy-node failures cheats
 for part in "$@"; do
   case $part in
     main) for run in ${RUNS:-1 2 3}; do bench "main-$run" main --duration-s 30; done ;;
     throughput) for run in ${RUNS:-1 2 3}; do throughput "$run"; done ;;
     stalls) for run in ${RUNS:-1 2 3}; do bench "stalls-far-$run" stalls-far; done ;;
+    relays) bench stalls-relays stalls-relays ;;
     busy-node) bench busy-node busy-node --duration-s 45 ;;
     failures) bench failures failures ;;
     cheats) bench cheats cheats --duration-s 60 ;;
