@@ -338,7 +338,6 @@ impl Links {
 }
 
 #[cfg(test)]
-#[allow(dead_code)]
 impl Links {
     /// The table of a node in `cell`, for the tests of other parts.
     pub fn in_cell(cell: Cell) -> Self {
