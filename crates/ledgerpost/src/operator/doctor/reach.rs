@@ -125,3 +125,16 @@ fn dial(listen: SocketAddr, network: NetworkId, addresses: &[SocketAddr]) -> Res
         transport.set_readable();
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_capped_buffer_is_a_warning_with_its_remedy() {
+        assert!(matches!(judge_buffers(KERNEL_BUFFER), (Verdict::Ok, _)));
+        let (verdict, text) = judge_buffers(212_992);
+        assert!(matches!(verdict, Verdict::Warn));
+        assert!(text.contains("sysctl -w net.core.rmem_max=4194304"), "{text}");
+    }
+}
