@@ -7,7 +7,7 @@ import time
 from contextlib import suppress
 from pathlib import Path
 
-from . import load, local, overload
+from . import cases, load, local, overload
 from .network import RECORD
 from .provision import ROLES, provision
 from .record import NOTES, Journal, Note, read_nodes, read_record
@@ -59,6 +59,11 @@ def arguments() -> argparse.Namespace:
     command.add_argument("--binary", type=Path, default=BINARY)
     command.add_argument("--seed", type=int, default=1)
 
+    command = commands.add_parser("cases", help="try single faults, each on a small network of its own")
+    command.add_argument("out", type=Path)
+    command.add_argument("--binary", type=Path, default=BINARY)
+    command.add_argument("--only", nargs="+", choices=cases.CASES, default=list(cases.CASES), metavar="CASE")
+
     command = commands.add_parser("note", help="add a fault to the record, on the machine that records")
     command.add_argument("record", type=Path)
     command.add_argument("kind", choices=NOTES, help="; ".join(f"{kind}: {text}" for kind, text in NOTES.items()))
@@ -88,6 +93,8 @@ def main() -> int:
             return 0 if report(read_record(args.out / "cluster.json", args.out / RECORD, disks), True) else 1
         case "overload":
             return 0 if overload.run(args.binary, args.out, args.seed) else 1
+        case "cases":
+            return 0 if cases.run(args.binary, args.out, args.only) else 1
         case "note":
             Journal(args.record).add(Note(time.time(), args.kind, args.node))
         case "judge":

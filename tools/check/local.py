@@ -1,6 +1,5 @@
 """The whole check on one machine: real processes, every adversary, and each kind of fault in an order drawn from a seed."""
 
-import re
 import resource
 import shutil
 import signal
@@ -159,23 +158,13 @@ def all_clocks_wild(network: Network) -> None:
 
 def twins(network: Network) -> None:
     """A copy of a store's folder runs on another port. At first the two reach everybody but each other."""
-    [twin] = network.of(TWIN)
-    [store] = [node for node in network.of("store") if node.id == twin.id]
-    print("   ", store.name, flush=True)
+    store, twin = network.copy_to_twin()
+    network.tell(store.name)
     network.note("twin", store)
-    network.send([store], signal.SIGSTOP)
-    time.sleep(0.1)
-    shutil.rmtree(network.out / twin.name, ignore_errors=True)
-    shutil.copytree(network.out / store.name, network.out / twin.name)
-    network.send([store], signal.SIGCONT)
-    old, new = (node.api.rpartition(":")[2] for node in (store, twin))
-    ports = re.compile(rf'^((?:address|listen) = ".*:){old}"', re.MULTILINE)
-    network.config(twin).write_text(ports.sub(rf'\g<1>{new}"', network.config(store).read_text()))
-    blocked = network.out / twin.name / "blocked"
-    blocked.write_text(store.api.removeprefix("http://") + "\n")
+    network.block([twin], [store])
     network.start([twin])
     network.wait(20, 25)
-    blocked.unlink()
+    network.block([twin], [])
     network.wait(6, 10)
     network.kill([twin])
     network.note("single", store)

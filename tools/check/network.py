@@ -3,6 +3,8 @@
 import json
 import os
 import random
+import re
+import shutil
 import signal
 import socket
 import struct
@@ -23,31 +25,34 @@ IMPAIRMENT = '\n[impairment]\nrtt = "40ms"\njitter = "5ms"\nblocked = "blocked"\
 PATIENCE = 90.0
 # The most that a clock is off for good, in seconds. Two clocks must stay within 15 minutes of each other.
 SKEW = 300
+# Of ports, for one network.
+BLOCK = 40
 
 
-def free_ports(count: int) -> int:
-    """The first of `count` in a row, below those that `cluster up` takes."""
+def claim_ports(count: int) -> tuple[socket.socket, int]:
+    """The first of `count` in a row, below those that `cluster up` takes. The socket keeps other checks off them."""
+    assert count < BLOCK
     while True:
-        first = random.randrange(8000, 10_000 - count)
+        first, claim = random.randrange(8000, 10_000 - BLOCK, BLOCK), socket.socket(type=socket.SOCK_DGRAM)
         try:
+            claim.bind(("127.0.0.1", first + BLOCK - 1))
             with ExitStack() as held:
                 for port in range(first, first + count):
                     for kind in (socket.SOCK_STREAM, socket.SOCK_DGRAM):
                         held.enter_context(socket.socket(type=kind)).bind(("", port))
-            return first
+            return claim, first
         except OSError:
-            continue
+            claim.close()
 
 
 class Network:
     def __init__(self, binary: Path, out: Path, seed: int, roles: list[str], cells: int | None) -> None:
-        port = free_ports(len(roles) + 1)
+        self.claim, port = claim_ports(len(roles) + 1)
         provision(binary, out, [(role, "127.0.0.1") for role in roles], port, cells)
         self.spare_port = port + len(roles)
-        self.shim = out.resolve() / "wrong_clock.so"
-        source = Path(__file__).with_name("wrong_clock.c")
-        subprocess.run(["cc", "-O2", "-shared", "-fPIC", "-o", self.shim, source, "-ldl"], check=True)
         self.binary, self.out, self.random = binary, out, random.Random(seed)
+        self.shims: list[str] = []
+        self.preload("wrong_clock")
         self.nodes = read_nodes(out / "cluster.json")
         self.journal = Journal(out / RECORD)
         self.running: dict[str, subprocess.Popen[bytes]] = {}
@@ -57,6 +62,12 @@ class Network:
         for node in self.nodes:
             self.config(node).write_text(self.config(node).read_text() + IMPAIRMENT)
             self.clock(node).write_bytes(bytes(8))
+
+    def preload(self, name: str) -> None:
+        """Builds the C file of that name, for the nodes that start from now on."""
+        self.shims.append(str(self.out.resolve() / f"{name}.so"))
+        source = Path(__file__).with_name(f"{name}.c")
+        subprocess.run(["cc", "-O2", "-shared", "-fPIC", "-o", self.shims[-1], source, "-ldl"], check=True)
 
     def config(self, node: Node) -> Path:
         return self.out / node.name / "node.toml"
@@ -71,6 +82,20 @@ class Network:
         self.nodes.append(replace(store, name=TWIN, roles=[TWIN], api=f"http://127.0.0.1:{self.spare_port}"))
         (self.out / "cluster.json").write_text(json.dumps({"nodes": [vars(node) for node in self.nodes]}, indent=1))
 
+    def copy_to_twin(self) -> tuple[Node, Node]:
+        """Gives the twin a copy of its running store's folder, on its own port. Returns the store and the twin."""
+        [twin] = self.of(TWIN)
+        [store] = [node for node in self.of("store") if node.id == twin.id]
+        self.send([store], signal.SIGSTOP)
+        time.sleep(0.1)
+        shutil.rmtree(self.out / twin.name, ignore_errors=True)
+        shutil.copytree(self.out / store.name, self.out / twin.name)
+        self.send([store], signal.SIGCONT)
+        old, new = (node.api.rpartition(":")[2] for node in (store, twin))
+        ports = re.compile(rf'^((?:address|listen) = ".*:){old}"', re.MULTILINE)
+        self.config(twin).write_text(ports.sub(rf'\g<1>{new}"', self.config(store).read_text()))
+        return store, twin
+
     def of(self, role: str) -> list[Node]:
         return [node for node in self.nodes if role in node.roles]
 
@@ -79,8 +104,11 @@ class Network:
 
     def draw(self, role: str, count: int) -> list[Node]:
         nodes = self.random.sample(self.up(role), count)
-        print("   ", *(node.name for node in nodes), flush=True)
+        self.tell(" ".join(node.name for node in nodes))
         return nodes
+
+    def tell(self, text: str) -> None:
+        print(f"    {text}", flush=True)
 
     def wait(self, least: float, most: float) -> None:
         time.sleep(self.random.uniform(least, most))
@@ -104,7 +132,7 @@ class Network:
 
     def set_clock(self, node: Node, seconds: int) -> int:
         """Returns how far off it was."""
-        print(f"    {node.name}'s clock is {seconds:+} s", flush=True)
+        self.tell(f"{node.name}'s clock is {seconds:+} s")
         if self.running:
             self.note("clock", node)
         before: int = struct.unpack("q", self.clock(node).read_bytes())[0]
@@ -116,7 +144,7 @@ class Network:
         for node in nodes:
             with (self.out / node.name / "node.log").open("a") as log:
                 command = [self.binary, Path("node"), Path("--config"), self.config(node)]
-                clock = {**os.environ, "LD_PRELOAD": str(self.shim), "WRONG_CLOCK": str(self.clock(node))}
+                clock = {**os.environ, "LD_PRELOAD": ":".join(self.shims), "WRONG_CLOCK": str(self.clock(node))}
                 # It inherits Python's indifference to SIGXFSZ, so that a write past its limit only fails.
                 self.running[node.name] = subprocess.Popen(
                     command, stdout=log, stderr=log, env=clock, restore_signals=False
@@ -142,9 +170,12 @@ class Network:
 
     def cut(self, side: list[Node], direction: str = "") -> None:
         self.note("cut")
-        others = "".join(f"{direction}{node.api.removeprefix('http://')}\n" for node in self.nodes if node not in side)
+        self.block(side, [node for node in self.nodes if node not in side], direction)
+
+    def block(self, side: list[Node], others: list[Node], direction: str = "") -> None:
+        lines = "".join(f"{direction}{node.api.removeprefix('http://')}\n" for node in others)
         for node in side:
-            (self.out / node.name / "blocked").write_text(others)
+            (self.out / node.name / "blocked").write_text(lines)
 
     def heal(self) -> None:
         for node in self.nodes:

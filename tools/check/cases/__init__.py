@@ -1,0 +1,34 @@
+"""Single faults that a random run would seldom meet, each on a small network of its own. A case yields what went wrong."""
+
+import shutil
+from concurrent.futures import ThreadPoolExecutor
+from functools import partial
+from pathlib import Path
+
+from . import keeping, limits, moments, twins
+from .stage import Stage
+
+CASES = {case.__name__: case for case in [*keeping.CASES, *twins.CASES, *moments.CASES, *limits.CASES]}
+AT_ONCE = 8
+
+
+def play(binary: Path, out: Path, name: str) -> bool:
+    """Leaves the folder of a case that fails."""
+    stage = Stage(binary, out / name)
+    faults: list[str] = []
+    try:
+        faults.extend(CASES[name](stage))
+    except RuntimeError as error:
+        faults.append(f"it could not go on: {error}")
+    finally:
+        stage.close()
+    lines = [f"{'FAILED' if faults else 'ok':12} {name.replace('_', ' ')}", *faults, *stage.figures]
+    print("\n    ".join(lines), flush=True)
+    if not faults:
+        shutil.rmtree(out / name)
+    return not faults
+
+
+def run(binary: Path, out: Path, names: list[str]) -> bool:
+    with ThreadPoolExecutor(AT_ONCE) as pool:
+        return all(list(pool.map(partial(play, binary, out), names)))
