@@ -117,7 +117,8 @@ def irc_pages_through_a_burst_by_time(stage: Stage) -> Iterator[str]:
     launch(network)
     irc = Irc(network.nodes[0], port)
     irc.ask(*(f"PRIVMSG #burst :number {number}" for number in range(30)))
-    seen, command = set(), "LATEST #burst *"
+    seen: set[str] = set()
+    command = "LATEST #burst *"
     while lines := [line for line in irc.ask(f"CHATHISTORY {command} 10") if " PRIVMSG " in line]:
         seen.update(line.split()[-1] for line in lines)
         command = f"BEFORE #burst timestamp={re.findall('time=([^; ]+)', lines[0])[0]}"

@@ -32,7 +32,7 @@ class Irc:
     def ask(self, *commands: str) -> list[str]:
         """Gives what was said up to the answer to a `PING` behind the commands."""
         self.socket.sendall("".join(f"{command}\r\n" for command in (*commands, "PING done")).encode())
-        said = []
+        said: list[str] = []
         while " PONG " not in (line := self.lines.readline()):
             if not line:
                 raise RuntimeError(f"IRC hung up after {said[-1:]}")
