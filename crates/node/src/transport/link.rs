@@ -4,7 +4,7 @@ use std::net::IpAddr;
 use std::time::Duration;
 
 use base::{Instant, NodeId, codec};
-use mesh::LinkId;
+use mesh::{Lane, LinkId};
 
 use super::channel::{Broken, Channel, Flow, Packet};
 use super::cipher::TAG;
@@ -56,7 +56,7 @@ pub struct Link {
     pub rank: u8,
     pub queued: Queued,
     /// For the ordinary flow and the hot one.
-    pub meters: [Meter; 2],
+    meters: [Meter; 2],
     pub usage: Usage,
     /// As the core was last told.
     pub overdue: bool,
@@ -121,6 +121,21 @@ impl Link {
             self.channel.widen(finish.len() + FINISH_LENGTH);
         }
         self.channel.on_packet(now, stamp, contents, node)
+    }
+
+    /// News of each lane's standing queue. A batch of one flow is being `read`, and was unread since then.
+    pub fn delays(
+        &mut self,
+        now: Instant,
+        read: (Flow, Instant),
+        socket_wait: Duration,
+    ) -> [Option<(Lane, Duration)>; 2] {
+        [(Lane::Ordinary, Flow::Ordinary), (Lane::Hot, Flow::Hot)].map(|(lane, flow)| {
+            let since = if flow == read.0 { Some(read.1) } else { self.channel.unread_since(flow) };
+            let unread = now - since.unwrap_or(now) + socket_wait;
+            let wait = unread.max(self.channel.wait(now, flow));
+            Some((lane, self.meters[flow as usize].observe(now, wait)?))
+        })
     }
 
     pub fn timer(&self) -> Option<Instant> {

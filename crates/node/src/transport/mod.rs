@@ -4,6 +4,7 @@
 //! time for, with any sends, then [`Transport::flush`]. No step of a turn visits every link.
 
 mod admission;
+mod api;
 mod channel;
 mod cipher;
 mod greeter;
@@ -23,13 +24,13 @@ mod turns;
 use std::collections::VecDeque;
 use std::io;
 use std::net::{IpAddr, SocketAddr};
-use std::sync::Arc;
 use std::time::Duration;
 
-use base::{Identity, Instant, NetworkId, NodeId};
+use base::{Instant, NodeId};
 use bytes::Bytes;
 use mesh::{Lane, LinkId, Urgency};
 
+pub use self::api::{Event, Options};
 pub use self::channel::MAX_BATCH;
 use self::channel::{Broken, Flow};
 use self::greeter::{Action, Greeted, Greeter};
@@ -45,8 +46,6 @@ use self::socket::{Datagram, Socket};
 use self::traffic::Kind;
 pub use self::traffic::Traffic;
 use self::turns::{Readers, Writers};
-use crate::Clock;
-use crate::config::{Impairment, Rate};
 
 /// A link that has more than this waiting for its peer is closed.
 const MAX_LINK_BACKLOG: usize = 32 << 20;
@@ -63,45 +62,6 @@ const KEEP_ALIVE: Duration = Duration::from_secs(5);
 /// never meet.
 const TOO_BEHIND_TO_GREET: Duration = Duration::from_millis(400);
 const PRUNE_EVERY: Duration = Duration::from_secs(1);
-
-pub struct Options {
-    pub identity: Arc<Identity>,
-    pub network: NetworkId,
-    pub listen: SocketAddr,
-    /// Whether others can dial this node. If not, it keeps its links alive.
-    pub reachable: bool,
-    pub uplink: Option<Rate>,
-    pub impairment: Option<Impairment>,
-    /// The one that all times given to the transport are read from.
-    pub clock: Clock,
-}
-
-#[derive(Debug)]
-pub enum Event {
-    Up {
-        link: LinkId,
-        peer: NodeId,
-        address: SocketAddr,
-        dialed: bool,
-    },
-    Down {
-        link: LinkId,
-    },
-    /// See [`mesh::Input::Overdue`].
-    Overdue {
-        link: LinkId,
-        overdue: bool,
-    },
-    DialFailed {
-        address: SocketAddr,
-    },
-    /// One or more whole frames, end to end, and when they arrived.
-    Batch {
-        link: LinkId,
-        bytes: Bytes,
-        since: Instant,
-    },
-}
 
 pub struct Transport {
     socket: Socket,
@@ -414,14 +374,8 @@ impl Transport {
         id: LinkId,
         since: Instant,
     ) -> [Option<(Lane, Duration)>; 2] {
-        let Some(link) = self.links.get(id) else { return [None; 2] };
-        [(Lane::Ordinary, Flow::Ordinary), (Lane::Hot, Flow::Hot)].map(|(lane, flow)| {
-            let reading = flow == self.readers.flow();
-            let since = if reading { Some(since) } else { link.channel.unread_since(flow) };
-            let unread = now - since.unwrap_or(now) + self.socket_wait;
-            let wait = unread.max(link.channel.wait(now, flow));
-            Some((lane, link.meters[flow as usize].observe(now, wait)?))
-        })
+        let reading = (self.readers.flow(), since);
+        self.links.get(id).map_or([None; 2], |link| link.delays(now, reading, self.socket_wait))
     }
 
     /// Queues the frame that `encode` appends to its argument. The frame arrives, or the link ends.

@@ -1,0 +1,50 @@
+//! What the transport is made from, and what it reports.
+
+use std::net::SocketAddr;
+use std::sync::Arc;
+
+use base::{Identity, Instant, NetworkId, NodeId};
+use bytes::Bytes;
+use mesh::LinkId;
+
+use crate::Clock;
+use crate::config::{Impairment, Rate};
+
+pub struct Options {
+    pub identity: Arc<Identity>,
+    pub network: NetworkId,
+    pub listen: SocketAddr,
+    /// Whether others can dial this node. If not, it keeps its links alive.
+    pub reachable: bool,
+    pub uplink: Option<Rate>,
+    pub impairment: Option<Impairment>,
+    /// The one that all times given to the transport are read from.
+    pub clock: Clock,
+}
+
+#[derive(Debug)]
+pub enum Event {
+    Up {
+        link: LinkId,
+        peer: NodeId,
+        address: SocketAddr,
+        dialed: bool,
+    },
+    Down {
+        link: LinkId,
+    },
+    /// See [`mesh::Input::Overdue`].
+    Overdue {
+        link: LinkId,
+        overdue: bool,
+    },
+    DialFailed {
+        address: SocketAddr,
+    },
+    /// One or more whole frames, end to end, and when they arrived.
+    Batch {
+        link: LinkId,
+        bytes: Bytes,
+        since: Instant,
+    },
+}
