@@ -5,6 +5,7 @@ use std::time::Duration;
 use arrayvec::ArrayVec;
 use base::{COPIES, GROUP, Instant, NodeId, Party, Refusal};
 use ledger::{Evidence, Lane};
+use replica::PROOF_LIFE;
 
 use super::Context;
 use super::bars::Bars;
@@ -65,7 +66,8 @@ pub struct Errand {
     /// The budget's tokens that it has spent.
     spent: u8,
     rebuffs: u8,
-    /// The latest attempt asked only keepers that had refused our allowance, so the next is no retry.
+    /// The next attempt is no retry: the latest asked only keepers that had refused our allowance, or
+    /// brought the proof that was missing when the others had grown too old.
     trial: bool,
     /// First hops that have let it down.
     avoid: ArrayVec<LinkId, 4>,
@@ -166,7 +168,7 @@ impl Errand {
         let (now, cause) = (cx.net.now, self.quorum.cause());
         if cx.transfer.may_retry() {
             self.spent = self.spent.saturating_add(1);
-        } else if cause.is_some_and(is_rebuff) {
+        } else if self.is_rebuffed(strained) {
             self.rebuffs += if cause.is_some_and(Refusal::is_for_load) { 1 } else { MAX_REBUFFS };
             let spent = self.rebuffs >= MAX_REBUFFS;
             return Some(if spent { self.give_up(strained) } else { Next::Retry(now + PAUSE) });
@@ -227,6 +229,7 @@ impl Errand {
         let (slot, asked, hops, queued) =
             (proven.leg.slot, proven.asked, proven.hops, proven.queued);
         let key = cx.keys.get(cx.identity, &self.quorum.id(slot)).expect("it made the lock");
+        self.trial |= self.quorum.lacking() == 1 && cx.net.now - self.started > PROOF_LIFE;
         if let Err(reason) = self.quorum.take_proof(cx.net.now, &self.task.work, &key, proven) {
             self.on_failed(
                 cx,
@@ -306,7 +309,7 @@ impl Errand {
                 self.suspect.get_or_insert((relay, evidence, now));
             }
         }
-        let rebuffed = over.late == 0 && self.quorum.cause().is_some_and(is_rebuff);
+        let rebuffed = over.late == 0 && self.is_rebuffed(strained);
         self.rebuffs += u8::from(rebuffed) << u8::from(strained);
         if self.quorum.is_hopeless() || self.rebuffs >= MAX_REBUFFS {
             return self.give_up(strained);
@@ -319,6 +322,15 @@ impl Errand {
     pub fn give_up(&self, strained: bool) -> Next {
         let silence = if strained { Refusal::Overloaded } else { Refusal::Unreachable };
         Next::End(Err(self.quorum.cause_if_silence_is(silence).unwrap_or(silence)))
+    }
+
+    /// Whether it has been refused in a way that waiting a few seconds would not cure. A keeper that
+    /// is overloaded is no worse than a dead one: others that may yet come back are waited for.
+    fn is_rebuffed(&self, strained: bool) -> bool {
+        let avoidable = |cause: Refusal| {
+            cause.is_for_load() && !strained && self.quorum.could_do_without(is_rebuff)
+        };
+        self.quorum.cause().is_some_and(|cause| is_rebuff(cause) && !avoidable(cause))
     }
 
     /// Whether it is silence, and no refusal, that has cost it its quorum.

@@ -11,6 +11,7 @@ use super::Context;
 use super::bars::Bars;
 use super::errand::{Errand, Next, Task};
 use super::gate::{Gate, PATIENCE, Turn};
+use super::quorum::Whom;
 use crate::api::DEADLINE;
 use crate::timers::Timers;
 use crate::transfer::{Kind, Outcome, Ticket};
@@ -204,8 +205,8 @@ impl<P> Errands<P> {
         let (now, errand) = (cx.net.now, &entry.errand);
         // Under overload such a node is served last, so even its refusals may not come in time.
         let unheard = result.is_err_and(|it| it.is_for_load() || errand.is_unanswered());
-        if unheard && cx.transfer.is_cut_off(&cx.net) {
-            result = Err(Refusal::OverQuota);
+        if let Some(debt) = cx.transfer.debt(&cx.net).filter(|_| unheard) {
+            result = Err(debt);
         }
         let gate = &mut self.gates[gate_of(errand.task.kind())];
         if entry.stage == Stage::Counted {
@@ -214,6 +215,8 @@ impl<P> Errands<P> {
         match result {
             _ if !errand.task.gated || errand.attempts == 0 => {}
             Ok(()) => gate.on_served(now, now - errand.started, errand.queued),
+            // The keepers that it named may be the only ones that are short.
+            Err(Refusal::Overloaded) if matches!(errand.task.whom, Whom::Exactly(_)) => {}
             Err(Refusal::Overloaded | Refusal::RelayBusy) => gate.on_shed(now),
             // Or a gate that has closed would stay so, and hide the true cause from users.
             Err(_) => gate.on_refused(now),

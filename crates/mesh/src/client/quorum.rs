@@ -237,6 +237,12 @@ impl Quorum {
         self.keepers.iter().filter(gone).count() + self.need > self.keepers.len()
     }
 
+    /// Whether there are keepers enough beside those whose refusals are `such`.
+    pub fn could_do_without(&self, such: fn(Refusal) -> bool) -> bool {
+        let other = |it: &&Keeper| !it.out && !it.cause.is_some_and(|cause| such(cause.1));
+        self.keepers.iter().filter(other).count() >= self.need
+    }
+
     pub fn is_hopeless(&self) -> bool {
         self.keepers.iter().filter(|it| !it.out || it.proven.is_some()).count() < self.need
     }

@@ -1,5 +1,6 @@
 //! Routes inputs to the transfer of requests, and its actions onward.
 
+use std::net::SocketAddr;
 use std::time::Duration;
 
 use base::Instant;
@@ -59,6 +60,12 @@ impl Core {
     pub(super) fn on_overdue(&mut self, link: LinkId, overdue: bool) {
         let (transfer, mut net) = self.transfer();
         transfer.handle_overdue(&mut net, link, overdue);
+    }
+
+    pub(super) fn on_dial_failed(&mut self, address: SocketAddr) {
+        self.overlay.on_dial_failed(self.now.instant, address);
+        let (transfer, net) = self.transfer();
+        transfer.handle_dial_failed(&net, address);
     }
 
     pub(super) fn on_delay(&mut self, link: Option<LinkId>, lane: Lane, delay: Duration) {

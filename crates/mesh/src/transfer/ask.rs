@@ -75,7 +75,7 @@ impl Transfer {
             let allowed = peer.arrears.may_ask(net.now, || net.ledger.is_saving(link.account));
             if let Err(reason) = allowed {
                 peer.failed();
-                let ours = from == LOCAL && peer.arrears.is_standoff() && self.is_cut_off(net);
+                let ours = from == LOCAL && peer.arrears.is_standoff() && self.debt(net).is_some();
                 return Err(if ours { Refusal::OverQuota } else { reason });
             }
         }

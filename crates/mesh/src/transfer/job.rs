@@ -312,6 +312,20 @@ impl Transfer {
         if failed.reason == Refusal::Unreachable && job.link() != LOCAL && self.is_relinking(net) {
             failed.reason = Refusal::Relinking;
         }
+        let unheard = matches!(failed.reason, Refusal::Unreachable | Refusal::Isolated)
+            && net.links.get(failed.via).is_none();
+        if unheard
+            && job.link() == LOCAL
+            && let Some((reason, slots)) = self.explain_silence(net, &job.order.legs.clone())
+        {
+            let slots = slots & failed.slots;
+            failed.slots &= !slots;
+            self.close_legs(number, Failed { slots, reason, word: Word::Believed, via: LOCAL });
+        }
+        self.close_legs(number, failed);
+    }
+
+    fn close_legs(&mut self, number: u64, failed: Failed) {
         let job = &mut self.jobs[&number];
         (job.idle, job.open) = (job.idle & !failed.slots, job.open & !failed.slots);
         match &mut job.asker {

@@ -165,6 +165,7 @@ impl Transfer {
 
     /// A member has shown this valid credential in its greeting.
     pub fn handle_member_up(&mut self, peer: NodeId, credential: Credential) {
+        self.repute.on_greeted(&peer);
         self.origins.handle_member_up(peer, credential);
     }
 

@@ -2,14 +2,18 @@
 //!
 //! Anyone can say so, and on one link a cheat and its victim each see the other in the wrong. So
 //! users hear of a debt only if our own books show it, or most of our recent neighbours agree.
+//!
+//! A node that they agree on is served last, and its links do not last. So until a keeper is known
+//! to be down, the debt is also why that keeper is silent or has no link.
 
+use std::net::SocketAddr;
 use std::time::Duration;
 
 use arrayvec::ArrayVec;
-use base::{GROUP, Instant, Refusal};
+use base::{GROUP, Instant, NodeId, Refusal, Set};
 use ledger::Debt;
 
-use super::{Net, Transfer};
+use super::{Leg, Net, Transfer};
 use crate::machine::LinkId;
 use crate::wire::frame::ShortId;
 
@@ -18,35 +22,55 @@ const WITNESSES: usize = 8;
 /// A neighbour that throttles us also serves us in between.
 const THROTTLING: Duration = Duration::from_secs(2);
 
-/// The members that answered us last, newest last, and when each refused us if it still does.
-/// They stay when their links go, so a partition does not leave the word to whoever is left.
 #[derive(Default)]
-pub struct Repute(ArrayVec<(ShortId, Option<Instant>), WITNESSES>);
+pub struct Repute {
+    /// The members that answered us last, newest last. They stay when their links go, so a
+    /// partition does not leave the word to whoever is left.
+    witnesses: ArrayVec<(ShortId, Option<Charge>), WITNESSES>,
+    /// The keepers of our cell that have let a dial go unanswered, and have not greeted us since.
+    down: Set<ShortId>,
+}
+
+/// A refusal for debt that a witness has not taken back.
+#[derive(Clone, Copy)]
+struct Charge {
+    reason: Refusal,
+    at: Instant,
+    /// Then, or when it last explained a silence.
+    felt: Instant,
+}
 
 impl Repute {
     /// `peer` has taken work from us, whatever came of it.
     pub fn on_admitted(&mut self, now: Instant, peer: ShortId) {
-        let refused = self.withdraw(peer).filter(|&at| now - at < THROTTLING);
-        self.0.push((peer, refused));
+        let charge = self.withdraw(peer).filter(|it| now - it.at < THROTTLING);
+        self.witnesses.push((peer, charge));
     }
 
-    fn on_refused(&mut self, now: Instant, peer: ShortId) {
+    pub fn on_greeted(&mut self, peer: &NodeId) {
+        self.down.swap_remove(&ShortId::from(peer));
+    }
+
+    fn on_refused(&mut self, now: Instant, peer: ShortId, reason: Refusal) {
         self.withdraw(peer);
-        self.0.push((peer, Some(now)));
+        self.witnesses.push((peer, Some(Charge { reason, at: now, felt: now })));
     }
 
-    /// Makes room for a new word from `peer`, and returns its last refusal.
-    fn withdraw(&mut self, peer: ShortId) -> Option<Instant> {
-        match self.0.iter().rposition(|it| it.0 == peer) {
-            Some(at) => self.0.remove(at).1,
-            None if self.0.is_full() => self.0.remove(0).1.and(None),
+    /// Makes room for a new word from `peer`, and returns its last.
+    fn withdraw(&mut self, peer: ShortId) -> Option<Charge> {
+        match self.witnesses.iter().rposition(|it| it.0 == peer) {
+            Some(at) => self.witnesses.remove(at).1,
+            None if self.witnesses.is_full() => self.witnesses.remove(0).1.and(None),
             None => None,
         }
     }
 
-    /// Whether most witnesses refuse us, counting at least `expected` of them.
-    fn is_bad(&self, expected: usize) -> bool {
-        2 * self.0.iter().filter(|it| it.1.is_some()).count() > self.0.len().max(expected)
+    /// The gravest recent charge, if most witnesses refuse us, counting at least `expected` of them.
+    fn verdict(&self, now: Instant, expected: usize) -> Option<Refusal> {
+        let charges = || self.witnesses.iter().filter_map(|it| it.1);
+        let recent = charges().filter(|it| now - it.felt < LATELY).map(|it| it.reason);
+        let most = 2 * charges().count() > self.witnesses.len().max(expected);
+        recent.max_by_key(|it| it.is_over_quota()).filter(|_| most)
     }
 }
 
@@ -76,17 +100,33 @@ impl Transfer {
         }
         let debt = net.ledger.our_debt(link.account);
         if debt != Debt::Never {
-            self.repute.on_refused(now, peer);
+            self.repute.on_refused(now, peer, reason);
         }
         // A stranger can be refused before it owes anything, for an empty pool.
-        let agreed = || self.repute.is_bad(net.links.keepers().len().min(GROUP));
-        (!self.member || debt == Debt::Deep || agreed()).then_some(reason)
+        (!self.member || debt == Debt::Deep || self.debt(net).is_some()).then_some(reason)
     }
 
-    /// Whether most of the members that answered last refuse this node for debt, and one just has.
-    pub fn is_cut_off(&self, net: &Net) -> bool {
-        let lately = self.repute.0.iter().any(|it| it.1.is_some_and(|at| net.now - at < LATELY));
-        lately && self.repute.is_bad(net.links.keepers().len().min(GROUP))
+    /// The debt for which most of the members that answered last refuse this node, if they do.
+    pub fn debt(&self, net: &Net) -> Option<Refusal> {
+        self.repute.verdict(net.now, net.links.keepers().len().min(GROUP))
+    }
+
+    /// If this node is refused for debt, that debt, and those of `legs` whose silence it explains.
+    pub(super) fn explain_silence(&mut self, net: &Net, legs: &[Leg]) -> Option<(Refusal, u8)> {
+        let (debt, Repute { witnesses, down }) = (self.debt(net)?, &mut self.repute);
+        // A queue can be so long that no refusal comes in time to be heard.
+        let charges = witnesses.iter_mut().filter_map(|it| it.1.as_mut());
+        charges.filter(|_| down.is_empty()).for_each(|it| it.felt = net.now);
+        let up = legs.iter().filter(|leg| !down.contains(&leg.keeper));
+        Some((debt, up.fold(0, |slots, leg| slots | 1 << leg.slot)))
+    }
+
+    pub fn handle_dial_failed(&mut self, net: &Net, address: SocketAddr) {
+        let listed = net.links.keepers().iter().filter_map(|id| net.directory.store(id));
+        let down = listed.filter(|it| {
+            it.address == address || self.repute.down.contains(&ShortId::from(&it.id))
+        });
+        self.repute.down = down.map(|it| ShortId::from(&it.id)).collect();
     }
 
     /// The reason for which a neighbour ended a stream, as far as we believe it.

@@ -227,3 +227,55 @@ fn split_with(left: usize, second: Refusal) -> Vec<Result<(), Refusal>> {
     assert!(outcomes(&mut world, user).ends_with(&[Ok(()); 1_000]));
     during
 }
+
+/// Adds a cheat that publishes for a minute. From its first refusal for debt on, returns those that
+/// named a debt, and the others.
+fn told(world: &mut World, kind: AdversaryKind, per_s: u32) -> (Vec<Refusal>, Vec<Refusal>) {
+    let cheat = world.add(Role::Relay);
+    world.set_build(cheat, sim::adversary(kind));
+    world.start(cheat);
+    world.run_for(5 * SECOND);
+    offer(world, &[cheat], per_s, 60 * SECOND);
+    world.run_for(10 * SECOND);
+    outcomes(world, cheat)
+        .into_iter()
+        .filter_map(Result::err)
+        .skip_while(|it| !it.is_for_debt())
+        .partition(|it| it.is_for_debt())
+}
+
+#[test]
+fn a_non_signer_that_keeps_hanging_up_hears_of_its_debt() {
+    for (stores, cells, per_s) in [(5, None, 200), (9, None, 30), (24, Some(4), 200)] {
+        let mut world = World::running(Settings { cells, ..lossy(1, stores, 8) });
+        let (debts, others) = told(&mut world, AdversaryKind::NonSigner, per_s);
+        assert!(debts.len() > 30 * per_s as usize && others.len() < 100, "{}", others.len());
+    }
+}
+
+#[test]
+fn a_freeloader_hears_of_its_debt_from_neighbours_that_are_slow_to_answer() {
+    for (stores, cells) in [(3, None), (9, None), (12, Some(4))] {
+        let mut world = World::running(Settings { cells, ..lossy(1, stores, 8) });
+        world.stores().into_iter().for_each(|it| world.set_frame_time(it, SECOND / 40));
+        let (debts, others) = told(&mut world, AdversaryKind::Freeloader, 300);
+        assert!(debts.len() > 10_000 && others.len() < 100, "{stores}: {}", others.len());
+    }
+}
+
+#[test]
+fn an_overloaded_keeper_does_not_cut_short_the_wait_for_one_that_is_catching_up() {
+    let mut world = World::new(lossy(1, 5, 1));
+    let (stores, user) = (world.stores(), world.relays()[0]);
+    let said = [Refusal::Overloaded, Refusal::CatchingUp, Refusal::CatchingUp];
+    let switches =
+        [0, 1, 2].map(|at| start_lapsing(&mut world, stores[at], Lapse::Refuses(said[at])));
+    [stores[3], stores[4], user].into_iter().for_each(|node| world.start(node));
+    world.settle(60 * SECOND).unwrap();
+    switches.iter().for_each(|switch| switch.set(true));
+    world.send(user, &topic(0), b"");
+    world.run_for(3 * SECOND);
+    switches[1].set(false);
+    world.run_for(5 * SECOND);
+    assert_eq!(outcomes(&mut world, user), [Ok(())]);
+}
