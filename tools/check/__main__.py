@@ -36,7 +36,7 @@ def arguments() -> argparse.Namespace:
     command.add_argument("out", type=Path)
     command.add_argument("hosts", type=host, nargs="+", metavar="ROLE=HOST")
     command.add_argument("--binary", type=Path, default=BINARY)
-    command.add_argument("--port", type=int, default=7800, help="the first node's; each next one adds 1")
+    command.add_argument("--port", type=int, default=7800, help="the first node's; each next one adds 2")
     command.add_argument("--cells", type=int, help="force a grid, and so relayed paths")
 
     command = commands.add_parser("run", help="load the nodes and record their answers; SIGTERM ends the load early")

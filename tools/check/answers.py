@@ -1,5 +1,6 @@
 """The guarantees about answers: each request gets one, soon, and a refusal says why."""
 
+import math
 from collections.abc import Iterator
 
 from .faults import calm, outages, overlaps
@@ -28,13 +29,17 @@ def requests_are_answered(record: Record) -> Iterator[str]:
 def refusals_are_explicit(record: Record) -> Iterator[str]:
     """A valid request is refused only for debt, load or missing keepers. A clock that is set can outdate a stamp.
 
-    A key is spent if it was first tried while clocks were far off.
+    A key is spent if it was first tried while clocks were far off. Release 0.1.0 cannot read many topics at once.
     """
     wild = record.spans("wild", "tame")
     for call in record.all(Call):
         if call.status in (NO_ANSWER, 200, 201) or isinstance(call, Mistake):
             continue
-        explicit = call.error in REFUSALS.get(call.status, ()) and call.reason and (call.retry_after or call.websocket)
+        if call.status == 404 and record.noted("upgrade", call.node, call.start, math.inf):
+            continue
+        explicit = (
+            call.error in REFUSALS.get(call.status, ()) and call.reason and (call.retry_after or call.via != "http")
+        )
         stamped = isinstance(call, Publish) and call.stamp and call.error == "invalid"
         if isinstance(call, Publish) and not call.stamp and call.error == "invalid" and "check history" in call.reason:
             explicit = overlaps(record.attempts[call.fingerprint][0], wild)
@@ -66,7 +71,7 @@ def service_recovers(record: Record) -> Iterator[str]:
     """Refusing is never a wrong answer, so this holds the network to its gate whenever no fault is fresh."""
     is_calm = calm(record)
     for kind in (Publish, Page):
-        calls = [call for call in record.all(Call) if isinstance(call, kind) and is_calm(call)]
+        calls = [call for call in record.all(Call) if isinstance(call, kind) and is_calm(call) and call.status != 404]
         failed = [call for call in calls if call.status not in (200, 201)]
         if len(failed) > MAY_FAIL * len(calls):
             first = f"through {failed[0].node} at {failed[0].start:.1f}: {failed[0].reason}"

@@ -3,6 +3,7 @@
 from collections import Counter
 from collections.abc import Iterator
 
+from .faults import calm
 from .ledgers import OVERSHOOT, accounts
 from .messages import COPIES
 from .record import STORE_BYTES, Call, Page, Publish, Record
@@ -26,6 +27,17 @@ def cheats_are_refused(record: Record) -> Iterator[str]:
             refused = (node.name, "over_quota") in told or (node.name, "throttled") in told
         if node.adversary not in (None, *SERVERS) and not refused:
             yield f"{node.name}, a {node.adversary}, was never told that it is over its quota"
+
+
+def cheats_hear_of_their_debt(record: Record) -> Iterator[str]:
+    """In calm times nothing else stands in their way, so at most 500 refusals may give another reason."""
+    is_calm, honest = calm(record), next(node.name for node in record.nodes.values() if node.honest)
+    cheats = {node.name: node.adversary for node in record.nodes.values() if node.adversary not in (None, "sybil")}
+    refused = (call for call in record.all(Call) if call.status == 503 and call.node in cheats)
+    misled = Counter(call.node for call in refused if is_calm(Call(honest, call.start, call.end, 200)))
+    for node, count in misled.items():
+        if count > OVERSHOOT:
+            yield f"{node}, a {cheats[node]}, heard 503 {count} times in calm times"
 
 
 def cheats_get_one_allowance(record: Record) -> Iterator[str]:
@@ -92,4 +104,11 @@ def cheats_get_little(record: Record) -> Iterator[str]:
             yield f"adversaries got {share:.1%} of the last third's {work}"
 
 
-CHECKS = [cheats_are_refused, cheats_get_one_allowance, takers_are_stopped, lies_earn_nothing, cheats_get_little]
+CHECKS = [
+    cheats_are_refused,
+    cheats_hear_of_their_debt,
+    cheats_get_one_allowance,
+    takers_are_stopped,
+    lies_earn_nothing,
+    cheats_get_little,
+]

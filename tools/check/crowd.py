@@ -3,6 +3,7 @@
 import itertools
 import random
 import threading
+from collections.abc import Callable, Iterator
 
 from .record import Journal, Node
 
@@ -25,10 +26,20 @@ class Crowd:
         self.topics, self.journal = topics, journal
         self.hoard = [f"{topic} taken" for topic in topics[:HOARD]]
         """The topics that takers fill."""
+        self.channels = [topic for topic in topics if " " not in topic]
+        """Those that IRC can name."""
+        self.is_upgrading: Callable[[], bool] = lambda: False
         self.weights = list(itertools.accumulate(1 / rank for rank in range(1, len(topics) + 1)))
         self.random = random.Random(seed * count + index)
         self.numbers = itertools.count(index + count, count)
         self.stop_writing, self.stop_reading, self.stop_polling = (threading.Event() for _ in range(3))
+
+    def tour(self, nodes: list[Node] | None = None) -> Iterator[Node]:
+        """A client's node for each step. During an upgrade it stays with one, as the changelog asks."""
+        while True:
+            yield (node := self.random.choice(nodes or self.honest))
+            while self.is_upgrading():
+                yield node
 
     def topic(self) -> str:
         return self.random.choices(self.topics, cum_weights=self.weights)[0]

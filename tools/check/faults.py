@@ -3,7 +3,7 @@
 import math
 from collections.abc import Callable
 
-from .record import NO_ANSWER, Call, Record
+from .record import NO_ANSWER, REVOKED, Call, Record
 
 # The 10 s before repair starts, and as long again.
 RECOVERY = 20.0
@@ -35,7 +35,8 @@ def calm(record: Record) -> Callable[[Call], bool]:
 
     A node that comes late or goes for good disturbs the others only at that moment.
     """
-    spans = {node.name: hindrances(record, node.name) for node in record.nodes.values() if node.honest}
+    members = [node for node in record.nodes.values() if node.honest or REVOKED in node.roles]
+    spans = {node.name: hindrances(record, node.name) for node in members}
     troubles = {
         (end if start == 0 else start, (start if end == math.inf else end) + RECOVERY)
         for own in spans.values()
@@ -43,7 +44,7 @@ def calm(record: Record) -> Callable[[Call], bool]:
     }
     troubles |= {(note.at, note.at + RECOVERY) for note in record.notes}
     troubles |= {(start, end + RECOVERY) for start, end in record.spans("wild", "tame")}
-    avoided = {node: [*troubles, *own] for node, own in spans.items()}
+    avoided = {node: [*troubles, *own] for node, own in spans.items() if record.nodes[node].honest}
     return lambda call: call.node in avoided and not overlaps(call, avoided[call.node])
 
 

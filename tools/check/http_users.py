@@ -10,7 +10,7 @@ from urllib.parse import urlencode
 
 from . import api
 from .crowd import LARGEST, PAUSE, Crowd
-from .record import Delivery, Health, Mistake, Node, Notice, Page, Peers, Publish, Subscribe
+from .record import STATUS, Delivery, Health, Mistake, Node, Notice, Page, Peers, Publish, Subscribe
 
 POLL = 0.5
 # Well within the 10 minutes for which a key is remembered.
@@ -53,10 +53,10 @@ def pages(crowd: Crowd, topic: str, forwards: bool, limits: list[int]) -> Iterat
     """Follows cursors from the latest page, each step through any node. A failed step is tried again."""
     reader = next(crowd.numbers)
     cursor: dict[str, str] = {}
-    while True:
+    for node in crowd.tour():
         limit = crowd.random.choice(limits)
         path = api.topic_path(topic, "messages?" + urlencode({"limit": limit, **cursor}))
-        call, body = connection(crowd.random.choice(crowd.honest)).call(path)
+        call, body = connection(node).call(path)
         page = Page(**vars(call), topic=topic, reader=reader, forwards=forwards, limit=limit)
         if body:
             api.fill(page, body)
@@ -71,6 +71,27 @@ def pages(crowd: Crowd, topic: str, forwards: bool, limits: list[int]) -> Iterat
 def follow(crowd: Crowd, topic: str) -> None:
     for page in pages(crowd, topic, True, [3, 50, 500]):
         if crowd.stop_reading.wait(crowd.random.expovariate(1 / PAUSE) if page.last else 0):
+            return
+
+
+def follow_many(crowd: Crowd, topics: list[str]) -> None:
+    """Reads what is new in all of them with one call."""
+    readers, limit = {topic: next(crowd.numbers) for topic in topics}, 200
+    cursors: dict[str, dict[str, str]] = {topic: {} for topic in topics}
+    for node in crowd.tour():
+        asked = {"limit": limit, "topics": [{"topic": topic, **cursor} for topic, cursor in cursors.items()]}
+        call, body = connection(node).call("/v1/updates", json.dumps(asked).encode())
+        for index, topic in enumerate(topics):
+            page = Page(**vars(call), topic=topic, reader=readers[topic], forwards=True, limit=limit)
+            if body and "error" in (entry := body["topics"][index]):
+                page.error, page.reason, page.retry_after = entry["error"], entry["message"], True
+                page.status = STATUS.get(page.error, 500)
+            elif body:
+                api.fill(page, entry)
+                page.last |= not cursors[topic]
+                cursors[topic] = {"after": entry["newer"]}
+            crowd.journal.add(page)
+        if crowd.stop_reading.wait(1):
             return
 
 
@@ -94,14 +115,15 @@ def subscribe(crowd: Crowd, topic: str, nodes: list[Node]) -> None:
     """Resumes through any of `nodes` when the stream breaks, and now and then for no reason."""
     reader = next(crowd.numbers)
     resume: dict[str, str] = {}
+    tour = crowd.tour(nodes)
     if crowd.random.random() < 0.5:
         # A page's cursor starts a stream too, so the page is recorded as this reader's first stream.
-        call, body = connection(crowd.random.choice(nodes)).call(api.topic_path(topic, "messages?limit=1"))
+        call, body = connection(next(tour)).call(api.topic_path(topic, "messages?limit=1"))
         crowd.journal.add(Subscribe(**vars(call), topic=topic, reader=reader))
         crowd.journal.add(Notice(reader, call.end, "ended"))
         resume = {"Last-Event-ID": body["newer"]} if body else {}
     while not crowd.stop_reading.wait(PAUSE):
-        stream = api.Connection(crowd.random.choice(nodes))
+        stream = api.Connection(next(tour))
         call, response = stream.call(api.topic_path(topic, "events"), headers=resume)
         crowd.journal.add(Subscribe(**vars(call), topic=topic, reader=reader))
         leave_at = time.time() + crowd.stay()

@@ -11,7 +11,7 @@ from functools import partial
 from multiprocessing.synchronize import Barrier, Event
 from pathlib import Path
 
-from . import http_users
+from . import http_users, irc
 from .crowd import Crowd
 from .record import Journal, Node
 from .socket_users import Pipeline, Subscriber
@@ -27,6 +27,8 @@ SYBILS_AT_ONCE = 8
 HTTP_SHARE = 0.15
 PAGE_SHARE = 0.1
 ADVERSARY_SHARE = 0.1
+# Messages a second through each honest node.
+IRC_RATE = 2
 # These also listen to the busiest topic, so their streams meet their limits.
 LISTENERS = ("freeloader", "non_signer")
 # For late deliveries and last checkpoints, once the load has stopped.
@@ -43,11 +45,15 @@ def writers(crowd: Crowd, node: Node, rate: float) -> list[Client]:
         return [Pipeline(crowd, node, each, pages).run for _ in range(count)]
     own = rate / len(crowd.honest)
     waiting: list[Client] = [partial(http_users.write, crowd, node, HTTP_SHARE * own / WRITERS_A_NODE)]
-    return [*waiting * WRITERS_A_NODE, Pipeline(crowd, node, (1 - HTTP_SHARE) * own, PAGE_SHARE * own).run]
+    talking: list[Client] = [partial(irc.talk, crowd, node, IRC_RATE)] if node.irc else []
+    return [*waiting * WRITERS_A_NODE, *talking, Pipeline(crowd, node, (1 - HTTP_SHARE) * own, PAGE_SHARE * own).run]
 
 
 def readers(crowd: Crowd, topics: list[str]) -> list[Client]:
+    channels = [topic for topic in topics if topic in crowd.channels and crowd.honest[0].irc]
     return [
+        *(partial(irc.listen, crowd, topic) for topic in channels[1:4]),
+        partial(http_users.follow_many, crowd, topics[-4:]),
         partial(http_users.browse, crowd),
         partial(http_users.blunder, crowd),
         Subscriber(crowd, topics).run,
@@ -91,17 +97,19 @@ def play(crowd: Crowd, nodes: list[Node], topics: list[str], rate: float, ended:
 
 
 @contextmanager
-def running(nodes: list[Node], record: Path, rate: float, seed: int) -> Iterator[None]:
+def running(nodes: list[Node], record: Path, rate: float, seed: int, upgrading: Event | None = None) -> Iterator[None]:
     """The load lasts as long as the `with` block. Leaving it waits for the last reads."""
     # Fresh names, so that a network can be checked again.
     run = secrets.token_hex(4)
-    topics = [f"check/{run} é{number}" for number in range(TOPICS)]
+    topics = [f"check/{run}{'- '[number % 2]}é{number}" for number in range(TOPICS)]
     forks = multiprocessing.get_context("fork")
     parts: list[tuple[list[Node], list[str]]] = [(nodes[index::PROCESSES], []) for index in range(PROCESSES)]
     parts += [([], topics[index::PROCESSES]) for index in range(PROCESSES)]
     ended, together, processes = forks.Event(), forks.Barrier(len(parts)), []
     for index, part in enumerate(parts):
         crowd = Crowd(nodes, topics, Journal(record), seed, index, len(parts))
+        if upgrading:
+            crowd.is_upgrading = upgrading.is_set
         processes.append(forks.Process(target=play, args=(crowd, *part, rate, ended, together)))
         processes[-1].start()
     try:

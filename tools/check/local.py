@@ -9,6 +9,7 @@ from pathlib import Path
 
 from . import load
 from .network import PATIENCE, RECORD, Network
+from .provision import FOUNDERS
 from .record import ADVERSARIES, TWIN, Node
 
 STORES = 9
@@ -41,6 +42,14 @@ def rolling_restart(network: Network) -> None:
         network.kill([node], signal.SIGTERM)
         network.start([node])
         network.await_health([node])
+
+
+def power_cut(network: Network) -> None:
+    victims = network.draw("relay", network.random.choice([2, 4, len(network.up("relay"))]))
+    network.cut_power(victims)
+    network.wait(1, 8)
+    network.start(victims)
+    network.await_health(victims)
 
 
 def pause(network: Network) -> None:
@@ -195,6 +204,19 @@ def leave_early(network: Network) -> None:
     network.wait(20, 20)
 
 
+def revoke(network: Network) -> None:
+    """The store runs on while the others copy what it held. Its users and accounts then count as a stranger's."""
+    store = next(node for node in network.draw("store", 2) if node.id != network.of(TWIN)[0].id)
+    through = next(node for node in network.up("relay") if node != store)
+    network.note("revoke", store)
+    founder = network.out / f"founder-{network.nodes.index(store) % FOUNDERS + 1}.json"
+    command = [str(network.binary), "revoke", store.name, f"--from={founder}", f"--config={network.config(through)}"]
+    subprocess.run(command, stdout=subprocess.DEVNULL, check=True)
+    network.wait(15, 20)
+    network.await_health([node for node in network.up("relay") if node != store])
+    network.kill([store])
+
+
 def destroy(network: Network) -> None:
     """The wait is for repair."""
     network.kill(network.draw("store", 1))
@@ -205,6 +227,7 @@ def upgrade(network: Network) -> None:
     """By the changelog's steps. The two releases do not link, so meanwhile they are two sides of a partition."""
     assert network.successor, "an upgrade needs --from"
     network.binary = network.successor
+    network.upgrading.set()
     network.note("cut")
     nodes = [node for node in network.nodes if node.name in network.running]
     for node in network.random.sample(nodes, len(nodes)):
@@ -213,11 +236,13 @@ def upgrade(network: Network) -> None:
         network.start([node])
         network.wait(0, 2)
     network.note("heal")
+    network.upgrading.clear()
     network.await_health(network.up("relay"))
 
 
-KINDS = [kill, kill_often, rolling_restart, pause, partition, one_way, empty_disks, kill_all_and_empty_one]
-KINDS += [old_disks, damaged_disk, full_disk, join_while_cut, clocks_jump, wild_clocks, all_clocks_wild, twins, leave]
+KINDS = [kill, kill_often, rolling_restart, power_cut, pause, partition, one_way, empty_disks, kill_all_and_empty_one]
+KINDS += [old_disks, damaged_disk, full_disk, join_while_cut, clocks_jump, wild_clocks, all_clocks_wild, twins]
+KINDS += [leave, revoke]
 FAULTS = {fault.__name__: fault for fault in [*KINDS, destroy, leave_early, long_split, upgrade]}
 JOINS = {"join_while_cut", "long_split"}
 
@@ -251,7 +276,7 @@ def run(network: Network, faults: list[str] | None, rate: float, seed: int) -> l
                 network.start([node])
                 network.wait(0.5, 0.5)
         network.await_health(network.up("relay"))
-        with load.running(network.nodes, network.out / RECORD, rate, seed):
+        with load.running(network.nodes, network.out / RECORD, rate, seed, network.upgrading):
             time.sleep(CALM[0])
             for number, fault in enumerate(faults, 1):
                 print(f"{time.time():.1f} {fault}", flush=True)

@@ -9,12 +9,18 @@ from itertools import accumulate
 from .record import Call, Delivery, Message, Notice, Page, Publish, Record, Subscribe
 
 COPIES = 3
+# An IRC reader cannot resume, so it is owed only what was acknowledged this long before its connection broke.
+HELD_UP = 90.0
 
 
 def three_stores_acknowledge(record: Record) -> Iterator[str]:
+    """IRC's echo does not name them."""
     stores = {node.id for node in record.nodes.values() if "store" in node.roles}
     for publish in record.all(Publish):
-        if publish.message and len(stores.intersection(publish.copies)) < COPIES:
+        if publish.via == "irc":
+            if publish.status == 201 and not publish.message:
+                yield f"{publish.node} at {publish.start:.1f} neither echoed nor refused a line of IRC"
+        elif publish.message and len(stores.intersection(publish.copies)) < COPIES:
             yield f"{publish.message.id} was acknowledged with the copies {publish.copies}"
 
 
@@ -161,9 +167,11 @@ def arrivals(record: Record) -> Iterator[tuple[Subscribe, Message, float, float 
         if stream.status == 200 and record.nodes[stream.node].honest:
             first.setdefault(stream.reader, stream)
     arrived = {(delivery.reader, delivery.message): delivery.at for delivery in reversed(record.all(Delivery))}
+    ended = {notice.reader: notice.at for notice in record.all(Notice) if notice.kind == "ended"}
     for stream in first.values():
+        until = ended.get(stream.reader, math.inf) - HELD_UP if stream.via == "irc" else math.inf
         for message, at in record.acknowledged.get(stream.topic, {}).items():
-            if record.first_sent(message) > stream.end:
+            if record.first_sent(message) > stream.end and at < until:
                 yield stream, message, at, arrived.get((stream.reader, message))
 
 

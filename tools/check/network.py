@@ -1,6 +1,7 @@
 """Real processes on one machine, and the means to hurt them."""
 
 import json
+import multiprocessing
 import os
 import random
 import re
@@ -26,7 +27,7 @@ PATIENCE = 90.0
 # The most that a clock is off for good, in seconds. Two clocks must stay within 15 minutes of each other.
 SKEW = 300
 # Of ports, for one network.
-BLOCK = 40
+BLOCK = 50
 
 
 def claim_ports(count: int) -> tuple[socket.socket, int]:
@@ -45,11 +46,22 @@ def claim_ports(count: int) -> tuple[socket.socket, int]:
             claim.close()
 
 
+def shared_files(process: int) -> list[Path]:
+    try:
+        return [
+            file
+            for link in Path(f"/proc/{process}/fd").iterdir()
+            if (file := link.resolve()).match("/dev/shm/ledgerpost-*")
+        ]
+    except OSError:
+        return []
+
+
 class Network:
     def __init__(self, binary: Path, out: Path, seed: int, roles: list[str], cells: int | None) -> None:
-        self.claim, port = claim_ports(len(roles) + 1)
+        self.claim, port = claim_ports(2 * len(roles) + 2)
         provision(binary, out, [(role, "127.0.0.1") for role in roles], port, cells)
-        self.spare_port = port + len(roles)
+        self.spare_port = port + 2 * len(roles)
         self.binary, self.out, self.random = binary, out, random.Random(seed)
         self.shims: list[str] = []
         self.preload("wrong_clock")
@@ -59,6 +71,7 @@ class Network:
         self.latecomer = self.of("store")[-1]
         self.successor: Path | None = None
         """The program to upgrade to."""
+        self.upgrading = multiprocessing.Event()
         for node in self.nodes:
             self.config(node).write_text(self.config(node).read_text() + IMPAIRMENT)
             self.clock(node).write_bytes(bytes(8))
@@ -79,7 +92,8 @@ class Network:
 
     def add_twin(self, store: Node) -> None:
         """Lists it, so that clients try it. It has no folder yet."""
-        self.nodes.append(replace(store, name=TWIN, roles=[TWIN], api=f"http://127.0.0.1:{self.spare_port}"))
+        api, irc = f"http://127.0.0.1:{self.spare_port}", f"127.0.0.1:{self.spare_port + 1}"
+        self.nodes.append(replace(store, name=TWIN, roles=[TWIN], api=api, irc=irc))
         (self.out / "cluster.json").write_text(json.dumps({"nodes": [vars(node) for node in self.nodes]}, indent=1))
 
     def copy_to_twin(self) -> tuple[Node, Node]:
@@ -93,7 +107,9 @@ class Network:
         self.send([store], signal.SIGCONT)
         old, new = (node.api.rpartition(":")[2] for node in (store, twin))
         ports = re.compile(rf'^((?:address|listen) = ".*:){old}"', re.MULTILINE)
-        self.config(twin).write_text(ports.sub(rf'\g<1>{new}"', self.config(store).read_text()))
+        self.config(twin).write_text(
+            ports.sub(rf'\g<1>{new}"', self.config(store).read_text()).replace(store.irc, twin.irc)
+        )
         return store, twin
 
     def of(self, role: str) -> list[Node]:
@@ -160,6 +176,13 @@ class Network:
             self.running[node.name].wait(PATIENCE)
             del self.running[node.name]
 
+    def cut_power(self, nodes: list[Node]) -> None:
+        """Kills them and removes their files in shared memory. What they wrote without a sync stays."""
+        files = [file for node in nodes for file in shared_files(self.running[node.name].pid)]
+        self.kill(nodes)
+        for file in files:
+            file.unlink(missing_ok=True)
+
     def await_health(self, nodes: Iterable[Node]) -> None:
         deadline = time.time() + PATIENCE
         for node in nodes:
@@ -196,7 +219,7 @@ class Network:
     def stop(self) -> list[Path]:
         """Returns the listings of the disks of the stores that still ran."""
         stores = self.up("store")
-        self.kill([node for node in self.nodes if node.name in self.running])
+        self.cut_power([node for node in self.nodes if node.name in self.running])
         listings = [self.out / f"{node.name}.txt" for node in stores]
         for node, listing in zip(stores, listings, strict=True):
             listing.write_bytes(subprocess.check_output([self.binary, "inspect", "messages", self.data(node)]))

@@ -8,14 +8,17 @@ import json
 import math
 from collections import defaultdict
 from collections.abc import Iterable
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 from pathlib import Path
 from typing import Any, NamedTuple, TypeVar, get_args
 
 NO_ANSWER = 0
+STATUS = {"invalid": 400, "throttled": 429, "over_quota": 429, "overloaded": 503, "unavailable": 503}
 ADVERSARIES = ("freeloader", "liar", "non_signer", "minimal_server", "taker", "sybil")
 # A second process with a store's key. Its users are owed right answers, but no service.
 TWIN = "twin"
+# Nor are those of a store that is revoked in the course of the run.
+REVOKED = "revoked"
 STORE_BYTES = 2_000_000_000
 
 
@@ -26,6 +29,7 @@ class Node:
     roles: list[str]
     api: str
     token: str
+    irc: str = ""
 
     @property
     def adversary(self) -> str | None:
@@ -33,7 +37,7 @@ class Node:
 
     @property
     def honest(self) -> bool:
-        return self.adversary is None and TWIN not in self.roles
+        return self.adversary is None and TWIN not in self.roles and REVOKED not in self.roles
 
 
 class Message(NamedTuple):
@@ -42,7 +46,7 @@ class Message(NamedTuple):
     sent_at: int
     id: str
     fingerprint: str
-    """Of the topic, origin, sender and payload. No two publishes share one."""
+    """Of the topic, origin, sender and payload. No two publishes share one. IRC shows too little to make it."""
 
 
 @dataclass
@@ -54,7 +58,8 @@ class Call:
     error: str = ""
     reason: str = ""
     retry_after: bool = False
-    websocket: bool = False
+    via: str = "http"
+    """Or `websocket`, or `irc`."""
 
 
 @dataclass(kw_only=True)
@@ -155,6 +160,7 @@ NOTES = {
     "full": "this node's disk is about to fill",
     "freed": "this node's disk has room again",
     "leave": "this store is about to leave",
+    "revoke": "this store's invitation is about to be revoked",
     "clock": "this node's clock is about to be set",
     "wild": "this node's clock is about to be more than 15 minutes off",
     "tame": "this node's clock is no longer that far off",
@@ -172,7 +178,7 @@ E = TypeVar("E")
 
 def read_nodes(path: Path) -> list[Node]:
     nodes = json.loads(path.read_text())["nodes"]
-    return [Node(n["name"], n["id"], n["roles"], n["api"], n["token"]) for n in nodes]
+    return [Node(n["name"], n["id"], n["roles"], n["api"], n["token"], n.get("irc", "")) for n in nodes]
 
 
 class Journal:
@@ -195,15 +201,26 @@ def parse(line: str) -> Event:
     return event
 
 
+def identify(events: list[Event]) -> list[Event]:
+    """Gives IRC's deliveries the fingerprints that their ids had elsewhere, and drops those of failed publishes."""
+    known = {it.message[:2]: it.message for it in events if isinstance(it, Publish) and it.message}
+    for event in events:
+        if isinstance(event, Delivery) and not event.message.fingerprint:
+            event.message = known.get(event.message[:2], event.message)
+    return [event for event in events if not isinstance(event, Delivery) or event.message.fingerprint]
+
+
 class Record:
     """A finished run. `disks` has the message ids on each store that remains, if they were listed."""
 
     def __init__(self, nodes: list[Node], events: Iterable[Event], disks: dict[str, set[str]] | None = None) -> None:
         self.nodes = {node.name: node for node in nodes}
-        self.events = list(events)
+        self.events = identify(list(events))
         self.disks = disks
         self.kinds: dict[type, list[Any]] = {}
         self.notes = self.all(Note)
+        for name in (note.node for note in self.notes if note.kind == "revoke"):
+            self.nodes[name] = replace(self.nodes[name], roles=[*self.nodes[name].roles, REVOKED])
         self.attempts: dict[str, list[Publish]] = defaultdict(list)
         self.acknowledged: dict[str, dict[Message, float]] = defaultdict(dict)
         """For each topic, when each message was first acknowledged."""

@@ -3,11 +3,11 @@
 from collections import Counter, defaultdict
 from collections.abc import Sequence
 
-from . import answers, cheats, ledgers, messages, silence
+from . import answers, causes, cheats, ledgers, messages, silence
 from .faults import calm, outages
 from .record import NO_ANSWER, Call, Delivery, Notice, Page, Peers, Publish, Record, Subscribe
 
-CHECKS = [*messages.CHECKS, *ledgers.CHECKS, *cheats.CHECKS, *silence.CHECKS, *answers.CHECKS]
+CHECKS = [*messages.CHECKS, *ledgers.CHECKS, *cheats.CHECKS, *silence.CHECKS, *answers.CHECKS, *causes.CHECKS]
 EXAMPLES = 5
 SLICE = 5
 
@@ -58,6 +58,7 @@ def print_figures(record: Record) -> None:
                     print(f"{node.roles[0]} {node.name}, {kind.__name__}: {outcomes(calls)}")
     for work, shares in cheats.shares(record).items():
         print(f"shares of the last third's {work}:", *(f"{kind} {share:.2%}" for kind, share in shares.items()))
+    print("causes of refusals:", causes.tally(record))
     print("outages:", {node: len(outages(record, node)) for node in record.nodes})
     print("messages acknowledged:", sum(map(len, record.acknowledged.values())))
     print("requests deferred between honest nodes:", sum(count for _, _, count in ledgers.deferrals(record)))

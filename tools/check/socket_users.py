@@ -10,10 +10,9 @@ from typing import Any
 
 from . import api
 from .crowd import PAUSE, Crowd, largest
-from .record import NO_ANSWER, Call, Delivery, Node, Notice, Page, Publish, Subscribe
+from .record import NO_ANSWER, STATUS, Call, Delivery, Node, Notice, Page, Publish, Subscribe
 from .websocket import WebSocket
 
-STATUS = {"invalid": 400, "throttled": 429, "over_quota": 429, "overloaded": 503, "unavailable": 503}
 SYBIL_LIFE = 3.0
 RETRY_AFTER = 1.0
 # How far back a few stamps are dated, as by a slow clock. The node allows 10 minutes.
@@ -23,10 +22,10 @@ Json = dict[str, Any]
 
 
 class Session:
-    """One connection, and its unanswered calls. Each call is recorded once, however it ends."""
+    """One connection, text or binary, and its unanswered calls. Each call is recorded once, however it ends."""
 
     def __init__(self, crowd: Crowd, node: Node) -> None:
-        self.crowd, self.node, self.socket = crowd, node, WebSocket(node)
+        self.crowd, self.node, self.socket = crowd, node, WebSocket(node, binary=crowd.random.random() < 0.5)
         self.waiting: dict[int, Publish | Page | Subscribe] = {}
         self.origin, self.offset = "", 0
         while not self.origin:
@@ -37,7 +36,7 @@ class Session:
         return int(time.time() * 1e6) + self.offset
 
     def call(self) -> dict[str, Any]:
-        return vars(Call(self.node.name, time.time(), 0.0, NO_ANSWER, websocket=True))
+        return vars(Call(self.node.name, time.time(), 0.0, NO_ANSWER, via="websocket"))
 
     def send(self, call: Publish | Page | Subscribe, request: Json) -> int:
         tag = next(self.crowd.numbers)
@@ -164,8 +163,10 @@ class Subscriber:
         self.cursors: dict[str, str] = {}
 
     def run(self) -> None:
-        while not self.crowd.stop_reading.wait(PAUSE):
-            if session := connect(self.crowd, self.crowd.random.choice(self.crowd.honest)):
+        for node in self.crowd.tour():
+            if self.crowd.stop_reading.wait(PAUSE):
+                return
+            if session := connect(self.crowd, node):
                 with closing(session), suppress(*api.BROKEN):
                     self.listen(session, time.time() + self.crowd.stay())
                 for reader in self.readers.values():

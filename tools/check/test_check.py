@@ -403,6 +403,37 @@ class Checks(unittest.TestCase):
             refusal.status, refusal.error = 503, "overloaded"
             self.expect("cheats_are_refused")
 
+    def test_a_cheat_that_mostly_hears_another_reason(self) -> None:
+        refusal = replace(self.adversary("non_signer"), status=503, error="unavailable")
+        self.more += [refusal] * 500
+        self.expect()
+        self.more.append(refusal)
+        self.expect("cheats_hear_of_their_debt")
+        self.more.append(Note(0, "leave", "c"))
+        self.expect()
+
+    def test_a_refusal_that_blames_a_clock_while_all_are_right(self) -> None:
+        self.more.append(Subscribe("a", 3, 4, 503, "unavailable", "set this node's clock", True, topic="t", reader=7))
+        self.expect("refusals_name_a_true_cause")
+        self.more += [Note(1, "wild", "b"), Note(2, "tame", "b")]
+        self.expect()
+
+    def test_an_irc_reader_is_owed_what_came_long_before_its_connection_broke(self) -> None:
+        self.stream.via = "irc"
+        for delivery in self.deliveries:
+            delivery.message = delivery.message._replace(fingerprint="")
+        self.expect()
+        self.deliveries.pop()
+        self.expect("streams_miss_nothing")
+        self.more.append(ended := Notice(0, 60, "ended"))
+        self.expect()
+        ended.at = 100
+        self.expect("streams_miss_nothing")
+
+    def test_a_line_of_irc_that_is_dropped_in_silence(self) -> None:
+        self.more.append(Publish("a", 1, 1.1, 201, via="irc", topic="t", writer=9, fingerprint="line"))
+        self.expect("three_stores_acknowledge")
+
     def test_a_refusal_that_only_the_cheat_reports(self) -> None:
         self.adversary("non_signer")
         self.a[1].peers[-1]["refused_total"] = 0

@@ -5,6 +5,7 @@ from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 from pathlib import Path
 
+from ..api import BROKEN
 from . import keeping, limits, moments, twins
 from .stage import Stage
 
@@ -18,7 +19,7 @@ def play(binary: Path, out: Path, name: str) -> bool:
     faults: list[str] = []
     try:
         faults.extend(CASES[name](stage))
-    except RuntimeError as error:
+    except (RuntimeError, *BROKEN) as error:
         faults.append(f"it could not go on: {error}")
     finally:
         stage.close()

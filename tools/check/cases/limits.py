@@ -8,11 +8,12 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack
 
 from ..crowd import Crowd
+from ..irc import Irc
 from ..ledgers import OVERSHOOT
 from ..network import RECORD, Network
 from ..record import Node, Publish, read_record
 from ..socket_users import Pipeline
-from .listeners import PROTOCOLS, Irc, Listener, open_irc
+from .listeners import PROTOCOLS, Listener
 from .stage import Stage, launch, publish, until
 
 RATE = 200
@@ -34,10 +35,9 @@ def offer(network: Network, rates: list[tuple[Node, float]], seconds: float, don
 def listen_to_the_limit(stage: Stage, network: Network) -> Iterator[str]:
     """The last node listens, and the three stores publish, so that their debts cancel."""
     node = network.nodes[-1]
-    port = open_irc(network, node)
     launch(network)
     with ExitStack() as open_:
-        listeners = [open_.enter_context(Listener(node, "busy", it, irc_port=port)) for it in PROTOCOLS]
+        listeners = [open_.enter_context(Listener(node, "busy", it)) for it in PROTOCOLS]
         sent = offer(network, [(store, RATE / 3) for store in network.of("store")], 150, listeners)
     acknowledged = {publish.message: publish.end for publish in reversed(sent) if publish.message}.values()
     for listener in listeners:
@@ -64,10 +64,9 @@ def a_freeloader_listens(stage: Stage) -> Iterator[str]:
 def a_listeners_node_is_cut_off(stage: Stage) -> Iterator[str]:
     network = stage.found(3, "relay")
     store, relay = network.nodes[0], network.nodes[3]
-    port = open_irc(network, relay)
     launch(network)
     with ExitStack() as open_:
-        listeners = [open_.enter_context(Listener(relay, "quiet", it, irc_port=port)) for it in PROTOCOLS]
+        listeners = [open_.enter_context(Listener(relay, "quiet", it)) for it in PROTOCOLS]
         network.wait(5, 5)
         network.cut([relay])
         cut = time.time()
@@ -113,9 +112,8 @@ def a_freeloader_publishes_under_overload(stage: Stage) -> Iterator[str]:
 
 def irc_pages_through_a_burst_by_time(stage: Stage) -> Iterator[str]:
     network = stage.found(3)
-    port = open_irc(network, network.nodes[0])
     launch(network)
-    irc = Irc(network.nodes[0], port)
+    irc = Irc(network.nodes[0])
     irc.ask(*(f"PRIVMSG #burst :number {number}" for number in range(30)))
     seen: set[str] = set()
     command = "LATEST #burst *"

@@ -9,39 +9,15 @@ from contextlib import suppress
 from typing import Self
 
 from .. import api
-from ..network import Network
+from ..irc import Irc
 from ..record import Node
 from ..websocket import WebSocket
 
 PROTOCOLS = ("events", "websocket", "irc")
 
 
-def open_irc(network: Network, node: Node) -> int:
-    """Configures the node's gateway, on the network's spare port."""
-    network.configure([node], "irc", f'listen = "127.0.0.1:{network.spare_port}"')
-    return network.spare_port
-
-
-class Irc:
-    def __init__(self, node: Node, port: int) -> None:
-        self.socket = socket.create_connection(("127.0.0.1", port), api.TIMEOUT)
-        self.lines = self.socket.makefile(encoding="utf-8", errors="replace")
-        capabilities = "CAP REQ :batch server-time message-tags draft/chathistory"
-        self.ask(capabilities, f"PASS {node.token}", "NICK admin", "USER admin 0 * :admin", "CAP END")
-
-    def ask(self, *commands: str) -> list[str]:
-        """Gives what was said up to the answer to a `PING` behind the commands."""
-        self.socket.sendall("".join(f"{command}\r\n" for command in (*commands, "PING done")).encode())
-        said: list[str] = []
-        while " PONG " not in (line := self.lines.readline()):
-            if not line:
-                raise RuntimeError(f"IRC hung up after {said[-1:]}")
-            said.append(line)
-        return said
-
-
 class Listener:
-    def __init__(self, node: Node, topic: str, protocol: str, after: str = "", irc_port: int = 0) -> None:
+    def __init__(self, node: Node, topic: str, protocol: str, after: str = "") -> None:
         self.protocol = protocol
         self.heard: list[tuple[float, bool, str]] = []
         """When, whether it was a message, and the text."""
@@ -61,7 +37,7 @@ class Listener:
             websocket.receive(0)
             items = (it for _ in iter(int, 1) for it in self.answers(websocket))
         else:
-            irc = Irc(node, irc_port)
+            irc = Irc(node)
             irc.ask(f"JOIN #{topic}")
             self.socket = irc.socket
             self.socket.settimeout(None)

@@ -93,7 +93,7 @@ class Stage:
 
     def close(self) -> None:
         for network in self.networks:
-            network.kill([node for node in network.nodes if node.name in network.running])
+            network.cut_power([node for node in network.nodes if node.name in network.running])
             network.claim.close()
 
 
