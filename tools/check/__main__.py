@@ -62,6 +62,7 @@ def arguments() -> argparse.Namespace:
     command = commands.add_parser("cases", help="try single faults, each on a small network of its own")
     command.add_argument("out", type=Path)
     command.add_argument("--binary", type=Path, default=BINARY)
+    command.add_argument("--from", dest="old", type=Path, metavar="BINARY", help="the release to upgrade from")
     command.add_argument("--only", nargs="+", choices=cases.CASES, default=list(cases.CASES), metavar="CASE")
 
     command = commands.add_parser("note", help="add a fault to the record, on the machine that records")
@@ -94,7 +95,7 @@ def main() -> int:
         case "overload":
             return 0 if overload.run(args.binary, args.out, args.seed) else 1
         case "cases":
-            return 0 if cases.run(args.binary, args.out, args.only) else 1
+            return 0 if cases.run(args.binary, args.old, args.out, args.only) else 1
         case "note":
             Journal(args.record).add(Note(time.time(), args.kind, args.node))
         case "judge":

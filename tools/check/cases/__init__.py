@@ -6,16 +6,16 @@ from functools import partial
 from pathlib import Path
 
 from ..api import BROKEN
-from . import keeping, limits, moments, twins
+from . import keeping, limits, moments, twins, upgrade
 from .stage import Stage
 
-CASES = {case.__name__: case for case in [*keeping.CASES, *twins.CASES, *moments.CASES, *limits.CASES]}
+CASES = {case.__name__: case for case in [*keeping.CASES, *twins.CASES, *moments.CASES, *limits.CASES, *upgrade.CASES]}
 AT_ONCE = 8
 
 
-def play(binary: Path, out: Path, name: str) -> bool:
+def play(binary: Path, old: Path | None, out: Path, name: str) -> bool:
     """Leaves the folder of a case that fails."""
-    stage = Stage(binary, out / name)
+    stage = Stage(binary, old, out / name)
     faults: list[str] = []
     try:
         faults.extend(CASES[name](stage))
@@ -30,6 +30,6 @@ def play(binary: Path, out: Path, name: str) -> bool:
     return not faults
 
 
-def run(binary: Path, out: Path, names: list[str]) -> bool:
+def run(binary: Path, old: Path | None, out: Path, names: list[str]) -> bool:
     with ThreadPoolExecutor(AT_ONCE) as pool:
-        return all(list(pool.map(partial(play, binary, out), names)))
+        return all(list(pool.map(partial(play, binary, old, out), names)))

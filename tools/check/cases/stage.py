@@ -81,8 +81,8 @@ class Quiet(Network):
 
 
 class Stage:
-    def __init__(self, binary: Path, out: Path) -> None:
-        self.binary, self.out = binary, out
+    def __init__(self, binary: Path, old: Path | None, out: Path) -> None:
+        self.binary, self.old, self.out = binary, old, out
         self.networks: list[Network] = []
         self.figures: list[str] = []
 
