@@ -3,6 +3,7 @@
 import base64
 import hashlib
 import json
+import select
 import time
 from collections.abc import Iterator
 from datetime import UTC, datetime, timedelta
@@ -62,6 +63,9 @@ class Connection:
         call = Call(self.node.name, time.time(), 0.0, NO_ANSWER)
         answer: Any = None
         try:
+            # The node has closed it while it was idle.
+            if self.http.sock and select.select([self.http.sock], [], [], 0)[0]:
+                self.http.close()
             headers = {"Authorization": f"Bearer {self.node.token}", **(headers or {})}
             self.http.request("GET" if body is None else "POST", path, body, headers)
             response = self.http.getresponse()

@@ -89,6 +89,9 @@ def cheat(stage: Stage, kind: str, overloaded: bool) -> Iterator[str]:
     if overloaded:
         network.configure(network.of("store"), "impairment", 'request_time = "5ms"')
     launch(network)
+    if overloaded:
+        # Until it is cut off it is a newcomer, which is rightly shed.
+        offer(network, [(node, RATE / 2)], 20, [])
     sent = offer(network, [(node, RATE), *([(relay, 3 * RATE)] if overloaded else [])], 45, [])
     refusals = Counter(publish.error for publish in sent if publish.node == node.name and not publish.message)
     stage.figures.append(f"its refusals: {dict(refusals)}")
