@@ -1,9 +1,20 @@
-"""Prints one line for each report of `ledgerpost bench --json`, with what docs/performance.md quotes."""
+"""Prints one line for each report of `ledgerpost bench` or `fleet merge`, with what docs/performance.md quotes."""
 
 import json
 import sys
 from pathlib import Path
 from typing import Any
+
+# The bench and a fleet each report some of these.
+FIGURES = {
+    "slowest_acknowledgement_ms": "max {:.0f}",
+    "node_cpu_s": "cpu {:.1f} s",
+    "busiest_node_cpu_s": "busiest {:.1f}",
+    "median_busy_percent": "{:.0f}% busy",
+    "wire_bytes_per_publish": "{} B",
+    "max_rss_mb": "{} MB",
+    "generator_lag_p99_ms": "lag {:.0f}",
+}
 
 
 def times(part: dict[str, Any], *percentiles: str) -> str:
@@ -16,12 +27,7 @@ def summary(report: dict[str, Any]) -> str:
     publishes, deliveries, history = (report[it] for it in ("publishes", "deliveries", "history"))
     facts = [
         f"{publishes['outcomes']} {times(publishes, 'p50', 'p99', 'p999')} ms",
-        f"max {report['slowest_acknowledgement_ms']:.0f}",
-        f"cpu {report['node_cpu_s']:.1f} s",
-        f"busiest {report['busiest_node_cpu_s']:.1f}",
-        f"{report['wire_bytes_per_publish']} B",
-        f"{report['max_rss_mb']} MB",
-        f"lag {report['generator_lag_p99_ms']:.0f}",
+        *(form.format(report[name]) for name, form in FIGURES.items() if name in report),
     ]
     if deliveries["expected"]:
         facts.append(f"delivered {deliveries['arrived']}/{deliveries['expected']} p99 {times(deliveries, 'p99')}")
