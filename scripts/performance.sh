@@ -36,7 +36,7 @@ for part in "$@"; do
     relays) bench stalls-relays stalls-relays ;;
     busy-node) bench busy-node busy-node --duration-s 45 ;;
     failures) bench failures failures ;;
-    cheats) bench cheats cheats --duration-s 60 ;;
+    cheats) bench cheats cheats ;;
     *) echo "no part is named $part" >&2 && exit 2 ;;
   esac
 done
