@@ -21,3 +21,6 @@ database (*reasoned*) would have slipped out of the backups that operators alrea
 
 No file can know that it is old. The data folder keeps the revoked hashes, which helps if only the config's files are restored. It also keeps the inode's change time, which
 no copy can carry, so restoring both is noticed too. Suspending all tokens then was rejected, since moving a node or a `chown` looks the same.
+
+That left revoked tokens working after a restore, with only a warning. The file's time of birth tells a copy from a `chown`, so users now wait for the operator when
+both `users.json` and the data folder's note are copies, or the note is missing. A move to another disk does look the same, but the operator is there, and it costs one command.

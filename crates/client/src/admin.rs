@@ -83,8 +83,9 @@ pub struct User {
 }
 
 /// What a node means by `users_restored` in its status.
-pub const USERS_RESTORED: &str = "users.json was restored from a backup, moved or edited, so tokens \
-    that were revoked since may work again; check `ledgerpost user list`, then run `ledgerpost user confirm`";
+pub const USERS_RESTORED: &str = "users.json was restored from a backup, moved or edited, so it may \
+    hold tokens that were revoked since, and users may be kept out; check `ledgerpost user list`, \
+    then run `ledgerpost user confirm`";
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Accounts {

@@ -165,9 +165,7 @@ impl Service {
     }
 
     pub fn authenticate(&self, token: &str) -> Result<Arc<User>, Refusal> {
-        self.users.find(token).ok_or_else(|| {
-            Refusal::new(Code::Unauthorized, "the token is unknown or revoked; ask the operator")
-        })
+        self.users.find(token)
     }
 
     pub async fn status(&self) -> Result<Box<mesh::Status>, Refusal> {

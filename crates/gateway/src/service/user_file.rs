@@ -6,12 +6,16 @@
 //! Two files in the data folder guard against a backup. `revoked-tokens` has a hash a line, so a
 //! token stays revoked unless that folder goes back too. `users-written` has the time at which the
 //! file system last saw this node change `users.json`, which no copy of that file can carry.
+//!
+//! If `users.json` is a copy, and those two are copies or missing, nothing knows which tokens were
+//! revoked. Then none works until the operator confirms the users.
 
 use std::collections::{BTreeMap, HashSet};
 use std::fs::{self, File, OpenOptions};
 use std::io::{self, Write};
 use std::os::unix::fs::{MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
+use std::time::{SystemTime, UNIX_EPOCH};
 
 use anyhow::{Context, Result, ensure};
 use serde::{Deserialize, Serialize};
@@ -25,6 +29,8 @@ const WRITTEN: &str = "users-written";
 const FORMAT: u32 = 1;
 /// The newest of these are kept.
 const MAX_REVOKED: usize = 100_000;
+/// Reading the clock, making a file and naming it may be this many seconds apart.
+const SLACK: u64 = 5;
 
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Account {
@@ -38,6 +44,10 @@ struct Snapshot {
     users: Vec<Account>,
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     restored: bool,
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    suspended: bool,
+    /// In seconds since 1970. A file that was made later is a copy.
+    written: Option<u64>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -56,16 +66,21 @@ pub struct UserFile {
     changes: Option<usize>,
     /// Something else has put the file there, and the operator has yet to look through it.
     restored: bool,
+    /// And it may hold tokens that were revoked since.
+    suspended: bool,
 }
 
 impl UserFile {
     pub fn open(home: &Path, data: &Path) -> Result<Self> {
         let (path, data, accounts) = (home.join(FILE), data.to_owned(), BTreeMap::new());
-        let mut file = Self { path, data, accounts, changes: None, restored: false };
+        let mut file =
+            Self { path, data, accounts, changes: None, restored: false, suspended: false };
         if !file.path.try_exists()? {
             return Ok(file);
         }
-        file.load()?;
+        let written = file.load()?;
+        let is_noted = file.has_own_note();
+        file.suspended |= !is_noted && written.is_some_and(|at| was_made_after(&file.path, at));
         let revoked = file.revoked().with_context(|| format!("cannot read {REVOKED}"))?;
         let count = file.accounts.len();
         file.accounts.retain(|_, account| !revoked.contains(&account.token_hash));
@@ -74,12 +89,12 @@ impl UserFile {
             tracing::warn!(revived, "{FILE} has tokens that were revoked since; they stay revoked");
         }
         let is_foreign = file.is_foreign()?;
-        file.restored |= is_foreign;
+        file.restored |= is_foreign || file.suspended;
         if file.restored {
             tracing::warn!("{}", client::USERS_RESTORED);
         }
         // A full disk must not keep the node from starting.
-        if (is_foreign || revived > 0 || file.changes != Some(0))
+        if (is_foreign || !is_noted || revived > 0 || file.changes != Some(0))
             && let Err(error) = file.rewrite()
         {
             tracing::warn!(%error, "cannot write {FILE}");
@@ -99,10 +114,15 @@ impl UserFile {
         self.restored
     }
 
+    pub fn is_suspended(&self) -> bool {
+        self.suspended
+    }
+
     /// Takes the operator's word that the users are right.
     pub fn confirm(&mut self) -> io::Result<()> {
-        let was = std::mem::take(&mut self.restored);
-        self.rewrite().inspect_err(|_| self.restored = was)
+        let was = (self.restored, self.suspended);
+        (self.restored, self.suspended) = (false, false);
+        self.rewrite().inspect_err(|_| (self.restored, self.suspended) = was)
     }
 
     /// Leaves one plain JSON object, as other programs expect.
@@ -140,13 +160,15 @@ impl UserFile {
         };
     }
 
-    fn load(&mut self) -> Result<()> {
+    /// Returns when the snapshot was written, if it says.
+    fn load(&mut self) -> Result<Option<u64>> {
         let text = durable::read_text(&self.path)?;
         let mut values = serde_json::Deserializer::from_str(&text).into_iter();
-        let Snapshot { format, users, restored } = values.next().context("it is empty")??;
+        let Snapshot { format, users, restored, suspended, written } =
+            values.next().context("it is empty")??;
         ensure!(format == FORMAT, "its format is {format}, not {FORMAT}");
         users.into_iter().for_each(|account| self.apply(Change::Put(account)));
-        (self.restored, self.changes) = (restored, Some(0));
+        (self.restored, self.suspended, self.changes) = (restored, suspended, Some(0));
         for line in
             text[values.byte_offset()..].split_inclusive('\n').filter(|it| !it.trim().is_empty())
         {
@@ -160,12 +182,14 @@ impl UserFile {
                 }
             }
         }
-        Ok(())
+        Ok(written)
     }
 
     fn rewrite(&mut self) -> io::Result<()> {
         let users = self.accounts.values().cloned().collect();
-        let snapshot = Snapshot { format: FORMAT, users, restored: self.restored };
+        let (restored, suspended, written) =
+            (self.restored, self.suspended, seconds(SystemTime::now()));
+        let snapshot = Snapshot { format: FORMAT, users, restored, suspended, written };
         self.changes = None;
         durable::write_private(&self.path, (json::encode(&snapshot) + "\n").as_bytes())?;
         self.changes = Some(0);
@@ -185,16 +209,21 @@ impl UserFile {
         Ok(kept.iter().map(|&hash| hash.to_owned()).collect())
     }
 
+    /// Whether the data folder has the note that this node wrote, and not a copy of it.
+    fn has_own_note(&self) -> bool {
+        let path = self.data.join(WRITTEN);
+        let noted = || fs::read_to_string(&path).ok()?.split_once('.')?.0.parse().ok();
+        noted().is_some_and(|at| !was_made_after(&path, at))
+    }
+
     fn is_foreign(&self) -> io::Result<bool> {
-        /// Writing and naming a file may be this many seconds apart.
-        const SLACK: i64 = 5;
         let file = self.path.metadata()?;
         Ok(match fs::read_to_string(self.data.join(WRITTEN)) {
             Ok(written) => written != change_time(&file),
             // Most ways to copy a file keep the time of its contents.
             Err(_) => {
                 self.note_written();
-                file.ctime() - file.mtime() > SLACK
+                file.ctime() - file.mtime() > SLACK as i64
             }
         })
     }
@@ -213,6 +242,16 @@ impl UserFile {
         };
         note().unwrap_or_else(|error| tracing::warn!(%error, "cannot write {WRITTEN}"));
     }
+}
+
+/// A file's birth outlasts a rename, an append and a change of owner, but not a copy.
+fn was_made_after(path: &Path, at: u64) -> bool {
+    let born = path.metadata().and_then(|file| file.created());
+    born.ok().and_then(seconds).is_some_and(|born| born.saturating_sub(at) > SLACK)
+}
+
+fn seconds(time: SystemTime) -> Option<u64> {
+    Some(time.duration_since(UNIX_EPOCH).ok()?.as_secs())
 }
 
 /// Of one length, so that it can be written in place.

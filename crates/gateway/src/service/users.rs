@@ -44,6 +44,7 @@ pub struct Users {
     pools: Pools,
     usage_path: PathBuf,
     restored: AtomicBool,
+    suspended: AtomicBool,
     /// Locked while a file is written, which never holds up `by_token_hash`.
     state: Mutex<State>,
     by_token_hash: RwLock<HashMap<String, Arc<User>>>,
@@ -86,9 +87,10 @@ impl Users {
         let by_token_hash = RwLock::new(file.accounts().chain([&admin]).map(user).collect());
         let (config, restored, next_usage_save) =
             (config.clone(), file.is_restored().into(), Instant::now());
+        let suspended = file.is_suspended().into();
         let state =
             Mutex::new(State { config, file, admin_hash, usage_changed: false, next_usage_save });
-        Ok(Self { commons, pools, usage_path, restored, state, by_token_hash })
+        Ok(Self { commons, pools, usage_path, restored, suspended, state, by_token_hash })
     }
 
     /// Takes the default rate and quota from `config`. A new admin token ends the old one's sessions.
@@ -108,8 +110,18 @@ impl Users {
     }
 
     /// Looks up a hash, so the time taken tells nothing about any token.
-    pub(super) fn find(&self, token: &str) -> Option<Arc<User>> {
-        self.by_token_hash.read().get(&hash(token)).cloned()
+    pub(super) fn find(&self, token: &str) -> Result<Arc<User>, Refusal> {
+        match self.by_token_hash.read().get(&hash(token)) {
+            Some(user) if user.is_admin || !self.suspended.load(Relaxed) => Ok(user.clone()),
+            Some(_) => Err(Refusal::new(
+                Code::Unavailable,
+                "this node was restored from a backup; its operator must run `ledgerpost user confirm`",
+            )),
+            None => Err(Refusal::new(
+                Code::Unauthorized,
+                "the token is unknown or revoked; ask the operator",
+            )),
+        }
     }
 
     pub(super) fn are_restored(&self) -> bool {
@@ -183,10 +195,11 @@ impl Users {
         Ok(())
     }
 
-    /// Ends the warning that the users are from a backup. Waits for the disk.
+    /// Ends the warning that the users are from a backup, and lets them in. Waits for the disk.
     pub fn confirm(&self) -> Result<(), Refusal> {
         self.state.lock().file.confirm().map_err(unsaved)?;
         self.restored.store(false, Relaxed);
+        self.suspended.store(false, Relaxed);
         Ok(())
     }
 

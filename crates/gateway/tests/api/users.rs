@@ -84,6 +84,37 @@ async fn a_backup_revives_no_token_or_else_says_that_it_may_have() {
 }
 
 #[tokio::test]
+async fn users_that_come_back_without_the_current_data_folder_wait_for_the_operator() {
+    let mut node = Node::start();
+    let (ada, eve) = (node.user("ada", 1000).await, node.user("eve", 1000).await);
+    let (users, data) = (node.home.path().join("users.json"), node.home.path().join("data"));
+    let read = async |node: &Node, token: &str| {
+        send(node.anonymous(Method::GET, "/v1/topics/a/messages").bearer_auth(token)).await.0
+    };
+    // Losing the data folder alone keeps nobody out.
+    node.restart();
+    fs::remove_file(data.join("users-written")).unwrap();
+    node.restart();
+    assert_eq!(read(&node, &eve).await, 200);
+
+    let mut backup: serde_json::Value = serde_json::from_slice(&fs::read(&users).unwrap()).unwrap();
+    backup["written"] = 1_700_000_000.into();
+    for old_note in [None, Some("00000000001700000000.000000000\n")] {
+        node.endpoint(TOKEN).confirm_users().await.unwrap();
+        fs::write(&users, backup.to_string()).unwrap();
+        fs::remove_file(data.join("users-written")).unwrap();
+        old_note.inspect(|note| fs::write(data.join("users-written"), note).unwrap());
+        for _ in 0..2 {
+            node.restart();
+            assert_eq!([read(&node, &ada).await, read(&node, &eve).await], [503, 503]);
+        }
+    }
+    node.endpoint(TOKEN).revoke_user("eve").await.unwrap();
+    node.endpoint(TOKEN).confirm_users().await.unwrap();
+    assert_eq!([read(&node, &ada).await, read(&node, &eve).await], [200, 401]);
+}
+
+#[tokio::test]
 async fn names_are_plain_and_distinct() {
     let node = Node::start();
     node.user("ada", 1).await;

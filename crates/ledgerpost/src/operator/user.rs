@@ -42,7 +42,7 @@ enum Action {
         #[arg(long, value_name = "SIZE", value_parser = |text: &str| Size::try_from(text.to_owned()))]
         read: Option<Size>,
     },
-    /// Says that the users are right after a backup was restored, which ends the node's warning.
+    /// Says that the users are right after a backup was restored, which lets them in.
     Confirm,
     /// Ends a user's token and its open connections.
     Revoke { name: String },
