@@ -14,8 +14,24 @@ since it may be alive and cut off. The twin must be replaced behind its back, an
 Three of four fellows save a life before it proves anything, so every quorum with the old life holds one that knows better. Lives are signed: otherwise one liar could
 tell a store, again and again, that its disk was old. The origin drops the fewest answers that leave the rest in agreement, so a liar that accuses everybody is dropped alone.
 
-**What it cannot do.** In a group of three a read is one keeper, and in a group of four two. A twin that is cut off there looks to itself like a lone survivor, which must serve
-history. Making a move to a new address wait for an operator would close that, and would break "start it with its key and an empty folder". It is a stated assumption.
+## Groups of three and four
+
+A read there was one keeper, or two. A twin that is cut off looks to itself like a lone survivor, so it gave stale pages: 570 of 3,934 on three real stores. That was first
+written up as an assumption, and the trials were narrowed to groups of five. Three things cannot all hold: a lone survivor serves whole pages, a store is replaced with no
+operator, and a twin does no harm. The options were weighed on paper.
+
+| option | verdict |
+|---|---|
+| a life at a new address waits for the old one's release, or for an operator | Crashes cost nothing new. But a store whose address changes at each start needs an operator after each crash, and a machine that fails over with its address still gives the stale page. |
+| a lone keeper answers under a lease, which a new life waits out | The term is both how long a survivor serves and how long a restart stops writes. No value suits both. |
+| a majority for reads alone | Mends the reported case. A fellow that then loses its disk refills from the stale twin, and the two are a majority. |
+| **a majority for reads and for catching up** | Chosen. One rule for every size, and nothing changes for five. |
+
+**The price.** With two of three down, or one down and another restarted, history is served only as `partial=true`. Publishes had stopped already.
+A group of four would have stopped at any restart while one store was dead, so it now excuses the dead as five do. That needed one more rule: a keeper that was
+fenced helps to excuse another only once three fellows have saved its own return. Otherwise each of the two is excused to somebody, and two old disks make a hole.
+
+**What it cannot do.** Two keys that each run twice can make a stale majority with one fellow that knows of neither, in a group of any size.
 
 ## Excusing the dead
 

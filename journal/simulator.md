@@ -77,7 +77,7 @@ The first 12,000 seeds under those rules, and a few narrow mixes, found these. E
 | a sound node refused publishes for its own clock | It went by its neighbours' clocks as they had been at a wild moment. |
 | checkpoints that never agreed | A node lost its disk just as a keeper left, so neither the directory nor its deposit named that store. |
 | a publish refused as `RelayBusy` while a store joined | Probably spares that were not needed, which were named as busy. That is mended, but the seed could not be replayed. |
-| a stale page from a twin, in a group of four and a partition | The [stated limit](../docs/replication.md#what-it-assumes). Twins are now drawn only for a store that is ready in a group of five. |
+| a stale page from a twin, in a group of four and a partition | At first kept out of the trials, and [mended later](lives-and-fences.md#groups-of-three-and-four). |
 
 Seeds 200,000 to 209,999 then had five failures at 7251969. One lost messages: a store founded on a wild clock had saved that count of time, and not the corrected one, so a
 restart beside an emptied fellow with the same wild clock expired everything. A count that falls is now saved at once. The rest cost time and are open: 201500 (a checkpoint

@@ -3,17 +3,17 @@
 //! An absent keeper may hold the last copy of a message, so a group that has restarted waits for
 //! it. It need not once the keeper is *excused*, in one of two ways:
 //!
-//! - Its four fellows found it silent and *fenced* it, so that its proofs no longer count. Three of
+//! - Its three or four fellows found it silent and *fenced* it, so that its proofs no longer count. Three of
 //!   them then compared everything, which left each message on three disks besides its own.
 //! - An operator gave it up.
 
-use base::{COPIES, GROUP, NodeId, Span};
+use base::{COPIES, NodeId, Span};
 use serde::{Deserialize, Serialize};
 
 use crate::context::Context;
 use crate::lives::Lives;
 use crate::memory::Memory;
-use crate::terms::Term;
+use crate::terms::{Term, recorded_round};
 
 /// Entries in each list of absent stores that is kept or sent.
 pub(crate) const MAX_ABSENT: usize = 64;
@@ -75,7 +75,7 @@ fn push<T>(list: &mut Vec<T>, entry: T) -> bool {
     fits
 }
 
-/// The keeper of a group of five that is silent to all four others, and whether all have fenced it.
+/// The keeper of a group of four or five that is silent to all others, and whether all have fenced it.
 pub(crate) fn silent_to_all(cx: &Context, memory: &Memory) -> Option<(NodeId, Option<Term>)> {
     let mut silent = memory.keepers.iter().filter(|id| cx.is_silent(id));
     let (&id, None) = (silent.next()?, silent.next()) else { return None };
@@ -86,7 +86,10 @@ pub(crate) fn silent_to_all(cx: &Context, memory: &Memory) -> Option<(NodeId, Op
             agreeing += 1;
         }
     }
-    (agreeing == GROUP - 1).then_some((id, fenced))
+    // If we were fenced ourselves and too few know of our return, each of us two could be excused
+    // to somebody.
+    let is_back = recorded_round(cx, &memory.keepers) == cx.lives.own().round;
+    (agreeing >= COPIES.max(memory.keepers.len() - 1)).then_some((id, fenced.filter(|_| is_back)))
 }
 
 /// Whether three homes have compared everything since `absence` was fenced. `own` says that we have.

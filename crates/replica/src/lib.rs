@@ -2,7 +2,7 @@
 //!
 //! A store is *ready* in a span, or refuses all work there. The [`Replica`] keeps one invariant:
 //! **each ready keeper holds every acknowledged message of its span, or has seen three other
-//! keepers hold it.** A read that asks all but two keepers therefore misses nothing.
+//! keepers hold it.** A read that asks a majority therefore misses nothing.
 //!
 //! A store becomes ready by merging from enough of the stores that keep or kept the span. It does
 //! so after a start, after damage, and when the span's group changes. Once ready, it runs the same
@@ -36,6 +36,7 @@ use std::time::Duration;
 
 pub use api::{Access, Action, Arrival, Config, Holding, Report, Setup};
 pub use note::Note;
+pub use quorum::majority;
 pub use replica::Replica;
 pub use terms::Terms;
 

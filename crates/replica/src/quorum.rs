@@ -1,15 +1,20 @@
 //! Which sources are enough. A message was acknowledged by three keepers of some group, so any
-//! set that lacks only two of that group holds it.
+//! majority of that group holds it.
 
-use base::{COPIES, GROUP, NodeId};
+use base::{COPIES, NodeId};
 
 use crate::Access;
 use crate::context::Context;
 use crate::memory::{Departure, Disk, Memory, Past, Stage};
 use crate::note::{Integrity, Standing};
 
-/// The keepers of a group that a merge can do without.
-const SPARED: usize = COPIES - 1;
+/// How many keepers of a group stand for it, in a read or a merge.
+///
+/// One of three, or two of four, would meet every write too. But the keeper that they meet it in may
+/// be a process whose key has started again elsewhere, and a majority has one that knows.
+pub fn majority(keepers: usize) -> usize {
+    keepers / 2 + 1
+}
 
 pub(crate) struct Quorum<'a> {
     pub cx: &'a Context,
@@ -42,19 +47,23 @@ impl<'a> Quorum<'a> {
         [current].into_iter().chain(earlier).find_map(|(group, span, replaced)| {
             let absent = group.iter().filter(|id| self.integrity(id).is_none());
             let awaited: Vec<_> = absent.copied().collect();
-            let covered = group.iter().filter(|id| !self.counts(id)).count() <= SPARED;
+            let covered =
+                group.iter().filter(|id| self.counts(id)).count() >= majority(group.len());
             // Three fenced keepers leave too few to answer a read under the old view, and meet
             // the three that any rival view has fenced. No silence, however long, stands for one.
             let fenced = !replaced || group.len() - awaited.len() >= COPIES;
-            // Neither a group of three nor any successor of it can write behind a keeper's back.
-            let frozen = group.len() == COPIES && group.contains(&self.cx.me);
+            // Neither a group of three nor any successor of it can write behind its keepers' backs,
+            // and with few newcomers every read has two of those keepers.
+            let newcomers = current.0.iter().filter(|id| !group.contains(id));
+            let frozen =
+                group.len() == COPIES && newcomers.count() + 2 <= majority(current.0.len());
             let enough = covered && (fenced || (frozen && access == Access::Read));
             // Once everyone has answered, there is nothing more to be had. A keeper that was cleared
             // writes again only when three fellows have saved its return, so one of them would say.
             let Context { absent, lives, .. } = self.cx;
             let everyone = match &awaited[..] {
                 [] => true,
-                [id] => group.len() == GROUP && absent.is_cleared(lives, id, [span, current.1]),
+                [id] => group.len() > COPIES && absent.is_cleared(lives, id, [span, current.1]),
                 _ => false,
             };
             (!enough && !everyone).then_some(awaited)

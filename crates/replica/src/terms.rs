@@ -62,16 +62,16 @@ impl Terms {
     }
 }
 
-/// Our latest round that so many fellows have saved that two lost disks cannot hide it. A smaller
-/// group does without no keeper, so it need not be as sure.
-fn recorded_round(cx: &Context, keepers: &[NodeId]) -> u32 {
+/// Our latest round that so many fellows have saved that two lost disks cannot hide it. A group of
+/// three does without no keeper, so it need not be as sure.
+pub(crate) fn recorded_round(cx: &Context, keepers: &[NodeId]) -> u32 {
     let (life, mut rounds) = (cx.lives.own().life.number, [0; GROUP]);
     for (round, id) in rounds.iter_mut().zip(keepers) {
         let recorded = cx.fellows.table.get(id).map(|fellow| fellow.recorded);
         *round = recorded.filter(|term| term.life == life).map_or(0, |term| term.round);
     }
     rounds.sort_unstable();
-    rounds[GROUP - if keepers.len() == GROUP { COPIES } else { COPIES - 1 }]
+    rounds[GROUP - if keepers.len() > COPIES { COPIES } else { COPIES - 1 }]
 }
 
 #[cfg(test)]

@@ -15,9 +15,9 @@ use crate::wire::cursor::Marks;
 use crate::wire::frame::{Finding, Question, Work};
 use crate::wire::proof::SharedKey;
 
-/// How many of a group of `keepers` must answer a read, so that it meets every write.
+/// How many of a group of `keepers` must answer a read.
 pub fn read_quorum(keepers: usize) -> usize {
-    (keepers + 1).saturating_sub(COPIES).max(1)
+    replica::majority(keepers)
 }
 
 /// Which keepers to ask.

@@ -186,6 +186,8 @@ fn a_store_that_is_half_refilled_is_no_witness() {
             world.hosts[host].data.directory = directory.clone();
         }
         world.start(0);
+        world.run(secs(4.0));
+        world.give_up(&[1]);
         world.until(secs(30.0), |world| world.report(0).ready_spans > 0);
         world.kill(2);
         world.start(1);
@@ -203,6 +205,8 @@ fn a_store_that_was_refilled_does_not_take_an_emptied_one_for_new() {
         world.load(100.0, secs(5.0));
         (0..2).for_each(|host| world.wipe(host));
         world.start(0);
+        world.run(secs(4.0));
+        world.give_up(&[1]);
         world.until_ready(secs(10.0));
         world.kill(2);
         // Its refilled copies are now in doubt too.

@@ -100,9 +100,9 @@ fn a_small_group_that_grows_in_a_partition_does_not_write() {
         assert_eq!(world.acknowledged.len(), before);
         let view = world.directory().group(0).view;
         for host in cut.len()..=new {
-            // Nothing can be written without a store that was one of three.
+            // Nothing can be written without the stores that were two of three.
             let reads = world.replica(host).admits(Access::Read, 0, view).is_ok();
-            assert_eq!(reads, stores == 3 && host != new);
+            assert_eq!(reads, stores == 3);
         }
         world.partition(&[]);
         world.until_ready(secs(8.0));

@@ -80,11 +80,8 @@ impl Trial {
                 self.later(Undo::Enlarge(store));
             }
             Fault::Twin => {
-                // A smaller group can be read from the stale one of the two alone.
-                let bearable = self.staying().len() >= GROUP && self.mischief.twins.is_empty();
-                let status = self.world.status(store.filter(|_| bearable)?);
-                let settled = status.stores >= GROUP && status.not_ready.is_none();
-                let store = self.may_lose_data(store.filter(|_| settled)?)?;
+                let store = store.filter(|_| self.mischief.twins.is_empty())?;
+                self.may_lose_data(store)?;
                 let twin = self.world.add_twin(store, self.rng.bool());
                 self.tell(format!("{twin} is a copy of {store}"));
                 self.mischief.twins.push(twin);
@@ -144,8 +141,7 @@ impl Trial {
                 self.join(1)?;
             }
             Fault::Leave => {
-                let least = if self.mischief.draws(Fault::Twin) { GROUP } else { COPIES + 1 };
-                let store = store.filter(|_| self.staying().len() > least)?;
+                let store = store.filter(|_| self.staying().len() > COPIES + 1)?;
                 self.world.status(store).store.filter(|listed| listed.replica.spans > 0)?;
                 self.tell(format!("{store} leaves"));
                 self.world.command(store, Command::Leave);

@@ -189,22 +189,24 @@ fn a_store_on_a_slightly_old_disk_waits_for_the_other_homes() {
     }
 }
 
-/// The last store takes a cursor far ahead of the others' disks, and then loses its own.
+/// Two stores take a cursor far ahead of the third one's disk, and then lose their own.
 #[test]
-fn a_cursor_outlives_the_only_disk_that_it_has_read() {
+fn a_cursor_outlives_the_only_disks_that_it_has_read() {
     for (alone_s, set_back_ms) in [(60, 0), (20, 300_000), (40, 300_000), (200, 300_000)] {
         let mut world = World::running(lossy(1, 3, 1));
         let (relay, topic) = (world.relays()[0], topic(0));
         world.publish(relay, &topic, b"first").unwrap();
-        [Node(1), Node(2)].into_iter().for_each(|store| world.kill(store));
+        world.kill(Node(2));
         world.run_for(alone_s * SECOND);
         let late = world.seal(relay, world.now(), &topic, b"late");
         world.run_for(SECOND);
-        assert!(world.publish(relay, &topic, b"on one disk").is_err());
+        assert!(world.publish(relay, &topic, b"on two disks").is_err());
         let cursor = world.page(relay, &topic, Start::Latest, 10).unwrap().newer;
 
-        world.kill(Node(0));
-        world.swap_disk(Node(0), Disk::default());
+        for store in [Node(0), Node(1)] {
+            world.kill(store);
+            world.swap_disk(store, Disk::default());
+        }
         for store in world.stores() {
             world.set_clock(store, -set_back_ms);
             world.start(store);

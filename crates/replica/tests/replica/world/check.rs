@@ -68,7 +68,7 @@ impl World {
             {
                 let lacking = ready.iter().filter(|host| !self.holds(**host, entry));
                 assert!(
-                    lacking.count() < size - (COPIES - 1),
+                    lacking.count() < replica::majority(*size),
                     "seed {} at {:?}: a read from {ready:?} under {view:?} can miss {entry:?}",
                     self.seed,
                     self.instant,

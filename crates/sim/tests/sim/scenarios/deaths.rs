@@ -70,3 +70,20 @@ fn a_dead_keeper_and_one_other_fault_need_no_operator() {
         }
     }
 }
+
+#[test]
+fn a_group_of_four_excuses_its_dead_keeper_too() {
+    for seed in 0..6 {
+        let (mut world, topic) = (World::running(lossy(seed, 4, 1)), topic(0));
+        let user = world.relays()[0];
+        let (first, _) = world.publish(user, &topic, b"first").unwrap();
+        world.kill(Node(3));
+        world.run_for(20 * SECOND);
+        for count in 1..=3 {
+            (0..count).for_each(|store| inflict(&mut world, Fault::Restart, Node(store)));
+            world.run_for(10 * SECOND);
+            assert_eq!(ids(&world.history(user, &topic).unwrap())[0], first, "seed {seed}");
+            world.publish(user, &topic, b"m").unwrap();
+        }
+    }
+}

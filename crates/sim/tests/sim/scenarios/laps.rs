@@ -142,7 +142,7 @@ fn a_reader_that_leaves_a_slow_keeper_still_asks_it_what_was_read() {
 fn a_lap_that_loses_a_keeper_passes_nothing_over_for_good() {
     for seed in 0..4 {
         let mut world =
-            World::running(Settings { seed, stores: 4, relays: 2, ..Settings::default() });
+            World::running(Settings { seed, stores: 5, relays: 2, ..Settings::default() });
         let ([relay, fast], topic) = (world.relays().try_into().unwrap(), topic(0));
         world.set_clock(fast, 600_000);
         let (_, published) = world.publish(fast, &topic, b"first").unwrap();
@@ -158,7 +158,8 @@ fn a_lap_that_loses_a_keeper_passes_nothing_over_for_good() {
             cursor = page.newer;
         };
         world.run_for(20 * SECOND);
-        let cut = world.partition(&[a, b, c], Blocks::Both);
+        let last = world.setup(relay).directory.group(topic.id().prefix()).keepers[4];
+        let cut = world.partition(&[a, b, c, world.node(last).unwrap()], Blocks::Both);
         world.send(relay, &topic, b"moves the spare's mark");
         world.run_for(SECOND * 3 / 2);
         world.partition(&[fast], Blocks::Both);

@@ -95,6 +95,12 @@ fn a_store_that_leaves_without_handing_over_counts_as_one_lost_disk() {
             refusals(&mut world, &topic, &[id]);
             world.run_for(SECOND / 2);
         }
+        if stores == 4 {
+            // Two of four are no majority.
+            world.run_for(30 * SECOND);
+            assert_ne!(refusals(&mut world, &topic, &[id]), 0, "seed {seed}");
+            world.give_up(holders[1], holders[0]);
+        }
         world.settle(30 * SECOND).unwrap();
         assert_eq!(refusals(&mut world, &topic, &[id]), 0, "seed {seed}");
         world.run_for(20 * SECOND);

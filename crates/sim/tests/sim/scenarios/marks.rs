@@ -48,19 +48,24 @@ fn a_stream_that_changes_keepers_during_a_sweep_misses_nothing() {
 fn a_reader_part_of_the_way_through_late_copies_survives_their_refill() {
     for seed in 0..6 {
         let mut world =
-            World::running(Settings { seed, stores: 3, relays: 2, ..Settings::default() });
+            World::running(Settings { seed, stores: 5, relays: 2, ..Settings::default() });
         let ([reader, fast], topic) = (world.relays().try_into().unwrap(), topic(0));
         world.set_clock(fast, 60_000);
-        world.publish(fast, &topic, b"first").unwrap();
+        let (_, published) = world.publish(fast, &topic, b"first").unwrap();
+        let [a, b, c] = [0, 1, 2].map(|rank| world.node(published.copies[rank]).unwrap());
         let cursor = world.page(reader, &topic, Start::Latest, 1).unwrap().newer;
-        // The last store has each message well before the others.
-        world.set_loss(Node(0), 0.3);
-        let late: Vec<_> = (0..20).map(|_| world.send(Node(2), &topic, b"late")).collect();
+        // The last home has each message well before the others, and the spares have none.
+        let spares: Vec<_> =
+            world.stores().into_iter().filter(|it| ![a, b, c].contains(it)).collect();
+        let cut = world.partition(&spares, Blocks::Both);
+        world.set_loss(a, 0.3);
+        let late: Vec<_> = (0..20).map(|_| world.send(c, &topic, b"late")).collect();
         let mut unread = Vec::new();
         for (call, id) in late {
             unread.extend(matches!(world.wait(call), Reply::Published(Ok(_))).then_some(id));
         }
-        world.set_loss(Node(0), 0.0);
+        world.set_loss(a, 0.0);
+        world.heal(cut);
         world.run_for(30 * SECOND);
 
         let refill = |world: &mut World, store: Node, away: Node| {
@@ -73,16 +78,16 @@ fn a_reader_part_of_the_way_through_late_copies_survives_their_refill() {
             world.settle(30 * SECOND).unwrap();
         };
         let mut read_from_one = |world: &mut World, cursor, limit| {
-            let cut = world.partition(&[Node(1)], Blocks::Both);
-            let page = world.page(Node(1), &topic, Start::After(cursor), limit).unwrap();
+            let cut = world.partition(&[a, c], Blocks::Both);
+            let page = world.page(b, &topic, Start::After(cursor), limit).unwrap();
             world.heal(cut);
             world.settle(30 * SECOND).unwrap();
             unread.retain(|id| !ids(&page.messages).contains(id));
             page.newer
         };
-        refill(&mut world, Node(1), Node(2));
+        refill(&mut world, b, c);
         let cursor = read_from_one(&mut world, cursor, 5);
-        refill(&mut world, Node(1), Node(0));
+        refill(&mut world, b, a);
         read_from_one(&mut world, cursor, 50);
         assert_eq!(unread, [], "seed {seed}");
     }

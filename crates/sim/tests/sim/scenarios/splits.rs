@@ -114,8 +114,7 @@ fn a_store_of_three_that_was_cut_off_misses_nothing_when_an_emptied_fellow_meets
         world.heal(cut);
         world.start(Node(1));
         world.run_for(10 * SECOND);
-        let history = ids(&world.history(behind, &topic).unwrap());
-        assert!(acknowledged.iter().all(|id| history.contains(id)), "seed {seed}");
+        assert!(world.history(behind, &topic).is_err(), "seed {seed}");
         world.heal(second_cut);
         assert_heals(&mut world, &topic, &acknowledged);
     }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use base::{MessageId, NodeId, Now};
 use lab::adversary::{Filter, Pass, filter};
 use mesh::{Core, Input, Output, Setup};
-use sim::{Blocks, Node, World};
+use sim::{Blocks, Disk, Node, World};
 
 use crate::{SECOND, ids, lossy, topic};
 
@@ -71,6 +71,34 @@ fn a_store_that_was_replaced_behind_its_back_makes_no_quorum() {
         [copy].into_iter().chain(homes).for_each(|node| world.kill(node));
         world.heal(cut);
         exercise(&mut world, &[store], 2, &mut acknowledged);
+    }
+}
+
+/// Of three or four, all but two keepers would be the first alone, or with one that knows no better.
+#[test]
+fn a_store_of_a_small_group_that_was_replaced_behind_its_back_gives_no_stale_page() {
+    for (seed, stores) in (0..8).zip([3, 4].into_iter().cycle()) {
+        let (mut world, mut acknowledged) = (World::running(lossy(seed, stores, 2)), Vec::new());
+        let ([near, far], store) = (world.relays().try_into().unwrap(), Node(0));
+        exercise(&mut world, &[near, far], 2, &mut acknowledged);
+        let copy = world.add_twin(store, seed % 4 < 2);
+        let mut behind = [&[store, far], &world.stores()[3..stores]].concat();
+        let cut = world.partition(&behind, Blocks::Both);
+        world.start(copy);
+        world.run_for(15 * SECOND);
+        acknowledged.extend(world.publish(near, &topic(0), b"m").map(|(id, _)| id));
+        assert!(stores == 4 || acknowledged.len() == 3, "seed {seed}");
+        exercise(&mut world, &[far, store], 1, &mut acknowledged);
+
+        // A fellow that knew of the copy forgets it, and meets only the first.
+        world.kill(Node(1));
+        world.swap_disk(Node(1), Disk::default());
+        behind.push(Node(1));
+        world.partition(&behind, Blocks::Both);
+        world.heal(cut);
+        world.start(Node(1));
+        world.run_for(15 * SECOND);
+        exercise(&mut world, &[far, store], 1, &mut acknowledged);
     }
 }
 
