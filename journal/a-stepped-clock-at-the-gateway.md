@@ -12,4 +12,4 @@ Stamps hold through a step back of under a minute, as NTP makes, and follow a la
 **Wrong guess: that a key can be forgotten when keepers refuse its time.** If it is three of five keepers whose clocks are wrong, two have stored the message, and a new stamp makes a duplicate. A
 key gets a new stamp only when the keepers have refused the old one *and* this node's clock has since moved away from it.
 
-**What is left.** After a restart only the wall clock can tell a key's age, so a restart with the clock ahead forgets the keys.
+[What became of such keys](idempotency.md#a-key-whose-stamp-was-wild).

@@ -38,14 +38,23 @@ A key that was stamped by a wrong clock must get a new stamp once the clock is r
 rule gave it one after the keepers had refused the old. The outside check then found 15 doubled messages in one run: a store with a
 wild clock is one of its own keepers, accepted its own record, and repair spread it.
 
-"Every keeper refused" cannot be known, since a publish ends at the refusal that makes it hopeless. So the origin now refuses before it
-sends, if its neighbours' clocks disagree with its own, and a key gets a new stamp only if none of its tries left the node. The median of the
-neighbours was the first idea. But their clocks are read only at the greeting, so a network that started wrong and was put right together would
-have refused for ever. Letting one agreeing neighbour suffice failed the outside check: three wild stores vouched for each other, and
-their keys were then refused for ten minutes. So half of all links must agree, or half of the newest five, and until they do a link is made again
-every 2 s.
+"Every keeper refused" was not known, since a publish ends at the refusal that makes it hopeless. So the origin now refuses before it
+sends, if its neighbours' clocks disagree with its own, and a try that never left does not count. The log records that too, since a restart forgot it.
 
-A restart forgot which tries were unsent, which the check also found, so the log now records that too.
+**Whose clocks, and how fresh.** A neighbour's clock was read only at the greeting. Three patches followed from that: half of the newest five links could outvote the rest, a link was
+made again every 2 s, and peers that had once agreed stayed witnesses. Seeds 303338 and 305757 still refused a sound node's publish 45 s after the last wrong clock: it had greeted
+stores in a wild moment, and nothing looked again until a user asked. Now a node announces its own steps, which costs nothing while clocks are steady, and the three patches are gone.
+Half of the linked stores must agree. Letting one suffice had failed the outside check, where three wild stores vouched for each other.
 
-What is left: a wild try that did leave, or that was under way at a crash. Its key is refused for good, with the
-cause, and is not doubled.
+**A try that did leave** got `400` for good. The options were weighed on paper.
+
+| option | why not |
+|---|---|
+| keepers take any time from a retry | anybody could pin a message to the top of a topic for 30 days |
+| keepers take a time that suited them within the last ten minutes | if only one was wild, the message stays on one disk, unacknowledged, and still appears |
+| the new message names the old, and readers hide that | every reader and cursor would have to know |
+| **a keeper refuses a time only after looking for the message; the origin asks all five** | Chosen. One that holds it names it to the homes, and the next retry is acknowledged, with its wild date. If all five lack it, the key gets a new stamp. |
+
+A restart used to judge keys' ages by the wall clock, so a step across it forgot them. A gap that would outdate every key now counts as no time.
+
+What is left: while a keeper is away, such a retry gets `503`. Refusals are not signed, so a lying relay could void a try that a wild keeper did take.

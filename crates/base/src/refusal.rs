@@ -41,6 +41,11 @@ pub enum Refusal {
     /// Said only by the origin, of a publish that it has not sent.
     #[error("this node's clock is too far from its neighbours'; set it")]
     OwnClock,
+    /// Said only by the origin, once every keeper has refused a message for its time and lacks it.
+    #[error("an earlier try had a wrong time, and no keeper took it; retry")]
+    NeverStored,
+    #[error("this store's key is running twice, and this process stands by; use another node")]
+    StandingBy,
     #[error("the network has fewer than three stores; start more")]
     TooFewStores,
     #[error("a message came so late that this stream may have given it before; resume the stream")]
@@ -89,7 +94,7 @@ impl Refusal {
         match self {
             Throttled | OverQuota | NotSigning | NotServing | Unsettled => Party::Asker,
             Backlogged | Isolated | BadClock | OwnClock | TooFewStores | TooLate => Party::Origin,
-            NearAllowance | OverAllowance | OwnBudget => Party::Origin,
+            NearAllowance | OverAllowance | OwnBudget | NeverStored | StandingBy => Party::Origin,
             OverBudget => Party::Keeper,
             RelayBusy | Invalid => Party::Relay,
             Overloaded | Unreachable | Relinking | CatchingUp | StaleView | Full | DiskFailing => {

@@ -1,5 +1,6 @@
-//! A real node whose wall clock is stepped. Needs libfaketime (Debian's `faketime`).
+//! Real nodes whose wall clocks are stepped. Needs libfaketime (Debian's `faketime`).
 
+use std::ops::Range;
 use std::path::Path;
 use std::process::Command;
 use std::time::Duration;
@@ -8,40 +9,110 @@ use client::wire::{Answer, Request, Stamp};
 use lab::cluster::{Cluster, Process, Shape};
 use serde_json::Value;
 
+const BINARY: &str = env!("CARGO_BIN_EXE_ledgerpost");
+const RELAY: usize = 3;
+
+/// Three stores and a relay, each with a clock of its own.
+struct Network {
+    processes: Vec<Process>,
+    cluster: Cluster,
+    library: String,
+    http: reqwest::Client,
+    dir: tempfile::TempDir,
+}
+
+impl Network {
+    fn open() -> Option<Self> {
+        let library =
+            format!("/usr/lib/{}-linux-gnu/faketime/libfaketimeMT.so.1", std::env::consts::ARCH);
+        if !Path::new(&library).exists() {
+            eprintln!("skipped: {library} is not installed");
+            return None;
+        }
+        let dir = tempfile::tempdir().unwrap();
+        let cluster = Cluster::open(Path::new(BINARY), dir.path(), &Shape::new(4, 3), &[]).unwrap();
+        let http = reqwest::Client::builder().no_proxy().timeout(Duration::from_secs(60));
+        let http = http.build().unwrap();
+        let network = Self { processes: Vec::new(), cluster, library, http, dir };
+        network.set_clocks(0..4, "+0");
+        Some(network)
+    }
+
+    fn start(&mut self, nodes: Range<usize>) {
+        for index in nodes {
+            let (node, mut command) = (&self.cluster.nodes()[index], Command::new(BINARY));
+            command.args(["node", "--config"]).arg(&node.config).env("LD_PRELOAD", &self.library);
+            command.env("FAKETIME_TIMESTAMP_FILE", self.dir.path().join(format!("offset{index}")));
+            command.env("FAKETIME_NO_CACHE", "1").env("FAKETIME_DONT_FAKE_MONOTONIC", "1");
+            self.processes.push(Process::spawn(&mut command, &node.log).unwrap());
+        }
+    }
+
+    fn set_clocks(&self, nodes: Range<usize>, to: &str) {
+        for index in nodes {
+            let offset = self.dir.path().join(format!("offset{index}"));
+            durable::write_private(&offset, to.as_bytes()).unwrap();
+        }
+    }
+
+    async fn call(&self, method: reqwest::Method, key: &str) -> reqwest::Result<(u16, Value)> {
+        let node = &self.cluster.nodes()[RELAY];
+        let request = self.http.request(method, format!("{}/v1/topics/a/messages", node.api));
+        let request = request.bearer_auth(&node.token).header("idempotency-key", key).body("x");
+        let response = request.send().await?;
+        Ok((response.status().as_u16(), response.json().await?))
+    }
+
+    /// Tries again for as long as the answer is `passing`, or there is none.
+    async fn publish(&self, key: &str, passing: impl Fn(&Value) -> bool) -> (u16, Value) {
+        for _ in 0..60 {
+            match self.call(reqwest::Method::POST, key).await {
+                Ok(answer) if answer.0 != 503 || !passing(&answer.1) => return answer,
+                _ => tokio::time::sleep(Duration::from_secs(1)).await,
+            }
+        }
+        panic!("{key} was refused for a minute");
+    }
+}
+
+#[tokio::test]
+async fn a_key_whose_first_try_left_with_a_wild_time_makes_one_message() {
+    let Some(mut network) = Network::open() else { return };
+    // With no link, the relay cannot know better. Nobody takes this one.
+    network.set_clocks(RELAY..4, "+40d");
+    network.start(RELAY..4);
+    assert_eq!(network.publish("lost", |_| false).await.0, 503);
+    network.set_clocks(RELAY..4, "+0");
+    network.start(0..3);
+    network.cluster.wait_until_ready(0..4).await.unwrap();
+    let lost = network.publish("lost", |_| true).await;
+
+    // Two keepers take this one.
+    network.set_clocks(1..4, "+40d");
+    let refusal = network.publish("held", |it| !it.to_string().contains("keepers' clocks")).await;
+    assert_eq!(refusal.0, 503);
+    network.set_clocks(1..4, "+0");
+    let held = network.publish("held", |_| true).await;
+
+    assert_eq!((lost.0, held.0), (201, 201), "{lost:?} {held:?}");
+    let page = network.call(reqwest::Method::GET, "").await.unwrap().1;
+    let ids: Vec<_> = page["messages"].as_array().unwrap().iter().map(|it| &it["id"]).collect();
+    assert_eq!(ids, [&lost.1["id"], &held.1["id"]]);
+}
+
 #[tokio::test]
 async fn an_hour_ahead_for_one_publish_leaves_no_trace() {
-    let library =
-        format!("/usr/lib/{}-linux-gnu/faketime/libfaketimeMT.so.1", std::env::consts::ARCH);
-    if !Path::new(&library).exists() {
-        return eprintln!("skipped: {library} is not installed");
-    }
-    let (binary, dir) = (Path::new(env!("CARGO_BIN_EXE_ledgerpost")), tempfile::tempdir().unwrap());
-    let mut cluster = Cluster::open(binary, dir.path(), &Shape::new(4, 3), &[]).unwrap();
-    cluster.start().await.unwrap();
-    cluster.kill(3);
-    let (node, offset) = (cluster.nodes()[3].clone(), dir.path().join("offset"));
-    let set_clock = |to: &str| durable::write_private(&offset, to.as_bytes()).unwrap();
-    set_clock("+0");
-    let mut command = Command::new(binary);
-    command.args(["node", "--config"]).arg(&node.config).env("LD_PRELOAD", library);
-    command.env("FAKETIME_TIMESTAMP_FILE", &offset).env("FAKETIME_NO_CACHE", "1");
-    let _node =
-        Process::spawn(command.env("FAKETIME_DONT_FAKE_MONOTONIC", "1"), &node.log).unwrap();
-    cluster.wait_until_ready(3..4).await.unwrap();
-
-    let http =
-        reqwest::Client::builder().no_proxy().timeout(Duration::from_secs(60)).build().unwrap();
-    let publish = async |key: &str| {
-        let request = http.post(format!("{}/v1/topics/a/messages", node.api)).body("x");
-        let request = request.bearer_auth(&node.token).header("idempotency-key", key);
-        let response = request.send().await.unwrap();
-        (response.status().as_u16(), response.json::<Value>().await.unwrap())
-    };
+    let Some(mut network) = Network::open() else { return };
+    network.start(0..4);
+    network.cluster.wait_until_ready(0..4).await.unwrap();
+    let node = &network.cluster.nodes()[RELAY];
+    let set_clock = |to| network.set_clocks(RELAY..4, to);
+    let publish = async |key| network.publish(key, |_| false).await;
     let before = publish("before").await;
     assert_eq!(before.0, 201);
     set_clock("+1h");
     assert_eq!(publish("during").await.0, 503);
-    let doctor = Command::new(binary).args(["doctor", "--config"]).arg(&node.config).output();
+    let doctor = Command::new(BINARY).args(["doctor", "--config"]).arg(&node.config).output();
     let findings = String::from_utf8(doctor.unwrap().stdout).unwrap();
     let is_about_it = |line: &str| line.starts_with("FAIL") && line.contains("ahead of the median");
     assert!(findings.lines().any(is_about_it), "{findings}");

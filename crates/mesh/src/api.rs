@@ -15,6 +15,11 @@ pub const DEADLINE: Duration = Duration::from_secs(8);
 pub const MAX_AHEAD: Duration = Duration::from_secs(15 * 60);
 /// The same for one that is behind it.
 pub const MAX_BEHIND: Duration = Duration::from_secs(24 * 3600);
+
+/// Whether a keeper whose clock shows `wall` takes a new message that was sent at `sent_at`.
+pub fn is_timely(sent_at: base::Stamp, wall: base::Stamp) -> bool {
+    (wall - MAX_BEHIND..=wall + MAX_AHEAD).contains(&sent_at)
+}
 /// How long messages are kept, unless the stores agree on another time.
 pub const RETENTION: Duration = Duration::from_secs(30 * 24 * 3600);
 /// The most messages in one page.

@@ -49,19 +49,6 @@ impl Health<'_> {
         self.credential.is_some() && !self.is_barred()
     }
 
-    pub fn clock_ahead_ms(&self) -> Option<i64> {
-        let links = || self.links.all();
-        let any_member = links().any(|link| link.member);
-        let ahead = |link: &Link| {
-            let theirs = link.clock + (self.now.instant - link.since);
-            (self.now.wall.0 / 1000) as i64 - (theirs.0 / 1000) as i64
-        };
-        let mut offsets: Vec<_> =
-            links().filter(|link| link.member == any_member).map(ahead).collect();
-        offsets.sort_unstable();
-        offsets.get(offsets.len() / 2).copied()
-    }
-
     /// Whether neighbours take this node for a stranger, because its invitation was revoked.
     fn is_barred(&self) -> bool {
         self.credential.is_some_and(|it| self.directory.is_revoked(it))

@@ -4,6 +4,7 @@
 
 mod api;
 mod client;
+mod clocks;
 mod core;
 mod health;
 mod keeper;

@@ -9,7 +9,7 @@ const LAYERS: &[&[&str]] = &[
     &["api"],
     &["machine"],
     &["link"],
-    &["overlay"],
+    &["overlay", "clocks"],
     &["transfer"],
     &["keeper", "client"],
     &["streams"],

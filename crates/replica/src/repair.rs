@@ -79,10 +79,8 @@ impl Repair {
         self.home.as_ref().filter(|home| !home.behind)?.fenced
     }
 
-    pub fn stored(&mut self, cx: &mut Context, memory: &Memory, entry: Entry) {
-        if self.home.is_none() {
-            self.taken.add(cx, memory, entry);
-        }
+    pub fn name_to_homes(&mut self, cx: &mut Context, memory: &Memory, entry: Entry) {
+        self.taken.add(cx, memory, entry);
     }
 
     pub fn on_strays(&mut self, now: Instant, memory: &Memory, peer: NodeId, entries: Vec<Entry>) {

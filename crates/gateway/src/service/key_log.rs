@@ -10,7 +10,8 @@
 //! | 4 | the payload's digest |
 //! | 4 | the digest of the fields above |
 //!
-//! Each try has a record. One whose `sent_at` has the bit [`UNSENT`] takes a try back.
+//! Each try has a record. One whose `sent_at` has the bit [`UNSENT`] takes a try back, or all
+//! of them if its digest is [`ALL`].
 
 use std::collections::VecDeque;
 use std::fs::{self, File};
@@ -35,6 +36,7 @@ use super::{invalid, refused};
 const EXTENSION: &str = "v1";
 const RECORD: usize = 24;
 const UNSENT: u64 = 1 << 63;
+const ALL: Digest = [0xff; 4];
 /// Once the core has refused this node's clock, new tries are refused unlogged for this long. A try
 /// that is logged just before a crash cannot be told from one that was sent.
 const DOUBT: Duration = Duration::from_secs(2);
@@ -76,7 +78,7 @@ impl Keys {
         &self,
         key: KeyId,
         payload: &[u8],
-        time: impl FnOnce(Stamp) -> Stamp,
+        time: impl FnOnce(Stamp) -> Result<Stamp, Refusal>,
     ) -> Result<Known, Refusal> {
         let digest = digest(payload);
         let mut table = self.table.lock();
@@ -96,7 +98,7 @@ impl Keys {
                 "this node remembers too many keys; retry shortly, or use stamps on the WebSocket",
             )),
             None => {
-                let sent_at = time(now.wall);
+                let sent_at = time(now.wall)?;
                 table.insert(key, sent_at, digest, now);
                 Ok(Known { sent_at, digest, copies: None })
             }
@@ -120,7 +122,17 @@ impl Keys {
         // The clock may have been put right since that try.
         let now = clock::now();
         *self.doubted.lock() = (clock::distance(sent_at, now.wall) < RETRY_WINDOW).then_some(now);
-        let entry = encode(key, Stamp(sent_at.0 | UNSENT), Digest::default());
+        self.take_back(key, sent_at, Digest::default());
+    }
+
+    /// No keeper has this key's message with that time, and none would take it.
+    pub fn void(&self, key: KeyId, sent_at: Stamp) {
+        self.table.lock().void(key, sent_at);
+        self.take_back(key, sent_at, ALL);
+    }
+
+    fn take_back(&self, key: KeyId, sent_at: Stamp, which: Digest) {
+        let entry = encode(key, Stamp(sent_at.0 | UNSENT), which);
         // If it is lost, the try counts as sent, which is the safe side.
         _ = self.queue.try_send(Box::new(Queued { entry, publish: None }));
     }
@@ -207,25 +219,39 @@ impl Writer {
     }
 }
 
-/// Only the wall clock can tell how long the node was stopped. A key's earliest stamp counts,
-/// since any later one is from a clock that was ahead.
+/// Only the wall clock can tell how long the node was stopped, and a step looks the same. So a
+/// stop or a step that would outdate every key counts as no time.
 fn load(folder: &Path, now: Now) -> io::Result<(KeyTable, Written)> {
     durable::create_folder(folder)?;
     let (mut table, mut written) = (KeyTable::default(), Written::new());
-    for (created, path) in files(folder)? {
-        if now.wall - created > RETRY_WINDOW + FILE_SPAN {
-            fs::remove_file(path)?;
-            continue;
+    let (mut newer, mut present, mut kept) = (now.wall, now.wall, Vec::new());
+    for (created, path) in files(folder)?.into_iter().rev() {
+        if clock::distance(newer, created) > RETRY_WINDOW + FILE_SPAN {
+            present = created;
         }
-        // Keys from the future last one window too.
-        let clock = Now { wall: now.wall.max(created), ..now };
+        if clock::distance(created, now.wall) <= RETRY_WINDOW + FILE_SPAN {
+            present = now.wall;
+        }
+        newer = created;
+        if present - created > RETRY_WINDOW + FILE_SPAN {
+            fs::remove_file(path)?;
+        } else {
+            kept.push((Now { wall: present.max(created), ..now }, path));
+        }
+    }
+    for (clock, path) in kept.into_iter().rev() {
         for (key, sent_at, digest) in fs::read(&path)?.as_chunks().0.iter().filter_map(decode) {
             let (is_try, sent_at) = (sent_at.0 & UNSENT == 0, Stamp(sent_at.0 & !UNSENT));
+            // Of a key's two stamps, one was given up for being wrong.
+            let is_truer = |other: Known| {
+                clock::distance(sent_at, now.wall) < clock::distance(other.sent_at, now.wall)
+            };
             match table.get(key, now) {
+                _ if !is_try && digest == ALL => table.void(key, sent_at),
                 Some(known) if known.sent_at == sent_at => {
                     table.count_try(key, if is_try { 1 } else { -1 });
                 }
-                None if is_try && now.wall - sent_at <= RETRY_WINDOW => {
+                known if is_try && known.clone().is_none_or(is_truer) => {
                     table.insert(key, sent_at, digest, clock);
                 }
                 _ => {}
@@ -299,6 +325,25 @@ mod tests {
     }
 
     #[test]
+    fn a_stamp_that_was_sent_outlasts_a_step_either_way_until_it_is_void() {
+        let now = Now { instant: Instant(0), wall: Stamp(1 << 50) };
+        for wild in [now.wall + 1000 * RETRY_WINDOW, now.wall - 1000 * RETRY_WINDOW] {
+            let folder = tempfile::tempdir().unwrap();
+            let write = |at: Stamp, records: &[_]| {
+                fs::write(folder.path().join(format!("{}.v1", at.0)), records.as_flattened())
+                    .unwrap()
+            };
+            let [kept, void, renewed] = [1, 2, 3].map(|key| KeyId([key; 8]));
+            let tries = [kept, void, void, renewed].map(|key| encode(key, wild, [0; 4]));
+            write(wild, &[&tries[..], &[encode(void, Stamp(wild.0 | UNSENT), ALL)]].concat());
+            write(now.wall, &[encode(renewed, now.wall, [0; 4])]);
+            let (table, _) = load(folder.path(), now).unwrap();
+            let stamps = [kept, void, renewed].map(|key| table.get(key, now).map(|it| it.sent_at));
+            assert_eq!(stamps, [Some(wild), None, Some(now.wall)]);
+        }
+    }
+
+    #[test]
     fn loading_skips_damage_and_removes_old_files() {
         let folder = tempfile::tempdir().unwrap();
         let now = Stamp(1 << 50);
@@ -307,12 +352,15 @@ mod tests {
         bytes[RECORD + 9] ^= 1;
         bytes.pop();
         fs::write(folder.path().join(format!("{}.v1", now.0)), bytes).unwrap();
-        fs::write(folder.path().join("5.v1"), encode(key(5), Stamp(5), [5; 4])).unwrap();
+        for (n, then) in [(5, now - RETRY_WINDOW / 2), (6, now - RETRY_WINDOW * 3 / 2)] {
+            let path = folder.path().join(format!("{}.v1", then.0));
+            fs::write(path, encode(key(n), then, [n; 4])).unwrap();
+        }
 
         let now = Now { instant: Instant(0), wall: now };
         let (table, _) = load(folder.path(), now).unwrap();
-        let found = [1, 2, 3, 4, 5].map(|n| table.get(key(n), now).map(|known| known.digest));
-        assert_eq!(found, [Some([1; 4]), None, Some([3; 4]), None, None]);
-        assert_eq!(files(folder.path()).unwrap().len(), 1);
+        let found = [1, 2, 3, 4, 5, 6].map(|n| table.get(key(n), now).map(|known| known.digest));
+        assert_eq!(found, [Some([1; 4]), None, Some([3; 4]), None, Some([5; 4]), None]);
+        assert_eq!(files(folder.path()).unwrap().len(), 2);
     }
 }

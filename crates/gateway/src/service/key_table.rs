@@ -16,7 +16,7 @@ const GENERATION_KEYS: usize = (1 << 18) / 8 * 7;
 /// A generation takes stamps up to this far either side of its first, so whichever a client chooses.
 const GENERATION_REACH: Duration = Duration::from_secs(660);
 /// In place of a store's index, until the message is acknowledged. The second index then counts
-/// the tries that may have left this node.
+/// the tries that a keeper may have taken.
 const UNKNOWN: u16 = u16::MAX;
 
 /// A hash of user, topic and key.
@@ -77,6 +77,12 @@ struct Entry {
     copies: [u16; COPIES],
 }
 
+impl Entry {
+    fn sent_at(&self, base: Stamp) -> Stamp {
+        Stamp(base.0 + u64::from(u32::from_ne_bytes(self.offset)))
+    }
+}
+
 const _: () = assert!(size_of::<(KeyId, Entry)>() == 22);
 
 impl KeyTable {
@@ -87,9 +93,9 @@ impl KeyTable {
     pub fn get(&self, key: KeyId, now: Now) -> Option<Known> {
         let mut newest_first = self.generations.iter().rev();
         let (generation, entry) = newest_first.find_map(|g| Some((g, g.entries.get(&key)?)))?;
-        let sent_at = Stamp(generation.base.0 + u64::from(u32::from_ne_bytes(entry.offset)));
+        let sent_at = entry.sent_at(generation.base);
         let age = reckon(generation.opened, now.instant) - sent_at;
-        // A new stamp makes a new message, so the old must be wrong, and must never have been sent.
+        // A new stamp makes a new message, so the old must be wrong, and must be stored nowhere.
         let is_void =
             entry.copies[..2] == [UNKNOWN, 0] && distance(sent_at, now.wall) > mesh::MAX_AHEAD;
         let store = |&index: &u16| self.stores.get_index(index.into()).copied();
@@ -137,6 +143,14 @@ impl KeyTable {
             entry.filter(|entry| entry.copies[0] == UNKNOWN && entry.copies[1] < u16::MAX)
         {
             entry.copies[1] = entry.copies[1].saturating_add_signed(change);
+        }
+    }
+
+    /// Takes off every try that had this time.
+    pub fn void(&mut self, key: KeyId, sent_at: Stamp) {
+        for Generation { base, entries, .. } in &mut self.generations {
+            let entry = entries.get_mut(&key).filter(|entry| entry.sent_at(*base) == sent_at);
+            entry.filter(|it| it.copies[0] == UNKNOWN).into_iter().for_each(|it| it.copies[1] = 0);
         }
     }
 

@@ -107,8 +107,11 @@ impl Session {
         }
         let (topic, now) = self.admit_publish(name, payload)?;
         let key = KeyId::new(&self.user.name, topic.id(), key);
-        let chosen = stamp.map(|stamp| clock::check(Stamp(stamp.sent_at))).transpose()?;
-        let time = |now| chosen.unwrap_or_else(|| self.service.stamper.next(now));
+        // Only a new key's stamp is checked, since the clock may have been put right since.
+        let time = |now| match stamp {
+            Some(stamp) => clock::check(Stamp(stamp.sent_at)),
+            None => Ok(self.service.stamper.next(now)),
+        };
         let known = self.service.keys.claim(key, payload, time)?;
         let draft = self.draft(known.sent_at, key.salt(), payload);
         let record = self.service.topics.seal_alone(topic, draft)?;

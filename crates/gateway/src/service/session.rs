@@ -326,15 +326,14 @@ impl Session {
             self.pending.get(&number)
         {
             self.user.usage.refund(cost - REQUEST_COST + MESSAGE_OVERHEAD);
-            if let Some(key) = key.filter(|_| refusal == base::Refusal::OwnClock) {
-                self.service.keys.unsent(key, message.sent_at);
-            }
-            // No retry could succeed, and a new time would make a stored message a second one.
-            let is_wild = clock::distance(message.sent_at, clock::wall_clock()) > mesh::MAX_AHEAD;
-            if refusal == base::Refusal::BadClock && is_wild {
-                let why = "this key was first used while the node's clock was wrong, and its \
-                           message may have been stored; check history, then use a new key";
-                return self.fail(number, invalid(why));
+            match (key, refusal) {
+                (Some(key), base::Refusal::OwnClock) => {
+                    self.service.keys.unsent(*key, message.sent_at)
+                }
+                (Some(key), base::Refusal::NeverStored) => {
+                    self.service.keys.void(*key, message.sent_at)
+                }
+                _ => {}
             }
         }
         self.fail(number, refused(refusal));

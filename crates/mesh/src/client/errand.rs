@@ -11,6 +11,7 @@ use super::Context;
 use super::bars::Bars;
 use super::publish::is_scattered;
 use super::quorum::{Quorum, Whom};
+use crate::api::is_timely;
 use crate::link::LOCAL;
 use crate::machine::LinkId;
 use crate::transfer::{Failed, Kind, Leg, Legs, Order, Over, Proven, Ticket, Ways, Word};
@@ -125,6 +126,10 @@ impl Errand {
             }
             (self.quorum, self.suspect) =
                 (Quorum::new(group.view, &group.keepers, work, whom), None);
+            if matches!(work, Work::Store(it) if it.len() == 1 && !is_timely(it[0].sent_at(), cx.wall))
+            {
+                self.quorum.ask_all();
+            }
             for (slot, id) in (0..).zip(&group.keepers) {
                 if let Some(reason) = bars.forbids(now, id, work.is_read()) {
                     let (word, via) = (Word::FirstHand, LOCAL);
@@ -262,9 +267,12 @@ impl Errand {
             let flat = failed.reason == Refusal::Unreachable && *evidence != Evidence::Busy;
             *evidence = if flat { Evidence::Refused } else { Evidence::Busy };
         }
-        if failed.reason == Refusal::Relinking {
-            failed.reason = Refusal::Unreachable;
-        }
+        failed.reason = match failed.reason {
+            Refusal::Relinking => Refusal::Unreachable,
+            // Only this node can know that a message is stored nowhere.
+            Refusal::OwnClock | Refusal::NeverStored => Refusal::BadClock,
+            reason => reason,
+        };
         // A detour to an overloaded keeper would only spend the relay's standing with it.
         if matches!(failed.reason.party(), Party::Asker | Party::Relay) {
             self.shun(failed.via);
@@ -320,6 +328,9 @@ impl Errand {
 
     /// Keepers that have said nothing are taken for overloaded if most others are.
     pub fn give_up(&self, strained: bool) -> Next {
+        if self.quorum.is_stored_nowhere() {
+            return Next::End(Err(Refusal::NeverStored));
+        }
         let silence = if strained { Refusal::Overloaded } else { Refusal::Unreachable };
         Next::End(Err(self.quorum.cause_if_silence_is(silence).unwrap_or(silence)))
     }

@@ -40,6 +40,8 @@ pub struct Quorum {
     findings: Vec<(NodeId, Finding)>,
     /// Proofs that were asked for before this time no longer count.
     floor: Instant,
+    /// It is hopeless only once every keeper has had its say.
+    thorough: bool,
 }
 
 struct Keeper {
@@ -78,6 +80,17 @@ impl Quorum {
         };
         let keepers = group.iter().map(keeper).collect();
         Self { view: Some(view), keepers, need, ..Self::default() }
+    }
+
+    /// For a message whose time no keeper should take, but which an earlier try may have stored.
+    pub fn ask_all(&mut self) {
+        self.thorough = true;
+    }
+
+    /// Whether every keeper lacks that message, and would not take it.
+    pub fn is_stored_nowhere(&self) -> bool {
+        let refuses = |it: &Keeper| it.out && it.cause.is_some_and(|it| it.1 == Refusal::BadClock);
+        self.thorough && self.keepers.iter().all(refuses)
     }
 
     pub fn view(&self) -> Option<View> {
@@ -244,7 +257,9 @@ impl Quorum {
     }
 
     pub fn is_hopeless(&self) -> bool {
+        let unheard = |it: &Keeper| !it.out && it.proven.is_none();
         self.keepers.iter().filter(|it| !it.out || it.proven.is_some()).count() < self.need
+            && !(self.thorough && self.keepers.iter().any(unheard))
     }
 
     /// What has cost it the quorum: of the obstacles that would be easiest to remove for one, the

@@ -1,6 +1,6 @@
 //! Routes this node's own publishes and reads.
 
-use base::{Instant, NodeId, Record, Refusal, Topic};
+use base::{Instant, NodeId, Record, Topic};
 
 use super::Core;
 use crate::api::{Call, Page, Reply, Start};
@@ -27,10 +27,6 @@ impl Core {
             return client.step(&mut cx, &given);
         };
         match action {
-            // Only this node can know that nothing was sent.
-            Action::Reply { call, reply: Reply::Published(Err(Refusal::OwnClock)) } => {
-                self.reply(call, Reply::Published(Err(Refusal::BadClock)))
-            }
             Action::Reply { call, reply } => self.reply(call, reply),
             Action::Swept { call, ticket, page } => self.on_swept(call, ticket, *page),
             Action::Stored { bundle, homes } => {
@@ -63,7 +59,7 @@ impl Core {
     }
 
     pub(super) fn on_publish(&mut self, call: Call, record: Record) {
-        if let Err(reason) = self.check_clock() {
+        if let Err(reason) = self.clocks.check(self.now, &self.links, self.gossip.directory()) {
             self.counters.publishes_refused += 1;
             return self.reply(call, Reply::Published(Err(reason)));
         }

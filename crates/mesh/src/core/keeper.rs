@@ -83,7 +83,7 @@ impl Core {
             replica::Action::VoteOut(store) => self.gossip.vote_out(now, store),
             replica::Action::Pardon(store) => self.gossip.pardon(now, store),
             replica::Action::Reconcile(peer) => self.gossip.reconcile(now, peer),
-            replica::Action::Overtaken => self.look_for_twin(),
+            replica::Action::Overtaken => self.twin.handle_overtaken(now),
             replica::Action::Changed => {
                 self.streams_on_regrouping();
                 self.dial_soon();
@@ -180,8 +180,8 @@ impl Core {
     }
 
     pub(super) fn keeper_on_directory(&mut self) {
-        self.twin_on_directory();
         let directory = self.gossip.directory();
+        self.twin.handle_directory(self.now.instant, directory);
         if let Some(keeper) = &mut self.keeper {
             keeper.replica_mut().set_directory(self.now, directory);
         }

@@ -28,6 +28,7 @@ pub use self::saved::is_foreign;
 use self::saved::{Saved, Saving, Shelf};
 use crate::api::{Call, Command, Counters, Reply};
 use crate::client::Client;
+use crate::clocks::Clocks;
 use crate::keeper::Keeper;
 use crate::keeper::auditor::Auditor;
 use crate::link::Links;
@@ -56,12 +57,11 @@ pub struct Core {
     saving: Saving,
     save_fault: Option<store::DiskFault>,
     next_tick: Instant,
-    next_clock_reading: Instant,
-    clock_witnesses: clock::Witnesses,
 
     links: Links,
     overlay: Overlay,
     twin: Twin,
+    clocks: Clocks,
     transfer: Transfer,
     keeper: Option<Box<Keeper>>,
     auditor: Auditor,
@@ -78,11 +78,13 @@ impl Machine for Core {
     fn handle(&mut self, now: Now, input: Input, out: &mut Vec<Output>) {
         self.now = now;
         std::mem::swap(&mut self.out, out);
-        if let Some(input) = self.twin_takes(input) {
+        self.clocks.handle_time(now);
+        if let Some(input) = self.twin.screen_input(now.instant, input) {
             self.route(input);
         }
         while self.step() {}
-        self.withhold_dials();
+        self.twin.screen_outputs(&mut self.out);
+        while self.twin_step() {}
         std::mem::swap(&mut self.out, out);
     }
 
@@ -128,7 +130,7 @@ impl Core {
                 setup.seed,
             ))
         });
-        let twin = Twin::new(now, setup.seed);
+        let twin = Twin::new(now, id, setup.address.filter(|_| keeper.is_some()), setup.seed);
         let mut rng = fastrand::Rng::with_seed(setup.seed);
         let transfer = Transfer::new(id, setup.credential.is_some(), charter.clone(), rng.fork());
         let client = Client::new(rng.fork());
@@ -166,8 +168,7 @@ impl Core {
             keeper,
             auditor,
             client,
-            next_clock_reading: now.instant,
-            clock_witnesses: clock::Witnesses::new(now),
+            clocks: Clocks::new(now),
             keys: KeyCache::default(),
             streams: Streams::default(),
 
@@ -175,7 +176,7 @@ impl Core {
             out: Vec::new(),
         };
         core.overlay(Overlay::on_directory);
-        core.twin_on_directory();
+        core.twin.handle_directory(now.instant, core.gossip.directory());
         core
     }
 
@@ -243,6 +244,7 @@ impl Core {
             | Frame::Receipts(_) => self.on_stream_frame(id, frame),
             Frame::Hello(_) => self.close(id, "a second hello"),
             Frame::Twin(_) => self.close(id, "a claim to our key"),
+            Frame::Clock(step) => self.clocks.handle_step(self.now, id, step),
             Frame::Place(place) => self.overlay(|overlay, cx| overlay.on_place(cx, id, *place)),
             Frame::Overlay(note) => self.overlay(|overlay, cx| overlay.on_note(cx, id, *note)),
             Frame::Ledger(note) => self.on_ledger_note(id, *note),
@@ -290,6 +292,7 @@ impl Core {
             || self.transfer_step()
             || self.client_step()
             || self.streams_step()
+            || self.clocks_step()
     }
 
     fn on_wake(&mut self) {
@@ -308,6 +311,7 @@ impl Core {
             self.streams_tick();
             self.overlay_tick();
             self.twin.tick(self.now.instant);
+            self.clocks.tick(self.now, &self.links);
         }
     }
 }

@@ -20,14 +20,15 @@ impl Core {
                 if let Some(credential) = credential {
                     self.transfer.handle_member_up(peer, *credential);
                 }
-                if let Some((_, link)) = self.links.to(&peer) {
-                    self.clock_witnesses.on_greeted(self.now, link);
+                if let Some((id, link)) = self.links.to(&peer) {
+                    self.clocks.handle_link_up(self.now, id, link);
                 }
                 self.keeper_link_up(peer);
             }
             Action::Closed(id, link) => {
                 self.transfer_link_down(id, &link);
                 self.streams_link_down(id, &link);
+                self.clocks.handle_link_down(id);
                 self.overlay(|overlay, cx| overlay.on_closed(cx, &link));
                 self.keeper_link_down(link.peer);
             }

@@ -31,7 +31,10 @@ impl Core {
             links: self.links.len(),
             neighbours: self.links.all().filter(|it| it.is_ready() && it.member).count(),
             inbound_links: self.links.all().filter(|link| !link.dialed).count(),
-            clock_ahead_seconds: health.clock_ahead_ms().map(|ms| ms as f64 / 1000.0),
+            clock_ahead_seconds: self
+                .clocks
+                .ahead_ms(self.now, &self.links)
+                .map(|ms| ms as f64 / 1000.0),
             stores: self.gossip.directory().len(),
             subscriptions: self.streams.subscriptions(),
             store,

@@ -107,6 +107,10 @@ impl<T> Backlog<T> {
         self.bytes
     }
 
+    pub fn iter(&self) -> impl Iterator<Item = &T> {
+        self.lines.values().flatten().map(|waiting| &waiting.item)
+    }
+
     pub fn on_synced(&mut self) {
         self.syncs += 1;
     }

@@ -99,6 +99,8 @@ pub struct Keeper {
 /// Whose query the disk is working on. The numbers are the asker's own tickets.
 enum Lookup {
     Read(Box<Answering>),
+    /// Whether we hold a record that we would not take now.
+    Untimely(Box<(Duty, Record)>),
     Replica(u64),
     Inspections(inspection::Ticket),
     Caller(u64),
@@ -244,6 +246,7 @@ impl Keeper {
         }
         match self.lookups.remove(ticket) {
             Some(Lookup::Read(read)) => self.on_read(*read, result),
+            Some(Lookup::Untimely(publish)) => self.on_untimely(now, *publish, result),
             Some(Lookup::Replica(ticket)) => {
                 if let Ok(Answer::Records { records, .. }) = &mut result {
                     records.iter_mut().for_each(|it| it.arrived = original(it.arrived));

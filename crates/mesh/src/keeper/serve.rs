@@ -2,17 +2,17 @@
 
 use std::time::Duration;
 
-use base::{Instant, NodeId, Now, Refusal, Stamp, TopicId};
+use base::{Instant, NodeId, Now, Record, Refusal, Stamp, TopicId};
 use ledger::{Lane, Standing};
 use membership::View;
 use replica::Access;
-use store::{Answer, DiskFault, StoreError};
+use store::{Answer, DiskFault, Entry, Query, StoreError};
 
 use super::answer::{self, Answering, Position};
 use super::backlog::{Line, Party};
 use super::writes::{Cause, Finished};
 use super::{Action, Keeper, Lookup};
-use crate::api::{MAX_AHEAD, MAX_BEHIND};
+use crate::api::is_timely;
 use crate::link::LOCAL;
 use crate::machine::LinkId;
 use crate::transfer::{Leg, Owner, Proven, Served, Service};
@@ -99,21 +99,14 @@ impl Keeper {
     ) -> Result<(), Refusal> {
         for record in bundle.iter() {
             self.replica.admits(duty.access, record.topic().prefix(), duty.view)?;
-            if !(now.wall - MAX_BEHIND..=now.wall + MAX_AHEAD).contains(&record.sent_at()) {
-                return Err(Refusal::BadClock);
+            if !is_timely(record.sent_at(), now.wall) {
+                return self.look_for_untimely(duty, bundle);
             }
             if self.condition.crowding == Some(record.topic()) {
                 return Err(Refusal::Full);
             }
         }
-        if !self.replica.may_stamp(now.instant, duty.topic.prefix(), self.writes.clock(now.instant))
-        {
-            return Err(Refusal::CatchingUp);
-        }
-        if duty.queued > MAX_FEED_QUEUE {
-            return Err(Refusal::Overloaded);
-        }
-        self.writes.publish(now, &self.retention, (duty, bundle), || {
+        self.write(now, duty, bundle, || {
             let link = duty.owner.link();
             let party = match (host.lane(duty.topic), duty.owner.lane()) {
                 (Lane::Hot, _) => Party::HotTopics,
@@ -122,6 +115,54 @@ impl Keeper {
             };
             Line { class: host.standing(link).unwrap_or(Standing::Contributor).rank(), party }
         })
+    }
+
+    fn write(
+        &mut self,
+        now: Now,
+        duty: Duty,
+        bundle: &Bundle,
+        line: impl FnOnce() -> Line,
+    ) -> Result<(), Refusal> {
+        if !self.replica.may_stamp(now.instant, duty.topic.prefix(), self.writes.clock(now.instant))
+        {
+            return Err(Refusal::CatchingUp);
+        }
+        if duty.queued > MAX_FEED_QUEUE {
+            return Err(Refusal::Overloaded);
+        }
+        self.writes.publish(now, &self.retention, (duty, bundle), line)
+    }
+
+    /// We may have taken this record while our clock was as wrong. So a lone one is refused for its
+    /// time only if we lack it, and its origin can tell whether it will ever appear.
+    fn look_for_untimely(&mut self, duty: Duty, bundle: &Bundle) -> Result<(), Refusal> {
+        let [record] = &bundle[..] else { return Err(Refusal::BadClock) };
+        if self.lookups.len() >= MAX_WAITING || self.writes.is_writing(record) {
+            return Err(Refusal::Overloaded);
+        }
+        let query = Query::Locate { topic: record.topic(), keys: vec![record.key()] };
+        self.look_up(Lookup::Untimely(Box::new((duty, record.clone()))), query);
+        Ok(())
+    }
+
+    /// If we hold it, the homes are made to as well, so that a retry can be acknowledged.
+    pub(super) fn on_untimely(
+        &mut self,
+        now: Now,
+        (duty, record): (Duty, Record),
+        result: Result<Answer, StoreError>,
+    ) {
+        let found = self.still_admits(&duty, duty.topic).and(result.map_err(refusal_for));
+        let result = found.and_then(|answer| {
+            if !matches!(answer, Answer::Arrivals { arrivals, .. } if !arrivals.is_empty()) {
+                return Err(Refusal::BadClock);
+            }
+            self.replica.spread(now, Entry { topic: record.topic(), key: record.key() });
+            let line = Line { class: Standing::Contributor.rank(), party: Party::HotTopics };
+            self.write(now, duty, &record.into(), || line)
+        });
+        result.unwrap_or_else(|reason| self.refuse(duty.owner, duty.leg, reason));
     }
 
     fn read(&mut self, now: Now, host: &impl Host, duty: Duty, read: &Read) -> Result<(), Refusal> {
@@ -156,7 +197,7 @@ impl Keeper {
         let topic = record.topic();
         if result.is_ok() {
             if let Cause::Publish { .. } = cause {
-                self.replica.stored(now, store::Entry { topic, key: record.key() });
+                self.replica.stored(now, Entry { topic, key: record.key() });
             }
             self.actions.push_back(Action::Stored { record, arrived });
         }

@@ -99,6 +99,16 @@ impl Writes {
         self.durable
     }
 
+    /// Whether `record` is on its way to the disk.
+    pub fn is_writing(&self, record: &Record) -> bool {
+        let is_it = |other: &Record| other.key() == record.key();
+        self.writes.iter().any(|write| is_it(&write.record))
+            || self.backlog.iter().any(|task| match task {
+                Task::Publish(_, bundle) => bundle.iter().any(is_it),
+                Task::Copy { record, .. } => is_it(record),
+            })
+    }
+
     /// Moves the arrival clock up to `floor`, if it is behind.
     pub fn raise(&mut self, now: Instant, floor: Stamp) {
         self.clock.raise(now, floor);

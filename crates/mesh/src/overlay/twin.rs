@@ -8,10 +8,12 @@ use std::collections::VecDeque;
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use base::{Instant, Map, Now, Stamp};
+use base::{Instant, Map, NodeId, Now, Refusal, Stamp};
+use membership::Directory;
 
-use crate::machine::LinkId;
-use crate::wire::frame::Claim;
+use crate::api::{Command, Notice, Reply};
+use crate::machine::{Input, LinkId, Output};
+use crate::wire::frame::{Claim, Frame};
 
 /// The time between the calls of one that stands by.
 const RECALL: Duration = Duration::from_secs(1);
@@ -25,21 +27,23 @@ const FIRST_WAIT: Duration = Duration::from_secs(15);
 const MOST_DOUBLINGS: u32 = 6;
 const MAX_CALLS: usize = 8;
 
-#[derive(Debug, PartialEq, Eq)]
 pub enum Action {
-    Dial(SocketAddr),
-    Send(LinkId, Claim),
-    Close(LinkId),
+    Output(Box<Output>),
+    /// Another part's dial will bring no link.
+    DialFailed(SocketAddr),
     /// The other has been serving in our place, or will. Drop every link.
     Yield,
 }
 
 pub struct Twin {
+    id: NodeId,
+    /// The address that this process gives out, if it is a store's.
+    address: Option<SocketAddr>,
     started: Stamp,
     process: u64,
     /// Whom we stand by for, and until when. With no time, until a call to it fails.
     rival: Option<(SocketAddr, Option<Instant>)>,
-    /// The address that the directory last gave for our key, unless it was ours.
+    /// The address that the directory last gave for our key.
     listed_at: Option<SocketAddr>,
     /// How often it has changed to another's.
     displaced: u32,
@@ -53,18 +57,92 @@ pub struct Twin {
 }
 
 impl Twin {
-    pub fn new(now: Now, process: u64) -> Self {
+    pub fn new(now: Now, id: NodeId, address: Option<SocketAddr>, process: u64) -> Self {
         let (rival, listed_at, displaced, follower, called, calls, actions) = Default::default();
         let started = now.wall;
-        Self { started, process, rival, listed_at, displaced, follower, called, calls, actions }
+        Self {
+            id,
+            address,
+            started,
+            process,
+            rival,
+            listed_at,
+            displaced,
+            follower,
+            called,
+            calls,
+            actions,
+        }
     }
 
-    /// The directory lists our key `elsewhere`, or it does not.
-    pub fn handle_listing(&mut self, now: Instant, elsewhere: Option<SocketAddr>) {
-        let before = std::mem::replace(&mut self.listed_at, elsewhere);
-        let Some(address) = elsewhere.filter(|it| before != Some(*it) && !self.stands_by()) else {
+    /// Takes the inputs that are about our own key, and those that one which stands by has no use for.
+    pub fn screen_input(&mut self, now: Instant, input: Input) -> Option<Input> {
+        match input {
+            Input::LinkUp { link, peer, address, .. } if peer == self.id => {
+                self.on_link_up(now, link, address)
+            }
+            Input::LinkUp { link, address, dialed, .. } if self.stands_by() => {
+                self.output(Output::Close { link });
+                self.actions.extend(dialed.then_some(Action::DialFailed(address)));
+            }
+            Input::Frame { link, frame: Frame::Twin(claim) } if self.calls.contains_key(&link) => {
+                self.on_claim(now, link, claim)
+            }
+            Input::LinkDown { link } if self.calls.swap_remove(&link).is_some() => {}
+            Input::DialFailed { address } => {
+                self.rival.take_if(|rival| *rival == (address, None));
+                return Some(input);
+            }
+            Input::Command { call, ref command }
+                if self.has_met_rival()
+                    && let Some(reply) = refusal_of(command) =>
+            {
+                self.output(Output::Reply { call, reply })
+            }
+            _ => return Some(input),
+        }
+        None
+    }
+
+    /// While we stand by, fails the other parts' dials, and tells users why they have no link.
+    pub fn screen_outputs(&mut self, outputs: &mut Vec<Output>) {
+        if !self.stands_by() {
             return;
-        };
+        }
+        let met = self.has_met_rival();
+        outputs.retain_mut(|output| {
+            match output {
+                Output::Dial { address, peer } if *peer != Some(self.id) => {
+                    self.actions.push_back(Action::DialFailed(*address));
+                    return false;
+                }
+                Output::Reply {
+                    reply:
+                        Reply::Published(Err(reason))
+                        | Reply::Page(Err(reason))
+                        | Reply::Subscribed(Err(reason))
+                        | Reply::Notice(Notice::Interrupted(reason)),
+                    ..
+                } if met && matches!(reason, Refusal::Isolated | Refusal::Unreachable) => {
+                    *reason = Refusal::StandingBy
+                }
+                _ => {}
+            }
+            true
+        });
+    }
+
+    /// Fellows know of a life of our key that is not ours. Even our own address is called, since it
+    /// may lead to the other.
+    pub fn handle_overtaken(&mut self, now: Instant) {
+        self.listed_at.inspect(|address| self.suspect(now, *address));
+    }
+
+    pub fn handle_directory(&mut self, now: Instant, directory: &Directory) {
+        let listed = directory.store(&self.id).filter(|it| it.live && self.address.is_some());
+        let before = std::mem::replace(&mut self.listed_at, listed.map(|it| it.address));
+        let moved = self.listed_at != before && self.listed_at != self.address;
+        let Some(address) = self.listed_at.filter(|_| moved && !self.stands_by()) else { return };
         // The first time, the store may just have moved.
         let wait = self.displaced.checked_sub(1).map(|n| FIRST_WAIT * (1 << n.min(MOST_DOUBLINGS)));
         if let Some(wait) = wait {
@@ -105,22 +183,18 @@ impl Twin {
         Some(format!("this store's key is running twice: stop the process at {address}"))
     }
 
-    pub fn owns(&self, link: LinkId) -> bool {
-        self.calls.contains_key(&link)
-    }
-
     /// Another process may be using our key at `address`.
-    pub fn suspect(&mut self, now: Instant, address: SocketAddr) {
+    fn suspect(&mut self, now: Instant, address: SocketAddr) {
         if self.called.is_none_or(|(last, again)| last != address || again <= now) {
             self.called = Some((address, now + CALL_TIME));
-            self.actions.push_back(Action::Dial(address));
+            self.output(Output::Dial { address, peer: Some(self.id) });
         }
     }
 
     pub fn tick(&mut self, now: Instant) {
         self.follower.take_if(|(_, met)| now - *met > REMEMBERED);
         let late = self.calls.extract_if(.., |_, (_, since, _)| now - *since > CALL_TIME);
-        self.actions.extend(late.map(|(link, _)| Action::Close(link)));
+        self.actions.extend(late.map(|(link, _)| Action::Output(Box::new(Output::Close { link }))));
         let over = |until: Instant| now >= until;
         if let Some((address, _)) = self.rival.take_if(|(_, until)| until.is_some_and(over)) {
             tracing::warn!(%address, "the other process with this key does not answer; serving again");
@@ -130,27 +204,19 @@ impl Twin {
         }
     }
 
-    pub fn handle_link_up(&mut self, now: Instant, link: LinkId, address: SocketAddr) {
+    fn on_link_up(&mut self, now: Instant, link: LinkId, address: SocketAddr) {
         if self.calls.len() >= MAX_CALLS {
-            return self.actions.push_back(Action::Close(link));
+            return self.output(Output::Close { link });
         }
         let claim =
             Claim { stands_by: self.stands_by(), started: self.started, process: self.process };
         self.calls.insert(link, (address, now, claim));
-        self.actions.push_back(Action::Send(link, claim));
+        self.output(Output::Send { link, frame: Frame::Twin(claim) });
     }
 
-    pub fn handle_link_down(&mut self, link: LinkId) {
-        self.calls.swap_remove(&link);
-    }
-
-    pub fn handle_dial_failed(&mut self, address: SocketAddr) {
-        self.rival.take_if(|rival| *rival == (address, None));
-    }
-
-    pub fn handle_claim(&mut self, now: Instant, link: LinkId, theirs: Claim) {
+    fn on_claim(&mut self, now: Instant, link: LinkId, theirs: Claim) {
         let Some((address, _, ours)) = self.calls.swap_remove(&link) else { return };
-        self.actions.push_back(Action::Close(link));
+        self.output(Output::Close { link });
         self.called = Some((address, now + RECALL));
         if theirs.process == self.process {
             // We have called ourselves, by another name.
@@ -167,5 +233,26 @@ impl Twin {
         }
         self.rival = yields.then_some((address, Some(now + REMEMBERED)));
         self.follower = (!yields).then_some((address, now));
+    }
+
+    /// Until then, the store may only have moved.
+    fn has_met_rival(&self) -> bool {
+        self.rival.is_some_and(|(_, until)| until.is_some())
+    }
+
+    fn output(&mut self, output: Output) {
+        self.actions.push_back(Action::Output(Box::new(output)));
+    }
+}
+
+/// How one that stands by answers a user's request.
+fn refusal_of(command: &Command) -> Option<Reply> {
+    match command {
+        Command::Publish(_) => Some(Reply::Published(Err(Refusal::StandingBy))),
+        Command::History { .. } => Some(Reply::Page(Err(Refusal::StandingBy))),
+        Command::Subscribe { .. } | Command::Resume { .. } => {
+            Some(Reply::Subscribed(Err(Refusal::StandingBy)))
+        }
+        _ => None,
     }
 }

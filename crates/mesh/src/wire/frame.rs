@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use arrayvec::ArrayVec;
-use base::{GROUP, NodeId, Record, Refusal, Stamp, TopicId};
+use base::{GROUP, Instant, NodeId, Record, Refusal, Stamp, TopicId};
 use ledger::Lane;
 use membership::{Credential, View};
 use serde::{Deserialize, Serialize};
@@ -94,6 +94,17 @@ pub enum Frame {
     Keeper(Box<KeeperNote>),
     /// All that two processes with one key say to each other.
     Twin(Claim),
+    Clock(Step),
+}
+
+/// The sender's wall clock, which has stepped or was asked for.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Step {
+    pub wall: Stamp,
+    /// Its monotonic clock, by which the latest counts.
+    pub at: Instant,
+    /// A machine that was suspended has lost track of its neighbours' clocks too.
+    pub asks: bool,
 }
 
 /// The lesser of two serves: one that is serving already, and else the elder.
@@ -179,6 +190,7 @@ impl Frame {
             | Self::Place(_)
             | Self::Overlay(_)
             | Self::Gossip(_)
+            | Self::Clock(_)
             | Self::Twin(_) => Purpose::Overlay,
             _ => Purpose::Subscription,
         }

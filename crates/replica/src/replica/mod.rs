@@ -15,7 +15,7 @@ use crate::fellows::Fellows;
 use crate::heart::Heart;
 use crate::lives::Lives;
 use crate::memory::{Disk, Roll, Saved, Stage};
-use crate::note::Health;
+use crate::note::{Health, Role};
 use crate::port::{Port, Saves, Throttle};
 use crate::recovery::Recovery;
 use crate::serve::Server;
@@ -284,12 +284,22 @@ impl Replica {
 
     /// A publish is on disk.
     pub fn stored(&mut self, now: Now, entry: Entry) {
+        self.name_to_homes(now, entry, false);
+    }
+
+    /// Has the homes fetch a message that we hold, and that they may have refused.
+    pub fn spread(&mut self, now: Now, entry: Entry) {
+        self.name_to_homes(now, entry, true);
+    }
+
+    fn name_to_homes(&mut self, now: Now, entry: Entry, even_as_home: bool) {
         self.cx.now = now;
         let position = entry.topic.prefix();
         if let Some(Share { memory, state: State::Ready(repair) }) =
             self.shares.iter_mut().find(|share| share.memory.epoch.span.contains(position))
+            && (even_as_home || repair.role() == Role::Spare)
         {
-            repair.stored(&mut self.cx, memory, entry);
+            repair.name_to_homes(&mut self.cx, memory, entry);
         }
     }
 

@@ -1,9 +1,11 @@
-//! A node whose clock is far off publishes nothing, not even to its own store.
+//! A node whose clock is far off publishes nothing, not even to its own store, and a message that
+//! left all the same is either acknowledged in the end or stored nowhere.
 
-use base::Refusal;
-use sim::{Settings, World};
+use base::{Record, Refusal};
+use mesh::{Command, Reply};
+use sim::{Node, Settings, World};
 
-use crate::{SECOND, topic};
+use crate::{SECOND, ids, lossy, topic};
 
 const DAYS_40: i64 = 40 * 24 * 3_600_000;
 
@@ -57,5 +59,61 @@ fn a_few_wild_clocks_do_not_vouch_for_each_other_or_stop_the_rest() {
     for (index, &store) in stores.iter().enumerate() {
         let is_refused = world.publish(store, &topic(0), b"m").err() == Some(Refusal::OwnClock);
         assert_eq!(is_refused, index < 2, "store {index}");
+    }
+}
+
+/// It is idle meanwhile, so no publish prompts it to look again.
+#[test]
+fn neighbours_whose_clocks_were_wild_at_the_greeting_cause_no_refusal_later() {
+    let mut world = World::running(lossy(1, 5, 1));
+    let (stores, relay) = (world.stores(), world.relays()[0]);
+    world.kill(relay);
+    stores.iter().for_each(|&store| world.set_clock(store, -DAYS_40));
+    world.start(relay);
+    world.run_for(5 * SECOND);
+    stores.iter().for_each(|&store| world.set_clock(store, 0));
+    world.run_for(2 * SECOND);
+    world.publish(relay, &topic(0), b"m").unwrap();
+}
+
+fn try_once(world: &mut World, origin: Node, record: &Record) -> Result<(), Refusal> {
+    let call = world.command(origin, Command::Publish(record.clone()));
+    let Reply::Published(result) = world.wait(call) else { panic!("not a publish's answer") };
+    result.map(drop)
+}
+
+#[test]
+fn a_retry_with_a_wild_time_is_acknowledged_if_any_keeper_took_it_and_void_if_none_did() {
+    for (seed, (stores, cells)) in (0..12).zip([(3, 1), (5, 1), (8, 4)].into_iter().cycle()) {
+        for taker in [None, Some(0), Some(stores.min(5) - 1)] {
+            let mut world =
+                World::running(Settings { cells: Some(cells), ..lossy(seed, stores, 1) });
+            let (origin, ahead_ms) = (world.relays()[0], [DAYS_40, -DAYS_40][seed as usize % 2]);
+            let group = world.setup(origin).directory.group(topic(0).id().prefix()).keepers.clone();
+            let taker = taker.and_then(|rank| world.node(group[rank]));
+            world.set_clock(origin, ahead_ms);
+            let record = world.seal(origin, world.now(), &topic(0), b"wild");
+            world.set_clock(origin, 0);
+            if let Some(taker) = taker {
+                world.set_clock(taker, ahead_ms);
+                assert_eq!(try_once(&mut world, origin, &record), Err(Refusal::BadClock));
+                world.set_clock(taker, 0);
+                assert!(world.disk(taker).messages().contains(&record.id()));
+                // While it is away, nothing is certain.
+                world.pause(taker);
+                let unsure = try_once(&mut world, origin, &record);
+                assert_ne!(unsure, Err(Refusal::NeverStored));
+                world.resume(taker);
+                world.run_for(5 * SECOND);
+            }
+            let mut result = try_once(&mut world, origin, &record);
+            if result == Err(Refusal::BadClock) {
+                world.run_for(Refusal::BadClock.retry_after());
+                result = try_once(&mut world, origin, &record);
+            }
+            assert_eq!(result, taker.map(drop).ok_or(Refusal::NeverStored), "seed {seed}");
+            let shown = Vec::from_iter(taker.map(|_| record.id()));
+            assert_eq!(ids(&world.history(origin, &topic(0)).unwrap()), shown, "seed {seed}");
+        }
     }
 }

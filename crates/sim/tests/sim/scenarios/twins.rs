@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use base::{MessageId, NodeId, Now};
+use base::{MessageId, NodeId, Now, Refusal};
 use lab::adversary::{Filter, Pass, filter};
 use mesh::{Core, Input, Output, Setup};
 use sim::{Blocks, Disk, Node, World};
@@ -40,6 +40,10 @@ fn the_copy_stands_by_and_says_so_until_the_other_has_gone() {
         let [first, second] = [store, copy].map(|node| world.status(node));
         assert!(second.not_ready.unwrap().contains("running twice"), "seed {seed}");
         assert_eq!((first.not_ready, first.twin), (None, Some(copy.address())), "seed {seed}");
+        let asked = world.now();
+        assert_eq!(world.publish(copy, &topic(0), b"m").err(), Some(Refusal::StandingBy));
+        assert_eq!(world.history(copy, &topic(0)).err(), Some(Refusal::StandingBy));
+        assert!(world.now() - asked < SECOND / 10, "seed {seed}");
         assert!(acknowledged.len() > 55, "seed {seed}");
         if seed % 2 == 0 {
             world.kill(store);
