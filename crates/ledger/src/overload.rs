@@ -10,8 +10,9 @@ use crate::{Lane, Standing};
 
 /// A member that is shed is still served this often, which passes its ratio check of us.
 pub(crate) const TOKEN_SERVICE: Duration = Duration::from_millis(750);
-/// Hot topics wait this many times less, so the queue that they make on a link is short.
-const HOT_HASTE: u32 = 50;
+/// Hot topics wait this many times less, so the queue that they make on a link is short. With
+/// less patience still, they would be shed for the usual waits of a core that is shared.
+const HOT_HASTE: u32 = 8;
 
 /// The delay that work may meet and still be served. `wait` is that of a newcomer.
 pub(crate) fn patience(wait: Duration, standing: Standing, lane: Lane) -> Duration {

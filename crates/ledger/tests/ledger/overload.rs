@@ -20,7 +20,7 @@ fn a_growing_delay_sheds_hot_topics_and_then_each_class_in_turn() {
         askers.map(borne).map(Option::unwrap)
     };
     assert_eq!(longest(Lane::Ordinary), [800, 400, 400, 50]);
-    assert_eq!(longest(Lane::Hot), [16, 8, 8, 1]);
+    assert_eq!(longest(Lane::Hot), [100, 50, 50, 6]);
 }
 
 #[test]

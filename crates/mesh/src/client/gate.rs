@@ -1,9 +1,10 @@
 //! Admission at the origin: the one place where refusing work wastes none.
 //!
 //! The gate limits how many errands are under way, as a congestion window does. While they meet no
-//! queue the limit triples in each round trip, and nothing is refused. While most meet a long one
-//! the gate is *strained*: it steers the limit to hold that queue short, and refuses what cannot go soon.
-//! But a queue may be of others' making, so a load that has not risen is let through still.
+//! queue the limit triples in each round trip, a short one only slows that, and nothing is refused.
+//! While most meet a long one the gate is *strained*: it steers the limit to hold that queue
+//! short, and refuses what cannot go soon. But a queue may be of others' making, so a load that has
+//! not risen is let through still.
 
 use std::collections::VecDeque;
 use std::ops::Range;
@@ -153,8 +154,7 @@ impl Gate {
                     + if level < 1.5 { 0.25 / self.limit } else { 0.0 }
             }
             false if most => self.limit.min(self.under_way as f32 / 2.0),
-            false if level < 0.25 => self.limit + 2.0,
-            false => self.limit,
+            false => self.limit + 2.0 * (1.0 - level).max(0.0),
         };
         self.limit = limit.min(self.ceiling()).max(self.floor());
     }

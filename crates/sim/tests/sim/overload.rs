@@ -2,6 +2,7 @@
 
 mod outages;
 mod saturation;
+mod sharing;
 mod stalls;
 
 use std::sync::Arc;
