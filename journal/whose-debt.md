@@ -24,3 +24,28 @@ stranger, which an empty pool refuses before it owes anything.
 In a split with no quorum, half of the refusals said `overloaded` on idle nodes. Holds on the detours closed the origin's gate, and nothing opened it again. A request whose keepers have lost their links is now
 `unavailable`, and counts as calm. That mends an even split. It does not mend a side whose keepers are linked but catching up, where 46,861 of 99,569 refusals were still misnamed. Counting those keepers as missing too
 left 22,271 in a trial, and we did not find what closed the gate then.
+
+## A debt hides behind what it causes
+
+A non-signer that kept hanging up heard `unavailable` for 96% of its refusals (real processes, 8,341 of 8,714). It had no link to its keepers, and that was
+all that its core saw. A freeloader among slow stores heard it for up to 45% (simulated): its requests timed out in their queues, and the refusals came too late to be heard.
+
+| option | why not |
+|---|---|
+| Name the debt whenever most witnesses refuse us | It would hide a real outage, which the section above forbids. |
+| Name it for a link that ended soon after a refusal | Reasoned: a keeper that is stopped in mid-quarrel looks the same, for ever. |
+| Let a refusal for debt grant no credit, so that the origin refuses by itself | Reasoned: right for a stock node, but the lab's adversaries run the same core, and would stop pressing. |
+| **Name it until a dial to that keeper goes unanswered** | Chosen. A failed dial is the one first-hand sign that a keeper is down. |
+
+The same run then gave 8,682 of 8,682 as `over_quota`. **Wrong guess:** we expected a freeloader under overload to follow. It still hears `overloaded` 1,100 times, but all
+in its first 6 s, before any store has judged it. It is then a newcomer that is shed for real load.
+
+## An overloaded keeper was worse than a dead one
+
+Two seeds in 10,000 refused a request as `overloaded` while one store was slow.
+
+- With two more keepers catching up, the slow one was the easiest obstacle, and four refusals for load end a request: after 0.4 s, where three dead keepers get 8 s.
+  They now count only if no quorum is left without the keepers that gave them. The test for this found that a proof which came after the others had grown too old
+  then waited for the retry budget, past the deadline.
+- A forward page keeps to its marked keepers, and turned to others only if its node was not strained. But one slow marked keeper strains it. We first had the gate heed
+  the second longest of an errand's queues. Goodput at 20 times the capacity fell from 7,900 to 5,300 in 8 s, since the slowest keeper then sheds in mid-path. So the page now always turns.
