@@ -29,9 +29,8 @@ def requests_are_answered(record: Record) -> Iterator[str]:
 def refusals_are_explicit(record: Record) -> Iterator[str]:
     """A valid request is refused only for debt, load or missing keepers. A clock that is set can outdate a stamp.
 
-    A key is spent if it was first tried while clocks were far off. Release 0.1.0 cannot read many topics at once.
+    Release 0.1.0 cannot read many topics at once.
     """
-    wild = record.spans("wild", "tame")
     for call in record.all(Call):
         if call.status in (NO_ANSWER, 200, 201) or isinstance(call, Mistake):
             continue
@@ -41,8 +40,6 @@ def refusals_are_explicit(record: Record) -> Iterator[str]:
             call.error in REFUSALS.get(call.status, ()) and call.reason and (call.retry_after or call.via != "http")
         )
         stamped = isinstance(call, Publish) and call.stamp and call.error == "invalid"
-        if isinstance(call, Publish) and not call.stamp and call.error == "invalid" and "check history" in call.reason:
-            explicit = overlaps(record.attempts[call.fingerprint][0], wild)
         if not explicit and not (stamped and record.noted("clock", call.node, call.start - GREETED_WITHIN, call.end)):
             yield f"{call.node} at {call.start:.1f} answered {call.status} {call.error}: {call.reason}"
 

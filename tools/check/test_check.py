@@ -196,12 +196,12 @@ class Checks(unittest.TestCase):
         self.more += [replace(self.publishes[0], node=name, start=9, end=9.1) for name in "de"]
         self.expect("a_twin_stops_only_its_own_store")
 
-    def test_a_key_is_spent_only_by_a_wild_clock(self) -> None:
+    def test_no_wild_clock_spends_a_key(self) -> None:
         self.more += [Note(0, "cut"), Note(6, "heal")]
         self.more.append(Publish("c", 4, 5, 400, "invalid", "check history", topic="t", writer=9, fingerprint="f"))
         self.expect("refusals_are_explicit")
         self.more += [Note(3, "wild", "c"), Note(6, "tame", "c")]
-        self.expect()
+        self.expect("refusals_are_explicit")
 
     def test_a_retry_with_another_id(self) -> None:
         self.more += [replace(self.publishes[0], start=4, end=4.1), Delivery(0, 5, FIRST._replace(id="other"))]
