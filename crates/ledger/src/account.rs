@@ -40,9 +40,10 @@ pub(crate) struct State {
 pub(crate) struct Account {
     pub peer: NodeId,
     pub admission: Admission,
-    /// The head of a member's family, and what it calls its operator, once it has connected.
+    /// The head of a member's family, and its introduction, once it has connected.
     pub family: Option<OperatorId>,
     pub name: Option<Box<str>>,
+    pub monthly_traffic: u64,
     /// How it last refused us for taking too much, and when.
     pub refused_us: Option<(Limited, Instant)>,
     pub connected: bool,
@@ -81,6 +82,7 @@ impl Account {
             admission: Admission::Stranger,
             family: None,
             name: None,
+            monthly_traffic: 0,
             refused_us: None,
             connected: false,
             probation: Probation::Pending,

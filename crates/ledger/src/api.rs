@@ -165,3 +165,10 @@ pub enum Violation {
     #[error("the peer's totals are out of range, or are not ours to sign")]
     BadTotals,
 }
+
+/// What a node says of itself to a neighbour. Nobody checks it, so it decides no allowance.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Introduction {
+    pub operator: Option<String>,
+    pub monthly_traffic: u64,
+}

@@ -246,6 +246,8 @@ async fn a_taker_is_cut_off_under_five_percent_and_both_sides_show_it() {
     let show =
         |command, node: &Member| stdout(&format!("{command} --config {}", node.config.display()));
     assert!(show("peers --operators", store).lines().nth(1).unwrap().starts_with("n3 ("));
+    let doctor = run(&format!("doctor --config {}", taker.config.display())).stdout;
+    assert!(String::from_utf8(doctor).unwrap().contains("ready, but limited. Other nodes refuse"));
     assert!(show("peers", taker).starts_with("Other nodes refuse this node's publishes"));
     assert!(
         show("status", taker).contains("Run a store") && !show("status", store).contains("limited")

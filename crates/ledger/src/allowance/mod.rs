@@ -28,6 +28,8 @@ const NOTICE_GAP: Duration = Duration::from_millis(250);
 const SLACK: u64 = 16;
 /// A restart forgets less than one part in this many of a limit.
 const UNSAVED: u64 = 16;
+/// Up to one part in this many of the traffic may have been charged, and still wait to be sent.
+const QUEUED: u64 = 1024;
 /// A full table forgets the quarter that has used least.
 const MAX_METERS: usize = 1 << 16;
 const SWEEP: Duration = Duration::from_secs(3600);
@@ -174,7 +176,8 @@ impl Allowances {
 
     /// The transport has sent `bytes` more. What nobody was charged for is spent all the same.
     pub fn on_sent(&mut self, now: Instant, bytes: u64) {
-        let uncharged = bytes.saturating_sub(std::mem::take(&mut self.unreported));
+        let uncharged = bytes.saturating_sub(self.unreported);
+        self.unreported = self.unreported.saturating_sub(bytes).min(self.traffic / QUEUED);
         self.add(now, Holder::Node, Kind::Links, uncharged, self.traffic / SLACK);
     }
 

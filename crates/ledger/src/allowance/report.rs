@@ -1,11 +1,11 @@
 //! Budgets and allowances as an operator sees them.
 
-use base::{COPIES, GROUP, Instant, Lineage, Map, OperatorId, Refusal};
+use base::{COPIES, Instant, Lineage, Map, OperatorId, Refusal};
 use serde::{Deserialize, Serialize};
 
 use super::rule::{Kind, Room};
-use super::{Allowances, Holder, NOTICE, Payer, SLACK, WINDOWS_A_MONTH};
-use crate::{Config, Standing};
+use super::{Allowances, Holder, NOTICE, Payer, SLACK};
+use crate::Standing;
 
 /// Whether somebody is being refused for taking too much.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -102,20 +102,18 @@ impl Allowances {
         }
     }
 
-    /// What `own` can expect of the network, if others are half used, have the usual budgets
+    /// What `own` can expect of the network, if others are half used, have this `monthly_traffic`
     /// and give to nobody else.
-    pub fn estimate(&self, own: Lineage) -> Option<Allowance> {
+    pub fn estimate(&self, own: Lineage, monthly_traffic: u64) -> Option<Allowance> {
         let stores = self.stakes.stores();
         let share = self.stakes.of_operator(&own.operator).share;
         let reach = |kind, capacity: u64| {
             let each = Room::new(kind, stores, capacity, capacity / 2, 0).reach(share);
-            each.saturating_mul((stores / GROUP).max(1) as u64)
+            each.saturating_mul(stores as u64)
         };
-        let month = Config::default().monthly_traffic.0;
-        let month = month.min(self.traffic.saturating_mul(WINDOWS_A_MONTH));
         (self.enforced && stores > 0).then(|| Allowance {
-            store_bytes: reach(Kind::Disk, self.stakes.typical_bytes()),
-            read_bytes: reach(Kind::Answers, month).saturating_mul(COPIES as u64),
+            store_bytes: reach(Kind::Disk, self.stakes.typical_bytes()) / stores.min(COPIES) as u64,
+            read_bytes: reach(Kind::Answers, monthly_traffic),
         })
     }
 

@@ -5,8 +5,8 @@ use base::{Instant, Lineage, OperatorId, Refusal};
 use super::Ledger;
 use crate::config::is_name;
 use crate::{
-    AccountId, Allowances, Evidence, Limited, OperatorReport, Operators, OwnStanding, Payer,
-    Service, Usage,
+    AccountId, Allowance, Allowances, Evidence, Introduction, Limited, OperatorReport, Operators,
+    OwnStanding, Payer, Service, Usage,
 };
 
 impl Ledger {
@@ -18,16 +18,25 @@ impl Ledger {
         &mut self.allowances
     }
 
-    /// What this node's operator calls itself.
-    pub fn own_name(&self) -> Option<&str> {
-        self.config.operator.as_deref()
+    pub fn introduction(&self) -> Introduction {
+        let operator = self.config.operator.clone();
+        Introduction { operator, monthly_traffic: self.config.monthly_traffic.0 }
     }
 
-    /// Gives a member's family, and the name that it gives its operator.
-    pub fn identify(&mut self, id: AccountId, family: OperatorId, name: Option<&str>) {
+    /// Gives a member's family, and what it says of itself.
+    pub fn identify(&mut self, id: AccountId, family: OperatorId, said: &Introduction) {
         let account = &mut self.accounts[id];
-        (account.family, account.name) =
-            (Some(family), name.filter(|it| is_name(it)).map(Box::from));
+        account.name = said.operator.as_deref().filter(|it| is_name(it)).map(Box::from);
+        (account.family, account.monthly_traffic) = (Some(family), said.monthly_traffic);
+    }
+
+    /// What `own` can expect of a network whose nodes are like the median neighbour.
+    pub fn estimate(&self, own: Lineage) -> Option<Allowance> {
+        let members = self.accounts.iter().filter(|it| it.family.is_some() && it.trusted());
+        let mut budgets: Vec<_> = members.map(|it| it.monthly_traffic).collect();
+        budgets.sort_unstable();
+        let usual = budgets.get(budgets.len() / 2).unwrap_or(&self.config.monthly_traffic.0);
+        self.allowances.estimate(own, *usual)
     }
 
     pub fn lineage(&self, id: AccountId) -> Lineage {

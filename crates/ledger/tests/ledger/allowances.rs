@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use base::{Instant, Lineage, Now, OperatorId, Refusal, Size, Stakes, Stamp};
-use ledger::{Allowances, Config, Payer, Usage};
+use ledger::{Allowance, Allowances, Config, Payer, Usage};
 
 const BUDGET: u64 = 600_000_000;
 const HOUR: Duration = Duration::from_secs(3600);
@@ -250,4 +250,29 @@ fn a_light_member_is_not_blamed_for_a_disk_that_others_have_filled() {
     // Nor for one that was made smaller than its log.
     store.allowances.set_disk(CHUNK, BUDGET);
     assert_eq!(store.ask(operator(100), DISK), Err(Refusal::Full));
+}
+
+#[test]
+fn the_estimate_is_near_what_the_stores_would_give() {
+    for (stores, number) in [3, 5, 64, 150].into_iter().flat_map(|it| [(it, 0), (it, 9_999)]) {
+        let estimate = Store::among(stores).allowances.estimate(guest(number, number), BUDGET);
+        let Allowance { store_bytes, read_bytes } = estimate.unwrap();
+        let month = |usage| {
+            let part = Store::among(stores).siege(&[operator(number)], &[usage], 30)[0];
+            part * BUDGET as f64 * f64::from(stores)
+        };
+        for ratio in [3.0 * store_bytes as f64 / month(DISK), read_bytes as f64 / month(ANSWERS)] {
+            // A giver's is for a network that is half used.
+            let least = if number == 0 { 0.45 } else { 0.9 };
+            assert!((least..1.15).contains(&ratio), "{ratio} for {number} among {stores}");
+        }
+    }
+}
+
+#[test]
+fn what_is_charged_and_then_sent_bit_by_bit_counts_once() {
+    let mut store = Store::among(3);
+    store.ask(operator(0), ANSWERS).unwrap();
+    (0..20).for_each(|_| store.allowances.on_sent(store.now, CHUNK / 10));
+    assert_eq!(store.allowances.budgets(store.now).traffic.used, 2 * CHUNK);
 }

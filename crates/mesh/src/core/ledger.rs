@@ -34,7 +34,7 @@ impl Core {
     }
 
     pub(super) fn allowance(&self) -> Option<ledger::Allowance> {
-        self.ledger.allowances().estimate(self.credential.as_ref()?.lineage())
+        self.ledger.estimate(self.credential.as_ref()?.lineage())
     }
 
     fn for_ledger(&mut self, action: ledger::Action) {

@@ -42,7 +42,7 @@ impl Overlay {
         }
         let hello = Hello {
             credential: self.credential.clone(),
-            operator: cx.ledger.own_name().map(Into::into),
+            introduction: cx.ledger.introduction(),
             address: self.address,
             directory: cx.gossip.directory().version(),
             clock: cx.now.wall,
@@ -124,7 +124,7 @@ impl Overlay {
             Err(error) => return self.close(cx, id, &error.to_string()),
         };
         if let Some(credential) = &credential {
-            cx.ledger.identify(account, credential.lineage().family, hello.operator.as_deref());
+            cx.ledger.identify(account, credential.lineage().family, &hello.introduction);
         }
         if agreed {
             self.absent.on_met(&peer);

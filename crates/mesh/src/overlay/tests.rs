@@ -89,7 +89,7 @@ impl Rig {
             Place { revision: 1, cell, welcome: Welcome::Neighbour, contacts: <_>::default() };
         let hello = Hello {
             credential: Some(self.nodes[node].1.clone()),
-            operator: None,
+            introduction: <_>::default(),
             address: Some(address(node)),
             directory: self.directory.version(),
             clock: self.now.wall,

@@ -13,8 +13,7 @@ use crate::wire::grid::Cell;
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Hello {
     pub credential: Option<Credential>,
-    /// What the sender calls its operator.
-    pub operator: Option<String>,
+    pub introduction: ledger::Introduction,
     pub address: Option<SocketAddr>,
     pub directory: u64,
     /// The sender's clock, which only serves to warn operators.

@@ -7,6 +7,7 @@ use base::NodeId;
 use client::{Error, Status};
 
 use super::{Finding, Report, Verdict};
+use crate::operator::peers::limited;
 use crate::operator::status::Store;
 use crate::operator::target::Target;
 
@@ -44,6 +45,8 @@ fn health(status: &Status) -> Result<Finding> {
         (Verdict::Fail, format!("not ready: {reason}"))
     } else if let Some(warning) = &status.warning {
         (Verdict::Warn, format!("ready, but {warning}"))
+    } else if let Some(ledger::OwnStanding { reason, remedy, .. }) = limited(status) {
+        (Verdict::Warn, format!("ready, but limited. {reason} {remedy}"))
     } else if store.as_ref().is_some_and(|store| store.log.damage > 0) {
         (Verdict::Warn, "ready, but stored data was found damaged; check the disk".into())
     } else if let Some(silent) = store.and_then(|store| store.silent()) {
