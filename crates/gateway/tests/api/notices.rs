@@ -3,11 +3,9 @@
 use base::Refusal;
 use mesh::Notice;
 use serde_json::json;
-use tokio::io::{AsyncBufReadExt, AsyncWriteExt, BufReader};
-use tokio::net::TcpStream;
 
-use crate::fake::{Node, TOKEN};
-use crate::support::{Events, Socket, send};
+use crate::fake::Node;
+use crate::support::{Events, Irc, Socket, send};
 
 const EVENTS: &str = "/v1/topics/a/events";
 
@@ -58,12 +56,7 @@ async fn an_interruption_is_told_in_a_form_that_the_client_knows_and_the_stream_
 #[tokio::test]
 async fn the_hard_limit_is_a_refusal_in_every_protocol() {
     let node = Node::start();
-    let mut irc = TcpStream::connect(node.irc.listen).await.unwrap();
-    let login = format!("PASS {TOKEN}\r\nNICK x\r\nUSER x 0 * :x\r\nJOIN #a\r\n");
-    irc.write_all(login.as_bytes()).await.unwrap();
-    let mut lines = BufReader::new(irc).lines();
-    let mut next = async || lines.next_line().await.unwrap().unwrap();
-    while !next().await.contains(" 366 ") {}
+    let mut irc = Irc::joined(&node).await;
     let mut events = Events::open(node.get(EVENTS)).await;
     let mut socket = listener(&node, "").await;
 
@@ -72,8 +65,8 @@ async fn the_hard_limit_is_a_refusal_in_every_protocol() {
     assert_eq!(next_line(&mut events).await, None);
     let error = socket.next().await;
     assert_eq!((&error["type"], &error["error"]), (&json!("error"), &json!("over_quota")));
-    assert!(next().await.contains("NOTICE #a :Messages are held up: over_quota"));
+    assert!(irc.next().await.contains("NOTICE #a :Messages are held up: over_quota"));
 
     tell(&node, Notice::Live).await;
-    assert!(next().await.ends_with("NOTICE #a :Live again"));
+    assert!(irc.next().await.ends_with("NOTICE #a :Live again"));
 }

@@ -3,11 +3,9 @@
 use base::{Draft, Stamp, Topic};
 use client::Start;
 use client::wire::{self, Answer, Request};
-use tokio::io::{AsyncBufReadExt, AsyncWriteExt, BufReader};
-use tokio::net::TcpStream;
 
 use crate::fake::{IDENTITY, Node, TOKEN};
-use crate::support::send;
+use crate::support::{Irc, send};
 
 #[tokio::test]
 async fn pipelined_publishes_share_signatures_and_each_gets_its_own_id() {
@@ -36,12 +34,7 @@ async fn pipelined_publishes_share_signatures_and_each_gets_its_own_id() {
 #[tokio::test]
 async fn an_unsigned_message_in_the_admins_name_is_marked_in_every_protocol() {
     let node = Node::start();
-    let mut irc = TcpStream::connect(node.irc.listen).await.unwrap();
-    let login = format!("PASS {TOKEN}\r\nNICK x\r\nUSER x 0 * :x\r\nJOIN #a\r\n");
-    irc.write_all(login.as_bytes()).await.unwrap();
-    let mut lines = BufReader::new(irc).lines();
-    let mut next = async || lines.next_line().await.unwrap().unwrap();
-    while !next().await.contains(" 366 ") {}
+    let mut irc = Irc::joined(&node).await;
     let client = node.client().await;
     let mut subscription = client.subscribe("a", None).await.unwrap();
 
@@ -57,8 +50,8 @@ async fn an_unsigned_message_in_the_admins_name_is_marked_in_every_protocol() {
     assert_eq!(messages.iter().map(|it| it.verified).collect::<Vec<_>>(), [false, true]);
     let messages = &send(node.get("/v1/topics/a/messages")).await.1["messages"];
     assert_eq!([&messages[0]["verified"], &messages[1]["verified"]], [false, true]);
-    assert_eq!(next().await, ":admin|unverified!admin@unverified PRIVMSG #a :old");
-    assert!(next().await.starts_with(":admin!admin@"));
+    assert_eq!(irc.next().await, ":admin|unverified!admin@unverified PRIVMSG #a :old");
+    assert!(irc.next().await.starts_with(":admin!admin@"));
 }
 
 /// The id that a publish gets with a stamp for this time.

@@ -5,6 +5,7 @@ use std::time::Duration;
 use futures_util::{SinkExt, StreamExt};
 use reqwest::{Method, RequestBuilder, Response};
 use serde_json::Value;
+use tokio::io::{AsyncBufReadExt, AsyncWriteExt, BufReader, Lines};
 use tokio::net::TcpStream;
 use tokio_tungstenite::WebSocketStream;
 use tokio_tungstenite::tungstenite::{ClientRequestBuilder, Message};
@@ -62,6 +63,24 @@ pub async fn eventually(mut holds: impl AsyncFnMut() -> bool) {
         }
     };
     tokio::time::timeout(PATIENCE, wait).await.unwrap();
+}
+
+/// An IRC client that has joined `#a`.
+pub struct Irc(Lines<BufReader<TcpStream>>);
+
+impl Irc {
+    pub async fn joined(node: &Node) -> Self {
+        let mut stream = TcpStream::connect(node.irc.listen).await.unwrap();
+        let login = format!("PASS {TOKEN}\r\nNICK x\r\nUSER x 0 * :x\r\nJOIN #a\r\n");
+        stream.write_all(login.as_bytes()).await.unwrap();
+        let mut irc = Self(BufReader::new(stream).lines());
+        while !irc.next().await.contains(" 366 ") {}
+        irc
+    }
+
+    pub async fn next(&mut self) -> String {
+        self.0.next_line().await.unwrap().unwrap()
+    }
 }
 
 pub struct Events {
