@@ -19,6 +19,7 @@ mod faults;
 mod founding;
 mod host;
 mod ledgers;
+mod liar;
 mod network;
 mod storage;
 mod transport;
@@ -29,6 +30,7 @@ mod world;
 
 pub use founding::Role;
 pub use host::{Build, EPOCH, Heard, adversary, honest};
+pub use liar::Lie;
 pub use network::{Blocks, Cut, Node, Wires};
 pub use storage::Disk;
 pub use transport::Traffic;

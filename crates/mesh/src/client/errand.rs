@@ -27,6 +27,9 @@ const MAX_REBUFFS: u8 = 4;
 /// A keeper that was reached only this long after a relay had failed may have been down for both.
 const ALIBI: Duration = Duration::from_millis(500);
 
+/// Attempts to add a fourth keeper to a [thin](Quorum::is_thin) read, each by another relay.
+const MAX_CHECKS: u8 = 2;
+
 /// What an errand is to do.
 pub struct Task {
     pub work: Work,
@@ -67,6 +70,7 @@ pub struct Errand {
     /// The budget's tokens that it has spent.
     spent: u8,
     rebuffs: u8,
+    checks: u8,
     /// The next attempt is no retry: the latest asked only keepers that had refused our allowance, or
     /// brought the proof that was missing when the others had grown too old.
     trial: bool,
@@ -81,7 +85,7 @@ pub struct Errand {
 impl Errand {
     pub fn new(task: Task) -> Self {
         let (quorum, hops, queued, attempts, started, attempted) = Default::default();
-        let (spent, rebuffs, trial, avoid, failure, suspect) = Default::default();
+        let (spent, rebuffs, checks, trial, avoid, failure, suspect) = Default::default();
         Self {
             task,
             quorum,
@@ -92,6 +96,7 @@ impl Errand {
             attempted,
             spent,
             rebuffs,
+            checks,
             trial,
             avoid,
             failure,
@@ -144,6 +149,18 @@ impl Errand {
         if self.quorum.is_hopeless() {
             return self.give_up(strained);
         }
+        let is_check = self.has_quorum();
+        if is_check {
+            let is_futile = slots.iter().all(|&slot| cx.doubts(&self.quorum.id(slot)));
+            if slots.is_empty() || strained || self.checks >= MAX_CHECKS - u8::from(is_futile) {
+                return Next::End(Ok(()));
+            }
+            self.checks += 1;
+            // A home that was only slow makes the better mark.
+            slots.sort_by_key(|&slot| {
+                (usize::from(slot) >= COPIES, cx.doubts(&self.quorum.id(slot)))
+            });
+        }
         if slots.is_empty() {
             return Next::Retry(now + self.pause(now));
         }
@@ -155,6 +172,7 @@ impl Errand {
         if self.attempts == 0 {
             self.started = now;
         } else if !self.trial
+            && !is_check
             && let Some(next) = self.pay_for_retry(cx, strained)
         {
             return next;
@@ -191,8 +209,11 @@ impl Errand {
     fn order(&mut self, cx: &mut Context, mut slots: &[u8], attempt: Attempt) -> Order {
         let (first, Task { work, lane, probes, .. }) = (self.attempts == 0, &mut self.task);
         let lacking = if probes.is_some() && !first { 1 } else { self.quorum.lacking() };
-        let need = lacking.min(slots.len());
+        let mut need = lacking.max(1).min(slots.len());
         if let Work::Read(read) = work {
+            let has_fourth = slots.get(need).is_some_and(|&it| !cx.doubts(&self.quorum.id(it)));
+            need +=
+                usize::from(probes.is_none() && has_fourth && self.quorum.is_thin(&slots[..need]));
             let fresh = self.quorum.copies(GROUP).next().is_none();
             // With one spare at most, a relay cannot choose a quorum in which it alone is a home.
             slots = &slots[..slots.len().min(need + 1)];
@@ -204,7 +225,9 @@ impl Errand {
                 (*id != cx.id, cx.net.links.ready_to(id).is_none(), turn)
             };
             let sender = homes.map(|&slot| self.quorum.id(slot)).min_by_key(nearest);
-            read.only = read.only.and(sender.as_ref().map(ShortId::from));
+            if lacking > 0 {
+                read.only = read.only.and(sender.as_ref().map(ShortId::from));
+            }
         }
         let subject = Subject::of(work);
         let leg = |&slot: &u8| {
@@ -236,6 +259,7 @@ impl Errand {
         let key = cx.keys.get(cx.identity, &self.quorum.id(slot)).expect("it made the lock");
         self.trial |= self.quorum.lacking() == 1 && cx.net.now - self.started > PROOF_LIFE;
         if let Err(reason) = self.quorum.take_proof(cx.net.now, &self.task.work, &key, proven) {
+            self.quorum.stop_waiting();
             self.on_failed(
                 cx,
                 bars,
@@ -248,7 +272,8 @@ impl Errand {
         self.failure.take_if(|_| hops > 0 && asked >= self.attempted);
         // A relay that was only slow has now brought the proof itself.
         self.suspect.take_if(|it| asked < it.2);
-        let done = self.quorum.lacking() == 0 || self.task.probes.is_some();
+        let is_thin = self.task.work.is_read() && self.quorum.is_thin(&self.quorum.proven_slots());
+        let done = self.quorum.lacking() == 0 && !is_thin || self.task.probes.is_some();
         // A retry that has mended a path is free. One that was overtaken only added to a queue.
         if done && asked >= self.attempted && self.queued.is_zero() && !strained {
             cx.transfer.refund(self.spent);
@@ -317,6 +342,10 @@ impl Errand {
                 self.suspect.get_or_insert((relay, evidence, now));
             }
         }
+        if self.has_quorum() {
+            self.quorum.stop_waiting();
+            return Next::Retry(now);
+        }
         let rebuffed = over.late == 0 && self.is_rebuffed(strained);
         self.rebuffs += u8::from(rebuffed) << u8::from(strained);
         if self.quorum.is_hopeless() || self.rebuffs >= MAX_REBUFFS {
@@ -330,6 +359,9 @@ impl Errand {
     pub fn give_up(&self, strained: bool) -> Next {
         if self.quorum.is_stored_nowhere() {
             return Next::End(Err(Refusal::NeverStored));
+        }
+        if self.has_quorum() {
+            return Next::End(Ok(()));
         }
         let silence = if strained { Refusal::Overloaded } else { Refusal::Unreachable };
         Next::End(Err(self.quorum.cause_if_silence_is(silence).unwrap_or(silence)))
@@ -347,6 +379,11 @@ impl Errand {
     /// Whether it is silence, and no refusal, that has cost it its quorum.
     pub fn is_unanswered(&self) -> bool {
         self.attempts > 0 && self.give_up(true) == Next::End(Err(Refusal::Overloaded))
+    }
+
+    /// Whether it goes on only because its read is thin.
+    fn has_quorum(&self) -> bool {
+        self.quorum.view().is_some() && self.quorum.lacking() == 0
     }
 
     fn pause(&self, now: Instant) -> Duration {

@@ -103,8 +103,9 @@ pub struct Client {
 
 impl Client {
     pub fn new(mut rng: fastrand::Rng) -> Self {
-        let (bundler, history, sessions, delay, actions) = Default::default();
+        let (bundler, sessions, delay, actions) = Default::default();
         let errands = Errands::new(rng.u32(..));
+        let history = History::new(rng.clone().fork());
         Self { rng, errands, bundler, history, sessions, delay, actions }
     }
 
@@ -208,7 +209,7 @@ impl Client {
 
     /// Does one piece of the work that calls have left, and returns whether there was any. `given`
     /// says whether a stream has had a message.
-    pub fn step(&mut self, cx: &mut Context, given: &dyn Fn(Call, Key) -> Option<bool>) -> bool {
+    pub fn step(&mut self, cx: &mut Context, given: &dyn Fn(Call, Key) -> bool) -> bool {
         if let Some((purpose, errand, result)) = self.errands.poll() {
             self.conclude(cx, purpose, errand, result, given);
         } else if let Some(action) = self.history.poll() {
@@ -285,7 +286,7 @@ impl Client {
         purpose: Purpose,
         errand: Errand,
         result: Result<(), Refusal>,
-        given: &dyn Fn(Call, Key) -> Option<bool>,
+        given: &dyn Fn(Call, Key) -> bool,
     ) {
         match purpose {
             Purpose::Publish(calls) => self.on_published(cx, &calls, &errand, result),

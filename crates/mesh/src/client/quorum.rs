@@ -26,6 +26,8 @@ pub enum Whom {
     Any,
     /// Any quorum, starting with the keepers that have a mark.
     Prefer(Box<Marks>),
+    /// Any quorum of the others.
+    Without(NodeId),
     /// All of these, and no others.
     Exactly(Vec<NodeId>),
 }
@@ -68,7 +70,11 @@ impl Quorum {
             proven: None,
             date: Stamp(0),
             terms: Terms::default(),
-            out: matches!(whom, Whom::Exactly(ids) if !ids.contains(&id)),
+            out: match whom {
+                Whom::Exactly(ids) => !ids.contains(&id),
+                Whom::Without(outcast) => *outcast == id,
+                Whom::Any | Whom::Prefer(_) => false,
+            },
             waiting: false,
             strikes: 0,
             cause: None,
@@ -108,6 +114,17 @@ impl Quorum {
 
     pub fn lacking(&self) -> usize {
         self.need.saturating_sub(self.copies(GROUP).count())
+    }
+
+    /// Whether these are three of five, and not the three homes. A write may then have reached only
+    /// one of them, so a read of them would go by that one's word.
+    pub fn is_thin(&self, slots: &[u8]) -> bool {
+        let has_spare = slots.iter().any(|&slot| usize::from(slot) >= COPIES);
+        self.keepers.len() == GROUP && slots.len() == COPIES && has_spare
+    }
+
+    pub fn proven_slots(&self) -> ArrayVec<u8, GROUP> {
+        (0..).zip(&self.keepers).filter(|it| it.1.proven.is_some()).map(|it| it.0).collect()
     }
 
     /// Those of the first `ranks` keepers whose proofs count.
@@ -240,6 +257,11 @@ impl Quorum {
         for keeper in in_slots(&mut self.keepers, slots) {
             (keeper.waiting, keeper.strikes) = (direct, keeper.strikes.saturating_add(1));
         }
+    }
+
+    /// The job that awaited the late keepers has had proofs enough, and is closed.
+    pub fn stop_waiting(&mut self) {
+        self.keepers.iter_mut().for_each(|keeper| keeper.waiting = false);
     }
 
     /// Whether too many of the keepers are ones that we ought to have a link to, and have none.

@@ -90,6 +90,10 @@ impl Host for Surroundings<'_> {
         self.net.links.is_isolated()
     }
 
+    fn debt(&self) -> Option<Refusal> {
+        self.transfer.debt(&self.net)
+    }
+
     fn distance(&self, topic: TopicId) -> u8 {
         (!self.net.links.is_beside(topic.prefix())).into()
     }

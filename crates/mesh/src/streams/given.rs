@@ -44,8 +44,6 @@ struct Past {
     /// The highest forgotten key of each origin, in order of origin.
     floors: Vec<(Origin, Key)>,
     floor: Option<Key>,
-    /// The highest of all those.
-    highest: Option<Key>,
 }
 
 impl Given {
@@ -68,11 +66,6 @@ impl Given {
         find(&self.newer, key).is_ok()
             || self.past.as_ref().is_some_and(|past| find(&past.older, key).is_ok())
             || self.behind.as_ref().is_some_and(|behind| behind.1.has(key))
-    }
-
-    /// Whether nothing as high as `key` has been forgotten.
-    pub fn is_above_floors(&self, key: Key) -> bool {
-        self.behind.is_none() && self.past.as_ref().is_none_or(|past| Some(key) > past.highest)
     }
 
     /// Judges `message`, and remembers it if it is new.
@@ -152,7 +145,6 @@ impl Past {
             floors.retain(|floor| Some(floor.1) > self.floor);
         }
         floors.shrink_to_fit();
-        self.highest = floors.iter().map(|floor| floor.1).max().max(self.floor);
     }
 }
 

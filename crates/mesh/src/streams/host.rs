@@ -33,6 +33,8 @@ pub trait Host {
     fn is_doubtful(&self, link: LinkId) -> bool;
     /// No neighbour is left.
     fn is_isolated(&self) -> bool;
+    /// The debt for which most neighbours refuse this node, if they do.
+    fn debt(&self) -> Option<Refusal>;
     /// The relays between this node and the topic's keepers, on a straight path.
     fn distance(&self, topic: TopicId) -> u8;
     /// The best neighbour from which the keepers are within `relays` relays.

@@ -51,8 +51,8 @@ impl Streams {
         self.followers.len()
     }
 
-    /// Whether a subscription has had a message, if it knows that better than the keepers do.
-    pub fn has_given(&self, call: Call, key: Key) -> Option<bool> {
+    /// Whether a subscription remembers that it has had a message.
+    pub fn has_given(&self, call: Call, key: Key) -> bool {
         self.followers.has_given(call, key)
     }
 

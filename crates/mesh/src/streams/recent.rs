@@ -4,6 +4,8 @@ use std::time::Duration;
 
 use base::{Map, Stamp};
 
+use crate::wire::cursor::Name;
+use crate::wire::digest::Digest;
 use crate::wire::frame::Print;
 
 const MAX_KEPT: usize = 1 << 18;
@@ -12,38 +14,72 @@ const SPREAD: Duration = Duration::from_secs(20);
 
 #[derive(Default)]
 pub struct Recent {
-    /// Each with its arrival at the first keeper that we heard of.
-    arrivals: Map<Print, Stamp>,
+    /// Each with its arrival at the first keeper that we heard of, and that keeper until a second
+    /// lists it.
+    arrivals: Map<Print, (Stamp, Option<Name>)>,
+    /// Those that have such a keeper.
+    lone: Digest,
     /// How many were left when it last forgot.
     kept: usize,
 }
 
 impl Recent {
+    pub fn salted(salt: u32) -> Self {
+        Self { lone: Digest::empty(salt), ..Self::default() }
+    }
+
     pub fn has(&self, print: Print) -> bool {
         self.arrivals.contains_key(&print)
     }
 
-    /// Notes an arrival. Returns the first one, if this is not it.
-    pub fn add(&mut self, print: Print, arrived: Stamp) -> Option<Stamp> {
-        let first = self.arrivals.get(&print).copied();
-        if first.is_none() {
-            if self.arrivals.len() == MAX_KEPT {
-                self.arrivals.drain(..MAX_KEPT / 4);
-            }
-            self.arrivals.insert(print, arrived);
+    pub fn lone(&self) -> Digest {
+        self.lone
+    }
+
+    /// Notes an arrival, with the keeper that lists it. Returns the first one, if this is not it.
+    pub fn add(&mut self, print: Print, arrived: Stamp, keeper: Option<Name>) -> Option<Stamp> {
+        if let Some(&(first, _)) = self.arrivals.get(&print) {
+            keeper.into_iter().for_each(|keeper| self.confirm(print, keeper));
+            return Some(first);
         }
-        first
+        if self.arrivals.len() == MAX_KEPT {
+            let lone = self.arrivals.drain(..MAX_KEPT / 4).filter(|it| it.1.1.is_some());
+            self.lone = self.lone.without(lone.map(|it| it.0));
+        }
+        self.arrivals.insert(print, (arrived, keeper));
+        keeper.into_iter().for_each(|_| self.lone.add(print));
+        None
+    }
+
+    /// `keeper` lists it too.
+    pub fn confirm(&mut self, print: Print, keeper: Name) {
+        let first = self.arrivals.get_mut(&print).and_then(|it| it.1.take_if(|it| *it != keeper));
+        first.into_iter().for_each(|_| self.lone.remove(print));
+    }
+
+    /// A quorum has been read since they came.
+    pub fn confirm_all(&mut self) {
+        if !self.lone.is_empty() {
+            self.arrivals.values_mut().for_each(|it| it.1 = None);
+            self.lone = self.lone.emptied();
+        }
     }
 
     /// Those that first arrived after `mark`, newest first.
-    pub fn after(&self, mark: Stamp) -> impl Iterator<Item = Print> {
-        self.arrivals.iter().rev().filter(move |it| *it.1 > mark).map(|it| *it.0)
+    pub fn after(&self, mark: Stamp) -> impl Iterator<Item = (Print, Option<Name>)> {
+        self.arrivals.iter().rev().filter(move |it| it.1.0 > mark).map(|it| (*it.0, it.1.1))
     }
 
     /// May forget what no keeper can list again, now that a quorum has reported up to `covered`.
     pub fn forget(&mut self, covered: Stamp) {
         if self.arrivals.len() > self.kept + self.kept / 2 + 2 {
-            self.arrivals.retain(|_, arrived| covered - *arrived <= SPREAD);
+            self.arrivals.retain(|&print, &mut (arrived, keeper)| {
+                let stays = covered - arrived <= SPREAD;
+                if !stays && keeper.is_some() {
+                    self.lone.remove(print);
+                }
+                stays
+            });
             self.kept = self.arrivals.len();
             self.arrivals.shrink_to(2 * self.kept);
         }
@@ -52,7 +88,7 @@ impl Recent {
 
 #[cfg(test)]
 mod tests {
-    use base::{Key, MessageId};
+    use base::{Key, MessageId, NodeId};
 
     use super::*;
 
@@ -60,13 +96,15 @@ mod tests {
     fn a_message_is_kept_until_a_quorum_has_left_it_behind() {
         let second = |n: u8| Stamp(u64::from(n) * 1_000_000);
         let print = |n| Print::of(Key { sent_at: Stamp(0), id: MessageId([n; 16]) });
-        let mut recent = Recent::default();
+        let (mut recent, [a, b]) = (Recent::salted(7), [1, 2].map(|it| NodeId([it; 32]).into()));
         for n in 0..200 {
-            assert_eq!(recent.add(print(n), second(n)), None);
+            assert_eq!(recent.add(print(n), second(n), Some(a)), None);
             recent.forget(second(n));
             assert!((n.saturating_sub(20)..=n).all(|it| recent.has(print(it))));
             assert!(recent.arrivals.len() < 40);
         }
-        assert_eq!(recent.add(print(190), second(199)), Some(second(190)));
+        assert_eq!(recent.add(print(190), second(199), Some(a)), Some(second(190)));
+        (0..199).for_each(|n| recent.confirm(print(n), b));
+        assert!(!recent.lone().is_empty() && recent.lone().without([print(199)]).is_empty());
     }
 }

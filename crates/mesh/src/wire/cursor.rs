@@ -3,6 +3,9 @@
 //! A message lies behind a [`Place`] if its key is at most `through` and it arrived at some keeper
 //! by that keeper's mark. One with such a key that arrives afterwards is *late*, and still to be read.
 //!
+//! One keeper's word that the reader has had a message is not enough. It takes two, or the cursor's
+//! own [`Digest`].
+//!
 //! Reading forwards goes in *laps*. A lap takes new marks, and goes through history from its start,
 //! leaving out what lies behind the cursor. Once it passes the cursor's key, it takes its place.
 
@@ -17,11 +20,16 @@ use base64::engine::general_purpose::URL_SAFE_NO_PAD;
 use serde::{Deserialize, Serialize};
 use store::Had;
 
+use super::digest::Digest;
+
 /// A cursor that has not been read forwards has no floor, lap or runs, and its text leaves those out.
 const PLAIN: u8 = 1;
 const FULL: u8 = 2;
 /// Added to either of those.
 const AT_END: u8 = 16;
+const WARY: u8 = 32;
+/// A digest comes before the rest.
+const WITH_DIGEST: u8 = 64;
 const CHECK_LEN: usize = 6;
 const SECOND: u64 = 1_000_000;
 
@@ -37,6 +45,11 @@ pub struct Cursor {
     pub(crate) lap: Option<Box<Place>>,
     /// Nothing lay beyond `through` when the marks were taken, so all that is unread came later.
     pub(crate) at_end: bool,
+    /// The messages behind it that only one of its keepers had by its mark.
+    pub(crate) lone: Digest,
+    /// Its marks say only when `through` arrived, so no keeper can vouch for what the reader has
+    /// had. It has none until its first page.
+    pub(crate) is_wary: bool,
 }
 
 /// How far a keeper's history reaches back: by its messages' own times, and by their arrivals.
@@ -62,8 +75,15 @@ impl Cursor {
         Self::new(topic, through, [(NodeId([0; 32]), Stamp::MAX)].into_iter().collect())
     }
 
+    /// The same for one that has seen the last message up to `through` come live. Whatever arrived
+    /// after that message is late. With none in that millisecond, nothing is.
+    pub fn since(topic: TopicId, through: Key) -> Self {
+        Self { is_wary: true, ..Self::new(topic, through, Marks::default()) }
+    }
+
     pub(crate) fn new(topic: TopicId, through: Key, marks: Marks) -> Self {
-        Self { topic, through, marks, lap: None, at_end: false }
+        let (lap, at_end, lone, is_wary) = Default::default();
+        Self { topic, through, marks, lap, at_end, lone, is_wary }
     }
 
     /// Whether a message that this cursor has yet to give can have expired. Nobody remembers what
@@ -97,7 +117,11 @@ impl Cursor {
             (None, None, Some(0)) => codec::encode(&(PLAIN, self.through, &self.marks.each)),
             _ => codec::encode(&(FULL, self.through, &self.marks, &self.lap, runs)),
         };
-        bytes[0] += if self.at_end { AT_END } else { 0 };
+        bytes[0] += if self.at_end { AT_END } else { 0 } + if self.is_wary { WARY } else { 0 };
+        if !self.lone.is_empty() {
+            bytes[0] += WITH_DIGEST;
+            bytes.splice(1..1, self.lone.to_bytes());
+        }
         bytes.extend(check(self.topic, &bytes));
         URL_SAFE_NO_PAD.encode(bytes)
     }
@@ -106,7 +130,13 @@ impl Cursor {
         let bytes = URL_SAFE_NO_PAD.decode(text).map_err(|_| CursorError)?;
         let (body, sum) = bytes.split_last_chunk().ok_or(CursorError)?;
         let (form, rest) = body.split_first().ok_or(CursorError)?;
-        let parts = match form & !AT_END {
+        let (lone, rest) = match form & WITH_DIGEST {
+            0 => (Digest::default(), rest),
+            _ => {
+                rest.split_first_chunk().map(|it| (Digest::from(*it.0), it.1)).ok_or(CursorError)?
+            }
+        };
+        let parts = match form & !(AT_END | WARY | WITH_DIGEST) {
             _ if *sum != check(topic, body) => None,
             PLAIN => (codec::decode(rest).ok())
                 .map(|(through, each)| (through, Marks { each, floor: None }, None, Runs::new())),
@@ -114,7 +144,8 @@ impl Cursor {
             _ => None,
         };
         let (through, marks, lap, runs) = parts.ok_or(CursorError)?;
-        let mut cursor = Self { topic, through, marks, lap, at_end: form & AT_END != 0 };
+        let (at_end, is_wary) = (form & AT_END != 0, form & WARY != 0);
+        let mut cursor = Self { topic, through, marks, lap, at_end, lone, is_wary };
         let lap = cursor.lap.iter_mut().flat_map(|lap| &mut lap.marks.each);
         cursor.marks.each.iter_mut().chain(lap).zip(runs).for_each(|(mark, run)| mark.run = run);
         Ok(cursor)
@@ -129,7 +160,7 @@ fn check(topic: TopicId, body: &[u8]) -> [u8; CHECK_LEN] {
 }
 
 /// The start of a keeper's id.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Name([u8; 4]);
 
 impl From<&NodeId> for Name {
@@ -141,6 +172,21 @@ impl From<&NodeId> for Name {
 impl From<NodeId> for Name {
     fn from(keeper: NodeId) -> Self {
         Self::from(&keeper)
+    }
+}
+
+/// What marks need to know of their group.
+#[derive(Default)]
+pub(crate) struct Panel {
+    homes: [Name; COPIES],
+    pub size: u8,
+}
+
+impl Panel {
+    pub fn of(keepers: &[NodeId]) -> Self {
+        let homes =
+            std::array::from_fn(|rank| keepers.get(rank).map(Name::from).unwrap_or_default());
+        Self { homes, size: keepers.len() as u8 }
     }
 }
 
@@ -203,6 +249,24 @@ impl Marks {
         self.floor.map_or(covered, |floor| Stamp(floor.get()))
     }
 
+    /// How far they cover what was acknowledged even if one keeper lies: as far as all keepers but
+    /// one have been read, or all three homes. Other quorums can meet a write in the liar alone.
+    pub(crate) fn checked(&self, panel: &Panel) -> Option<Stamp> {
+        let homes = panel.homes.iter().map(|home| self.get(*home)).min().flatten();
+        let mut all: ArrayVec<_, GROUP> = self.each.iter().map(|mark| mark.at).collect();
+        all.sort_unstable();
+        homes.max(all.iter().nth_back(usize::from(panel.size).saturating_sub(2)).copied())
+    }
+
+    /// Lets them cover more than `before` only as far as they are [checked](Self::checked).
+    pub(crate) fn confirm(&mut self, before: Stamp, panel: &Panel) {
+        self.floor = None;
+        let confirmed = self.checked(panel).unwrap_or_default().max(before);
+        if confirmed < self.covered() {
+            self.floor = NonZeroU64::new(confirmed.0.max(1));
+        }
+    }
+
     /// Where to start reading `keeper`: its own mark, but never much before what the marks cover.
     pub(crate) fn since(&self, keeper: impl Into<Name>) -> Stamp {
         self.get(keeper).unwrap_or_default().max(self.covered() - LOOK_BACK)
@@ -239,6 +303,10 @@ impl Marks {
         self.floor.is_some()
     }
 
+    pub(crate) fn iter(&self) -> impl Iterator<Item = (Name, Stamp)> {
+        self.each.iter().map(|mark| (mark.name, mark.at))
+    }
+
     pub(crate) fn len(&self) -> usize {
         self.each.len()
     }
@@ -269,7 +337,8 @@ impl Marks {
     pub(crate) fn trim(&mut self, count: usize) {
         let all = self.each.clone();
         let far_ahead = |mark: &Mark| all.iter().filter(|it| it.at - mark.at > LOOK_BACK).count();
-        self.each.retain(|mark| far_ahead(mark) < count);
+        let floor = self.floor.map_or(Stamp::MAX, |floor| Stamp(floor.get()));
+        self.each.retain(|mark| far_ahead(mark) < count || mark.at >= floor);
     }
 
     /// The marks of a lap that reads on from those `before` it.
@@ -344,7 +413,8 @@ mod tests {
     fn text_round_trips_for_its_own_topic_only_and_unchanged() {
         let topic = TopicId([1; 16]);
         let marks = [(NodeId([2; 32]), Stamp(7))].into_iter().collect();
-        let cursor = Cursor::new(topic, Key::first_at(Stamp(5)), marks);
+        let mut cursor = Cursor::new(topic, Key::first_at(Stamp(5)), marks);
+        (cursor.lone, cursor.is_wary) = (Digest::from([9; 8]), true);
         let text = cursor.encode();
         assert_eq!(Cursor::decode(&text, topic), Ok(cursor));
         assert_eq!(Cursor::decode(&text, TopicId([3; 16])), Err(CursorError));

@@ -3,6 +3,7 @@
 pub mod arrival;
 pub mod bundle;
 pub mod cursor;
+pub mod digest;
 pub mod frame;
 pub mod grid;
 pub mod keeping;

@@ -35,6 +35,10 @@ impl Print {
     pub fn of(key: Key) -> Self {
         Self(key.id.prefix().to_be_bytes())
     }
+
+    pub(crate) fn bits(self) -> u64 {
+        u64::from_be_bytes(self.0)
+    }
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -55,8 +59,9 @@ pub struct Start {
     pub feeder: Option<NodeId>,
     /// Those of a read quorum, oldest first. The stream goes on from each keeper's last.
     pub reports: Vec<Report>,
-    /// Messages that went by earlier, and that reports to come may list.
-    pub passed: Vec<Print>,
+    /// Messages that went by earlier, and that reports to come may list. Each has its keeper, if
+    /// only one has listed it.
+    pub passed: Vec<(Print, Option<Name>)>,
 }
 
 /// New messages, with the reports that list them. From a witness, one report, or the records that

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use base::{Instant, Key, MAX_PAYLOAD, Map, MessageId, Refusal, Set, Topic};
+use base::{COPIES, Instant, Key, MAX_PAYLOAD, Map, MessageId, NodeId, Refusal, Set, Topic};
 use lab::checker::PATIENCE;
 use mesh::{Call, Command, Cursor, Input, Page, Published, Reply, Start};
 
@@ -11,6 +11,8 @@ use super::findings::{Breach, Case, Findings, seconds};
 use crate::{Heard, Node, World};
 
 const FOLLOWER_PACE: Duration = Duration::from_millis(1500);
+/// A page can lack a message whose only home is a liar, until the spares have given it to the others.
+const HANDOVER: Duration = Duration::from_secs(5);
 
 /// One topic, and everything known of it.
 struct Channel {
@@ -84,9 +86,13 @@ pub(super) struct Acknowledgement {
 pub(super) struct Clients {
     channels: Vec<Channel>,
     open: Map<Call, Open>,
+    /// Streams that have been left, whose last replies may still come.
+    left: Set<Call>,
     rng: fastrand::Rng,
     /// Some messages are as long as they may be, and some pages have room for hardly any.
     pub at_limits: bool,
+    /// A store that lies. Streams are then often left, and resumed.
+    pub liar: Option<NodeId>,
 }
 
 impl Clients {
@@ -102,7 +108,14 @@ impl Clients {
             Ok(Channel { topic, sent: Set::default(), acknowledged: Vec::new(), readers })
         };
         let channels = (0..topics).map(channel).collect::<Result<_, String>>()?;
-        Ok(Self { channels, open: Map::default(), rng, at_limits: false })
+        Ok(Self {
+            channels,
+            open: Map::default(),
+            left: Set::default(),
+            rng,
+            at_limits: false,
+            liar: None,
+        })
     }
 
     /// Now and then several at once, so that faults meet bundles too.
@@ -128,6 +141,9 @@ impl Clients {
 
     /// Lets each reader that is due go on from its cursor, through any of `nodes`.
     pub fn resume_readers(&mut self, world: &mut World, nodes: &[Node]) {
+        if self.liar.is_some() && self.rng.u8(..50) == 0 {
+            self.leave_a_stream(world);
+        }
         for channel in 0..self.channels.len() {
             for kind in [FOLLOWER, STREAM] {
                 let Channel { topic, readers, .. } = &mut self.channels[channel];
@@ -162,6 +178,22 @@ impl Clients {
         }
     }
 
+    fn leave_a_stream(&mut self, world: &mut World) -> Option<()> {
+        let is_live =
+            |it: &(&Call, &Open)| matches!(it.1.purpose, Purpose::Stream { given: Some(_) });
+        let live: Vec<Call> = self.open.iter().filter(is_live).map(|it| *it.0).collect();
+        let call = self.rng.choice(live)?;
+        let open = self.open.swap_remove(&call)?;
+        world.inject(
+            open.node,
+            world.now(),
+            Input::Command { call, command: Command::Unsubscribe },
+        );
+        self.channels[open.channel].readers[STREAM].due = world.now();
+        self.left.insert(call);
+        Some(())
+    }
+
     /// The node's process has ended, and with it every call to it.
     pub fn hang_up(&mut self, node: Node, now: Instant) {
         for (_, open) in self.open.extract_if(.., |_, open| open.node == node) {
@@ -183,6 +215,9 @@ impl Clients {
     ) -> Vec<Acknowledgement> {
         let mut acknowledgements = Vec::new();
         for Heard { at, node, call, reply } in world.replies() {
+            if self.left.contains(&call) {
+                continue;
+            }
             let Some(mut open) = self.open.swap_remove(&call) else {
                 findings.breach(Breach::WrongAnswer, at, format!("{node} answered twice"));
                 continue;
@@ -191,7 +226,11 @@ impl Clients {
             let channel = &mut self.channels[open.channel];
             match (&mut open.purpose, reply) {
                 (Purpose::Publish(key), Reply::Published(Ok(published))) => {
-                    channel.acknowledged.push((*key, at));
+                    let group = world.setup(Node(0)).directory.group(channel.topic.id().prefix());
+                    let homes = group.keepers.iter().take(COPIES).copied();
+                    let holders = homes.filter(|home| published.copies.contains(home));
+                    let is_hidden = self.liar.is_some_and(|liar| holders.eq([liar]));
+                    channel.acknowledged.push((*key, if is_hidden { at + HANDOVER } else { at }));
                     acknowledgements.push(Acknowledgement { at, id: key.id, published });
                 }
                 (&mut Purpose::Page { before, limit }, Reply::Page(Ok(page))) => {

@@ -9,7 +9,7 @@ use base::Instant;
 use clap::ValueEnum;
 
 use super::Options;
-use crate::{Cut, Disk, Node, World};
+use crate::{Cut, Disk, Lie, Node, World};
 
 const MOST_SKEW_MS: i64 = 300_000;
 pub(super) const DAY_MS: i64 = 86_400_000;
@@ -107,6 +107,15 @@ impl Mischief {
             faults = rng.choose_multiple(Fault::value_variants().iter().copied(), kinds);
         }
         Self { faults, wild_ms: wild_ms(rng), ..Self::default() }
+    }
+
+    /// Makes a store lie. Its fellows are then spared the faults that would keep two of them from
+    /// having a message, or from being read.
+    pub fn draw_liar(&mut self, world: &World, rng: &mut fastrand::Rng) -> Option<(Node, Lie)> {
+        self.faults.retain(|it| matches!(it, Fault::SmallLimits | Fault::ShortRetention));
+        // Clocks that differ make messages late.
+        self.faults.push(Fault::Clock);
+        rng.choice(world.stores()).zip(rng.choice(Lie::value_variants()).copied())
     }
 
     /// Sets up the faults that are there from the founding.

@@ -52,10 +52,14 @@ pub struct Options {
 pub fn run(seed: u64, options: &Options) -> Findings {
     let mut rng = fastrand::Rng::with_seed(seed);
     let mut world = World::new(draw_settings(&mut rng));
-    let witnesses = Witnesses::new(options);
     let mut findings = Findings::default();
     findings.tell(world.now(), describe(&world.settings));
     let mut mischief = Mischief::new(options, &mut rng);
+    let is_free = options.faults.is_empty() && options.sabotage.is_none();
+    let has_liar = is_free && seed % 8 == 3;
+    let liar = has_liar.then(|| mischief.draw_liar(&world, &mut rng)).flatten();
+    liar.iter().for_each(|(node, lie)| findings.tell(world.now(), format!("{node} lies: {lie:?}")));
+    let witnesses = Witnesses::new(options, liar);
     mischief.found(&mut world, &mut rng);
     world.nodes().for_each(|node| witnesses.start(&mut world, node));
     let topics = rng.usize(2..=6);
@@ -70,6 +74,7 @@ pub fn run(seed: u64, options: &Options) -> Findings {
     };
     let accounts = Accounts::new(&world);
     clients.at_limits = mischief.draws(Fault::SmallLimits);
+    clients.liar = liar.map(|(node, _)| world.id(node));
     let duty = Duty::default();
     let mut trial = Trial { world, witnesses, clients, accounts, mischief, duty, findings, rng };
     if let Err(panic) = catch_unwind(AssertUnwindSafe(|| trial.run())) {

@@ -12,7 +12,7 @@ use mesh::{Command, Core, Frame, Input, LinkId, Output, Reply, Setup};
 
 use super::findings::{Breach, Findings, seconds};
 use super::{Options, Sabotage};
-use crate::{Node, World};
+use crate::{Lie, Node, World};
 
 /// A moment at which a node stops dead, until the trial crashes it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -34,12 +34,13 @@ struct Testimony {
 pub(super) struct Witnesses {
     testimony: Arc<Mutex<Testimony>>,
     sabotage: Option<Sabotage>,
+    liar: Option<(Node, Lie)>,
     trace: bool,
 }
 
 impl Witnesses {
-    pub fn new(&Options { sabotage, trace, .. }: &Options) -> Self {
-        Self { testimony: Arc::default(), sabotage, trace }
+    pub fn new(&Options { sabotage, trace, .. }: &Options, liar: Option<(Node, Lie)>) -> Self {
+        Self { testimony: Arc::default(), sabotage, liar, trace }
     }
 
     /// Starts the node with a witness of its own.
@@ -48,9 +49,10 @@ impl Witnesses {
         let (all, started) = (self.clone(), world.now());
         let build = move |mut setup: Setup, now| {
             let core = Box::new(Core::new(setup.clone(), now));
-            let machine = match all.sabotage {
-                Some(sabotage) => sabotage.apply(core, &setup),
-                None => core,
+            let machine = match (all.sabotage, all.liar) {
+                (Some(sabotage), _) => sabotage.apply(core, &setup),
+                (None, Some((liar, lie))) if liar == node => lie.apply(core, &setup),
+                _ => core,
             };
             let durable = std::mem::take(&mut setup.saved).into_iter().collect();
             let (peers, appends, saves) = Default::default();

@@ -6,6 +6,7 @@ mod engine;
 mod expiry;
 mod forgery;
 mod health;
+mod liars;
 mod load;
 mod multitudes;
 mod notices;

@@ -23,6 +23,25 @@ fn a_listener_at_its_hard_limit_is_told_within_500_messages() {
     }
 }
 
+/// It is throttled first, and meets its limit while it reads what it has missed.
+#[test]
+fn a_listener_to_a_busy_topic_is_told_within_500_messages_of_its_last() {
+    for (seed, stores) in (0..8).zip([3, 5].into_iter().cycle()) {
+        let ledger = ledger::Config { gift: 0, opening_limit: 2000, ..ledger::Config::default() };
+        let mut world = World::running(Settings { ledger, ..lossy(seed, stores, 1) });
+        let (stores, listener) = (world.stores(), world.relays()[0]);
+        let stream = world.subscribe(listener, &topic(0), None).unwrap();
+        let (mut unheard, mut turns) = (0, stores.iter().cycle().take(30_000));
+        while !world.notices(stream).contains(&Notice::Interrupted(Refusal::OverQuota)) {
+            world.replies();
+            world.send(*turns.next().expect("it meets its limit"), &topic(0), &[0; 250]);
+            world.run_for(SECOND / 200);
+            unheard = if world.events(stream).is_empty() { unheard + 1 } else { 0 };
+        }
+        assert!(unheard < 500, "seed {seed}: {unheard}");
+    }
+}
+
 #[test]
 fn a_stream_says_when_its_node_is_cut_off_and_when_it_is_live_again() {
     let mut world = World::running(lossy(2, 5, 2));

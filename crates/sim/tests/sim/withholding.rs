@@ -1,6 +1,7 @@
 //! No relay or keeper can hide a message from a subscriber.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 use base::{Identity, MessageId, Now, Set};
 use lab::adversary::{Filter, Pass, filter};
@@ -26,7 +27,10 @@ enum Withholder {
     Everything { begun: bool },
 }
 
-impl Filter for Withholder {
+/// One, and how often any has hidden a message.
+struct Counted(Withholder, Arc<AtomicUsize>);
+
+impl Filter for Counted {
     fn on_output(&mut self, _: Now, mut output: Output, pass: &mut Pass) {
         // Or the subscriber would go round it.
         if let Output::Send { frame: Frame::Item { item: Item::Started(start), .. }, .. } =
@@ -38,11 +42,12 @@ impl Filter for Withholder {
             &mut output
         {
             let hides = batch.deliveries.iter().any(|it| it.record.bytes().len() > LONG);
-            match self {
-                Self::Everything { begun } if *begun || hides => return *begun = true,
+            self.1.fetch_add(hides.into(), Relaxed);
+            match &mut self.0 {
+                Withholder::Everything { begun } if *begun || hides => return *begun = true,
                 _ if !hides => {}
-                Self::Batch => batch.reports.clear(),
-                Self::Listing => {
+                Withholder::Batch => batch.reports.clear(),
+                Withholder::Listing => {
                     batch.reports.iter_mut().for_each(|report| report.arrivals.clear())
                 }
                 _ => {}
@@ -53,24 +58,28 @@ impl Filter for Withholder {
     }
 }
 
-/// A reader far from the topic, whose every neighbour withholds, and a writer.
-fn among_withholders(withholder: Withholder) -> (World, Node, Node) {
-    let mut world = World::new(Settings { cells: Some(4), ..lossy(1, 20, 12) });
+/// A reader far from the topic, whose every neighbour withholds, a writer, and the count of that.
+fn among_withholders(seed: u64, withholder: Withholder) -> (World, Node, Node, Arc<AtomicUsize>) {
+    let hidden = Arc::<AtomicUsize>::default();
+    let mut world = World::new(Settings { cells: Some(4), ..lossy(seed, 40, 24) });
     let keepers = world.setup(Node(0)).directory.group(topic(0).id().prefix()).keepers.clone();
-    let cell = |node| Cell::new(world.id(node).prefix(), 20, Some(4));
+    let cell = |node| Cell::new(world.id(node).prefix(), 40, Some(4));
     let far =
         world.relays().into_iter().filter(|&it| cell(it).distance(topic(0).id().prefix()) > 0);
     let [reader, writer] = far.take(2).collect::<Vec<_>>().try_into().unwrap();
     for node in world.nodes().collect::<Vec<_>>() {
         let is_keeper = keepers.contains(&world.id(node));
         if node != reader && !is_keeper {
-            let build = move |setup, now| filter(Box::new(Core::new(setup, now)), withholder);
+            let hidden = hidden.clone();
+            let build = move |setup, now| {
+                filter(Box::new(Core::new(setup, now)), Counted(withholder, hidden.clone()))
+            };
             world.set_build(node, Arc::new(build));
         }
         world.start(node);
     }
     world.settle(60 * SECOND).unwrap();
-    (world, reader, writer)
+    (world, reader, writer, hidden)
 }
 
 /// Takes a stream's events. Whatever was `sent` must have been heard or lie ahead of each cursor.
@@ -90,8 +99,10 @@ fn check_cursors(
 
 #[test]
 fn a_message_that_a_relay_withholds_is_read_as_soon_as_the_next_one_comes() {
-    for withholder in [Withholder::Record, Withholder::Batch, Withholder::Listing] {
-        let (mut world, reader, writer) = among_withholders(withholder);
+    for (seed, withholder) in
+        [(1, Withholder::Record), (2, Withholder::Batch), (4, Withholder::Listing)]
+    {
+        let (mut world, reader, writer, hidden) = among_withholders(seed, withholder);
         let stream = world.subscribe(reader, &topic(0), None).unwrap();
         let (mut sent, mut heard) = (Vec::new(), Set::default());
         for length in [1, LONG, 1, LONG, LONG, 1] {
@@ -100,19 +111,24 @@ fn a_message_that_a_relay_withholds_is_read_as_soon_as_the_next_one_comes() {
             check_cursors(&mut world, (stream, writer), &sent, &mut heard);
             assert!(length == LONG || heard.iter().eq(&sent), "{withholder:?}");
         }
+        assert!(hidden.load(Relaxed) > 0, "a keeper fed the reader");
     }
 }
 
 #[test]
 fn a_source_that_falls_silent_is_found_out_and_then_holds_nothing_up_for_long() {
-    let (mut world, reader, writer) = among_withholders(Withholder::Everything { begun: false });
-    let stream = world.subscribe(reader, &topic(0), None).unwrap();
-    let (mut sent, mut heard) = (Vec::new(), Set::default());
-    for pause in [65, 8, 8, 8, 8] {
-        sent.push(world.publish(writer, &topic(0), &[0; LONG]).unwrap().0);
-        world.run_for(pause * SECOND);
-        check_cursors(&mut world, (stream, writer), &sent, &mut heard);
-        assert!(heard.iter().eq(&sent), "{} of {}", heard.len(), sent.len());
+    for seed in [1, 2, 4] {
+        let (mut world, reader, writer, hidden) =
+            among_withholders(seed, Withholder::Everything { begun: false });
+        let stream = world.subscribe(reader, &topic(0), None).unwrap();
+        let (mut sent, mut heard) = (Vec::new(), Set::default());
+        for pause in [65, 8, 8, 8, 8] {
+            sent.push(world.publish(writer, &topic(0), &[0; LONG]).unwrap().0);
+            world.run_for(pause * SECOND);
+            check_cursors(&mut world, (stream, writer), &sent, &mut heard);
+            assert!(heard.iter().eq(&sent), "{} of {}", heard.len(), sent.len());
+        }
+        assert!(hidden.load(Relaxed) > 0, "a keeper fed the reader");
     }
 }
 

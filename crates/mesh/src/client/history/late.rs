@@ -1,17 +1,19 @@
 //! Late messages: those that reach a keeper after a cursor has passed their place in history.
 //!
 //! A message reaches its keepers at different moments, so one that is late at one keeper may have
-//! been read at another. The keepers that did not list it are asked when they had it.
+//! been read at another. The keepers that did not list it are asked when they had it. It is left
+//! out only if two of them say so, or if the cursor's digest does.
 
 use std::collections::BTreeMap;
 use std::mem::take;
 use std::time::Duration;
 
-use base::{Key, NodeId, Set, Stamp};
+use base::{Key, Map, NodeId, Set, Stamp};
 
 use crate::wire::arrival::{ARRIVAL_SPREAD, Came, original};
 use crate::wire::cursor::{LOOK_BACK, Marks};
-use crate::wire::frame::Finding;
+use crate::wire::digest::Digest;
+use crate::wire::frame::{Finding, Print};
 
 /// What arrives this long after a keeper's mark is seldom a repeat, and not worth a round.
 const FAR: Duration = ARRIVAL_SPREAD.saturating_add(store::REARRIVAL);
@@ -22,6 +24,8 @@ const MARGIN: Duration = LOOK_BACK.checked_sub(ARRIVAL_SPREAD).expect("a look-ba
 pub struct Late {
     /// Each with its keepers, and its arrivals there.
     listed: BTreeMap<Key, Vec<(NodeId, Stamp)>>,
+    /// Those that one keeper says were read, and that keeper.
+    vouched: Map<Key, NodeId>,
     sound: Vec<NodeId>,
     /// They may keep the page waiting, so they are asked last, and only of likely repeats.
     doubted: Vec<NodeId>,
@@ -42,7 +46,7 @@ impl Late {
                 listed.entry(key).or_default().push((*keeper, original(arrived)));
             }
         }
-        Self { listed, sound, doubted, awaited: Vec::new() }
+        Self { listed, vouched: Map::default(), sound, doubted, awaited: Vec::new() }
     }
 
     /// The messages that a reader with `marks` may have had, and the keepers to ask next.
@@ -76,13 +80,39 @@ impl Late {
     pub fn take_answers(&mut self, marks: &mut Marks, findings: &[(NodeId, Finding)]) -> Set<Key> {
         let mut had = Set::default();
         for (keeper, finding) in findings {
-            let read = finding.late.iter().filter(|held| self.was_read(marks, keeper, **held));
-            had.extend(read.map(|held| held.0));
+            for &(key, arrived) in &finding.late {
+                if self.was_read(marks, keeper, (key, arrived))
+                    && self.vouched.entry(key).or_insert(*keeper) != keeper
+                {
+                    had.insert(key);
+                }
+            }
         }
         self.listed.retain(|key, _| !had.contains(key));
+        self.vouched.retain(|key, _| !had.contains(key));
         let silent = self.awaited.drain(..).filter(|id| findings.iter().all(|it| it.0 != *id));
         silent.for_each(|keeper| marks.forget(keeper));
         had
+    }
+
+    /// Takes out the messages that `digest` stands for, if they are all that are left, or all that
+    /// one keeper vouches for. It may also stand for the cursor's `own` message.
+    pub fn take_recalled(&mut self, digest: Digest, own: Key) -> Vec<Key> {
+        let is_it = |keys: &Vec<Key>| {
+            let rest = digest.without(keys.iter().copied().map(Print::of));
+            !digest.is_empty() && (rest.is_empty() || rest.without([Print::of(own)]).is_empty())
+        };
+        let all = self.listed.keys().copied().collect::<Vec<_>>();
+        let vouched = all.iter().copied().filter(|key| self.vouched.contains_key(key)).collect();
+        let recalled = [all, vouched].into_iter().find(is_it).unwrap_or_default();
+        self.listed.retain(|key, _| recalled.binary_search(key).is_err());
+        self.vouched.retain(|key, _| self.listed.contains_key(key));
+        recalled
+    }
+
+    /// Whether some message is about to come again, though one keeper says that it was read.
+    pub fn is_in_dispute(&self) -> bool {
+        !self.vouched.is_empty()
     }
 
     /// Whether a reader with `marks` has had `key`, given that `keeper` has held it since `arrived`.

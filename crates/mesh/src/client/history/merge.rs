@@ -5,7 +5,7 @@
 
 use std::cmp::Ordering;
 
-use base::{Key, NodeId, Record, TopicId};
+use base::{Key, NodeId, Record, Set, TopicId};
 use store::Direction;
 
 use crate::wire::frame::{Finding, Found};
@@ -26,6 +26,8 @@ pub struct Merged {
     /// Nearest first.
     pub entries: Vec<Entry>,
     pub more: bool,
+    /// Those that only one keeper found.
+    pub lone: Set<Key>,
 }
 
 impl Bounds {
@@ -58,10 +60,12 @@ impl Bounds {
         }
         entries.retain(|(key, _)| cut.is_none_or(|cut| self.order(key, &cut).is_le()));
         entries.sort_by(|a, b| self.order(&a.0, &b.0).then(a.1.is_err().cmp(&b.1.is_err())));
+        let alike = entries.chunk_by(|a, b| a.0 == b.0);
+        let lone = alike.filter(|it| it.len() == 1).map(|it| it[0].0).collect();
         entries.dedup_by_key(|entry| entry.0);
         let more = cut.is_some() || entries.len() > self.limit;
         entries.truncate(self.limit);
-        Merged { entries, more }
+        Merged { entries, more, lone }
     }
 
     /// The keeper because of which `merged` has nothing, or under half of what the others offer.

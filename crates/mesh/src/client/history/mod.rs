@@ -1,5 +1,6 @@
 //! Reading history from a quorum of keepers, in as many rounds as one page takes.
 
+mod anchor;
 mod cache;
 mod late;
 mod merge;
@@ -10,7 +11,7 @@ mod wide;
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use base::{COPIES, Instant, Key, MAX_RECORD, Message, NodeId, Now, Refusal, Topic, TopicId};
+use base::{Instant, Key, MAX_RECORD, Message, NodeId, Now, Refusal, Topic, TopicId};
 use membership::Directory;
 use store::Direction;
 
@@ -24,7 +25,7 @@ use super::read_quorum;
 use crate::api::{Call, DEADLINE, Start};
 use crate::slots::Slots;
 use crate::transfer::blames_keeper;
-use crate::wire::cursor::{Cursor, Marks, Place};
+use crate::wire::cursor::{Cursor, Marks, Panel, Place};
 use crate::wire::frame::{Finding, Found, MAX_ANSWER, MAX_CACHED, Print, Question, Read, ShortId};
 
 /// How long a read that may be partial waits for a quorum.
@@ -80,14 +81,19 @@ pub enum Action {
 }
 
 /// The pages that are being read.
-#[derive(Default)]
 pub struct History {
+    rng: fastrand::Rng,
     cache: Cache,
     wides: Slots<Wide>,
     actions: VecDeque<Action>,
 }
 
 impl History {
+    pub fn new(rng: fastrand::Rng) -> Self {
+        let (cache, wides, actions) = Default::default();
+        Self { rng, cache, wides, actions }
+    }
+
     /// Starts reading a page of up to so many messages and bytes. A stream's is read from the
     /// keepers in `feeding`.
     pub fn read(
@@ -99,8 +105,8 @@ impl History {
         feeding: Marks,
     ) {
         let latest = matches!(start, Start::Latest);
-        let mut paging =
-            Paging::new(at.now.instant, reader, topic, (start, limit, max_bytes), feeding);
+        let begun = (at.now.instant, self.rng.u32(..));
+        let mut paging = Paging::new(begun, reader, topic, (start, limit, max_bytes), feeding);
         if latest {
             paging.cached = self.cache.read(at.now.instant, paging.topic.id());
         }
@@ -131,7 +137,7 @@ impl History {
         cut: Cut,
     ) {
         let mut paging = Paging::new(
-            at.now.instant,
+            (at.now.instant, self.rng.u32(..)),
             reader,
             topic,
             (Start::After(from), cut.limit, usize::MAX),
@@ -165,6 +171,13 @@ impl History {
             _ if paging.rounds > MAX_ROUNDS => return self.give_up(*paging, Refusal::Overloaded),
             Step::Fetch(keys, keepers) => (Question::Fetch(keys), Whom::Exactly(keepers)),
             Step::Locate(keys, keepers) => (Question::Locate(keys), Whom::Exactly(keepers)),
+            Step::Scan if paging.from.is_wary && paging.from.marks.is_empty() => {
+                paging.waiting = Some(Box::new(Waiting::Anchor));
+                (anchor::question(paging.from.through), Whom::Any)
+            }
+            Step::Scan if let Some(outcast) = paging.outcast => {
+                (paging.scan(), Whom::Without(outcast))
+            }
             // A message that is not yet acknowledged may be on one feeding keeper alone, and later
             // gain only copies that feed nothing. So a sweep reads exactly those keepers.
             Step::Scan if !matches!(paging.reader, Reader::User { .. }) => {
@@ -183,18 +196,23 @@ impl History {
                 } else {
                     to_keep(at, group, &paging.from.marks)
                 };
-                let kept = quorum_of(&marks).filter(|_| paging.keeps_keepers());
+                let suffice = paging.is_in_lap() || marks.checked(&Panel::of(group)).is_some();
+                let kept = quorum_of(&marks).filter(|_| suffice && paging.keeps_keepers());
                 (paging.scan(), kept.unwrap_or_else(|| Whom::Prefer(Box::new(marks))))
             }
         };
         let deadline = match (&whom, paging.reader) {
             _ if matches!(question, Question::Locate(_)) => at.now.instant + BRIEF_PATIENCE,
             // Under strain the keepers are only slow, and giving up would waste what they did.
-            (Whom::Exactly(_), _) if at.strained && !paging.keeps_keepers() => Instant::MAX,
-            (Whom::Exactly(_), Reader::User { .. }) if paging.is_new() => {
+            (Whom::Exactly(_) | Whom::Without(_), _) if at.strained && !paging.keeps_keepers() => {
+                Instant::MAX
+            }
+            (Whom::Exactly(_), Reader::User { .. } | Reader::Sweep { large: false, .. })
+                if paging.is_new() =>
+            {
                 at.now.instant + BRIEF_PATIENCE
             }
-            (Whom::Exactly(_), _) | (_, Reader::User { partial: true, .. }) => {
+            (Whom::Exactly(_) | Whom::Without(_), _) | (_, Reader::User { partial: true, .. }) => {
                 at.now.instant + PARTIAL_PATIENCE
             }
             _ => Instant::MAX,
@@ -215,14 +233,14 @@ impl History {
         self.actions.push_back(Action::Ask { paging, read: Box::new(read), whom, deadline });
     }
 
-    /// `given` says whether a stream has had a message, if it knows.
+    /// `given` says whether a stream has had a message, for certain.
     pub fn handle_findings(
         &mut self,
         at: &Outlook,
         mut paging: Box<Paging>,
         findings: Vec<(NodeId, Finding)>,
         result: Result<(), Refusal>,
-        given: &dyn Fn(Call, Key) -> Option<bool>,
+        given: &dyn Fn(Call, Key) -> bool,
     ) {
         let bounds = paging.bounds();
         let merged = bounds.merge(findings.iter().filter(|_| paging.waiting.is_none()));
@@ -239,18 +257,23 @@ impl History {
                 let barren = !merged.entries.iter().any(|it| paging.is_credible(it));
                 // A stream must read the keepers that feed it, unless one has shown itself false.
                 let free = barren || matches!(paging.reader, Reader::User { .. });
-                if free && !paging.spoilers.contains(&keeper) {
-                    paging.spoilers.push(keeper);
-                    paging.failed = true;
+                let times = paging.spoilers.iter().filter(|it| **it == keeper).count();
+                if free && times <= usize::from(barren) {
+                    paging.cast_out(keeper);
                     return self.take_step(at, paging, Step::Scan);
                 } else if barren && merged.entries.iter().all(|it| it.1.is_err()) {
                     return self.give_up(*paging, Refusal::Invalid);
                 }
             }
         }
+        if let Some(keeper) = paging.laggard(&findings).filter(|_| result.is_ok()) {
+            self.actions.push_back(Action::Doubt(keeper));
+            paging.cast_out(keeper);
+            return self.take_step(at, paging, Step::Scan);
+        }
         let group = &at.directory.group(paging.topic.id().prefix()).keepers;
         let stream = paging.reader.stream();
-        let given = |key| stream.and_then(|call| given(call, key));
+        let given = |key| stream.is_some_and(|call| given(call, key));
         let sound = |id: &NodeId| findings.iter().any(|it| it.0 == *id) || !(at.doubts)(id);
         let keepers = || group.iter().copied().partition(sound);
         let has_page =
@@ -258,15 +281,20 @@ impl History {
         let waited = at.now.instant - (paging.deadline - DEADLINE);
         let others_may_do = |reason: Refusal| {
             blames_keeper(reason)
-                || reason == Refusal::Overloaded && !at.strained
+                || reason.is_for_load() && reason != Refusal::Backlogged
                 || waited >= BRIEF_PATIENCE
         };
         let step = match (paging.waiting.take().map(|it| *it), result) {
             (Some(Waiting::Located(round, late)), _) => paging.take_located(round, late, &findings),
             (Some(Waiting::Missing(round)), _) => paging.take_missing(round, &findings),
+            (Some(Waiting::Anchor), Ok(())) => {
+                paging.from.marks = anchor::marks(paging.from.through, group, &findings);
+                Step::Scan
+            }
             // The group has grown since the keepers were chosen.
             (None, Ok(())) if findings.len() < read_quorum(group.len()) => Step::Scan,
             (None, Ok(())) => paging.take_scanned(keepers(), &findings, merged, given),
+            (None, Err(_)) if paging.outcast.take().is_some() => Step::Scan,
             (None, Err(reason))
                 if paging.keeps_keepers()
                     && others_may_do(reason)
@@ -281,14 +309,15 @@ impl History {
                 paging.complete = false;
                 paging.take_scanned(keepers(), &findings, merged, given)
             }
-            (None, Err(reason)) => return self.give_up(*paging, reason),
+            (_, Err(reason)) => return self.give_up(*paging, reason),
         };
         self.take_step(at, paging, step);
     }
 
     /// What earlier rounds found is still a correct page, though a short one.
     fn give_up(&mut self, paging: Paging, reason: Refusal) {
-        let (reader, fruitless) = (paging.reader, paging.messages.is_empty() && !paging.skipped);
+        let is_progress = paging.skipped && !reason.is_over_quota();
+        let (reader, fruitless) = (paging.reader, paging.messages.is_empty() && !is_progress);
         self.answer(
             reader,
             if fruitless { Err(reason) } else { Ok((paging.into_page(true), None)) },
@@ -303,10 +332,13 @@ impl History {
     }
 }
 
-/// Those of a cursor's keepers that a new lap should read again. Without the last spare, most
-/// laps read two homes, and either can tell what the reader has had.
+/// Those of a cursor's keepers that a new lap should read again: as few as can check each other.
 fn to_keep(at: &Outlook, group: &[NodeId], marks: &Marks) -> Marks {
-    let wanted = group.iter().take(group.len().saturating_sub(1).max(COPIES));
-    let marked = wanted.filter(|id| !(at.doubts)(id)).filter_map(|id| Some((id, marks.get(id)?)));
-    marked.take(read_quorum(group.len())).collect()
+    let (panel, mut kept) = (Panel::of(group), Marks::default());
+    for id in group.iter().filter(|id| !(at.doubts)(id)) {
+        if let Some(mark) = marks.get(id).filter(|_| kept.checked(&panel).is_none()) {
+            kept.set(id, mark);
+        }
+    }
+    kept
 }

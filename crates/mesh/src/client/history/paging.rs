@@ -1,5 +1,6 @@
 //! The state of one page, across its rounds.
 
+use std::collections::VecDeque;
 use std::time::Duration;
 
 use base::{Instant, Key, Message, NodeId, Topic};
@@ -10,6 +11,7 @@ use super::late::Late;
 use super::merge::Merged;
 use crate::api::{DEADLINE, MAX_PAGE, MAX_PAGE_BYTES, MAX_WIDE_PAGE, Start};
 use crate::wire::cursor::{self, Cursor, Marks, Place};
+use crate::wire::digest::Digest;
 use crate::wire::frame::MAX_ANSWER;
 
 /// A first round reserves room for messages of this size. Later ones take the most allowed.
@@ -33,12 +35,16 @@ pub struct Paging {
     pub(super) from: Cursor,
     /// The next round reads beyond `at.through`. The marks are those of the lap's first round.
     pub(super) at: Place,
+    /// What it has passed in this lap, and only one keeper has found.
+    pub(super) lone: Digest,
     /// This page began the lap, which has kept its keepers. So the lap's end is history's end.
     pub(super) current: bool,
     /// The lap's keepers have failed a round.
     pub(super) failed: bool,
     /// Keepers whose answers would have cut off the others', so that a round was read again.
     pub(super) spoilers: Vec<NodeId>,
+    /// The last of them, which is not asked again unless the others fail.
+    pub(super) outcast: Option<NodeId>,
     /// For a stream: the keepers that feed it.
     pub(super) feeding: Marks,
     /// Reading backwards: where the page ends.
@@ -73,6 +79,8 @@ pub(super) struct Round {
     pub(super) through: Key,
     /// How many it had at first.
     pub(super) found: usize,
+    /// Those that the cursor's digest has shown to be read, in key order.
+    pub(super) recalled: VecDeque<Key>,
 }
 
 /// A round that waits while the keepers are asked for something more.
@@ -81,6 +89,8 @@ pub(super) enum Waiting {
     Located(Round, Late),
     /// Records that were listed, but not sent.
     Missing(Round),
+    /// When the message at a cursor without marks arrived.
+    Anchor,
 }
 
 pub(super) enum Step {
@@ -92,7 +102,7 @@ pub(super) enum Step {
 
 impl Paging {
     pub(super) fn new(
-        now: Instant,
+        (now, salt): (Instant, u32),
         reader: Reader,
         topic: Topic,
         (start, limit, max_bytes): (Start, usize, usize),
@@ -123,9 +133,11 @@ impl Paging {
             deadline: now + DEADLINE,
             from,
             at,
+            lone: Digest::empty(salt),
             current: false,
             failed: false,
             spoilers: Vec::new(),
+            outcast: None,
             feeding,
             newest: None,
             messages: Vec::new(),

@@ -1,5 +1,7 @@
 //! What a page makes of each round's findings, and what it asks for next.
 
+use std::collections::VecDeque;
+
 use base::{Key, MAX_RECORD, Message, NodeId, Record, Stamp};
 use store::Direction;
 
@@ -9,8 +11,8 @@ use super::merge::{Bounds, Entry, Merged};
 use super::paging::{MAX_ROUNDS, Paging, Round, Step, USUAL_RECORD, Waiting};
 use super::wide::Cut;
 use crate::api::{Call, Page};
-use crate::wire::cursor::{self, Cursor, Marks, Place};
-use crate::wire::frame::{Finding, Found, MAX_ANSWER, Question, Read};
+use crate::wire::cursor::{self, Cursor, LOOK_BACK, Marks, Place};
+use crate::wire::frame::{Finding, Found, MAX_ANSWER, Print, Question, Read};
 
 /// While rounds find mostly what the reader has had, each lists this many times as much.
 const LISTING_GROWTH: usize = 16;
@@ -54,7 +56,12 @@ impl Paging {
 
     /// The place of a forward reader that has had the page so far.
     fn cursor(&self) -> Cursor {
-        self.from.lapped(self.at.through, &self.at.marks)
+        let cursor = self.from.lapped(self.at.through, &self.at.marks);
+        if self.at.through < self.from.through {
+            cursor
+        } else {
+            Cursor { lone: self.lone, ..cursor }
+        }
     }
 
     pub(super) fn scan(&self) -> Question {
@@ -81,13 +88,29 @@ impl Paging {
         record.as_ref().map_or(listing, |record| self.topic.open(record).is_some())
     }
 
+    /// A keeper whose mark would lie far behind the others'. Every later lap would have to list all
+    /// that it has had since, so another is tried once.
+    pub(super) fn laggard(&self, findings: &[(NodeId, Finding)]) -> Option<NodeId> {
+        let takes_marks = self.waiting.is_none() && self.at.marks.is_empty();
+        let ahead = |of: &Finding| {
+            findings.iter().filter(|it| it.1.position - of.position > LOOK_BACK).count()
+        };
+        let laggard = findings.iter().find(|it| ahead(&it.1) == (findings.len() - 1).max(1));
+        laggard.filter(|_| takes_marks && self.spoilers.is_empty()).map(|it| it.0)
+    }
+
+    pub(super) fn cast_out(&mut self, keeper: NodeId) {
+        self.spoilers.push(keeper);
+        (self.outcast, self.failed) = (Some(keeper), true);
+    }
+
     /// `group` has the keepers that seem sound, and the others.
     pub(super) fn take_scanned(
         &mut self,
         group: (Vec<NodeId>, Vec<NodeId>),
         findings: &[(NodeId, Finding)],
         mut merged: Merged,
-        given: impl Fn(Key) -> Option<bool>,
+        given: impl Fn(Key) -> bool,
     ) -> Step {
         // Where every keeper was to send records, a bare key is a lie.
         merged.entries.retain(|entry| self.thrifty || self.listing.is_some() || entry.1.is_ok());
@@ -126,15 +149,15 @@ impl Paging {
             (half.last()?.0.sent_at - half[0].0.sent_at).checked_div(half.len() as u32 - 1)
         };
         self.spacing = halves.filter_map(spacing).min().or(self.spacing);
-        let mut round = Round { through, found: merged.entries.len(), merged };
+        let mut round =
+            Round { through, found: merged.entries.len(), merged, recalled: <_>::default() };
 
         // A cursor's own key is that of a message already read, or of none. And a stream knows what
         // it has given, which saves asking the keepers.
-        let had = |key| key == passed || (key < passed && given(key) == Some(true));
+        let had = |key| key == passed || (key < passed && given(key));
         round.merged.entries.retain(|entry| !had(entry.0));
-        let late = Late::new(findings, group, |key| {
-            key <= through.min(passed) && !had(key) && given(key).is_none()
-        });
+        let is_late = |key| key <= through.min(passed) && !had(key) && !self.from.is_wary;
+        let late = Late::new(findings, group, is_late);
         self.take_located(round, late, &[])
     }
 
@@ -146,8 +169,21 @@ impl Paging {
         findings: &[(NodeId, Finding)],
     ) -> Step {
         let had = late.take_answers(&mut self.from.marks, findings);
-        round.merged.entries.retain(|entry| !had.contains(&entry.0));
+        if round.recalled.is_empty() {
+            round.recalled = late.take_recalled(self.from.lone, self.from.through).into();
+        }
+        let is_had = |key: Key| had.contains(&key) || round.recalled.binary_search(&key).is_ok();
+        round.merged.entries.retain(|entry| !is_had(entry.0));
         let Some((mut keys, keepers)) = late.question(&self.from.marks) else {
+            // A digest shows nothing until all its messages are listed in one round.
+            let longer = Some(round.longer_listing()).filter(|it| self.listing < Some(*it));
+            let is_cut = round.merged.more && round.through < self.from.through;
+            let may_show = !self.from.lone.is_empty() && round.recalled.is_empty();
+            if let Some(longer) = longer.filter(|_| is_cut && may_show && late.is_in_dispute()) {
+                self.listing = Some(longer);
+                self.budget = self.budget.max(Read::room_for_keys(longer));
+                return Step::Scan;
+            }
             return self.take_records(round);
         };
         keys.truncate(round.found);
@@ -170,8 +206,7 @@ impl Paging {
     fn take_records(&mut self, mut round: Round) -> Step {
         let new = round.merged.entries.len();
         self.skipped |= new < round.found;
-        let longer = (LISTING_GROWTH * round.found).min(Read::most_keys(MAX_ANSWER));
-        self.listing = (2 * new < round.found).then_some(longer);
+        self.listing = (2 * new < round.found).then_some(round.longer_listing());
         round.truncate(self.room());
         let (keys, mut keepers): (Vec<_>, Vec<_>) = self.missing(&round.merged).unzip();
         if keys.is_empty() {
@@ -212,19 +247,30 @@ impl Paging {
         Step::Scan
     }
 
-    fn take_whole(&mut self, Round { merged, through, .. }: Round) -> Step {
+    fn take_whole(&mut self, Round { merged, through, mut recalled, .. }: Round) -> Step {
         let new = merged.entries.iter().filter(|it| self.cached(it.0).is_none());
         self.topic.prepare_to_open(new.filter_map(|it| it.1.as_ref().ok()));
         for (key, record) in &merged.entries {
-            self.at.through = *key;
+            self.pass(*key, &mut recalled);
+            if merged.lone.contains(key) {
+                self.lone.add(Print::of(*key));
+            }
             self.add(*key, record.as_ref().ok());
         }
-        self.at.through = through;
+        self.pass(through, &mut recalled);
         if merged.more {
             return self.scan_more();
         }
         self.at.through = through.max(self.from.through);
         if self.current { Step::Finish { more: false } } else { self.next_lap() }
+    }
+
+    /// Moves on to `key`. The rest of the lap will not list what it has passed of the `recalled`.
+    fn pass(&mut self, key: Key, recalled: &mut VecDeque<Key>) {
+        self.at.through = key;
+        while let Some(passed) = recalled.pop_front_if(|it| *it <= key) {
+            self.from.lone.remove(Print::of(passed));
+        }
     }
 
     /// Ends a lap that cannot show that nothing more has come. The next would break a page's order.
@@ -234,7 +280,7 @@ impl Paging {
             return Step::Finish { more: true };
         }
         (self.from, self.bytes) = (self.cursor(), 0);
-        self.from.lap = None;
+        (self.from.lap, self.lone) = (None, self.lone.emptied());
         self.at = Place { through: Key::MIN, marks: Marks::default() };
         self.scan_more()
     }
@@ -269,7 +315,7 @@ impl Paging {
                 let newest = messages.first().map(|it| it.key).or(self.newest.filter(|_| more));
                 messages.reverse();
                 let older = more.then(|| boundary(cursor::previous(at.through)));
-                (older, boundary(newest.unwrap_or(Key::MIN)))
+                (older, Cursor { lone: self.lone, ..boundary(newest.unwrap_or(Key::MIN)) })
             }
             Direction::Newer => {
                 let before =
@@ -283,6 +329,10 @@ impl Paging {
 }
 
 impl Round {
+    fn longer_listing(&self) -> usize {
+        (LISTING_GROWTH * self.found).min(Read::most_keys(MAX_ANSWER))
+    }
+
     fn truncate(&mut self, count: usize) {
         if count < self.merged.entries.len() {
             self.merged.entries.truncate(count);

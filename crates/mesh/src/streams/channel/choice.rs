@@ -26,11 +26,6 @@ pub enum Choice {
     Root(ArrayVec<(LinkId, Name, bool), GROUP>),
 }
 
-/// A read quorum, and where that is the root alone, a second to keep it honest.
-pub fn enough_witnesses(keepers: usize) -> usize {
-    if keepers > COPIES { 3 } else { 2 }
-}
-
 pub struct Chooser<'a> {
     pub host: &'a mut dyn Host,
     pub topic: TopicId,
@@ -114,30 +109,13 @@ impl Chooser<'_> {
             added.push((LOCAL, Name::from(me), true));
         }
         let is_home = |keeper: &NodeId| keepers[..COPIES].contains(keeper);
-        let is_lazy = |it: &Source| matches!(it.role, Upstream::Witness { eager: false, .. });
-        let mut needs_lazy = is_home(&me) && !have.iter().any(is_lazy);
-        let mut fellows = self.linked(keepers);
-        fellows.retain(|(link, _)| have.iter().all(|source| source.link != *link));
-        while have.len() + added.len() < enough_witnesses(keepers.len()) {
-            let order =
-                |it: &(LinkId, NodeId)| (self.host.is_doubtful(it.0), is_home(&it.1) != needs_lazy);
-            let Some(best) = (0..fellows.len()).min_by_key(|&at| order(&fellows[at])) else {
-                break;
-            };
-            let (link, fellow) = fellows.remove(best);
-            let lazy = needs_lazy && is_home(&fellow);
-            needs_lazy &= !lazy;
-            added.push((link, fellow.into(), !lazy));
-        }
-        // The spares make a quorum with the root, but only a home can show what it leaves out.
-        if let Some(&(link, home)) = fellows.iter().find(|it| needs_lazy && is_home(&it.1)) {
-            added.push((link, home.into(), false));
-            needs_lazy = false;
-        }
-        // What the root misses, a lazy witness would tell only late. It is on one of the spares.
-        if !needs_lazy && is_home(&me) {
-            fellows.retain(|(_, fellow)| !is_home(fellow));
-            added.extend(fellows.into_iter().map(|(link, spare)| (link, spare.into(), true)));
+        for (link, fellow) in self.linked(keepers) {
+            let is_needed = have.len() + added.len() < read_quorum(keepers.len());
+            let is_new = have.iter().all(|source| source.link != link);
+            // What a home misses is on a spare, so the other homes need not hurry.
+            if is_new && (is_needed || !self.host.is_doubtful(link)) {
+                added.push((link, fellow.into(), !(is_home(&me) && is_home(&fellow))));
+            }
         }
         let has_quorum = have.len() + added.len() >= read_quorum(keepers.len());
         (has_quorum && !self.failed.contains(&LOCAL)).then_some(Choice::Root(added))

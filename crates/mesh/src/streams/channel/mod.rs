@@ -17,7 +17,6 @@ use std::collections::VecDeque;
 use base::{Instant, Map, NodeId, Refusal, TopicId};
 
 use self::branch::Branch;
-pub use self::choice::enough_witnesses;
 use self::root::Root;
 use self::search::{Agenda, Search};
 use self::shortcut::Shortcut;

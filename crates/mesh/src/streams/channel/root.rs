@@ -1,19 +1,19 @@
 //! The root of a tree: a home that feeds a topic, with its fellows as *witnesses*.
 //!
-//! Together they are a read quorum, and so see every acknowledged message. The spares have only what
-//! a home missed, and send that at once. A second home has what the root has, and only reports on it
+//! Together they see every acknowledged message. The spares have only what
+//! a home missed, and send that at once. The other homes have what the root has, and only report on it
 //! now and then. Those reports ride down on the next message, so subscribers see whether the root
 //! left anything out.
 
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use base::{Instant, Map, Refusal, Stamp};
+use base::{COPIES, Instant, Map, Refusal, Stamp};
 use store::{Came, REARRIVAL};
 
 use super::Channel;
 use super::search::Agenda;
-use super::source::fit;
+use super::source::{Source, fit};
 use crate::link::LOCAL;
 use crate::machine::LinkId;
 use crate::streams::billing::Parcel;
@@ -157,7 +157,7 @@ impl Channel {
         let since = if root.begun { root.marks.since(report.keeper) } else { Stamp(0) };
         root.has_gap |= root.begun && report.from > since;
         for (arrived, print) in report.after(since) {
-            let first = recent.add(print, arrived);
+            let first = recent.add(print, arrived, Some(report.keeper));
             // A publish that is tried again may have failed before a subscriber came.
             let is_retry =
                 |first| arrived - first > REARRIVAL && Came::of(arrived) == Came::Published;
@@ -217,14 +217,12 @@ impl Channel {
 
     fn poll(&mut self, cx: &mut Cx) {
         let root = self.root.as_mut().expect("only a root polls");
-        let is_busy = root.unpolled >= POLL_MESSAGES;
         (root.polled, root.unpolled) = (cx.now, 0);
-        // Two make a quorum with the root, and each further report would cost every subscriber.
-        // But a busy topic's subscribers must be ready to lose one, as a new home has much to list.
-        let mut polled: Vec<_> =
-            self.sources.iter().filter(|it| it.link != LOCAL && it.started).collect();
-        polled.sort_by_key(|source| matches!(source.role, Upstream::Witness { eager: true, .. }));
-        for source in polled.into_iter().take(if is_busy { usize::MAX } else { 2 }) {
+        // Each further report would cost every subscriber, and three homes are enough.
+        let is_lazy = |it: &&Source| matches!(it.role, Upstream::Witness { eager: false, .. });
+        let started = || self.sources.iter().filter(|it| it.link != LOCAL && it.started);
+        let has_homes = started().filter(is_lazy).count() == COPIES - 1;
+        for source in started().filter(|it| !has_homes || is_lazy(it)) {
             root.witnesses[&source.link].asked.get_or_insert(cx.now);
             let poll = Frame::Poll { topic: self.topic, stream: source.stream };
             cx.out.send_later(cx.now, source.link, poll);

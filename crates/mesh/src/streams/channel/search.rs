@@ -355,7 +355,10 @@ impl Channel {
         let pauses = was_live && is_rebuff && self.search.rebuffed.replace(now).is_some_and(again);
         let outage = self.search.outage(now);
         outage.over_quota = outage.over_quota.or(Some(reason).filter(|it| it.is_over_quota()));
-        outage.tries = if pauses { 2 * QUICK_TRIES - 1 } else { outage.tries };
+        if pauses {
+            // A debtor's pause is shorter, as it hears of its hard limit only when it asks.
+            outage.tries = if reason.is_for_debt() { QUICK_TRIES } else { 2 * QUICK_TRIES - 1 };
+        }
         if !regrouping {
             outage.shun(link);
         }
@@ -376,8 +379,12 @@ impl Channel {
         if cx.host.rng().u8(..4) == 0 {
             outage.avoid.clear();
         }
-        let reason =
-            if cx.host.is_isolated() { Refusal::Isolated } else { over_quota.unwrap_or(reason) };
+        let is_unheard = matches!(reason, Refusal::Unreachable | Refusal::Relinking);
+        let reason = match cx.host.debt().filter(|debt| is_unheard || debt.is_over_quota()) {
+            Some(debt) => over_quota.unwrap_or(debt),
+            None if cx.host.is_isolated() => Refusal::Isolated,
+            None => over_quota.unwrap_or(reason),
+        };
         self.branch.end(cx, self.topic, reason, cx.now - began >= SINK_PATIENCE);
         agenda.news.extend(self.branch.is_followed().then_some(News::Failed(self.topic, reason)));
         let longest =

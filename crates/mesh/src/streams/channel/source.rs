@@ -121,7 +121,7 @@ impl Channel {
         let has_sinks = self.branch.links().next().is_some();
         self.check_start(cx, &start, !has_sinks)?;
         let newest = start.reports.iter().map(|report| report.to).max().unwrap_or_default();
-        start.passed.iter().for_each(|&print| _ = self.branch.recent.add(print, newest));
+        start.passed.iter().for_each(|&(print, by)| _ = self.branch.recent.add(print, newest, by));
         self.branch.advance(cx.host.now().wall, start.through);
         self.branch.depth = start.depth + 1;
         self.sources[0].started = true;
@@ -149,13 +149,19 @@ impl Channel {
             return Err(Refusal::Invalid);
         }
         let arrived = reports.last().map_or(Stamp(0), |report| report.to);
+        let keeper = reports.last().map(|report| report.keeper);
         let mut parcel = |Delivery { record, number }| {
-            let new = self.branch.recent.add(Print::of(record.key()), arrived).is_none();
+            let new = self.branch.recent.add(Print::of(record.key()), arrived, keeper).is_none();
             let number = number.filter(|_| new);
             let bill = number.map(|number| cx.billing.receive(cx.now, link, number, &record));
             Parcel { record, new: bill.is_some(), bill }
         };
         let parcels: Vec<_> = deliveries.into_iter().map(&mut parcel).collect();
+        for report in
+            reports.iter().filter(|report| Some(report.keeper) != keeper || parcels.is_empty())
+        {
+            report.arrivals.iter().for_each(|it| self.branch.recent.confirm(it.1, report.keeper));
+        }
         cx.out.on_message(cx.now, link);
         self.pass(cx, agenda, (reports, retired), parcels);
         self.cut_short(cx, agenda);

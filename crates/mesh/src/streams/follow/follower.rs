@@ -10,7 +10,6 @@ use super::watch::Watch;
 use super::{Manner, Queue};
 use crate::api::{Call, Notice, Page, Reply};
 use crate::client::Cut;
-use crate::streams::channel::enough_witnesses;
 use crate::streams::host::Cx;
 use crate::wire::cursor::Cursor;
 use crate::wire::frame::{Print, Start};
@@ -60,7 +59,7 @@ pub enum Stage {
 pub type Outcome = Result<(), Refusal>;
 
 impl Follower {
-    pub fn new(call: Call, topic: Topic, manner: Manner, watch: Watch) -> Box<Self> {
+    pub fn new(cx: &mut Cx, call: Call, topic: Topic, manner: Manner, watch: Watch) -> Box<Self> {
         let may_repeat = matches!(manner, Manner::Endless);
         let (stage, after) = match manner {
             Manner::Endless => (Stage::Waiting { gap: false }, None),
@@ -69,7 +68,7 @@ impl Follower {
                 (Stage::Backlog { ticket: None, pages: 0, lag: Duration::MAX }, Some(after))
             }
         };
-        let tally = after.map(|cursor| Tally::resume(cursor, may_repeat));
+        let tally = after.map(|cursor| Tally::resume(cursor, cx.host.rng().u32(..), may_repeat));
         let (is_answered, outage, told, told_of_expiry, began) = Default::default();
         Box::new(Self {
             call,
@@ -104,15 +103,17 @@ impl Follower {
     }
 
     pub fn on_start(&mut self, cx: &mut Cx, queue: &mut Queue, start: &Start) {
-        let (keep, may_repeat) = (self.marks_needed(cx), self.may_repeat);
-        let tally = self.tally.get_or_insert_with(|| Tally::begin(start.topic, start, may_repeat));
-        let was_absent = self.outage.take().is_some_and(|(_, since)| cx.now - since > LONG_ABSENCE);
+        let begin = || Tally::begin(start, cx.host.rng().u32(..), self.may_repeat);
+        let tally = self.tally.get_or_insert_with(begin);
+        tally.regroup(cx.host.group(start.topic));
+        let outage = self.outage.take();
+        let was_absent = outage.is_some_and(|(_, since)| cx.now - since > LONG_ABSENCE);
         let cursor = tally.cursor().clone();
         let gap = match self.stage {
             Stage::Waiting { gap: true } => Some((Cause::Absence, true)),
             _ if was_absent && self.is_answered => Some((Cause::Absence, false)),
             Stage::Sweeping(_) => Some((Cause::Move, false)),
-            _ => (tally.rejoin(cx.now, &start.reports, keep).err())
+            _ => (tally.rejoin(cx.now, &start.reports).err())
                 .map(|gap| (Cause::Move, gap == Gap::Certain)),
         };
         if matches!(self.stage, Stage::Waiting { .. }) {
@@ -125,19 +126,19 @@ impl Follower {
             Some((cause, urgent)) => self.sweep(queue, cause, urgent),
             None => self.tell(cx, None),
         }
-        if let Stage::Sweeping(sweep) = &mut self.stage
-            && sweep.cause == Cause::Move
-        {
-            sweep.listed.clone_from(&start.reports);
+        if let Stage::Sweeping(sweep) = &mut self.stage {
+            outage.into_iter().for_each(|(reason, _)| sweep.on_refusal(reason));
+            if sweep.cause == Cause::Move {
+                sweep.listed.clone_from(&start.reports);
+            }
         }
     }
 
     pub fn on_batch(&mut self, cx: &mut Cx, queue: &mut Queue, batch: &Opened) -> Outcome {
-        let keep = self.marks_needed(cx);
         let Some(tally) = &mut self.tally else { return Ok(()) };
         self.watch.on_batch(batch);
         if matches!(self.stage, Stage::Live) {
-            if tally.take(cx.now, batch, false, keep).is_ok() {
+            if tally.take(cx.now, batch, false).is_ok() {
                 if self.watch.lacks_witnesses(cx.now, &tally.cursor().marks) {
                     self.sweep(queue, Cause::Check, true);
                 }
@@ -190,7 +191,7 @@ impl Follower {
         let cause = sweep.cause;
         // History can repeat what is long forgotten, which is no reason to end a sound stream.
         let is_clear = |page: &Page| !page.messages.iter().any(|message| tally.is_unsure(message));
-        if !page.as_ref().is_ok_and(|(page, _)| is_clear(page))
+        if page.as_ref().map_or(sweep.failures > 0, |(page, _)| !is_clear(page))
             && let Some(cursor) = sweep.give_up()
         {
             tally.go_back(cursor);
@@ -202,7 +203,8 @@ impl Follower {
                 (page, is_last)
             }
             Err(reason) => {
-                (sweep.turn, sweep.failures) = (queue.fail(self.call), sweep.failures % 128 + 1);
+                sweep.on_failure(reason);
+                sweep.turn = queue.fail(self.call);
                 if sweep.failures > 2 || reason.is_over_quota() {
                     self.tell(cx, Some(reason));
                 }
@@ -256,10 +258,9 @@ impl Follower {
     }
 
     fn go_live(&mut self, cx: &mut Cx, queue: &mut Queue) -> Outcome {
-        let keep = self.marks_needed(cx);
         if let (Stage::Sweeping(sweep), Some(tally)) =
             (std::mem::replace(&mut self.stage, Stage::Live), &mut self.tally)
-            && sweep.finish(cx.now, tally, keep)
+            && sweep.finish(cx.now, tally)
         {
             self.sweep(queue, Cause::Skip, true);
         }
@@ -288,9 +289,5 @@ impl Follower {
             let notice = interruption.map_or(Notice::Live, Notice::Interrupted);
             cx.out.reply(self.call, Reply::Notice(notice));
         }
-    }
-
-    fn marks_needed(&self, cx: &Cx) -> usize {
-        enough_witnesses(cx.host.group(self.topic.id()).keepers.len())
     }
 }

@@ -92,12 +92,8 @@ impl Followers {
         self.all.len()
     }
 
-    pub fn has_given(&self, call: Call, key: Key) -> Option<bool> {
-        let follower = self.all.get(&call)?;
-        let has = follower.tally.as_ref()?.has(key)?;
-        // The keepers would go by the root's mark, and the root may be the one that skipped it.
-        let is_wary = matches!(&follower.stage, Stage::Sweeping(it) if it.cause.is_doubt());
-        (has || is_wary).then_some(has)
+    pub fn has_given(&self, call: Call, key: Key) -> bool {
+        self.all.get(&call).and_then(|it| it.tally.as_ref()).is_some_and(|tally| tally.has(key))
     }
 
     pub fn next_wish(&mut self) -> Option<Wish> {
@@ -108,7 +104,7 @@ impl Followers {
         self.remove(call);
         let wait = usual_interval(self.all.len() + 1).mul_f32(0.5 + cx.host.rng().f32() / 2.0);
         let (id, is_paced) = (topic.id(), matches!(manner, Manner::Paced(_)));
-        self.all.insert(call, Follower::new(call, topic, manner, Watch::new(cx.now + wait)));
+        self.all.insert(call, Follower::new(cx, call, topic, manner, Watch::new(cx.now + wait)));
         self.checks.set(cx.now + wait, call);
         if !is_paced {
             self.starting.push_back((cx.now + DEADLINE, call));
@@ -197,7 +193,8 @@ impl Followers {
         let has_room = self.reading.values().sum::<usize>() < room;
         let Some(call) = waiting.pop_front_if(|_| has_room) else { return false };
         if let Some(follower) = self.all.get_mut(&call)
-            && let (Stage::Sweeping(sweep), Some(tally)) = (&mut follower.stage, &follower.tally)
+            && let (Stage::Sweeping(sweep), Some(tally)) =
+                (&mut follower.stage, &mut follower.tally)
             && matches!(sweep.turn, Turn::Queued { .. })
         {
             sweep.turn = Turn::Parked;
@@ -205,7 +202,7 @@ impl Followers {
                 self.tickets += 1;
                 self.reading.insert(self.tickets, if sweep.is_large() { LARGE_SWEEP } else { 1 });
                 sweep.turn = Turn::Reading(self.tickets);
-                let way = sweep.way(tally.cursor(), keepers);
+                let way = sweep.way(tally, keepers);
                 read(cx, follower, self.tickets, way);
             }
         }

@@ -1,6 +1,6 @@
 //! A *sweep*: reading a follower's gap from history, while its live messages wait.
 
-use base::{COPIES, Instant, Key, Message, Now};
+use base::{Instant, Key, Message, Now, Refusal};
 
 use super::tally::{Opened, Tally};
 use crate::api::{MAX_PAGE, MAX_WIDE_PAGE};
@@ -11,6 +11,7 @@ use crate::wire::frame::{Print, Report};
 
 /// The weight of the live messages that one sweep holds back. Beyond it, it starts again.
 const MAX_HELD: usize = 16 << 20;
+const THROTTLED_PAGE: usize = 50;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Cause {
@@ -52,6 +53,8 @@ pub struct Sweep {
     /// Where a check began.
     before: Option<Cursor>,
     large: bool,
+    /// It has been refused for debt. A large page would leave it refused for seconds more.
+    is_throttled: bool,
     /// The page that is being read was asked for too early to show that the gap is closed.
     is_stale: bool,
     /// Its marks are late enough, as what follows them is held. So it has only to read on up to them.
@@ -64,7 +67,7 @@ pub struct Sweep {
 
 impl Sweep {
     pub fn new(cause: Cause, cursor: Option<&Cursor>) -> Box<Self> {
-        let (failures, large, is_stale, cut, held, weight, overlaps) = Default::default();
+        let (failures, large, is_throttled, cut, held, weight, overlaps) = Default::default();
         let (turn, before) = (Turn::Parked, cursor.filter(|_| cause == Cause::Check).cloned());
         Box::new(Self {
             cause,
@@ -73,7 +76,8 @@ impl Sweep {
             listed: Vec::new(),
             before,
             large,
-            is_stale,
+            is_throttled,
+            is_stale: true,
             cut,
             held,
             weight,
@@ -101,24 +105,43 @@ impl Sweep {
         }
     }
 
+    pub fn on_failure(&mut self, reason: Refusal) {
+        self.failures = self.failures % 128 + 1;
+        self.on_refusal(reason);
+    }
+
+    pub fn on_refusal(&mut self, reason: Refusal) {
+        if reason.is_for_debt() {
+            (self.is_throttled, self.large, self.cut) = (true, false, None);
+        }
+    }
+
     /// The cursor to go on from, if the sweep is not needed.
     pub fn give_up(&mut self) -> Option<Cursor> {
         self.before.take()
     }
 
     /// How to read the next page. Best are the `keepers` whose reports it must join up with.
-    pub fn way(&mut self, cursor: &Cursor, keepers: Marks) -> Way {
-        self.is_stale = false;
+    pub fn way(&mut self, tally: &mut Tally, keepers: Marks) -> Way {
+        if std::mem::take(&mut self.is_stale) {
+            tally.expect(&keepers);
+        }
+        let (cursor, is_checked) = (tally.cursor(), tally.are_enough(&keepers));
+        let has_failed = self.failures % 2 == 1 || cursor.lap.is_some() && self.failures > 0;
         match self.cut {
             Some(cut) if self.failures == 0 => Way::Wide(cut),
-            _ if self.failures % 2 == 1 || cursor.lap.is_some() && self.failures > 0 => Way::Any {
-                limit: if self.large { MAX_WIDE_PAGE } else { MAX_PAGE },
+            _ if has_failed || !is_checked || self.is_throttled => Way::Any {
+                limit: match self.large {
+                    true => MAX_WIDE_PAGE,
+                    false if self.is_throttled => THROTTLED_PAGE,
+                    false => MAX_PAGE,
+                },
                 max_bytes: usize::MAX,
             },
             _ => {
                 // One without a mark is read from 13 s back, which is much of a busy topic.
                 let marked = keepers.among(&cursor.marks);
-                let suffice = self.cause != Cause::Skip && marked.len() >= COPIES;
+                let suffice = self.cause != Cause::Skip && tally.are_enough(&marked);
                 Way::From { keepers: if suffice { marked } else { keepers }, large: self.large }
             }
         }
@@ -128,7 +151,8 @@ impl Sweep {
     pub fn on_page(&mut self, now: Now, tally: &mut Tally, more: bool, cut: Option<Cut>) -> bool {
         // A lap that was under way may have marks from before the sweep.
         let late_enough = !self.is_stale && (self.cut.is_some() || tally.cursor().lap.is_none());
-        (self.cut, self.large) = (cut.filter(|_| late_enough), more);
+        let large = more && !self.is_throttled;
+        (self.cut, self.large) = (cut.filter(|_| late_enough && large), large);
         self.failures = if more { self.failures % 2 } else { 0 };
         // What went out of turn must be remembered until then, however much follows.
         if self.cut.is_some() && std::mem::take(&mut self.overlaps) {
@@ -166,9 +190,9 @@ impl Sweep {
     }
 
     /// Gives what it held. Returns whether something that was listed is still missing.
-    pub fn finish(self, now: Instant, tally: &mut Tally, keep: usize) -> bool {
+    pub fn finish(self, now: Instant, tally: &mut Tally) -> bool {
         let is_short = tally.lacks_any(&self.listed);
-        self.held.iter().for_each(|batch| _ = tally.take(now, batch, true, keep));
+        self.held.iter().for_each(|batch| _ = tally.take(now, batch, true));
         tally.given_mut().join();
         is_short
     }

@@ -1,16 +1,19 @@
 //! What one subscriber has had, checked against the keepers' reports.
 //!
 //! A keeper's mark moves only along that keeper's own reports, and only past messages that the
-//! user has had. So whatever a relay does, a cursor never skips a message.
+//! user has had. So whatever a relay does, a cursor never skips a message. And what the marks cover
+//! moves only as far as enough keepers have reported to show up any one that lies.
 
 use std::time::Duration;
 
-use base::{Instant, Key, Map, Message, Refusal, Stamp, TopicId};
+use base::{GROUP, Instant, Key, Map, Message, Refusal, Stamp};
+use membership::Group;
 
 use crate::api::Event;
+use crate::client::read_quorum;
 use crate::streams::given::{Given, Novelty};
 use crate::streams::recent::Recent;
-use crate::wire::cursor::{Cursor, Marks, Name};
+use crate::wire::cursor::{Cursor, Marks, Name, Panel};
 use crate::wire::frame::{Print, Report, Start};
 
 /// A busy topic's witnesses have reported within this time.
@@ -37,8 +40,9 @@ pub struct Tally {
     /// Everything behind it has been given.
     cursor: Cursor,
     had: Recent,
-    /// A keeper without a mark, and how far back and on its reports have joined up.
-    joining: Option<(Name, Stamp, Stamp)>,
+    panel: Panel,
+    /// Keepers without a mark, and how far back and on the reports of each have joined up.
+    joining: Vec<(Name, Stamp, Stamp)>,
     given: Given,
     /// A message that may have been given and forgotten is given. Otherwise it ends the stream.
     may_repeat: bool,
@@ -47,19 +51,36 @@ pub struct Tally {
 }
 
 impl Tally {
-    pub fn resume(cursor: Cursor, may_repeat: bool) -> Self {
-        let (had, given, events) = Default::default();
-        Self { cursor, had, joining: None, given, may_repeat, events, is_too_late: false }
+    pub fn resume(cursor: Cursor, salt: u32, may_repeat: bool) -> Self {
+        let (panel, joining, given, events, is_too_late) = Default::default();
+        let had = Recent::salted(salt);
+        Self { cursor, had, panel, joining, given, may_repeat, events, is_too_late }
     }
 
     /// For one who wants only what comes after `start`.
-    pub fn begin(topic: TopicId, start: &Start, may_repeat: bool) -> Self {
+    pub fn begin(start: &Start, salt: u32, may_repeat: bool) -> Self {
         let marks: Marks = start.reports.iter().map(|report| (report.keeper, report.to)).collect();
-        let (newest, cursor) = (marks.newest(), Cursor::new(topic, start.through, marks));
-        let mut tally = Self::resume(Cursor { at_end: true, ..cursor }, may_repeat);
+        let (newest, cursor) = (marks.newest(), Cursor::new(start.topic, start.through, marks));
+        let mut tally = Self::resume(Cursor { at_end: true, ..cursor }, salt, may_repeat);
         // A relay can name only messages that were published already.
-        start.passed.iter().for_each(|&print| _ = tally.had.add(print, newest));
+        start.passed.iter().for_each(|&(print, by)| _ = tally.had.add(print, newest, by));
+        tally.cursor.lone = tally.had.lone();
         tally
+    }
+
+    /// Reports come from this group from now on.
+    pub fn regroup(&mut self, group: &Group) {
+        self.panel = Panel::of(&group.keepers);
+    }
+
+    /// Whether a read of these `keepers` shows what any one of them leaves out.
+    pub fn are_enough(&self, keepers: &Marks) -> bool {
+        keepers.checked(&self.panel).is_some()
+    }
+
+    /// How many keepers' marks it needs.
+    fn keep(&self) -> usize {
+        read_quorum(self.panel.size.into())
     }
 
     pub fn cursor(&self) -> &Cursor {
@@ -85,10 +106,9 @@ impl Tally {
         self.given.judge(message) == Novelty::New || self.had.has(Print::of(message.key))
     }
 
-    /// Whether the user has had a message, or came after it. `None` if that may be forgotten.
-    pub fn has(&self, key: Key) -> Option<bool> {
-        let has = self.given.has(key) || self.had.has(Print::of(key));
-        (has || self.given.is_above_floors(key)).then_some(has)
+    /// Whether it remembers that the user has had a message, or came after it.
+    pub fn has(&self, key: Key) -> bool {
+        self.given.has(key) || self.had.has(Print::of(key))
     }
 
     /// Whether `reports` list a message that lies ahead of the cursor, and has not been had.
@@ -109,8 +129,8 @@ impl Tally {
     }
 
     /// Checks the reports that a stream starts with.
-    pub fn rejoin(&mut self, now: Instant, reports: &[Report], keep: usize) -> Result<(), Gap> {
-        let nothing = Map::default();
+    pub fn rejoin(&mut self, now: Instant, reports: &[Report]) -> Result<(), Gap> {
+        let (nothing, keep) = (Map::default(), self.keep());
         // A keeper without a mark may join up once the others have moved on.
         reports.iter().for_each(|report| _ = self.follow(now, report, &nothing, false));
         let rest: Vec<_> = reports.iter().map(|it| self.follow(now, it, &nothing, false)).collect();
@@ -128,38 +148,83 @@ impl Tally {
     }
 
     /// Gives a batch's messages up to the first gap. `regardless` gives them all, since history has
-    /// just been read. `keep` is how many keepers' marks a stream needs.
-    pub fn take(
-        &mut self,
-        now: Instant,
-        batch: &Opened,
-        regardless: bool,
-        keep: usize,
-    ) -> Result<(), Gap> {
+    /// just been read.
+    pub fn take(&mut self, now: Instant, batch: &Opened, regardless: bool) -> Result<(), Gap> {
         for report in &batch.reports {
-            let is_news = report.arrivals.iter().any(|it| batch.messages.contains_key(&it.1));
-            let is_new_witness = !is_news && self.cursor.marks.get(report.keeper).is_none();
-            match self.follow(now, report, &batch.messages, regardless && !is_new_witness) {
-                Err(Gap::Possible) if is_new_witness => self.join(report),
-                Err(gap) if !regardless => return Err(gap),
-                _ => {}
-            }
+            let outcome = match self.cursor.marks.get(report.keeper) {
+                None if report.from > self.cursor.marks.since(report.keeper) => {
+                    self.join(now, report, &batch.messages, regardless)
+                }
+                _ => self.follow(now, report, &batch.messages, regardless),
+            };
+            outcome?;
         }
-        self.cursor.marks.trim(keep);
+        self.cursor.marks.trim(self.keep());
+        if !regardless && !self.joining.is_empty() {
+            self.joining.retain(|it| self.cursor.marks.get(it.0).is_none());
+            self.joining.shrink_to_fit();
+        }
         self.had.forget(self.cursor.marks.covered());
         Ok(())
     }
 
-    /// A new witness gets a mark once the others have covered what came before its first report.
-    /// If they do not, [`Watch`](super::watch::Watch) notices.
-    fn join(&mut self, report: &Report) {
-        let goes_on = |it: &(Name, Stamp, Stamp)| it.0 == report.keeper && report.from <= it.2;
-        let from = self.joining.filter(goes_on).map_or(report.from, |(_, from, _)| from);
-        let since = self.cursor.marks.since(report.keeper);
-        self.joining = (from > since).then_some((report.keeper, from, report.to));
-        if from <= since {
-            self.cursor.marks.advance(report.keeper, since, report.to);
+    /// History is about to be read, and `keepers` have reported this far. If one of them cannot be
+    /// read, its next reports still follow on.
+    pub fn expect(&mut self, keepers: &Marks) {
+        let is_joining = |name| self.joining.iter().any(|it| it.0 == name);
+        let new: Vec<_> = keepers.iter().filter(|it| !is_joining(it.0)).collect();
+        self.joining.retain(|it| keepers.get(it.0).is_some());
+        self.joining.extend(new.into_iter().map(|(name, to)| (name, to, to)));
+    }
+
+    /// A keeper gets a mark once the others have covered what came before its first report. If they
+    /// do not, [`Watch`](super::watch::Watch) notices.
+    fn join(
+        &mut self,
+        now: Instant,
+        report: &Report,
+        messages: &Map<Print, Option<Message>>,
+        regardless: bool,
+    ) -> Result<(), Gap> {
+        let chain = self.joining.extract_if(.., |it| it.0 == report.keeper).last();
+        let is_news = report.arrivals.iter().any(|it| messages.contains_key(&it.1));
+        let (from, seen) = match chain.filter(|it| report.from <= it.2) {
+            Some((_, from, to)) => (from, to),
+            None if is_news && !regardless => return Err(Gap::Possible),
+            None => (report.from, report.from),
+        };
+        let is_whole = !self.lacks(report, seen, messages);
+        if !is_whole && !regardless {
+            return Err(Gap::Certain);
         }
+        for &(arrived, print) in &report.arrivals {
+            self.had.confirm(print, report.keeper);
+            if let Some(message) = messages.get(&print) {
+                self.had.add(print, arrived, None);
+                message.iter().for_each(|message| self.give_live(now, message));
+            }
+        }
+        let since = self.cursor.marks.since(report.keeper);
+        match from <= since {
+            // The next report shows the gap again.
+            _ if !is_whole => {}
+            true => self.advance(report.keeper, since, report.to),
+            false => {
+                self.joining.truncate(GROUP - 1);
+                self.joining.insert(0, (report.keeper, from, seen.max(report.to)));
+            }
+        }
+        Ok(())
+    }
+
+    fn lacks(&self, report: &Report, after: Stamp, messages: &Map<Print, Option<Message>>) -> bool {
+        report.after(after).any(|(_, print)| !self.had.has(print) && !messages.contains_key(&print))
+    }
+
+    fn advance(&mut self, keeper: Name, since: Stamp, to: Stamp) {
+        let before = self.cursor.marks.covered();
+        self.cursor.marks.advance(keeper, since, to);
+        self.cursor.marks.confirm(before, &self.panel);
     }
 
     fn follow(
@@ -170,8 +235,7 @@ impl Tally {
         regardless: bool,
     ) -> Result<(), Gap> {
         let since = self.cursor.marks.since(report.keeper);
-        let lacks = |print| !self.had.has(print) && !messages.contains_key(&print);
-        let gap = match report.after(since).any(|(_, print)| lacks(print)) {
+        let gap = match self.lacks(report, since, messages) {
             true => Some(Gap::Certain),
             false => (report.from > since).then_some(Gap::Possible),
         };
@@ -179,28 +243,33 @@ impl Tally {
             return Err(gap);
         }
         for (arrived, print) in report.after(since) {
+            let message = messages.get(&print);
             if gap.is_none() {
-                self.cursor.marks.advance(report.keeper, since, arrived);
+                self.advance(report.keeper, since, arrived);
+                self.had.add(print, arrived, Some(report.keeper));
+            } else if message.is_some() {
+                self.had.add(print, arrived, None);
             }
-            if let Some(message) = messages.get(&print) {
-                self.had.add(print, arrived);
+            if let Some(message) = message {
                 message.iter().for_each(|message| self.give_live(now, message));
             }
         }
         if gap.is_none() && report.to > since {
-            self.cursor.marks.advance(report.keeper, since, report.to);
+            self.advance(report.keeper, since, report.to);
+            self.cursor.lone = self.had.lone();
         }
         Ok(())
     }
 
     fn give_live(&mut self, now: Instant, message: &Message) {
         self.cursor.through = self.cursor.through.max(message.key);
+        self.cursor.lone = self.had.lone();
         self.give(now, message);
     }
 
     /// Gives a message without moving the cursor.
     pub fn give_out_of_turn(&mut self, now: Instant, message: &Message, arrived: Stamp) {
-        self.had.add(Print::of(message.key), arrived);
+        self.had.add(Print::of(message.key), arrived, None);
         self.give(now, message);
     }
 
@@ -221,12 +290,13 @@ impl Tally {
         let read: Stamp = newer.front().1.newest();
         for (message, cursor) in page {
             if message.key > lately {
-                self.had.add(Print::of(message.key), read);
+                self.had.add(Print::of(message.key), read, None);
             }
             if self.admit(now, &message) {
                 self.events.push(Event { message, cursor });
             }
         }
+        self.had.confirm_all();
         self.cursor = newer;
     }
 

@@ -80,7 +80,9 @@ impl Watch {
         };
         self.interval = match verdict {
             Verdict::Withheld => Some(QUICKEST_CHECK),
-            _ => self.interval.map(|interval| 2 * interval).filter(|&interval| interval < usual),
+            _ => {
+                self.interval.map(|interval| interval * 9 / 8).filter(|&interval| interval < usual)
+            }
         };
         self.due = now + self.interval.unwrap_or(usual);
         verdict

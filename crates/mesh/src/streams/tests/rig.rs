@@ -217,6 +217,10 @@ impl Host for Node {
         false
     }
 
+    fn debt(&self) -> Option<Refusal> {
+        None
+    }
+
     fn distance(&self, _: TopicId) -> u8 {
         (self.place == READER).into()
     }

@@ -79,16 +79,17 @@ fn late_messages_are_read_about_as_fast_as_others() {
     }
 }
 
-/// The home that is left can tell what was read. Under loss it may lack what was hedged to a spare,
-/// and those messages may come again.
+/// Two homes that are left can tell what was read. Under loss they may lack what was hedged to a
+/// spare, and those messages may come again. One home's word is not enough.
 #[test]
-fn keepers_that_fail_in_the_middle_of_a_backlog_repeat_only_what_the_others_lack() {
+fn keepers_that_fail_in_the_middle_of_a_backlog_repeat_only_what_two_others_cannot_vouch_for() {
     let mut repeats = 0;
     for (seed, loss) in (0..20).flat_map(|seed| [(seed, 0.0), (seed, 0.02)]) {
         let (mut settings, emptied) = (lossy(seed, 6, 3), seed % 2 == 1);
         settings.wires.loss = loss;
         let mut reader = Reader::behind(settings, 240_000, 4000);
-        for home in reader.homes.clone().into_iter().take(2) {
+        let failures = if seed < 14 { 1 } else { 2 };
+        for home in reader.homes.clone().into_iter().take(failures) {
             (0..2).for_each(|_| _ = reader.step(MAX_PAGE));
             reader.world.kill(home);
             if emptied {
@@ -100,12 +101,16 @@ fn keepers_that_fail_in_the_middle_of_a_backlog_repeat_only_what_the_others_lack
             reader.world.settle(30 * SECOND).unwrap();
         }
         reader.catch_up(MAX_PAGE);
-        // Each of the two failures can cost two and a half pages.
-        let most = if loss == 0.0 { 0 } else { 5 * MAX_PAGE };
+        // One failure can cost two and a half pages, and two the whole backlog once more.
+        let most = match failures {
+            1 if loss == 0.0 => 0,
+            1 => 5 * MAX_PAGE / 2,
+            _ => 4000 + 5 * MAX_PAGE / 2,
+        };
         assert!(reader.repeats <= most, "seed {seed}: {} repeats", reader.repeats);
-        repeats += reader.repeats;
+        repeats += if failures == 1 { reader.repeats } else { 0 };
     }
-    assert!(repeats <= 20 * 700, "{repeats} repeats");
+    assert!(repeats <= 14 * 350, "{repeats} repeats");
 }
 
 /// A keeper that was slow once is passed over for a time, yet it alone knows what the reader has had.
