@@ -301,6 +301,38 @@ async fn paging_by_timestamp_misses_no_message_of_a_shared_millisecond() {
 }
 
 #[tokio::test]
+async fn catching_up_gives_what_was_stamped_before_the_last_message_seen_but_stored_after_it() {
+    let (cluster, _dir) = network(&[]).await;
+    let node = &cluster.nodes()[3];
+    let (mut sender, mut receiver, hello) =
+        client::connection::open(&node.endpoint()).await.unwrap();
+    for (tag, (text, seconds_ago)) in
+        (1..).zip([("a", 9), ("b", 3), ("L", 60), ("c", 2), ("M", 5), ("d", 1)])
+    {
+        let stamp = Some(Stamp { sent_at: hello.now - seconds_ago * 1_000_000, salt: 0 });
+        sender.push(tag, &Request::Publish { topic: "log", stamp, payload: text.as_bytes() });
+        sender.flush().await.unwrap();
+        receiver.next().await.unwrap();
+    }
+    let mut irc = Irc::joined(&cluster.nodes()[0], &cluster.nodes()[0].token, MODERN, "#a").await;
+    let all = irc.ask("CHATHISTORY LATEST #log * 9").await;
+    let tag = |text: &str, name: &str| {
+        let mut posts = all.iter().filter(|line| line.body.starts_with("PRIVMSG"));
+        posts.find(|line| line.text() == text).unwrap().tag(name).unwrap().to_owned()
+    };
+    for (query, expected) in [
+        (format!("AFTER #log msgid={} 1", tag("b", "msgid")), "LMc"),
+        (format!("AFTER #log timestamp={} 9", tag("b", "time")), "LMcd"),
+        (format!("AFTER #log msgid={} 9", tag("c", "msgid")), "Md"),
+        (format!("AFTER #log msgid={} 9", tag("d", "msgid")), ""),
+        (format!("LATEST #log msgid={} 1", tag("b", "msgid")), "LMd"),
+        (format!("LATEST #log timestamp={} 9", tag("d", "time")), ""),
+    ] {
+        assert_eq!(irc.history(&query).await, expected, "{query}");
+    }
+}
+
+#[tokio::test]
 async fn a_burst_is_echoed_and_stored_in_order() {
     let (cluster, _dir) = network(&["impairment.jitter=5ms"]).await;
     let node = &cluster.nodes()[3];

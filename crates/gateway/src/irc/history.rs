@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use ::client::wire::{Request, Start, Tag};
 use ::client::{Code, Refusal};
-use base::{Key, NodeId};
+use base::{Key, NodeId, TopicId};
 use mesh::{Cursor, Page};
 
 use super::Post;
@@ -19,6 +19,9 @@ use crate::service::{Lease, Session};
 pub const MAX_MESSAGES: usize = 200;
 /// Clients take a short answer for the end of history, so a short page is followed by more.
 const MAX_PAGES: u32 = 16;
+/// The most late messages in one answer.
+const MAX_LATE: usize = 500;
+const TOO_LATE: &str = "More messages came late than fit in one answer; ask from an earlier time";
 /// A message is held as found, as written, and while it is tagged.
 const COPIES: usize = 3;
 const VERB: &str = "CHATHISTORY";
@@ -48,14 +51,19 @@ struct Window {
     /// The client may go on from a time, which names a whole millisecond. So the answer must not
     /// end inside one, even if that takes it past the limit.
     by_time: bool,
+    /// The client has seen the message at `after`, and also wants the *late* ones: those that were
+    /// stamped before it, and stored after it.
+    with_late: bool,
 }
 
 struct Scan {
     tag: Tag,
     channel: Channel,
+    topic: TopicId,
     window: Window,
     found: BTreeMap<Key, Post>,
-    /// For `found`, and the lines that it becomes.
+    late: BTreeMap<Key, Post>,
+    /// For those, and the lines that they become.
     memory: Vec<Lease>,
     pages: u32,
     result: Option<Result<(), Refusal>>,
@@ -87,7 +95,8 @@ impl Point {
     fn towards(self, end: Self, limit: usize) -> Window {
         let forwards = self.first <= end.first;
         let (older, newer) = if forwards { (self, end) } else { (end, self) };
-        Window { after: older.last, before: Excluded(newer.first), forwards, limit, by_time: false }
+        let (after, before) = (older.last, Excluded(newer.first));
+        Window { after, before, forwards, limit, by_time: false, with_late: false }
     }
 }
 
@@ -99,7 +108,11 @@ impl Window {
         let by_time = !points.first()?.starts_with("msgid=");
         let (start, end) = match (subcommand, points) {
             ("LATEST", ["*"]) => (Point::END, Point::START),
-            ("LATEST", [since]) => (Point::END, Point::parse(since)?),
+            ("LATEST", [since]) => {
+                let since = Point::parse(since)?;
+                let late = Self { with_late: true, ..since.towards(Point::END, 0) };
+                return Some(vec![late, Self { by_time, ..Point::END.towards(since, limit) }]);
+            }
             ("BEFORE", [point]) => (Point::parse(point)?, Point::START),
             ("AFTER", [point]) => (Point::parse(point)?, Point::END),
             ("BETWEEN" | "TARGETS", [start, end]) => (Point::parse(start)?, Point::parse(end)?),
@@ -111,7 +124,7 @@ impl Window {
             }
             _ => return None,
         };
-        Some(vec![Self { by_time, ..start.towards(end, limit) }])
+        Some(vec![Self { by_time, with_late: subcommand == "AFTER", ..start.towards(end, limit) }])
     }
 
     fn contains(&self, key: &Key) -> bool {
@@ -147,7 +160,8 @@ impl Client {
         };
         let start =
             |(channel, window)| Scan::start(self.new_tag(), channel, window, &mut self.session);
-        let scans = plan.into_iter().filter(|(_, window)| window.limit > 0).map(start).collect();
+        let plan = plan.into_iter().filter(|(_, window)| window.limit > 0 || window.with_late);
+        let scans = plan.map(start).collect();
         self.queries.push_back(Query { label, subcommand, subject, scans });
         self.answer_queries(out);
     }
@@ -158,7 +172,8 @@ impl Client {
         let before = scan.size();
         let next = page.map(|page| scan.take(page, &out.node)).and_then(|next| {
             let memory = self.session.lease(COPIES * (scan.size() - before));
-            scan.memory.extend(memory.inspect_err(|_| scan.found.clear())?);
+            scan.memory
+                .extend(memory.inspect_err(|_| (scan.found, scan.late) = Default::default())?);
             Ok(next)
         });
         match next {
@@ -183,13 +198,16 @@ impl Scan {
         let mut scan = Self {
             tag,
             channel,
+            topic: topic.id(),
             window,
             found: BTreeMap::new(),
+            late: BTreeMap::new(),
             memory: Vec::new(),
             pages: 0,
             result: None,
         };
-        scan.read(&Cursor::at(topic.id(), window.start()), session);
+        let place = if window.with_late { Cursor::since } else { Cursor::at };
+        scan.read(&place(topic.id(), window.start()), session);
         scan
     }
 
@@ -201,6 +219,9 @@ impl Scan {
         }
         let cursor = cursor.encode();
         let room = match self.window.limit.saturating_sub(self.found.len()) {
+            // Late messages take up room too.
+            _ if !self.late.is_empty() => MAX_MESSAGES,
+            0 if self.found.is_empty() => 1,
             0 => MAX_MESSAGES,
             // One more shows where a millisecond ends.
             room => room + usize::from(self.window.by_time),
@@ -220,6 +241,14 @@ impl Scan {
         if !window.forwards {
             page.messages.reverse();
         }
+        let is_late = |key: Key| window.with_late && key <= window.after;
+        for message in page.messages.iter().filter(|message| is_late(message.key)) {
+            self.late.insert(message.key, Post::new(self.channel.topic(), message, here));
+        }
+        if self.late.len() > MAX_LATE && page.messages.last().is_some_and(|it| is_late(it.key)) {
+            self.window.with_late = false;
+            return Some(Cursor::at(self.topic, window.after));
+        }
         for message in page.messages.iter().filter(|message| window.contains(&message.key)) {
             let millisecond = |key: &Key| key.sent_at.0 / 1000;
             let is_tied = self.edge().map(millisecond) == Some(millisecond(&message.key));
@@ -233,12 +262,12 @@ impl Scan {
             false => last.key <= window.after,
         });
         let next = if window.forwards { Some(page.newer) } else { page.older };
-        let has_room = window.by_time || self.found.len() < window.limit;
+        let has_room = window.by_time || self.found.len() < window.limit.max(1);
         next.filter(|_| page.more && !past_the_end && has_room)
     }
 
     fn size(&self) -> usize {
-        self.found.values().map(Post::size).sum()
+        self.found.values().chain(self.late.values()).map(Post::size).sum()
     }
 
     /// The last message found, in the direction of the scan.
@@ -250,6 +279,7 @@ impl Scan {
     /// The standard allows messages past the limit as the context of the one before them.
     fn write(&self, out: &mut Output) {
         let Window { limit, forwards, .. } = self.window;
+        self.late.values().for_each(|post| out.context(post));
         let first_extra = if forwards { limit } else { 1 };
         let extra = first_extra..first_extra + self.found.len().saturating_sub(limit);
         for (index, post) in self.found.values().enumerate() {
@@ -272,12 +302,13 @@ impl Query {
             Subject::Targets(_) => out.open(label, &["draft/chathistory-targets"]),
         };
         out.within(batch, |out| match subject {
-            Subject::Messages(_) => {
-                scans.iter().for_each(|scan| scan.write(out));
-            }
+            Subject::Messages(_) => scans.iter().for_each(|scan| scan.write(out)),
             Subject::Targets(window) => list_targets(&scans, window, out),
         });
         out.close(batch);
+        for Scan { channel, .. } in scans.iter().filter(|scan| scan.late.len() > MAX_LATE) {
+            out.send("WARN", &[VERB, "LATE_MESSAGES", channel.name(), TOO_LATE]);
+        }
         out.held.extend(scans.into_iter().flat_map(|scan| scan.memory));
     }
 }
