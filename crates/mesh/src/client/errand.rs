@@ -110,7 +110,7 @@ impl Errand {
         cx: &mut Context,
         bars: &Bars,
         number: u64,
-        nonce: u32,
+        nonce: u64,
         strained: bool,
     ) -> Next {
         let (now, Task { work, whom, .. }) = (cx.net.now, &self.task);
@@ -220,8 +220,7 @@ impl Errand {
             // One sender will do where the keepers probably agree: a home, before any has answered.
             let homes = slots[..need].iter().filter(|&&slot| usize::from(slot) < COPIES && fresh);
             let nearest = |id: &NodeId| {
-                let turn =
-                    id.prefix().wrapping_mul(u64::from(u32::from_le_bytes(attempt.nonce)) | 1);
+                let turn = id.prefix().wrapping_mul(u64::from_le_bytes(attempt.nonce) | 1);
                 (*id != cx.id, cx.net.links.ready_to(id).is_none(), turn)
             };
             let sender = homes.map(|&slot| self.quorum.id(slot)).min_by_key(nearest);

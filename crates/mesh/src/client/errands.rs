@@ -26,7 +26,7 @@ const MAX_OUTAGES: usize = 1024;
 pub struct Errands<P> {
     table: Map<u64, Box<Entry<P>>>,
     numbers: u64,
-    nonce: u32,
+    nonce: u64,
     timers: Timers<u64>,
     /// One for each [`Kind`] of work.
     gates: [Gate; 4],
@@ -56,7 +56,8 @@ enum Stage {
 }
 
 impl<P> Errands<P> {
-    pub fn new(nonce: u32) -> Self {
+    pub fn new(life: u32) -> Self {
+        let nonce = u64::from(life) << 32;
         let (table, numbers, timers, outages, bars, ended) = Default::default();
         let gates = std::array::from_fn(|_| Gate::new());
         Self { table, numbers, nonce, timers, gates, outages, bars, ended }

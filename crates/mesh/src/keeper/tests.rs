@@ -139,7 +139,7 @@ impl Rig {
     /// Asks with a lock that is made with `key`.
     fn ask(&mut self, work: Work, key: SharedKey) {
         let (attempt, keeper) =
-            (Attempt { view: self.view, nonce: [0; 4] }, (&self.keeper().id).into());
+            (Attempt { view: self.view, nonce: [0; 8] }, (&self.keeper().id).into());
         let leg =
             Leg { slot: 0, keeper, lock: key.proof(Subject::of(&work), keeper, attempt).lock() };
         let (service, now) = (Service { owner: Owner::OWN, attempt, work, leg }, self.now);

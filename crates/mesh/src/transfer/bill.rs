@@ -8,6 +8,7 @@ use ledger::{AccountId, Lane, Payer};
 
 use super::credit::grant;
 use super::job::Asker;
+use super::origins::Serial;
 use super::tab::Tab;
 use super::tariff::Tariff;
 use super::{Action, Leg, Legs, Net, Order, Proven, Transfer, Ways, slots_of};
@@ -29,6 +30,8 @@ pub struct Bill {
     pub lane: Lane,
     tariff: Tariff,
     tab: Tab,
+    /// Of a request that another member has made of this store, if a relay has brought it.
+    serial: Option<Serial>,
     /// What is left of its reservation.
     pub reserved: u64,
     /// The proofs that it has asked for, and has been sent.
@@ -77,7 +80,10 @@ impl Transfer {
         let (lane, tariff) = (path.lane(), Tariff::new(&work, path.paid()));
         let others = legs.iter().filter(|leg| leg.keeper != me).count();
         let payer = origin.map_or(Payer::Through(neighbour), Payer::Operator);
-        let tab = Tab::new(payer, first_hand, &work, others < legs.len(), others.min(need.into()));
+        let kept = others < legs.len();
+        let tab = Tab::new(payer, first_hand, &work, kept, others.min(need.into()));
+        let serial = origin.filter(|_| kept && !first_hand);
+        let serial = serial.map(|_| Serial::new(&work.origin(), attempt));
         let (proofs, refusals) = Default::default();
         let mut bill = Bill {
             link: from,
@@ -86,6 +92,7 @@ impl Transfer {
             lane,
             tariff,
             tab,
+            serial,
             reserved: 0,
             need,
             paid: 0,
@@ -130,6 +137,12 @@ impl Transfer {
         if nameless || self.jobs.len() >= MAX_JOBS {
             return Err(busy);
         }
+        let mut own = legs.iter().filter(|leg| leg.keeper == ShortId::from(&self.id));
+        if let Some(serial) = bill.serial
+            && !own.all(|leg| self.origins.replays.admit(net.now, serial, leg.lock))
+        {
+            return Err(Refusal::Invalid);
+        }
         let ceiling = bill.tariff.ceiling(legs.iter().map(|leg| leg.keeper), *need);
         let peer = self.peers.entry(bill.link).or_default();
         if peer.returns_probe && work.origin() == self.id && for_us {
@@ -159,6 +172,9 @@ impl Transfer {
             let price = bill.tariff.price(leg.keeper, bill.paid == 0, body);
             net.ledger.earn(net.now, account, price);
             bill.tab.on_proof(net.now, net.ledger, hops == 0, body);
+            if let Some(serial) = bill.serial.filter(|_| hops == 0) {
+                self.origins.replays.on_opened(serial, leg.lock);
+            }
             bill.paid += 1;
             bill.reserved -= price.total();
             peer.reserved -= price.total();

@@ -4,6 +4,8 @@
 //! origin's credential to the first requests that it passes on for it, and again every few minutes.
 //! What one link says counts for that link alone, since any operator can vouch for any node.
 
+mod replays;
+
 use std::hash::Hash;
 use std::sync::Arc;
 use std::time::Duration;
@@ -11,6 +13,7 @@ use std::time::Duration;
 use base::{Instant, Lineage, Map, NodeId};
 use membership::{Charter, Credential, Directory};
 
+pub use self::replays::{Replays, Serial};
 use crate::machine::LinkId;
 use crate::wire::frame::Request;
 
@@ -57,15 +60,25 @@ pub struct Origins {
     heard: Fading<(LinkId, u64), Lineage>,
     /// When we first told it, as a keeper or as a relay. Only a relay keeps the credential.
     told: Map<(LinkId, u64, bool), Instant>,
+    pub replays: Replays,
     periods: u64,
     next_period: Instant,
 }
 
 impl Origins {
     pub fn new(charter: Arc<Charter>) -> Self {
-        let (neighbours, told) = Default::default();
+        let (neighbours, told, replays, periods) = Default::default();
         let (distant, heard) = (Fading::new(), Fading::new());
-        Self { charter, neighbours, distant, heard, told, periods: 0, next_period: Instant(0) }
+        Self {
+            charter,
+            neighbours,
+            distant,
+            heard,
+            told,
+            replays,
+            periods,
+            next_period: Instant(0),
+        }
     }
 
     pub fn handle_member_up(&mut self, peer: NodeId, credential: Credential) {
@@ -77,6 +90,7 @@ impl Origins {
     }
 
     pub fn tick(&mut self, now: Instant) {
+        self.replays.tick(now);
         if now >= self.next_period {
             (self.periods, self.next_period) = (self.periods + 1, now + PERIOD);
             self.told = Map::default();

@@ -93,7 +93,7 @@ impl Relay {
         let target = |it| Target { keeper: Some((&node(it)).into()), lock: proof(it).lock() };
         let request = Request {
             id: 0,
-            attempt: Attempt { view: View(0), nonce: [0; 4] },
+            attempt: Attempt { view: View(0), nonce: [0; 8] },
             path: Path::new(1, 2),
             need: 3,
             credential: None,
@@ -220,7 +220,7 @@ fn spares_that_a_relay_did_not_need_are_not_taken_for_refused() {
     let leg =
         |(slot, id): (u8, NodeId)| Leg { slot, keeper: (&id).into(), lock: proof(slot).lock() };
     let order = Order {
-        attempt: Attempt { view: View(0), nonce: [0; 4] },
+        attempt: Attempt { view: View(0), nonce: [0; 8] },
         work: Work::Store(Record::decoy(TopicId([0; 16]), node(8), Stamp(1), 0, &[0; 150]).into()),
         legs: (0..).zip(keepers).map(leg).collect(),
         need: 3,

@@ -242,7 +242,8 @@ pub struct Request {
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Attempt {
     pub view: View,
-    pub nonce: [u8; 4],
+    /// Little-endian. The high half names the origin's life, and the low half counts up within it.
+    pub nonce: [u8; 8],
 }
 
 /// Two counts of relays, the receiver included, and the request's lane, in one byte.

@@ -57,7 +57,7 @@ impl SharedKey {
     /// The input has one length and the hash is cut short, so a key in front makes a MAC. With half
     /// the key, it all fits one block.
     pub fn proof(&self, subject: Subject, keeper: ShortId, attempt: Attempt) -> Proof {
-        let mut bytes = [0; 49];
+        let mut bytes = [0; 53];
         bytes[..16].copy_from_slice(&self.0[..16]);
         bytes[16..33].copy_from_slice(&subject.0);
         bytes[33..41].copy_from_slice(&keeper.0);
@@ -178,7 +178,7 @@ mod tests {
     #[test]
     fn a_proof_is_bound_to_work_keeper_view_and_nonce() {
         let proof = |work, keeper, view, nonce| {
-            let attempt = Attempt { view: View(view), nonce: [nonce; 4] };
+            let attempt = Attempt { view: View(view), nonce: [nonce; 8] };
             KEY.proof(Subject([work; 17]), ShortId([keeper; 8]), attempt)
         };
         for other in [proof(1, 0, 0, 0), proof(0, 1, 0, 0), proof(0, 0, 1, 0), proof(0, 0, 0, 1)] {

@@ -1,14 +1,15 @@
-//! A store that has worked honestly, and then tries to be paid again for what it sent.
+//! Nodes that send again what they once sent honestly: to be paid twice, or to have another charged.
 
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, Mutex};
 
-use base::{Map, Now, TopicId};
+use base::{Instant, Map, NodeId, Now, TopicId};
 use lab::adversary::{Filter, Pass, claim, filter};
 use ledger::Note;
-use mesh::frame::{Batch, Item};
+use mesh::frame::{Batch, Item, Request};
 use mesh::proof::Proof;
-use mesh::{Core, Frame, LinkId, Output};
-use sim::{Node, World};
+use mesh::{Command, Core, Frame, LinkId, Output, Reply};
+use sim::{Node, Settings, World};
 
 use crate::{SECOND, account, lossy, offer, outcomes, topic};
 
@@ -107,4 +108,67 @@ fn a_replayed_proof_delivery_or_checkpoint_gains_nothing() {
         let after = account(&mut world, user, cheat);
         assert_eq!(after.live.owed, before.live.owed, "{replaying:?}");
     }
+}
+
+/// With each request, it sends again all those that it has carried and finished.
+struct Echo {
+    me: NodeId,
+    carried: Vec<(Instant, LinkId, Request)>,
+    sent: Arc<AtomicU64>,
+}
+
+impl Filter for Echo {
+    fn on_output(&mut self, now: Now, output: Output, pass: &mut Pass) {
+        let Output::Send { link, frame: Frame::Request(request) } = &output else {
+            return pass.outward(output);
+        };
+        if request.work.origin() != self.me {
+            self.carried.push((now.instant, *link, request.clone()));
+        }
+        pass.outward(output);
+        for (_, link, old) in self.carried.iter().filter(|it| now.instant - it.0 > SECOND / 2) {
+            let id = u64::MAX - self.sent.fetch_add(1, Relaxed);
+            let frame = Frame::Request(Request { id, ..old.clone() });
+            pass.outward(Output::Send { link: *link, frame });
+        }
+    }
+}
+
+#[test]
+fn a_relay_cannot_spend_an_origins_allowance_by_replaying_its_requests() {
+    let charged = |echoes: bool| {
+        let settings = Settings { cells: Some(4), stores: 12, relays: 1, ..Settings::default() };
+        let (mut world, sent) = (World::new(settings), Arc::new(AtomicU64::new(0)));
+        for store in world.stores().into_iter().filter(|_| echoes) {
+            let (me, sent) = (world.id(store), sent.clone());
+            let build = move |setup, now| {
+                let echo = Echo { me, carried: Vec::new(), sent: sent.clone() };
+                filter(Box::new(Core::new(setup, now)), echo)
+            };
+            world.set_build(store, Arc::new(build));
+        }
+        world.nodes().for_each(|node| world.start(node));
+        world.settle(60 * SECOND).unwrap();
+        let user = world.relays()[0];
+        for number in 0..60 {
+            world.publish(user, &topic(number), &[7; 8_000]).unwrap();
+            world.history(user, &topic(number)).unwrap();
+            world.run_for(SECOND);
+        }
+        assert_eq!(sent.load(Relaxed) > 100, echoes);
+        let operator = world.setup(user).credential.as_ref().unwrap().lineage().operator;
+        let mut sum = (0, 0);
+        for store in world.stores() {
+            let call = world.command(store, Command::Operators);
+            let Reply::Operators(all) = world.wait(call) else { panic!() };
+            let own = all.operators.iter().filter(|it| it.id == operator);
+            own.for_each(|it| sum = (sum.0 + it.disk.used, sum.1 + it.traffic.used));
+        }
+        sum
+    };
+    let (honest, echoed) = (charged(false), charged(true));
+    assert!(
+        10 * echoed.0 < 11 * honest.0 && 10 * echoed.1 < 11 * honest.1,
+        "{echoed:?}, {honest:?}"
+    );
 }

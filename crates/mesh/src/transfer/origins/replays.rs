@@ -1,0 +1,136 @@
+//! A keeper serves each relayed request once, so that no relay can spend its origin's allowance.
+//!
+//! Recent locks are remembered one by one. An origin numbers its requests within each of its lives, so
+//! all that is kept of older ones is the highest number. No clock has to be right.
+
+use std::time::Duration;
+
+use arrayvec::ArrayVec;
+use base::{Instant, NodeId};
+use hashlink::{LinkedHashMap, LruCache};
+
+use crate::wire::frame::Attempt;
+use crate::wire::proof::Lock;
+
+/// A request may be overtaken by this much. By then its origin has given up on it.
+const RECENT: Duration = Duration::from_secs(15);
+const MAX_RECENT: usize = 1 << 16;
+const MAX_ORIGINS: usize = 1 << 16;
+/// An origin that invents lives pushes out only its own.
+const LIVES: usize = 4;
+
+/// A request's place among all those of its origin.
+#[derive(Clone, Copy)]
+pub struct Serial {
+    origin: u64,
+    life: u32,
+    number: u32,
+}
+
+impl Serial {
+    pub fn new(origin: &NodeId, attempt: Attempt) -> Self {
+        let nonce = u64::from_le_bytes(attempt.nonce);
+        Self { origin: origin.prefix(), life: (nonce >> 32) as u32, number: nonce as u32 }
+    }
+}
+
+pub struct Replays {
+    /// Oldest first. Only a lock that has been opened shows that its serial is the origin's.
+    recent: LinkedHashMap<[u8; 16], (Instant, Option<Serial>)>,
+    /// By origin: its lives, each with the highest number that has left `recent`.
+    floors: LruCache<u64, ArrayVec<(u32, u32), LIVES>>,
+}
+
+impl Default for Replays {
+    fn default() -> Self {
+        Self { recent: LinkedHashMap::new(), floors: LruCache::new(MAX_ORIGINS) }
+    }
+}
+
+impl Replays {
+    /// Whether the request is new. From now on it is not.
+    pub fn admit(&mut self, now: Instant, serial: Serial, lock: Lock) -> bool {
+        let mut lives = self.floors.peek(&serial.origin).into_iter().flatten();
+        if lives.any(|&(life, floor)| life == serial.life && serial.number <= floor)
+            || self.recent.contains_key(&lock.0)
+        {
+            return false;
+        }
+        self.recent.insert(lock.0, (now, None));
+        self.tick(now);
+        true
+    }
+
+    pub fn on_opened(&mut self, serial: Serial, lock: Lock) {
+        match self.recent.get_mut(&lock.0) {
+            Some((_, opened)) => *opened = Some(serial),
+            None => self.raise_floor(serial),
+        }
+    }
+
+    pub fn tick(&mut self, now: Instant) {
+        while let Some((_, &(since, opened))) = self.recent.front()
+            && (now - since > RECENT || self.recent.len() > MAX_RECENT)
+        {
+            self.recent.pop_front();
+            opened.into_iter().for_each(|serial| self.raise_floor(serial));
+        }
+    }
+
+    fn raise_floor(&mut self, Serial { origin, life, number }: Serial) {
+        let mut lives = self.floors.remove(&origin).unwrap_or_default();
+        let known = lives.iter().position(|it| it.0 == life).map(|at| lives.remove(at).1);
+        if lives.is_full() {
+            lives.remove(0);
+        }
+        lives.push((life, known.map_or(number, |floor| floor.max(number))));
+        self.floors.insert(origin, lives);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn request(life: u32, number: u32) -> (Serial, Lock) {
+        let lock = Lock((u128::from(life) << 32 | u128::from(number)).to_le_bytes());
+        (Serial { origin: 1, life, number }, lock)
+    }
+
+    fn serve(replays: &mut Replays, now: Instant, (serial, lock): (Serial, Lock)) -> bool {
+        replays.admit(now, serial, lock) && {
+            replays.on_opened(serial, lock);
+            true
+        }
+    }
+
+    #[test]
+    fn each_request_is_served_once_in_any_order_and_across_its_origins_restarts() {
+        let (mut replays, mut rng) = (Replays::default(), fastrand::Rng::with_seed(1));
+        let (mut now, mut served) = (Instant(0), Vec::new());
+        for life in [7, 3, 9] {
+            for batch in 0..200 {
+                let mut fresh: Vec<_> = (0..8).map(|it| request(life, 8 * batch + it)).collect();
+                rng.shuffle(&mut fresh);
+                for new in fresh {
+                    now = now + Duration::from_millis(rng.u64(..2_000));
+                    assert!(serve(&mut replays, now, new));
+                    served.push(new);
+                    assert!(!serve(&mut replays, now, served[rng.usize(..served.len())]));
+                }
+            }
+        }
+    }
+
+    #[test]
+    fn forged_requests_neither_bar_the_origin_nor_make_room_for_a_replay() {
+        let (mut replays, now) = (Replays::default(), Instant(0));
+        assert!(serve(&mut replays, now, request(1, 5)));
+        for number in 0..2 * MAX_RECENT as u32 {
+            let (serial, lock) = request(1, u32::MAX - number);
+            replays.admit(now, serial, lock);
+        }
+        assert_eq!(replays.recent.len(), MAX_RECENT);
+        assert_eq!([5, 6].map(|it| serve(&mut replays, now, request(1, it))), [false, true]);
+    }
+}
