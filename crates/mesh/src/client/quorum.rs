@@ -302,8 +302,9 @@ impl Quorum {
         let cause = causes
             .get(self.lacking().checked_sub(1)?)
             .map_or(Some(Refusal::StaleView), |it| *it)?;
-        // One keeper that only slows us down must not hide that the rest have cut us off.
-        Some(if causes.contains(&Some(graver(cause))) { graver(cause) } else { cause })
+        // One neighbour that only slows us down must not hide that the rest have cut us off.
+        let hidden = cause == Refusal::Throttled && causes.contains(&Some(Refusal::OverQuota));
+        Some(if hidden { Refusal::OverQuota } else { cause })
     }
 }
 
@@ -332,7 +333,8 @@ fn hardness(reason: Refusal) -> u8 {
         Refusal::RelayBusy => 0,
         _ if reason.is_for_load() => 1,
         Refusal::Throttled | Refusal::OverQuota => 2,
-        _ if reason.is_lasting() => 5,
+        Refusal::NearAllowance => 5,
+        _ if reason.is_lasting() => 6,
         Refusal::Unreachable | Refusal::Isolated => 4,
         _ => 3,
     }
@@ -389,6 +391,8 @@ mod tests {
         for (said, cause) in [
             ([OverQuota, OverQuota, Unreachable, Unreachable, Unreachable], Unreachable),
             ([OverQuota, OverQuota, OverQuota, Unreachable, Unreachable], OverQuota),
+            ([Throttled, Throttled, Throttled, OverQuota, OverQuota], OverQuota),
+            ([OverAllowance, NearAllowance, NearAllowance, NearAllowance, Full], NearAllowance),
             ([Overloaded, Overloaded, CatchingUp, Unreachable, Full], CatchingUp),
             ([Overloaded, Overloaded, Overloaded, DiskFailing, Full], Overloaded),
         ] {
