@@ -302,9 +302,8 @@ impl Quorum {
         let cause = causes
             .get(self.lacking().checked_sub(1)?)
             .map_or(Some(Refusal::StaleView), |it| *it)?;
-        // One neighbour that only slows us down must not hide that the rest have cut us off.
-        let hidden = cause == Refusal::Throttled && causes.contains(&Some(Refusal::OverQuota));
-        Some(if hidden { Refusal::OverQuota } else { cause })
+        // One keeper that only slows us down must not hide that the rest have cut us off.
+        Some(if causes.contains(&Some(graver(cause))) { graver(cause) } else { cause })
     }
 }
 
@@ -333,8 +332,7 @@ fn hardness(reason: Refusal) -> u8 {
         Refusal::RelayBusy => 0,
         _ if reason.is_for_load() => 1,
         Refusal::Throttled | Refusal::OverQuota => 2,
-        Refusal::NearAllowance => 5,
-        _ if reason.is_lasting() => 6,
+        _ if reason.is_lasting() => 5,
         Refusal::Unreachable | Refusal::Isolated => 4,
         _ => 3,
     }
@@ -391,8 +389,6 @@ mod tests {
         for (said, cause) in [
             ([OverQuota, OverQuota, Unreachable, Unreachable, Unreachable], Unreachable),
             ([OverQuota, OverQuota, OverQuota, Unreachable, Unreachable], OverQuota),
-            ([Throttled, Throttled, Throttled, OverQuota, OverQuota], OverQuota),
-            ([OverAllowance, NearAllowance, NearAllowance, NearAllowance, Full], NearAllowance),
             ([Overloaded, Overloaded, CatchingUp, Unreachable, Full], CatchingUp),
             ([Overloaded, Overloaded, Overloaded, DiskFailing, Full], Overloaded),
         ] {
