@@ -113,13 +113,10 @@ fn a_subscriber_that_is_shed_makes_no_storm_and_misses_nothing() {
 
 #[test]
 fn repair_does_not_let_one_topic_fill_a_disk() {
-    // With allowances it refuses the user early, so the topic crowds it by whole passes of repair.
-    for (allowances, percent) in [(false, 85), (true, 93)] {
-        crowd_a_small_home(allowances, percent);
-    }
+    [false, true].into_iter().for_each(crowd_a_small_home);
 }
 
-fn crowd_a_small_home(allowances: bool, percent: u64) {
+fn crowd_a_small_home(allowances: bool) {
     const ROOM: u64 = 8_000_000;
     let ledger = ledger::Config { allowances, ..Default::default() };
     let mut world = World::running(Settings { ledger, ..lossy(1, 5, 1) });
@@ -137,7 +134,7 @@ fn crowd_a_small_home(allowances: bool, percent: u64) {
     world.run_for(30 * SECOND);
     assert_eq!(outcomes(&mut world, user), [Ok(()); 1500]);
     let used = world.status(small).store.unwrap().log.bytes;
-    assert!((ROOM / 2..ROOM * percent / 100).contains(&used), "{used}");
+    assert!((ROOM / 2..ROOM * 85 / 100).contains(&used), "{used}");
 }
 
 #[test]

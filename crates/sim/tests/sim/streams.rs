@@ -318,8 +318,14 @@ fn a_resumed_stream_reads_again_only_if_it_missed_something_after_its_backlog() 
 
 #[test]
 fn a_page_that_is_read_often_is_current_and_its_records_are_not_sent_again() {
-    // A hedged read asks for the records again, and stores that have just started say much.
-    let mut world = World::running(Settings { stores: 5, relays: 2, ..Settings::default() });
+    read_often(Settings { stores: 5, relays: 2, ..Settings::default() }, 25_000);
+    // A hedged read asks for the new record again.
+    read_often(lossy(7, 5, 2), 39_000);
+}
+
+fn read_often(settings: Settings, most_bytes: u64) {
+    let mut world = World::running(settings);
+    // Stores that have just started say much.
     world.run_for(5 * SECOND);
     let (writer, reader) = (world.relays()[0], world.relays()[1]);
     let sent_by_stores =
@@ -330,7 +336,7 @@ fn a_page_that_is_read_often_is_current_and_its_records_are_not_sent_again() {
         let before = sent_by_stores(&world);
         let page = world.page(reader, &topic(0), Start::Latest, 4).unwrap();
         assert_eq!(ids(&page.messages), sent[sent.len().saturating_sub(4)..]);
-        assert!(turn < 2 || sent_by_stores(&world) - before < 25_000);
+        assert!(turn < 2 || sent_by_stores(&world) - before < most_bytes);
     }
 }
 

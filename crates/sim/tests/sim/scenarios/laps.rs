@@ -62,7 +62,6 @@ impl Reader {
 fn late_messages_are_read_about_as_fast_as_others() {
     for (seed, limit, backlog) in [(1, 50, 2000), (2, MAX_PAGE, 10_000), (3, MAX_WIDE_PAGE, 30_000)]
     {
-        // Under loss, the time of one run is mostly luck.
         for loss in [0.0, 0.02] {
             let [(usual, pages), (late, late_pages)] = [0, 240_000].map(|ahead_ms| {
                 let mut settings = lossy(seed, 6, 3);
@@ -73,7 +72,7 @@ fn late_messages_are_read_about_as_fast_as_others() {
                 (took, reader.pages)
             });
             assert!(late_pages <= pages + 2, "{late_pages} pages of {limit}, against {pages}");
-            let most = if loss == 0.0 { usual * 5 / 4 } else { usual * 2 };
+            let most = if loss == 0.0 { usual * 5 / 4 } else { usual * 3 / 2 };
             assert!(late < most, "{late:?} in pages of {limit}, against {usual:?}");
         }
     }
