@@ -7,7 +7,9 @@ pub use postcard::Error;
 const INFALLIBLE: &str = "our types encode without error";
 
 pub fn encode<T: Serialize + ?Sized>(value: &T) -> Vec<u8> {
-    postcard::to_stdvec(value).expect(INFALLIBLE)
+    let mut buffer = Vec::with_capacity(encoded_len(value));
+    encode_into(value, &mut buffer);
+    buffer
 }
 
 /// Appends the encoding of `value` to `buffer`.

@@ -24,6 +24,8 @@ use crate::service::{Outcome, Session, clock, invalid};
 const CROWDED: usize = 256;
 /// Lets requests and answers gather, which saves most of a busy connection's wakes.
 const REST: Duration = Duration::from_millis(1);
+/// Room for a few answers, so that a frame need not grow from nothing.
+const USUAL_FRAME: usize = 4 << 10;
 
 type Received = Option<Result<Message, Refusal>>;
 
@@ -208,6 +210,7 @@ impl Connection {
         if !self.is_binary {
             return self.write_text(tag, &outcome).await;
         }
+        self.frame.reserve(USUAL_FRAME.saturating_sub(self.frame.len()));
         if self.notices {
             binary::write_marks(&mut self.frame, tag, &outcome);
         }

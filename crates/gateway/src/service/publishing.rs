@@ -41,16 +41,16 @@ impl Session {
             Ok(()) => unsigned.calls.push(call),
             Err(error) => self.fail(call.number, invalid(error)),
         }
-        if self.unsigned.insert(unsigned).batch.is_full() {
-            self.sign();
+        if unsigned.batch.is_full() {
+            self.sign(&mut unsigned);
         }
+        self.unsigned = Some(unsigned);
         Ok(())
     }
 
     /// Moves the batch to the outbox.
-    pub(super) fn sign(&mut self) {
-        let Some(mut unsigned) = self.unsigned.take() else { return };
-        for (record, call) in self.service.topics.seal(&mut unsigned.batch).zip(unsigned.calls) {
+    pub(super) fn sign(&mut self, Unsigned { batch, calls }: &mut Unsigned) {
+        for (call, record) in calls.drain(..).zip(self.service.topics.seal(batch)) {
             if let Some(Wait::Publish { message, .. }) = self.wait_of(call.number) {
                 *message = record.key();
                 self.outbox.push((call, Command::Publish(record)));

@@ -152,7 +152,9 @@ impl Session {
 
     /// Hands the requests made so far to the core.
     pub fn flush(&mut self) {
-        self.sign();
+        if let Some(mut unsigned) = self.unsigned.take() {
+            self.sign(&mut unsigned);
+        }
         let is_read = |(_, command): &mut (Call, Command)| {
             matches!(command, Command::History { .. } | Command::More { .. })
         };
