@@ -26,8 +26,7 @@ pub struct Host {
     pub home: PathBuf,
     /// The node's data folder. Idempotency keys and what users have used are kept here.
     pub data: PathBuf,
-    /// Called from any thread when the queue of commands stops being empty. A call that comes
-    /// while the event loop is busy must still wake it afterwards.
+    /// Called from any thread when the queue of commands stops being empty.
     pub wake: Box<dyn Fn() + Send + Sync>,
     pub traffic: Traffic,
 }
@@ -49,6 +48,10 @@ impl Port {
     /// Where the API listens.
     pub fn address(&self) -> SocketAddr {
         self.address
+    }
+
+    pub fn has_commands(&self) -> bool {
+        self.service.switch.has_commands()
     }
 
     /// Moves every waiting command to the end of `batch`, oldest first.

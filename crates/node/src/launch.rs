@@ -13,6 +13,7 @@ use parking_lot::Mutex;
 use signal_hook::consts::{SIGHUP, SIGINT, SIGTERM};
 use signal_hook::iterator::Signals;
 
+use crate::bell::Bell;
 use crate::clock::Clock;
 use crate::disk::Disk;
 use crate::shell::{self, Api, Shell};
@@ -88,9 +89,9 @@ impl Launch {
         ensure!(may_store, "only a member can store; set `credential`, or remove [store]");
         let (id, data) = (identity.id(), config.resolve(&config.data));
         let poll = mio::Poll::new()?;
-        let waker = Arc::new(mio::Waker::new(poll.registry(), shell::WAKER)?);
+        let bell = Arc::new(Bell::new(poll.registry(), shell::BELL)?);
 
-        let mut disk = Disk::new(Arc::clone(&waker));
+        let mut disk = Disk::new(Arc::clone(&bell));
         let saved = if keep_state { disk.open_state(&data, &charter)? } else { Vec::new() };
         let Impairment { request_time, disk: disk_rate, .. } =
             config.impairment.clone().unwrap_or_default();
@@ -121,7 +122,7 @@ impl Launch {
         };
         let transport = Transport::bind(options, poll.registry(), shell::SOCKET)
             .with_context(|| format!("cannot listen on UDP {}; change `listen`", config.listen))?;
-        let api = serve_api.then(|| start_api(&config, &charter, &identity, &waker)).transpose()?;
+        let api = serve_api.then(|| start_api(&config, &charter, &identity, &bell)).transpose()?;
         let (address, api_address) =
             (transport.address(), api.as_ref().map(|api| api.port.address()));
 
@@ -146,10 +147,10 @@ impl Launch {
             machine = handicap::slow_cpu(machine, request_time);
         }
         let shell = Shell::new(machine, api, transport, disk, clock);
-        let stopper = Stopper { flag: Arc::default(), waker };
-        let flag = Arc::clone(&stopper.flag);
+        let stopper = Stopper { flag: Arc::default(), bell };
+        let Stopper { flag, bell } = stopper.clone();
         let thread = std::thread::Builder::new().name("core".into());
-        let thread = Some(thread.spawn(move || shell.run(poll, &flag))?);
+        let thread = Some(thread.spawn(move || shell.run(poll, &bell, &flag))?);
         let api = api_address.map(tracing::field::display);
         tracing::info!(%id, listen = %address, api, member, stores, "started");
         Ok(Node { address, api_address, reloader, stopper, thread })
@@ -160,16 +161,16 @@ fn start_api(
     config: &Config,
     charter: &Charter,
     identity: &Identity,
-    waker: &Arc<mio::Waker>,
+    bell: &Arc<Bell>,
 ) -> Result<Api> {
-    let (traffic, waker) = (Arc::<Mutex<Traffic>>::default(), Arc::clone(waker));
+    let (traffic, bell) = (Arc::<Mutex<Traffic>>::default(), Arc::clone(bell));
     let shown = Arc::clone(&traffic);
     let host = gateway::Host {
         identity: identity.clone(),
         namespace: charter.namespace(),
         home: config.home.clone(),
         data: config.resolve(&config.data),
-        wake: Box::new(move || shell::wake(&waker)),
+        wake: Box::new(move || bell.ring()),
         traffic: Box::new(move || shown.lock().counters()),
     };
     let port = gateway::start(&config.api, host).context("cannot start the API")?;
@@ -215,12 +216,12 @@ impl Drop for Node {
 #[derive(Clone)]
 struct Stopper {
     flag: Arc<AtomicBool>,
-    waker: Arc<mio::Waker>,
+    bell: Arc<Bell>,
 }
 
 impl Stopper {
     fn stop(&self) {
         self.flag.store(true, Relaxed);
-        shell::wake(&self.waker);
+        self.bell.ring();
     }
 }

@@ -2,6 +2,7 @@
 //!
 //! [`run`] is the whole of `ledgerpost node`. [`Launch`] starts a node inside another program.
 
+mod bell;
 mod clock;
 mod config;
 mod disk;
@@ -10,6 +11,7 @@ mod handicap;
 mod launch;
 mod load;
 mod reload;
+mod replies;
 mod shell;
 pub mod transport;
 

@@ -8,16 +8,18 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use base::{Instant, Now, codec};
-use mesh::{Call, Command, Frame, Input, Lane, LinkId, Machine, Output, Reply};
+use mesh::{Call, Command, Frame, Input, Lane, LinkId, Machine, Output};
 use parking_lot::Mutex;
 
+use crate::bell::Bell;
 use crate::clock::Clock;
 use crate::disk::Disk;
 use crate::load::Meter;
+use crate::replies::Replies;
 use crate::transport::{Event, Handling, Traffic, Transport, UsualAge};
 
 pub const SOCKET: mio::Token = mio::Token(0);
-pub const WAKER: mio::Token = mio::Token(1);
+pub const BELL: mio::Token = mio::Token(1);
 
 /// The bytes that one turn takes from peers, and from local users. The rest waits for the next, so
 /// that neither holds up the other, and answers leave while there is still input.
@@ -38,10 +40,6 @@ const LATENESS_STEP: Duration = Duration::from_millis(8);
 const EVENT_COST: usize = 256;
 
 const _: () = assert!(mesh::MAX_FRAME <= crate::transport::MAX_BATCH);
-
-pub fn wake(waker: &mio::Waker) {
-    waker.wake().expect("an open waker can be woken");
-}
 
 /// The gateway, from the event loop's side.
 pub struct Api {
@@ -66,7 +64,7 @@ pub struct Shell {
     /// Commands that wait for their turn, and since when.
     commands: VecDeque<(Instant, Call, Command)>,
     outputs: Vec<Output>,
-    replies: Vec<(Call, Reply)>,
+    replies: Replies,
     /// The bytes sent that the core has been told of.
     reported: u64,
 }
@@ -92,18 +90,25 @@ impl Shell {
             taken: Vec::new(),
             commands: VecDeque::new(),
             outputs: Vec::new(),
-            replies: Vec::new(),
+            replies: Replies::default(),
             reported: 0,
         }
     }
 
-    /// Runs until `stop` is set and the loop is woken.
-    pub fn run(mut self, mut poll: mio::Poll, stop: &AtomicBool) -> io::Result<()> {
+    /// Runs until `stop` is set and the bell rings.
+    pub fn run(mut self, mut poll: mio::Poll, bell: &Bell, stop: &AtomicBool) -> io::Result<()> {
         let mut events = mio::Events::with_capacity(2);
         while !stop.load(Relaxed) {
             self.turn();
             self.rest();
-            match poll.poll(&mut events, Some(self.time_to_sleep())) {
+            let sleep = || {
+                let is_wanted = stop.load(Relaxed)
+                    || self.disk.has_finished_work()
+                    || self.api.as_ref().is_some_and(|api| api.port.has_commands());
+                let time = if is_wanted { Duration::ZERO } else { self.time_to_sleep() };
+                poll.poll(&mut events, Some(time))
+            };
+            match bell.listen(sleep) {
                 Err(error) if error.kind() == io::ErrorKind::Interrupted => {}
                 result => result?,
             }
@@ -167,8 +172,8 @@ impl Shell {
         self.disk.submit();
         self.transport.flush(self.clock.instant());
         if let Some(api) = &self.api {
-            if !self.replies.is_empty() {
-                api.port.deliver(&mut self.replies);
+            if let Some(replies) = self.replies.take(self.now.instant) {
+                api.port.deliver(replies);
             }
             *api.traffic.lock() = *self.transport.traffic();
         }
@@ -179,7 +184,7 @@ impl Shell {
             return Duration::ZERO;
         }
         let now = self.clock.instant();
-        self.transport.next_turn(now).min(self.machine.next_wake()) - now
+        self.transport.next_turn(now).min(self.machine.next_wake()).min(self.replies.due()) - now
     }
 
     fn serve_peers(&mut self) {
@@ -274,7 +279,7 @@ impl Shell {
                 }
                 Output::Rank { link, rank } => self.transport.rank(link, rank),
                 Output::Reply { call, reply } if self.api.is_some() => {
-                    self.replies.push((call, reply));
+                    self.replies.push(now, self.transport.usual_trip(), call, reply);
                 }
                 Output::Reply { .. } => {}
                 Output::Append(append) => self.disk.append(append),

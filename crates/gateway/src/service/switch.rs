@@ -124,6 +124,10 @@ impl Switch {
         }
     }
 
+    pub fn has_commands(&self) -> bool {
+        !self.commands.lock().is_empty()
+    }
+
     pub fn take_commands(&self, batch: &mut Vec<(Call, Command)>) {
         let mut commands = self.commands.lock();
         self.waiting_since.store(u64::MAX, Relaxed);

@@ -23,6 +23,7 @@ use self::marker::{Marker, Position};
 pub use self::state::Saved;
 use self::state::{Change, State, Version};
 use self::workers::Reporter;
+use crate::bell::Bell;
 use crate::clock;
 use crate::config::Rate;
 
@@ -43,8 +44,9 @@ pub struct Disk {
     changes: Vec<Change>,
     reporter: Reporter,
     results: Receiver<Input>,
-    /// Queries that needed no other thread, and how many were tried since the last submit.
+    /// Finished work that goes before `results`.
     ready: VecDeque<Input>,
+    /// The queries that were tried on this thread since the last submit.
     answered_here: usize,
     threads: Threads,
     marker: Arc<OnceLock<Marker>>,
@@ -83,13 +85,13 @@ impl Drop for Threads {
 
 impl Disk {
     /// A disk that forgets what it is told to save.
-    pub fn new(waker: Arc<mio::Waker>) -> Self {
+    pub fn new(bell: Arc<Bell>) -> Self {
         let ((sender, results), marker) = (mpsc::channel(), Arc::default());
         Self {
             log: None,
             saver: None,
             changes: Vec::new(),
-            reporter: Reporter { results: sender, waker, marker: Arc::clone(&marker) },
+            reporter: Reporter { results: sender, bell, marker: Arc::clone(&marker) },
             results,
             ready: VecDeque::new(),
             answered_here: 0,
@@ -184,9 +186,6 @@ impl Disk {
     /// Starts the appends and saves of this turn.
     pub fn submit(&mut self) {
         self.answered_here = 0;
-        if !self.ready.is_empty() {
-            crate::shell::wake(&self.reporter.waker);
-        }
         if let Some(log) = self.log.as_mut().filter(|log| !log.appends.is_empty()) {
             log.appender.send(std::mem::take(&mut log.appends)).expect(ALIVE);
         }
@@ -197,6 +196,11 @@ impl Disk {
                 None => self.reporter.report(Input::Saved { count: changes.len() }),
             }
         }
+    }
+
+    pub fn has_finished_work(&mut self) -> bool {
+        self.ready.extend(self.results.try_recv());
+        !self.ready.is_empty()
     }
 
     /// The next piece of finished work.

@@ -9,6 +9,7 @@ use store::{Append, DiskFault, Query, Store};
 
 use super::marker::{Marker, Position};
 use super::state::{Change, State};
+use crate::bell::Bell;
 use crate::config::Rate;
 use crate::handicap::Drudge;
 
@@ -21,7 +22,7 @@ const SAVE_RETRY: Duration = Duration::from_millis(500);
 #[derive(Clone)]
 pub struct Reporter {
     pub results: Sender<Input>,
-    pub waker: Arc<mio::Waker>,
+    pub bell: Arc<Bell>,
     /// A store has one.
     pub marker: Arc<OnceLock<Marker>>,
 }
@@ -37,7 +38,7 @@ impl Reporter {
     pub fn report(&self, input: Input) {
         // Nobody listens once the node is stopping.
         if self.results.send(input).is_ok() {
-            crate::shell::wake(&self.waker);
+            self.bell.ring();
         }
     }
 }
@@ -165,11 +166,11 @@ mod tests {
         let missing = folder.path().join("missing");
         let (state, _) = State::open(missing.join("state.redb")).unwrap();
         let poll = mio::Poll::new().unwrap();
-        let waker = Arc::new(mio::Waker::new(poll.registry(), mio::Token(0)).unwrap());
+        let bell = Arc::new(Bell::new(poll.registry(), mio::Token(0)).unwrap());
         let ((results, reports), (saves, queue)) =
             (std::sync::mpsc::channel(), std::sync::mpsc::channel());
         let saver = std::thread::spawn(|| {
-            save(state, queue, Reporter { results, waker, marker: Arc::default() })
+            save(state, queue, Reporter { results, bell, marker: Arc::default() })
         });
         saves.send(vec![(vec![1], Some(vec![1]))]).unwrap();
         assert!(matches!(reports.recv(), Ok(Input::SaveFault(Some(_)))));

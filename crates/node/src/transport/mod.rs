@@ -132,6 +132,10 @@ impl Transport {
         self.lateness.crowding(now)
     }
 
+    pub fn usual_trip(&self) -> Duration {
+        self.lateness.usual_trip()
+    }
+
     /// Whether links of a good rank have batches left to read.
     pub fn is_behind(&self) -> bool {
         self.readers.has_neighbours()
