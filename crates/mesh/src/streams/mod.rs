@@ -109,7 +109,9 @@ impl Streams {
                 channels.on_ended(cx, link, (topic, stream), reason)
             }
             Frame::Crowded { topic, stream } => channels.on_crowded(cx, link, topic, stream),
-            Frame::Poll { topic, stream } => feeds.on_poll(cx, link, topic, stream),
+            Frame::Poll { topic, stream, prompt } => {
+                feeds.on_poll(cx, link, (topic, stream), prompt)
+            }
             Frame::Want { topic, stream, prints } => feeds.on_want(link, topic, stream, prints),
             Frame::Receipts(numbers) => cx.billing.on_receipts(cx.host, cx.out, link, numbers),
             _ => debug_assert!(false, "not a frame of a stream"),

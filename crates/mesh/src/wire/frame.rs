@@ -57,10 +57,11 @@ pub enum Frame {
         seq: u64,
         item: Item,
     },
-    /// Asks a witness for a report.
+    /// Asks a witness for a report. While it is `prompt`, it sends the next ones unasked.
     Poll {
         topic: TopicId,
         stream: u64,
+        prompt: bool,
     },
     /// Asks a witness for messages that it has reported.
     Want {

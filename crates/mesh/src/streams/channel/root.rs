@@ -8,7 +8,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use base::{COPIES, Instant, Map, Refusal, Stamp};
+use base::{COPIES, Instant, Map, NodeId, Refusal, Stamp};
 use store::{Came, REARRIVAL};
 
 use super::Channel;
@@ -60,11 +60,13 @@ struct Witness {
     blocked_weight: usize,
     /// Since when it has owed an answer.
     asked: Option<Instant>,
+    is_prompt: bool,
 }
 
 impl Root {
     pub fn enrol(&mut self, link: LinkId, name: Name) {
-        let witness = Witness { name, blocked: VecDeque::new(), blocked_weight: 0, asked: None };
+        let (blocked, blocked_weight, asked, is_prompt) = Default::default();
+        let witness = Witness { name, blocked, blocked_weight, asked, is_prompt };
         self.witnesses.reserve_exact(1);
         self.witnesses.insert(link, witness);
     }
@@ -193,6 +195,7 @@ impl Channel {
 
     /// Goes live once every witness has started. Sinks hear of a new one only if there is a gap.
     pub(super) fn settle(&mut self, cx: &mut Cx, agenda: &mut Agenda) {
+        self.set_pace(cx);
         if !self.search.may_end() || self.sources.iter().any(|source| !source.started) {
             return;
         }
@@ -209,6 +212,19 @@ impl Channel {
         self.go_live(cx, agenda);
     }
 
+    /// A message that the root misses may have gone to a spare that is no witness. While there is
+    /// such a one, the homes must not wait to be polled.
+    fn set_pace(&mut self, cx: &mut Cx) {
+        let (root, topic) = (self.root.as_mut().expect("as above"), self.topic);
+        let is_heard = |spare: &NodeId| root.witnesses.values().any(|it| it.name == spare.into());
+        let prompt = !cx.host.group(topic).keepers.iter().skip(COPIES).all(is_heard);
+        for source in self.sources.iter().filter(|it| it.started && is_lazy(it)) {
+            if std::mem::replace(&mut root.witnesses[&source.link].is_prompt, prompt) != prompt {
+                cx.out.send(source.link, Frame::Poll { topic, stream: source.stream, prompt });
+            }
+        }
+    }
+
     fn plan_poll(&mut self, cx: &mut Cx, agenda: &mut Agenda) {
         if !std::mem::replace(&mut self.root().poll_is_due, true) {
             agenda.polls.push_back((cx.now + POLL_AFTER, self.topic));
@@ -219,12 +235,13 @@ impl Channel {
         let root = self.root.as_mut().expect("only a root polls");
         (root.polled, root.unpolled) = (cx.now, 0);
         // Each further report would cost every subscriber, and three homes are enough.
-        let is_lazy = |it: &&Source| matches!(it.role, Upstream::Witness { eager: false, .. });
         let started = || self.sources.iter().filter(|it| it.link != LOCAL && it.started);
-        let has_homes = started().filter(is_lazy).count() == COPIES - 1;
+        let has_homes = started().filter(|it| is_lazy(it)).count() == COPIES - 1;
         for source in started().filter(|it| !has_homes || is_lazy(it)) {
-            root.witnesses[&source.link].asked.get_or_insert(cx.now);
-            let poll = Frame::Poll { topic: self.topic, stream: source.stream };
+            let witness = &mut root.witnesses[&source.link];
+            witness.asked.get_or_insert(cx.now);
+            let (stream, prompt) = (source.stream, witness.is_prompt);
+            let poll = Frame::Poll { topic: self.topic, stream, prompt };
             cx.out.send_later(cx.now, source.link, poll);
         }
     }
@@ -244,4 +261,8 @@ impl Channel {
             None => self.add_witnesses(cx, agenda),
         }
     }
+}
+
+fn is_lazy(source: &Source) -> bool {
+    matches!(source.role, Upstream::Witness { eager: false, .. })
 }

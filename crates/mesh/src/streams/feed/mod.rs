@@ -29,6 +29,8 @@ const LINGER: Duration = Duration::from_millis(170);
 const BRISK: Duration = Duration::from_secs(1);
 /// A poll's answer leaves out what arrived so lately that the root may still be storing it.
 const SETTLING: Duration = Duration::from_secs(1);
+/// The same for a report that the root wants promptly.
+const BRIEF_SETTLING: Duration = Duration::from_millis(250);
 /// A root that has not polled by then may lack the message.
 const UNASKED: Duration = Duration::from_secs(16);
 /// A lost keeper moves thousands of streams at once, which must leave the disk room for reads.
@@ -47,6 +49,8 @@ pub struct Feeds {
     lingering: VecDeque<(Instant, TopicId)>,
     /// When to look for arrivals that nobody has asked about.
     reminders: VecDeque<(Instant, TopicId)>,
+    /// Those with arrivals that a root wants reported at the next tick.
+    prompt: Set<TopicId>,
     /// By their tickets: at the disk, and waiting for it.
     asked: Map<u64, (TopicId, Purpose)>,
     waiting: VecDeque<(u64, TopicId, Purpose, Query)>,
@@ -69,6 +73,8 @@ struct Feed {
 struct Root {
     sink: Sink,
     eager: bool,
+    /// It lacks a spare, so what it misses may be with no eager witness.
+    prompt: bool,
     /// How far it has had reports.
     told: Stamp,
     /// Since when there has been more to tell.
@@ -138,7 +144,8 @@ impl Feed {
             let root = &mut self.roots[at];
             root.told = report.to;
             root.untold = (self.tail.last() > root.told).then_some(cx.now);
-            root.sink.send_later(cx, Item::Batch(Batch::free(topic, Some(report), None)));
+            let send = if root.prompt { Sink::send } else { Sink::send_later };
+            send(&mut root.sink, cx, Item::Batch(Batch::free(topic, Some(report), None)));
             if root.told >= to {
                 return self.tail.trim(to);
             }
@@ -173,7 +180,8 @@ impl Feeds {
         feed.roots.retain(|root| root.sink.link != sink.link || root.sink.stream > sink.stream);
         if feed.roots.iter().all(|root| root.sink.link != sink.link) {
             feed.roots.reserve_exact(1);
-            feed.roots.push(Root { sink, eager, told: Stamp(0), untold: None, is_fetching: false });
+            let (prompt, told, untold, is_fetching) = Default::default();
+            feed.roots.push(Root { sink, eager, prompt, told, untold, is_fetching });
             if feed.opening.is_none() {
                 feed.start(cx, topic, feed.roots.len() - 1);
             }
@@ -235,6 +243,7 @@ impl Feeds {
         }
         for root in feed.roots.iter_mut().filter(|root| !root.eager) {
             root.untold.get_or_insert(now);
+            self.prompt.extend(root.prompt.then_some(topic));
             if !std::mem::replace(&mut feed.has_reminder, true) {
                 self.reminders.push_back((now + UNASKED / 4, topic));
             }
@@ -245,14 +254,22 @@ impl Feeds {
         self.feeds.get(&topic).is_some_and(|feed| feed.due - now > FREE_BURST)
     }
 
-    pub fn on_poll(&mut self, cx: &mut Cx, link: LinkId, topic: TopicId, stream: u64) {
+    pub fn on_poll(
+        &mut self,
+        cx: &mut Cx,
+        link: LinkId,
+        (topic, stream): (TopicId, u64),
+        prompt: bool,
+    ) {
         let Some(feed) = self.feeds.get_mut(&topic).filter(|it| it.opening.is_none()) else {
             return;
         };
         let asker = |root: &Root| root.sink.link == link && root.sink.stream == stream;
         if let Some(at) = feed.roots.iter().position(asker) {
             feed.flush(cx, topic);
+            feed.roots[at].prompt = prompt && !feed.roots[at].eager;
             feed.tell(cx, topic, at, feed.mark(cx, topic) - SETTLING);
+            self.prompt.extend(prompt.then_some(topic));
         }
     }
 
@@ -345,6 +362,17 @@ impl Feeds {
     }
 
     pub fn tick(&mut self, cx: &mut Cx) {
+        self.prompt.retain(|&topic| {
+            let Some(feed) = self.feeds.get_mut(&topic) else { return false };
+            let is_due = |root: &Root| root.prompt && root.untold.is_some();
+            let to = feed.mark(cx, topic) - BRIEF_SETTLING;
+            for at in 0..feed.roots.len() {
+                if is_due(&feed.roots[at]) && feed.tail.has_between(feed.roots[at].told, to) {
+                    feed.tell(cx, topic, at, to);
+                }
+            }
+            feed.roots.iter().any(is_due)
+        });
         while let Some((_, topic)) = self.reminders.pop_front_if(|it| it.0 <= cx.now) {
             let Some(feed) = self.feeds.get_mut(&topic) else { continue };
             for at in 0..feed.roots.len() {

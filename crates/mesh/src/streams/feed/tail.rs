@@ -80,6 +80,10 @@ impl Tail {
         self.stretch(end.saturating_sub(MAX_ARRIVALS), end, to.max(self.floor))
     }
 
+    pub fn has_between(&self, mark: Stamp, to: Stamp) -> bool {
+        self.count(to) > self.count(mark)
+    }
+
     pub fn keys(&self) -> impl Iterator<Item = Key> {
         self.arrivals.iter().rev().map(|arrival| arrival.1)
     }

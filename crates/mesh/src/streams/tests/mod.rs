@@ -46,6 +46,16 @@ fn the_root_fetches_what_only_its_lazy_witness_has() {
 }
 
 #[test]
+fn a_root_that_cannot_reach_a_spare_hears_from_the_homes_within_a_second() {
+    let mut rig = Rig::new();
+    rig.nodes[0].1.unlinked = Some(4);
+    rig.subscribe();
+    let (key, _) = rig.publish(&[1, 2, 4]);
+    rig.run(1);
+    assert_eq!(rig.heard(), [key]);
+}
+
+#[test]
 fn an_idle_stream_sends_only_beats_and_one_that_ends_leaves_nothing() {
     let mut rig = Rig::subscribed();
     rig.publish(&HOMES);

@@ -41,6 +41,8 @@ pub struct Node {
     now: Now,
     rng: fastrand::Rng,
     log: Store,
+    /// A node that it has no link to.
+    pub unlinked: Option<usize>,
     pub reserved: u64,
     pub earned: u64,
     pub owed: u64,
@@ -51,8 +53,14 @@ fn link(node: usize) -> LinkId {
 }
 
 impl Rig {
-    /// The keepers come first, in the order in which they are wanted as the root.
     pub fn subscribed() -> Self {
+        let mut rig = Self::new();
+        rig.subscribe();
+        rig
+    }
+
+    /// The keepers come first, in the order in which they are wanted as the root.
+    pub fn new() -> Self {
         let (mut mint, topic) = (Mint::new("test", 1, GROUP), Topic::new("t").unwrap());
         let mut keys: Vec<_> = (0..=READER).map(|n| mint::identity(1, "node", n)).collect();
         let address = |n| ([10, 0, 0, n], 1).into();
@@ -67,20 +75,34 @@ impl Rig {
         let node = |(place, identity)| {
             let log = Store::open(MemoryDisk::new(), <_>::default(), now.wall).unwrap();
             let (ids, group, rng) = (ids.clone(), group.clone(), fastrand::Rng::with_seed(1));
-            let (reserved, earned, owed) = (0, 0, 0);
+            let (unlinked, reserved, earned, owed) = Default::default();
             (
                 Streams::default(),
-                Node { place, identity, ids, group, now, rng, log, reserved, earned, owed },
+                Node {
+                    place,
+                    identity,
+                    ids,
+                    group,
+                    now,
+                    rng,
+                    log,
+                    unlinked,
+                    reserved,
+                    earned,
+                    owed,
+                },
             )
         };
         let nodes = keys.into_iter().enumerate().map(node).collect();
         let (frames, events, tamper) = (Vec::new(), Vec::new(), Box::new(|_: &mut Frame| {}));
-        let mut rig = Self { nodes, topic, frames, events, reads: 0, tamper };
-        let (streams, node) = &mut rig.nodes[READER];
-        streams.subscribe(node, CALL, rig.topic.clone(), Manner::Prompt(None));
-        rig.run(1);
-        rig.frames.clear();
-        rig
+        Self { nodes, topic, frames, events, reads: 0, tamper }
+    }
+
+    pub fn subscribe(&mut self) {
+        let (streams, node) = &mut self.nodes[READER];
+        streams.subscribe(node, CALL, self.topic.clone(), Manner::Prompt(None));
+        self.run(1);
+        self.frames.clear();
     }
 
     /// Stores a new message on these keepers. Returns it with its arrival.
@@ -202,7 +224,8 @@ impl Host for Node {
 
     fn link_to(&self, peer: &NodeId) -> Option<LinkId> {
         let place = self.ids.iter().position(|id| id == peer)?;
-        (place != self.place && self.place != READER).then(|| link(place))
+        (place != self.place && Some(place) != self.unlinked && self.place != READER)
+            .then(|| link(place))
     }
 
     fn feed_from(&self, store: &NodeId) -> Option<LinkId> {
