@@ -6,10 +6,10 @@ use store::Query;
 
 use super::billing::Billing;
 use super::outbox::Outbox;
-use crate::api::{Call, Reply};
-use crate::client::Cut;
+use crate::api::{Call, Page, Reply, Start};
+use crate::client::{Cut, Reader};
 use crate::machine::LinkId;
-use crate::wire::cursor::{Cursor, Marks};
+use crate::wire::cursor::Marks;
 use crate::wire::frame::Frame;
 
 pub trait Host {
@@ -35,6 +35,10 @@ pub trait Host {
     fn is_isolated(&self) -> bool;
     /// The debt for which most neighbours refuse this node, if they do.
     fn debt(&self) -> Option<Refusal>;
+    /// The reason for which a neighbour ended a stream, as far as we believe it.
+    fn believed(&mut self, link: LinkId, reason: Refusal) -> Refusal;
+    /// The store at the other end, if the link is a shortcut.
+    fn shortcut_peer(&self, link: LinkId) -> Option<NodeId>;
     /// The relays between this node and the topic's keepers, on a straight path.
     fn distance(&self, topic: TopicId) -> u8;
     /// The best neighbour from which the keepers are within `relays` relays.
@@ -71,28 +75,28 @@ pub enum Action {
     Query(u64, Query),
     /// Reads history. Answered by [`Streams::handle_page`](super::Streams::handle_page).
     Read(Box<Reading>),
+    /// The same.
+    Widen(Box<Widening>),
     /// Wants a link to this store, for streams. Answered by [`Streams::handle_shortcut`](super::Streams::handle_shortcut).
     Shortcut(NodeId),
     /// A live message that the read cache may want.
     Cache(TopicId, Message),
 }
 
-/// The page that follows `after`.
+/// A page of up to so many messages and bytes, from these keepers if it names any.
 pub struct Reading {
-    pub call: Call,
-    pub ticket: u64,
+    pub reader: Reader,
     pub topic: Topic,
-    pub after: Cursor,
-    pub way: Way,
+    pub extent: (Start, usize, usize),
+    pub keepers: Marks,
 }
 
-pub enum Way {
-    /// From any read quorum.
-    Any { limit: usize, max_bytes: usize },
-    /// From the keepers that have these marks. Most gaps are small, so only a `large` one reads much.
-    From { keepers: Marks, large: bool },
-    /// On along the cursor's lap, in many stretches at once.
-    Wide(Cut),
+/// More of a page's lap, in many stretches at once.
+pub struct Widening {
+    pub reader: Reader,
+    pub topic: Topic,
+    pub page: Page,
+    pub cut: Cut,
 }
 
 /// What the pieces of [`Streams`](super::Streams) share during one call.

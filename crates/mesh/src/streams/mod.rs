@@ -16,22 +16,24 @@ mod host;
 mod outbox;
 mod recent;
 mod sink;
+mod surroundings;
 #[cfg(test)]
 mod tests;
 
-use base::{Instant, Key, NodeId, Record, Stamp, Topic, TopicId};
+use base::{Instant, Key, Record, Stamp, TopicId};
 use store::{Answer, StoreError};
 
 use self::billing::Billing;
 use self::channel::{Channels, News};
 use self::feed::Feeds;
-pub use self::follow::Manner;
-use self::follow::{Followers, Wish};
+use self::follow::{Followers, Manner, Wish};
+pub use self::host::Action;
 use self::host::Cx;
-pub use self::host::{Action, Host, Log, Reading, Way};
+use self::host::Host;
 use self::outbox::Outbox;
 use self::sink::Sink;
-use crate::api::Call;
+pub use self::surroundings::Surroundings;
+use crate::api::{Call, Command};
 use crate::client;
 use crate::link::LOCAL;
 use crate::machine::LinkId;
@@ -68,18 +70,22 @@ impl Streams {
         self.out.riders(now, link, frame)
     }
 
-    pub fn subscribe(&mut self, host: &mut dyn Host, call: Call, topic: Topic, manner: Manner) {
+    pub fn handle_command(&mut self, host: &mut dyn Host, call: Call, command: Command) {
         let (cx, _, _, followers) = &mut self.split(host);
-        followers.add(cx, call, topic, manner);
-    }
-
-    pub fn read_backlog(&mut self, host: &mut dyn Host, call: Call, size: (usize, usize)) {
-        let (cx, _, _, followers) = &mut self.split(host);
-        followers.read_backlog(cx, call, size);
-    }
-
-    pub fn unsubscribe(&mut self, call: Call) {
-        self.followers.remove(call);
+        match command {
+            Command::Subscribe { topic, after } => {
+                followers.add(cx, call, topic, Manner::Prompt(after))
+            }
+            Command::Resume { topic, after } => {
+                followers.add(cx, call, topic, Manner::Paced(after))
+            }
+            Command::Listen { topic } => followers.add(cx, call, topic, Manner::Endless),
+            Command::More { limit, max_bytes } => {
+                followers.read_backlog(cx, call, (limit, max_bytes))
+            }
+            Command::Unsubscribe => followers.remove(call),
+            _ => debug_assert!(false, "not a command for a stream"),
+        }
     }
 
     pub fn handle_frame(&mut self, host: &mut dyn Host, link: LinkId, frame: Frame) {
@@ -106,6 +112,7 @@ impl Streams {
             }
             Frame::Item { stream, seq, item } => channels.on_item(cx, link, (stream, seq), item),
             Frame::Ended { topic, stream, reason } => {
+                let reason = cx.host.believed(link, reason);
                 channels.on_ended(cx, link, (topic, stream), reason)
             }
             Frame::Crowded { topic, stream } => channels.on_crowded(cx, link, topic, stream),
@@ -152,16 +159,19 @@ impl Streams {
         channels.review(cx);
     }
 
-    /// A shortcut to `store` is up.
-    pub fn handle_shortcut(&mut self, host: &mut dyn Host, store: &NodeId) {
+    /// A shortcut is up.
+    pub fn handle_shortcut(&mut self, host: &mut dyn Host, link: LinkId) {
         let (cx, _, channels, _) = &mut self.split(host);
-        channels.on_shortcut(cx, store);
+        cx.host.peer(link).into_iter().for_each(|store| channels.on_shortcut(cx, &store));
     }
 
-    /// The neighbour seems dead.
+    /// The neighbour seems dead. Under strain it is more likely slow, and moving its streams would
+    /// add to that.
     pub fn handle_stall(&mut self, host: &mut dyn Host, link: LinkId) {
-        self.handle_distrust(host, link);
-        self.out.alarm(host.now().instant);
+        if !host.is_strained() {
+            self.handle_distrust(host, link);
+            self.out.alarm(host.now().instant);
+        }
     }
 
     pub fn handle_distrust(&mut self, host: &mut dyn Host, link: LinkId) {
@@ -211,6 +221,12 @@ impl Streams {
     pub fn poll(&mut self, host: &mut dyn Host) -> Option<Action> {
         loop {
             if let Some(action) = self.out.pop() {
+                // Only a link that feeds us gets beats and receipts, so it is still of use.
+                if let Action::Send(link, Frame::Receipts(_)) = action
+                    && let Some(store) = host.shortcut_peer(link)
+                {
+                    self.out.push(Action::Shortcut(store));
+                }
                 return Some(action);
             }
             if !self.step(host) {

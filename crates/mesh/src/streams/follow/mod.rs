@@ -10,13 +10,13 @@ use std::collections::VecDeque;
 use base::{Instant, Key, Map, Refusal, Topic, TopicId};
 
 use self::follower::{Follower, Outcome, Stage};
-use self::sweep::{Cause, Turn};
+use self::sweep::{Cause, Turn, Way};
 use self::tally::Opened;
 use self::watch::{Verdict, Watch, usual_interval};
 use super::billing::Parcel;
-use super::host::{Action, Cx, Reading, Way};
-use crate::api::{Call, DEADLINE, Reply};
-use crate::client::Answer;
+use super::host::{Action, Cx, Reading, Widening};
+use crate::api::{self, Call, DEADLINE, MAX_PAGE, MAX_WIDE_PAGE, Page, Reply};
+use crate::client::{Answer, Reader};
 use crate::timers::Timers;
 use crate::wire::cursor::{Cursor, Marks};
 use crate::wire::frame::{Print, Report, Start};
@@ -298,5 +298,20 @@ impl Followers {
 fn read(cx: &mut Cx, follower: &Follower, ticket: u64, way: Way) {
     let (call, topic) = (follower.call, follower.topic.clone());
     let after = follower.cursor().expect("only one with a cursor reads").clone();
-    cx.out.push(Action::Read(Box::new(Reading { call, ticket, topic, after, way })));
+    let sweep = |large| Reader::Sweep { call, sweep: ticket, large };
+    let (reader, limit, max_bytes, keepers) = match way {
+        Way::Any { limit, max_bytes } => {
+            let reader = Reader::User { call, partial: false, ticket: Some(ticket) };
+            (reader, limit, max_bytes, Marks::default())
+        }
+        Way::From { keepers, large } => {
+            (sweep(large), if large { MAX_WIDE_PAGE } else { MAX_PAGE }, usize::MAX, keepers)
+        }
+        Way::Wide(cut) => {
+            let (reader, page) = (sweep(true), Page::empty(after));
+            return cx.out.push(Action::Widen(Box::new(Widening { reader, topic, page, cut })));
+        }
+    };
+    let extent = (api::Start::After(after), limit, max_bytes);
+    cx.out.push(Action::Read(Box::new(Reading { reader, topic, extent, keepers })));
 }

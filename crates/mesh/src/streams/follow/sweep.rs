@@ -5,7 +5,6 @@ use base::{Instant, Key, Message, Now, Refusal};
 use super::tally::{Opened, Tally};
 use crate::api::{MAX_PAGE, MAX_WIDE_PAGE};
 use crate::client::Cut;
-use crate::streams::host::Way;
 use crate::wire::cursor::{Cursor, Marks};
 use crate::wire::frame::{Print, Report};
 
@@ -42,6 +41,16 @@ pub enum Turn {
     Parked,
     /// Until the next tick.
     Failed,
+}
+
+/// How to read the page that follows a cursor.
+pub enum Way {
+    /// From any read quorum.
+    Any { limit: usize, max_bytes: usize },
+    /// From the keepers that have these marks. Most gaps are small, so only a `large` one reads much.
+    From { keepers: Marks, large: bool },
+    /// On along the cursor's lap, in many stretches at once.
+    Wide(Cut),
 }
 
 pub struct Sweep {

@@ -3,7 +3,8 @@ mod rig;
 use base::{Key, Set};
 
 use self::rig::{CALL, READER, RELAY, Rig};
-use super::Host;
+use super::host::Host;
+use crate::api::Command;
 use crate::wire::frame::{Frame, Item};
 
 const HOMES: [usize; 3] = [0, 1, 2];
@@ -63,7 +64,8 @@ fn an_idle_stream_sends_only_beats_and_one_that_ends_leaves_nothing() {
     rig.frames.clear();
     rig.run(20);
     assert!(rig.frames.iter().all(|it| matches!(&it.2, Frame::Receipts(none) if none.is_empty())));
-    rig.nodes[READER].0.unsubscribe(CALL);
+    let (streams, node) = &mut rig.nodes[READER];
+    streams.handle_command(node, CALL, Command::Unsubscribe);
     rig.run(1);
     rig.frames.clear();
     rig.publish(&[0, 1, 2, 3, 4]);

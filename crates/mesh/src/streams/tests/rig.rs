@@ -11,9 +11,10 @@ use membership::mint::{self, Mint};
 use membership::{Group, View};
 use store::{Append, MemoryDisk, Store};
 
-use crate::api::{Call, Event, Reply};
+use crate::api::{Call, Command, Event, Reply};
 use crate::machine::LinkId;
-use crate::streams::{Action, Host, Log, Manner, Streams};
+use crate::streams::Streams;
+use crate::streams::host::{Action, Host, Log};
 use crate::wire::frame::Frame;
 
 pub const RELAY: usize = GROUP;
@@ -100,7 +101,11 @@ impl Rig {
 
     pub fn subscribe(&mut self) {
         let (streams, node) = &mut self.nodes[READER];
-        streams.subscribe(node, CALL, self.topic.clone(), Manner::Prompt(None));
+        streams.handle_command(
+            node,
+            CALL,
+            Command::Subscribe { topic: self.topic.clone(), after: None },
+        );
         self.run(1);
         self.frames.clear();
     }
@@ -171,7 +176,7 @@ impl Rig {
                 streams.handle_answer(node, ticket, answer);
             }
             Some(Action::Reply(_, Reply::Event(event))) => self.events.push(*event),
-            Some(Action::Read(_)) => self.reads += 1,
+            Some(Action::Read(_) | Action::Widen(_)) => self.reads += 1,
             Some(_) => {}
             None => return false,
         }
@@ -241,6 +246,14 @@ impl Host for Node {
     }
 
     fn debt(&self) -> Option<Refusal> {
+        None
+    }
+
+    fn believed(&mut self, _: LinkId, reason: Refusal) -> Refusal {
+        reason
+    }
+
+    fn shortcut_peer(&self, _: LinkId) -> Option<NodeId> {
         None
     }
 

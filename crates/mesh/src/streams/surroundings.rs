@@ -1,0 +1,167 @@
+//! The [`Host`] of a real node, made of the parts below the streams.
+
+use base::{Identity, NodeId, Now, Refusal, TopicId};
+use ledger::{Lane, Price};
+use membership::{Group, View};
+
+use super::host::{Host, Log};
+use crate::keeper::Keeper;
+use crate::link::Link;
+use crate::machine::LinkId;
+use crate::transfer::{Net, Transfer};
+
+/// The most streams that one member may take from us, and one stranger.
+const MAX_STREAMS: usize = 1 << 20;
+const MAX_STRANGER_STREAMS: usize = 1 << 10;
+/// A delivery bears this many times the queue that a request does. Shedding one ends its stream,
+/// and reading the gap from history costs far more than delivering would have.
+const DELIVERY_PATIENCE: u32 = 10;
+
+pub struct Surroundings<'a> {
+    pub now: Now,
+    pub id: NodeId,
+    pub identity: &'a Identity,
+    pub keeper: Option<&'a Keeper>,
+    pub is_strained: bool,
+    pub net: Net<'a>,
+    pub transfer: &'a mut Transfer,
+    pub rng: &'a mut fastrand::Rng,
+}
+
+impl Host for Surroundings<'_> {
+    fn now(&self) -> Now {
+        self.now
+    }
+
+    fn id(&self) -> NodeId {
+        self.id
+    }
+
+    fn identity(&self) -> &Identity {
+        self.identity
+    }
+
+    fn rng(&mut self) -> &mut fastrand::Rng {
+        self.rng
+    }
+
+    fn is_strained(&self) -> bool {
+        self.is_strained
+    }
+
+    fn group(&self, topic: TopicId) -> &Group {
+        self.net.directory.group(topic.prefix())
+    }
+
+    fn log(&self, topic: TopicId, view: View) -> Result<Log, Refusal> {
+        let keeper = self.keeper.ok_or(Refusal::StaleView)?;
+        keeper
+            .log(self.now.instant, topic, view)
+            .map(|(ready_since, mark)| Log { ready_since, mark })
+    }
+
+    fn peer(&self, link: LinkId) -> Option<NodeId> {
+        Some(self.net.links.get(link)?.peer)
+    }
+
+    fn link_to(&self, peer: &NodeId) -> Option<LinkId> {
+        Some(self.net.links.ready_to(peer)?.0)
+    }
+
+    fn feed_from(&self, store: &NodeId) -> Option<LinkId> {
+        Some(self.net.links.feed_to(store)?.0)
+    }
+
+    fn is_doubtful(&self, link: LinkId) -> bool {
+        let is_trusted = |link: &Link| self.net.ledger.trusted(link.account);
+        self.transfer.is_stalled(link) || !self.net.links.get(link).is_some_and(is_trusted)
+    }
+
+    fn is_isolated(&self) -> bool {
+        self.net.links.is_isolated()
+    }
+
+    fn debt(&self) -> Option<Refusal> {
+        self.transfer.debt(&self.net)
+    }
+
+    fn believed(&mut self, link: LinkId, reason: Refusal) -> Refusal {
+        self.transfer.believed(&self.net, link, reason)
+    }
+
+    fn shortcut_peer(&self, link: LinkId) -> Option<NodeId> {
+        self.net.links.get(link).filter(|link| link.is_shortcut()).map(|link| link.peer)
+    }
+
+    fn distance(&self, topic: TopicId) -> u8 {
+        (!self.net.links.is_beside(topic.prefix())).into()
+    }
+
+    fn next_hop(&mut self, topic: TopicId, relays: u8, avoid: &[LinkId]) -> Option<LinkId> {
+        Some(self.transfer.next_hop(&self.net, topic.prefix(), relays, avoid)?.0)
+    }
+
+    fn stores_near(&self, topic: TopicId) -> Vec<NodeId> {
+        let linked =
+            self.net.links.keepers().iter().filter_map(|store| self.net.links.ready_to(store));
+        let near = linked.filter(|(_, link)| link.cell.distance(topic.prefix()) == 0);
+        near.map(|(_, link)| link.peer).chain(self.keeper.map(|_| self.id)).collect()
+    }
+
+    fn admit_stream(&mut self, link: LinkId, streams: usize) -> Result<(), Refusal> {
+        let queue = self.transfer.delay(link, Lane::Ordinary);
+        let link = self
+            .net
+            .links
+            .get(link)
+            .filter(|it| it.carries_streams())
+            .ok_or(Refusal::Unreachable)?;
+        if streams >= if link.member { MAX_STREAMS } else { MAX_STRANGER_STREAMS } {
+            return Err(Refusal::RelayBusy);
+        }
+        // Subscribing is free, but not for a peer that could not pay for one message.
+        let (now, price) = (self.now.instant, Price::send(0));
+        self.net.ledger.set_listens_only(link.account, link.is_shortcut());
+        self.net.ledger.bears(now, Some(link.account), Lane::Ordinary, queue)?;
+        self.net.ledger.admit(now, link.account, price)?;
+        self.net.ledger.release(now, link.account, price.total(), 0);
+        Ok(())
+    }
+
+    fn meter(&mut self, link: LinkId, bytes: usize, relayed: bool) -> Result<(), Refusal> {
+        let link = self.net.links.get(link).ok_or(Refusal::Unreachable)?;
+        self.net.ledger.set_listens_only(link.account, link.is_shortcut());
+        self.net.ledger.deliver(self.now.instant, link.account, bytes as u64, relayed)
+    }
+
+    fn reserve(&mut self, link: LinkId, units: u64) -> Result<(), Refusal> {
+        let queue = self.transfer.delay(link, Lane::Ordinary) / DELIVERY_PATIENCE;
+        let (link, now) = (self.net.links.get(link).ok_or(Refusal::Unreachable)?, self.now.instant);
+        self.net.ledger.bears(now, Some(link.account), Lane::Ordinary, queue)?;
+        self.net.ledger.admit_delivery(now, link.account, price(units))
+    }
+
+    fn earn(&mut self, link: LinkId, units: u64) {
+        if let Some(link) = self.net.links.get(link) {
+            self.net.ledger.earn(self.now.instant, link.account, price(units));
+        }
+    }
+
+    fn write_off(&mut self, link: LinkId, units: u64) {
+        if let Some(link) = self.net.links.get(link) {
+            self.net.ledger.release(self.now.instant, link.account, units, units);
+        }
+    }
+
+    fn owe(&mut self, link: LinkId, units: u64) {
+        let Some(link) = self.net.links.get(link) else { return };
+        self.net.ledger.owe(self.now.instant, link.account, price(units));
+        if link.member {
+            self.transfer.note_admitted(self.now.instant, (&link.peer).into());
+        }
+    }
+}
+
+fn price(send: u64) -> Price {
+    Price { send, ..Price::default() }
+}
