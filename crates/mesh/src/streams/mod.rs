@@ -229,7 +229,7 @@ impl Streams {
                 }
                 return Some(action);
             }
-            if !self.step(host) {
+            if !self.step(host) && !self.out.send_prompt_receipts() {
                 let frame = self.out.pop_local()?;
                 self.handle_frame(host, LOCAL, frame);
             }

@@ -21,6 +21,8 @@ const FRAME_WAIT: Duration = Duration::from_secs(4);
 const RECEIPT_WAIT: Duration = Duration::from_secs(12);
 /// Receipts gather for this long, even where frames leave all the time.
 const RECEIPT_GATHERING: Duration = Duration::from_secs(1);
+/// A link that was quiet for this long acknowledges a delivery at once, and its receipt can ride on that.
+const LONE: Duration = Duration::from_secs(2);
 /// What the peer may have reserved for deliveries before it gets their receipts.
 const RECEIPT_UNITS: u64 = 128;
 const MAX_WAITING: usize = 64;
@@ -39,6 +41,8 @@ pub struct Outbox {
     actions: VecDeque<Action>,
     to_self: VecDeque<Frame>,
     links: Map<LinkId, Lane>,
+    /// Links that have just brought a lone delivery.
+    prompt: Vec<LinkId>,
     next_alarm: Instant,
 }
 
@@ -108,6 +112,15 @@ impl Outbox {
 
     pub fn pop(&mut self) -> Option<Action> {
         self.actions.pop_front()
+    }
+
+    /// Sends the receipts of a lone delivery, once all else is done. Returns whether one had come.
+    pub fn send_prompt_receipts(&mut self) -> bool {
+        let Some(link) = self.prompt.pop() else { return false };
+        if let Some(lane) = self.links.get_mut(&link).filter(|lane| !lane.receipts.is_empty()) {
+            lane.flush(lane.heard, link, &mut self.actions);
+        }
+        true
     }
 
     /// A frame from this node's feed to its own channel, or back.
@@ -187,6 +200,7 @@ impl Outbox {
     /// A message has come over `link`.
     pub fn on_message(&mut self, now: Instant, link: LinkId) {
         if let Some(lane) = self.links.get_mut(&link) {
+            self.prompt.extend((now - lane.heard >= LONE).then_some(link));
             lane.gap = (3 * lane.gap + (now - lane.heard).min(SLOWEST_BEAT)) / 4;
             lane.heard = now;
         }
@@ -271,5 +285,19 @@ mod tests {
         let due = now + RECEIPT_WAIT;
         assert_eq!(run(&mut out, &mut now, 60), [due]);
         assert!(out.links.is_empty());
+    }
+
+    #[test]
+    fn the_receipts_of_a_lone_delivery_leave_together_and_at_once() {
+        let (mut out, link) = (Outbox::default(), LinkId(1));
+        out.add_source(Instant(0), link);
+        let mut deliver = |ms: u64| {
+            let now = Instant(1000 * ms);
+            out.on_message(now, link);
+            [ms, ms + 1].into_iter().for_each(|it| out.send_receipt(now, link, (it, now), 1));
+            out.send_prompt_receipts();
+            std::iter::from_fn(|| out.pop()).count()
+        };
+        assert_eq!([5000, 5500, 6000, 9000].map(&mut deliver), [1, 0, 0, 1]);
     }
 }
