@@ -111,14 +111,14 @@ impl Trial {
     /// Watches a contributor's user while one topic, user or node asks for ten times the capacity.
     async fn bystanders(&self) -> Result<()> {
         let home = CONTRIBUTORS[0];
-        let watched = || self.source(home, WATCHED);
+        let bystander = self.user(home, "bystander", Some(1000)).await?;
+        let watched =
+            || (home, Flow { endpoint: bystander.clone(), ..self.source(home, WATCHED).1 });
         self.phase("a bystander alone", vec![watched()]).await?;
         let [near, far] = CONTRIBUTORS.map(|node| self.one_topic(node, 5.0));
         self.phase("one flooded topic", vec![watched(), near, far]).await?;
 
-        let user = User { name: "busy".into(), rate: None, burst: None };
-        let token = self.rig.endpoint(home).create_user(&user).await?;
-        let endpoint = Endpoint::new(&self.rig.cluster.nodes()[home].api, &token)?;
+        let endpoint = self.user(home, "busy", None).await?;
         let busy = (home, Flow { endpoint, ..self.source(home, 10.0).1 });
         self.phase("one busy user", vec![watched(), busy]).await?;
         self.phase("one minimal server", vec![watched(), self.source(MINIMAL_SERVER, 10.0)]).await
@@ -133,6 +133,12 @@ impl Trial {
             store["log"]["bytes"], store["log"]["max_bytes"]
         );
         Ok(())
+    }
+
+    async fn user(&self, node: usize, name: &str, rate: Option<u32>) -> Result<Endpoint> {
+        let user = User { name: name.into(), rate, burst: None };
+        let token = self.rig.endpoint(node).create_user(&user).await?;
+        Ok(Endpoint::new(&self.rig.cluster.nodes()[node].api, &token)?)
     }
 
     /// `load` times the target's capacity, over many topics.

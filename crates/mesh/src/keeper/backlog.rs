@@ -1,12 +1,12 @@
 //! Writes that wait for a busy disk, in the order of service.
 //!
 //! The disk works first come, first served, so it is handed only what keeps it busy. The rest waits
-//! here: by class, and within a class in turns of equal bytes for each peer.
+//! here, in a line for each peer, and the lines take turns as links do.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::VecDeque;
 use std::time::Duration;
 
-use base::Instant;
+use base::{Instant, Map, Ranked};
 
 use crate::machine::LinkId;
 
@@ -46,7 +46,7 @@ impl Depth {
     /// A write of `own` bytes, which had `ahead` bytes before it, is on disk.
     pub fn on_synced(&mut self, ahead: usize, own: usize, took: Duration) {
         let took = took.as_secs_f32().max(f32::EPSILON);
-        if ahead < MIN_DEPTH {
+        if ahead + own <= MIN_DEPTH.max(own) {
             self.idle += (took - self.idle) / 8.0;
         }
         let queueing = if self.limit < FAST_DEPTH { QUEUEING } else { FAST_QUEUEING };
@@ -64,13 +64,13 @@ impl Depth {
 }
 
 /// Whose turn a write waits for.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, PartialEq, Eq, Hash, PartialOrd, Ord)]
 pub struct Line {
     pub class: u8,
     pub party: Party,
 }
 
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, PartialEq, Eq, Hash, PartialOrd, Ord)]
 pub enum Party {
     /// Never refused: the replica bounds its own copies.
     Repair,
@@ -91,16 +91,16 @@ struct Waiting<T> {
 }
 
 pub struct Backlog<T> {
-    lines: BTreeMap<Line, VecDeque<Waiting<T>>>,
-    /// Each line's class, and the place in that class's stream of bytes where its turn comes.
-    turns: BTreeSet<(u8, u64, Line)>,
+    /// Each has one place in `turns`. One that has expired keeps it, empty, until it comes.
+    lines: Map<Line, VecDeque<Waiting<T>>>,
+    turns: Ranked<Line>,
     bytes: usize,
     syncs: u64,
 }
 
 impl<T> Backlog<T> {
     pub fn new() -> Self {
-        Self { lines: BTreeMap::new(), turns: BTreeSet::new(), bytes: 0, syncs: 0 }
+        Self { lines: Map::default(), turns: Ranked::new(4 * MIN_DEPTH as u64), bytes: 0, syncs: 0 }
     }
 
     pub fn bytes(&self) -> usize {
@@ -117,50 +117,51 @@ impl<T> Backlog<T> {
 
     /// Whether a publish should be refused rather than join `line`.
     pub fn is_long(&self, now: Instant, line: Line, depth: &Depth) -> bool {
-        let Some(queue) = self.lines.get(&line) else { return false };
+        let Some(queue) = self.lines.get(&line).filter(|it| !it.is_empty()) else { return false };
         let (first, last) = (&queue[0], &queue[queue.len() - 1]);
         let large = last.place - first.place > (LINE_DEPTHS * depth.limit) as u64;
         first.is_overdue(now, self.syncs, if large { Duration::ZERO } else { LONG_LINE })
     }
 
     pub fn push(&mut self, now: Instant, line: Line, bytes: usize, item: T) {
-        let queue = self.lines.entry(line).or_default();
-        if queue.is_empty() {
-            let first = (line.class, 0, Line { party: Party::Repair, ..line });
-            let next = self.turns.range(first..).next().filter(|it| it.0 == line.class);
-            self.turns.insert((line.class, next.map_or(0, |it| it.1), line));
-        }
+        let queue = self.lines.entry(line).or_insert_with(|| {
+            self.turns.push(line, line.class);
+            VecDeque::new()
+        });
         let place = queue.back().map_or(0, |last| last.place + last.bytes as u64);
         queue.push_back(Waiting { item, bytes, place, since: now, syncs: self.syncs });
         self.bytes += bytes;
     }
 
     pub fn pop(&mut self) -> Option<T> {
-        let (class, place, line) = self.turns.pop_first()?;
-        let queue = self.lines.get_mut(&line).expect("each turn has a line");
-        let Waiting { item, bytes, .. } = queue.pop_front().expect("no line is empty");
-        if queue.is_empty() {
-            self.lines.remove(&line);
-        } else {
-            self.turns.insert((class, place + bytes as u64, line));
+        loop {
+            let line = self.turns.pop()?;
+            let first = self.lines[&line].pop_front();
+            if self.lines[&line].is_empty() {
+                self.lines.swap_remove(&line);
+            } else {
+                self.turns.push(line, line.class);
+            }
+            if let Some(Waiting { item, bytes, .. }) = first {
+                self.turns.charge(line, line.class, bytes as u64);
+                self.bytes -= bytes;
+                return Some(item);
+            }
         }
-        self.bytes -= bytes;
-        Some(item)
     }
 
     /// Takes out what has waited too long, for the caller to refuse.
     pub fn expire(&mut self, now: Instant) -> Vec<T> {
         let mut expired = Vec::new();
-        self.lines.retain(|line, queue| {
+        for (line, queue) in &mut self.lines {
             while line.party != Party::Repair
                 && let Some(old) = queue.pop_front_if(|it| it.is_overdue(now, self.syncs, MAX_WAIT))
             {
                 self.bytes -= old.bytes;
                 expired.push(old.item);
             }
-            !queue.is_empty()
-        });
-        self.turns.retain(|(.., line)| self.lines.contains_key(line));
+        }
+        self.turns.prune();
         expired
     }
 }
@@ -189,7 +190,8 @@ mod tests {
         for (class, link, bytes, names) in arrivals {
             names.chars().for_each(|name| backlog.push(START, line(class, link), bytes, name));
         }
-        assert_eq!(std::iter::from_fn(|| backlog.pop()).collect::<String>(), "ccAbbAbbAnn");
+        // A worse class has its one turn in 64 first.
+        assert_eq!(std::iter::from_fn(|| backlog.pop()).collect::<String>(), "cAncbbAbbAn");
         assert_eq!(backlog.bytes(), 0);
     }
 

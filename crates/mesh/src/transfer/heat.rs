@@ -5,12 +5,12 @@ use ledger::Lane;
 
 use crate::wire::frame::Work;
 
-/// A topic with under one part in this many of the work is never hot. One with three parts soon is.
+/// A topic with under one part in this many of the work is never hot. One with two parts soon is.
 const PARTS: usize = 8;
 /// All counts are halved when their total reaches this.
 const MEMORY: u16 = 128;
-/// Fewer requests say nothing of a topic.
-const LEAST: u16 = 12;
+/// A topic is hot with a count above this. So much of a flood gets in among the ordinary work.
+const HOT: u16 = 6;
 
 /// Misra and Gries's summary: each count is low by at most a ninth of the total.
 #[derive(Default)]
@@ -46,7 +46,7 @@ impl Heat {
 
     pub fn lane(&self, topic: TopicId) -> Lane {
         let count = self.place_of(topic).map_or(0, |at| self.counts[at]);
-        if count > LEAST.max(self.total / PARTS as u16) { Lane::Hot } else { Lane::Ordinary }
+        if count > HOT { Lane::Hot } else { Lane::Ordinary }
     }
 
     fn place_of(&self, topic: TopicId) -> Option<usize> {

@@ -2,13 +2,13 @@
 
 use std::time::Duration;
 
-use base::{Bucket, Instant, Rate};
+use base::{Bucket, Instant, Ranked, Rate};
 use mesh::LinkId;
 
 use super::channel::Flow;
 use super::link::{Link, Phase};
 use super::links::Links;
-use super::ranked::Ranked;
+use super::ranked::NEWCOMER;
 
 /// Frames are packed into batches of up to this size. A longer frame goes alone.
 const BATCH: usize = 64 << 10;
@@ -16,6 +16,8 @@ const BATCH: usize = 64 << 10;
 const UPLINK_BURST: f64 = 0.05;
 /// A capped uplink has at least this many turns a second, if the frames allow.
 const UPLINK_TURNS: f64 = 1000.0;
+/// A link that has taken less than its share is read for this long before the others.
+const BURST: Duration = Duration::from_millis(16);
 /// A turn that took longer was interrupted, which is not its link's doing.
 const LONGEST_TURN: Duration = Duration::from_millis(100);
 
@@ -29,7 +31,11 @@ pub struct Readers {
 
 impl Readers {
     pub fn new() -> Self {
-        Self { ranked: Ranked::new(), first: Vec::new(), flow: Flow::default() }
+        Self {
+            ranked: Ranked::new(BURST.as_micros() as u64),
+            first: Vec::new(),
+            flow: Flow::default(),
+        }
     }
 
     /// Queues each of the link's flows that has a batch.
@@ -69,7 +75,7 @@ impl Readers {
     }
 
     pub fn has_neighbours(&self) -> bool {
-        self.ranked.has_neighbours()
+        self.ranked.has_better_than(NEWCOMER)
     }
 
     pub fn prune(&mut self) {
@@ -87,7 +93,7 @@ impl Writers {
     pub fn new(bytes_per_second: Option<u64>) -> Self {
         let rate = |bytes| Rate::new(bytes as f64, bytes as f64 * UPLINK_BURST);
         Self {
-            ranked: Ranked::new(),
+            ranked: Ranked::new(BATCH as u64),
             cap: bytes_per_second.map(|it| (Bucket::default(), rate(it))),
         }
     }
