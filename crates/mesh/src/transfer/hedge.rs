@@ -10,12 +10,11 @@ const MAX_HEDGE: Duration = Duration::from_millis(1500);
 /// While all round trips are late, one that is no later than this many times as much is no news.
 const LATE_TRIPS: u32 = 8;
 
-/// What a job earns if it met no queue.
+/// What a job earns if it met no queue, falling to nothing at [`MIN_HEDGE`].
 const EARNED: f32 = 0.1;
 /// What is left after each tick, so that the budget follows the last two seconds of work.
 const FADING: f32 = 0.75;
-/// A node with little work gets this much in each tick, up to a few tokens.
-const TRICKLE: f32 = 0.1;
+/// A node with little work earns as for one job in each tick, up to this many tokens.
 const FEW: f32 = 8.0;
 
 /// How long a write and a read take for each link that they cross, and back.
@@ -80,9 +79,7 @@ impl Default for Budget {
 impl Budget {
     /// A job has its proofs, the last of which met this queue.
     pub fn earn(&mut self, queued: Duration) {
-        if queued.is_zero() {
-            self.0 += EARNED;
-        }
+        self.0 += EARNED * MIN_HEDGE.saturating_sub(queued).div_duration_f32(MIN_HEDGE);
     }
 
     pub fn spend(&mut self) -> bool {
@@ -96,7 +93,7 @@ impl Budget {
     }
 
     pub fn tick(&mut self) {
-        self.0 = (self.0 * FADING).max((self.0 + TRICKLE).min(FEW));
+        self.0 = (self.0 * FADING).max((self.0 + EARNED).min(FEW));
     }
 }
 

@@ -11,7 +11,7 @@ const FAR: Duration = Duration::from_millis(40);
 /// A shorter wait is not worth a timer.
 const SHORTEST_WAIT: Duration = Duration::from_millis(2);
 /// Time for a peer to answer, or for a frame of its own to carry the acknowledgement.
-const ACK_DELAY: Duration = Duration::from_millis(24);
+pub const ACK_DELAY: Duration = Duration::from_millis(24);
 /// A message that seems older has been replayed, or comes from a slow clock.
 const OLDEST: Duration = Duration::from_secs(2);
 const AGE_STEP: Duration = Duration::from_millis(1);

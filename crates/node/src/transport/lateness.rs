@@ -60,6 +60,8 @@ pub struct Lateness {
     usual_trip: Estimate,
     /// The longest that packets have lately waited in the socket, and when.
     lag: (Duration, Instant),
+    /// The mean of those waits.
+    wait: Duration,
     strained_until: Instant,
     /// The share of the packets that deserve a second copy which get one, and the part of the next
     /// copy that has been earned.
@@ -77,6 +79,7 @@ impl Default for Lateness {
             excess,
             usual_trip,
             lag,
+            wait: Duration::ZERO,
             strained_until,
             copy_share: MOST_COPIES,
             copy_earned: 0.0,
@@ -113,6 +116,9 @@ impl Lateness {
 
     /// Takes how long packets waited to be read.
     pub fn on_wait(&mut self, now: Instant, wait: Duration) {
+        if !wait.is_zero() {
+            self.wait = (15 * self.wait + wait.min(CROWDED)) / 16;
+        }
         if wait >= self.lag(now) {
             self.lag = (wait.min(STRAINING), now);
         }
@@ -125,11 +131,20 @@ impl Lateness {
         if now - self.lag.1 < LAG_LASTS { self.lag.0 } else { Duration::ZERO }
     }
 
-    /// How much too long round trips are, or zero if that is little. While they are, a packet
-    /// more would only make them longer, and a late peer is no sign of a dead one.
+    /// How much longer round trips are than jitter explains.
     pub fn crowding(&self, now: Instant) -> Duration {
-        let crowded = self.excess.mean > CROWDED && now - self.sampled < CROWDING_LASTS;
-        if crowded { self.excess.mean } else { Duration::ZERO }
+        let fresh = now - self.sampled < CROWDING_LASTS;
+        if fresh { self.excess.mean.saturating_sub(QUEUE) } else { Duration::ZERO }
+    }
+
+    /// Whether a packet more would only make them longer, and a late peer is no sign of a dead one.
+    pub fn is_crowded(&self, now: Instant) -> bool {
+        QUEUE + self.crowding(now) > CROWDED
+    }
+
+    /// Whether packets cost so little that two more are worth finding a dead relay sooner.
+    pub fn is_at_ease(&self, now: Instant) -> bool {
+        self.copy_share >= 1.0 && self.wait < QUEUE / 4 && self.crowding(now).is_zero()
     }
 
     /// What to allow a round trip beyond its link's shortest.
@@ -152,9 +167,9 @@ impl Lateness {
         if now < self.strained_until { STRAINED_SILENCE } else { SILENCE }
     }
 
-    /// Whether there is room for one more second copy.
+    /// Whether there is room for one more second copy, on the line and on the CPU.
     pub fn grant_copy(&mut self) -> bool {
-        self.copy_earned += self.copy_share.min(1.0);
+        self.copy_earned += if self.wait < QUEUE { self.copy_share.min(1.0) } else { 0.0 };
         let granted = self.copy_earned >= 1.0;
         self.copy_earned -= f32::from(granted);
         granted
@@ -180,6 +195,17 @@ mod tests {
         assert_eq!(copies(|count| count % 3 != 0), 100);
         assert!(copies(|count| count > 1750) <= 1);
         assert_eq!(copies(|count| count < 500), 100);
+    }
+
+    #[test]
+    fn waiting_for_the_cpu_ends_ease_and_then_copies_though_one_pause_ends_no_copies() {
+        let (mut node, now, ms) = (Lateness::default(), Instant(1), Duration::from_millis);
+        node.on_wait(now, ms(500));
+        assert!(node.grant_copy());
+        for (wait, at_ease, copies) in [(1, true, true), (3, false, true), (9, false, false)] {
+            (0..50).for_each(|_| node.on_wait(now, ms(wait)));
+            assert_eq!((node.is_at_ease(now), node.grant_copy()), (at_ease, copies));
+        }
     }
 
     #[test]

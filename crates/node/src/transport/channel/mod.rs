@@ -31,7 +31,7 @@ use self::flight::Flight;
 use self::inbox::Inbox;
 use self::outbox::{Needs, Outbox};
 use self::trip::{Timeouts, Trip};
-use super::handling::Handling;
+use super::handling::{ACK_DELAY, Handling};
 use super::lateness::Lateness;
 use super::traffic::Kind;
 
@@ -232,11 +232,14 @@ impl Channel {
             return None;
         }
         let (bytes, timeouts) = (self.flight.bytes(), self.trip.timeouts(stamp, node));
-        let may_copy = may_copy && node.crowding(stamp).is_zero();
+        let may_copy = may_copy && !node.is_crowded(stamp);
         let may_copy = may_copy && self.is_lossy() && self.congestion.has_room_to_copy(bytes);
         let unasked = self.arrivals.is_awaited() && bytes <= MAX_UNASKED;
         let pressed = 2 * bytes >= self.congestion.size();
         self.flight.send(stamp, timeouts, self.paced.is_none(), |needs| {
+            if needs.copy && node.is_at_ease(stamp) {
+                needs.ack_within = needs.ack_within.min(ACK_DELAY.into());
+            }
             needs.copy = needs.copy && may_copy && node.grant_copy();
             match needs.request {
                 _ if pressed => Timing::Within(Delay::default()),
@@ -323,7 +326,7 @@ impl Channel {
             self.clean_segments = 0;
             self.congestion.on_lost(losses.bytes);
             let alarming = losses.alarming || clean && self.flight.has_timed_out();
-            self.overdue |= alarming && node.crowding(now).is_zero();
+            self.overdue |= alarming && !node.is_crowded(now);
             // A dead peer says nothing of the way to the others.
             if !alarming {
                 node.on_loss();

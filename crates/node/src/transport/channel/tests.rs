@@ -357,3 +357,14 @@ fn a_node_whose_packets_are_all_late_copies_nothing_and_calls_nobody_overdue() {
     pair.run(1500 * MS);
     assert!(pair.packets > 2 && !pair.ends[0].channel.is_overdue());
 }
+
+#[test]
+fn a_dead_relay_shows_within_two_round_trips_unless_the_node_is_short_of_cpu() {
+    for (wait, overdue) in [(Duration::ZERO, true), (3 * MS, false)] {
+        let mut pair = Pair::new(|_| true);
+        (0..50).for_each(|_| pair.ends[0].node.on_wait(pair.now, wait));
+        pair.send(0, Handling { answer: Answer::Relayed, ..Urgency::Urgent.into() }, 0, 100);
+        pair.run(80 * MS);
+        assert_eq!(pair.ends[0].channel.is_overdue(), overdue);
+    }
+}
