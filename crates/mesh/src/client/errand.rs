@@ -11,6 +11,7 @@ use super::Context;
 use super::bars::Bars;
 use super::publish::is_scattered;
 use super::quorum::{Quorum, Whom};
+use crate::api::DEADLINE;
 use crate::api::is_timely;
 use crate::link::LOCAL;
 use crate::machine::LinkId;
@@ -60,9 +61,10 @@ pub enum Next {
 pub struct Errand {
     pub task: Task,
     pub quorum: Quorum,
-    /// The most links that a proof crossed, and the longest queue that one met.
+    /// The most links that a proof crossed.
     pub hops: u8,
-    pub queued: Duration,
+    /// The longest queue that a proof met, and the next longest.
+    queued: [Duration; 2],
     pub attempts: u8,
     /// When the first attempt and the latest began.
     pub started: Instant,
@@ -119,7 +121,8 @@ impl Errand {
             return Next::End(Err(Refusal::OwnBudget));
         }
         if group.keepers.len() < COPIES {
-            return if cx.informed {
+            // A founder on an empty disk counts as informed before it has met anybody.
+            return if cx.informed && now - cx.net.links.changed_at() >= DEADLINE / 4 {
                 Next::End(Err(Refusal::TooFewStores))
             } else {
                 Next::Retry(now + PAUSE)
@@ -144,7 +147,7 @@ impl Errand {
         }
         let mut slots = self.quorum.candidates(|slot, id| {
             let unmarked = matches!(whom, Whom::Prefer(marks) if marks.get(id).is_none());
-            (cx.doubts(id), unmarked, usize::from(slot) >= COPIES, *id != cx.id)
+            (work.is_read() && cx.doubts(id), unmarked, usize::from(slot) >= COPIES, *id != cx.id)
         });
         if self.quorum.is_hopeless() {
             return self.give_up(strained);
@@ -267,14 +270,16 @@ impl Errand {
             return false;
         }
         bars.on_served(&self.quorum.id(slot), self.task.work.is_read());
-        (self.hops, self.queued) = (self.hops.max(hops), self.queued.max(queued));
+        let [longest, next] = self.queued;
+        self.queued = [longest.max(queued), next.max(longest.min(queued))];
+        self.hops = self.hops.max(hops);
         self.failure.take_if(|_| hops > 0 && asked >= self.attempted);
         // A relay that was only slow has now brought the proof itself.
         self.suspect.take_if(|it| asked < it.2);
         let is_thin = self.task.work.is_read() && self.quorum.is_thin(&self.quorum.proven_slots());
         let done = self.quorum.lacking() == 0 && !is_thin || self.task.probes.is_some();
         // A retry that has mended a path is free. One that was overtaken only added to a queue.
-        if done && asked >= self.attempted && self.queued.is_zero() && !strained {
+        if done && asked >= self.attempted && self.queued[0].is_zero() && !strained {
             cx.transfer.refund(self.spent);
         }
         if let Some((relay, evidence, failed)) = self.suspect.filter(|_| done && !strained)
@@ -364,6 +369,15 @@ impl Errand {
         }
         let silence = if strained { Refusal::Overloaded } else { Refusal::Unreachable };
         Next::End(Err(self.quorum.cause_if_silence_is(silence).unwrap_or(silence)))
+    }
+
+    /// The queue that its gate should heed. That of a lone slow keeper is left to the keeper's credit,
+    /// unless there is no spare, or the topic is hot and so must keep to its slowest keeper's pace.
+    pub fn queue(&self, cx: &Context) -> Duration {
+        let group = cx.net.directory.group(self.task.work.topic().prefix());
+        let avoidable = self.task.lane == Lane::Ordinary && group.keepers.len() > COPIES;
+        let [longest, next] = self.queued;
+        if avoidable && next.is_zero() { next } else { longest }
     }
 
     /// Whether it has been refused in a way that waiting a few seconds would not cure. A keeper that

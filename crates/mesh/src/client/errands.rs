@@ -215,7 +215,7 @@ impl<P> Errands<P> {
         }
         match result {
             _ if !errand.task.gated || errand.attempts == 0 => {}
-            Ok(()) => gate.on_served(now, now - errand.started, errand.queued),
+            Ok(()) => gate.on_served(now, now - errand.started, errand.queue(cx)),
             // The keepers that it named may be the only ones that are short.
             Err(Refusal::Overloaded) if matches!(errand.task.whom, Whom::Exactly(_)) => {}
             Err(Refusal::Overloaded | Refusal::RelayBusy) => gate.on_shed(now),

@@ -8,12 +8,13 @@ use std::time::Duration;
 
 use arrayvec::ArrayVec;
 use base::{GROUP, Instant, Refusal};
+use ledger::Ledger;
 
 use super::bill::Bill;
 use super::credit::Kind;
 use super::{Action, Failed, Leg, Legs, Net, Order, Outcome, Over, Owner, Proven, Ticket};
 use super::{Served, Service, Timer, Transfer, Word, slots_of};
-use crate::link::LOCAL;
+use crate::link::{LOCAL, Links};
 use crate::machine::LinkId;
 use crate::wire::frame::ShortId;
 
@@ -234,8 +235,15 @@ impl Transfer {
             job.order.legs.iter().copied().filter(|it| job.idle >> it.slot & 1 == 1).collect();
         if idle.len() > short && ways.through.is_none() {
             // A relay knows its links better than the origin does.
+            // A write passes over only one keeper that was merely late, or a single home would hold it.
+            let was_late =
+                |leg: &&Leg| self.doubted.get(&leg.keeper).is_some_and(|it| it.1.is_none());
+            let late = idle.iter().filter(was_late).filter(|_| !kind.is_read).skip(1);
+            let pardoned = late.filter(|leg| !self.is_unfit(net.links, net.ledger, leg.keeper));
+            let pardoned = slots_of(&pardoned.copied().collect::<Legs>());
             idle.sort_by_key(|leg| {
-                (blocked(leg).is_some(), self.doubts(net.links, net.ledger, leg.keeper))
+                let doubted = self.doubts(net.links, net.ledger, leg.keeper);
+                (blocked(leg).is_some(), doubted && pardoned >> leg.slot & 1 == 0)
             });
         }
         let chosen = &idle[..short.min(idle.len())];
@@ -283,6 +291,13 @@ impl Transfer {
                 None => self.serve(number, leg),
             }
         }
+    }
+
+    /// Whether a keeper has more against it than lateness.
+    fn is_unfit(&self, links: &Links, ledger: &Ledger, keeper: ShortId) -> bool {
+        links
+            .ready_to(keeper)
+            .is_none_or(|(id, link)| self.is_stalled(id) || !ledger.trusted(link.account))
     }
 
     fn serve(&mut self, number: u64, leg: Leg) {

@@ -165,6 +165,17 @@ fn a_keeper_is_asked_last_until_it_answers_again() {
 }
 
 #[test]
+fn a_write_passes_over_only_one_keeper_that_was_merely_late() {
+    let mut relay = Relay::new();
+    relay.request();
+    relay.prove(2);
+    assert_eq!(relay.wait(2 * TRIP), [Ask(3), Ask(4)]);
+    assert_eq!(relay.request(), [Ask(1), Ask(2), Ask(3)]);
+    relay.run(|transfer, net| transfer.handle_overdue(net, LinkId(2), true));
+    assert_eq!(relay.request(), [Ask(2), Ask(3), Ask(4)]);
+}
+
+#[test]
 fn each_refusal_keeps_its_cause_but_a_relays_debt_is_not_the_origins() {
     let mut relay = Relay::new();
     relay.request();

@@ -6,7 +6,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use base::{Now, Refusal};
 use lab::adversary::{Filter, Pass, filter};
 use lab::workload::AdversaryKind;
-use mesh::{Core, Frame, Input, Output};
+use mesh::{Core, Frame, Input, Output, Start};
 use sim::{Blocks, Node, Role, Settings, World};
 
 use crate::{SECOND, account, lossy, offer, outcomes, topic};
@@ -261,6 +261,25 @@ fn a_freeloader_hears_of_its_debt_from_neighbours_that_are_slow_to_answer() {
         let (debts, others) = told(&mut world, AdversaryKind::Freeloader, 300);
         assert!(debts.len() > 10_000 && others.len() < 100, "{stores}: {}", others.len());
     }
+}
+
+#[test]
+fn a_forward_page_turns_from_an_overloaded_keeper_even_at_a_strained_node() {
+    let mut world = World::new(lossy(1, 5, 1));
+    let (user, group) =
+        (world.relays()[0], world.setup(Node(0)).directory.group(topic(0).id().prefix()));
+    let home = world.node(group.keepers[0]).unwrap();
+    let switch = start_lapsing(&mut world, home, Lapse::Refuses(Refusal::Overloaded));
+    world.nodes().filter(|&node| node != home).for_each(|node| world.start(node));
+    world.settle(60 * SECOND).unwrap();
+    world.run_for(5 * SECOND);
+    world.publish(user, &topic(0), b"").unwrap();
+    let cursor = world.page(user, &topic(0), Start::Latest, 10).unwrap().newer;
+
+    switch.set(true);
+    world.inject(user, world.now(), Input::Lateness { delay: SECOND / 5 });
+    world.run_for(SECOND);
+    world.page(user, &topic(0), Start::After(cursor), 10).unwrap();
 }
 
 #[test]
