@@ -358,6 +358,8 @@ impl Ledger {
     fn probe(&mut self, now: Instant, id: AccountId) {
         let account = &mut self.accounts[id];
         account.state.check.on_probe(now, account.is_stranger(), self.strict);
+        let follow_up = account.follow_up(self.strict);
+        self.accounts.wake_by(id, follow_up);
         self.counters.probes += 1;
         self.actions.push_back(Action::Probe { account: id });
     }

@@ -1,6 +1,6 @@
 //! Promise 4, and what each kind of cheat can get.
 
-use base::{Instant, NetworkId, Refusal, Signature};
+use base::{Instant, Lineage, NetworkId, Refusal, Signature, Stakes};
 use ledger::{Action, Admission, Checkpoint, Config, Evidence, Ledger, Note, OpenError, Price};
 use ledger::{Standing, Tally, Violation, signed_bytes};
 
@@ -310,4 +310,22 @@ fn ten_thousand_identities_get_what_ten_do_and_an_honest_stranger_is_served() {
     let (few, many) = (flood(10), flood(10_000));
     println!("10 identities took {few} units, and 10,000 took {many}");
     assert!(few > 0 && many * 10 <= few * 12);
+}
+
+#[test]
+fn a_probe_that_is_left_undone_is_followed_up_before_the_peer_asks_again() {
+    let (own, peer, start) = (identity(0), identity(1), Instant(0));
+    let lineage = Lineage { operator: own.operator_id(), family: own.operator_id() };
+    let mut ledger = Ledger::new(Config::default(), own, NETWORK, Vec::new(), start);
+    ledger.set_stakes(Stakes::new([(lineage, 1); 600]).into());
+    let member = Admission::Member { operator: peer.operator_id() };
+    let (id, price) = (ledger.open(start, peer.id(), member, None).unwrap(), Price::relay(100, 1));
+    for now in (0..20).map(|half| start + ms(500 * half)) {
+        if [start, start + ms(5_000)].contains(&now) {
+            ledger.admit(now, id, price).unwrap();
+            ledger.earn(now, id, price);
+        }
+        ledger.tick(now);
+    }
+    assert_eq!(ledger.counters().probes, 2);
 }
