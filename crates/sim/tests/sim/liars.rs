@@ -121,7 +121,7 @@ fn no_lie_holds_up_a_resume() {
 #[test]
 fn with_honest_keepers_a_resume_repeats_nothing() {
     for (stores, burst, limit) in [(5, 1, 50), (5, 100, 50), (5, 100, 500), (3, 10, 5)] {
-        let (mut world, reader, [_, writer]) = among(stores, 3, None);
+        let (mut world, reader, [_, writer]) = among(stores, 4, None);
         let call = world.command(reader, Command::Subscribe { topic: topic(0), after: None });
         let Reply::Subscribed(Ok(_)) = world.wait(call) else { panic!("refused") };
         let (mut unheard, mut other) = (Set::default(), None);

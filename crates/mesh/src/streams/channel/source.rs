@@ -157,9 +157,9 @@ impl Channel {
             Parcel { record, new: bill.is_some(), bill }
         };
         let parcels: Vec<_> = deliveries.into_iter().map(&mut parcel).collect();
-        for report in
-            reports.iter().filter(|report| Some(report.keeper) != keeper || parcels.is_empty())
-        {
+        // The last usually lists just these messages.
+        let is_noted = reports.last().is_some_and(|it| it.arrivals.len() == parcels.len());
+        for report in &reports[..reports.len() - usize::from(is_noted)] {
             report.arrivals.iter().for_each(|it| self.branch.recent.confirm(it.1, report.keeper));
         }
         cx.out.on_message(cx.now, link);
