@@ -91,6 +91,35 @@ byte_id!(
     Signature, 64
 );
 
+/// How the ids of chapters and of lists of chapters end. Others do so only by chance.
+const CHAPTER: &[u8] = b"chap";
+const CONTENTS: &[u8] = b"contents";
+
+impl TopicId {
+    /// The id of the chapter with these `terms`, anywhere on the ring.
+    pub fn chapter(self, terms: &[u8]) -> Self {
+        Self(crate::short_hash(&[&self.0, terms].concat())).ending(CHAPTER)
+    }
+
+    /// The id of the list of its chapters, which has the same keepers as the topic.
+    pub fn contents(self) -> Self {
+        self.ending(CONTENTS)
+    }
+
+    pub fn is_chapter(self) -> bool {
+        self.0.ends_with(CHAPTER)
+    }
+
+    pub fn is_contents(self) -> bool {
+        self.0.ends_with(CONTENTS)
+    }
+
+    fn ending(mut self, end: &[u8]) -> Self {
+        self.0[16 - end.len()..].copy_from_slice(end);
+        self
+    }
+}
+
 struct Raw<const N: usize>;
 
 impl<'de, const N: usize> Visitor<'de> for Raw<N> {

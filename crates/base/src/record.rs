@@ -8,6 +8,9 @@
 //! | 4 | salt; with `sent_at`, the nonce |
 //! | 32 | origin |
 //! | rest | AES-256-GCM-SIV of [the message](crate::Topic), over the fields above |
+//!
+//! A record that is kept in a chapter has an *envelope* in front: the byte 3, and the chapter's id.
+//! Its own id leaves that out, so it is the same message wherever it is kept.
 
 use aws_lc_rs::aead::Nonce;
 use bytes::Bytes;
@@ -19,10 +22,12 @@ use crate::{MessageId, NodeId, Stamp, TopicId, short_hash};
 pub const MAX_TOPIC: usize = 255;
 pub const MAX_SENDER: usize = 64;
 pub const MAX_PAYLOAD: usize = 64 << 10;
-pub const MAX_RECORD: usize = MIN_RECORD + MAX_ATTESTATION + MAX_SENDER + MAX_PAYLOAD;
+pub const MAX_RECORD: usize = ENVELOPE + MIN_RECORD + MAX_ATTESTATION + MAX_SENDER + MAX_PAYLOAD;
 
 pub(crate) const UNSIGNED: u8 = 1;
 pub(crate) const SIGNED: u8 = 2;
+const ENVELOPED: u8 = 3;
+pub(crate) const ENVELOPE: usize = 17;
 const TOPIC_AT: usize = 1;
 const SENT_AT: usize = 17;
 const SALT_AT: usize = 25;
@@ -72,18 +77,36 @@ pub struct Record {
 impl Record {
     /// Checks the shape of `bytes` and hashes them.
     pub fn parse(bytes: Bytes) -> Result<Self, RecordError> {
-        Self::with_id(MessageId(short_hash(&bytes)), bytes)
+        Self::with_id(MessageId(short_hash(bare(&bytes))), bytes)
     }
 
     /// Like [`Record::parse`], for bytes whose hash is already known.
     pub fn with_id(id: MessageId, bytes: Bytes) -> Result<Self, RecordError> {
-        if !(MIN_RECORD..=MAX_RECORD).contains(&bytes.len())
-            || !matches!(bytes[0], UNSIGNED | SIGNED)
+        let bare = bare(&bytes);
+        if !(MIN_RECORD..=MAX_RECORD - ENVELOPE).contains(&bare.len())
+            || !matches!(bare[0], UNSIGNED | SIGNED)
         {
             return Err(RecordError::Malformed);
         }
-        let sent_at = Stamp(u64::from_be_bytes(field(&bytes, SENT_AT)));
-        Ok(Self { key: Key { sent_at, id }, topic: TopicId(field(&bytes, TOPIC_AT)), bytes })
+        let (topic, sent_at) = (TopicId(field(&bytes, TOPIC_AT)), field(bare, SENT_AT));
+        if bytes[0] == ENVELOPED && !topic.is_chapter() {
+            return Err(RecordError::Malformed);
+        }
+        Ok(Self { key: Key { sent_at: Stamp(u64::from_be_bytes(sent_at)), id }, topic, bytes })
+    }
+
+    /// The same message, to be kept in `chapter`.
+    ///
+    /// # Panics
+    /// If that is no [chapter's id](TopicId::chapter).
+    pub fn in_chapter(&self, chapter: TopicId) -> Self {
+        let bytes = [&[ENVELOPED][..], &chapter.0, self.bare()].concat();
+        Self::with_id(self.id(), bytes.into()).expect("the id is a chapter's")
+    }
+
+    /// Its bytes as they were sealed.
+    pub(crate) fn bare(&self) -> &[u8] {
+        bare(&self.bytes)
     }
 
     /// A record that nobody can open, or tell from a real one. `noise` is 17 to 65,536 random bytes.
@@ -100,6 +123,7 @@ impl Record {
         &self.bytes
     }
 
+    /// Where it is kept: its topic, or a chapter of that.
     pub fn topic(&self) -> TopicId {
         self.topic
     }
@@ -109,7 +133,7 @@ impl Record {
     }
 
     pub fn origin(&self) -> NodeId {
-        NodeId(field(&self.bytes, ORIGIN_AT))
+        NodeId(field(self.bare(), ORIGIN_AT))
     }
 
     pub fn key(&self) -> Key {
@@ -149,6 +173,10 @@ pub(crate) fn header(
     bytes[SALT_AT..ORIGIN_AT].copy_from_slice(&salt.to_be_bytes());
     bytes[ORIGIN_AT..].copy_from_slice(&origin.0);
     bytes
+}
+
+fn bare(bytes: &[u8]) -> &[u8] {
+    bytes.get(ENVELOPE..).filter(|_| bytes[0] == ENVELOPED).unwrap_or(bytes)
 }
 
 fn field<const N: usize>(bytes: &[u8], at: usize) -> [u8; N] {

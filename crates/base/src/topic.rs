@@ -52,6 +52,7 @@ struct TopicParts {
     key: LessSafeKey,
     /// Whether its history may go back to before records were signed.
     has_unsigned: bool,
+    is_part: bool,
 }
 
 impl Topic {
@@ -78,9 +79,29 @@ impl Topic {
             return Err(RecordError::Topic);
         }
         let secret: [u8; 32] = hasher.update(name.as_bytes()).finalize().into();
+        Ok(Self::keyed(name, secret, has_unsigned, None))
+    }
+
+    fn keyed(name: &str, secret: [u8; 32], has_unsigned: bool, part: Option<TopicId>) -> Self {
         let key = UnboundKey::new(&AES_256_GCM_SIV, &secret).expect("the key has 32 bytes");
-        let (id, key) = (TopicId(short_hash(&secret)), LessSafeKey::new(key));
-        Ok(Self(Arc::new(TopicParts { name: name.to_owned(), id, secret, key, has_unsigned })))
+        let (name, key, is_part) = (name.to_owned(), LessSafeKey::new(key), part.is_some());
+        let id = part.unwrap_or_else(|| TopicId(short_hash(&secret)));
+        Self(Arc::new(TopicParts { name, id, secret, key, has_unsigned, is_part }))
+    }
+
+    /// Only those of its messages that are kept under `id`: a chapter's, or its own.
+    pub fn part(&self, id: TopicId) -> Self {
+        Self::keyed(self.name(), self.0.secret, self.0.has_unsigned, Some(id))
+    }
+
+    /// The part of `topic` that lists its chapters. Keepers write it, so it needs no name to open.
+    pub fn contents(topic: TopicId) -> Self {
+        let id = topic.contents();
+        Self::keyed("", blake3::derive_key("ledgerpost 2 contents", &id.0), true, Some(id))
+    }
+
+    pub fn is_part(&self) -> bool {
+        self.0.is_part
     }
 
     pub fn name(&self) -> &str {
@@ -141,7 +162,7 @@ impl Topic {
     }
 
     fn decrypt(&self, record: &Record) -> Option<(Bytes, Option<Claim>)> {
-        let (header, sealed) = record.bytes().split_at(HEADER);
+        let (header, sealed) = record.bare().split_at(HEADER);
         let mut body = sealed.to_vec();
         let plain = self.0.key.open_in_place(nonce(header), Aad::from(header), &mut body).ok()?;
         let (mut range, mut claim) = (0..plain.len(), None);
@@ -264,6 +285,19 @@ mod tests {
     }
 
     #[test]
+    fn a_record_is_the_same_message_in_any_chapter_and_can_be_put_nowhere_else() {
+        let (record, chapter) =
+            (general().seal(draft(b"hello"), &ORIGIN).unwrap(), general().id().chapter(b"1"));
+        let moved = Record::parse(record.in_chapter(chapter).bytes().clone()).unwrap();
+        assert_eq!((moved.key(), moved.origin()), (record.key(), record.origin()));
+        assert_eq!(moved.topic(), chapter);
+        assert_eq!(general().part(chapter).open(&moved).unwrap(), general().open(&record).unwrap());
+        for (place, inner) in [(general().id().contents(), &record), (chapter, &moved)] {
+            assert!(Record::parse([&[3][..], &place.0, inner.bytes()].concat().into()).is_err());
+        }
+    }
+
+    #[test]
     fn any_changed_byte_is_noticed() {
         let record = general().seal(draft(b"hello"), &ORIGIN).unwrap();
         for at in 0..record.bytes().len() {
@@ -310,7 +344,8 @@ mod tests {
     fn limits_are_exact() {
         let topic = Topic::new(&"x".repeat(MAX_TOPIC)).unwrap();
         let largest = Draft { sender: &"x".repeat(MAX_SENDER), ..draft(&[0; MAX_PAYLOAD]) };
-        assert_eq!(full_batch(&topic, largest)[0].bytes().len(), crate::MAX_RECORD);
+        let largest = full_batch(&topic, largest)[0].in_chapter(topic.id().chapter(b""));
+        assert_eq!(largest.bytes().len(), crate::MAX_RECORD);
         assert_eq!(topic.seal(draft(&[0; MAX_PAYLOAD + 1]), &ORIGIN), Err(RecordError::Payload));
         assert!(Topic::new("").is_err() && Topic::new(&"x".repeat(MAX_TOPIC + 1)).is_err());
     }

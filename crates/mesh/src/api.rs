@@ -4,9 +4,10 @@ use std::time::Duration;
 
 use std::sync::Arc;
 
-use base::{Message, NodeId, Record, Refusal, Topic};
+use base::{Message, NodeId, Record, Refusal, Stamp, Topic};
 use serde::Serialize;
 
+use crate::wire::chapter::Signs;
 use crate::wire::cursor::Cursor;
 
 /// A publish or a read is answered within this time.
@@ -39,6 +40,11 @@ pub struct Call {
 impl Call {
     /// The high bits of a session name its user.
     pub const USER_SHIFT: u32 = 40;
+
+    /// Numbers from this one on are the core's own.
+    pub const INNER: u64 = 1 << 63;
+    /// For work that no user has asked for.
+    pub(crate) const NOBODY: Self = Self { session: 0, number: Self::INNER };
 
     pub fn user(self) -> u64 {
         self.session >> Self::USER_SHIFT
@@ -120,6 +126,8 @@ pub enum Notice {
 #[derive(Clone, Debug)]
 pub struct Published {
     pub copies: Arc<[NodeId]>,
+    /// When it reached the last of them, by their arrival clock, rounded down by up to a second or so.
+    pub arrived: Stamp,
 }
 
 #[derive(Clone, Debug)]
@@ -144,13 +152,24 @@ pub struct Page {
     pub complete: bool,
     /// The cursor that it was read from is older than history, so unread messages may be gone.
     pub expired: bool,
+    /// For the core alone.
+    pub signs: Signs,
 }
 
 impl Page {
     /// One that has yet to be read, from `newer` on.
     pub(crate) fn empty(newer: Cursor) -> Self {
-        let (messages, cursors) = Default::default();
-        Self { messages, cursors, older: None, newer, more: true, complete: true, expired: false }
+        let (messages, cursors, signs) = Default::default();
+        Self {
+            messages,
+            cursors,
+            older: None,
+            newer,
+            more: true,
+            complete: true,
+            expired: false,
+            signs,
+        }
     }
 }
 
@@ -220,6 +239,8 @@ pub struct Counters {
     pub deliveries_sent: u64,
     /// Requests of neighbours that this node turned down.
     pub refusals_sent: u64,
+    /// Pointers to new chapters that this keeper has written.
+    pub chapters_named: u64,
     pub probes: u64,
     pub audits: u64,
     pub audits_failed: u64,

@@ -3,6 +3,7 @@
 //! Each folder is one part. `docs/architecture.md` follows a message through them.
 
 mod api;
+mod chapters;
 mod client;
 mod clocks;
 mod core;
@@ -18,6 +19,7 @@ mod transfer;
 mod wire;
 
 pub use api::*;
+pub use keeper::chapter_limit;
 pub use machine::*;
 pub use wire::bundle::Bundle;
 pub use wire::cursor::{Cursor, CursorError, Marks};

@@ -159,6 +159,9 @@ pub struct Setup {
 #[derive(Clone, Debug)]
 pub struct StoreSetup {
     pub condition: Condition,
+    pub holdings: store::Holdings,
+    /// A topic goes on in a new chapter after this many bytes, or [fewer](crate::chapter_limit).
+    pub largest_chapter: u64,
     /// The log and the saved values hold all that the last process to use them had synced.
     pub intact: bool,
     /// What the operator asks for. The store and its fellows agree on what applies.

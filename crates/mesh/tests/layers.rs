@@ -13,7 +13,7 @@ const LAYERS: &[&[&str]] = &[
     &["transfer"],
     &["keeper", "client"],
     &["streams"],
-    &["health"],
+    &["chapters", "health"],
     &["core"],
 ];
 

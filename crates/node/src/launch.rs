@@ -93,12 +93,14 @@ impl Launch {
 
         let mut disk = Disk::new(Arc::clone(&bell));
         let saved = if keep_state { disk.open_state(&data, &charter)? } else { Vec::new() };
-        let Impairment { request_time, disk: disk_rate, .. } =
+        let Impairment { request_time, disk: disk_rate, largest_chapter, .. } =
             config.impairment.clone().unwrap_or_default();
         let store = config.store.as_ref().map(|store| {
-            let condition = disk.open_log(&data, store.log(), disk_rate)?;
+            let (condition, holdings) = disk.open_log(&data, store.log(), disk_rate)?;
             anyhow::Ok(StoreSetup {
                 condition,
+                holdings,
+                largest_chapter: largest_chapter.map_or(u64::MAX, |size| size.0),
                 intact: disk.intact,
                 retention: store.retention,
                 replica: store.replica(),

@@ -85,6 +85,8 @@ impl Founding {
             ledger: settings.ledger.clone(),
             store: stores.then(|| StoreSetup {
                 condition: store::Condition::default(),
+                holdings: store::Holdings::default(),
+                largest_chapter: settings.largest_chapter,
                 intact: false,
                 retention: settings.retention,
                 replica: settings.replica.clone(),

@@ -118,7 +118,7 @@ impl Host {
             store.intact = std::mem::take(&mut self.storage.disk.stopped)
                 | std::mem::take(&mut self.storage.noted);
             let turn = &mut self.timeline.turn(around);
-            store.condition = self.storage.open_log(turn, self.log, wall)?;
+            (store.condition, store.holdings) = self.storage.open_log(turn, self.log, wall)?;
         }
         let machine = (self.build)(setup, Now { instant: Instant(0), wall });
         let mut process = Process { machine, started, wake: started };

@@ -90,6 +90,7 @@ impl Filter for Liar {
                 if matches!(reading.seal, Seal::Link) =>
             {
                 let mut finding: Finding = codec::decode(&reading.body).expect("its core wrote it");
+                finding.has_chapters &= !self.is_hider();
                 match self.lie {
                     Lie::JustCaughtUp => finding.ready_for = 0,
                     Lie::Renewed => finding.renewed = true,
@@ -146,7 +147,7 @@ impl Liar {
                 arrivals.iter_mut().for_each(|(at, _)| *at = *at + YEAR);
             }
             let signed =
-                Report::sign(&self.identity, (topic, view), (*from, *to), arrivals.clone());
+                Report::sign(&self.identity, (topic, view, false), (*from, *to), arrivals.clone());
             *signature = signed.signature;
         }
     }

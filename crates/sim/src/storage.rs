@@ -86,9 +86,9 @@ impl Storage {
         turn: &mut Turn,
         config: store::Config,
         wall: Stamp,
-    ) -> Result<Condition, StoreError> {
+    ) -> Result<(Condition, store::Holdings), StoreError> {
         let store = Store::open(self.disk.log.clone(), config, wall)?;
-        let reported = store.condition();
+        let (reported, holdings) = (store.condition(), store.holdings());
         self.log = Some(Box::new(Log {
             store,
             appends: Vec::new(),
@@ -97,7 +97,7 @@ impl Storage {
             reported,
         }));
         turn.schedule(turn.now + UPKEEP, Event::Upkeep);
-        Ok(reported)
+        Ok((reported, holdings))
     }
 
     /// Ends the process. What was being written may have reached the disk, or part of it.

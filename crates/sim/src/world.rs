@@ -33,6 +33,7 @@ pub struct Settings {
     pub ledger: ledger::Config,
     pub log: store::Config,
     pub retention: Duration,
+    pub largest_chapter: u64,
     pub replica: replica::Config,
     /// Encodes and decodes every frame. Otherwise frames are only measured.
     pub encode: bool,
@@ -52,6 +53,7 @@ impl Default for Settings {
             ledger: ledger::Config::default(),
             log: store::Config::default(),
             retention: mesh::RETENTION,
+            largest_chapter: u64::MAX,
             replica: replica::Config::default(),
             encode: true,
             keep_saves: true,

@@ -3,7 +3,7 @@
 use std::io;
 use std::sync::Arc;
 
-use base::{Map, MessageId, Record, Stamp};
+use base::{Map, MessageId, Record, Stamp, TopicId};
 
 use crate::config::MAX_SEGMENT_BYTES;
 use crate::disk::unless_gone;
@@ -61,11 +61,11 @@ impl Store {
 
         let mut plan: Vec<Planned> = Vec::with_capacity(batch.len());
         // Each message's last place in `plan`.
-        let mut planned = Map::<MessageId, usize>::default();
+        let mut planned = Map::<(TopicId, MessageId), usize>::default();
         planned.reserve(batch.len());
         for &Append { ref record, arrived, stored_at, copy } in batch {
             let (topic, key) = (record.topic(), record.key());
-            let held = match planned.get(&key.id) {
+            let held = match planned.get(&(topic, key.id)) {
                 Some(&at) => Some((plan[at].arrived, plan[at].stored_at)),
                 None => match reader.find(Entry { topic, key })? {
                     Some(held) => {
@@ -83,7 +83,7 @@ impl Store {
                 }
                 _ => continue,
             };
-            planned.insert(key.id, plan.len());
+            planned.insert((topic, key.id), plan.len());
             plan.push(Planned { record, arrived, stored_at, len, copy });
         }
         Ok(plan)
@@ -91,7 +91,8 @@ impl Store {
 
     fn commit(&self, writer: &mut Writer, plan: &[Planned]) -> Result<(), StoreError> {
         let len: u64 = plan.iter().map(|it| it.len as u64).sum();
-        let limit = match plan.iter().all(|it| it.copy) {
+        // A full store must still be able to send a topic elsewhere.
+        let limit = match plan.iter().all(|it| it.copy || it.record.topic().is_contents()) {
             true => self.config.max_bytes,
             false => self.config.publish_limit(),
         };

@@ -22,16 +22,21 @@ pub fn wrap<T: Serialize>(value: &T) -> Vec<u8> {
 /// Ignores whatever follows the envelope.
 pub fn unwrap<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, Unreadable> {
     match split(bytes).ok_or(Unreadable::Damaged)? {
-        (FORMAT, body) => codec::decode(body).map_err(|_| Unreadable::Damaged),
-        (format, _) => Err(Unreadable::Format(format)),
+        (FORMAT, body, _) => codec::decode(body).map_err(|_| Unreadable::Damaged),
+        (format, ..) => Err(Unreadable::Format(format)),
     }
 }
 
-fn split(bytes: &[u8]) -> Option<(u8, &[u8])> {
+/// What follows a whole envelope.
+pub fn after(bytes: &[u8]) -> &[u8] {
+    split(bytes).map_or(&[], |(.., rest)| rest)
+}
+
+fn split(bytes: &[u8]) -> Option<(u8, &[u8], &[u8])> {
     let (checksum, checked) = bytes.split_first_chunk()?;
     let (format, rest) = checked.split_first()?;
     let (len, rest) = rest.split_first_chunk()?;
     let (body, padding) = rest.split_at_checked(u32::from_le_bytes(*len) as usize)?;
     let actual = crc32fast::hash(&checked[..checked.len() - padding.len()]);
-    (actual == u32::from_le_bytes(*checksum)).then_some((*format, body))
+    (actual == u32::from_le_bytes(*checksum)).then_some((*format, body, padding))
 }

@@ -7,7 +7,7 @@ use std::io;
 use std::ops::Range;
 use std::time::Duration;
 
-use base::{Key, Record, Span, Stamp, TopicId};
+use base::{Key, Map, Record, Set, Span, Stamp, TopicId};
 use serde::{Deserialize, Serialize};
 
 /// A published message that is already held gains a new arrival if its last is older than this.
@@ -84,7 +84,8 @@ pub struct Entry {
 pub struct Bucket {
     pub index: u64,
     pub count: u64,
-    /// The wrapping sum of their ids, each read as a little-endian number.
+    /// The wrapping sum of their ids, each read as a little-endian number, and XORed with its
+    /// chapter's if it is in one.
     pub sum: u128,
 }
 
@@ -198,6 +199,15 @@ impl DiskFault {
             _ => Self::Failing,
         }
     }
+}
+
+/// What a log knows of its topics without reading them.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Holdings {
+    /// Every [list of chapters](TopicId::contents) that it has some of.
+    pub contents: Set<TopicId>,
+    /// The bytes that each topic takes in the segments where it is the heaviest.
+    pub heavy: Map<TopicId, u64>,
 }
 
 /// The state of the log, at opening and after each round of upkeep.

@@ -105,6 +105,14 @@ impl Segment {
         }
     }
 
+    /// The lists of chapters that it has some of.
+    pub fn contents(&self) -> Vec<TopicId> {
+        match &self.index {
+            Index::Memory(index) => index.contents(),
+            Index::File(index) => index.contents().to_vec(),
+        }
+    }
+
     pub fn is_sealed(&self) -> bool {
         matches!(self.index, Index::File(_))
     }

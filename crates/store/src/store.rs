@@ -16,7 +16,9 @@ use crate::recover::{Survey, recover, segment_lengths};
 use crate::scrub::Scrub;
 use crate::segment::{Fault, Segment};
 use crate::summary::Summaries;
-use crate::{Answer, Condition, Config, Disk, DiskFault, Expiry, Query, StoreError, query};
+use crate::{
+    Answer, Condition, Config, Disk, DiskFault, Expiry, Holdings, Query, StoreError, query,
+};
 
 /// A topic is crowding the others out once it holds this many times the room that is left...
 const CROWDING_FACTOR: u64 = 4;
@@ -166,6 +168,12 @@ impl Store {
         }
     }
 
+    pub fn holdings(&self) -> Holdings {
+        let state = self.state.read();
+        let contents = state.segments.iter().flat_map(|it| it.contents()).collect();
+        Holdings { contents, heavy: state.heavy() }
+    }
+
     pub(crate) fn segments(&self) -> Segments {
         self.state.read().segments.clone()
     }
@@ -232,12 +240,16 @@ impl State {
 
     /// The heaviest topic, if it takes more than `bytes` in the segments where it is the heaviest.
     fn topic_above(&self, bytes: u64) -> Option<TopicId> {
-        let mut totals = Map::<TopicId, u64>::default();
+        let (topic, total) = self.heavy().into_iter().max_by_key(|(_, total)| *total)?;
+        (total > bytes).then_some(topic)
+    }
+
+    fn heavy(&self) -> Map<TopicId, u64> {
+        let mut totals = Map::default();
         for (weight, topic) in self.segments.iter().filter_map(|it| it.heaviest()) {
             *totals.entry(topic).or_default() += weight;
         }
-        let (topic, total) = totals.into_iter().max_by_key(|(_, total)| *total)?;
-        (total > bytes).then_some(topic)
+        totals
     }
 }
 

@@ -34,8 +34,11 @@ impl Tallies {
         if row.has_record() {
             let (sent_at, stored_at) = (row.sent_at(), row.stored_at());
             let index = sent_at.0.checked_shr(self.shift).unwrap_or(0);
+            // One message may be in two chapters, and logs that have one each must differ.
+            let place = if row.topic().is_chapter() { row.topic().0 } else { [0; 16] };
+            let sum = u128::from_le_bytes(row.id().0) ^ u128::from_le_bytes(place);
             self.add(&Tally {
-                bucket: Bucket { index, count: 1, sum: u128::from_le_bytes(row.id().0) },
+                bucket: Bucket { index, count: 1, sum },
                 sent: Period { first: sent_at, last: sent_at },
                 stored: Period { first: stored_at, last: stored_at },
             });

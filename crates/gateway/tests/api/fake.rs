@@ -70,7 +70,7 @@ impl Core {
                     self.replies.extend(told);
                 }
                 let copies = [1, 2, 3].map(|n| NodeId([n; 32])).into_iter().collect();
-                Reply::Published(verdict.map(|()| Published { copies }))
+                Reply::Published(verdict.map(|()| Published { copies, arrived: <_>::default() }))
             }
             Command::History { topic, start, limit, .. } => {
                 self.pages += 1;
@@ -190,6 +190,7 @@ impl Log {
             Start::After(cursor) => starting(place(cursor).saturating_sub(self.repetitive.into())),
         };
         Page {
+            signs: <_>::default(),
             messages: self.records[first..end].iter().map(|it| topic.open(it).unwrap()).collect(),
             cursors: if forward { self.cursors[first + 1..=end].to_vec() } else { Vec::new() },
             older: (first > 0).then(|| self.cursors[first].clone()),

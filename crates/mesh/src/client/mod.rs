@@ -37,6 +37,9 @@ use crate::wire::cursor::Marks;
 use crate::wire::frame::{Finding, Read, Work};
 use crate::wire::proof::KeyCache;
 
+/// How long keepers are waited for where no user waits.
+const CONSULTATION: Duration = Duration::from_secs(1);
+
 /// What it needs of the rest of the node.
 pub struct Context<'a> {
     pub id: NodeId,
@@ -76,8 +79,29 @@ pub enum Action {
         ticket: u64,
         finding: Option<Box<Finding>>,
     },
+    /// The topic of a user's publish may go on in chapters.
+    HasChapters {
+        call: Call,
+        topic: TopicId,
+    },
+    /// In place of the reply to that publish.
+    Unplaced(Unplaced),
+    /// The answers to [`Client::consult`], and whether all that it needed came.
+    Consulted {
+        call: Call,
+        findings: Vec<(NodeId, Finding)>,
+        is_whole: bool,
+    },
     /// This neighbour's directory differs from ours.
     Reconcile(NodeId),
+}
+
+/// A publish that its topic's home has no room for, or will never store.
+pub struct Unplaced {
+    pub call: Call,
+    pub record: Record,
+    pub reason: Refusal,
+    pub deadline: Instant,
 }
 
 /// Who waits for an errand.
@@ -87,6 +111,7 @@ enum Purpose {
     History(Box<Paging>),
     /// Another part, with its ticket.
     Inquiry(u64),
+    Consultation(Call),
     Probe,
 }
 
@@ -156,6 +181,24 @@ impl Client {
         let (work, whom) = (Work::Read(Box::new(read)), Whom::Exactly(vec![keeper]));
         let task = self.task(cx, work, whom, until, None);
         self.errands.start(cx, Purpose::Inquiry(ticket), task);
+    }
+
+    /// Puts work to a quorum of its keepers, or to `all`. Answered by [`Action::Consulted`].
+    pub fn consult(&mut self, cx: &mut Context, call: Call, work: Work, all: bool) {
+        let group = &cx.net.directory.group(work.topic().prefix()).keepers;
+        let whom = if all { Whom::Exactly(group.to_vec()) } else { Whom::Any };
+        let task = self.task(cx, work, whom, cx.net.now + CONSULTATION, None);
+        self.errands.start(cx, Purpose::Consultation(call), task);
+    }
+
+    /// Publishes a record that has been tried elsewhere.
+    pub fn republish(&mut self, cx: &mut Context, call: Call, record: Record, deadline: Instant) {
+        let lane = self.lane(cx, record.topic(), Some(call));
+        self.start_publish(
+            cx,
+            Publish { calls: vec![call], bundle: record.into(), lane },
+            deadline,
+        );
     }
 
     /// Gives a neighbour work, to see whether it does it.
@@ -297,6 +340,10 @@ impl Client {
                 let finding = errand.quorum.into_findings().pop().map(|it| Box::new(it.1));
                 self.actions.push_back(Action::Inquired { ticket, finding });
             }
+            Purpose::Consultation(call) => {
+                let (findings, is_whole) = (errand.quorum.into_findings(), result.is_ok());
+                self.actions.push_back(Action::Consulted { call, findings, is_whole });
+            }
             Purpose::Probe => {}
         }
     }
@@ -333,8 +380,23 @@ impl Client {
         } else {
             cx.net.counters.publishes_refused += calls.len() as u64;
         }
+        let (call, topic, arrived) = (calls[0], bundle[0].topic(), errand.quorum.last_date());
+        if let (Err(reason @ (Refusal::Full | Refusal::NeverStored)), [record]) =
+            (result, &bundle[..])
+            && !topic.is_chapter()
+        {
+            let (record, deadline) = (record.clone(), errand.task.deadline);
+            return self.actions.push_back(Action::Unplaced(Unplaced {
+                call,
+                record,
+                reason,
+                deadline,
+            }));
+        } else if errand.quorum.has_chapters() && !topic.is_chapter() {
+            self.actions.push_back(Action::HasChapters { call, topic });
+        }
         let published =
-            result.map(|()| Published { copies: errand.quorum.copies(GROUP).collect() });
+            result.map(|()| Published { copies: errand.quorum.copies(GROUP).collect(), arrived });
         calls.iter().for_each(|&call| self.reply(call, Reply::Published(published.clone())));
     }
 

@@ -44,6 +44,7 @@ pub struct Quorum {
     floor: Instant,
     /// It is hopeless only once every keeper has had its say.
     thorough: bool,
+    has_chapters: bool,
 }
 
 struct Keeper {
@@ -132,6 +133,17 @@ impl Quorum {
         self.keepers.iter().take(ranks).filter(|it| it.proven.is_some()).map(|it| it.id)
     }
 
+    /// The latest date on a proof that counts.
+    pub fn last_date(&self) -> Stamp {
+        let proven = self.keepers.iter().filter(|it| it.proven.is_some());
+        proven.map(|it| it.date).max().unwrap_or_default()
+    }
+
+    /// Whether some proof has said that the topic has chapters.
+    pub fn has_chapters(&self) -> bool {
+        self.has_chapters
+    }
+
     pub fn into_findings(self) -> Vec<(NodeId, Finding)> {
         self.findings
     }
@@ -157,6 +169,7 @@ impl Quorum {
     ) -> Result<(), Refusal> {
         let (slot, asked) = (usize::from(proven.leg.slot), proven.asked);
         let (date, terms) = key.date_of(proven.proof).ok_or(Refusal::Invalid)?;
+        self.has_chapters |= proven.proof.has_chapters();
         if let (Some(reading), Work::Read(read)) = (proven.reading, work) {
             let finding = codec::decode::<Finding>(&reading.body).ok();
             let finding = finding.filter(|_| reading.is_genuine(proven.leg.lock, key));

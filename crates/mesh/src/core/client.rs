@@ -12,7 +12,7 @@ use crate::wire::cursor::Marks;
 use crate::wire::frame::Read;
 
 impl Core {
-    fn client(&mut self) -> (&mut Client, Context<'_>, &Streams) {
+    pub(super) fn client(&mut self) -> (&mut Client, Context<'_>, &Streams) {
         let informed = self.is_informed();
         let Self { id, now, links, gossip, ledger, counters, transfer, identity, keys, .. } = self;
         let net = Net { now: now.instant, links, directory: gossip.directory(), ledger, counters };
@@ -34,6 +34,12 @@ impl Core {
             }
             Action::Inquired { ticket, finding } => {
                 self.auditor(|auditor, cx| auditor.handle_finding(cx, ticket, finding.as_deref()))
+            }
+            Action::HasChapters { call, topic } => self.chapters.handle_hint(self.now, call, topic),
+            Action::Unplaced(it) => self.chapters.handle_unplaced(self.now.instant, it),
+            Action::Consulted { call, findings, is_whole } => {
+                let (chapters, cx) = self.chapters();
+                chapters.handle_findings(&cx, call, &findings, is_whole)
             }
             Action::Reconcile(peer) => self.gossip.reconcile(self.now.instant, peer),
         }

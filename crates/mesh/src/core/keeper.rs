@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use base::{Identity, NodeId, Refusal, Stamp, TopicId};
 use ledger::{Lane, Ledger, Standing};
+use membership::Directory;
 use store::{Answer, Condition, DiskFault, Query, StoreError};
 
 use super::Core;
@@ -23,6 +24,7 @@ struct Surroundings<'a> {
     links: &'a Links,
     ledger: &'a Ledger,
     transfer: &'a Transfer,
+    directory: &'a Directory,
 }
 
 impl Host for Surroundings<'_> {
@@ -40,6 +42,10 @@ impl Host for Surroundings<'_> {
 
     fn lane(&self, topic: TopicId) -> Lane {
         self.transfer.lane(topic)
+    }
+
+    fn is_keeper(&self, node: &NodeId, topic: TopicId) -> bool {
+        self.directory.group(topic.prefix()).keepers.contains(node)
     }
 }
 
@@ -64,6 +70,11 @@ impl Core {
                 self.counters.copies_stored += 1;
                 self.streams.handle_stored(self.now.instant, &record, arrived);
             }
+            Action::Alarm(alarm) => {
+                let (chapters, cx) = self.chapters();
+                chapters.handle_alarm(&cx, alarm)
+            }
+            Action::FirstPointer => self.streams_on_regrouping(),
             Action::Answered { ticket, result } => self.streams_on_answer(ticket, result),
             Action::Verdict { home, blame } => {
                 self.auditor(|auditor, cx| auditor.handle_inspected(cx, home, blame))
@@ -117,7 +128,8 @@ impl Core {
             let (owner, slot) = (service.owner, service.leg.slot);
             return self.on_served(Served { owner, slot, result: Err(Refusal::StaleView) });
         };
-        let mut host = Surroundings { identity, keys, links, ledger, transfer };
+        let directory = self.gossip.directory();
+        let mut host = Surroundings { identity, keys, links, ledger, transfer, directory };
         keeper.serve(*now, &mut host, &service, queued);
     }
 

@@ -4,6 +4,7 @@
 //! are due, and `*_tick` comes twice a second.
 
 mod auditor;
+mod chapters;
 mod client;
 mod clock;
 mod gossip;
@@ -27,6 +28,7 @@ use membership::{Credential, Gossip};
 pub use self::saved::is_foreign;
 use self::saved::{Saved, Saving, Shelf};
 use crate::api::{Call, Command, Counters, Reply};
+use crate::chapters::Chapters;
 use crate::client::Client;
 use crate::clocks::Clocks;
 use crate::keeper::Keeper;
@@ -68,6 +70,7 @@ pub struct Core {
     client: Client,
     keys: KeyCache,
     streams: Streams,
+    chapters: Chapters,
 
     // What one call of `handle` works with. Queues keep modules from calling back into each other.
     now: Now,
@@ -171,6 +174,7 @@ impl Core {
             clocks: Clocks::new(now),
             keys: KeyCache::default(),
             streams: Streams::default(),
+            chapters: Chapters::new(fastrand::Rng::with_seed(!setup.seed)),
 
             now,
             out: Vec::new(),
@@ -197,11 +201,6 @@ impl Core {
         }
     }
 
-    fn reply(&mut self, call: Call, reply: Reply) {
-        self.ledger_on_reply(&reply);
-        self.out.push(Output::Reply { call, reply });
-    }
-
     fn route(&mut self, input: Input) {
         let now = self.now.instant;
         match input {
@@ -214,7 +213,7 @@ impl Core {
             Input::Overdue { link, overdue } => self.on_overdue(link, overdue),
             Input::DialFailed { address } => self.on_dial_failed(address),
             Input::Frame { link, frame } => self.on_frame(link, frame),
-            Input::Command { call, command } => self.on_command(call, command),
+            Input::Command { call, command } => self.on_user_command(call, command),
             Input::Appended { count, result } => self.on_appended(count, result),
             Input::Answered { ticket, result } => self.on_answered(ticket, result),
             Input::Saved { count } => self.on_saved(count),
@@ -293,6 +292,7 @@ impl Core {
             || self.client_step()
             || self.streams_step()
             || self.clocks_step()
+            || self.chapters_step()
     }
 
     fn on_wake(&mut self) {
@@ -309,6 +309,7 @@ impl Core {
             self.auditor(Auditor::tick);
             self.keeper_tick();
             self.streams_tick();
+            self.chapters.tick(self.now.instant);
             self.overlay_tick();
             self.twin.tick(self.now.instant);
             self.clocks.tick(self.now, &self.links);

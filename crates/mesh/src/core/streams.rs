@@ -39,6 +39,7 @@ impl Core {
             Action::Query(ticket, query) => self.query(ticket, query),
             Action::Read(it) => self.read(it.reader, it.topic, it.extent, it.keepers),
             Action::Widen(it) => self.widen(it.reader, it.topic, it.page, it.cut),
+            Action::Handover(it) => self.chapters.handle_handover(self.now.instant, *it),
             Action::Shortcut(store) => self.want_shortcut(store),
             Action::Cache(topic, message) => self.client.offer(topic, &message),
         }

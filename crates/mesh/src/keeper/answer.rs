@@ -8,6 +8,7 @@ use store::{Answer, Direction, Entry, Query, Scan, Stored};
 
 use super::Duty;
 use crate::api::MAX_PAGE;
+use crate::wire::chapter::Load;
 use crate::wire::cursor::Reach;
 use crate::wire::frame::{
     Finding, Found, MAX_ANSWER, MAX_CACHED, Print, Question, Read, Reading, ShortId,
@@ -24,6 +25,9 @@ pub struct Position {
     pub reach: Reach,
     /// Marks up to this one may have been given from another disk, by a twin.
     pub foreign: Stamp,
+    pub has_chapters: bool,
+    /// If it was asked for.
+    pub load: Option<Load>,
 }
 
 /// A read whose query is with the disk.
@@ -60,6 +64,7 @@ fn query_for(me: NodeId, read: &Read, until: Stamp, foreign: Stamp) -> Result<Qu
         Question::Locate(keys) if keys.len() <= Read::most_keys(max_bytes) => {
             Ok(Query::Locate { topic, keys: keys.clone() })
         }
+        Question::Load => Ok(Query::Locate { topic, keys: Vec::new() }),
         &Question::Scan { from, direction, limit, bare, ref late, .. }
             if usize::from(limit) <= if bare { Read::most_keys(max_bytes) } else { MAX_PAGE } =>
         {
@@ -97,17 +102,20 @@ impl Answering {
                 *direction == Direction::Newer,
             ),
             Question::Locate(_) => (at.mark, Some(Key::MAX), false),
-            Question::Fetch(_) => (at.mark, None, false),
+            Question::Fetch(_) | Question::Load => (at.mark, None, false),
         };
         let fetch = matches!(read.question, Question::Fetch(_));
         let finding = Finding {
             position: until,
             ready_for: u8::try_from(at.ready_for.as_millis() / 100).unwrap_or(u8::MAX),
             incomplete: duty.access == Access::Incomplete,
+            has_chapters: at.has_chapters,
             renewed: until < at.mark.min(at.clock - at.ready_for),
             reach: (onward || fetch).then_some(at.reach),
             late: Vec::new(),
-            found: Found::Page { records: Vec::new(), keys: Vec::new() },
+            found: at
+                .load
+                .map_or(Found::Page { records: Vec::new(), keys: Vec::new() }, Found::Load),
             more: false,
         };
         let query = query_for(me, read, until, at.foreign)?;
@@ -117,7 +125,9 @@ impl Answering {
     }
 
     pub fn finish(&mut self, me: &Identity, answer: Answer) -> Reading {
-        self.add(answer);
+        if !matches!(self.finding.found, Found::Load(_)) {
+            self.add(answer);
+        }
         let signer = (!self.first_hand).then_some(me);
         Reading::new(codec::encode(&self.finding), self.duty.leg.lock, &self.duty.key, signer)
     }

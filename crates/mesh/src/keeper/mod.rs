@@ -11,6 +11,7 @@ mod backlog;
 mod inspection;
 mod retention;
 mod serve;
+mod weights;
 mod writes;
 
 use std::collections::VecDeque;
@@ -27,6 +28,8 @@ use self::inspection::Inspections;
 use self::retention::Retention;
 use self::serve::Duty;
 pub use self::serve::Host;
+use self::weights::Weights;
+pub use self::weights::{Alarm, chapter_limit};
 use self::writes::Writes;
 use crate::api::StoreStatus;
 use crate::machine::StoreSetup;
@@ -54,6 +57,10 @@ pub enum Action {
         record: Record,
         arrived: Stamp,
     },
+    /// A topic should go on in a new chapter.
+    Alarm(Alarm),
+    /// [`Keeper::has_chapters`] has become true of some topic.
+    FirstPointer,
     /// The answer to [`Keeper::query`].
     Answered {
         ticket: u64,
@@ -82,6 +89,7 @@ pub struct Keeper {
     retention: Retention,
     inspections: Inspections,
     writes: Writes,
+    weights: Weights,
     /// How the bundle that is now finishing has fared so far.
     so_far: Result<(), Refusal>,
     /// Copies that are on disk, of which the replica has yet to hear.
@@ -115,7 +123,8 @@ impl Keeper {
         saved: Saved,
         seed: u64,
     ) -> Self {
-        let StoreSetup { condition, retention, replica: config, intact } = setup;
+        let StoreSetup { condition, holdings, largest_chapter, retention, replica: config, intact } =
+            setup;
         let replica = replica::Setup {
             config,
             identity: identity.clone(),
@@ -135,6 +144,7 @@ impl Keeper {
             ),
             inspections: Inspections::new(now.instant, identity.id(), !seed),
             writes: Writes::new(now.instant, condition.last_arrival),
+            weights: Weights::new(now.instant, holdings, condition.last_stored, largest_chapter),
             so_far: Ok(()),
             copied: 0,
             lookups: Slots::default(),
@@ -180,6 +190,7 @@ impl Keeper {
         }
         let asked = self.retention.tick(now, self.replica.wanted());
         self.actions.push_back(Action::Expire(self.retention.expiry()));
+        self.weights.expire(now.instant, self.retention.expiry());
         self.actions.extend(self.retention.take_save(now.instant).map(Action::SaveCount));
         let ask = |peer| Action::Send(peer, KeeperNote::AskTime(now.instant));
         self.actions.extend(asked.into_iter().map(ask));
@@ -273,6 +284,11 @@ impl Keeper {
     pub fn log(&self, now: Instant, topic: TopicId, view: View) -> Result<(Stamp, Stamp), Refusal> {
         self.replica.admits(Access::Read, topic.prefix(), view)?;
         Ok((self.writes.clock(now) - (now - self.changed), self.mark(now, topic, Stamp(0))))
+    }
+
+    /// False only if this store has no pointer to a chapter of `topic`.
+    pub fn has_chapters(&self, topic: TopicId) -> bool {
+        self.weights.has_chapters(topic)
     }
 
     /// Has the spares take its place.

@@ -9,11 +9,12 @@
 
 use std::time::Duration;
 
-use base::{COPIES, Instant, Map, NodeId, Now, Stamp, codec};
+use base::{COPIES, Instant, Map, NodeId, Now, Stamp, TopicId, codec};
 use serde::{Deserialize, Serialize};
 use store::Expiry;
 
 use crate::api::{MAX_AHEAD, RETENTION};
+use crate::wire::chapter::head_start;
 use crate::wire::cursor::Reach;
 use crate::wire::keeping::Reckoning;
 
@@ -126,6 +127,11 @@ impl Retention {
     pub fn stamp_copy(&self, now: Now, clock: Stamp, sent_at: Stamp, stored_at: Stamp) -> Stamp {
         let latest = self.latest(now);
         stored_at.min(latest).max(sent_at.min(latest.max(clock) + MAX_AHEAD))
+    }
+
+    /// How much later than a message a record of `topic` counts as stored. A pointer must outlast its chapter.
+    pub fn head_start(&self, topic: TopicId) -> Duration {
+        if topic.is_contents() { head_start(self.expiry.retention) } else { Duration::ZERO }
     }
 
     /// What may have expired, when the arrival clock shows `clock`.

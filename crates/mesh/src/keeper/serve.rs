@@ -17,7 +17,7 @@ use crate::link::LOCAL;
 use crate::machine::LinkId;
 use crate::transfer::{Leg, Owner, Proven, Served, Service};
 use crate::wire::bundle::Bundle;
-use crate::wire::frame::{Read, Reading, Work};
+use crate::wire::frame::{Question, Read, Reading, Work};
 use crate::wire::proof::{Proof, SharedKey, Subject};
 
 /// Origins slow down well before this, unless they are too many.
@@ -31,6 +31,7 @@ pub trait Host {
     fn peer(&self, link: LinkId) -> Option<NodeId>;
     fn standing(&self, link: LinkId) -> Option<Standing>;
     fn lane(&self, topic: TopicId) -> Lane;
+    fn is_keeper(&self, node: &NodeId, topic: TopicId) -> bool;
 }
 
 /// A leg whose lock we could open.
@@ -103,7 +104,12 @@ impl Keeper {
                 return self.look_for_untimely(duty, bundle);
             }
             if self.condition.crowding == Some(record.topic()) {
+                self.weigh(now, record, true);
                 return Err(Refusal::Full);
+            }
+            // Each pointer gives every reader of the topic one more place to look.
+            if record.topic().is_contents() && !host.is_keeper(&record.origin(), record.topic()) {
+                return Err(Refusal::Invalid);
             }
         }
         self.write(now, duty, bundle, || {
@@ -177,6 +183,9 @@ impl Keeper {
             ready_for: now.instant
                 - self.replica.ready_since(read.topic.prefix()).unwrap_or(self.changed),
             reach: self.retention.reach(now, clock),
+            has_chapters: self.has_chapters(read.topic),
+            load: matches!(read.question, Question::Load)
+                .then(|| self.weights.load(&self.condition, read.topic)),
         };
         let link = duty.owner.link();
         let first_hand = link == LOCAL || host.peer(link) == Some(read.origin);
@@ -199,7 +208,10 @@ impl Keeper {
             if let Cause::Publish { .. } = cause {
                 self.replica.stored(now, Entry { topic, key: record.key() });
             }
+            self.weigh(now, &record, matches!(cause, Cause::Publish { .. }));
             self.actions.push_back(Action::Stored { record, arrived });
+        } else if result == Err(StoreError::Full) && !topic.is_contents() {
+            self.weigh(now, &record, matches!(cause, Cause::Publish { .. }));
         }
         match (cause, result) {
             (Cause::Copy, Ok(())) => self.copied += 1,
@@ -215,6 +227,21 @@ impl Keeper {
                     self.prove(duty, result.map(|()| None));
                 }
             }
+        }
+    }
+
+    /// Counts a record that was stored, or had no room. Only a publish raises an alarm: what repair
+    /// brings says nothing of the topic's pace.
+    fn weigh(&mut self, now: Now, record: &Record, is_publish: bool) {
+        let (topic, len) = (record.topic(), record.bytes().len());
+        if topic.is_contents() {
+            let stored_at =
+                self.retention.stamp(now, record.sent_at()) + self.retention.head_start(topic);
+            self.actions
+                .extend(self.weights.on_pointer(topic, stored_at).then_some(Action::FirstPointer));
+        } else {
+            let alarm = self.weights.on_stored(now.instant, &self.condition, topic, len);
+            self.actions.extend(alarm.filter(|_| is_publish).map(Action::Alarm));
         }
     }
 
@@ -236,7 +263,8 @@ impl Keeper {
             Err(reason) => return self.refuse(owner, leg, reason),
         };
         let terms = self.replica.terms(duty.access, duty.topic.prefix());
-        let proof = duty.key.dated(duty.proof, duty.arrived, terms);
+        let proof =
+            duty.key.dated(duty.proof, duty.arrived, terms).hinting(self.has_chapters(duty.topic));
         let result = Ok(Proven { leg, proof, reading, asked: since, queued, hops: 0 });
         self.actions.push_back(Action::Served(Served { owner, slot: leg.slot, result }));
     }

@@ -36,6 +36,10 @@ impl Host for Origin {
     fn lane(&self, _: TopicId) -> Lane {
         Lane::Ordinary
     }
+
+    fn is_keeper(&self, _: &NodeId, _: TopicId) -> bool {
+        false
+    }
 }
 
 /// The first keeper is the one under test.
@@ -64,6 +68,8 @@ impl Rig {
             let log = Store::open(MemoryDisk::new(), <_>::default(), now.wall).unwrap();
             let setup = StoreSetup {
                 condition: log.condition(),
+                holdings: log.holdings(),
+                largest_chapter: u64::MAX,
                 retention: RETENTION,
                 replica: <_>::default(),
                 intact: false,

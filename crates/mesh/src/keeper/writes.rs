@@ -228,7 +228,10 @@ impl Writes {
                     let age = age.saturating_add(now.instant - seen);
                     let arrived = self.clock.for_copy(now.instant, age);
                     let clock = self.clock.read(now.instant);
-                    let stored_at = retention.stamp_copy(now, clock, record.sent_at(), stored_at);
+                    let ahead = retention.head_start(record.topic());
+                    let stored_at =
+                        retention.stamp_copy(now, clock, record.sent_at(), stored_at - ahead)
+                            + ahead;
                     self.begin(
                         now.instant,
                         Append { record, arrived, stored_at, copy: true },
@@ -244,7 +247,8 @@ impl Writes {
         self.duties.push_back(duty);
         for (count, record) in (1..).zip(bundle.iter().cloned()) {
             let arrived = self.clock.for_publish(now.instant);
-            let stored_at = retention.stamp(now, record.sent_at());
+            let stored_at =
+                retention.stamp(now, record.sent_at()) + retention.head_start(record.topic());
             let append = Append { record, arrived, stored_at, copy: false };
             self.begin(now.instant, append, Some(count == bundle.len()));
         }

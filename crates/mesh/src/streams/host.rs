@@ -5,6 +5,7 @@ use membership::{Group, View};
 use store::Query;
 
 use super::billing::Billing;
+use super::follow::Handover;
 use super::outbox::Outbox;
 use crate::api::{Call, Page, Reply, Start};
 use crate::client::{Cut, Reader};
@@ -66,6 +67,7 @@ pub struct Log {
     pub ready_since: Stamp,
     /// All that arrived by then is stored.
     pub mark: Stamp,
+    pub has_chapters: bool,
 }
 
 pub enum Action {
@@ -79,6 +81,8 @@ pub enum Action {
     Widen(Box<Widening>),
     /// Wants a link to this store, for streams. Answered by [`Streams::handle_shortcut`](super::Streams::handle_shortcut).
     Shortcut(NodeId),
+    /// A subscription has found that its topic has chapters, and has ended here.
+    Handover(Box<Handover>),
     /// A live message that the read cache may want.
     Cache(TopicId, Message),
 }

@@ -55,9 +55,8 @@ impl Host for Surroundings<'_> {
 
     fn log(&self, topic: TopicId, view: View) -> Result<Log, Refusal> {
         let keeper = self.keeper.ok_or(Refusal::StaleView)?;
-        keeper
-            .log(self.now.instant, topic, view)
-            .map(|(ready_since, mark)| Log { ready_since, mark })
+        let (ready_since, mark) = keeper.log(self.now.instant, topic, view)?;
+        Ok(Log { ready_since, mark, has_chapters: keeper.has_chapters(topic) })
     }
 
     fn peer(&self, link: LinkId) -> Option<NodeId> {

@@ -20,6 +20,7 @@ use base64::engine::general_purpose::URL_SAFE_NO_PAD;
 use serde::{Deserialize, Serialize};
 use store::Had;
 
+use super::chapter::{Bookmark, JOINT};
 use super::digest::Digest;
 
 /// A cursor that has not been read forwards has no floor, lap or runs, and its text leaves those out.
@@ -50,6 +51,8 @@ pub struct Cursor {
     /// Its marks say only when `through` arrived, so no keeper can vouch for what the reader has
     /// had. It has none until its first page.
     pub(crate) is_wary: bool,
+    /// For a topic with chapters. The fields above are then about its home alone.
+    pub(crate) bookmark: Option<Box<Bookmark>>,
 }
 
 /// How far a keeper's history reaches back: by its messages' own times, and by their arrivals.
@@ -83,7 +86,7 @@ impl Cursor {
 
     pub(crate) fn new(topic: TopicId, through: Key, marks: Marks) -> Self {
         let (lap, at_end, lone, is_wary) = Default::default();
-        Self { topic, through, marks, lap, at_end, lone, is_wary }
+        Self { topic, through, marks, lap, at_end, lone, is_wary, bookmark: None }
     }
 
     /// Whether a message that this cursor has yet to give can have expired. Nobody remembers what
@@ -106,11 +109,15 @@ impl Cursor {
             return Self::new(self.topic, through, marks.clone());
         }
         let lap = (through > Key::MIN).then(|| Box::new(Place { through, marks: marks.clone() }));
-        Self { lap, marks: self.marks.clone(), ..*self }
+        Self { lap, marks: self.marks.clone(), bookmark: None, ..*self }
     }
 
     /// The cursor as URL-safe text. Any node of the network accepts it.
     pub fn encode(&self) -> String {
+        self.bookmark.as_ref().map_or_else(|| self.encode_place(), |it| it.encode(self))
+    }
+
+    pub(crate) fn encode_place(&self) -> String {
         let all = self.marks.each.iter().chain(self.lap.iter().flat_map(|lap| &lap.marks.each));
         let runs: Runs = all.map(|mark| mark.run).collect();
         let mut bytes = match (self.marks.floor, &self.lap, runs.iter().max()) {
@@ -127,6 +134,9 @@ impl Cursor {
     }
 
     pub fn decode(text: &str, topic: TopicId) -> Result<Self, CursorError> {
+        if text.contains(JOINT) {
+            return Bookmark::decode(text, topic);
+        }
         let bytes = URL_SAFE_NO_PAD.decode(text).map_err(|_| CursorError)?;
         let (body, sum) = bytes.split_last_chunk().ok_or(CursorError)?;
         let (form, rest) = body.split_first().ok_or(CursorError)?;
@@ -145,7 +155,7 @@ impl Cursor {
         };
         let (through, marks, lap, runs) = parts.ok_or(CursorError)?;
         let (at_end, is_wary) = (form & AT_END != 0, form & WARY != 0);
-        let mut cursor = Self { topic, through, marks, lap, at_end, lone, is_wary };
+        let mut cursor = Self { topic, through, marks, lap, at_end, lone, is_wary, bookmark: None };
         let lap = cursor.lap.iter_mut().flat_map(|lap| &mut lap.marks.each);
         cursor.marks.each.iter_mut().chain(lap).zip(runs).for_each(|(mark, run)| mark.run = run);
         Ok(cursor)
@@ -154,7 +164,7 @@ impl Cursor {
 
 type Runs = ArrayVec<u8, { 2 * GROUP }>;
 
-fn check(topic: TopicId, body: &[u8]) -> [u8; CHECK_LEN] {
+pub(crate) fn check(topic: TopicId, body: &[u8]) -> [u8; CHECK_LEN] {
     let hash = blake3::Hasher::new().update(&topic.0).update(body).finalize();
     *hash.as_bytes().first_chunk().expect("a hash has 32 bytes")
 }

@@ -2,6 +2,7 @@
 
 pub mod arrival;
 pub mod bundle;
+pub mod chapter;
 pub mod cursor;
 pub mod digest;
 pub mod frame;

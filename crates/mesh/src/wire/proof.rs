@@ -26,6 +26,8 @@ pub struct Proof {
 struct Date {
     ticks: [u8; 4],
     terms: Terms,
+    /// Only a hint, so the MAC leaves it out.
+    has_chapters: bool,
     mac: [u8; 4],
 }
 
@@ -40,6 +42,11 @@ pub struct Subject([u8; 17]);
 impl Subject {
     pub fn of(work: &Work) -> Self {
         let (kind, hash) = match work {
+            // A record's id leaves out which chapter it is for.
+            Work::Store(bundle) if bundle.iter().any(|record| record.topic().is_chapter()) => {
+                let places: Vec<_> = bundle.iter().map(|it| (it.topic(), it.id())).collect();
+                (2, short_hash(&codec::encode(&places)))
+            }
             Work::Store(bundle) => (0, digest(bundle.iter().map(Record::key))),
             Work::Read(read) => (1, short_hash(&codec::encode(read))),
         };
@@ -74,7 +81,10 @@ impl SharedKey {
         bytes[32..36].copy_from_slice(&ticks);
         bytes[36..].copy_from_slice(&terms.to_bytes());
         let mac = *short_hash(&bytes).first_chunk().expect("a hash is longer");
-        Proof { date: Some(Date { ticks, terms, mac }), ..proof }
+        Proof {
+            date: Some(Date { ticks, terms, has_chapters: proof.has_chapters(), mac }),
+            ..proof
+        }
     }
 
     /// The arrival that the keeper put on `proof`, rounded down by up to a second, and its terms.
@@ -97,6 +107,15 @@ impl From<[u8; 16]> for Proof {
 }
 
 impl Proof {
+    /// Whether the keeper says that the work's topic has chapters.
+    pub(crate) fn has_chapters(&self) -> bool {
+        self.date.is_some_and(|date| date.has_chapters)
+    }
+
+    pub(crate) fn hinting(self, has_chapters: bool) -> Self {
+        Self { date: self.date.map(|date| Date { has_chapters, ..date }), ..self }
+    }
+
     pub fn lock(&self) -> Lock {
         Lock(short_hash(&self.secret))
     }

@@ -5,6 +5,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use store::Direction;
 
+use crate::wire::chapter::Load;
 use crate::wire::cursor::{Marks, Place, Reach};
 use crate::wire::frame::{MAX_ANSWER, Print, ShortId};
 
@@ -57,6 +58,8 @@ pub enum Question {
     Fetch(Vec<Key>),
     /// The same, with arrivals but no records.
     Locate(Vec<Key>),
+    /// What the topic weighs on the keeper.
+    Load,
 }
 
 /// A keeper's answer to a read, as relays see it.
@@ -87,6 +90,8 @@ pub struct Finding {
     pub renewed: bool,
     /// The keeper has no room to catch up, so a quorum needs one more, or else the whole group.
     pub incomplete: bool,
+    /// The keeper has a pointer to a chapter of the topic.
+    pub has_chapters: bool,
     /// For a fetch, and for a page that is read forwards.
     pub reach: Option<Reach>,
     /// The page's late messages with their arrivals; or those that were located.
@@ -105,6 +110,7 @@ impl Finding {
             ready_for: 0,
             renewed: false,
             incomplete: false,
+            has_chapters: false,
             reach: None,
             late,
             found,
@@ -116,7 +122,11 @@ impl Finding {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Found {
     /// Some messages whole, and the keys of the rest that are not late.
-    Page { records: Vec<Record>, keys: Vec<Key> },
+    Page {
+        records: Vec<Record>,
+        keys: Vec<Key>,
+    },
     /// Records with their arrivals.
     Fetched(Vec<(Record, Stamp)>),
+    Load(Load),
 }

@@ -90,18 +90,20 @@ pub struct Report {
     pub to: Stamp,
     /// Oldest first.
     pub arrivals: Vec<(Stamp, Print)>,
+    /// It has a pointer to a chapter of the topic.
+    pub has_chapters: bool,
     pub signature: Signature,
 }
 
 impl Report {
     pub fn sign(
         keeper: &Identity,
-        (topic, view): (TopicId, View),
+        (topic, view, has_chapters): (TopicId, View, bool),
         (from, to): (Stamp, Stamp),
         arrivals: Vec<(Stamp, Print)>,
     ) -> Self {
         let (name, signature) = (keeper.id().into(), Signature([0; 64]));
-        let unsigned = Self { keeper: name, from, to, arrivals, signature };
+        let unsigned = Self { keeper: name, from, to, arrivals, has_chapters, signature };
         Self { signature: keeper.sign(&unsigned.signed_bytes(topic, view)), ..unsigned }
     }
 
@@ -115,7 +117,15 @@ impl Report {
     }
 
     fn signed_bytes(&self, topic: TopicId, view: View) -> Vec<u8> {
-        codec::encode(&(b"ledgerpost 2 report", topic, view, self.from, self.to, &self.arrivals))
+        codec::encode(&(
+            b"ledgerpost 2 report",
+            topic,
+            view,
+            self.from,
+            self.to,
+            self.has_chapters,
+            &self.arrivals,
+        ))
     }
 }
 

@@ -156,6 +156,8 @@ pub struct Impairment {
     pub request_time: Duration,
     /// A slow disk: how fast the log takes records.
     pub disk: Option<Rate>,
+    /// Topics move after this much, though the log has room.
+    pub largest_chapter: Option<Size>,
 }
 
 impl Impairment {

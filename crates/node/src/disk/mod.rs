@@ -17,7 +17,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, bail};
 use membership::Charter;
 use mesh::Input;
-use store::{Append, Condition, Expiry, FileDisk, Query, Store};
+use store::{Append, Condition, Expiry, FileDisk, Holdings, Query, Store};
 
 use self::marker::{Marker, Position};
 pub use self::state::Saved;
@@ -121,11 +121,11 @@ impl Disk {
         data: &Path,
         config: store::Config,
         rate: Option<Rate>,
-    ) -> Result<Condition> {
+    ) -> Result<(Condition, Holdings)> {
         let folder = data.join(LOG_FOLDER);
         let open = || anyhow::Ok(Store::open(FileDisk::open(&folder)?, config, clock::wall())?);
         let store = Arc::new(open().with_context(|| format!("cannot open {}", folder.display()))?);
-        let condition = store.condition();
+        let (condition, holdings) = (store.condition(), store.holdings());
         if let Some([found, own]) =
             self.versions.map(|it| it.map(|it| Position::of(it, &condition)))
         {
@@ -155,7 +155,7 @@ impl Disk {
             appends: Vec::new(),
             store,
         });
-        Ok(condition)
+        Ok((condition, holdings))
     }
 
     pub fn append(&mut self, append: Append) {

@@ -9,7 +9,7 @@ mod plan;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use base::{Instant, Map, MessageId, NodeId, Set, Stamp};
+use base::{Instant, Map, NodeId, Set, Stamp};
 use store::{Answer, Bucket, Entry, Query, StoreError};
 
 use crate::context::Context;
@@ -300,8 +300,8 @@ fn after_fetch(
 ) -> Vec<Step> {
     let mut next = Vec::new();
     if let Some((at, Reply::Records { records, more, .. })) = reply {
-        let sent: Set<MessageId> = records.iter().map(|aged| aged.record.id()).collect();
-        entries.retain(|entry| !sent.contains(&entry.key.id));
+        let sent: Set<_> = records.iter().map(|it| (it.record.topic(), it.record.id())).collect();
+        entries.retain(|entry| !sent.contains(&(entry.topic, entry.key.id)));
         if !more || records.is_empty() {
             from = from.without(at);
         }

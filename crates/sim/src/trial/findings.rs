@@ -70,6 +70,8 @@ pub enum Case {
     WildClock,
     #[error("a store's key runs twice")]
     Twin,
+    #[error("a message is acknowledged in a chapter")]
+    Chapter,
     #[error("a node returns on an old disk")]
     OldDisk,
     #[error("a disk is damaged")]
@@ -91,7 +93,7 @@ pub enum Case {
 }
 
 impl Case {
-    pub const ALL: [Self; 18] = [
+    pub const ALL: [Self; 19] = [
         Self::TwoJoin,
         Self::DiskLostBeforeAcknowledgement,
         Self::TwoDisksLost,
@@ -101,6 +103,7 @@ impl Case {
         Self::ClocksApart,
         Self::WildClock,
         Self::Twin,
+        Self::Chapter,
         Self::OldDisk,
         Self::DamagedDisk,
         Self::FullDisk,

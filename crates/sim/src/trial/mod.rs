@@ -105,14 +105,17 @@ fn draw_settings(rng: &mut fastrand::Rng) -> Settings {
     if rng.u8(..3) == 0 {
         settings.replica.vote_out_after = VOTE_OUT_SOON;
     }
-    Settings { seed: rng.u64(..), ..settings }
+    let seed = rng.u64(..);
+    // Small enough that each topic moves every few seconds, where there are stores to move to.
+    let largest_chapter = [u64::MAX, 500, 2000, 8000][seed as usize % 4];
+    Settings { seed, largest_chapter, ..settings }
 }
 
 fn describe(settings: &Settings) -> String {
-    let Settings { stores, relays, cells, wires, ledger, replica, .. } = settings;
+    let Settings { stores, relays, cells, wires, ledger, replica, largest_chapter, .. } = settings;
     format!(
         "{stores} stores, {relays} relays, {} cells, {wires:?}, checkpoints every {:?}, \
-         votes after {:?}",
+         votes after {:?}, chapters of {largest_chapter} bytes",
         cells.unwrap_or(1),
         ledger.checkpoint_interval,
         replica.vote_out_after,
@@ -294,6 +297,9 @@ impl Trial {
         };
         if synced.iter().any(lost) {
             self.findings.cases.insert(Case::DiskLostBeforeAcknowledgement);
+        }
+        if self.witnesses.is_in_chapter(id) {
+            self.findings.cases.insert(Case::Chapter);
         }
         let clocks = || keepers.iter().map(|&keeper| self.world.wall(keeper, at));
         if clocks().max().zip(clocks().min()).is_some_and(|(fast, slow)| fast - slow >= MINUTES) {

@@ -25,6 +25,7 @@ pub(super) enum Trap {
 struct Testimony {
     /// When each store first synced each message.
     synced: Map<(NodeId, MessageId), Instant>,
+    in_chapters: base::Set<MessageId>,
     unsaved_signatures: Vec<(Instant, String)>,
     armed: Map<Node, Trap>,
     sprung: Map<Node, Trap>,
@@ -65,6 +66,10 @@ impl Witnesses {
 
     pub fn synced(&self, store: NodeId, id: MessageId) -> Option<Instant> {
         self.testimony().synced.get(&(store, id)).copied()
+    }
+
+    pub fn is_in_chapter(&self, id: MessageId) -> bool {
+        self.testimony().in_chapters.contains(&id)
     }
 
     pub fn testify(&self, findings: &mut Findings) {
@@ -145,7 +150,13 @@ impl Filter for Witness {
         match &output {
             Output::Reply { reply: Reply::Peers(_) | Reply::Status(_), .. } => {}
             _ if self.is_stopped() => return,
-            Output::Append(append) => self.appends.push_back(append.record.id()),
+            Output::Append(store::Append { record, .. }) => {
+                self.appends.push_back(record.id());
+                self.all
+                    .testimony()
+                    .in_chapters
+                    .extend(record.topic().is_chapter().then_some(record.id()));
+            }
             Output::Save { key, value } => self.saves.push_back((key.clone(), value.clone())),
             Output::Send { frame: Frame::Done { reading: None, .. }, .. } => {
                 self.spring(Trap::AfterProofLeaves);

@@ -152,7 +152,8 @@ impl Filter for FalseRoot {
             for report in batch.reports.iter_mut().filter(|report| is_own(report)) {
                 report.arrivals.retain(|(_, print)| !hidden.contains(print));
                 let (span, arrivals) = ((report.from, report.to), report.arrivals.clone());
-                *report = Report::sign(&self.identity, (batch.topic, self.view), span, arrivals);
+                *report =
+                    Report::sign(&self.identity, (batch.topic, self.view, false), span, arrivals);
             }
         }
         pass.outward(output);

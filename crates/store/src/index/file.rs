@@ -32,6 +32,9 @@ pub struct FileIndex {
     blocks: Vec<Block>,
     topics: Filter,
     tallies_len: u32,
+    /// In an envelope of their own after the footer's, if there are any.
+    #[serde(skip)]
+    contents: Vec<TopicId>,
     #[serde(skip)]
     file_len: u64,
 }
@@ -108,9 +111,13 @@ impl FileIndex {
             blocks,
             topics: memory.topic_filter(),
             tallies_len: tallies.len() as u32,
+            contents: memory.contents(),
             file_len: 0,
         };
-        let footer = envelope::wrap(&(facts, &index));
+        let mut footer = envelope::wrap(&(facts, &index));
+        if !index.contents.is_empty() {
+            footer.extend(envelope::wrap(&index.contents));
+        }
         let rest = [&tallies[..], &footer, &(footer.len() as u32).to_le_bytes()].concat();
         disk.write(name, at, &rest)?;
         disk.sync(name)?;
@@ -124,8 +131,14 @@ impl FileIndex {
         let trailer = salvage(disk, name, end, TRAILER as usize)?;
         let len = u32::from_le_bytes(trailer.try_into().expect("four bytes were read"));
         let Some(start) = end.checked_sub(len.into()) else { return Ok(None) };
-        let footer = envelope::unwrap::<(Facts, Self)>(&salvage(disk, name, start, len as usize)?);
-        let Ok((facts, mut index)) = footer else { return Ok(None) };
+        let footer = salvage(disk, name, start, len as usize)?;
+        let Ok((facts, mut index)) = envelope::unwrap::<(Facts, Self)>(&footer) else {
+            return Ok(None);
+        };
+        if let rest @ [_, ..] = envelope::after(&footer) {
+            let Ok(contents) = envelope::unwrap(rest) else { return Ok(None) };
+            index.contents = contents;
+        }
         index.file_len = file_len;
         index.blocks.shrink_to_fit();
         let fits = (facts.number, index.number) == (number, number)
@@ -136,6 +149,10 @@ impl FileIndex {
 
     pub fn file_len(&self) -> u64 {
         self.file_len
+    }
+
+    pub fn contents(&self) -> &[TopicId] {
+        &self.contents
     }
 
     pub fn may_hold(&self, topic: TopicId) -> bool {

@@ -158,6 +158,10 @@ impl MemoryIndex {
         })
     }
 
+    pub fn contents(&self) -> Vec<TopicId> {
+        self.filed().topics.keys().copied().filter(|topic| topic.is_contents()).collect()
+    }
+
     pub fn topic_filter(&self) -> Filter {
         let topics = &self.filed().topics;
         let mut filter = Filter::with_capacity(topics.len());

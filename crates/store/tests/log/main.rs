@@ -1,5 +1,6 @@
 //! The log through its public API.
 
+mod chapters;
 mod damage;
 mod files;
 mod limits;

@@ -103,7 +103,7 @@ fn is_cut(finding: &Finding) -> bool {
 fn keys(finding: &Finding) -> impl Iterator<Item = Key> {
     let (records, keys) = match &finding.found {
         Found::Page { records, keys } => (&records[..], &keys[..]),
-        Found::Fetched(_) => Default::default(),
+        Found::Fetched(_) | Found::Load(_) => Default::default(),
     };
     let late = finding.late.iter().map(|it| it.0);
     records.iter().map(Record::key).chain(keys.iter().copied()).chain(late)
@@ -130,6 +130,7 @@ mod tests {
                 ready_for: 0,
                 renewed: false,
                 incomplete: false,
+                has_chapters: false,
                 reach: None,
                 late: Vec::new(),
                 found,

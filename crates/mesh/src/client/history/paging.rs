@@ -10,6 +10,7 @@ use super::Reader;
 use super::late::Late;
 use super::merge::Merged;
 use crate::api::{DEADLINE, MAX_PAGE, MAX_PAGE_BYTES, MAX_WIDE_PAGE, Start};
+use crate::wire::chapter::Signs;
 use crate::wire::cursor::{self, Cursor, Marks, Place};
 use crate::wire::digest::Digest;
 use crate::wire::frame::MAX_ANSWER;
@@ -63,6 +64,7 @@ pub struct Paging {
     pub(super) rounds: u32,
     pub(super) complete: bool,
     pub(super) expired: bool,
+    pub(super) signs: Signs,
     pub(super) waiting: Option<Box<Waiting>>,
     /// The last round found mostly what the reader has had, so the next lists this many keys alone.
     pub(super) listing: Option<usize>,
@@ -150,6 +152,7 @@ impl Paging {
             rounds: 0,
             complete: true,
             expired: false,
+            signs: Signs::default(),
             waiting: None,
             listing: None,
             skipped: false,

@@ -115,6 +115,7 @@ impl Paging {
         // Where every keeper was to send records, a bare key is a lie.
         merged.entries.retain(|entry| self.thrifty || self.listing.is_some() || entry.1.is_ok());
         self.expired |= findings.iter().flat_map(|it| it.1.reach).any(|it| self.from.is_beyond(it));
+        self.signs.note(findings);
         let passed = self.from.through;
         let read: Marks = findings.iter().map(|(keeper, it)| (*keeper, it.position)).collect();
         self.failed = false;
@@ -307,7 +308,7 @@ impl Paging {
 
     pub(super) fn into_page(self, more: bool) -> Page {
         let cursor = self.cursor();
-        let Self { mut messages, cursors, at, complete, expired, .. } = self;
+        let Self { mut messages, cursors, at, complete, expired, signs, .. } = self;
         let boundary = |through| Cursor::new(self.topic.id(), through, at.marks.clone());
         let (older, mut newer) = match self.direction {
             Direction::Older => {
@@ -324,7 +325,7 @@ impl Paging {
             }
         };
         newer.at_end |= complete && (self.latest || self.direction == Direction::Newer && !more);
-        Page { messages, cursors, older, newer, more, complete, expired }
+        Page { messages, cursors, older, newer, more, complete, expired, signs }
     }
 }
 

@@ -47,6 +47,8 @@ pub struct Root {
     begun: bool,
     /// Subscribers may have missed something that they must read from history.
     has_gap: bool,
+    /// Some witness has said so.
+    has_chapters: bool,
     polled: Instant,
     unpolled: usize,
     poll_is_due: bool,
@@ -175,12 +177,13 @@ impl Channel {
         }
         root.marks.set(report.keeper, report.to);
         root.retired.retain(|&name| name != report.keeper);
+        let is_news = report.has_chapters && !std::mem::replace(&mut root.has_chapters, true);
         root.unsent.push(report);
         root.unpolled += parcels.len();
         if !root.begun {
             let (reports, retired) = root.take_unsent();
             self.branch.note(&reports, &retired);
-        } else if !parcels.is_empty() || root.unsent.len() > MAX_UNSENT {
+        } else if is_news || !parcels.is_empty() || root.unsent.len() > MAX_UNSENT {
             let unsent = root.take_unsent();
             self.pass(cx, agenda, unsent, parcels);
         }

@@ -59,6 +59,7 @@ pub struct Feeds {
 
 struct Feed {
     view: View,
+    has_chapters: bool,
     tail: Tail,
     /// The query that it waits for, while its tail is being read from the disk.
     opening: Option<u64>,
@@ -98,7 +99,7 @@ impl Feed {
     }
 
     fn sign(&self, cx: &Cx, topic: TopicId, (span, arrivals): Stretch) -> Report {
-        Report::sign(cx.host.identity(), (topic, self.view), span, arrivals)
+        Report::sign(cx.host.identity(), (topic, self.view, self.has_chapters), span, arrivals)
     }
 
     /// The latest mark that it can report.
@@ -137,6 +138,17 @@ impl Feed {
         self.tail.trim(self.tail.last());
     }
 
+    /// Reports a first chapter at once, since no message may come here again.
+    fn note_chapters(&mut self, cx: &mut Cx, topic: TopicId, has_chapters: bool) {
+        if has_chapters
+            && !std::mem::replace(&mut self.has_chapters, true)
+            && self.opening.is_none()
+        {
+            self.flush(cx, topic);
+            (0..self.roots.len()).for_each(|at| self.tell(cx, topic, at, self.mark(cx, topic)));
+        }
+    }
+
     /// Reports up to `to` to the root in place `at`.
     fn tell(&mut self, cx: &mut Cx, topic: TopicId, at: usize, to: Stamp) {
         loop {
@@ -171,8 +183,16 @@ impl Feeds {
             let query = keys(topic, Direction::Older, log.mark, None, FEWEST);
             let opening = Some(self.ask(topic, Purpose::Latest, query));
             let (tail, roots, unsent) = (Tail::new(log.mark), Vec::new(), Vec::new());
-            let feed =
-                Feed { view, tail, opening, roots, unsent, has_reminder: false, due: cx.now };
+            let feed = Feed {
+                view,
+                has_chapters: log.has_chapters,
+                tail,
+                opening,
+                roots,
+                unsent,
+                has_reminder: false,
+                due: cx.now,
+            };
             self.feeds.insert(topic, Box::new(feed));
         }
         let feed = &mut self.feeds[&topic];
@@ -208,7 +228,13 @@ impl Feeds {
     /// Ends the feeds of topics that this node no longer keeps as it did.
     pub fn review(&mut self, cx: &mut Cx) {
         self.feeds.retain(|&topic, feed| {
-            let Err(reason) = cx.host.log(topic, feed.view) else { return true };
+            let reason = match cx.host.log(topic, feed.view) {
+                Ok(log) => {
+                    feed.note_chapters(cx, topic, log.has_chapters);
+                    return true;
+                }
+                Err(reason) => reason,
+            };
             feed.roots.iter().for_each(|root| root.sink.end(cx, topic, reason));
             false
         });

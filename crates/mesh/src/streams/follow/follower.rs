@@ -7,7 +7,7 @@ use base::{Instant, Key, Refusal, Stamp, Topic};
 use super::sweep::{Cause, Sweep, Turn};
 use super::tally::{Gap, Opened, Tally};
 use super::watch::Watch;
-use super::{Manner, Queue};
+use super::{Handover, Manner, Queue};
 use crate::api::{Call, Notice, Page, Reply};
 use crate::client::Cut;
 use crate::streams::host::Cx;
@@ -87,6 +87,17 @@ impl Follower {
 
     pub fn cursor(&self) -> Option<&Cursor> {
         self.tally.as_ref().map(Tally::cursor)
+    }
+
+    /// Takes out what it needs to go on elsewhere. In its backlog, that is as a page comes.
+    pub fn hand_over(&mut self) -> Handover {
+        let fresh = Handover::new(self.call, self.topic.clone(), self.cursor().cloned());
+        let mut given =
+            self.tally.as_mut().map(|it| std::mem::take(it.given_mut())).unwrap_or_default();
+        given.join();
+        let is_paced = matches!(self.stage, Stage::Backlog { .. });
+        let Self { may_repeat, is_answered, told, .. } = *self;
+        Handover { given, may_repeat, is_answered, told, is_paced, owes_page: is_paced, ..fresh }
     }
 
     /// Whether it has asked for the page with this ticket.

@@ -1,6 +1,7 @@
 //! The subscriptions of this node's own users: every message once, with any gap filled from history.
 
 mod follower;
+mod handover;
 mod sweep;
 mod tally;
 mod watch;
@@ -10,6 +11,7 @@ use std::collections::VecDeque;
 use base::{Instant, Key, Map, Refusal, Topic, TopicId};
 
 use self::follower::{Follower, Outcome, Stage};
+pub use self::handover::Handover;
 use self::sweep::{Cause, Turn, Way};
 use self::tally::Opened;
 use self::watch::{Verdict, Watch, usual_interval};
@@ -145,6 +147,7 @@ impl Followers {
 
     /// The channel is live from `start`, which is news to all its followers or `only` to one.
     pub fn on_start(&mut self, cx: &mut Cx, start: &Start, only: Option<Call>) {
+        self.heed(cx, start.topic, &start.reports);
         for call in only.map_or_else(|| self.audience(start.topic), |call| vec![call]) {
             self.update(cx, call, |cx, follower, queue| {
                 follower.on_start(cx, queue, start);
@@ -160,6 +163,7 @@ impl Followers {
     }
 
     pub fn on_batch(&mut self, cx: &mut Cx, id: TopicId, reports: Vec<Report>, parcels: &[Parcel]) {
+        self.heed(cx, id, &reports);
         let audience = self.audience(id);
         let Some(opener) = audience.first().map(|call| &self.all[call].topic) else { return };
         opener.prepare_to_open(parcels.iter().map(|it| &it.record));
@@ -213,6 +217,9 @@ impl Followers {
         let is_for_sweep = self.reading.swap_remove(&ticket).is_some();
         match (self.all.get_mut(&call).filter(|it| it.awaits(ticket)), page) {
             (None, _) if is_for_sweep => {}
+            (Some(it), Ok((page, _))) if page.signs.has_chapters && !it.topic.is_part() => {
+                self.hand_over(cx, call)
+            }
             (Some(_), page) if is_for_sweep => {
                 self.update(cx, call, |cx, follower, queue| follower.on_swept(cx, queue, page))
             }
@@ -261,6 +268,20 @@ impl Followers {
         }
         if self.starting.is_empty() {
             self.starting.shrink_to_fit();
+        }
+    }
+
+    /// Hands over those that follow the whole of a topic, if a report says that it has chapters.
+    fn heed(&mut self, cx: &mut Cx, topic: TopicId, reports: &[Report]) {
+        if reports.iter().any(|report| report.has_chapters) {
+            self.audience(topic).into_iter().for_each(|call| self.hand_over(cx, call));
+        }
+    }
+
+    fn hand_over(&mut self, cx: &mut Cx, call: Call) {
+        if let Some(follower) = self.all.get_mut(&call).filter(|it| !it.topic.is_part()) {
+            cx.out.push(Action::Handover(Box::new(follower.hand_over())));
+            self.remove(call);
         }
     }
 

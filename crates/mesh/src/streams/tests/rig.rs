@@ -219,7 +219,7 @@ impl Host for Node {
     }
 
     fn log(&self, _: TopicId, _: View) -> Result<Log, Refusal> {
-        let log = Log { ready_since: Stamp(1), mark: self.now.wall };
+        let log = Log { ready_since: Stamp(1), mark: self.now.wall, has_chapters: false };
         if self.place < GROUP { Ok(log) } else { Err(Refusal::StaleView) }
     }
 

@@ -1,0 +1,204 @@
+//! What this node knows of one topic's chapters, and which of them it may write in.
+
+use std::time::Duration;
+
+use base::{COPIES, Instant, Key, Map, NodeId, Now, Stamp, TopicId, codec};
+
+use super::place::unread;
+use crate::api::Page;
+use crate::wire::arrival::{Came, DATE_SPREAD};
+use crate::wire::chapter::{Pointer, Terms, longest_lease};
+use crate::wire::cursor::{Cursor, Reach};
+use crate::wire::frame::Finding;
+
+/// An arrival counts as in time only by this much, since a proof's date is rounded down.
+pub const MARGIN: Duration = Duration::from_secs(2);
+/// A publish is not begun in a chapter that has less time left.
+const LAST_CALL: Duration = MARGIN.saturating_add(Duration::from_secs(1));
+/// A writer looks for new chapters about eight times in a lease, within these bounds.
+const FRESHEST: Duration = Duration::from_millis(300);
+const STALEST: Duration = Duration::from_secs(30);
+/// A topic with more is refused. Planners stop at half as many.
+pub const MAX_CHAPTERS: usize = 1 << 14;
+
+pub struct Chapter {
+    pub id: TopicId,
+    pub terms: Terms,
+    pointer: Key,
+    /// Three keepers have its pointer, as if it had been acknowledged. So every reader will find it.
+    is_confirmed: bool,
+    /// A quorum of its keepers has passed its closing time.
+    is_closed: bool,
+    shunned_until: Instant,
+}
+
+pub struct Book {
+    pub topic: TopicId,
+    /// In the order of their closing times.
+    chapters: Map<TopicId, Chapter>,
+    /// How far its contents have been read.
+    cursor: Cursor,
+    /// Every chapter is here that closes by this time, and can hold an acknowledged message.
+    read_at: Stamp,
+    /// The home's arrival clock at the last whole reading, and when that was. One liar cannot move it.
+    heard: (Stamp, Instant),
+    reach: Option<Reach>,
+    /// Planners have seen the chapters close that were to by this time.
+    closed: Stamp,
+    /// When it was last of use, and to how many pages, streams and planners it still is.
+    pub used: Instant,
+    pub readers: usize,
+    /// When it was last begun to be brought up to date for writers. Never, while that goes on.
+    pub updated: Instant,
+}
+
+impl Book {
+    pub fn new(now: Instant, topic: TopicId) -> Self {
+        let (chapters, read_at, heard, reach, closed, readers, updated) = Default::default();
+        let cursor = unread(topic.contents());
+        Self { topic, chapters, cursor, read_at, heard, reach, closed, used: now, readers, updated }
+    }
+
+    pub fn chapters(&self) -> impl DoubleEndedIterator<Item = &Chapter> + ExactSizeIterator {
+        self.chapters.values()
+    }
+
+    pub fn get(&self, id: TopicId) -> Option<&Chapter> {
+        self.chapters.get(&id)
+    }
+
+    pub fn cursor(&self) -> &Cursor {
+        &self.cursor
+    }
+
+    pub fn read_at(&self) -> Stamp {
+        self.read_at
+    }
+
+    /// A guess at the arrival clock.
+    pub fn clock(&self, now: Instant) -> Stamp {
+        self.heard.0 + (now - self.heard.1)
+    }
+
+    /// Messages that were sent before this may have expired.
+    pub fn horizon(&self) -> Stamp {
+        self.reach.map_or(Stamp(0), |reach| reach.sent)
+    }
+
+    pub fn longest_lease(&self) -> Duration {
+        self.reach.map_or(Duration::ZERO, |reach| longest_lease(self.heard.0 - reach.arrived))
+    }
+
+    /// Returns false if there is no room for it.
+    pub fn add(&mut self, pointer: Key, payload: &[u8]) -> bool {
+        let Ok(Pointer { terms, closed }) = codec::decode(payload) else { return true };
+        let id = terms.id(self.topic);
+        if terms.from >= terms.until || self.chapters.contains_key(&id) {
+            return true;
+        } else if self.chapters.len() >= MAX_CHAPTERS {
+            return false;
+        }
+        self.closed = self.closed.max(closed);
+        let (is_confirmed, is_closed, shunned_until) = Default::default();
+        let at = self.chapters.partition_point(|_, it| it.terms.closes <= terms.closes);
+        let chapter = Chapter { id, terms, pointer, is_confirmed, is_closed, shunned_until };
+        self.chapters.shift_insert(at, id, chapter);
+        true
+    }
+
+    /// Takes a page of its contents. Returns false if there is no room for it.
+    pub fn take_page(&mut self, now: Instant, page: &Page) -> bool {
+        if !page.messages.iter().all(|message| self.add(message.key, &message.payload)) {
+            return false;
+        }
+        if page.complete {
+            self.cursor.clone_from(&page.newer);
+        }
+        if page.complete && !page.more {
+            self.read_at = self.read_at.max(page.newer.marks.covered());
+            (self.heard, self.reach) = ((page.signs.clock, now), page.signs.reach);
+            self.expire();
+        }
+        true
+    }
+
+    /// Forgets a chapter well after the keepers have dropped its pointer.
+    fn expire(&mut self) {
+        let horizon = self.horizon() - 3 * self.longest_lease();
+        self.chapters.retain(|_, it| it.pointer.sent_at.max(it.terms.until) >= horizon);
+    }
+
+    pub fn is_closed(&self, chapter: &Chapter) -> bool {
+        chapter.is_closed || chapter.terms.closes <= self.closed.min(self.read_at)
+    }
+
+    /// A quorum of a chapter's keepers has just shown an arrival clock of at least `clock`.
+    pub fn on_clock(&mut self, id: TopicId, clock: Stamp) {
+        if let Some(chapter) = self.chapters.get_mut(&id) {
+            chapter.is_closed |= clock >= chapter.terms.closes;
+        }
+    }
+
+    /// A time by which all that were to close have.
+    pub fn closed_through(&self) -> Stamp {
+        let open = self.chapters().find(|it| !self.is_closed(it));
+        open.map_or(Stamp::MAX, |it| it.terms.closes - Duration::from_micros(1)).min(self.read_at)
+    }
+
+    /// The pointers that a writer may come to need, and has yet to confirm.
+    pub fn unconfirmed(&self, now: Instant) -> impl Iterator<Item = Key> {
+        self.open(now).filter(|it| !it.is_confirmed).map(|it| it.pointer)
+    }
+
+    /// Takes the keepers' answers on where those are.
+    pub fn confirm(&mut self, now: Instant, findings: &[(NodeId, Finding)]) {
+        let (longest, clock) = (self.longest_lease(), self.clock(now));
+        for chapter in self.chapters.values_mut().rev().take_while(|it| it.terms.closes > clock) {
+            let Chapter { terms, pointer, .. } = *chapter;
+            let arrival = |(_, finding): &(_, Finding)| {
+                finding.late.iter().find(|it| it.0 == pointer).map(|it| it.1)
+            };
+            let timely =
+                |at: &Stamp| Came::of(*at) != Came::Backdated && *at + MARGIN <= terms.closes;
+            let mut arrivals: Vec<_> = findings.iter().filter_map(arrival).filter(timely).collect();
+            arrivals.sort_unstable();
+            let together = arrivals.windows(COPIES).any(|it| it[COPIES - 1] - it[0] <= DATE_SPREAD);
+            chapter.is_confirmed |= together && terms.until - pointer.sent_at <= longest;
+        }
+    }
+
+    /// Those that may be written in, now or later.
+    pub fn usable(&self, now: Instant) -> impl Iterator<Item = &Chapter> {
+        self.open(now).filter(move |it| it.is_confirmed && it.shunned_until <= now)
+    }
+
+    /// Where a message should go. Of two, the later has taken over.
+    pub fn choose(&self, now: Instant, sent_at: Stamp) -> Option<&Chapter> {
+        let fitting = self.usable(now).filter(|it| it.terms.covers(sent_at));
+        fitting.max_by_key(|it| (it.terms.from, it.id))
+    }
+
+    pub fn shun(&mut self, id: TopicId, until: Instant) {
+        if let Some(chapter) = self.chapters.get_mut(&id) {
+            chapter.shunned_until = until;
+        }
+    }
+
+    /// How often it is worth looking for news.
+    pub fn pace(&self, now: Now) -> Duration {
+        let lease = match (self.choose(now.instant, now.wall), self.chapters().next_back()) {
+            (Some(current), _) => current.terms.until - current.terms.from,
+            (None, Some(last)) => self.clock(now.instant) - last.terms.closes,
+            (None, None) => Duration::ZERO,
+        };
+        (lease / 8).clamp(FRESHEST, STALEST)
+    }
+
+    fn open(&self, now: Instant) -> impl Iterator<Item = &Chapter> {
+        let soon = self.clock(now) + LAST_CALL;
+        self.chapters()
+            .rev()
+            .take_while(move |it| it.terms.closes > soon)
+            .filter(|it| !it.is_closed)
+    }
+}

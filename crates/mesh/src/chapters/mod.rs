@@ -1,0 +1,421 @@
+//! A busy topic goes on in *chapters*: ordinary topics at other places of the ring, each leased for a time.
+//!
+//! An acknowledged message is at its topic's home, or in a chapter that every reader will find, whose
+//! range includes it, and which it reached before that closed. Commands and replies pass through
+//! here, and those of a topic without chapters are left as they are.
+//!
+//! | piece | job |
+//! |---|---|
+//! | [`planner`] | a keeper of the home names the next chapter, in the topic's *contents* |
+//! | [`book`] | what this node has read of the contents, and where it may write |
+//! | [`writes`] | sends a publish to the open chapter, or home |
+//! | [`page`], [`stream`], [`place`] | reading the home and the chapters as one topic |
+
+mod book;
+mod calls;
+mod page;
+mod place;
+mod planner;
+mod stream;
+mod writes;
+
+use std::time::Duration;
+
+use base::{GROUP, Instant, Map, NodeId, Now, Record, Refusal, Topic, TopicId};
+use membership::Directory;
+
+use self::book::Book;
+pub use self::calls::Action;
+use self::calls::{Calls, Purpose};
+use self::page::{Request, Spanning, Step};
+use self::planner::{Desk, Planner};
+use self::stream::{Outcome, Stream};
+use self::writes::Writes;
+use crate::api::{Call, Command, DEADLINE, MAX_PAGE, Page, Reply, Start};
+use crate::client::Unplaced;
+use crate::keeper::Alarm;
+use crate::streams::Handover;
+use crate::wire::cursor::Cursor;
+use crate::wire::frame::{Finding, Question};
+
+/// Books that nobody is reading are dropped after this time, or past this many books and chapters.
+const BOOK_LIFE: Duration = Duration::from_secs(24 * 3600);
+const MAX_KEPT: usize = 1 << 16;
+/// The most pointers that are confirmed at once.
+const MAX_CONFIRMED: usize = 32;
+
+/// What it needs of the rest of the node.
+pub struct Context<'a> {
+    pub now: Now,
+    pub id: NodeId,
+    pub directory: &'a Directory,
+}
+
+pub struct Chapters {
+    rng: fastrand::Rng,
+    books: Map<TopicId, Book>,
+    writes: Writes,
+    /// Pages that are being read from the home alone, which may turn out not to be enough.
+    plain: Map<Call, Request>,
+    pages: Map<u64, (Reader, Spanning)>,
+    page_numbers: u64,
+    streams: Map<Call, Stream>,
+    planners: Map<TopicId, Planner>,
+    calls: Calls,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Reader {
+    User(Call),
+    Stream(Call),
+}
+
+impl Chapters {
+    pub fn new(rng: fastrand::Rng) -> Self {
+        let (books, writes, plain, pages, page_numbers, streams, planners, calls) =
+            Default::default();
+        Self { rng, books, writes, plain, pages, page_numbers, streams, planners, calls }
+    }
+
+    /// Returns what the parts below are to do with a user's command, if anything.
+    pub fn handle_command(&mut self, now: Now, call: Call, command: Command) -> Option<Command> {
+        match command {
+            Command::Publish(record) => Some(Command::Publish(self.place(now, call, record))),
+            Command::History { topic, start, limit, max_bytes, partial } => {
+                let deadline = now.instant + DEADLINE;
+                let request = Request { topic, start, limit, max_bytes, partial, deadline };
+                let cursor = match &request.start {
+                    Start::Latest => None,
+                    Start::Before(cursor) | Start::After(cursor) => Some(cursor),
+                };
+                if self.has_chapters(&request.topic, cursor) {
+                    self.read(now.instant, Reader::User(call), request);
+                    return None;
+                }
+                let (topic, start) = (request.topic.clone(), request.start.clone());
+                self.plain.insert(call, request);
+                Some(Command::History { topic, start, limit, max_bytes, partial })
+            }
+            Command::More { limit, max_bytes } if self.streams.contains_key(&call) => {
+                match self.streams[&call].more(now.instant, (limit, max_bytes)) {
+                    Some(request) => self.read(now.instant, Reader::Stream(call), request),
+                    None => self.calls.reply(call, Reply::Page(Err(Refusal::Invalid))),
+                }
+                None
+            }
+            Command::Subscribe { .. } | Command::Resume { .. } | Command::Listen { .. } => {
+                self.end_stream(call);
+                match Handover::of(call, &command) {
+                    Some(it) if self.has_chapters(&it.topic, it.cursor.as_ref()) => {
+                        self.handle_handover(now.instant, it);
+                        Some(Command::Unsubscribe)
+                    }
+                    _ => Some(command),
+                }
+            }
+            Command::Unsubscribe => {
+                self.end_stream(call);
+                Some(command)
+            }
+            other => Some(other),
+        }
+    }
+
+    /// Returns what the user is to hear of a reply from the parts below, if anything.
+    pub fn handle_reply(&mut self, cx: &Context, call: Call, reply: Reply) -> Option<Reply> {
+        let now = cx.now.instant;
+        if call.number >= Call::INNER {
+            let is_over = matches!(reply, Reply::Page(_) | Reply::Subscribed(Err(_)));
+            match (self.calls.purpose(call, is_over)?, reply) {
+                (Purpose::Part { page, part }, Reply::Page(result)) => {
+                    self.on_part(now, page, part, result.map(|it| *it))
+                }
+                (Purpose::Update(topic), Reply::Page(result)) => {
+                    self.on_update(cx, call, topic, result)
+                }
+                (Purpose::Leg { stream, part }, reply) => {
+                    let it = self.streams.get_mut(&stream)?;
+                    let book = &mut self.books[&it.topic.id()];
+                    let outcome = it.on_leg(now, &mut self.calls, book, part, reply);
+                    outcome.unwrap_or_else(|_| self.end_stream(stream));
+                }
+                (_, reply) => unreachable!("{reply:?} answers no call of this kind"),
+            }
+            return None;
+        }
+        match reply {
+            Reply::Published(result) => self
+                .writes
+                .on_published(now, (&mut self.books, &mut self.calls), call, result)
+                .map(Reply::Published),
+            Reply::Page(result) => match self.plain.swap_remove(&call) {
+                Some(request) if result.as_ref().is_ok_and(|page| page.signs.has_chapters) => {
+                    self.read(now, Reader::User(call), request);
+                    None
+                }
+                _ => Some(Reply::Page(result)),
+            },
+            other => Some(other),
+        }
+    }
+
+    /// A subscription has found that its topic has chapters.
+    pub fn handle_handover(&mut self, now: Instant, handover: Handover) {
+        let call = handover.call;
+        self.book(now, handover.topic.id()).readers += 1;
+        self.streams.insert(call, Stream::new(now, &mut self.calls, handover));
+        self.advance_stream(now, call);
+    }
+
+    /// A keeper's answer to this user's publish suggests that the topic has chapters.
+    pub fn handle_hint(&mut self, now: Now, call: Call, topic: TopicId) {
+        let book = self.book(now.instant, topic);
+        if now.instant >= book.updated + book.pace(now) {
+            self.update(call, topic);
+        }
+    }
+
+    /// A topic's home has turned a publish away, but its chapters may have something else to say.
+    pub fn handle_unplaced(&mut self, now: Instant, unplaced: Unplaced) {
+        let topic = self.book(now, unplaced.record.topic()).topic;
+        self.update(unplaced.call, topic);
+        self.writes.wait(unplaced);
+    }
+
+    /// This keeper is taking too much of a topic.
+    pub fn handle_alarm(&mut self, cx: &Context, alarm: Alarm) {
+        let now = cx.now.instant;
+        if let Some(planner) = self.planners.get_mut(&alarm.topic) {
+            planner.on_alarm(now, alarm);
+        } else if cx.directory.len() > GROUP {
+            self.book(now, alarm.topic).readers += 1;
+            self.planners.insert(alarm.topic, Planner::new(now, alarm));
+        }
+    }
+
+    /// Answers [`Action::Consult`].
+    pub fn handle_findings(
+        &mut self,
+        cx: &Context,
+        call: Call,
+        findings: &[(NodeId, Finding)],
+        is_whole: bool,
+    ) {
+        match self.calls.purpose(call, true) {
+            Some(Purpose::Confirm { topic, all }) => {
+                self.books[&topic].confirm(cx.now.instant, findings);
+                self.confirm(cx, topic, (!all).then_some(true));
+            }
+            Some(Purpose::Weigh { topic, chapter }) => {
+                let findings = if is_whole { findings } else { &[] };
+                self.plan(cx, topic, |planner, desk| planner.on_weighed(desk, chapter, findings))
+            }
+            Some(Purpose::Post(topic)) => {
+                self.plan(cx, topic, |it, _| it.on_posted(cx.now.instant))
+            }
+            _ => unreachable!("only these consult the keepers"),
+        }
+    }
+
+    /// Call twice a second.
+    pub fn tick(&mut self, now: Instant) {
+        let overdue = self.pages.iter().filter(|(_, it)| it.1.request.deadline < now);
+        for number in overdue.map(|it| *it.0).collect::<Vec<_>>() {
+            self.finish(now, number, Err(Refusal::Unreachable));
+        }
+        for call in self.streams.keys().copied().collect::<Vec<_>>() {
+            self.advance_stream(now, call);
+        }
+        self.planners.retain(|&topic, planner| {
+            if planner.tick(now) {
+                self.calls.update(Call::NOBODY, topic);
+            }
+            self.books[&topic].readers -= usize::from(planner.is_over());
+            !planner.is_over()
+        });
+        let size = |book: &Book| 8 + book.chapters().len();
+        let mut kept: usize = self.books.values().map(size).sum();
+        if kept > MAX_KEPT {
+            self.books.sort_by(|_, a, _, b| a.used.cmp(&b.used));
+        }
+        self.books.retain(|_, book| {
+            let is_worth =
+                now - book.used < BOOK_LIFE && book.chapters().len() > 0 && kept <= MAX_KEPT;
+            let stays = is_worth || book.readers > 0;
+            kept -= if stays { 0 } else { size(book) };
+            stays
+        });
+        self.plain.shrink_to(2 * self.plain.len() + 8);
+        self.writes.tick(now, &mut self.calls);
+    }
+
+    pub fn poll(&mut self) -> Option<Action> {
+        while let Some((call, topic)) = self.calls.next_update() {
+            self.update(call, topic);
+        }
+        self.calls.next_action()
+    }
+
+    fn book(&mut self, now: Instant, topic: TopicId) -> &mut Book {
+        let book = self.books.entry(topic).or_insert_with(|| Book::new(now, topic));
+        book.used = now;
+        book
+    }
+
+    fn has_chapters(&self, topic: &Topic, cursor: Option<&Cursor>) -> bool {
+        cursor.is_some_and(|it| it.bookmark.is_some())
+            || self.books.get(&topic.id()).is_some_and(|book| book.chapters().len() > 0)
+    }
+
+    fn place(&mut self, now: Now, call: Call, record: Record) -> Record {
+        let Some(book) = self.books.get(&record.topic()) else { return record };
+        let placed = self.writes.place(now.instant, book, (call, &record), now.instant + DEADLINE);
+        self.handle_hint(now, call, record.topic());
+        placed.unwrap_or(record)
+    }
+
+    /// Reads a topic's new pointers and confirms them, unless that is under way.
+    fn update(&mut self, on_behalf: Call, topic: TopicId) {
+        if let Some(book) = self.books.get_mut(&topic).filter(|it| it.updated != Instant::MAX) {
+            (book.updated, book.readers) = (Instant::MAX, book.readers + 1);
+            self.calls.ask(on_behalf, Purpose::Update(topic), read_contents(book.cursor(), false));
+        }
+    }
+
+    fn on_update(
+        &mut self,
+        cx: &Context,
+        call: Call,
+        topic: TopicId,
+        page: Result<Box<Page>, Refusal>,
+    ) {
+        match page.ok().filter(|page| self.books[&topic].take_page(cx.now.instant, page)) {
+            Some(page) if page.more => {
+                self.calls.ask(call, Purpose::Update(topic), read_contents(&page.newer, false));
+            }
+            Some(_) => self.confirm(cx, topic, Some(false)),
+            None => self.on_updated(cx, topic, false),
+        }
+    }
+
+    /// Asks a quorum where the unconfirmed pointers are, or else `all` the keepers, or else gives up.
+    fn confirm(&mut self, cx: &Context, topic: TopicId, all: Option<bool>) {
+        let keys: Vec<_> =
+            self.books[&topic].unconfirmed(cx.now.instant).take(MAX_CONFIRMED).collect();
+        let Some(all) = all.filter(|_| !keys.is_empty()) else {
+            return self.on_updated(cx, topic, true);
+        };
+        self.calls.consult(
+            Purpose::Confirm { topic, all },
+            (cx.id, topic.contents(), Question::Locate(keys)),
+            all,
+        );
+    }
+
+    fn on_updated(&mut self, cx: &Context, topic: TopicId, is_fresh: bool) {
+        let book = &mut self.books[&topic];
+        (book.updated, book.readers) = (cx.now.instant, book.readers - 1);
+        self.writes.on_updated(cx.now.instant, book, &mut self.calls, is_fresh);
+        self.plan(cx, topic, |planner, desk| planner.on_updated(desk, is_fresh));
+    }
+
+    fn plan(&mut self, cx: &Context, topic: TopicId, act: impl FnOnce(&mut Planner, &mut Desk)) {
+        if let Some(planner) = self.planners.get_mut(&topic) {
+            let (&Context { now, id, directory }, book) = (cx, &mut self.books[&topic]);
+            act(
+                planner,
+                &mut Desk { now, id, directory, rng: &mut self.rng, calls: &mut self.calls, book },
+            );
+        }
+    }
+
+    /// Begins a page. The parts that the book has already are read beside its contents.
+    fn read(&mut self, now: Instant, reader: Reader, request: Request) {
+        let (Reader::User(call) | Reader::Stream(call)) = reader;
+        let book = self.book(now, request.topic.id());
+        book.readers += 1;
+        let (part, command) =
+            (book.topic.contents(), read_contents(book.cursor(), request.partial));
+        self.page_numbers += 1;
+        self.calls.ask(call, Purpose::Part { page: self.page_numbers, part }, command);
+        self.pages.insert(self.page_numbers, (reader, Spanning::new(request)));
+        self.advance_page(now, self.page_numbers);
+    }
+
+    fn on_part(&mut self, now: Instant, number: u64, part: TopicId, result: Result<Page, Refusal>) {
+        let Some((Reader::User(call) | Reader::Stream(call), page)) = self.pages.get_mut(&number)
+        else {
+            return;
+        };
+        let (book, partial) = (&mut self.books[&page.request.topic.id()], page.request.partial);
+        match result {
+            Err(reason) if !(partial && part.is_chapter()) => {
+                return self.finish(now, number, Err(reason));
+            }
+            Ok(contents) if part.is_contents() => {
+                if !book.take_page(now, &contents) {
+                    return self.finish(now, number, Err(Refusal::Overloaded));
+                } else if contents.more {
+                    let purpose = Purpose::Part { page: number, part };
+                    self.calls.ask(*call, purpose, read_contents(&contents.newer, partial));
+                } else {
+                    page.on_contents(contents.complete);
+                }
+            }
+            result => page.on_part(book, part, result),
+        }
+        self.advance_page(now, number);
+    }
+
+    fn advance_page(&mut self, now: Instant, number: u64) {
+        let (Reader::User(call) | Reader::Stream(call), page) = &mut self.pages[&number];
+        match page.step(now, &self.books[&page.request.topic.id()]) {
+            Step::Finish(result) => self.finish(now, number, result),
+            Step::Read(reads) => {
+                let Request { ref topic, limit, max_bytes, partial, .. } = page.request;
+                for (part, start) in reads {
+                    let read = Command::History {
+                        topic: topic.part(part),
+                        start,
+                        limit,
+                        max_bytes,
+                        partial,
+                    };
+                    self.calls.ask(*call, Purpose::Part { page: number, part }, read);
+                }
+            }
+        }
+    }
+
+    fn finish(&mut self, now: Instant, number: u64, result: Result<Page, Refusal>) {
+        let Some((reader, page)) = self.pages.swap_remove(&number) else { return };
+        self.books[&page.request.topic.id()].readers -= 1;
+        match reader {
+            Reader::User(call) => self.calls.reply(call, Reply::Page(result.map(Box::new))),
+            Reader::Stream(call) => {
+                let outcome: Outcome = self.streams[&call].on_page(now, &mut self.calls, result);
+                if outcome.is_ok() { self.advance_stream(now, call) } else { self.end_stream(call) }
+            }
+        }
+    }
+
+    fn advance_stream(&mut self, now: Instant, call: Call) {
+        let Some(stream) = self.streams.get_mut(&call) else { return };
+        if let Some(request) = stream.advance(now, &mut self.calls, &self.books[&stream.topic.id()])
+        {
+            self.read(now, Reader::Stream(call), request);
+        }
+    }
+
+    fn end_stream(&mut self, call: Call) {
+        let Some(stream) = self.streams.swap_remove(&call) else { return };
+        let unwanted = self.pages.extract_if(.., |_, it| it.0 == Reader::Stream(call)).count();
+        self.books[&stream.topic.id()].readers -= 1 + unwanted;
+        stream.end(&mut self.calls);
+    }
+}
+
+fn read_contents(after: &Cursor, partial: bool) -> Command {
+    let (topic, start) = (Topic::contents(after.topic), Start::After(after.clone()));
+    Command::History { topic, start, limit: MAX_PAGE, max_bytes: usize::MAX, partial }
+}

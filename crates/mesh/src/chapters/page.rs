@@ -1,0 +1,310 @@
+//! One page of a topic that has chapters: the pages of its *parts*, merged.
+//!
+//! The parts are the home and the chapters. The page ends where the first of theirs was cut short,
+//! and every chapter whose range begins before that is read.
+
+use std::cmp::Ordering;
+use std::time::Duration;
+
+use base::{Instant, Key, Map, Message, Refusal, Stamp, Topic, TopicId};
+
+use super::book::{Book, Chapter};
+use super::place::{Place, edge, unread};
+use crate::api::{DEADLINE, MAX_PAGE, MAX_PAGE_BYTES, MAX_WIDE_PAGE, Page, Start};
+use crate::wire::chapter::MAX_NAMED;
+use crate::wire::cursor::{self, Cursor, Marks};
+
+/// With so many parts, or after so long, a short page is better than a further round.
+const ENOUGH_PARTS: usize = 8;
+const ENOUGH_TIME: Duration = Duration::from_secs(3);
+/// With so many, even an empty one is.
+const MANY_PARTS: usize = 64;
+/// Chapters that are begun at once.
+const BATCH: usize = 16;
+/// What a record takes beside its payload, roughly.
+const RECORD_OVERHEAD: usize = 160;
+
+#[derive(Clone)]
+pub struct Request {
+    pub topic: Topic,
+    pub start: Start,
+    pub limit: usize,
+    pub max_bytes: usize,
+    pub partial: bool,
+    pub deadline: Instant,
+}
+
+pub struct Spanning {
+    pub request: Request,
+    /// Where a page that is read forwards starts. Backwards, only its key counts.
+    from: Place,
+    /// `None` while one is being read.
+    parts: Map<TopicId, Option<Page>>,
+    /// The contents have been read since the page was asked for.
+    has_contents: bool,
+    complete: bool,
+}
+
+#[expect(clippy::large_enum_variant, reason = "it is never kept")]
+pub enum Step {
+    /// Each is answered by [`Spanning::on_part`].
+    Read(Vec<(TopicId, Start)>),
+    Finish(Result<Page, Refusal>),
+}
+
+/// A message of a part: its key, the part's number, and its place there.
+type Entry = (Key, usize, usize);
+
+impl Spanning {
+    pub fn new(request: Request) -> Self {
+        let from = Place::of(match &request.start {
+            Start::Latest => Cursor::at(request.topic.id(), Key::MAX),
+            Start::Before(cursor) | Start::After(cursor) => cursor.clone(),
+        });
+        Self { request, from, parts: Map::default(), has_contents: false, complete: true }
+    }
+
+    pub fn on_contents(&mut self, complete: bool) {
+        (self.has_contents, self.complete) = (true, self.complete && complete);
+    }
+
+    pub fn on_part(&mut self, book: &mut Book, id: TopicId, page: Result<Page, Refusal>) {
+        let page = page.unwrap_or_else(|_| {
+            let start =
+                book.get(id).map_or(self.from.home().clone(), |it| self.from.in_chapter(it));
+            Page { more: false, complete: false, ..Page::empty(start) }
+        });
+        self.complete &= page.complete;
+        // Other marks may be the reader's own, which say nothing to anybody else.
+        if !(self.is_onward() && page.more) {
+            book.on_clock(id, clock_of(&page));
+        }
+        self.parts.insert(id, Some(page));
+    }
+
+    pub fn step(&mut self, now: Instant, book: &Book) -> Step {
+        let is_first = self.parts.is_empty();
+        if !is_first && (!self.has_contents || self.parts.values().any(Option::is_none)) {
+            return Step::Read(Vec::new());
+        }
+        let (mut entries, mut cut) = self.merge();
+        let mut wanted: Vec<_> =
+            book.chapters().filter_map(|it| self.wants(book, it, cut)).collect();
+        wanted.sort_by(|a, b| self.order(&a.0, &b.0));
+        let is_weary = self.parts.len() >= ENOUGH_PARTS
+            || self.request.deadline - now < DEADLINE - ENOUGH_TIME;
+        match wanted.first() {
+            _ if is_first => {}
+            None => return Step::Finish(Ok(self.finish(book, &entries, cut))),
+            Some(&(edge, _)) if is_weary && self.is_progress(book, &entries, edge) => {
+                cut = cut.into_iter().chain([edge]).min_by(|a, b| self.order(a, b));
+                entries.retain(|it| self.order(&it.0, &edge).is_le());
+                return Step::Finish(Ok(self.finish(book, &entries, cut)));
+            }
+            Some(_) if self.parts.len() + BATCH > MAX_NAMED => {
+                return Step::Finish(Err(Refusal::Overloaded));
+            }
+            Some(_) => {}
+        }
+        // A reader that keeps up needs all the open chapters. One that is behind would waste the later ones.
+        let nearest = wanted.first().map(|(edge, it)| (*edge, !book.is_closed(it)));
+        let batch = wanted.into_iter().filter(|(edge, it)| {
+            nearest.is_some_and(|(near, is_open)| {
+                *edge == near
+                    || is_open && self.from.is_at_end() && it.terms.closes > book.read_at()
+                    || self.must_mark(book, it)
+            })
+        });
+        let home = is_first.then(|| self.from.home().clone());
+        let starts = home.into_iter().chain(batch.take(BATCH).map(|it| self.from.in_chapter(it.1)));
+        let reads: Vec<_> = starts.map(|it| (it.topic, self.start(it))).collect();
+        self.parts.extend(reads.iter().map(|(id, _)| (*id, None)));
+        Step::Read(reads)
+    }
+
+    fn is_onward(&self) -> bool {
+        matches!(self.request.start, Start::After(_))
+    }
+
+    /// Nearest first.
+    fn order(&self, a: &Key, b: &Key) -> Ordering {
+        if self.is_onward() { a.cmp(b) } else { b.cmp(a) }
+    }
+
+    fn start(&self, onward: Cursor) -> Start {
+        match self.request.start {
+            Start::Latest => Start::Latest,
+            Start::Before(_) => Start::Before(Cursor::at(onward.topic, self.from.through())),
+            Start::After(_) => Start::After(onward),
+        }
+    }
+
+    fn pages(&self) -> impl Iterator<Item = &Page> {
+        self.parts.values().flatten()
+    }
+
+    fn page(&self, part: usize) -> &Page {
+        self.parts[part].as_ref().expect("every part has been read")
+    }
+
+    /// The furthest key that a part's page covers, if there is more beyond it.
+    fn reach(&self, page: &Page) -> Option<Key> {
+        let last = page.messages.last().map_or(Key::MIN, |it| it.key);
+        match self.is_onward() {
+            true => page.more.then(|| page.newer.front().0.max(last)),
+            false => page.older.as_ref().map(|older| cursor::next(older.through)),
+        }
+    }
+
+    /// What the parts that have been read would make of the page, and where that is cut.
+    fn merge(&self) -> (Vec<Entry>, Option<Key>) {
+        let mut cut = self.pages().filter_map(|it| self.reach(it)).min_by(|a, b| self.order(a, b));
+        let mut entries = Vec::new();
+        for (part, page) in self.pages().enumerate() {
+            entries.extend(page.messages.iter().enumerate().map(|(at, it)| (it.key, part, at)));
+        }
+        entries.retain(|it| cut.is_none_or(|cut| self.order(&it.0, &cut).is_le()));
+        entries.sort_by(|a, b| self.order(&a.0, &b.0));
+        let Request { limit, max_bytes, .. } = self.request;
+        let limit = if limit >= MAX_WIDE_PAGE { MAX_WIDE_PAGE } else { limit.clamp(1, MAX_PAGE) };
+        let (mut kept, mut bytes) = (0, 0);
+        for (count, alike) in entries.chunk_by(|a, b| a.0 == b.0).enumerate() {
+            if count == limit || count > 0 && bytes >= max_bytes.min(MAX_PAGE_BYTES) {
+                cut = Some(entries[kept - 1].0);
+                break;
+            }
+            let (_, part, at) = alike[0];
+            bytes += RECORD_OVERHEAD + self.page(part).messages[at].payload.len();
+            kept += alike.len();
+        }
+        entries.truncate(kept);
+        (entries, cut)
+    }
+
+    /// The chapter, if it has yet to be read, after the furthest key that the page can cover without it.
+    fn wants<'a>(
+        &self,
+        book: &Book,
+        chapter: &'a Chapter,
+        cut: Option<Key>,
+    ) -> Option<(Key, &'a Chapter)> {
+        let start = self.from.through();
+        let edge = match self.is_onward() {
+            _ if self.parts.contains_key(&chapter.id) => return None,
+            true => edge(chapter, &self.from.in_chapter(chapter))?,
+            false if chapter.terms.before() >= start => return None,
+            false => cursor::next(chapter.terms.last().min(start)),
+        };
+        let is_near = cut.is_none_or(|cut| self.order(&edge, &cut).is_lt());
+        (is_near || self.must_mark(book, chapter)).then_some((edge, chapter))
+    }
+
+    /// A page that is read backwards gives a cursor for what comes later, which needs the marks of
+    /// each chapter that can still take a late message.
+    fn must_mark(&self, book: &Book, chapter: &Chapter) -> bool {
+        !self.is_onward() && !book.is_closed(chapter)
+    }
+
+    /// Whether a page that ends at `edge` would bring its reader on.
+    fn is_progress(&self, book: &Book, entries: &[Entry], edge: Key) -> bool {
+        let ends = |id: &TopicId| book.get(*id).is_some_and(|it| self.is_drained(it));
+        let moves = self.order(&self.from.through(), &edge).is_lt()
+            || self.is_onward() && self.parts.keys().any(ends);
+        entries.first().is_some_and(|first| self.order(&first.0, &edge).is_le())
+            || moves && self.parts.len() >= MANY_PARTS
+    }
+
+    /// Whether the chapter has been read, has nothing more, and never will.
+    fn is_drained(&self, chapter: &Chapter) -> bool {
+        let page = self.parts.get(&chapter.id).and_then(Option::as_ref);
+        page.is_some_and(|it| it.messages.is_empty() && !it.more && is_final(chapter, it))
+    }
+
+    /// A message that lies outside its chapter's range was never acknowledged there.
+    fn message(&self, book: &Book, &(key, part, at): &Entry) -> Option<&Message> {
+        let chapter = self.parts.get_index(part).and_then(|(id, _)| book.get(*id));
+        chapter.is_none_or(|it| it.terms.covers(key.sent_at)).then(|| &self.page(part).messages[at])
+    }
+
+    fn finish(&self, book: &Book, entries: &[Entry], cut: Option<Key>) -> Page {
+        let mut page = Page::empty(self.from.cursor());
+        (page.more, page.complete) = (cut.is_some(), self.complete);
+        let at_end = self.complete && matches!(self.request.start, Start::Latest);
+        if self.is_onward() {
+            self.finish_onward(book, entries, cut, &mut page);
+            let first = page.messages.first().map(|it| cursor::previous(it.key));
+            let before = first.unwrap_or(self.from.through());
+            page.older = (before > Key::MIN).then(|| self.boundary(book, before, false).cursor());
+        } else {
+            let alike = entries.chunk_by(|a, b| a.0 == b.0).rev();
+            let found = alike.filter_map(|it| it.iter().find_map(|it| self.message(book, it)));
+            page.messages = found.cloned().collect();
+            let newest = page.messages.last().map(|it| it.key).or(cut).unwrap_or(Key::MIN);
+            let cut = cut.map(|cut| page.messages.first().map_or(cut, |it| it.key));
+            page.older = cut.map(|cut| self.boundary(book, cursor::previous(cut), false).cursor());
+            page.newer = self.boundary(book, newest, true).ending(at_end).cursor();
+        }
+        page
+    }
+
+    fn finish_onward(&self, book: &Book, entries: &[Entry], cut: Option<Key>, page: &mut Page) {
+        let mut place = self.from.restated(book).ending(false);
+        for chapter in self.parts.keys().filter_map(|id| book.get(*id)) {
+            place.set(self.from.in_chapter(chapter));
+        }
+        let mut taken = vec![0; self.parts.len()];
+        for alike in entries.chunk_by(|a, b| a.0 == b.0) {
+            for &(key, part, at) in alike {
+                place.set(self.page(part).cursors[at].clone());
+                place.pass(key);
+                taken[part] += 1;
+            }
+            if let Some(message) = alike.iter().find_map(|it| self.message(book, it)) {
+                page.messages.push(message.clone());
+                page.cursors.push(place.cursor());
+            }
+        }
+        place.pass(cut.unwrap_or(Key::MIN));
+        for ((id, part), taken) in self.parts.keys().zip(self.pages()).zip(taken) {
+            let next = part.messages.get(taken).map(|it| cursor::previous(it.key));
+            let had = next.or(self.reach(part)).unwrap_or(Key::MAX);
+            match book.get(*id) {
+                Some(chapter) if is_final(chapter, part) && had >= place.through() => {
+                    place.set(Cursor::at(*id, had))
+                }
+                // Its marks would only lengthen the cursor.
+                Some(chapter) if chapter.terms.before() >= place.through() => {}
+                _ if next.is_none() => place.set(part.newer.clone()),
+                _ => {}
+            }
+        }
+        page.newer = place.restated(book).ending(self.complete && !page.more).cursor();
+        page.expired = self.from.is_beyond(book) || self.pages().any(|it| it.expired);
+    }
+
+    /// The place of one who has had all that lay up to `through` when the parts were read. If the
+    /// page `is_newest` there, so are their own cursors.
+    fn boundary(&self, book: &Book, through: Key, is_newest: bool) -> Place {
+        let at = |page: &Page| match is_newest {
+            true => page.newer.clone(),
+            false => Cursor::new(page.newer.topic, through, page.newer.front().1.clone()),
+        };
+        Place::new(book, at(self.page(0)), through, |chapter| match self.parts.get(&chapter.id) {
+            Some(Some(page)) if !is_final(chapter, page) => at(page),
+            None if !book.is_closed(chapter) => unread(chapter.id),
+            _ => Cursor::at(chapter.id, through),
+        })
+    }
+}
+
+/// What the arrival clocks of a whole quorum had reached when a page was read.
+fn clock_of(page: &Page) -> Stamp {
+    let marks: &Marks = page.newer.front().1;
+    let is_sound = page.complete && !marks.are_broken() && marks.covered() < Stamp::MAX;
+    if is_sound { marks.covered() } else { Stamp(0) }
+}
+
+/// Whether `page` was read too late for any message to be acknowledged in the chapter after it.
+pub fn is_final(chapter: &Chapter, page: &Page) -> bool {
+    clock_of(page) >= chapter.terms.closes
+}

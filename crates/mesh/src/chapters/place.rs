@@ -1,0 +1,141 @@
+//! A reader's place in a whole topic: one cursor for the home, and a [`Bookmark`] for the chapters.
+
+use base::{Key, Stamp, TopicId};
+
+use super::book::{Book, Chapter};
+use crate::wire::chapter::{Bookmark, MAX_NAMED};
+use crate::wire::cursor::{Cursor, Marks};
+
+/// The place of one who has had nothing.
+pub fn unread(id: TopicId) -> Cursor {
+    Cursor::new(id, Key::MIN, Marks::default())
+}
+
+/// The key up to which a cursor will never give anything, late or not.
+fn floor(cursor: &Cursor) -> Key {
+    if cursor.marks.covered() == Stamp::MAX { cursor.through } else { Key::MIN }
+}
+
+/// The key beyond which a reader at `cursor` may lack some of `chapter`. `None` if it lacks nothing.
+pub fn edge(chapter: &Chapter, cursor: &Cursor) -> Option<Key> {
+    Some(chapter.terms.before().max(floor(cursor))).filter(|edge| *edge < chapter.terms.last())
+}
+
+#[derive(Clone)]
+pub struct Place {
+    home: Cursor,
+    mark: Bookmark,
+    /// Every chapter has expired, so the home's cursor will do until another is named.
+    is_home: bool,
+}
+
+impl Place {
+    /// A cursor from before the first chapter has begun none, unless it is only a place in history's order.
+    pub fn of(mut home: Cursor) -> Self {
+        let is_bare = home.marks.is_empty() || home.marks.covered() == Stamp::MAX;
+        let settled = if is_bare { Stamp::MAX } else { Stamp(0) };
+        let (through, at_end) = (home.through, home.at_end);
+        let plain = || Bookmark { through, settled, named: Vec::new(), at_end };
+        Self { mark: home.bookmark.take().map_or_else(plain, |it| *it), home, is_home: false }
+    }
+
+    /// The place at `through`, given one for each chapter.
+    pub fn new(book: &Book, home: Cursor, through: Key, of: impl Fn(&Chapter) -> Cursor) -> Self {
+        // Each chapter must be named if it lies on the wrong side of `settled`.
+        let classify = |chapter: &Chapter| {
+            let cursor = of(chapter);
+            let is_settled = edge(chapter, &cursor).is_none_or(|edge| edge >= through);
+            let is_unbegun = chapter.terms.before() >= through || cursor == unread(chapter.id);
+            (chapter.terms.closes, cursor, is_settled, is_unbegun)
+        };
+        let all: Vec<_> = book.chapters().map(classify).collect();
+        let known = &all[..all.partition_point(|it| it.0 <= book.read_at())];
+        let (mut names, mut fewest, mut settled) = (0, 0, book.read_at());
+        for alike in known.chunk_by(|a, b| a.0 == b.0).rev() {
+            names += alike.iter().map(|it| i64::from(it.2) - i64::from(it.3)).sum::<i64>();
+            if names < fewest {
+                (fewest, settled) = (names, Stamp(alike[0].0.0.saturating_sub(1)));
+            }
+        }
+        let named = all.into_iter().filter(|it| !if it.0 <= settled { it.2 } else { it.3 });
+        let named = named.map(|it| it.1).collect();
+        let mark = Bookmark { through, settled, named, at_end: false };
+        Self { home, mark, is_home: book.chapters().len() == 0 }
+    }
+
+    /// The same place in fewer words, and with no claim on chapters that `book` has yet to list.
+    pub fn restated(&self, book: &Book) -> Self {
+        Self::new(book, self.home.clone(), self.mark.through, |it| self.in_chapter(it))
+            .ending(self.mark.at_end)
+    }
+
+    pub fn ending(mut self, at_end: bool) -> Self {
+        self.mark.at_end = at_end;
+        self
+    }
+
+    pub fn is_at_end(&self) -> bool {
+        self.mark.at_end
+    }
+
+    pub fn through(&self) -> Key {
+        self.mark.through
+    }
+
+    pub fn home(&self) -> &Cursor {
+        &self.home
+    }
+
+    pub fn in_chapter(&self, chapter: &Chapter) -> Cursor {
+        match self.mark.named.iter().find(|it| it.topic == chapter.id) {
+            Some(named) => named.clone(),
+            None if chapter.terms.closes > self.mark.settled => unread(chapter.id),
+            None if self.mark.settled == Stamp::MAX
+                && self.home.is_wary
+                && chapter.terms.covers(self.mark.through.sent_at) =>
+            {
+                Cursor::since(chapter.id, self.mark.through)
+            }
+            None => Cursor::at(chapter.id, self.mark.through),
+        }
+    }
+
+    /// Whether it has had the whole of a chapter, and no longer names it.
+    pub fn is_past(&self, chapter: &Chapter) -> bool {
+        chapter.terms.closes <= self.mark.settled
+            && chapter.terms.until <= self.mark.through.sent_at
+            && self.mark.named.iter().all(|it| it.topic != chapter.id)
+    }
+
+    /// Sets the place at the home or in one chapter.
+    pub fn set(&mut self, cursor: Cursor) {
+        let mut all = std::iter::once(&mut self.home).chain(&mut self.mark.named);
+        match all.find(|it| it.topic == cursor.topic) {
+            Some(old) => *old = cursor,
+            None => self.mark.named.push(cursor),
+        }
+    }
+
+    /// Notes a message that is given. Each chapter with anything unread before it must be named, or not begun.
+    pub fn pass(&mut self, key: Key) {
+        self.mark.through = self.mark.through.max(key);
+    }
+
+    /// Whether unread messages may have gone with their whole chapter.
+    pub fn is_beyond(&self, book: &Book) -> bool {
+        let Bookmark { through, at_end, .. } = self.mark;
+        !at_end && through > Key::MIN && through.sent_at < book.horizon()
+    }
+
+    pub fn cursor(&self) -> Cursor {
+        if self.is_home && self.mark.named.is_empty() {
+            return self.home.clone();
+        }
+        let mut mark = self.mark.clone();
+        if mark.named.len() > MAX_NAMED {
+            // A reader that is told of no chapter only gets repeats.
+            (mark.settled, mark.named) = Default::default();
+        }
+        Cursor { bookmark: Some(Box::new(mark)), ..self.home.clone() }
+    }
+}

@@ -1,0 +1,358 @@
+//! A subscription to a topic that has chapters.
+//!
+//! It reads whole pages until it has caught up. It then follows the home, the contents and each open
+//! chapter as ordinary subscriptions, its *legs*. A chapter that closes is read to its end, and dropped.
+
+use std::time::Duration;
+
+use base::{Instant, Key, Map, Message, Refusal, Set, Topic, TopicId};
+
+use super::book::Book;
+use super::calls::{Calls, Purpose};
+use super::page::{Request, is_final};
+use super::place::{Place, edge};
+use crate::api::{
+    Call, Command, DEADLINE, Event, MAX_PAGE, MAX_WIDE_PAGE, Notice, Page, Reply, Start,
+};
+use crate::streams::{Given, Handover, Novelty};
+use crate::wire::cursor::Cursor;
+
+/// Before what has failed, or found a chapter still open, is tried again.
+const PAUSE: Duration = Duration::from_millis(500);
+/// A chapter that stays open is read ever more rarely, down to this.
+const LONGEST_PAUSE: Duration = Duration::from_secs(30);
+
+pub struct Stream {
+    call: Call,
+    pub topic: Topic,
+    /// `None` until one without a cursor has read the latest page.
+    place: Option<Place>,
+    stage: Stage,
+    given: Given,
+    may_repeat: bool,
+    is_answered: bool,
+    legs: Map<TopicId, Leg>,
+    /// The chapters that it has had the whole of.
+    finished: Set<TopicId>,
+    /// The interruption that the user last heard of, unless it is over.
+    told: Option<Refusal>,
+    told_of_expiry: bool,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Stage {
+    /// For the user to ask for a page of the backlog.
+    Asked,
+    /// For that page.
+    Owed,
+    /// It reads its backlog unasked, from this time on.
+    Due(Instant),
+    Reading,
+    Live,
+}
+
+struct Leg {
+    state: State,
+    trouble: Option<Refusal>,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum State {
+    Due(Instant),
+    Following(Call),
+    Draining(Call),
+}
+
+/// An error ends the stream. The user has been told.
+pub type Outcome = Result<(), Refusal>;
+
+impl Stream {
+    pub fn new(now: Instant, calls: &mut Calls, handover: Handover) -> Self {
+        let Handover { call, topic, cursor, given, may_repeat, is_answered, told, .. } = handover;
+        let stage = if handover.is_paced { Stage::Asked } else { Stage::Due(now) };
+        let (place, (legs, finished, told_of_expiry)) = (cursor.map(Place::of), Default::default());
+        let mut stream = Self {
+            call,
+            topic,
+            place,
+            stage,
+            given,
+            may_repeat,
+            is_answered,
+            legs,
+            finished,
+            told,
+            told_of_expiry,
+        };
+        if handover.owes_page {
+            stream.answer(calls);
+            calls.reply(call, Reply::Page(Ok(Box::new(Page::empty(stream.place().cursor())))));
+        }
+        stream
+    }
+
+    pub fn end(self, calls: &mut Calls) {
+        self.legs.into_values().for_each(|leg| leg.stop(calls));
+    }
+
+    /// The user is ready for the next page of its backlog. `None` if it has none.
+    pub fn more(&mut self, now: Instant, (limit, max_bytes): (usize, usize)) -> Option<Request> {
+        (self.stage == Stage::Asked).then(|| {
+            self.stage = Stage::Owed;
+            self.request(now, limit, max_bytes)
+        })
+    }
+
+    /// Starts what is due. Returns a page of the whole topic that it needs, if any.
+    pub fn advance(&mut self, now: Instant, calls: &mut Calls, book: &Book) -> Option<Request> {
+        match self.stage {
+            Stage::Due(at) if at <= now => {
+                self.stage = Stage::Reading;
+                let limit = if self.place.is_some() { MAX_WIDE_PAGE } else { 1 };
+                return Some(self.request(now, limit, usize::MAX));
+            }
+            Stage::Live => self.tend_legs(now, calls, book),
+            _ => {}
+        }
+        None
+    }
+
+    /// Takes the page that [`Self::more`] or [`Self::advance`] asked for.
+    pub fn on_page(
+        &mut self,
+        now: Instant,
+        calls: &mut Calls,
+        page: Result<Page, Refusal>,
+    ) -> Outcome {
+        let is_owed = self.stage == Stage::Owed;
+        let mut page = match page {
+            Ok(page) => page,
+            Err(reason) if is_owed => {
+                calls.reply(self.call, Reply::Page(Err(reason)));
+                return Err(reason);
+            }
+            Err(reason) if !self.is_answered => return self.refuse(calls, reason),
+            Err(reason) => {
+                self.stage = Stage::Due(now + PAUSE);
+                self.tell(calls, Some(reason));
+                return Ok(());
+            }
+        };
+        if self.place.is_none() {
+            (self.place, self.stage) = (Some(Place::of(page.newer)), Stage::Live);
+            self.answer(calls);
+            return Ok(());
+        }
+        self.answer(calls);
+        self.tell(calls, None);
+        if std::mem::take(&mut page.expired) {
+            self.tell_of_expiry(calls);
+        }
+        self.stage = match (page.more, is_owed) {
+            (false, _) => Stage::Live,
+            (true, true) => Stage::Asked,
+            (true, false) => Stage::Due(now),
+        };
+        self.place = Some(Place::of(page.newer.clone()));
+        let mut outcome = Ok(());
+        for (message, cursor) in
+            page.messages.split_off(0).into_iter().zip(page.cursors.split_off(0))
+        {
+            match self.admit(now, &message) {
+                Ok(false) => {}
+                Ok(true) if is_owed => {
+                    page.messages.push(message);
+                    page.cursors.push(cursor);
+                }
+                Ok(true) => {
+                    calls.reply(self.call, Reply::Event(Box::new(Event { message, cursor })))
+                }
+                Err(reason) => {
+                    outcome = Err(reason);
+                    break;
+                }
+            }
+        }
+        match outcome {
+            // What the page would have brought comes again when the user resumes.
+            Err(reason) if is_owed => calls.reply(self.call, Reply::Page(Err(reason))),
+            Err(reason) => return self.refuse(calls, reason),
+            Ok(()) if is_owed => calls.reply(self.call, Reply::Page(Ok(Box::new(page)))),
+            Ok(()) => {}
+        }
+        outcome
+    }
+
+    /// Takes a reply to the leg for `part`.
+    pub fn on_leg(
+        &mut self,
+        now: Instant,
+        calls: &mut Calls,
+        book: &mut Book,
+        part: TopicId,
+        reply: Reply,
+    ) -> Outcome {
+        let Some(leg) = self.legs.get_mut(&part) else { return Ok(()) };
+        match reply {
+            Reply::Event(event) if part.is_contents() => {
+                if !book.add(event.message.key, &event.message.payload) {
+                    return self.refuse(calls, Refusal::Overloaded);
+                }
+                self.tend_legs(now, calls, book);
+                return Ok(());
+            }
+            Reply::Event(event) => return self.give(now, calls, book, *event),
+            Reply::Notice(Notice::Expired) if !part.is_contents() => self.tell_of_expiry(calls),
+            Reply::Notice(Notice::Interrupted(reason)) => leg.trouble = Some(reason),
+            Reply::Notice(Notice::Live) => leg.trouble = None,
+            Reply::Subscribed(Ok(_)) => leg.trouble = None,
+            Reply::Subscribed(Err(reason)) | Reply::Page(Err(reason)) => {
+                let trouble = Some(reason).filter(|it| *it != Refusal::TooLate);
+                *leg = Leg { state: State::Due(now + PAUSE), trouble };
+            }
+            Reply::Page(Ok(page)) => {
+                let overdue = book.get(part).map_or(PAUSE, |it| book.clock(now) - it.terms.closes);
+                let pause = (overdue / 16).clamp(PAUSE, LONGEST_PAUSE);
+                *leg = Leg {
+                    state: State::Due(if page.more { now } else { now + pause }),
+                    trouble: None,
+                };
+                self.on_drained(now, calls, book, *page)?;
+            }
+            _ => {}
+        }
+        let troubles = || self.legs.values().filter_map(|leg| leg.trouble);
+        self.tell(calls, troubles().max_by_key(|it| it.is_over_quota()));
+        Ok(())
+    }
+
+    fn on_drained(
+        &mut self,
+        now: Instant,
+        calls: &mut Calls,
+        book: &mut Book,
+        page: Page,
+    ) -> Outcome {
+        let id = page.newer.topic;
+        let is_over = !page.more && book.get(id).is_none_or(|chapter| is_final(chapter, &page));
+        for (message, cursor) in page.messages.into_iter().zip(page.cursors) {
+            self.give(now, calls, book, Event { message, cursor })?;
+        }
+        self.place().set(if is_over { Cursor::at(id, Key::MAX) } else { page.newer });
+        if is_over {
+            self.legs.swap_remove(&id);
+            self.finished.retain(|id| book.get(*id).is_some());
+            self.finished.insert(id);
+            calls.update(self.call, book.topic);
+            *self.place() = self.place().restated(book);
+        }
+        self.tend_legs(now, calls, book);
+        Ok(())
+    }
+
+    /// Gives each part that it lacks anything of a leg that is at work, and a name in its place.
+    fn tend_legs(&mut self, now: Instant, calls: &mut Calls, book: &Book) {
+        let place = self.place.as_mut().expect("a live stream has a place");
+        let unfinished =
+            book.chapters().filter(|it| !place.is_past(it) && !self.finished.contains(&it.id));
+        let cursors = unfinished.map(|chapter| (chapter, place.in_chapter(chapter)));
+        let lacking =
+            cursors.filter(|(it, at)| self.legs.contains_key(&it.id) || edge(it, at).is_some());
+        let mut cursors: Vec<_> = lacking.map(|(_, cursor)| cursor).collect();
+        cursors.iter().for_each(|cursor| place.set(cursor.clone()));
+        cursors.extend([place.home().clone(), book.cursor().clone()]);
+        for (_, leg) in self.legs.extract_if(.., |id, _| cursors.iter().all(|it| it.topic != *id)) {
+            leg.stop(calls);
+        }
+        for after in cursors {
+            let id = after.topic;
+            let leg = self.legs.entry(id).or_insert(Leg { state: State::Due(now), trouble: None });
+            let is_past = book.get(id).is_some_and(|it| it.terms.closes <= book.clock(now));
+            match leg.state {
+                State::Due(at) if at <= now => {}
+                State::Following(call) if is_past => calls.cancel(call),
+                _ => continue,
+            }
+            let topic = if id.is_contents() { Topic::contents(id) } else { self.topic.part(id) };
+            let purpose = Purpose::Leg { stream: self.call, part: id };
+            leg.state = if is_past {
+                let (start, limit, max_bytes) = (Start::After(after), MAX_PAGE, usize::MAX);
+                let read = Command::History { topic, start, limit, max_bytes, partial: false };
+                State::Draining(calls.ask(self.call, purpose, read))
+            } else {
+                let subscribe = Command::Subscribe { topic, after: Some(after) };
+                State::Following(calls.ask(self.call, purpose, subscribe))
+            };
+        }
+    }
+
+    fn give(&mut self, now: Instant, calls: &mut Calls, book: &Book, event: Event) -> Outcome {
+        let Event { message, cursor } = event;
+        let belongs = book.get(cursor.topic).is_none_or(|it| it.terms.covers(message.key.sent_at));
+        self.place().set(cursor);
+        match belongs.then(|| self.admit(now, &message)) {
+            Some(Ok(true)) => {
+                self.place().pass(message.key);
+                let event = Event { message, cursor: self.place().cursor() };
+                calls.reply(self.call, Reply::Event(Box::new(event)));
+            }
+            Some(Ok(false)) => self.place().pass(message.key),
+            Some(Err(reason)) => return self.refuse(calls, reason),
+            None => {}
+        }
+        Ok(())
+    }
+
+    /// Whether to give a message. A retry may have put it in two parts.
+    fn admit(&mut self, now: Instant, message: &Message) -> Result<bool, Refusal> {
+        match self.given.admit(now, message) {
+            Novelty::Unsure if !self.may_repeat => Err(Refusal::TooLate),
+            novelty => Ok(novelty != Novelty::Repeat),
+        }
+    }
+
+    fn place(&mut self) -> &mut Place {
+        self.place.as_mut().expect("it has a cursor by now")
+    }
+
+    fn request(&self, now: Instant, limit: usize, max_bytes: usize) -> Request {
+        let start = self.place.as_ref().map_or(Start::Latest, |it| Start::After(it.cursor()));
+        let (topic, deadline) = (self.topic.clone(), now + DEADLINE);
+        Request { topic, start, limit, max_bytes, partial: false, deadline }
+    }
+
+    fn refuse(&self, calls: &mut Calls, reason: Refusal) -> Outcome {
+        calls.reply(self.call, Reply::Subscribed(Err(reason)));
+        Err(reason)
+    }
+
+    fn answer(&mut self, calls: &mut Calls) {
+        if !std::mem::replace(&mut self.is_answered, true) {
+            let cursor = Box::new(self.place().cursor());
+            calls.reply(self.call, Reply::Subscribed(Ok(cursor)));
+        }
+    }
+
+    /// Tells the user of an interruption, or that there is none, if that is news.
+    fn tell(&mut self, calls: &mut Calls, interruption: Option<Refusal>) {
+        if std::mem::replace(&mut self.told, interruption) != interruption {
+            let notice = interruption.map_or(Notice::Live, Notice::Interrupted);
+            calls.reply(self.call, Reply::Notice(notice));
+            self.told_of_expiry = false;
+        }
+    }
+
+    fn tell_of_expiry(&mut self, calls: &mut Calls) {
+        if !std::mem::replace(&mut self.told_of_expiry, true) {
+            calls.reply(self.call, Reply::Notice(Notice::Expired));
+        }
+    }
+}
+
+impl Leg {
+    fn stop(self, calls: &mut Calls) {
+        if let State::Following(call) | State::Draining(call) = self.state {
+            calls.cancel(call);
+        }
+    }
+}

@@ -1,0 +1,49 @@
+//! Passes users' commands and their replies through the chapters.
+
+use super::Core;
+use crate::api::{Call, Command, Reply};
+use crate::chapters::{Action, Chapters, Context};
+use crate::machine::Output;
+
+impl Core {
+    pub(super) fn chapters(&mut self) -> (&mut Chapters, Context<'_>) {
+        let cx = Context { now: self.now, id: self.id, directory: self.gossip.directory() };
+        (&mut self.chapters, cx)
+    }
+
+    pub(super) fn on_user_command(&mut self, call: Call, command: Command) {
+        if let Some(command) = self.chapters.handle_command(self.now, call, command) {
+            self.on_command(call, command);
+        }
+    }
+
+    pub(super) fn reply(&mut self, call: Call, reply: Reply) {
+        let (chapters, cx) = self.chapters();
+        if let Some(reply) = chapters.handle_reply(&cx, call, reply) {
+            self.reply_to_user(call, reply);
+        }
+    }
+
+    pub(super) fn chapters_step(&mut self) -> bool {
+        let Some(action) = self.chapters.poll() else { return false };
+        match action {
+            Action::Reply(call, reply) => self.reply_to_user(call, reply),
+            Action::Command(call, command) => self.on_command(call, command),
+            Action::Republish { call, record, deadline } => {
+                let (client, mut cx, _) = self.client();
+                client.republish(&mut cx, call, record, deadline);
+            }
+            Action::Consult { call, work, all } => {
+                self.counters.chapters_named += u64::from(!work.is_read());
+                let (client, mut cx, _) = self.client();
+                client.consult(&mut cx, call, work, all);
+            }
+        }
+        true
+    }
+
+    fn reply_to_user(&mut self, call: Call, reply: Reply) {
+        self.ledger_on_reply(&reply);
+        self.out.push(Output::Reply { call, reply });
+    }
+}

@@ -1,0 +1,176 @@
+//! What is said about chapters: their terms, how full their keepers are, and a reader's place in them.
+
+use std::time::Duration;
+
+use base::{Key, NodeId, Stamp, TopicId, codec};
+use base64::Engine;
+use base64::engine::general_purpose::URL_SAFE_NO_PAD;
+use serde::{Deserialize, Serialize};
+
+use crate::wire::cursor::{self, Cursor, CursorError, Reach};
+use crate::wire::frame::Finding;
+
+/// The most chapters that a cursor names.
+pub const MAX_NAMED: usize = 256;
+/// Joins the parts of a cursor's text.
+pub const JOINT: char = '.';
+
+/// A lease on another place of the ring, for some of a topic's messages.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Terms {
+    /// It takes messages that are sent from this time, and before `until`.
+    pub from: Stamp,
+    pub until: Stamp,
+    /// A message that reaches its keepers later, by the arrival clock, is not acknowledged there.
+    pub closes: Stamp,
+    /// Chooses the place.
+    pub salt: u32,
+}
+
+impl Terms {
+    pub fn id(&self, topic: TopicId) -> TopicId {
+        topic.chapter(&codec::encode(self))
+    }
+
+    pub fn covers(&self, sent_at: Stamp) -> bool {
+        (self.from..self.until).contains(&sent_at)
+    }
+
+    /// The key just before its range.
+    pub fn before(&self) -> Key {
+        cursor::previous(Key::first_at(self.from))
+    }
+
+    /// The last key of its range.
+    pub fn last(&self) -> Key {
+        cursor::previous(Key::first_at(self.until))
+    }
+}
+
+/// The payload of a message in a topic's contents.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Pointer {
+    pub terms: Terms,
+    /// Its author has seen every chapter close that was to by this time.
+    pub closed: Stamp,
+}
+
+/// How much longer than a message a pointer is kept.
+pub fn head_start(retention: Duration) -> Duration {
+    (retention / 16).max((retention / 2).min(Duration::from_secs(60)))
+}
+
+/// How long after its pointer was written a chapter may end. The rest of the head start allows for
+/// a slow clock, which at the usual retention may be as slow as any that keepers accept.
+pub fn longest_lease(retention: Duration) -> Duration {
+    head_start(retention) * 2 / 5
+}
+
+/// What a topic or a chapter weighs on one keeper.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Load {
+    pub bytes: u64,
+    /// The bytes at which it should go on elsewhere.
+    pub limit: u64,
+    /// The share of the keeper's room that is free, in thousandths.
+    pub free: u16,
+}
+
+/// What the keepers said of a topic, beside its messages.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Signs {
+    /// One of them has a pointer to a chapter.
+    pub(crate) has_chapters: bool,
+    /// The middle ones of their arrival clocks and, for a page that is read forwards, of their reaches.
+    pub(crate) clock: Stamp,
+    pub(crate) reach: Option<Reach>,
+}
+
+impl Signs {
+    pub(crate) fn note(&mut self, findings: &[(NodeId, Finding)]) {
+        fn middle<T: Copy>(mut all: Vec<T>, by: impl Fn(&T) -> Stamp) -> Option<T> {
+            all.sort_unstable_by_key(by);
+            all.get(all.len() / 2).copied()
+        }
+        let findings = findings.iter().map(|it| &it.1);
+        self.has_chapters |= findings.clone().any(|it| it.has_chapters);
+        self.clock =
+            middle(findings.clone().map(|it| it.position).collect(), |it| *it).unwrap_or_default();
+        self.reach = middle(findings.flat_map(|it| it.reach).collect(), |it| it.arrived);
+    }
+}
+
+/// A cursor's place in a topic's chapters. The cursor itself has its place at the home.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Bookmark {
+    /// Nothing beyond this has been given.
+    pub through: Key,
+    /// A chapter that closes by this time will never have an unread message up to `through`. The
+    /// others have not been begun.
+    pub settled: Stamp,
+    /// The exceptions to that.
+    pub named: Vec<Cursor>,
+    /// Nothing lay beyond `through`.
+    pub at_end: bool,
+}
+
+impl Bookmark {
+    /// A head, the place at `home`, and each named place.
+    pub fn encode(&self, home: &Cursor) -> String {
+        let ids: Vec<_> = self.named.iter().map(|it| it.topic).collect();
+        let mut head = codec::encode(&(self.through, self.settled, self.at_end, ids));
+        head.extend(cursor::check(home.topic.contents(), &head));
+        let mut text = URL_SAFE_NO_PAD.encode(head);
+        for place in [home].into_iter().chain(&self.named) {
+            text.push(JOINT);
+            text.push_str(&place.encode_place());
+        }
+        text
+    }
+
+    pub fn decode(text: &str, topic: TopicId) -> Result<Cursor, CursorError> {
+        let mut parts = text.split(JOINT);
+        let mut part = || parts.next().ok_or(CursorError);
+        let head = URL_SAFE_NO_PAD.decode(part()?).map_err(|_| CursorError)?;
+        let (head, sum) = head.split_last_chunk().ok_or(CursorError)?;
+        let (through, settled, at_end, ids): (_, _, _, Vec<TopicId>) =
+            codec::decode(head).map_err(|_| CursorError)?;
+        if *sum != cursor::check(topic.contents(), head) || ids.len() > MAX_NAMED {
+            return Err(CursorError);
+        }
+        let home = Cursor::decode(part()?, topic)?;
+        let named = ids.into_iter().map(|id| Cursor::decode(part()?, id));
+        let bookmark = Self { through, settled, at_end, named: named.collect::<Result<_, _>>()? };
+        if part().is_ok() {
+            return Err(CursorError);
+        }
+        Ok(Cursor { bookmark: Some(Box::new(bookmark)), ..home })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::api::{MAX_BEHIND, RETENTION};
+
+    #[test]
+    fn a_cursor_with_chapters_round_trips_for_its_own_topic_only_and_whole() {
+        let (topic, through) = (TopicId([1; 16]), Key::first_at(Stamp(5)));
+        let named = [b"1", b"2"].map(|it| Cursor::at(topic.chapter(it), Key::MAX)).into();
+        let bookmark = Bookmark { through, settled: Stamp(7), named, at_end: true };
+        let cursor = Cursor { bookmark: Some(Box::new(bookmark)), ..Cursor::at(topic, through) };
+        let text = cursor.encode();
+        assert_eq!(Cursor::decode(&text, topic), Ok(cursor));
+        assert_eq!(Cursor::decode(&text, TopicId([3; 16])), Err(CursorError));
+        assert_eq!(Cursor::decode(&format!("{text}."), topic), Err(CursorError));
+        for at in 0..text.len() {
+            assert_eq!(Cursor::decode(&text[..at], topic), Err(CursorError));
+            assert_eq!(Cursor::decode(&text[at + 1..], topic), Err(CursorError));
+        }
+    }
+
+    #[test]
+    fn a_pointer_outlives_the_last_message_of_the_slowest_clock() {
+        assert!(longest_lease(RETENTION) + MAX_BEHIND < head_start(RETENTION));
+    }
+}

@@ -1,0 +1,196 @@
+//! One liar can neither hide a chapter nor take a topic's messages away.
+
+use std::sync::{Arc, Mutex};
+use std::time::Duration;
+
+use base::{Draft, Key, Map, MessageId, Now, Refusal, Stamp, Topic, TopicId, codec};
+use lab::adversary::{Filter, Pass, filter};
+use mesh::frame::{Finding, Found, Item, Request, Work};
+use mesh::{Command, Core, Frame, Input, Output, Reply};
+use sim::{Node, Settings, World};
+
+use super::{Busy, small_chapters};
+use crate::{SECOND, topic};
+
+/// Passes each frame that a node sends through a function, which may change or drop it.
+struct Tap<F>(F);
+
+impl<F: FnMut(Now, &mut Frame) -> bool + Send + 'static> Filter for Tap<F> {
+    fn on_input(&mut self, _: Now, input: Input, pass: &mut Pass) {
+        pass.inward(input);
+    }
+
+    fn on_output(&mut self, now: Now, mut output: Output, pass: &mut Pass) {
+        if let Output::Send { frame, .. } = &mut output
+            && !self.0(now, frame)
+        {
+            return;
+        }
+        pass.outward(output);
+    }
+}
+
+fn tap(
+    world: &mut World,
+    node: Node,
+    tap: impl Fn(Now, &mut Frame) -> bool + Clone + Send + Sync + 'static,
+) {
+    let build = move |setup, now| filter(Box::new(Core::new(setup, now)), Tap(tap.clone()));
+    world.set_build(node, Arc::new(build));
+}
+
+/// Starts `node`, and lists the topic of each request and subscription that it sends.
+pub fn count_requests(world: &mut World, node: Node) -> Arc<Mutex<Vec<TopicId>>> {
+    let asked = Arc::<Mutex<Vec<_>>>::default();
+    let list = asked.clone();
+    tap(world, node, move |_, frame| {
+        match frame {
+            Frame::Request(request) => list.lock().unwrap().push(request.work.topic()),
+            Frame::Subscribe { topic, .. } => list.lock().unwrap().push(*topic),
+            _ => {}
+        }
+        true
+    });
+    world.start(node);
+    asked
+}
+
+/// Restarts `node`, which then loses its requests to store the listed messages in a chapter, for so `long`.
+pub fn hold_up(world: &mut World, node: Node, long: Duration) -> Arc<Mutex<Vec<MessageId>>> {
+    let (slow, first) = (Arc::<Mutex<Vec<_>>>::default(), Arc::new(Mutex::new(Map::default())));
+    let ids = slow.clone();
+    tap(world, node, move |now, frame| {
+        let Frame::Request(Request { work: Work::Store(bundle), .. }) = frame else { return true };
+        let is_slow =
+            bundle[0].topic().is_chapter() && ids.lock().unwrap().contains(&bundle[0].id());
+        !is_slow
+            || now.instant - *first.lock().unwrap().entry(bundle[0].id()).or_insert(now.instant)
+                > long
+    });
+    world.stop(node);
+    world.start(node);
+    world.settle(30 * SECOND).unwrap();
+    slow
+}
+
+fn started(mut world: World) -> Busy {
+    world.nodes().for_each(|node| world.start(node));
+    world.settle(60 * SECOND).unwrap();
+    Busy::of(world)
+}
+
+fn keepers(world: &World) -> Vec<Node> {
+    let group = world.setup(Node(0)).directory.group(topic(0).id().prefix());
+    group.keepers.iter().map(|id| world.node(*id).unwrap()).collect()
+}
+
+#[test]
+fn a_home_that_denies_all_chapters_hides_none_though_the_other_homes_are_down() {
+    let mut world = World::new(small_chapters(11));
+    let keepers = keepers(&world);
+    tap(&mut world, keepers[0], |_, frame| {
+        if let Frame::Done { reading: Some(reading), .. } = frame {
+            let mut finding: Finding = codec::decode(&reading.body).unwrap();
+            finding.has_chapters = false;
+            if let Found::Page { records, .. } = &mut finding.found {
+                records.retain(|it| !it.topic().is_contents());
+            }
+            reading.body = codec::encode(&finding).into();
+        }
+        true
+    });
+    let mut busy = started(world);
+    busy.publish(40, 20, 300);
+    busy.run_for(2 * SECOND);
+    keepers[1..3].iter().for_each(|&home| busy.world.kill(home));
+    let newcomer = busy.world.add(sim::Role::Relay);
+    busy.world.start(newcomer);
+    busy.run_for(10 * SECOND);
+    assert!(busy.share_at_home() < 0.6);
+    assert_eq!(busy.history(newcomer), busy.expected());
+}
+
+#[test]
+fn a_source_that_keeps_quiet_about_a_first_chapter_only_delays_a_stream() {
+    let mut world = World::new(small_chapters(12));
+    for node in world.stores() {
+        tap(&mut world, node, |_, frame| match frame {
+            Frame::Item { item: Item::Batch(it), .. } if it.topic == topic(0).id() => {
+                it.reports.iter().all(|report| !report.has_chapters)
+            }
+            _ => true,
+        });
+    }
+    let mut busy = started(world);
+    let stream = busy.world.subscribe(busy.world.relays()[0], &topic(0), None).unwrap();
+    busy.publish(30, 20, 300);
+    busy.run_for(120 * SECOND);
+    assert_eq!(busy.streamed(stream), busy.expected());
+}
+
+#[test]
+fn a_relay_cannot_have_a_message_acknowledged_in_another_chapter() {
+    let mut world = World::new(Settings { cells: Some(4), relays: 12, ..small_chapters(13) });
+    let moved = Arc::new(Mutex::new(0));
+    for liar in world.nodes() {
+        let (id, count) = (world.id(liar), moved.clone());
+        tap(&mut world, liar, move |_, frame| {
+            if let Frame::Request(Request { work: Work::Store(bundle), attempt, .. }) = frame
+                && bundle[0].topic().is_chapter()
+                && bundle[0].origin() != id
+                && attempt.nonce[0] % 32 == 0
+            {
+                let mut beside = bundle[0].topic();
+                beside.0[9] ^= 1;
+                *bundle = bundle[0].in_chapter(beside).into();
+                *count.lock().unwrap() += 1;
+            }
+            true
+        });
+    }
+    let mut busy = started(world);
+    busy.publish(60, 20, 300);
+    busy.run_for(10 * SECOND);
+    assert!(*moved.lock().unwrap() > 0);
+    assert_eq!((busy.history(busy.world.relays()[1]), busy.refused), (busy.expected(), 0));
+}
+
+/// Writes a pointer as `author`, to a chapter that takes what is sent in `range` and closes at `closes`.
+fn point(world: &mut World, author: Node, range: [Stamp; 2], closes: Stamp) -> Result<(), Refusal> {
+    let payload = &codec::encode(&(range, closes, 1_u32, Stamp::MAX));
+    let (origin, sent_at) = (world.id(author), world.wall(author, world.now()));
+    let draft = Draft { origin, sent_at, salt: 0, sender: "", payload };
+    let pointer = Topic::contents(topic(0).id()).seal_unsigned(draft).unwrap();
+    let call = world.command(author, Command::Publish(pointer));
+    let Reply::Published(result) = world.wait(call) else { unreachable!() };
+    result.map(drop)
+}
+
+#[test]
+fn only_a_keeper_can_write_a_pointer_and_a_false_one_loses_nothing() {
+    let mut busy = Busy::new(small_chapters(14));
+    let (liar, reader) = (keepers(&busy.world)[1], busy.world.relays()[0]);
+    assert!(point(&mut busy.world, reader, [Stamp(0), Stamp::MAX], Stamp::MAX).is_err());
+    let stream = busy.world.subscribe(reader, &topic(0), None).unwrap();
+    let mut cursor = mesh::Cursor::at(topic(0).id(), Key::MIN);
+    let mut polled = Vec::new();
+    for round in 0..10 {
+        busy.publish(6, 20, 300);
+        let now = busy.world.wall(liar, busy.world.now());
+        let (range, closes) = match round % 5 {
+            0 => ([Stamp(0), Stamp::MAX], Stamp::MAX),
+            1 => ([now, now + 3600 * SECOND], now),
+            2 => ([now, now + 3600 * SECOND], now + 6 * SECOND),
+            3 => ([now + SECOND, now], Stamp(0)),
+            _ => ([now, now + 2 * SECOND], Stamp::MAX),
+        };
+        point(&mut busy.world, liar, range, closes).unwrap();
+        polled.extend(busy.follow(&mut cursor, 100));
+    }
+    busy.run_for(10 * SECOND);
+    polled.extend(busy.follow(&mut cursor, 100));
+    let all = busy.expected();
+    assert!(all.len() == 1200 && all.iter().all(|id| polled.contains(id)));
+    assert!(busy.share_at_home() < 0.6);
+    assert_eq!((busy.history(reader), busy.streamed(stream)), (all.clone(), all));
+}
