@@ -8,16 +8,17 @@ use std::time::Duration;
 
 use arrayvec::ArrayVec;
 use base::{GROUP, Instant, Refusal};
-use ledger::Ledger;
 
 use super::bill::Bill;
 use super::credit::Kind;
 use super::{Action, Failed, Leg, Legs, Net, Order, Outcome, Over, Owner, Proven, Ticket};
 use super::{Served, Service, Timer, Transfer, Word, slots_of};
-use crate::link::{LOCAL, Links};
+use crate::link::LOCAL;
 use crate::machine::LinkId;
 use crate::wire::frame::ShortId;
 
+/// A link that has been stalled for no longer has most likely lost a packet or two.
+const HICCUP: Duration = Duration::from_millis(100);
 /// What is still unanswered after this long is refused.
 const JOB_LIFE: Duration = Duration::from_secs(5);
 /// A job that has taken this long turns to a spare whatever the budget.
@@ -236,10 +237,12 @@ impl Transfer {
         if idle.len() > short && ways.through.is_none() {
             // A relay knows its links better than the origin does.
             // A write passes over only one keeper that was merely late, or a single home would hold it.
-            let was_late =
-                |leg: &&Leg| self.doubted.get(&leg.keeper).is_some_and(|it| it.1.is_none());
+            let was_late = |leg: &&Leg| {
+                self.doubted.get(&leg.keeper).is_some_and(|it| it.1.is_none())
+                    || link_to(leg).is_some_and(|link| self.is_stalled(link))
+            };
             let late = idle.iter().filter(was_late).filter(|_| !kind.is_read).skip(1);
-            let pardoned = late.filter(|leg| !self.is_unfit(net.links, net.ledger, leg.keeper));
+            let pardoned = late.filter(|leg| !self.is_unfit(net, leg.keeper));
             let pardoned = slots_of(&pardoned.copied().collect::<Legs>());
             idle.sort_by_key(|leg| {
                 let doubted = self.doubts(net.links, net.ledger, leg.keeper);
@@ -294,10 +297,12 @@ impl Transfer {
     }
 
     /// Whether a keeper has more against it than lateness.
-    fn is_unfit(&self, links: &Links, ledger: &Ledger, keeper: ShortId) -> bool {
-        links
-            .ready_to(keeper)
-            .is_none_or(|(id, link)| self.is_stalled(id) || !ledger.trusted(link.account))
+    fn is_unfit(&self, net: &Net, keeper: ShortId) -> bool {
+        net.links.ready_to(keeper).is_none_or(|(id, link)| {
+            let stalled = self.peers.get(&id).and_then(|peer| peer.stalled);
+            stalled.is_some_and(|since| net.now - since > HICCUP)
+                || !net.ledger.trusted(link.account)
+        })
     }
 
     fn serve(&mut self, number: u64, leg: Leg) {
