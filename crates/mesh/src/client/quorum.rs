@@ -344,7 +344,7 @@ fn hardness(reason: Refusal) -> u8 {
     match reason {
         Refusal::RelayBusy => 0,
         _ if reason.is_for_load() => 1,
-        Refusal::Throttled | Refusal::OverQuota => 2,
+        _ if reason.is_for_debt() => 2,
         _ if reason.is_lasting() => 5,
         Refusal::Unreachable | Refusal::Isolated => 4,
         _ => 3,

@@ -193,3 +193,18 @@ fn all_takers_together_get_under_a_quarter_of_any_disk() {
     assert!((DISK / 10..DISK / 4).contains(&used), "{used}");
     assert_others_go_on(&mut world, &takers);
 }
+
+#[test]
+fn a_taker_hears_of_its_allowance_though_a_keeper_is_dead() {
+    let mut world = network(7, None, &[60]);
+    let taker = world.relays()[0];
+    world.kill(Node(0));
+    world.run_for(20 * SECOND);
+    let ends = flood(&mut world, &[taker], 40, publish);
+    let refusals: Vec<_> = ends.iter().filter_map(|end| end.err()).collect();
+    assert!(
+        refusals.len() > 1000 && refusals.iter().all(|it| it.is_for_allowance()),
+        "{:?}",
+        runs(&ends)
+    );
+}
