@@ -18,8 +18,10 @@ CELLS = 4
 # Before the first fault, half way, and after the last.
 CALM = (10.0, 30.0, 35.0)
 DAY = 86_400
+# The busiest topics then move every few seconds, and the quiet ones never.
+CHAPTERS = 'largest_chapter = "1MB"'
 # One store each has these, in its [store] table.
-ODD_SETTINGS = ['retention = "10s"', 'retention = "400d"', 'repair_after = "2s"']
+ODD_SETTINGS = ['retention = "10s"', 'retention = "400d"', 'repair_after = "2s"', 'vote_out_after = "10s"']
 
 
 def kill(network: Network) -> None:
@@ -233,6 +235,7 @@ def upgrade(network: Network) -> None:
     for node in network.random.sample(nodes, len(nodes)):
         network.kill([node], signal.SIGTERM)
         network.note("upgrade", node)
+        network.configure([node], "impairment", CHAPTERS)
         network.start([node])
         network.wait(0, 2)
     network.note("heal")
@@ -252,10 +255,11 @@ def prepare(binary: Path, old: Path | None, out: Path, seed: int, stores: int, s
     network = Network(old or binary, out, seed, ["store"] * stores + OTHERS, CELLS)
     network.successor = binary if old else None
     network.configure(network.nodes, "impairment", "loss_percent = 2.0")
+    network.configure([] if old else network.nodes, "impairment", CHAPTERS)
     for line in settings:
         network.configure(network.of("store"), "store", line)
     odd = [line for line in ODD_SETTINGS if not old and not any(it.startswith(line.split()[0]) for it in settings)]
-    for node, line in zip(network.random.sample(network.of("store"), len(odd)), odd, strict=True):
+    for node, line in zip(network.random.sample(network.of("store"), min(len(odd), stores)), odd, strict=False):
         print(f"    {node.name} has {line}", flush=True)
         network.configure([node], "store", line)
     network.add_twin(network.random.choice(network.of("store")[:-1]))

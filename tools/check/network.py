@@ -86,8 +86,9 @@ class Network:
         return self.out / node.name / "node.toml"
 
     def configure(self, nodes: Iterable[Node], table: str, line: str) -> None:
+        """It replaces a line with the same key."""
         for node in nodes:
-            text, head = self.config(node).read_text(), f"\n[{table}]"
+            text, head = re.sub(rf"(?m)^{line.split()[0]} = .*\n", "", self.config(node).read_text()), f"\n[{table}]"
             self.config(node).write_text((text if head in text else f"{text}{head}\n").replace(head, f"{head}\n{line}"))
 
     def add_twin(self, store: Node) -> None:

@@ -6,10 +6,11 @@ from functools import partial
 from pathlib import Path
 
 from ..api import BROKEN
-from . import keeping, limits, moments, twins, upgrade
+from . import budgets, chapters, keeping, limits, moments, outages, twins, upgrade
 from .stage import Stage
 
-CASES = {case.__name__: case for case in [*keeping.CASES, *twins.CASES, *moments.CASES, *limits.CASES, *upgrade.CASES]}
+KINDS = [keeping, chapters, twins, moments, limits, budgets, outages, upgrade]
+CASES = {case.__name__: case for kind in KINDS for case in kind.CASES}
 AT_ONCE = 8
 
 

@@ -43,6 +43,17 @@ def page(node: Node, topic: str, **query: str) -> Any:
     return call(node, api.topic_path(topic, "messages?" + urlencode({"limit": 500, **query})))[1]
 
 
+def walk(node: Node, topic: str, direction: str, cursor: str | None) -> set[str]:
+    """The ids of all messages `before` or `after` the cursor."""
+    seen: set[str] = set()
+    while cursor:
+        if not (body := page(node, topic, **{direction: cursor})):
+            raise RuntimeError(f"{node.name} refused a page after {len(seen)} messages")
+        seen.update(message["id"] for message in body["messages"])
+        cursor = body["older"] if direction == "before" else body["more"] and body["newer"]
+    return seen
+
+
 def fill(node: Node, topics: int, each: int, payload: bytes = b"hello") -> Sent:
     names = [f"topic{number}" for number in range(topics)] * each
     with ThreadPoolExecutor(8) as pool:

@@ -10,7 +10,7 @@ from .. import api, ledgers
 from ..network import Network
 from ..record import Node
 from .listeners import Listener
-from .stage import Stage, call, fill, holes, launch, page, publish, too_few_copies, until
+from .stage import Stage, call, fill, holes, launch, page, publish, too_few_copies, until, walk
 
 
 def checkpoints(network: Network) -> dict[tuple[str, str], ledgers.Totals]:
@@ -25,14 +25,6 @@ def add_user(node: Node, name: str) -> Node:
 def keyed(node: Node) -> str:
     path = api.topic_path("keyed", "messages")
     return str((api.Connection(node).call(path, b"once", {"Idempotency-Key": "1"})[1] or {}).get("id"))
-
-
-def read(node: Node, direction: str, cursor: str | None) -> set[str]:
-    seen: set[str] = set()
-    while cursor and (body := page(node, "topic0", **{direction: cursor})):
-        seen.update(message["id"] for message in body["messages"])
-        cursor = body["older"] if direction == "before" else body["more"] and body["newer"]
-    return seen
 
 
 def an_upgrade_keeps_everything(stage: Stage) -> Iterator[str]:
@@ -63,9 +55,9 @@ def an_upgrade_keeps_everything(stage: Stage) -> Iterator[str]:
     third = fill(relay, 20, 5)
     later = {id for id, topic in (second | third).items() if topic == "topic0"}
     yield from holes(network.nodes, first | second | third)
-    if read(network.nodes[0], "before", latest["older"]) != first.keys() - {latest["messages"][0]["id"]}:
+    if walk(network.nodes[0], "topic0", "before", latest["older"]) != first.keys() - {latest["messages"][0]["id"]}:
         yield "a saved cursor does not give the messages before it"
-    if not later <= read(network.nodes[0], "after", latest["newer"]):
+    if not later <= walk(network.nodes[0], "topic0", "after", latest["newer"]):
         yield "a saved cursor does not give the messages after it"
     with Listener(network.nodes[1], "topic0", "events", event) as stream:
         if not until(20, lambda: all(any(id in text for _, _, text in stream.heard) for id in later)):
