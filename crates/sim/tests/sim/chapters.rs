@@ -319,3 +319,55 @@ fn a_quiet_topic_costs_no_frame_more_beside_one_that_has_chapters() {
     };
     assert_eq!(frames(40_000), frames(u64::MAX));
 }
+
+#[test]
+fn stores_of_different_sizes_fill_evenly() {
+    let mut world = World::new(lossy(9, 20, 0));
+    let size = |node: Node| if node.0 < 10 { 1_500_000 } else { 4_500_000 };
+    // Large ones are of use only where three are neighbours, so they take half of the ring.
+    let mut stores = world.stores();
+    let directory = world.setup(Node(0)).directory.clone();
+    stores.sort_by_key(|&node| directory.store(&world.id(node)).unwrap().position);
+    for (place, &node) in (0..).zip(&stores) {
+        world.log_mut(node).max_bytes = size(Node(place));
+    }
+    let mut busy = liars::started(world);
+    for &node in stores.iter().cycle().take(6000) {
+        let record = busy.world.seal(node, busy.world.now(), &topic(0), &[7; 1700]);
+        busy.send(node, record);
+        busy.run_for(SECOND / 20);
+    }
+    busy.run_for(10 * SECOND);
+    let logs: Vec<_> =
+        busy.world.statuses(&stores).into_iter().map(|it| it.store.unwrap().log).collect();
+    let [small, large] =
+        [&logs[..10], &logs[10..]].map(|it| it.iter().map(|it| it.bytes).sum::<u64>());
+    assert!(busy.refused == 0 && large > 2 * small, "{small} and {large}");
+}
+
+#[test]
+fn a_node_that_finds_the_home_full_looks_up_the_chapter() {
+    let mut world = World::new(Settings { stores: 30, ..small_chapters(10) });
+    for keeper in liars::keepers(&world) {
+        world.log_mut(keeper).max_bytes = 300_000;
+        world.setup_mut(keeper).ledger.allowances = false;
+    }
+    let mut busy = liars::started(world);
+    busy.publish(10, 20, 300);
+    // A clock that fits no chapter fills the home.
+    let slow = busy.world.relays()[0];
+    busy.world.set_clock(slow, -600_000);
+    busy.publish(80, 20, 1500);
+    busy.world.set_clock(slow, 0);
+    assert!(busy.refused > 0);
+
+    busy.run_for(SECOND);
+
+    busy.refused = 0;
+    let newcomer = busy.world.add(sim::Role::Relay);
+    busy.world.start(newcomer);
+    busy.run_for(2 * SECOND);
+    busy.publish(5, 20, 1500);
+    busy.run_for(SECOND);
+    assert_eq!(busy.refused, 0);
+}

@@ -73,13 +73,13 @@ pub fn hold_up(world: &mut World, node: Node, long: Duration) -> Arc<Mutex<Vec<M
     slow
 }
 
-fn started(mut world: World) -> Busy {
+pub fn started(mut world: World) -> Busy {
     world.nodes().for_each(|node| world.start(node));
     world.settle(60 * SECOND).unwrap();
     Busy::of(world)
 }
 
-fn keepers(world: &World) -> Vec<Node> {
+pub fn keepers(world: &World) -> Vec<Node> {
     let group = world.setup(Node(0)).directory.group(topic(0).id().prefix());
     group.keepers.iter().map(|id| world.node(*id).unwrap()).collect()
 }
