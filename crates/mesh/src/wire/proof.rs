@@ -206,6 +206,15 @@ mod tests {
     }
 
     #[test]
+    fn a_relay_cannot_move_a_message_to_another_chapter() {
+        let topic = base::TopicId([1; 16]);
+        let record = Record::decoy(topic, NodeId([2; 32]), Stamp(3), 0, &[0; 20]);
+        let [one, two] = [b"1", b"2"].map(|terms| record.in_chapter(topic.chapter(terms)));
+        let [home, one, two] = [record, one, two].map(|it| Subject::of(&Work::Store(it.into())).0);
+        assert!(home != one && one != two);
+    }
+
+    #[test]
     fn a_date_cannot_be_changed_removed_or_moved_to_another_proof() {
         let (bare, arrived) = (Proof::from([4; 16]), Stamp(5 << 40));
         let dated = KEY.dated(bare, arrived, Terms::default());

@@ -259,12 +259,16 @@ fn a_topic_is_found_after_its_first_chapters_have_expired_and_a_cursor_says_what
     busy.world.settle(30 * SECOND).unwrap();
     // Nothing more is published, so the last chapter's pointer is older than its messages.
     for _ in 0..5 {
+        // A new node remembers no pointer.
+        let reader = busy.world.add(sim::Role::Relay);
+        busy.world.start(reader);
+        busy.run_for(2 * SECOND);
         let history: Set<_> = busy.history(reader).into_iter().collect();
         let age = |key: &Key| busy.world.wall(reader, busy.world.now()) - key.sent_at;
         let mut owed = busy.acknowledged.iter().filter(|key| age(key) < 60 * SECOND).peekable();
         assert!(owed.peek().is_some() && owed.all(|key| history.contains(&key.id)));
         assert!(history.len() < 700);
-        busy.run_for(10 * SECOND);
+        busy.run_for(7 * SECOND);
     }
     assert!(busy.world.page(reader, &topic(0), Start::After(stale), 5).unwrap().expired);
 
