@@ -20,6 +20,8 @@ const FRESHEST: Duration = Duration::from_millis(300);
 const STALEST: Duration = Duration::from_secs(30);
 /// A topic with more is refused. Planners stop at half as many.
 pub const MAX_CHAPTERS: usize = 1 << 14;
+/// So is one with more that are open at once, which only a lying keeper brings about.
+pub const MAX_OPEN: usize = 128;
 
 pub struct Chapter {
     pub id: TopicId,
@@ -106,7 +108,7 @@ impl Book {
         true
     }
 
-    /// Takes a page of its contents. Returns false if there is no room for it.
+    /// Takes a page of its contents. Returns false if they list too many chapters.
     pub fn take_page(&mut self, now: Instant, page: &Page) -> bool {
         if !page.messages.iter().all(|message| self.add(message.key, &message.payload)) {
             return false;
@@ -118,6 +120,7 @@ impl Book {
             self.read_at = self.read_at.max(page.newer.marks.covered());
             (self.heard, self.reach) = ((page.signs.clock, now), page.signs.reach);
             self.expire();
+            return self.open(now).nth(MAX_OPEN).is_none();
         }
         true
     }

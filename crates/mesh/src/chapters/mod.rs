@@ -401,9 +401,10 @@ impl Chapters {
 
     fn advance_stream(&mut self, now: Instant, call: Call) {
         let Some(stream) = self.streams.get_mut(&call) else { return };
-        if let Some(request) = stream.advance(now, &mut self.calls, &self.books[&stream.topic.id()])
-        {
-            self.read(now, Reader::Stream(call), request);
+        match stream.advance(now, &mut self.calls, &self.books[&stream.topic.id()]) {
+            Ok(Some(request)) => self.read(now, Reader::Stream(call), request),
+            Ok(None) => {}
+            Err(_) => self.end_stream(call),
         }
     }
 

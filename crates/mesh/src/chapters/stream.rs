@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use base::{Instant, Key, Map, Message, Refusal, Set, Topic, TopicId};
 
-use super::book::Book;
+use super::book::{Book, MAX_OPEN};
 use super::calls::{Calls, Purpose};
 use super::page::{Request, is_final};
 use super::place::{Place, edge};
@@ -104,17 +104,22 @@ impl Stream {
     }
 
     /// Starts what is due. Returns a page of the whole topic that it needs, if any.
-    pub fn advance(&mut self, now: Instant, calls: &mut Calls, book: &Book) -> Option<Request> {
+    pub fn advance(
+        &mut self,
+        now: Instant,
+        calls: &mut Calls,
+        book: &Book,
+    ) -> Result<Option<Request>, Refusal> {
         match self.stage {
             Stage::Due(at) if at <= now => {
                 self.stage = Stage::Reading;
                 let limit = if self.place.is_some() { MAX_WIDE_PAGE } else { 1 };
-                return Some(self.request(now, limit, usize::MAX));
+                return Ok(Some(self.request(now, limit, usize::MAX)));
             }
-            Stage::Live => self.tend_legs(now, calls, book),
+            Stage::Live => self.tend_legs(now, calls, book)?,
             _ => {}
         }
-        None
+        Ok(None)
     }
 
     /// Takes the page that [`Self::more`] or [`Self::advance`] asked for.
@@ -198,8 +203,7 @@ impl Stream {
                 if !book.add(event.message.key, &event.message.payload) {
                     return self.refuse(calls, Refusal::Overloaded);
                 }
-                self.tend_legs(now, calls, book);
-                return Ok(());
+                return self.tend_legs(now, calls, book);
             }
             Reply::Event(event) => return self.give(now, calls, book, *event),
             Reply::Notice(Notice::Expired) if !part.is_contents() => self.tell_of_expiry(calls),
@@ -246,12 +250,11 @@ impl Stream {
             calls.update(self.call, book.topic);
             *self.place() = self.place().restated(book);
         }
-        self.tend_legs(now, calls, book);
-        Ok(())
+        self.tend_legs(now, calls, book)
     }
 
     /// Gives each part that it lacks anything of a leg that is at work, and a name in its place.
-    fn tend_legs(&mut self, now: Instant, calls: &mut Calls, book: &Book) {
+    fn tend_legs(&mut self, now: Instant, calls: &mut Calls, book: &Book) -> Outcome {
         let place = self.place.as_mut().expect("a live stream has a place");
         let unfinished =
             book.chapters().filter(|it| !place.is_past(it) && !self.finished.contains(&it.id));
@@ -259,6 +262,9 @@ impl Stream {
         let lacking =
             cursors.filter(|(it, at)| self.legs.contains_key(&it.id) || edge(it, at).is_some());
         let mut cursors: Vec<_> = lacking.map(|(_, cursor)| cursor).collect();
+        if cursors.len() > MAX_OPEN {
+            return self.refuse(calls, Refusal::Overloaded);
+        }
         cursors.iter().for_each(|cursor| place.set(cursor.clone()));
         cursors.extend([place.home().clone(), book.cursor().clone()]);
         for (_, leg) in self.legs.extract_if(.., |id, _| cursors.iter().all(|it| it.topic != *id)) {
@@ -284,6 +290,7 @@ impl Stream {
                 State::Following(calls.ask(self.call, purpose, subscribe))
             };
         }
+        Ok(())
     }
 
     fn give(&mut self, now: Instant, calls: &mut Calls, book: &Book, event: Event) -> Outcome {

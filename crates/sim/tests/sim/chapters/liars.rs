@@ -167,3 +167,24 @@ fn only_a_keeper_can_write_a_pointer_and_a_false_one_loses_nothing() {
     assert!(busy.share_at_home() < 0.6);
     assert_eq!((busy.history(reader), busy.streamed(stream)), (all.clone(), all));
 }
+
+#[test]
+fn a_flood_of_pointers_gets_quick_refusals_and_loses_no_publish() {
+    let mut busy = Busy::new(small_chapters(15));
+    let (liar, reader) = (keepers(&busy.world)[1], busy.world.relays()[0]);
+    let stream = busy.world.subscribe(reader, &topic(0), None).unwrap();
+    busy.publish(10, 20, 300);
+    busy.run_for(SECOND);
+    let closes = busy.world.wall(liar, busy.world.now()) + 60 * SECOND;
+    for from in 0..140 {
+        point(&mut busy.world, liar, [Stamp(from), Stamp::MAX], closes).unwrap();
+    }
+    let asked = busy.world.now();
+    let page = busy.world.page(reader, &topic(0), mesh::Start::Latest, 50);
+    assert!(page.is_err_and(|it| it == Refusal::Overloaded) && busy.world.now() - asked < SECOND);
+    let ended = |it: sim::Heard| it.call == stream && matches!(it.reply, Reply::Subscribed(Err(_)));
+    assert!(busy.world.replies().into_iter().any(ended));
+    busy.publish(70, 20, 300);
+    busy.run_for(SECOND);
+    assert_eq!((busy.history(reader), busy.refused), (busy.expected(), 0));
+}
