@@ -34,6 +34,9 @@ pub enum Refusal {
     OwnBudget,
     #[error("this node has more requests than the network takes from it now; retry shortly")]
     Backlogged,
+    /// The same for hot work alone, which holds back none of the node's other work.
+    #[error("this topic or user has more requests than the network takes now; retry shortly")]
+    TooHot,
     #[error("this node has no link to the rest of the network; check its connection")]
     Isolated,
     #[error("the message's time is too far from the keepers' clocks; set this node's clock")]
@@ -93,7 +96,8 @@ impl Refusal {
         use Refusal::*;
         match self {
             Throttled | OverQuota | NotSigning | NotServing | Unsettled => Party::Asker,
-            Backlogged | Isolated | BadClock | OwnClock | TooFewStores | TooLate => Party::Origin,
+            Backlogged | TooHot => Party::Origin,
+            Isolated | BadClock | OwnClock | TooFewStores | TooLate => Party::Origin,
             NearAllowance | OverAllowance | OwnBudget | NeverStored | StandingBy => Party::Origin,
             OverBudget => Party::Keeper,
             RelayBusy | Invalid => Party::Relay,
@@ -132,7 +136,7 @@ impl Refusal {
     /// Whether less work would cure it, through nobody's fault.
     pub fn is_for_load(self) -> bool {
         let held = self.party() == Party::Asker && !self.is_for_debt();
-        held || matches!(self, Self::Backlogged | Self::RelayBusy | Self::Overloaded)
+        held || matches!(self, Self::Backlogged | Self::TooHot | Self::RelayBusy | Self::Overloaded)
     }
 
     /// Says whose overload it is, where a rule that is shared by several parties has found one.

@@ -123,12 +123,15 @@ impl Connection {
                 _ = heartbeat.tick() => self.greet().await?,
             }
             self.write_ready().await?;
-            if is_drained && self.session.unanswered() >= CROWDED {
+            let crowded = self.session.unanswered() >= CROWDED;
+            if let Some(rest) =
+                self.session.pause().or(crowded.then_some(REST)).filter(|_| is_drained)
+            {
                 if let Some((tag, outcome)) = self.session.next().now_or_never().transpose()? {
                     self.write(tag, outcome).await?;
                     self.write_ready().await?;
                 }
-                tokio::time::sleep(REST).await;
+                tokio::time::sleep(rest).await;
             }
         }
     }

@@ -4,6 +4,7 @@
 //! [`Outcome`]s out.
 
 mod activity;
+mod brake;
 pub mod clock;
 mod hub;
 mod key_log;

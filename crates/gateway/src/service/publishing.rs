@@ -1,5 +1,6 @@
 //! A session's publishes: checked, stamped, signed, sealed and handed to the core.
 
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Instant;
 
 use base::{Batch, Draft, Key, MAX_PAYLOAD, NodeId, Stamp, Topic};
@@ -11,7 +12,7 @@ use super::key_table::KeyId;
 use super::mailbox::MESSAGE_OVERHEAD;
 use super::session::{Outcome, REQUEST_COST, Session, Wait};
 use super::usage::Kind;
-use super::{clock, invalid, too_large};
+use super::{clock, invalid, refused, too_large};
 
 const MAX_KEY: usize = 255;
 
@@ -129,12 +130,16 @@ impl Session {
         Ok(())
     }
 
-    fn admit_publish(&self, name: &str, payload: &[u8]) -> Result<(Topic, Instant), Refusal> {
+    fn admit_publish(&mut self, name: &str, payload: &[u8]) -> Result<(Topic, Instant), Refusal> {
         if payload.len() > MAX_PAYLOAD {
             return Err(too_large());
         }
         let now = self.admit()?;
         self.permit(name, Kind::Publish)?;
+        if !self.brake.admits(now, self.unanswered()) {
+            self.service.totals.api_requests_shed.fetch_add(1, Relaxed);
+            return Err(refused(base::Refusal::Backlogged));
+        }
         Ok((self.topic(name)?, now))
     }
 

@@ -15,6 +15,7 @@ use client::{Code, Id, Refusal};
 use mesh::{Call, Command, Cursor, MAX_PAGE, Reply, Start};
 use tokio::time::Sleep;
 
+use super::brake::{self, Brake};
 use super::key_table::KeyId;
 use super::limits::Lease;
 use super::mailbox::{BITE, Delivery, Item, Letter, MESSAGE_OVERHEAD, Mail, fell_behind};
@@ -59,6 +60,7 @@ pub struct Session {
     /// Never later than the earliest deadline, but for the sweep interval.
     sweep: Pin<Box<Sleep>>,
     in_flight: Lease,
+    pub(super) brake: Brake,
     /// The memory of the large messages among the last outcomes, until the client has taken them.
     unwritten: Vec<Lease>,
 }
@@ -97,6 +99,7 @@ impl Session {
             ready: VecDeque::new(),
             sweep: Box::pin(tokio::time::sleep(DEADLINE)),
             in_flight: user.in_flight.lease(),
+            brake: Brake::default(),
             unwritten: Vec::new(),
             service,
             user,
@@ -191,6 +194,11 @@ impl Session {
     /// The requests that wait for the core.
     pub fn unanswered(&self) -> usize {
         self.pending.len()
+    }
+
+    /// How long to leave the connection alone, if most of what it brings is refused.
+    pub fn pause(&self) -> Option<Duration> {
+        self.brake.is_on(Instant::now()).then_some(brake::PAUSE)
     }
 
     /// Whether outcomes must be written before more requests are made.
@@ -339,6 +347,7 @@ impl Session {
             }
         }
         self.fail(number, refused(refusal));
+        self.brake.on_refused(Instant::now(), refusal, self.unanswered());
     }
 
     fn on_page(&mut self, number: u64, page: Box<mesh::Page>, memory: Lease) {
@@ -363,6 +372,7 @@ impl Session {
                 if let Some(key) = key {
                     self.service.keys.acknowledge(key, &receipt.copies);
                 }
+                self.brake.on_served();
                 self.ready.push_back((tag, published(message, &receipt.copies)));
             }
             (_, reply) => unreachable!("the core answered another command with {reply:?}"),

@@ -76,12 +76,12 @@ impl<P> Errands<P> {
             Turn::Pass if task.gated => Stage::Counted,
             _ => Stage::Free,
         };
-        let (errand, wake) = (Errand::new(task), Instant::MAX);
+        let (full, errand, wake) = (task.kind().backlogged(), Errand::new(task), Instant::MAX);
         self.table.insert(number, Box::new(Entry { purpose, errand, stage, since: now, wake }));
         match turn {
             Turn::Pass => self.attempt(cx, number),
             Turn::Wait => self.go(cx, number, Next::Retry(now + PATIENCE)),
-            Turn::Refuse => self.go(cx, number, Next::End(Err(Refusal::Backlogged))),
+            Turn::Refuse => self.go(cx, number, Next::End(Err(full))),
         }
     }
 
@@ -139,7 +139,7 @@ impl<P> Errands<P> {
             // One that left the line with little time would blame its keepers for that.
             let weary = !timely || now - entry.since >= DEADLINE / 2;
             let next = if in_line && (gate.is_strained(now) || weary) {
-                Next::End(Err(Refusal::Backlogged))
+                Next::End(Err(errand.task.kind().backlogged()))
             } else if timely {
                 // A line that no queue explains may soon move.
                 Next::Retry(if in_line { now + PATIENCE } else { now })

@@ -64,7 +64,7 @@ impl Transfer {
         let (from, kind) = (self.jobs[&job].link(), self.jobs[&job].kind());
         let link = net.links.get(id).ok_or(Refusal::Unreachable)?;
         // Our own queue for that link.
-        let busy = if from == LOCAL { Refusal::Backlogged } else { Refusal::RelayBusy };
+        let busy = if from == LOCAL { kind.backlogged() } else { Refusal::RelayBusy };
         let asker = net.links.get(from).map(|link| link.account);
         let borne = net.ledger.bears(net.now, asker, Lane::Ordinary, self.delay(id, kind.lane));
         borne.map_err(|reason| if from == LOCAL { reason.shed_as(busy) } else { busy })?;

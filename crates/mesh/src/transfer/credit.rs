@@ -25,6 +25,13 @@ pub struct Kind {
     pub is_read: bool,
 }
 
+impl Kind {
+    /// What this node's users hear when it has too much of such work.
+    pub fn backlogged(self) -> Refusal {
+        if self.lane == Lane::Hot { Refusal::TooHot } else { Refusal::Backlogged }
+    }
+}
+
 /// What an answer grants on a link whose standing queue is `delay`.
 pub fn grant(delay: Duration, patience: impl FnOnce() -> Duration) -> Grant {
     if delay.is_zero() {

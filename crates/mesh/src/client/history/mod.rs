@@ -11,7 +11,7 @@ mod wide;
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use base::{Instant, Key, MAX_RECORD, Message, NodeId, Now, Refusal, Topic, TopicId};
+use base::{Instant, Key, MAX_RECORD, Message, NodeId, Now, Party, Refusal, Topic, TopicId};
 use membership::Directory;
 use store::Direction;
 
@@ -281,7 +281,7 @@ impl History {
         let waited = at.now.instant - (paging.deadline - DEADLINE);
         let others_may_do = |reason: Refusal| {
             blames_keeper(reason)
-                || reason.is_for_load() && reason != Refusal::Backlogged
+                || reason.is_for_load() && reason.party() != Party::Origin
                 || waited >= BRIEF_PATIENCE
         };
         let step = match (paging.waiting.take().map(|it| *it), result) {
