@@ -236,14 +236,7 @@ impl Transfer {
             job.order.legs.iter().copied().filter(|it| job.idle >> it.slot & 1 == 1).collect();
         if idle.len() > short && ways.through.is_none() {
             // A relay knows its links better than the origin does.
-            // A write passes over only one keeper that was merely late, or a single home would hold it.
-            let was_late = |leg: &&Leg| {
-                self.doubted.get(&leg.keeper).is_some_and(|it| it.1.is_none())
-                    || link_to(leg).is_some_and(|link| self.is_stalled(link))
-            };
-            let late = idle.iter().filter(was_late).filter(|_| !kind.is_read).skip(1);
-            let pardoned = late.filter(|leg| !self.is_unfit(net, leg.keeper));
-            let pardoned = slots_of(&pardoned.copied().collect::<Legs>());
+            let pardoned = if kind.is_read { 0 } else { self.pardoned(net, &idle[..short]) };
             idle.sort_by_key(|leg| {
                 let doubted = self.doubts(net.links, net.ledger, leg.keeper);
                 (blocked(leg).is_some(), doubted && pardoned >> leg.slot & 1 == 0)
@@ -296,13 +289,20 @@ impl Transfer {
         }
     }
 
-    /// Whether a keeper has more against it than lateness.
-    fn is_unfit(&self, net: &Net, keeper: ShortId) -> bool {
-        net.links.ready_to(keeper).is_none_or(|(id, link)| {
-            let stalled = self.peers.get(&id).and_then(|peer| peer.stalled);
-            stalled.is_some_and(|since| net.now - since > HICCUP)
-                || !net.ledger.trusted(link.account)
-        })
+    /// Those of a write's first choices that are asked although they are doubted. One that was merely
+    /// late is not passed over beside another, or a single home would hold the message.
+    fn pardoned(&self, net: &Net, first: &[Leg]) -> u8 {
+        let stalled = |id| self.peers.get(&id).and_then(|peer| peer.stalled);
+        let is_unfit = |leg: &Leg| {
+            self.doubted.get(&leg.keeper).is_some_and(|it| it.1.is_some())
+                || net.links.ready_to(leg.keeper).is_none_or(|(id, link)| {
+                    stalled(id).is_some_and(|since| net.now - since > HICCUP)
+                        || !net.ledger.trusted(link.account)
+                })
+        };
+        let doubted = first.iter().filter(|leg| self.doubts(net.links, net.ledger, leg.keeper));
+        let (unfit, late): (Legs, Legs) = doubted.copied().partition(is_unfit);
+        slots_of(&late[usize::from(unfit.is_empty()).min(late.len())..])
     }
 
     fn serve(&mut self, number: u64, leg: Leg) {

@@ -172,7 +172,10 @@ fn a_write_passes_over_only_one_keeper_that_was_merely_late() {
     assert_eq!(relay.wait(2 * TRIP), [Ask(3), Ask(4)]);
     assert_eq!(relay.request(), [Ask(1), Ask(2), Ask(3)]);
     relay.run(|transfer, net| transfer.handle_overdue(net, LinkId(2), true));
-    assert_eq!(relay.request(), [Ask(2), Ask(3), Ask(4)]);
+    assert_eq!(relay.request(), [Ask(1), Ask(2), Ask(3)]);
+    // Once its stall has lasted, it is the one.
+    relay.now = relay.now + DEAD;
+    assert_eq!(relay.request(), [Ask(0), Ask(2), Ask(3)]);
 }
 
 #[test]
