@@ -12,9 +12,9 @@ use super::greeter::Greeted;
 use super::lateness::Lateness;
 use super::noise::{self, Keys};
 use super::packet::{Body, Head, Route, SEALED_HEAD, Token};
-use super::ranked::NEWCOMER;
 use super::socket::Socket;
 use super::traffic::{Kind, Traffic, Usage};
+use super::turns::NEWCOMER;
 use crate::load::Meter;
 
 /// How long the frames of a closed link get to arrive.

@@ -15,7 +15,6 @@ mod link;
 mod links;
 mod noise;
 mod packet;
-mod ranked;
 mod rest;
 mod socket;
 mod traffic;
@@ -39,13 +38,12 @@ use self::lateness::Lateness;
 use self::link::{Link, Phase};
 use self::links::Links;
 use self::packet::{Body, ETHERNET_SIZE, Head, Packet, Route, SAFE_SIZE};
-use self::ranked::NEWCOMER;
 use self::rest::Rest;
 pub use self::socket::KERNEL_BUFFER;
 use self::socket::{Datagram, Socket};
 use self::traffic::Kind;
 pub use self::traffic::Traffic;
-use self::turns::{Readers, Writers};
+use self::turns::{NEWCOMER, Readers, Writers};
 
 /// A link that has more than this waiting for its peer is closed.
 const MAX_LINK_BACKLOG: usize = 32 << 20;

@@ -8,8 +8,9 @@ use mesh::LinkId;
 use super::channel::Flow;
 use super::link::{Link, Phase};
 use super::links::Links;
-use super::ranked::NEWCOMER;
 
+/// Links of a better rank than this are our good neighbours.
+pub const NEWCOMER: u8 = 2;
 /// Frames are packed into batches of up to this size. A longer frame goes alone.
 const BATCH: usize = 64 << 10;
 /// The seconds of unused uplink that are saved up.
