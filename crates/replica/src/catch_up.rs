@@ -124,11 +124,19 @@ impl CatchUp {
     pub fn reason(&self, cx: &Context, memory: &Memory) -> String {
         let reason = match (&self.trouble, self.quorum(cx, memory).awaited(Access::Write)) {
             (Some(error), _) => format!("cannot catch up: {error}"),
-            (None, Some(awaited)) => format!(
-                "{}waiting for the stores {awaited:?}; if one has lost its disk, start it with its \
-                 key and an empty data folder; if its key is lost too, run `ledgerpost give-up`",
-                if self.readable { "refusing writes while " } else { "" },
-            ),
+            (None, Some(awaited)) => {
+                let gone = |id: &&NodeId| cx.is_missing(id) && cx.is_silent(id);
+                let gone: Vec<_> = awaited.iter().filter(gone).collect();
+                let refusing = if self.readable { "refusing writes while " } else { "" };
+                match gone.is_empty() {
+                    true => format!("{refusing}waiting for the stores {awaited:?} to answer"),
+                    false => format!(
+                        "{refusing}waiting for the stores {gone:?}, which cannot be reached; start \
+                         them or mend the link, with an empty data folder if a disk is lost; if one \
+                         will never run again, run `ledgerpost give-up`"
+                    ),
+                }
+            }
             (None, None) => "catching up with the other keepers".to_owned(),
         };
         match memory.disk {
