@@ -10,9 +10,9 @@ use super::{Filter, Pass};
 pub(super) struct Forgetter(pub Duration);
 
 impl Filter for Forgetter {
-    fn on_output(&mut self, _: Now, mut output: Output, pass: &mut Pass) {
+    fn on_output(&mut self, now: Now, mut output: Output, pass: &mut Pass) {
         if let Output::Expire(expiry) = &mut output {
-            expiry.retention = self.0;
+            (expiry.now, expiry.retention) = (now.wall, self.0);
         }
         pass.outward(output);
     }

@@ -7,6 +7,7 @@
 //! - once most wall clocks have stayed ahead for a whole retention, as after an outage of the whole
 //!   network. By then every older message has had its time, and newer ones are dated by those clocks.
 
+use std::cell::Cell;
 use std::time::Duration;
 
 use base::{COPIES, Instant, Map, NodeId, Now, Stamp, TopicId, codec};
@@ -27,11 +28,16 @@ const MIN_PERIOD: Duration = Duration::from_secs(1);
 const MAX_PERIOD: Duration = Duration::from_secs(300);
 /// Wall clocks that are no further ahead of the count agree with it.
 const TOLERANCE: Duration = Duration::from_secs(1);
+/// Counts differ as the clocks did that began them, so a message is kept for this part of its time
+/// more: an hour in 30 days.
+const MARGIN: u32 = 720;
 
 pub struct Retention {
     setting: Duration,
     count: Option<Stamp>,
     lead: Option<Lead>,
+    /// How far the count may rise before it passes a date that we have given since we were last down.
+    headroom: Cell<Duration>,
     fellows: Map<NodeId, Fellow>,
     /// The time counted since the start, and when it was last added to.
     ran: (Duration, Instant),
@@ -81,6 +87,7 @@ impl Retention {
             setting,
             count: saved.count.or((last_stored > Stamp(0)).then(|| last_stored.min(now.wall))),
             lead: saved.lead,
+            headroom: Cell::new(Duration::MAX),
             fellows: saved.settings.into_iter().map(|(id, it)| (id, fellow(it))).collect(),
             ran: (Duration::ZERO, now.instant),
             group: None,
@@ -119,7 +126,10 @@ impl Retention {
     /// When a message that is published now counts as stored. That is never before `sent_at`, so
     /// that a cursor can tell whether anything beyond it may have expired.
     pub fn stamp(&self, now: Now, sent_at: Stamp) -> Stamp {
-        self.latest(now).max(sent_at)
+        let date = self.latest(now).max(sent_at);
+        let room = self.count.map(|count| date - (count + self.step(now.instant)));
+        self.headroom.update(|headroom| room.map_or(headroom, |room| room.min(headroom)));
+        date
     }
 
     /// The same for a copy. Its source must not make us keep it for longer than a new message.
@@ -138,8 +148,10 @@ impl Retention {
     pub fn reach(&self, now: Now, clock: Stamp) -> Reach {
         let latest = self.latest(now);
         // An earlier run may have deleted messages, though this one has yet to hear its fellows.
-        let sent = self.group.map_or(latest - self.setting, |_| self.expiry.horizon());
-        Reach { sent, arrived: clock - (latest - sent) }
+        let retention = self.group.map_or(self.owed(now).retention, |_| self.expiry.retention);
+        let sent = self.group.map_or(latest - retention, |_| self.expiry.horizon());
+        // Wall clocks that have just jumped say nothing of how old the expired are.
+        Reach { sent, arrived: clock - (latest - sent).min(retention) }
     }
 
     pub fn reckoning(&self, now: Now) -> Reckoning {
@@ -171,6 +183,9 @@ impl Retention {
     /// ask for their reckoning.
     pub fn tick(&mut self, now: Now, fellows: impl Iterator<Item = NodeId>) -> Vec<NodeId> {
         let step = self.step(now.instant);
+        if step == MAX_STEP {
+            self.headroom.set(Duration::MAX);
+        }
         self.ran = (self.ran.0 + step, now.instant);
         self.count = self.count.map(|count| count + step);
         self.group = self.group.map(|(counted, wall)| (counted + step, wall + step));
@@ -233,7 +248,10 @@ impl Retention {
         let all = || counts().chain([count]);
         let [least, most] = [Stamp(0), all().fold(count, Stamp::max)]
             .map(|guess| middle(all().chain(vec![guess; unheard])));
-        count = count.clamp(least.min(now.wall), most.max(now.wall));
+        let (before, headroom) = (count, self.headroom.get());
+        count = count + (least.min(now.wall) - count).min(headroom);
+        count = count.min(most.max(now.wall));
+        self.headroom.set(headroom.saturating_add(before - count) - (count - before));
         // A restart must not bring back a count that was too high.
         if self.count.is_some_and(|old| old - count > TOLERANCE) {
             self.next_save = now.instant;
@@ -261,7 +279,7 @@ impl Retention {
             false => most.min(count.max(wall) + retention),
         };
         (self.count, self.group) = (Some(count), Some((most, wall)));
-        self.expiry = Expiry { now: count.min(least), retention };
+        self.expiry = Expiry { now: count.min(least) - retention / MARGIN, retention };
     }
 }
 
