@@ -1,13 +1,15 @@
 //! Users who publish, page, follow cursors and stream, and who check every answer.
 
+use std::ops::Range;
 use std::time::Duration;
 
 use base::{COPIES, Instant, Key, MAX_PAYLOAD, Map, MessageId, NodeId, Refusal, Set, Topic};
 use lab::checker::PATIENCE;
-use mesh::{Call, Command, Cursor, Input, Page, Published, Reply, Start};
+use mesh::{Call, Command, Cursor, Input, Notice, Page, Published, Reply, Start};
 
 use super::duty::Duty;
 use super::findings::{Breach, Case, Findings, seconds};
+use super::lifetimes::TOLERANCE;
 use crate::{Heard, Node, World};
 
 const FOLLOWER_PACE: Duration = Duration::from_millis(1500);
@@ -17,7 +19,8 @@ const HANDOVER: Duration = Duration::from_secs(5);
 /// One topic, and everything known of it.
 struct Channel {
     topic: Topic,
-    sent: Set<MessageId>,
+    /// Until when each is owed to readers.
+    sent: Map<MessageId, Instant>,
     acknowledged: Vec<(Key, Instant)>,
     /// One client that polls with forward cursors, and one that streams.
     readers: [Reader; 2],
@@ -29,6 +32,8 @@ const STREAM: usize = 1;
 struct Reader {
     cursor: Cursor,
     seen: Set<MessageId>,
+    /// When it was last told that messages may have expired unread.
+    warned: Instant,
     /// When it next asks. Never, while a call is open.
     due: Instant,
 }
@@ -102,10 +107,14 @@ impl Clients {
             let topic = Topic::new(&format!("t{index}")).expect("the name is short");
             let page = (0..5).find_map(|_| world.page(Node(0), &topic, Start::Latest, 1).ok());
             let cursor = page.ok_or(format!("t{index} cannot be read before any fault"))?.newer;
-            let reader =
-                || Reader { cursor: cursor.clone(), seen: Set::default(), due: world.now() };
+            let reader = || Reader {
+                cursor: cursor.clone(),
+                seen: Set::default(),
+                warned: Instant(0),
+                due: world.now(),
+            };
             let readers = [reader(), reader()];
-            Ok(Channel { topic, sent: Set::default(), acknowledged: Vec::new(), readers })
+            Ok(Channel { topic, sent: Map::default(), acknowledged: Vec::new(), readers })
         };
         let channels = (0..topics).map(channel).collect::<Result<_, String>>()?;
         Ok(Self {
@@ -130,7 +139,8 @@ impl Clients {
         let huge = self.at_limits && self.rng.u8(..50) == 0;
         let payload = vec![b'x'; if huge { MAX_PAYLOAD } else { self.rng.usize(..longest) }];
         let record = world.seal(node, world.now(), &self.channels[channel].topic, &payload);
-        self.channels[channel].sent.insert(record.id());
+        let until = world.now() + (world.settings.retention - TOLERANCE);
+        self.channels[channel].sent.insert(record.id(), until);
         self.ask(world, node, channel, Purpose::Publish(record.key()), Command::Publish(record));
     }
 
@@ -224,6 +234,16 @@ impl Clients {
             };
             open.judge(&reply, at, duty, findings);
             let channel = &mut self.channels[open.channel];
+            if matches!(&reply, Reply::Page(Ok(page)) if page.expired)
+                || matches!(reply, Reply::Notice(Notice::Expired))
+            {
+                findings.cases.insert(Case::Expired);
+                match open.purpose {
+                    Purpose::Follow => channel.readers[FOLLOWER].warned = at,
+                    Purpose::Stream { .. } => channel.readers[STREAM].warned = at,
+                    Purpose::Publish(_) | Purpose::Page { .. } => {}
+                }
+            }
             match (&mut open.purpose, reply) {
                 (Purpose::Publish(key), Reply::Published(Ok(published))) => {
                     let group = world.setup(Node(0)).directory.group(channel.topic.id().prefix());
@@ -234,7 +254,9 @@ impl Clients {
                     acknowledgements.push(Acknowledgement { at, id: key.id, published });
                 }
                 (&mut Purpose::Page { before, limit }, Reply::Page(Ok(page))) => {
-                    if let Err((breach, detail)) = channel.check(&page, open.sent, before, limit) {
+                    if let Err((breach, detail)) =
+                        channel.check(&page, open.sent..at, before, limit)
+                    {
                         findings.breach(breach, at, format!("{detail}, read through {node}"));
                     }
                     if let (Some(older), Some(first)) = (page.older, page.messages.first())
@@ -299,14 +321,18 @@ impl Clients {
         self.channels.iter().flat_map(|channel| &channel.acknowledged).map(|(key, _)| key.id)
     }
 
+    pub fn unexpired(&self, now: Instant) -> impl Iterator<Item = MessageId> {
+        self.channels.iter().flat_map(move |channel| channel.owed(now)).map(|(key, _)| key.id)
+    }
+
     /// What readers have yet to see, and calls that are overdue. Empty once all is well.
     pub fn outstanding(&self, now: Instant) -> Vec<(Breach, String)> {
         let mut outstanding = Vec::new();
         for channel in &self.channels {
             for (kind, breach) in [(FOLLOWER, Breach::HoleInCursor), (STREAM, Breach::HoleInStream)]
             {
-                let seen = &channel.readers[kind].seen;
-                let missed = channel.acknowledged.iter().find(|(key, _)| !seen.contains(&key.id));
+                let Reader { seen, warned, .. } = &channel.readers[kind];
+                let missed = channel.owed(*warned).find(|(key, _)| !seen.contains(&key.id));
                 outstanding.extend(missed.map(|missed| (breach, channel.describe(missed))));
             }
         }
@@ -324,7 +350,7 @@ impl Clients {
         for (channel, &node) in self.channels.iter().zip(nodes.iter().cycle()) {
             let served = world.history(node, &channel.topic).and_then(|history| {
                 let found: Set<Key> = history.iter().map(|message| message.key).collect();
-                if let Some(lost) = channel.acknowledged.iter().find(|it| !found.contains(&it.0)) {
+                if let Some(lost) = channel.owed(world.now()).find(|it| !found.contains(&it.0)) {
                     findings.breach(Breach::HoleInPage, world.now(), channel.describe(lost));
                 }
                 world.publish(node, &channel.topic, b"last")
@@ -365,6 +391,11 @@ impl Clients {
 }
 
 impl Channel {
+    /// The acknowledged messages that cannot have expired by `at`.
+    fn owed(&self, at: Instant) -> impl Iterator<Item = &(Key, Instant)> {
+        self.acknowledged.iter().filter(move |(key, _)| self.sent[&key.id] > at)
+    }
+
     fn stream(
         &mut self,
         given: &mut Set<MessageId>,
@@ -380,7 +411,7 @@ impl Channel {
 
     /// A repeat is only counted: when keepers fail, a reader may get one, and drops it by its id.
     fn show(&mut self, reader: usize, id: MessageId, at: Instant, findings: &mut Findings) {
-        if !self.sent.contains(&id) {
+        if !self.sent.contains_key(&id) {
             findings.breach(Breach::WrongAnswer, at, format!("nobody sent {id:?}"));
         }
         findings.repeats += usize::from(!self.readers[reader].seen.insert(id));
@@ -390,7 +421,7 @@ impl Channel {
     fn check(
         &self,
         page: &Page,
-        asked: Instant,
+        asked: Range<Instant>,
         before: Key,
         limit: usize,
     ) -> Result<(), (Breach, String)> {
@@ -398,13 +429,13 @@ impl Channel {
         let sound = page.complete
             && keys.len() <= limit
             && keys.iter().chain([&before]).is_sorted_by(|a, b| a < b)
-            && keys.iter().all(|key| self.sent.contains(&key.id));
+            && keys.iter().all(|key| self.sent.contains_key(&key.id));
         if !sound {
             return Err((Breach::WrongAnswer, format!("a page of {}", self.topic.name())));
         }
         let from = keys.first().filter(|_| page.older.is_some()).unwrap_or(&Key::MIN);
-        let missed = self.acknowledged.iter().find(|(key, at)| {
-            *at < asked && (from..&before).contains(&key) && keys.binary_search(key).is_err()
+        let missed = self.owed(asked.end).find(|(key, at)| {
+            *at < asked.start && (from..&before).contains(&key) && keys.binary_search(key).is_err()
         });
         missed.map_or(Ok(()), |missed| Err((Breach::HoleInPage, self.describe(missed))))
     }

@@ -11,6 +11,8 @@ pub enum Breach {
     EarlyAcknowledgement,
     #[error("an acknowledged message is on fewer than three live disks")]
     TooFewCopies,
+    #[error("a store would let an acknowledged message expire early")]
+    EarlyExpiry,
     #[error("a page lacks an acknowledged message")]
     HoleInPage,
     #[error("following forward cursors missed an acknowledged message")]
@@ -68,6 +70,8 @@ pub enum Case {
     ClocksApart,
     #[error("clocks are wrong by days or years")]
     WildClock,
+    #[error("a reader is told that messages may have expired")]
+    Expired,
     #[error("a store's key runs twice")]
     Twin,
     #[error("a message is acknowledged in a chapter")]
@@ -93,7 +97,7 @@ pub enum Case {
 }
 
 impl Case {
-    pub const ALL: [Self; 19] = [
+    pub const ALL: [Self; 20] = [
         Self::TwoJoin,
         Self::DiskLostBeforeAcknowledgement,
         Self::TwoDisksLost,
@@ -102,6 +106,7 @@ impl Case {
         Self::CrashBeforeSending,
         Self::ClocksApart,
         Self::WildClock,
+        Self::Expired,
         Self::Twin,
         Self::Chapter,
         Self::OldDisk,

@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use base::Instant;
+use base::{Instant, Set};
 use clap::ValueEnum;
 
 use super::Options;
@@ -27,7 +27,10 @@ pub enum Fault {
     LossBurst,
     Clock,
     WildClock,
+    /// One or two stores ask for a retention that is too short.
     ShortRetention,
+    /// The whole network has one that ends within the trial.
+    Expiry,
     Twin,
     EmptyDisk,
     TwoEmptyDisks,
@@ -87,6 +90,9 @@ pub(super) struct Mischief {
     pub pending: Vec<(Instant, Undo)>,
     /// The stores that may lose data.
     pub unlucky: Vec<Node>,
+    /// Nodes that have lost power or data, or run twice; and those that were stopped cleanly.
+    pub forgetful: Set<Node>,
+    pub stopped: Set<Node>,
     /// Stores that were told to leave, or destroyed.
     pub departed: Vec<Node>,
     pub destroyed: Option<Node>,
@@ -106,6 +112,10 @@ impl Mischief {
             let kinds = rng.usize(2..=7);
             faults = rng.choose_multiple(Fault::value_variants().iter().copied(), kinds);
         }
+        // Clocks that stay apart for a whole retention are beyond what expiry assumes.
+        if faults.contains(&Fault::Expiry) {
+            faults.retain(|fault| *fault != Fault::Clock);
+        }
         Self { faults, wild_ms: wild_ms(rng), ..Self::default() }
     }
 
@@ -122,6 +132,13 @@ impl Mischief {
     pub fn found(&mut self, world: &mut World, rng: &mut fastrand::Rng) {
         world.nodes().for_each(|node| self.wind_clock(world, node, rng));
         let stores = world.stores();
+        if self.draws(Fault::Expiry) {
+            let retention = Duration::from_secs(rng.u64(15..60));
+            world.settings.retention = retention;
+            for &store in &stores {
+                world.setup_mut(store).store.iter_mut().for_each(|it| it.retention = retention);
+            }
+        }
         if self.draws(Fault::ShortRetention) {
             let count = rng.usize(1..=2);
             for &store in rng.choose_multiple(&stores, count) {

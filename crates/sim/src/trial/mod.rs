@@ -7,7 +7,9 @@ mod accounts;
 mod clients;
 mod duty;
 mod findings;
+mod lifetimes;
 mod mischief;
+mod operator;
 mod sabotage;
 mod strike;
 mod witness;
@@ -59,8 +61,11 @@ pub fn run(seed: u64, options: &Options) -> Findings {
     let has_liar = is_free && seed % 8 == 3;
     let liar = has_liar.then(|| mischief.draw_liar(&world, &mut rng)).flatten();
     liar.iter().for_each(|(node, lie)| findings.tell(world.now(), format!("{node} lies: {lie:?}")));
-    let witnesses = Witnesses::new(options, liar);
     mischief.found(&mut world, &mut rng);
+    let witnesses = Witnesses::new(options, liar, world.settings.retention);
+    if mischief.draws(Fault::Expiry) {
+        findings.tell(world.now(), format!("messages are kept for {:?}", world.settings.retention));
+    }
     world.nodes().for_each(|node| witnesses.start(&mut world, node));
     let topics = rng.usize(2..=6);
     let clients =
@@ -81,6 +86,11 @@ pub fn run(seed: u64, options: &Options) -> Findings {
         let text = panic.downcast_ref::<String>().map(String::as_str);
         let text = text.or(panic.downcast_ref::<&str>().copied()).unwrap_or_default();
         trial.findings.breach(Breach::Panic, trial.world.now(), text);
+    }
+    if let Some((at, detail)) =
+        trial.clients.acknowledged().find_map(|id| trial.witnesses.shortening(id))
+    {
+        trial.findings.breach(Breach::EarlyExpiry, at, detail);
     }
     trial.findings.acknowledged = trial.clients.acknowledged().count();
     trial.findings.frames = trial.world.nodes().map(|node| trial.world.traffic(node).frames).sum();
@@ -235,24 +245,10 @@ impl Trial {
                 holders.entry(id).or_default().push(store.0);
             }
         }
-        self.clients.acknowledged().find_map(|id| {
+        self.clients.unexpired(self.world.now()).find_map(|id| {
             let holders = holders.get(&id).map_or(&[][..], Vec::as_slice);
             (holders.len() < COPIES).then(|| (Breach::TooFewCopies, format!("{id:?}: {holders:?}")))
         })
-    }
-
-    /// Switches off each store that has left, as soon as it says that it may be.
-    fn retire_leavers(&mut self) {
-        for node in self.mischief.departed.clone() {
-            if !self.world.is_running(node) {
-                continue;
-            }
-            if self.world.status(node).store.is_some_and(|store| store.replica.handed_over) {
-                self.tell(format!("{node} has handed over"));
-                self.findings.cases.insert(Case::Handover);
-                self.stop(node, Crash::Kill);
-            }
-        }
     }
 
     fn offer_load(&mut self) {
@@ -333,6 +329,11 @@ impl Trial {
         self.accounts.watch(&mut self.world, &[node], &mut self.findings);
         self.hear();
         self.world.crash(node, how);
+        match how {
+            Crash::PowerCut => _ = self.mischief.forgetful.insert(node),
+            Crash::Stop => _ = self.mischief.stopped.insert(node),
+            Crash::Kill => {}
+        }
         self.witnesses.on_stop(node);
         self.clients.hang_up(node, self.world.now());
     }

@@ -4,14 +4,14 @@ use std::ops::Range;
 use std::time::Duration;
 
 use base::{COPIES, GROUP, Instant};
-use mesh::{Command, Status};
+use mesh::Command;
 
-use super::findings::{Breach, Case};
+use super::findings::Case;
 use super::mischief::{DAY_MS, Fault, Mischief, Undo, skew_ms, wild_ms};
 use super::witness::Trap;
 use super::{Trial, VOTE_OUT_SOON};
 use crate::storage::Crash;
-use crate::{Blocks, Disk, Node, Role, World};
+use crate::{Blocks, Disk, Node, Role};
 
 /// With more stores than this, two that join need not share a group.
 const MOST_STORES: usize = 2 * GROUP - 1;
@@ -64,7 +64,7 @@ impl Trial {
                 }
                 self.findings.cases.insert(Case::WildClock);
             }
-            Fault::ShortRetention | Fault::SmallLimits => {}
+            Fault::ShortRetention | Fault::Expiry | Fault::SmallLimits => {}
             Fault::ShortOfCpu => {
                 let time = Duration::from_millis(self.rng.u64(2..60));
                 for node in if self.rng.bool() { running } else { vec![node] } {
@@ -85,6 +85,7 @@ impl Trial {
                 let twin = self.world.add_twin(store, self.rng.bool());
                 self.tell(format!("{twin} is a copy of {store}"));
                 self.mischief.twins.push(twin);
+                self.mischief.forgetful.insert(store);
                 self.witnesses.start(&mut self.world, twin);
                 self.accounts.ledgers.wiped(self.world.id(store));
                 self.findings.cases.insert(Case::Twin);
@@ -117,6 +118,7 @@ impl Trial {
             Fault::Damage => {
                 let store = self.may_lose_data(store?)?;
                 self.tell(format!("damage {store}'s disk"));
+                self.mischief.forgetful.insert(store);
                 for _ in 0..self.rng.u8(1..6) {
                     if self.world.disk(store).log.corrupt(self.rng.u64(..)) {
                         self.findings.cases.insert(Case::DamagedDisk);
@@ -149,7 +151,7 @@ impl Trial {
             }
             Fault::Destroy => {
                 let voted_out = self.world.settings.replica.vote_out_after == VOTE_OUT_SOON;
-                let bearable = voted_out && self.staying().len() > GROUP;
+                let bearable = voted_out && self.staying().len() > COPIES;
                 let store = store.filter(|_| bearable && self.mischief.destroyed.is_none())?;
                 self.may_lose_data(store)?;
                 self.tell(format!("destroy {store}"));
@@ -188,34 +190,6 @@ impl Trial {
         }
     }
 
-    /// Does as the operator must, if a store still waits for a destroyed one: gives that up, with
-    /// any leaver that was switched off. Returns whether one was waiting.
-    pub(super) fn give_up_destroyed(&mut self) -> bool {
-        let Some(destroyed) = self.mischief.destroyed.take() else { return false };
-        let running = self.running_stores();
-        let statuses = self.world.statuses(&running);
-        let waiting_for = |world: &World, store: Node| {
-            let name = format!("{:?}", world.id(store));
-            let names =
-                |status: &Status| status.not_ready.as_ref().is_some_and(|it| it.contains(&name));
-            running.iter().zip(&statuses).find(|(_, status)| names(status)).map(|(node, _)| *node)
-        };
-        if waiting_for(&self.world, destroyed).is_none() {
-            return false;
-        }
-        self.findings.cases.insert(Case::GivenUp);
-        if !self.duty.may_need_operator() {
-            self.findings.breach(Breach::NeedlessOperator, self.world.now(), destroyed);
-        }
-        for gone in self.mischief.departed.clone() {
-            if let Some(store) = waiting_for(&self.world, gone) {
-                self.tell(format!("{store} gives {gone} up"));
-                self.world.give_up(store, gone);
-            }
-        }
-        true
-    }
-
     /// Tells [`Duty`](super::duty::Duty) which nodes have a fault on them.
     pub(super) fn note_trouble(&mut self) {
         let Mischief { pending, unlucky, departed, twins, destroyed, .. } = &self.mischief;
@@ -238,7 +212,7 @@ impl Trial {
         stores
     }
 
-    fn running_stores(&self) -> Vec<Node> {
+    pub(super) fn running_stores(&self) -> Vec<Node> {
         self.staying().into_iter().filter(|&store| self.world.is_running(store)).collect()
     }
 
@@ -303,6 +277,8 @@ impl Trial {
         self.tell(format!("kill {node} and give it a disk with {} bytes", disk.log.used()));
         self.stop(node, Crash::Kill);
         self.world.swap_disk(node, disk);
+        self.witnesses.on_new_disk(node);
+        self.mischief.forgetful.insert(node);
         self.accounts.ledgers.wiped(self.world.id(node));
         self.mischief.disk_swaps.push((node, self.world.now()));
         self.later(Undo::Start(node));

@@ -4,13 +4,15 @@
 use std::collections::VecDeque;
 use std::fmt::Debug;
 use std::sync::{Arc, Mutex, MutexGuard};
+use std::time::Duration;
 
-use base::{Instant, Map, MessageId, NodeId, Now};
+use base::{Instant, Map, MessageId, NodeId, Now, Stamp};
 use lab::adversary::{Filter, Pass, filter};
 use ledger::{Action, Admission, Ledger, Note, Tally};
 use mesh::{Command, Core, Frame, Input, LinkId, Output, Reply, Setup};
 
 use super::findings::{Breach, Findings, seconds};
+use super::lifetimes::Lifetimes;
 use super::{Options, Sabotage};
 use crate::{Lie, Node, World};
 
@@ -27,6 +29,7 @@ struct Testimony {
     synced: Map<(NodeId, MessageId), Instant>,
     in_chapters: base::Set<MessageId>,
     unsaved_signatures: Vec<(Instant, String)>,
+    lifetimes: Lifetimes,
     armed: Map<Node, Trap>,
     sprung: Map<Node, Trap>,
 }
@@ -40,8 +43,10 @@ pub(super) struct Witnesses {
 }
 
 impl Witnesses {
-    pub fn new(&Options { sabotage, trace, .. }: &Options, liar: Option<(Node, Lie)>) -> Self {
-        Self { testimony: Arc::default(), sabotage, liar, trace }
+    pub fn new(options: &Options, liar: Option<(Node, Lie)>, retention: Duration) -> Self {
+        let testimony = Testimony { lifetimes: Lifetimes::new(retention), ..Testimony::default() };
+        let &Options { sabotage, trace, .. } = options;
+        Self { testimony: Arc::new(Mutex::new(testimony)), sabotage, liar, trace }
     }
 
     /// Starts the node with a witness of its own.
@@ -78,6 +83,15 @@ impl Witnesses {
         }
     }
 
+    /// When and how a store set out to let this message expire early, if one did.
+    pub fn shortening(&self, id: MessageId) -> Option<(Instant, String)> {
+        self.testimony().lifetimes.shortened.get(&id).cloned()
+    }
+
+    pub fn on_new_disk(&self, node: Node) {
+        self.testimony().lifetimes.on_new_disk(node);
+    }
+
     pub fn arm(&self, node: Node, trap: Trap) {
         self.testimony().armed.insert(node, trap);
     }
@@ -108,7 +122,7 @@ struct Witness {
     started: Instant,
     setup: Setup,
     peers: Map<LinkId, NodeId>,
-    appends: VecDeque<MessageId>,
+    appends: VecDeque<(MessageId, Stamp)>,
     saves: VecDeque<(Vec<u8>, Option<Vec<u8>>)>,
     durable: Map<Vec<u8>, Vec<u8>>,
 }
@@ -125,7 +139,8 @@ impl Filter for Witness {
             &Input::LinkUp { link, peer, .. } => drop(self.peers.insert(link, peer)),
             Input::Appended { count, result } => {
                 let (at, mut testimony) = (self.world_time(now), self.all.testimony());
-                for id in self.appends.drain(..count).filter(|_| result.is_ok()) {
+                for (id, date) in self.appends.drain(..count).filter(|_| result.is_ok()) {
+                    testimony.lifetimes.on_synced(at, self.node, id, date);
                     testimony.synced.entry((self.setup.identity.id(), id)).or_insert(at);
                 }
             }
@@ -150,12 +165,15 @@ impl Filter for Witness {
         match &output {
             Output::Reply { reply: Reply::Peers(_) | Reply::Status(_), .. } => {}
             _ if self.is_stopped() => return,
-            Output::Append(store::Append { record, .. }) => {
-                self.appends.push_back(record.id());
+            Output::Append(store::Append { record, stored_at, .. }) => {
+                self.appends.push_back((record.id(), *stored_at));
                 self.all
                     .testimony()
                     .in_chapters
                     .extend(record.topic().is_chapter().then_some(record.id()));
+            }
+            Output::Expire(expiry) => {
+                self.all.testimony().lifetimes.on_expiry(self.world_time(now), self.node, *expiry)
             }
             Output::Save { key, value } => self.saves.push_back((key.clone(), value.clone())),
             Output::Send { frame: Frame::Done { reading: None, .. }, .. } => {
