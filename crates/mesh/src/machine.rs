@@ -121,6 +121,8 @@ pub enum Output {
     Append(Append),
     /// For [`store::Store::set_expiry`].
     Expire(Expiry),
+    /// See [`replica::Action::NoteClock`].
+    NoteClock(Stamp),
     Query {
         ticket: u64,
         query: Query,
@@ -162,8 +164,7 @@ pub struct StoreSetup {
     pub holdings: store::Holdings,
     /// A topic goes on in a new chapter after this many bytes, or [fewer](crate::chapter_limit).
     pub largest_chapter: u64,
-    /// The log and the saved values hold all that the last process to use them had synced.
-    pub intact: bool,
+    pub intact: replica::Intact,
     /// What the operator asks for. The store and its fellows agree on what applies.
     pub retention: std::time::Duration,
     pub replica: replica::Config,

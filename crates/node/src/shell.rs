@@ -284,6 +284,9 @@ impl Shell {
                 Output::Reply { .. } => {}
                 Output::Append(append) => self.disk.append(append),
                 Output::Expire(expiry) => self.disk.expire(expiry),
+                Output::NoteClock(clock) => {
+                    self.disk.note_clock(clock + (self.clock.instant() - self.now.instant))
+                }
                 Output::Query { ticket, query } => self.disk.query(ticket, query),
                 Output::Save { key, value } => self.disk.save(key, value),
             }

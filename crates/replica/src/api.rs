@@ -44,11 +44,22 @@ pub struct Setup {
     pub condition: Condition,
     /// The value of the last [`Action::Save`] that is on disk.
     pub saved: Option<Vec<u8>>,
-    /// The log and `saved` hold all that the process which saved it had synced. It need not have
-    /// been the store's latest process: fellows check that.
-    pub intact: bool,
+    pub intact: Intact,
     /// Must differ at every start.
     pub seed: u64,
+}
+
+/// Whether the log and the saved value hold all that the process which saved it had synced. That
+/// need not have been the store's latest process: fellows check it.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum Intact {
+    #[default]
+    Unknown,
+    /// A marker in the folder says so, and may be in a copy of the folder too.
+    ByMarker,
+    /// This machine's memory says so, and that the process has ended. `clock` is its last
+    /// [`Action::NoteClock`], with the time since.
+    ByMemory { clock: Option<Stamp> },
 }
 
 /// A span may answer reads before it can take writes.
@@ -100,6 +111,9 @@ pub enum Action {
     /// Replaces the value to pass at the next start. Answered by
     /// [`Replica::saved`](crate::Replica::saved).
     Save(Vec<u8>),
+    /// The arrival clock has stepped to this. Note it in memory that outlives the process, before
+    /// anything more is sent.
+    NoteClock(Stamp),
     /// This fellow has long been silent, and what it held is on other stores.
     VoteOut(NodeId),
     /// This fellow has been heard from, so any vote of ours against it should be withdrawn.

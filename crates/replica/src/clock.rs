@@ -74,6 +74,8 @@ pub(crate) struct Clock {
     saving: VecDeque<Stamp>,
     /// The one that is on disk.
     pub horizon: Stamp,
+    /// What the machine's memory was last told, and when.
+    noted: Option<(Stamp, Instant)>,
 }
 
 impl Clock {
@@ -83,7 +85,27 @@ impl Clock {
             Stamp(0) => Reading { basis: Basis::Wall, time: now.wall },
             time => Reading { basis: Basis::LastArrival, time },
         };
-        Self { reading, at: now.instant, anchor, saving: VecDeque::new(), horizon: Stamp(0) }
+        let (saving, horizon, noted) = Default::default();
+        Self { reading, at: now.instant, anchor, saving, horizon, noted }
+    }
+
+    /// Goes on from where the last process's clock would be by now.
+    pub fn carry_on(&mut self, time: Stamp) {
+        self.reading = Reading { basis: Basis::InUse, time };
+        self.noted = Some((Stamp(0), self.at));
+    }
+
+    /// Whether the clock, which shows `time`, has passed what a start after a crash would carry on from.
+    /// Before a span is `ready`, it may yet be behind the last life's marks.
+    pub fn needs_noting(
+        &mut self,
+        now: Instant,
+        time: Stamp,
+        ready: impl FnOnce() -> bool,
+    ) -> bool {
+        let needed = self.noted.map_or_else(ready, |(noted, at)| time > noted + (now - at));
+        self.noted = needed.then_some((time, now)).or(self.noted);
+        needed
     }
 
     /// Whether the horizon draws near, or a start now would misjudge the clock.

@@ -34,7 +34,7 @@ mod vote;
 
 use std::time::Duration;
 
-pub use api::{Access, Action, Arrival, Config, Holding, Report, Setup};
+pub use api::{Access, Action, Arrival, Config, Holding, Intact, Report, Setup};
 pub use note::Note;
 pub use quorum::majority;
 pub use replica::Replica;

@@ -1,7 +1,8 @@
 //! Which life each store nearby is in, this one included.
 //!
 //! A store numbers its starts, and its fellows save the highest number that they have met. A start
-//! that finds its number taken is therefore on an old disk, or is not the key's only process.
+//! that finds its number taken is therefore on an old disk, or is not the key's only process. A crash
+//! that the machine outlives is only a pause, and the life goes on.
 
 use std::sync::Arc;
 
@@ -17,7 +18,7 @@ const MAX_WAITED: usize = 6;
 pub(crate) struct Life {
     /// Zero for a store that was never met.
     pub number: u32,
-    /// Differs in every process.
+    /// Differs for every process that begins a life.
     pub process: u64,
     /// The lives just before it, latest first, that ended while they waited to resume a span. Any
     /// other with one of their numbers used another disk.
@@ -93,13 +94,20 @@ impl Known {
 pub(crate) struct Lives {
     identity: Arc<Identity>,
     own: Known,
+    /// A round of ours that enough fellows have saved in every group, so they need not say it again.
+    pub sure_round: u32,
     others: Map<NodeId, Known>,
 }
 
 impl Lives {
-    pub fn new(identity: Arc<Identity>, life: Life, others: Vec<(NodeId, Known)>) -> Self {
-        let own = Known { life: life.sign(&identity), ..Known::default() };
-        Self { identity, own, others: others.into_iter().collect() }
+    pub fn new(
+        identity: Arc<Identity>,
+        life: Life,
+        sure_round: u32,
+        others: Vec<(NodeId, Known)>,
+    ) -> Self {
+        let own = Known { life: life.sign(&identity), round: sure_round, floor: 0 };
+        Self { identity, own, sure_round, others: others.into_iter().collect() }
     }
 
     pub fn own(&self) -> Known {
@@ -152,7 +160,7 @@ impl Lives {
         if overtaken {
             let last = if told.life.number > own.number { told.life } else { own };
             let life = last.next(own.process, false).0.sign(&self.identity);
-            self.own = Known { life, ..Known::default() };
+            (self.own, self.sure_round) = (Known { life, ..Known::default() }, 0);
         }
         overtaken
     }
@@ -166,7 +174,7 @@ mod tests {
     fn after(seed: u8, processes: &[u64]) -> Lives {
         let start = |last: Life, (at, process)| last.next(process, at > 0).0;
         let life = (0..).zip(processes.iter().copied()).fold(Life::default(), start);
-        Lives::new(Arc::new(Identity::from_seed([seed; 32])), life, Vec::new())
+        Lives::new(Arc::new(Identity::from_seed([seed; 32])), life, 0, Vec::new())
     }
 
     #[test]

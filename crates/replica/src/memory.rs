@@ -201,9 +201,23 @@ pub(crate) struct Fork {
     pub marks_until: Stamp,
 }
 
+/// What is known of the disk that a life began on.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Outset {
+    /// The highest arrival at the start. Zero for an empty disk.
+    pub mark: Stamp,
+    /// A loss is known, and not yet made good.
+    pub lossy: bool,
+    /// We found no listing of ours in the directory, so an empty disk need not be a lost one.
+    pub unlisted: bool,
+}
+
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Roll {
     pub life: Life,
+    pub sure_round: u32,
+    pub outset: Outset,
+    pub caught_up: bool,
     /// The epochs that it has yet to resume.
     pub resuming: Vec<Epoch>,
     pub others: Vec<(NodeId, Known)>,

@@ -4,16 +4,11 @@ use base::Stamp;
 use store::Condition;
 
 use crate::context::Context;
-use crate::memory::{Damage, Disk, Fork, Saved};
+use crate::memory::{Damage, Disk, Fork, Outset, Saved};
 
 #[derive(Debug)]
 pub(crate) struct Recovery {
-    /// The highest arrival at the start. Zero for an empty disk.
-    mark: Stamp,
-    /// A loss is known, and not yet made good.
-    pub lossy: bool,
-    /// We found no listing of ours in the directory, so an empty disk need not be a lost one.
-    pub unlisted: bool,
+    pub outset: Outset,
     /// See [`Saved`] for these three.
     pub witness: bool,
     pub mended: Damage,
@@ -21,13 +16,20 @@ pub(crate) struct Recovery {
 }
 
 impl Recovery {
-    pub fn new(condition: &Condition, saved: Option<&Saved>) -> Self {
+    /// With `same_life`, only a crash lies between `saved` and now.
+    pub fn new(condition: &Condition, saved: Option<&Saved>, same_life: bool) -> Self {
         let mended = saved.map_or_else(Damage::default, |saved| saved.mended);
-        Self {
+        let mut outset = saved.filter(|_| same_life).map_or(
             // A spare may never have stored a message, but its disk is not empty.
-            mark: saved.map_or(Stamp(0), |_| condition.last_arrival.max(Stamp(1))),
-            lossy: condition.damage > 0 && Damage::of(condition) != mended,
-            unlisted: false,
+            Outset {
+                mark: saved.map_or(Stamp(0), |_| condition.last_arrival.max(Stamp(1))),
+                ..Outset::default()
+            },
+            |saved| saved.roll.outset,
+        );
+        outset.lossy |= condition.damage > 0 && Damage::of(condition) != mended;
+        Self {
+            outset,
             witness: saved.is_some_and(|saved| saved.witness),
             mended,
             fork: saved.map(|saved| saved.roll.fork).unwrap_or_default(),
@@ -36,9 +38,9 @@ impl Recovery {
 
     /// The disk of a span that we have no memory of.
     pub fn disk(&self, caught_up: bool) -> Disk {
-        match self.mark {
-            _ if self.lossy => Disk::Damaged,
-            Stamp(0) if self.unlisted => Disk::Unused(self.mark),
+        match self.outset.mark {
+            _ if self.outset.lossy => Disk::Damaged,
+            Stamp(0) if self.outset.unlisted => Disk::Unused(self.outset.mark),
             mark if caught_up => Disk::Unused(mark),
             Stamp(0) => Disk::Damaged,
             mark => Disk::Unproven(mark),
@@ -47,19 +49,19 @@ impl Recovery {
 
     /// Returns whether fellows have just shown that we started on an old or emptied disk.
     pub fn finds_loss(&mut self, cx: &Context) -> bool {
-        let found = !self.lossy && !cx.caught_up && cx.refutes(self.mark);
-        self.lossy |= found;
+        let found = !self.outset.lossy && !cx.caught_up && cx.refutes(self.outset.mark);
+        self.outset.lossy |= found;
         found
     }
 
     /// Our key has had a life that this disk knows nothing of.
     pub fn overtaken(&mut self, caught_up: bool) {
-        self.fork.open |= caught_up || self.mark > Stamp(0);
+        self.fork.open |= caught_up || self.outset.mark > Stamp(0);
     }
 
     /// Every span that we keep is ready.
     pub fn complete(&mut self, condition: &Condition) {
-        (self.lossy, self.witness, self.fork.open) = (false, true, false);
+        (self.outset.lossy, self.witness, self.fork.open) = (false, true, false);
         self.mended = Damage::of(condition);
     }
 }

@@ -149,6 +149,13 @@ impl Share {
         }
     }
 
+    /// Takes up where a crash left off.
+    pub fn carry_on(&mut self, now: Instant) {
+        if self.is_kept() {
+            self.state = State::Ready(Repair::new(now));
+        }
+    }
+
     /// See [`CatchUp::may_resume`].
     pub fn resume(&mut self) {
         if let State::CatchingUp(catch_up) = &mut self.state {

@@ -71,7 +71,8 @@ pub(crate) fn recorded_round(cx: &Context, keepers: &[NodeId]) -> u32 {
         *round = recorded.filter(|term| term.life == life).map_or(0, |term| term.round);
     }
     rounds.sort_unstable();
-    rounds[GROUP - if keepers.len() > COPIES { COPIES } else { COPIES - 1 }]
+    let savers = if keepers.len() > COPIES { COPIES } else { COPIES - 1 };
+    rounds[GROUP - savers].max(cx.lives.sure_round)
 }
 
 #[cfg(test)]

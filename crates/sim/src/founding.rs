@@ -87,7 +87,7 @@ impl Founding {
                 condition: store::Condition::default(),
                 holdings: store::Holdings::default(),
                 largest_chapter: settings.largest_chapter,
-                intact: false,
+                intact: <_>::default(),
                 retention: settings.retention,
                 replica: settings.replica.clone(),
             }),

@@ -115,8 +115,7 @@ impl Host {
         setup.seed = self.timeline.rng.u64(..);
         setup.saved = self.storage.disk.saved.clone().into_iter().collect();
         if let Some(store) = &mut setup.store {
-            store.intact = std::mem::take(&mut self.storage.disk.stopped)
-                | std::mem::take(&mut self.storage.noted);
+            store.intact = self.storage.take_notes(started);
             let turn = &mut self.timeline.turn(around);
             (store.condition, store.holdings) = self.storage.open_log(turn, self.log, wall)?;
         }
@@ -231,6 +230,7 @@ impl Host {
             }
             Output::Append(append) => self.storage.append(turn, append),
             Output::Expire(expiry) => self.storage.expire(expiry),
+            Output::NoteClock(clock) => self.storage.clock = Some((clock, turn.now)),
             Output::Query { ticket, query } => self.storage.query(turn, ticket, query),
             Output::Save { key, value } => self.storage.save(turn, key, value),
         }

@@ -6,8 +6,9 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 use std::time::Duration;
 
-use base::{MessageId, Stamp};
+use base::{Instant, MessageId, Stamp};
 use mesh::Input;
+use replica::Intact;
 use store::{Answer, Append, Condition, MemoryDisk, Query, Store, StoreError};
 
 use crate::agenda::{Event, Turn};
@@ -74,6 +75,8 @@ pub(crate) struct Storage {
     pub forgets: bool,
     /// The process has saved something, and the note of how far it came is still in memory.
     pub noted: bool,
+    /// The arrival clock in that note, and when it was read.
+    pub clock: Option<(Stamp, Instant)>,
     log: Option<Box<Log>>,
     saves: Vec<(Vec<u8>, Option<Vec<u8>>)>,
     /// How many of `saves` are being synced.
@@ -81,6 +84,16 @@ pub(crate) struct Storage {
 }
 
 impl Storage {
+    /// What the last process left for one that starts `now`.
+    pub fn take_notes(&mut self, now: Instant) -> Intact {
+        let clock = self.clock.take().map(|(clock, at)| clock + (now - at));
+        match (std::mem::take(&mut self.noted), std::mem::take(&mut self.disk.stopped)) {
+            (_, true) => Intact::ByMarker,
+            (true, false) => Intact::ByMemory { clock },
+            (false, false) => Intact::Unknown,
+        }
+    }
+
     pub fn open_log(
         &mut self,
         turn: &mut Turn,

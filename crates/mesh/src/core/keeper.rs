@@ -91,6 +91,7 @@ impl Core {
                 self.send_to(&peer, Frame::Replica(Box::new(note)))
             }
             replica::Action::Save(value) => self.save(Shelf::Replica, &[], Some(value)),
+            replica::Action::NoteClock(clock) => self.out.push(Output::NoteClock(clock)),
             replica::Action::VoteOut(store) => self.gossip.vote_out(now, store),
             replica::Action::Pardon(store) => self.gossip.pardon(now, store),
             replica::Action::Reconcile(peer) => self.gossip.reconcile(now, peer),

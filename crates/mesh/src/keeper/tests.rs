@@ -72,7 +72,7 @@ impl Rig {
                 largest_chapter: u64::MAX,
                 retention: RETENTION,
                 replica: <_>::default(),
-                intact: false,
+                intact: <_>::default(),
             };
             let mut keeper =
                 Keeper::new(now, setup, key.clone(), &directory, Saved::default(), seed);

@@ -2,14 +2,18 @@
 //!
 //! The process notes how far the folder has come after each sync, before anybody is told of it.
 //! The note is in shared memory, which outlives a crash and is in no backup. A clean stop moves it
-//! into the folder, where it also outlives a reboot.
+//! into the folder, where it also outlives a reboot. In memory it also has the arrival clock, and is
+//! locked while its process lives.
 
 use std::fs::{self, File};
 use std::os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::{Mutex, MutexGuard};
+use std::time::Duration;
 
 use base::{Stamp, codec, short_hash};
+use replica::Intact;
+use rustix::time::{ClockId, clock_gettime};
 use serde::{Deserialize, Serialize};
 use store::Condition;
 
@@ -41,35 +45,59 @@ impl Position {
     }
 }
 
+#[derive(Serialize, Deserialize)]
+struct Note {
+    position: Position,
+    /// The arrival clock, and the machine's uptime when it was read.
+    clock: Option<(Stamp, Duration)>,
+}
+
 /// Moves the note into the folder when it is dropped, which must be after the last write.
 pub struct Marker {
     in_folder: PathBuf,
     in_memory: Option<PathBuf>,
-    note: Mutex<(Position, Option<File>)>,
+    note: Mutex<(Note, Option<File>)>,
 }
 
 impl Marker {
     /// Also returns whether `found` is all that the last process had synced. `own` is the same, but
     /// names this process as the writer: until it has saved, the folder is not of its leaving.
-    pub fn open(data: &Path, found: Position, own: Position) -> (Self, bool) {
+    pub fn open(data: &Path, found: Position, own: Position) -> (Self, Intact) {
         let (in_folder, in_memory) = (data.join(FILE), memory_path(data));
         let owner = fs::metadata(data.join(super::STATE_FILE)).map(|it| it.uid()).ok();
-        let notes = [Some(&in_folder), in_memory.as_ref()].map(|path| take(path?, owner?));
-        let intact = notes.iter().flatten().any(|noted| found.has_reached(noted));
+        let notes = [in_memory.as_ref(), Some(&in_folder)].map(|path| take(path?, owner?));
+        let intact = match notes.map(|note| note.filter(|it| found.has_reached(&it.position))) {
+            // A marker may have been copied, so the life that left one must end.
+            [_, Some(_)] => Intact::ByMarker,
+            [Some(note), None] => Intact::ByMemory {
+                clock: note.clock.map(|(clock, at)| clock + uptime().saturating_sub(at)),
+            },
+            [None, None] => Intact::Unknown,
+        };
 
         let mut options = File::options();
         let options = options.write(true).create_new(true).mode(0o600);
         let file = in_memory.as_ref().and_then(|path| {
             _ = fs::remove_file(path);
-            options.open(path).ok()
+            options.open(path).ok().filter(|file| file.try_lock().is_ok())
         });
-        (Self { in_folder, in_memory, note: Mutex::new((own, file)) }, intact)
+        let note = Mutex::new((Note { position: own, clock: None }, file));
+        (Self { in_folder, in_memory, note }, intact)
     }
 
     pub fn note(&self, change: impl FnOnce(&mut Position)) {
-        let (position, file) = &mut *self.lock();
-        change(position);
-        let written = |file: &mut File| file.write_all_at(&codec::encode(position), 0).is_ok();
+        self.write(|note| change(&mut note.position));
+    }
+
+    pub fn note_clock(&self, clock: Stamp) {
+        let at = uptime();
+        self.write(|note| note.clock = Some((clock, at)));
+    }
+
+    fn write(&self, change: impl FnOnce(&mut Note)) {
+        let (note, file) = &mut *self.lock();
+        change(note);
+        let written = |file: &mut File| file.write_all_at(&codec::encode(note), 0).is_ok();
         if file.take_if(|file| !written(file)).is_some() {
             self.forget();
         }
@@ -79,7 +107,7 @@ impl Marker {
         self.in_memory.iter().for_each(|path| _ = fs::remove_file(path));
     }
 
-    fn lock(&self) -> MutexGuard<'_, (Position, Option<File>)> {
+    fn lock(&self) -> MutexGuard<'_, (Note, Option<File>)> {
         self.note.lock().expect("nothing panics while it holds the note")
     }
 }
@@ -100,12 +128,17 @@ fn memory_path(data: &Path) -> Option<PathBuf> {
     Some(Path::new(MEMORY).join(format!("ledgerpost-{:032x}", u128::from_be_bytes(hash))))
 }
 
-/// Reads a note and removes it. Anybody can put a file in shared memory.
-fn take(path: &Path, owner: u32) -> Option<Position> {
+/// Reads a note and removes it, unless its process lives. Anybody can put a file in shared memory.
+fn take(path: &Path, owner: u32) -> Option<Note> {
     fs::symlink_metadata(path).ok().filter(|it| it.is_file() && it.uid() == owner)?;
+    File::open(path).ok()?.try_lock().ok()?;
     let bytes = fs::read(path).ok()?;
     fs::remove_file(path).ok()?;
-    codec::decode_prefix(&bytes).ok().map(|(position, _)| position)
+    codec::decode_prefix(&bytes).ok().map(|(note, _)| note)
+}
+
+fn uptime() -> Duration {
+    clock_gettime(ClockId::Monotonic).try_into().unwrap_or_default()
 }
 
 #[cfg(test)]
@@ -127,15 +160,34 @@ mod tests {
             for found in others.into_iter().chain([left]) {
                 let (marker, _) = Marker::open(data, Position::default(), at(1, 0, 0, 0));
                 marker.note(|position| *position = left);
+                marker.note_clock(Stamp(1 << 50));
                 if crash {
+                    marker.lock().1 = None;
                     std::mem::forget(marker);
                 } else {
                     drop(marker);
                 }
                 let intact = |writer| Marker::open(data, found, at(writer, 0, 0, 0)).1;
-                assert_eq!(intact(3), found == left && (shared || !crash), "{found:?}");
-                assert!(!intact(4), "the last process saved nothing");
+                match intact(3) {
+                    Intact::Unknown => assert!(found != left || (crash && !shared)),
+                    Intact::ByMarker => assert!(found == left && !crash),
+                    Intact::ByMemory { clock } => {
+                        assert!(found == left && crash && clock > Some(Stamp(1 << 50)))
+                    }
+                }
+                assert_eq!(intact(4), Intact::Unknown, "the last process saved nothing");
             }
         }
+    }
+
+    /// As when its folder was swapped for a copy.
+    #[test]
+    fn the_note_of_a_process_that_lives_is_not_taken() {
+        let folder = tempfile::tempdir().unwrap();
+        let (data, left) = (folder.path(), at(1, 5, 5, 5));
+        fs::write(data.join(super::super::STATE_FILE), "").unwrap();
+        let (marker, _) = Marker::open(data, Position::default(), at(1, 0, 0, 0));
+        marker.note(|position| *position = left);
+        assert_eq!(Marker::open(data, left, at(2, 0, 0, 0)).1, Intact::Unknown);
     }
 }

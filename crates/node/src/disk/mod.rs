@@ -53,8 +53,7 @@ pub struct Disk {
     lock: Option<File>,
     /// The state file as it was found, and before this process's first write.
     versions: Option<[Version; 2]>,
-    /// The folder was found as its last process had left it.
-    pub intact: bool,
+    pub intact: replica::Intact,
 }
 
 struct Log {
@@ -99,7 +98,7 @@ impl Disk {
             marker,
             versions: None,
             lock: None,
-            intact: false,
+            intact: replica::Intact::Unknown,
         }
     }
 
@@ -160,6 +159,10 @@ impl Disk {
 
     pub fn append(&mut self, append: Append) {
         self.log().appends.push(append);
+    }
+
+    pub fn note_clock(&self, clock: base::Stamp) {
+        self.marker.get().inspect(|marker| marker.note_clock(clock));
     }
 
     pub fn expire(&mut self, expiry: Expiry) {

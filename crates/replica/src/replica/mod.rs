@@ -1,26 +1,25 @@
-//! The state machine: its inputs, and what follows each of them.
+//! The state machine: its local inputs, and what follows each input.
 
+mod admission;
 mod homes;
+mod life;
 mod notes;
 
 use std::time::Duration;
 
-use base::{COPIES, Instant, NodeId, Now, Refusal, Set, Stamp};
-use membership::{Directory, View};
+use base::{Instant, NodeId, Now, Set, Stamp};
+use membership::Directory;
 use store::{Answer, Condition, Entry, StoreError};
 
-use crate::clock::{Basis, COPY_MARGIN, Clock, MAX_LAG, Reading};
+use crate::clock::{Clock, MAX_LAG, Reading};
 use crate::context::Context;
-use crate::fellows::Fellows;
 use crate::heart::Heart;
-use crate::lives::Lives;
-use crate::memory::{Disk, Roll, Saved, Stage};
 use crate::note::{Health, Role};
-use crate::port::{Port, Saves, Throttle};
 use crate::recovery::Recovery;
 use crate::serve::Server;
 use crate::share::{self, Share, State};
-use crate::{Access, Action, Arrival, PROOF_LIFE, Report, Setup, Terms, report, vote};
+use crate::terms::recorded_round;
+use crate::{Action, Arrival, PROOF_LIFE, Report, report, vote};
 
 /// How long a failed copy makes us say that we can take no more.
 const UNABLE_FOR: Duration = Duration::from_secs(30);
@@ -43,120 +42,9 @@ pub struct Replica {
 }
 
 impl Replica {
-    pub fn new(setup: Setup, directory: &Directory, now: Now) -> Self {
-        let Setup { config, identity, condition, saved, intact, seed } = setup;
-        let saved = saved.as_deref().and_then(Saved::decode);
-        let recovery = Recovery::new(&condition, saved.as_ref());
-        let Saved { memories, seen, anchor, roll, .. } = saved.unwrap_or_default();
-        let served =
-            memories.iter().filter(|it| (it.stage, it.disk) == (Stage::Settled, Disk::Sound));
-        let (life, waits) = roll.life.next(seed, intact && !roll.resuming.is_empty());
-        let resumed = served.map(|it| it.epoch).chain(roll.resuming.into_iter().filter(|_| waits));
-        let resumed: Vec<_> = resumed.filter(|_| intact && roll.life.number > 0).collect();
-        let shares = memories.into_iter().map(|mut memory| {
-            memory.disk = memory.disk.min(recovery.disk(false));
-            Share { memory, state: State::Dormant }
-        });
-        let mut saves = Saves::default();
-        saves.doubts = saves.request();
-        let mut replica = Self {
-            shares: shares.collect(),
-            server: Server::new(config.repair_rate),
-            heart: Heart::new(condition.last_arrival),
-            condition,
-            recovery,
-            clock: Clock::new(now, condition.last_arrival, anchor),
-            unable_until: now.instant,
-            retiring: false,
-            overtaken: false,
-            stopped_at: None,
-            cx: Context {
-                intake: Throttle::new(config.repair_rate),
-                config,
-                me: identity.id(),
-                lives: Lives::new(identity, life, roll.others),
-                absent: roll.absent,
-                now,
-                directory: Directory::default(),
-                fellows: Fellows { seen: seen.into_iter().collect(), ..Fellows::default() },
-                port: Port::default(),
-                saves,
-                health: Health::Able,
-                wants_changed: false,
-                hold_until: now.instant + PROOF_LIFE,
-                earlier: None,
-                caught_up: false,
-                clock_in_use: false,
-                left_off: roll.stopped_at.filter(|_| intact),
-                alone_at: now.instant,
-            },
-        };
-        replica.follow(directory);
-        let resuming = replica.shares.iter_mut().filter(|it| resumed.contains(&it.memory.epoch));
-        resuming.for_each(Share::resume);
-        replica.advance();
-        replica
-    }
-
-    /// Whether to take a write or answer a read at `position`. Ask before the work, and again
-    /// before releasing its result: that second check is what a fence relies on.
-    pub fn admits(&self, access: Access, position: u64, view: View) -> Result<(), Refusal> {
-        let share = self.share_at(position).filter(|it| it.memory.epoch.view == view);
-        let share = share.ok_or(Refusal::StaleView)?;
-        match &share.state {
-            State::Ready(_) => Ok(()),
-            State::CatchingUp(catch_up) => catch_up.admits(access),
-            State::Dormant | State::Former => Err(Refusal::StaleView),
-        }
-    }
-
-    /// Since when `position` has been ready without a break.
-    pub fn ready_since(&self, position: u64) -> Option<Instant> {
-        let State::Ready(repair) = &self.share_at(position)?.state else { return None };
-        Some(repair.since)
-    }
-
-    /// Whether a publish at `position` may be stamped `arrival`. It may not once we have heard too
-    /// few fellows for minutes, nor after a step in the clock until they have followed.
-    pub fn may_stamp(&self, now: Instant, position: u64, arrival: Stamp) -> bool {
-        let agrees = |id: &&NodeId| match self.cx.fellows.table.get(*id) {
-            Some(fellow) => {
-                fellow.recorded.life == self.cx.lives.own().life.number
-                    && fellow.horizon >= arrival + COPY_MARGIN
-                    && arrival - fellow.clock(now) <= MAX_LAG
-            }
-            None => **id == self.cx.me && self.clock.horizon >= arrival + COPY_MARGIN,
-        };
-        self.keepers_at(position).iter().filter(agrees).nth(COPIES - 1).is_some()
-    }
-
-    /// What to send with a proof for `position`. Ask as the proof is released.
-    pub fn terms(&self, access: Access, position: u64) -> Terms {
-        Terms::of(&self.cx, self.keepers_at(position), access)
-    }
-
     /// The stores that we need links to. Some may have departed.
     pub fn wanted(&self) -> impl Iterator<Item = NodeId> {
         self.cx.fellows.wanted()
-    }
-
-    /// New arrivals must be later than this: the keepers' shared clock, and the highest arrival
-    /// that a fellow saw before our start.
-    pub fn arrival_floor(&self) -> Stamp {
-        let clock = self.clock.read(self.cx.now.instant);
-        let shared = (clock.basis == Basis::InUse).then_some(clock.time);
-        self.cx.earlier.max(self.cx.left_off).max(shared).unwrap_or_default()
-    }
-
-    /// A cursor's mark for this store says nothing of our arrivals unless it is later than this.
-    pub fn foreign_marks(&self) -> Stamp {
-        self.recovery.fork.marks_until
-    }
-
-    /// The process is ending, with its arrival clock at `clock`. No other call may follow.
-    pub fn stop(&mut self, now: Now, clock: Stamp) {
-        (self.cx.now, self.stopped_at) = (now, Some(clock));
-        self.save();
     }
 
     pub fn poll(&mut self) -> Option<Action> {
@@ -189,7 +77,7 @@ impl Replica {
 
     /// Call before the store lists itself in a directory that has never named it.
     pub fn found_unlisted(&mut self) {
-        self.recovery.unlisted = true;
+        self.recovery.outset.unlisted = true;
     }
 
     /// A rise in damage is taken as [`Replica::damaged`].
@@ -332,20 +220,18 @@ impl Replica {
         self.heart.reached(arrival.durable);
         // This also forgets the stores that no longer want us.
         self.cx.wants_changed = true;
+        let kept = self.shares.iter().filter(|share| share.is_kept());
+        let sure = kept.map(|share| recorded_round(&self.cx, &share.memory.keepers)).min();
+        if let Some(sure) = sure.filter(|sure| *sure > self.cx.lives.sure_round) {
+            self.cx.lives.sure_round = sure;
+            self.cx.saves.request();
+        }
         vote::cast(&mut self.cx, &self.shares);
         self.advance();
     }
 
     pub fn report(&self) -> Report {
         report::of(&self.cx, &self.shares)
-    }
-
-    fn share_at(&self, position: u64) -> Option<&Share> {
-        self.shares.iter().find(|share| share.memory.epoch.span.contains(position))
-    }
-
-    fn keepers_at(&self, position: u64) -> &[NodeId] {
-        self.share_at(position).map_or(&[], |share| &share.memory.keepers)
     }
 
     /// We may have proved a record that we have now lost.
@@ -356,7 +242,7 @@ impl Replica {
 
     fn distrust_disk(&mut self) {
         self.server.losses += 1;
-        self.recovery.lossy = true;
+        self.recovery.outset.lossy = true;
         self.cx.saves.doubts = self.cx.saves.request();
         self.shares.iter_mut().for_each(|share| share.damaged(&self.cx));
         self.cx.port.actions.push_back(Action::Changed);
@@ -415,34 +301,9 @@ impl Replica {
         if cx.saves.due || self.clock.needs_saving(cx.now) {
             self.save();
         }
-    }
-
-    fn save(&mut self) {
-        let Context { fellows, lives, absent, saves, port, now, .. } = &mut self.cx;
-        // While the directory may be incomplete, so may the list of our fellows.
-        if !self.shares.is_empty() && self.shares.iter().all(Share::is_ready) {
-            fellows.seen.retain(|id, _| fellows.table.contains_key(id));
-            lives.retain(|id| fellows.table.contains_key(id));
-            absent.prune(lives, |id| fellows.table.contains_key(id));
+        let (time, ready) = (self.arrival_floor(), || self.shares.iter().any(Share::is_ready));
+        if self.clock.needs_noting(self.cx.now.instant, time, ready) {
+            self.cx.port.actions.push_back(Action::NoteClock(time));
         }
-        let resuming = self.shares.iter().filter(|share| share.is_resuming());
-        let saved = Saved {
-            memories: self.shares.iter().map(|share| share.memory.clone()).collect(),
-            seen: fellows.seen.iter().map(|(id, seen)| (*id, *seen)).collect(),
-            witness: self.recovery.witness,
-            mended: self.recovery.mended,
-            anchor: self.clock.anchor(*now),
-            roll: Roll {
-                life: lives.own().life,
-                resuming: resuming.map(|share| share.memory.epoch).collect(),
-                others: lives.others(),
-                absent: absent.clone(),
-                fork: self.recovery.fork,
-                stopped_at: self.stopped_at,
-            },
-        };
-        port.actions.push_back(Action::Save(saved.encode()));
-        saves.started += 1;
-        saves.due = false;
     }
 }

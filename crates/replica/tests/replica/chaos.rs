@@ -26,6 +26,7 @@ fn run(seed: u64) {
             match world.rng.u8(..10) {
                 0..=3 if !running => world.start(host),
                 0 if world.rng.bool() => world.stop(host),
+                0 if world.rng.bool() => world.crash(host),
                 0 => world.kill(host),
                 1 if world.rng.bool() => world.restart(host),
                 1 => {

@@ -46,7 +46,14 @@ fn no_saved_state_makes_a_store_ready() {
     for _ in 0..2000 {
         let saved = Some(mangle(&mut world.rng, saved.clone()));
         let (config, condition) = Default::default();
-        let setup = Setup { config, identity: me.clone(), condition, saved, intact: true, seed: 1 };
+        let setup = Setup {
+            config,
+            identity: me.clone(),
+            condition,
+            saved,
+            intact: replica::Intact::ByMarker,
+            seed: 1,
+        };
         let mut replica = Replica::new(setup, &directory, now);
         assert!(
             std::iter::from_fn(|| replica.poll()).any(|action| matches!(action, Action::Save(_)))

@@ -1,5 +1,7 @@
 //! What can happen to stores.
 
+use replica::Intact;
+
 use super::World;
 use super::host::Data;
 
@@ -14,8 +16,15 @@ impl World {
     pub fn stop(&mut self, host: usize) {
         self.call(host, |replica, now| replica.stop(now, replica.arrival_floor()));
         self.sync(host);
-        self.hosts[host].data.stopped = true;
+        self.hosts[host].data.intact = Intact::ByMarker;
         self.kill(host);
+    }
+
+    /// Ends the process, and leaves the machine running.
+    pub fn crash(&mut self, host: usize) {
+        if self.hosts[host].life.take().is_some() {
+            self.hosts[host].data.intact = Intact::ByMemory { clock: None };
+        }
     }
 
     pub fn restart(&mut self, host: usize) {

@@ -4,9 +4,9 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
-use base::{Identity, NodeId, Stamp};
+use base::{Identity, Instant, NodeId, Stamp};
 use membership::{Credential, Directory, Gossip, mint};
-use replica::{Arrival, Replica, Setup};
+use replica::{Arrival, Intact, Replica, Setup};
 use store::{Append, Entry, MemoryDisk, Store};
 
 use super::{Input, TICK, World};
@@ -29,8 +29,9 @@ pub struct Data {
     pub disk: MemoryDisk,
     pub directory: Directory,
     pub saved: Option<Vec<u8>>,
-    /// A clean stop left its marker.
-    pub stopped: bool,
+    /// How the last process ended, and the clock that it noted.
+    pub intact: Intact,
+    pub clock: Option<(Stamp, Instant)>,
 }
 
 impl Data {
@@ -39,7 +40,8 @@ impl Data {
             disk: self.disk.snapshot(),
             directory: self.directory.clone(),
             saved: self.saved.clone(),
-            stopped: self.stopped,
+            intact: if self.intact == Intact::ByMarker { self.intact } else { Intact::Unknown },
+            clock: None,
         }
     }
 }
@@ -88,12 +90,17 @@ impl World {
         let now = self.now();
         let Host { identity, data, .. } = &mut self.hosts[host];
         let log = Store::open(data.disk.clone(), self.log, now.wall).unwrap();
+        let clock = data.clock.take().map(|(clock, at)| clock + (now.instant - at));
+        let intact = match std::mem::take(&mut data.intact) {
+            Intact::ByMemory { .. } => Intact::ByMemory { clock },
+            other => other,
+        };
         let setup = Setup {
             config: self.config.clone(),
             identity: identity.clone(),
             condition: log.condition(),
             saved: data.saved.clone(),
-            intact: std::mem::take(&mut data.stopped),
+            intact,
             seed: self.serial,
         };
         let replica = Replica::new(setup, &data.directory, now);

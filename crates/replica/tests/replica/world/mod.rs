@@ -317,6 +317,7 @@ impl World {
             Action::VoteOut(peer) => _ = self.votes.insert((host, self.index(&peer))),
             Action::Pardon(peer) => _ = self.votes.remove(&(host, self.index(&peer))),
             Action::Reconcile(peer) => self.reconcile(host, self.index(&peer)),
+            Action::NoteClock(clock) => self.hosts[host].data.clock = Some((clock, self.instant)),
             Action::Overtaken => {}
             Action::Changed => self.dial(host),
         }

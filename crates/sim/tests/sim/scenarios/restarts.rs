@@ -65,6 +65,51 @@ fn crashes_without_a_reboot_beside_a_dead_store_need_no_operator() {
 }
 
 #[test]
+fn a_store_that_crashed_makes_a_majority_again_at_once() {
+    for (seed, (stores, down)) in (0..9).zip([(5, 2), (4, 1), (3, 0)].repeat(3)) {
+        let (mut world, mut sent) = (World::running(lossy(seed, stores, 1)), [Vec::new()]);
+        publish_to_all(&mut world, &mut sent);
+        (1..=down).for_each(|store| world.power_cut(Node(store)));
+        for _ in 0..3 {
+            world.kill(Node(0));
+            world.run_for(seed as u32 % 3 * SECOND);
+            world.start(Node(0));
+            let started = world.now();
+            publish_to_all(&mut world, &mut sent);
+            assert!(world.now() - started < 2 * SECOND, "seed {seed}: {:?}", world.now() - started);
+        }
+        assert_whole(&mut world, &sent);
+    }
+}
+
+/// If its two fellows then went back to old disks, nobody would know that it had returned.
+#[test]
+fn a_store_that_was_excused_and_crashed_writes_only_once_three_fellows_know() {
+    for seed in 0..4 {
+        let (mut world, mut sent) = (World::running(lossy(seed, 5, 1)), [Vec::new()]);
+        publish_to_all(&mut world, &mut sent);
+        world.kill(Node(0));
+        world.run_for(20 * SECOND);
+        [Node(1), Node(2)].into_iter().for_each(|store| world.kill(store));
+        for _ in 0..2 {
+            world.start(Node(0));
+            world.run_for(5 * SECOND);
+            assert_whole(&mut world, &sent);
+            assert!(world.publish(world.relays()[0], &topic(1), b"m").is_err(), "seed {seed}");
+            world.kill(Node(0));
+        }
+
+        // Once they do, it need not ask them again.
+        [Node(0), Node(1)].into_iter().for_each(|store| world.start(store));
+        world.run_for(5 * SECOND);
+        [Node(0), Node(1)].into_iter().for_each(|store| world.kill(store));
+        world.start(Node(0));
+        world.run_for(5 * SECOND);
+        publish_to_all(&mut world, &mut sent);
+    }
+}
+
+#[test]
 fn a_power_cut_20_s_after_a_death_needs_no_operator() {
     for (seed, stores) in (0..8).zip([5, 5, 6, 20].repeat(2)) {
         let (mut world, mut sent, stores) = bereaved(seed, stores);

@@ -1,0 +1,69 @@
+//! What the keeper asks before it stores or answers.
+
+use base::{COPIES, Instant, NodeId, Refusal, Stamp};
+use membership::View;
+
+use super::Replica;
+use crate::clock::{Basis, COPY_MARGIN, MAX_LAG};
+use crate::share::{Share, State};
+use crate::{Access, Terms};
+
+impl Replica {
+    /// Whether to take a write or answer a read at `position`. Ask before the work, and again
+    /// before releasing its result: that second check is what a fence relies on.
+    pub fn admits(&self, access: Access, position: u64, view: View) -> Result<(), Refusal> {
+        let share = self.share_at(position).filter(|it| it.memory.epoch.view == view);
+        let share = share.ok_or(Refusal::StaleView)?;
+        match &share.state {
+            State::Ready(_) => Ok(()),
+            State::CatchingUp(catch_up) => catch_up.admits(access),
+            State::Dormant | State::Former => Err(Refusal::StaleView),
+        }
+    }
+
+    /// Since when `position` has been ready without a break.
+    pub fn ready_since(&self, position: u64) -> Option<Instant> {
+        let State::Ready(repair) = &self.share_at(position)?.state else { return None };
+        Some(repair.since)
+    }
+
+    /// Whether a publish at `position` may be stamped `arrival`. It may not once we have heard too
+    /// few fellows for minutes, nor after a step in the clock until they have followed.
+    pub fn may_stamp(&self, now: Instant, position: u64, arrival: Stamp) -> bool {
+        let agrees = |id: &&NodeId| match self.cx.fellows.table.get(*id) {
+            Some(fellow) => {
+                fellow.recorded.life == self.cx.lives.own().life.number
+                    && fellow.horizon >= arrival + COPY_MARGIN
+                    && arrival - fellow.clock(now) <= MAX_LAG
+            }
+            None => **id == self.cx.me && self.clock.horizon >= arrival + COPY_MARGIN,
+        };
+        self.keepers_at(position).iter().filter(agrees).nth(COPIES - 1).is_some()
+    }
+
+    /// What to send with a proof for `position`. Ask as the proof is released.
+    pub fn terms(&self, access: Access, position: u64) -> Terms {
+        Terms::of(&self.cx, self.keepers_at(position), access)
+    }
+
+    /// New arrivals must be later than this: the keepers' shared clock, and the highest arrival
+    /// that a fellow saw before our start.
+    pub fn arrival_floor(&self) -> Stamp {
+        let clock = self.clock.read(self.cx.now.instant);
+        let shared = (clock.basis == Basis::InUse).then_some(clock.time);
+        self.cx.earlier.max(self.cx.left_off).max(shared).unwrap_or_default()
+    }
+
+    /// A cursor's mark for this store says nothing of our arrivals unless it is later than this.
+    pub fn foreign_marks(&self) -> Stamp {
+        self.recovery.fork.marks_until
+    }
+
+    fn share_at(&self, position: u64) -> Option<&Share> {
+        self.shares.iter().find(|share| share.memory.epoch.span.contains(position))
+    }
+
+    fn keepers_at(&self, position: u64) -> &[NodeId] {
+        self.share_at(position).map_or(&[], |share| &share.memory.keepers)
+    }
+}

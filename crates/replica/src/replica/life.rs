@@ -1,0 +1,129 @@
+//! How a life begins, and what it leaves for the next.
+
+use base::{Now, Stamp};
+use membership::Directory;
+
+use super::Replica;
+use crate::clock::Clock;
+use crate::context::Context;
+use crate::fellows::Fellows;
+use crate::heart::Heart;
+use crate::lives::Lives;
+use crate::memory::{Disk, Roll, Saved, Stage};
+use crate::note::Health;
+use crate::port::{Port, Saves, Throttle};
+use crate::recovery::Recovery;
+use crate::serve::Server;
+use crate::share::{Share, State};
+use crate::{Action, Intact, PROOF_LIFE, Setup};
+
+impl Replica {
+    pub fn new(setup: Setup, directory: &Directory, now: Now) -> Self {
+        let Setup { config, identity, condition, saved, intact, seed } = setup;
+        let saved = saved.as_deref().and_then(Saved::decode);
+        let (same_life, carried) = match intact {
+            Intact::ByMemory { clock } if saved.is_some() => (true, clock),
+            _ => (false, None),
+        };
+        let recovery = Recovery::new(&condition, saved.as_ref(), same_life);
+        let Saved { memories, seen, anchor, roll, .. } = saved.unwrap_or_default();
+        let intact = intact != Intact::Unknown && roll.life.number > 0;
+        let ((life, waits), sure_round) = match same_life {
+            true => ((roll.life, true), roll.sure_round),
+            false => (roll.life.next(seed, intact && !roll.resuming.is_empty()), 0),
+        };
+        let served =
+            memories.iter().filter(|it| (it.stage, it.disk) == (Stage::Settled, Disk::Sound));
+        let resumed = served.map(|it| it.epoch).chain(roll.resuming.into_iter().filter(|_| waits));
+        let resumed: Vec<_> = resumed.filter(|_| intact).collect();
+        let shares = memories.into_iter().map(|mut memory| {
+            if !same_life || recovery.outset.lossy {
+                memory.disk = memory.disk.min(recovery.disk(false));
+            }
+            Share { memory, state: State::Dormant }
+        });
+        let mut clock = Clock::new(now, condition.last_arrival, anchor);
+        carried.inspect(|time| clock.carry_on(condition.last_arrival.max(*time)));
+        let mut saves = Saves::default();
+        saves.doubts = saves.request();
+        let mut replica = Self {
+            shares: shares.collect(),
+            server: Server::new(config.repair_rate),
+            heart: Heart::new(condition.last_arrival),
+            condition,
+            recovery,
+            clock,
+            unable_until: now.instant,
+            retiring: false,
+            overtaken: false,
+            stopped_at: None,
+            cx: Context {
+                intake: Throttle::new(config.repair_rate),
+                config,
+                me: identity.id(),
+                lives: Lives::new(identity, life, sure_round, roll.others),
+                absent: roll.absent,
+                now,
+                directory: Directory::default(),
+                fellows: Fellows { seen: seen.into_iter().collect(), ..Fellows::default() },
+                port: Port::default(),
+                saves,
+                health: Health::Able,
+                wants_changed: false,
+                hold_until: now.instant + PROOF_LIFE,
+                earlier: None,
+                caught_up: same_life && roll.caught_up,
+                clock_in_use: false,
+                left_off: roll.stopped_at.filter(|_| intact).max(carried),
+                alone_at: now.instant,
+            },
+        };
+        replica.follow(directory);
+        for share in replica.shares.iter_mut().filter(|it| resumed.contains(&it.memory.epoch)) {
+            match share.memory.disk {
+                Disk::Sound => share.carry_on(now.instant),
+                _ => share.resume(),
+            }
+        }
+        replica.advance();
+        replica
+    }
+
+    /// The process is ending, with its arrival clock at `clock`. No other call may follow.
+    pub fn stop(&mut self, now: Now, clock: Stamp) {
+        (self.cx.now, self.stopped_at) = (now, Some(clock));
+        self.save();
+    }
+
+    pub(super) fn save(&mut self) {
+        let Context { fellows, lives, absent, saves, port, now, caught_up, .. } = &mut self.cx;
+        // While the directory may be incomplete, so may the list of our fellows.
+        if !self.shares.is_empty() && self.shares.iter().all(Share::is_ready) {
+            fellows.seen.retain(|id, _| fellows.table.contains_key(id));
+            lives.retain(|id| fellows.table.contains_key(id));
+            absent.prune(lives, |id| fellows.table.contains_key(id));
+        }
+        let resuming = self.shares.iter().filter(|share| share.is_resuming());
+        let saved = Saved {
+            memories: self.shares.iter().map(|share| share.memory.clone()).collect(),
+            seen: fellows.seen.iter().map(|(id, seen)| (*id, *seen)).collect(),
+            witness: self.recovery.witness,
+            mended: self.recovery.mended,
+            anchor: self.clock.anchor(*now),
+            roll: Roll {
+                life: lives.own().life,
+                sure_round: lives.sure_round,
+                outset: self.recovery.outset,
+                caught_up: *caught_up,
+                resuming: resuming.map(|share| share.memory.epoch).collect(),
+                others: lives.others(),
+                absent: absent.clone(),
+                fork: self.recovery.fork,
+                stopped_at: self.stopped_at,
+            },
+        };
+        port.actions.push_back(Action::Save(saved.encode()));
+        saves.started += 1;
+        saves.due = false;
+    }
+}
