@@ -260,7 +260,8 @@ impl Follower {
     }
 
     fn take_page(&mut self, cx: &mut Cx, page: Page, was_absent: bool) {
-        if page.expired && was_absent && !std::mem::replace(&mut self.told_of_expiry, true) {
+        let was_held_up = was_absent || self.told.is_some();
+        if page.expired && was_held_up && !std::mem::replace(&mut self.told_of_expiry, true) {
             cx.out.reply(self.call, Reply::Notice(Notice::Expired));
         }
         let lately = if page.more { Key::first_at(cx.host.now().wall - LATELY) } else { Key::MIN };
