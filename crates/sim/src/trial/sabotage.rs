@@ -2,6 +2,7 @@
 
 use std::collections::VecDeque;
 use std::sync::Arc;
+use std::time::Duration;
 
 use base::{Identity, Map, Now, Refusal, Stamp};
 use lab::adversary::{Filter, Pass, claim, filter};
@@ -20,6 +21,8 @@ pub enum Sabotage {
     NoCatchUp,
     /// Keepers go on acknowledging under an old view, and relays never hear of a new one.
     NoFence,
+    /// A copy is dated a day before its source's, which no page of a trial could show.
+    EarlyDates,
 }
 
 impl Sabotage {
@@ -28,6 +31,7 @@ impl Sabotage {
             Self::NoSync => core,
             Self::SignBeforeSave => filter(core, HastySaves),
             Self::NoCatchUp => filter(core, EmptySummaries),
+            Self::EarlyDates => filter(core, EarlyDates),
             Self::NoFence if setup.store.is_none() => filter(core, NoGossip),
             Self::NoFence => {
                 let (asked, appends, arrived) = Default::default();
@@ -49,6 +53,17 @@ impl Filter for HastySaves {
     fn on_output(&mut self, _: Now, output: Output, pass: &mut Pass) {
         if matches!(output, Output::Save { .. }) {
             pass.inward(Input::Saved { count: 1 });
+        }
+        pass.outward(output);
+    }
+}
+
+struct EarlyDates;
+
+impl Filter for EarlyDates {
+    fn on_output(&mut self, _: Now, mut output: Output, pass: &mut Pass) {
+        if let Output::Append(Append { stored_at, copy: true, .. }) = &mut output {
+            *stored_at = *stored_at - Duration::from_secs(86_400);
         }
         pass.outward(output);
     }

@@ -5,8 +5,10 @@ use sim::trial::{Breach, Case, Fault, Findings, Options, Sabotage, run};
 
 #[test]
 fn every_promise_holds_through_every_hard_case() {
-    let all: Vec<Findings> =
-        (0..120).into_par_iter().map(|seed| run(seed, &Options::default())).collect();
+    // Too few free seeds need an operator.
+    let faults = |seed| if seed < 120 { vec![] } else { vec![Fault::Destroy, Fault::PowerCut] };
+    let trial = |seed| run(seed, &Options { faults: faults(seed), ..Options::default() });
+    let all: Vec<Findings> = (0..140).into_par_iter().map(trial).collect();
     for (seed, findings) in all.iter().enumerate() {
         assert!(findings.breaches.is_empty(), "seed {seed}: {:#?}", findings.breaches);
     }
@@ -51,4 +53,17 @@ fn a_missing_catch_up_is_caught() {
 #[test]
 fn a_missing_fence_is_caught() {
     assert_caught(Sabotage::NoFence, &[Fault::TwoJoin], Breach::HoleInPage);
+}
+
+#[test]
+fn dating_copies_early_is_caught() {
+    assert_caught(Sabotage::EarlyDates, &[Fault::EmptyDisk], Breach::EarlyExpiry);
+}
+
+#[test]
+fn messages_are_kept_their_time_and_readers_are_told_when_it_is_over() {
+    use Fault::*;
+    let faults = vec![Expiry, WildClock, PowerCut, EmptyDisk, Blackout, Partition, Pause];
+    let options = Options { faults, ..Options::default() };
+    (140..160).into_par_iter().for_each(|seed| assert_eq!(run(seed, &options).breaches, [].into()));
 }

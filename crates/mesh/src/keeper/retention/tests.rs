@@ -246,3 +246,25 @@ fn a_count_that_was_too_high_is_saved_again_once_it_is_put_right() {
     group.run(4 * SECOND);
     assert!(saved(&group).unwrap().count < Some(EPOCH + DAY));
 }
+
+#[test]
+fn clocks_that_began_minutes_apart_shorten_no_message() {
+    let mut group = Group::new(&[SHORT; 5]);
+    for (at, store) in group.stores.iter_mut().enumerate() {
+        (store.skew, store.saved) = (-micros(5 * SHORT) * i64::from(at == 0), None);
+    }
+    (0..5).for_each(|at| group.start(at));
+    group.run(4 * SECOND);
+    let message = group.publish(0);
+    group.stores[0].skew = 0;
+    group.run(SHORT - SECOND);
+    assert!(group.of(0).expiry().horizon() <= message);
+}
+
+#[test]
+fn clocks_that_jump_ahead_hide_no_expiry_from_a_reader() {
+    let mut group = Group::new(&[SHORT; 3]);
+    group.stores.iter_mut().for_each(|store| store.skew = micros(400 * DAY));
+    group.run(SHORT / 4);
+    assert_eq!(group.of(0).reach(group.now(0), EPOCH).arrived, EPOCH - SHORT);
+}
