@@ -26,3 +26,19 @@ So a dial holds its place for four of the node's own recent handshakes.
 
 **Still open.** A node whose disk is lost together with all three deposits is found only on use. An isolated node looks linked until it tries something, so a loss in a quiet
 moment pings three more links.
+
+## Exceptions were the bug
+
+Two of 10,000 seeds broke promise 3, both alike. A relay left its keepers off its deposit, since the directory names them. One left the directory while the relay was down with a lost disk.
+A "farewell" minute of pings was meant for that, and missed a link that had been busy within 4 s. Now everybody who may hold a checkpoint is deposited, and a partner whose link dies is
+dialed whatever its role. The farewell and the fellows' lists went. A store still puts off depositing its clients, until the first signature with one that is not on the list, and then deposits all.
+
+Reading for more of the kind found three, none of which a small simulated network shows:
+
+| hole | remedy |
+|---|---|
+| Power fails between two signatures. The link is silent, and the node that starts reaches that partner among 800, on a core that 40 starting nodes share. | It notes its latest signers in the same sync, and dials them first. The end that waits pings. |
+| Dials to the dead fill the window for up to 3 s. | Pressing dials have a window of their own. |
+| After half an hour every partner was dialed each 33 s. | Each 7 s if checkpoints may differ. |
+
+Left: an old disk that starts inside a partition cannot know which partners are ahead, and finds them at the pace of redials.

@@ -59,8 +59,8 @@ pub struct Link {
     pub named: u32,
     /// We have answered its `Recall`.
     pub recalled: bool,
-    /// Its account has been saved, as it is before any signature.
-    pub saved: bool,
+    /// It belongs on the list that we deposit, whatever its role.
+    pub deposited: bool,
 }
 
 impl Link {
@@ -83,7 +83,7 @@ impl Link {
             revision_heard: 0,
             named: 0,
             recalled: false,
-            saved: false,
+            deposited: false,
         }
     }
 
@@ -319,9 +319,13 @@ impl Links {
         !std::mem::replace(&mut self.open[&id].recalled, true)
     }
 
-    /// Whether this is the first save of the link's account.
-    pub fn set_saved(&mut self, id: LinkId) -> bool {
-        !std::mem::replace(&mut self.open[&id].saved, true)
+    /// Returns whether that is news. All neighbours are then marked too, to share the deposit.
+    pub fn mark_for_deposit(&mut self, id: LinkId) -> bool {
+        let news = !std::mem::replace(&mut self.open[&id].deposited, true);
+        if news {
+            self.open.values_mut().for_each(|link| link.deposited |= link.is_neighbour());
+        }
+        news
     }
 
     /// Each link is in each index once.

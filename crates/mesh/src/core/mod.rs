@@ -147,6 +147,7 @@ impl Core {
             cells: setup.cells,
             seed: rng.u64(..),
             partners: saved.take_one(Shelf::Partners),
+            signers: saved.take_one(Shelf::Signers),
             deposits: saved.take(Shelf::Deposits),
         };
         let overlay = Overlay::new(config, now.instant);

@@ -36,6 +36,7 @@ impl Core {
             Action::Probe(id) => self.probe(id),
             Action::Shortcut(id) => self.streams_on_shortcut(id),
             Action::SavePartners(value) => self.save(Shelf::Partners, &[], Some(value)),
+            Action::SaveSigners(value) => self.save(Shelf::Signers, &[], Some(value)),
             Action::SaveDeposit { owner, value } => self.save(Shelf::Deposits, &owner.0, value),
         }
         true

@@ -16,6 +16,7 @@ pub enum Shelf {
     Directory = b'd',
     Replica = b'r',
     Partners = b'n',
+    Signers = b'g',
     /// The rest of the key is the owner's id.
     Deposits = b'p',
     Retention = b't',

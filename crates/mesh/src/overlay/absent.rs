@@ -14,6 +14,8 @@ pub const MAX_ABSENT: usize = 4096;
 const HOPEFUL: Duration = Duration::from_secs(30 * 60);
 const REMEMBERED: Duration = Duration::from_secs(24 * 3600);
 const SLOW_REDIAL: Duration = Duration::from_secs(30);
+/// With the three seconds of a dial, checkpoints still agree within ten of a heal.
+const SLOW_PRESSING_REDIAL: Duration = Duration::from_secs(4);
 
 struct Missed {
     address: SocketAddr,
@@ -68,6 +70,10 @@ impl Absent {
         self.missed.contains_key(peer) || self.parted.contains_key(peer)
     }
 
+    pub fn pressing(&self) -> impl Iterator<Item = NodeId> {
+        self.missed.iter().filter(|(_, it)| it.pressing).map(|(&id, _)| id)
+    }
+
     pub fn all(&self) -> impl Iterator<Item = Contact> {
         let missed = self.missed.iter().map(|(&id, it)| Contact { id, address: it.address });
         self.parted.iter().map(|(&id, &address)| Contact { id, address }).chain(missed)
@@ -77,8 +83,31 @@ impl Absent {
         self.missed.retain(|_, it| now - it.since < REMEMBERED);
         self.missed.iter().map(move |(&id, &Missed { address, since, pressing })| {
             let dial = Dial::to(Contact { id, address });
-            let pause = if now - since < HOPEFUL { dial.pause } else { SLOW_REDIAL };
+            let slow = if pressing { SLOW_PRESSING_REDIAL } else { SLOW_REDIAL };
+            let pause = if now - since < HOPEFUL { dial.pause } else { slow };
             Dial { pressing, pause, ..dial }
         })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::overlay::dialer::Dialer;
+
+    #[test]
+    fn a_partner_whose_checkpoint_may_differ_is_called_every_few_seconds_however_long_it_is_away() {
+        let (mut absent, mut dialer) = (Absent::default(), Dialer::default());
+        let contact = Contact { id: NodeId([1; 32]), address: ([127, 0, 0, 1], 1).into() };
+        absent.miss(Instant(0), contact, true);
+        let mut last = 0;
+        for second in 0..7200 {
+            let now = Instant(second * 1_000_000);
+            for dial in dialer.choose(now, 0, absent.dials(now).collect()) {
+                dialer.on_failed(now + Duration::from_secs(3), dial.address);
+                last = second;
+            }
+            assert!(second - last < 8, "at {second} s");
+        }
     }
 }

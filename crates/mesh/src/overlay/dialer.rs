@@ -28,7 +28,7 @@ const FORGET: Duration = Duration::from_secs(60);
 pub struct Dial {
     pub peer: Option<NodeId>,
     pub address: SocketAddr,
-    /// Our checkpoints may differ, or a group waits for it. It goes first, and needs no token.
+    /// Our checkpoints may differ, or a group waits for it. It needs no token, and waits for no other kind.
     pub pressing: bool,
     /// The least time since the last try ended.
     pub pause: Duration,
@@ -49,6 +49,7 @@ struct Attempt {
     /// When it began or, once it has ended, when it did.
     at: Instant,
     ended: bool,
+    pressing: bool,
     /// The tries in a row, this one included.
     tries: u8,
 }
@@ -73,8 +74,8 @@ impl Dialer {
     pub fn choose(&mut self, now: Instant, links: usize, mut dials: Vec<Dial>) -> Vec<Dial> {
         self.rate.per_second = RETRIES + links as f64 / 100.0;
         let fresh = (4 * self.handshake).clamp(LEAST_FRESH, MOST_FRESH);
-        let busy = self.attempts.values().filter(|it| !it.ended && now - it.at < fresh).count();
-        let mut free = WINDOW.saturating_sub(busy);
+        let busy = self.attempts.values().filter(|it| !it.ended && now - it.at < fresh);
+        let (mut all, mut pressing) = (busy.clone().count(), busy.filter(|it| it.pressing).count());
         // The longest wait goes first among those that have failed often.
         dials.sort_by_cached_key(|dial| {
             let last = self.attempts.get(&dial.address);
@@ -83,13 +84,16 @@ impl Dialer {
         dials.retain(|dial| {
             let last = self.attempts.get(&dial.address).copied();
             let rested = |it: Attempt| now - it.at >= if it.ended { dial.pause } else { DIALING };
-            let chosen = free > 0
+            let chosen = if dial.pressing { pressing } else { all } < WINDOW
                 && last.is_none_or(rested)
                 && (last.is_none() || dial.pressing || self.retries.take(now, self.rate, 1.0));
             if chosen {
-                free -= 1;
+                (all, pressing) = (all + 1, pressing + usize::from(dial.pressing));
                 let tries = last.map_or(1, |it| it.tries.saturating_add(1));
-                self.attempts.insert(dial.address, Attempt { at: now, ended: false, tries });
+                self.attempts.insert(
+                    dial.address,
+                    Attempt { at: now, ended: false, pressing: dial.pressing, tries },
+                );
             }
             chosen
         });
@@ -175,5 +179,7 @@ mod tests {
         let made =
             [0, 900_000, 1_000_000].map(|at| dialer.choose(Instant(at), 0, dials(0..99)).len());
         assert_eq!(made, [WINDOW, 0, WINDOW]);
+        let pressing = dials(100..199).into_iter().map(|it| Dial { pressing: true, ..it });
+        assert_eq!(dialer.choose(Instant(1_000_000), 0, pressing.collect()).len(), WINDOW);
     }
 }

@@ -140,7 +140,7 @@ impl Overlay {
             seat,
             ..Link::new(cx.now, peer, account, greeting.reached_at)
         };
-        self.unsaved |= member && role != Role::Keeper && (link.is_neighbour() || !agreed);
+        self.unsaved |= member && (link.is_neighbour() || !agreed);
         cx.links.insert(now, id, link);
         let rank = cx.ledger.standing(account).rank();
         self.actions.push_back(Action::Output(Output::Rank { link: id, rank }));
@@ -207,7 +207,6 @@ impl Overlay {
         };
         let role = if place == old || !member { place } else { room::granted(cx, place, seat) };
         cx.links.set_role(id, role, seat);
-        // A peer that is down would no longer be found as a keeper or a client. This finds it out.
         if role != old || moved {
             self.unsaved = true;
             self.tell_place(id, role.into(), Contacts::new());
@@ -221,7 +220,7 @@ impl Overlay {
         let told = !link.is_shortcut()
             && (!regular || self.plan.gossips_with(cx.gossip.directory(), &peer));
         cx.gossip.set_told(&peer, told);
-        if regular && self.plan.may_remember(&peer) && self.depositor.asks(peer) {
+        if regular && self.plan.custodians().contains(&peer) && self.depositor.asks(peer) {
             self.send(id, Note::Recall);
         }
     }
@@ -240,6 +239,13 @@ impl Overlay {
     /// The peer has closed the link, or did not answer.
     pub fn on_link_down(&mut self, cx: &mut Context, id: LinkId) {
         let was_ready = cx.links.get(id).is_some_and(Link::is_ready);
+        // It meant to stay, so it has died, and we may hold its only copy of a checkpoint.
+        let died = |it: &&Link| it.member && it.welcomed == Some(true) && !it.is_shortcut();
+        if let Some(contact) = cx.links.get(id).filter(died).and_then(Link::contact)
+            && cx.ledger.last_checkpoint(&contact.id).is_some()
+        {
+            self.absent.miss(cx.now.instant, contact, false);
+        }
         self.remove(cx, id);
         if was_ready {
             cx.links.count_loss();
@@ -267,8 +273,7 @@ impl Overlay {
         let pressing = cx.ledger.doubt(&peer) > 0;
         // A link that ends before the peer's word may have been a neighbour's.
         let hopeful = link.is_neighbour() && link.welcomed != Some(false);
-        let forgotten = self.is_leaving(now) && silence::has_died(now, link);
-        if pressing || hopeful || forgotten {
+        if pressing || hopeful {
             self.absent.miss(now, contact, pressing);
         } else if cx.ledger.last_checkpoint(&peer).is_some() {
             self.absent.part(contact);

@@ -13,6 +13,7 @@ mod joining;
 mod plan;
 mod room;
 mod shortcuts;
+mod signers;
 mod silence;
 #[cfg(test)]
 mod tests;
@@ -35,6 +36,7 @@ use self::greetings::Greetings;
 use self::joining::Joining;
 use self::plan::Plan;
 use self::shortcuts::Shortcuts;
+use self::signers::Signers;
 use crate::link::{Link, Links, Role};
 use crate::machine::{LinkId, Output};
 use crate::wire::frame::Frame;
@@ -59,6 +61,8 @@ pub struct Config {
     pub seed: u64,
     /// The last [`Action::SavePartners`].
     pub partners: Option<Vec<u8>>,
+    /// The last [`Action::SaveSigners`].
+    pub signers: Option<Vec<u8>>,
     /// The last [`Action::SaveDeposit`] of each owner.
     pub deposits: Vec<(Vec<u8>, Vec<u8>)>,
 }
@@ -83,6 +87,7 @@ pub enum Action {
     /// A shortcut that we wanted can now be asked for streams.
     Shortcut(LinkId),
     SavePartners(Vec<u8>),
+    SaveSigners(Vec<u8>),
     SaveDeposit {
         owner: NodeId,
         value: Option<Vec<u8>>,
@@ -105,6 +110,7 @@ pub struct Overlay {
     shortcuts: Shortcuts,
     joining: Joining,
     absent: Absent,
+    signers: Signers,
     depositor: Depositor,
     vault: Vault,
     /// When to dial next, if before the next tick.
@@ -115,8 +121,6 @@ pub struct Overlay {
     unsaved: bool,
     /// Until when a stranger keeps to a few links.
     trial_ends: Option<Instant>,
-    /// Since when the directory has shown this store as departed.
-    departed_at: Option<Instant>,
     next_record: Instant,
     next_sweep: Instant,
     /// Numbers our `Place` frames.
@@ -130,7 +134,11 @@ impl Overlay {
         let Config { id, charter, credential, address, .. } = config;
         let mut absent = Absent::default();
         let partners = config.partners.and_then(|it| codec::decode::<Vec<Contact>>(&it).ok());
-        partners.into_iter().flatten().for_each(|contact| absent.miss(now, contact, false));
+        let signers = config.signers.and_then(|it| codec::decode::<Vec<NodeId>>(&it).ok());
+        let signers: Set<_> = signers.into_iter().flatten().collect();
+        for contact in partners.into_iter().flatten() {
+            absent.miss(now, contact, signers.contains(&contact.id));
+        }
         Self {
             id,
             charter,
@@ -146,12 +154,12 @@ impl Overlay {
             shortcuts: Shortcuts::default(),
             joining: Joining::new(config.bootstrap),
             absent,
+            signers: Signers::default(),
             depositor: Depositor::default(),
             vault: Vault::open(config.deposits),
             round: None,
             complete: false,
             unsaved: false,
-            departed_at: None,
             next_record: now,
             next_sweep: now,
             revision: 0,
@@ -205,7 +213,7 @@ impl Overlay {
     /// Works out our place again.
     pub fn on_directory(&mut self, cx: &mut Context) {
         let (now, directory) = (cx.now.instant, cx.gossip.directory().clone());
-        let (cell, keepers) = (self.plan.cell(), self.plan.keepers().clone());
+        let cell = self.plan.cell();
         self.plan.update(&directory);
         let light = self.trial_ends.is_some() && self.plan.lighten();
         let moved = cell != self.plan.cell();
@@ -219,9 +227,6 @@ impl Overlay {
                 self.review(cx, id, moved);
             }
         }
-        let departed = directory.store(&self.id).is_some_and(|store| !store.live);
-        self.departed_at = self.departed_at.or(Some(now)).filter(|_| departed);
-        self.unsaved |= keepers != *self.plan.keepers();
         if directory.len() >= COPIES {
             self.joining.postpone(now);
         }
@@ -229,21 +234,15 @@ impl Overlay {
     }
 
     pub fn on_note(&mut self, cx: &mut Context, id: LinkId, note: Note) {
-        let Link { peer, member, role, .. } = cx.links[id];
-        let near = member && matches!(role, Role::Keeper | Role::Client);
+        let Link { peer, member, .. } = cx.links[id];
+        let near = member && cx.links[id].is_neighbour();
         match note {
             Note::Ping => self.send(id, Note::Pong),
             Note::Pong => {}
             Note::Deposit { whole, contacts } if near => self.vault.add(peer, whole, contacts),
             Note::Deposit { .. } => {}
             Note::Recall if member && cx.links.recall(id) => {
-                let served = Plan::cells_served_by(cx.gossip.directory(), self.plan.cell(), &peer);
-                let mut contacts: Vec<_> = self.vault.of(&peer).collect();
-                if !served.is_empty() {
-                    let seat = |id| self.plan.seat_of(cx.gossip.directory(), &id);
-                    contacts.extend(self.partners(cx).filter(|it| served.contains(&seat(it.id))));
-                }
-                contacts.truncate(absent::MAX_ABSENT);
+                let contacts = self.vault.of(&peer).take(absent::MAX_ABSENT).collect();
                 self.send(id, Note::Recalled(contacts));
             }
             Note::Recall => {}
@@ -287,7 +286,8 @@ impl Overlay {
             for id in self.shortcuts.sweep(now, cx.links) {
                 self.close(cx, id, "the shortcut is unused");
             }
-            for id in silence::due(cx, self.is_member(cx) && !self.is_leaving(now)) {
+            self.signers.sweep(now, cx.ledger, |peer| cx.links.to(peer).is_some());
+            for id in silence::due(cx, self.is_member(cx), &self.signers) {
                 self.send(id, Note::Ping);
             }
             self.dialer.forget_old(now);
@@ -304,25 +304,29 @@ impl Overlay {
     /// Call this before the account of `peer` is saved, so that nobody holds a checkpoint with us
     /// and is not among the partners that we would dial after a restart.
     pub fn before_save(&mut self, cx: &mut Context, peer: &NodeId) {
-        if let Some((id, link)) = cx.links.to(peer) {
-            self.unsaved |= link.is_shortcut() && cx.links.set_saved(id);
+        if let Some((id, _)) = cx.links.to(peer) {
+            self.unsaved |= cx.links.mark_for_deposit(id);
         }
         self.record_partners(cx);
-    }
-
-    fn is_leaving(&self, now: Instant) -> bool {
-        self.departed_at.is_some_and(|at| now - at < silence::FAREWELL)
+        if self.signers.on_save(cx.now.instant, *peer) {
+            let signers: Vec<_> = self.signers.all().chain(self.absent.pressing()).collect();
+            self.actions.push_back(Action::SaveSigners(codec::encode(&signers)));
+        }
     }
 
     fn record_partners(&mut self, cx: &mut Context) {
         let before = self.actions.len();
         if std::mem::take(&mut self.unsaved) {
-            let unlisted = |it: &Contact| !self.plan.keepers().contains(&it.id);
-            let partners: Vec<_> = self.partners(cx).filter(unlisted).collect();
+            let mut partners: Vec<_> = self.partners(cx).collect();
             self.actions.push_back(Action::SavePartners(codec::encode(&partners)));
-            let directory = cx.gossip.directory();
-            let far = |it: &Contact| self.plan.role_of(directory, &it.id) != Role::Client;
-            self.depositor.set(partners.into_iter().filter(far).collect());
+            // Or each relay that joins would have a hundred stores deposit it.
+            let can_wait = |it: &Link| {
+                it.role == Role::Client
+                    && !it.deposited
+                    && cx.ledger.last_checkpoint(&it.peer).is_none()
+            };
+            partners.retain(|it| !cx.links.to(&it.id).is_some_and(|(_, link)| can_wait(link)));
+            self.depositor.set(partners);
         }
         for custodian in self.plan.custodians().iter().take(COPIES) {
             if let Some((link, _)) = cx.links.ready_to(custodian)
@@ -343,7 +347,9 @@ impl Overlay {
     fn partners<'a>(&'a self, cx: &'a Context) -> impl Iterator<Item = Contact> {
         let linked = cx.links.all().filter(|it| {
             it.member
-                && (it.is_neighbour() || it.saved || cx.ledger.last_checkpoint(&it.peer).is_some())
+                && (it.is_neighbour()
+                    || it.deposited
+                    || cx.ledger.last_checkpoint(&it.peer).is_some())
                 && !self.absent.contains(&it.peer)
         });
         self.absent.all().chain(linked.filter_map(Link::contact))

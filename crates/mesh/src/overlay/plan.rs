@@ -64,7 +64,7 @@ impl Plan {
     }
 
     /// The cells of `grid` whose nodes need a link to `store`.
-    pub fn cells_served_by(directory: &Directory, grid: Cell, store: &NodeId) -> Set<Cell> {
+    fn cells_served_by(directory: &Directory, grid: Cell, store: &NodeId) -> Set<Cell> {
         let kept: Set<_> =
             directory.groups_of(store).flat_map(|it| grid.covering(it.span)).collect();
         if kept.iter().all(|&cell| has_store(directory, cell)) {
@@ -97,11 +97,6 @@ impl Plan {
         &self.custodians
     }
 
-    /// Whether `peer` may know of partners that we have forgotten.
-    pub fn may_remember(&self, peer: &NodeId) -> bool {
-        self.custodians.contains(peer) || self.fellows.contains(peer)
-    }
-
     /// The cell that `peer` lies in, by our own directory.
     pub fn seat_of(&self, directory: &Directory, peer: &NodeId) -> Cell {
         self.cell.at(directory.position_of(peer))
@@ -123,7 +118,8 @@ impl Plan {
         let stores = |id| directory.store(id).is_some_and(|store| store.live);
         let sampled =
             (self.id.prefix() ^ peer.prefix()) % (self.keepers.len() as u64 + 1) < TOLD_IN_CELL;
-        self.may_remember(peer)
+        self.custodians.contains(peer)
+            || self.fellows.contains(peer)
             || directory.group(directory.position_of(peer)).keepers.contains(&self.id)
             || stores(&self.id) && stores(peer) && (sampled || !self.keepers.contains(peer))
     }

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use super::Context;
+use super::signers::Signers;
 use crate::link::{Link, Links};
 use crate::machine::LinkId;
 
@@ -11,27 +12,24 @@ pub const SWEEP_EVERY: Duration = Duration::from_secs(2);
 const LONG_SILENCE: Duration = Duration::from_secs(6 * 3600);
 /// Nobody keeps a stranger's address, so it finds out by itself that a partner has restarted.
 const STRANGERS_SILENCE: Duration = Duration::from_secs(4);
-/// A store that has departed does the same for this long. A partner that lost its disk just before
-/// had not deposited its address, since a keeper's is in the directory.
-pub const FAREWELL: Duration = Duration::from_secs(60);
+/// A peer that has taken our proposal, and then says nothing for this long, may have died.
+const UNANSWERED: Duration = Duration::from_secs(1);
 /// A link that dies has been silent this long.
 const DYING: Duration = Duration::from_secs(2);
 
 /// The links to ping in this sweep, by a node that its partners have `remembered` or may not have.
-pub fn due(cx: &Context, remembered: bool) -> Vec<LinkId> {
+pub fn due(cx: &Context, remembered: bool, signers: &Signers) -> Vec<LinkId> {
     let silence = |link: &Link| cx.now.instant - link.last_heard;
+    let awaited = signers.all().filter(|peer| cx.ledger.may_be_behind(peer));
+    let mut due: Vec<_> = awaited.filter_map(|peer| cx.links.to(&peer)).collect();
+    due.retain(|(_, it)| silence(it) > UNANSWERED);
     if remembered {
-        let oldest = cx.links.iter().find(|(_, it)| silence(it) > LONG_SILENCE);
-        return oldest.map(|(id, _)| id).into_iter().collect();
+        due.extend(cx.links.iter().find(|(_, it)| silence(it) > LONG_SILENCE));
+    } else {
+        let signed = |link: &Link| cx.ledger.last_checkpoint(&link.peer).is_some();
+        due.extend(cx.links.iter().filter(|(_, it)| silence(it) > STRANGERS_SILENCE && signed(it)));
     }
-    let signed = |link: &Link| cx.ledger.last_checkpoint(&link.peer).is_some();
-    let links = cx.links.iter().filter(|(_, it)| silence(it) > STRANGERS_SILENCE && signed(it));
-    links.map(|(id, _)| id).collect()
-}
-
-/// Whether a link that is pinged when silent has ended for lack of an answer.
-pub fn has_died(now: base::Instant, link: &Link) -> bool {
-    now - link.last_heard > STRANGERS_SILENCE
+    due.into_iter().map(|(id, _)| id).collect()
 }
 
 /// The links to ping after a neighbour was lost, to tell whether it is we who are cut off.

@@ -44,6 +44,7 @@ impl Rig {
             cells: Some(4),
             seed: 1,
             partners: None,
+            signers: None,
             deposits: Vec::new(),
         };
         let ledger =

@@ -41,7 +41,7 @@ pub enum Note {
     },
     /// The sender has started, and asks whom it should dial. Answered once on a link.
     Recall,
-    /// Its deposit and, if it is a store, the nodes of the cells that it serves.
+    /// Its deposit.
     Recalled(Vec<Contact>),
 }
 

@@ -17,6 +17,7 @@ mod own_clock;
 mod pitfalls;
 mod reasons;
 mod replays;
+mod reunions;
 mod scenarios;
 mod soak;
 mod spoilers;
