@@ -21,10 +21,28 @@ pub fn start(world: &World, nodes: &[Node]) -> Figures {
     Figures::from([
         ("ready_after_s".into(), world.now().0 as f64 / 1e6),
         ("start_dials_per_node".into(), of(|it| it.dials).1),
+        ("start_frames_per_node".into(), of(|it| it.frames).1),
+        ("start_mb_per_node".into(), of(|it| it.bytes).1 / 1e6),
         ("start_most_sent_mb".into(), of(|it| it.bytes).0 / 1e6),
         ("start_first_node_sent_mb".into(), first.bytes as f64 / 1e6),
         ("start_first_node_calls".into(), first.calls as f64),
     ])
+}
+
+/// The frames a second that nodes have sent since they had sent those of `before`.
+pub fn load(world: &World, before: &[u64], seconds: f64) -> Figures {
+    let sent = |node: &Node| Some(world.traffic(*node).frames - before.get(node.index())?);
+    let mut figures = Figures::new();
+    for (role, nodes) in [("relay", world.relays()), ("store", world.stores())] {
+        let mut sent: Vec<_> = nodes.iter().filter_map(sent).collect();
+        sent.sort_unstable();
+        for (rank, share) in [("median", 0.5), ("p99", 0.99), ("busiest", 1.0)] {
+            let at = (sent.len().saturating_sub(1) as f64 * share) as usize;
+            let rate = sent.get(at).map(|&frames| frames as f64 / seconds);
+            figures.extend(rate.map(|rate| (format!("{role}_frames_per_s_{rank}"), rate)));
+        }
+    }
+    figures
 }
 
 /// The neighbours of honest relays and stores now, and the most links of any kind that one has had.

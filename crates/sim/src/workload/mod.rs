@@ -71,12 +71,14 @@ pub fn run(workload: Workload, settings: Settings, progress: &dyn Fn(&str)) -> R
     let mut users = Users::new(&world, plan.clone());
     users.subscribe_all(&mut world, START_LIMIT)?;
     let before = Usage::of(&world, &honest);
+    let frames: Vec<_> = honest.iter().map(|&node| world.traffic(node).frames).collect();
     let late = drive(&mut world, &mut users, &plan, &honest, &joiners, progress);
     let after = Usage::of(&world, &honest);
     let node_seconds = honest.len() as f64 * (after.at - late.at).as_secs_f64();
     let rate = |part: fn(&Usage) -> u64| (part(&after) - part(&late)) as f64 / node_seconds;
     extras.insert("last_third_bytes_per_node_s".into(), rate(|it| it.traffic.bytes));
     extras.insert("last_third_dials_per_node_s".into(), rate(|it| it.traffic.dials));
+    extras.extend(figures::load(&world, &frames, plan.workload.duration_s));
     extras.extend(figures::links(&mut world, &plan));
 
     progress("checking");
