@@ -23,6 +23,8 @@ use crate::wire::proof::Subject;
 const QUICK_ATTEMPTS: u8 = 3;
 const PAUSE: Duration = Duration::from_millis(100);
 const MAX_PAUSE: Duration = Duration::from_millis(500);
+/// With the longest pause, this leaves an attempt half a second.
+const LAST_CALL: Duration = Duration::from_secs(1);
 /// Refusals for debt or load after which trying again would only add to the trouble.
 const MAX_REBUFFS: u8 = 4;
 /// A keeper that was reached only this long after a relay had failed may have been down for both.
@@ -199,9 +201,12 @@ impl Errand {
             let spent = self.rebuffs >= MAX_REBUFFS;
             return Some(if spent { self.give_up(strained) } else { Next::Retry(now + PAUSE) });
         } else {
-            // With no budget, the time between attempts doubles.
+            // With no budget, the time between attempts doubles, but for one last in good time.
             let least = if strained { 4 * MAX_PAUSE } else { MAX_PAUSE };
-            if now - self.attempted < least.max(self.attempted - self.started) {
+            let left = |at: Instant| self.task.deadline - at;
+            let is_last =
+                !strained && left(now) <= LAST_CALL && left(self.attempted) > 2 * LAST_CALL;
+            if now - self.attempted < least.max(self.attempted - self.started) && !is_last {
                 return Some(Next::Retry(now + self.pause(now)));
             }
         }
