@@ -138,6 +138,7 @@ struct FalseRoot {
     identity: Arc<Identity>,
     view: View,
     secretive: bool,
+    left_out: Arc<AtomicUsize>,
 }
 
 impl Filter for FalseRoot {
@@ -147,6 +148,7 @@ impl Filter for FalseRoot {
         {
             let hidden = batch.deliveries.extract_if(.., |it| it.record.bytes().len() > LONG);
             let hidden: Vec<_> = hidden.map(|it| Print::of(it.record.key())).collect();
+            self.left_out.fetch_add(hidden.len(), Relaxed);
             let is_own = |report: &Report| report.keeper == self.identity.id().into();
             batch.reports.retain(|report| is_own(report) || !self.secretive);
             for report in batch.reports.iter_mut().filter(|report| is_own(report)) {
@@ -165,8 +167,11 @@ fn a_message_that_the_root_leaves_out_of_its_reports_comes_all_the_same() {
     for (secretive, seconds, lost) in [(false, 20, false), (true, 45, false), (false, 20, true)] {
         let (mut world, id) = (World::new(lossy(6, 5, 1)), topic(0).id());
         let group = world.setup(Node(0)).directory.group(id.prefix()).clone();
+        let left_out = Arc::new(AtomicUsize::new(0));
+        let count = left_out.clone();
         let build = move |setup: Setup, now| {
-            let liar = FalseRoot { identity: setup.identity.clone(), view: group.view, secretive };
+            let (identity, left_out) = (setup.identity.clone(), count.clone());
+            let liar = FalseRoot { identity, view: group.view, secretive, left_out };
             filter(Box::new(Core::new(setup, now)), liar)
         };
         let root = world.node(group.keepers[usize::from(id.0[15]) % 3]).unwrap();
@@ -184,7 +189,7 @@ fn a_message_that_the_root_leaves_out_of_its_reports_comes_all_the_same() {
         }
         let (hidden, _) = world.publish(user, &topic(0), &[0; LONG]).unwrap();
         world.run_for(SECOND);
-        assert!(world.events(stream).is_empty());
+        assert!(left_out.load(Relaxed) > 0);
         for _ in 0..seconds {
             world.publish(user, &topic(0), b"chat").unwrap();
             world.run_for(SECOND);
