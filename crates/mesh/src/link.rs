@@ -57,6 +57,9 @@ pub struct Link {
     pub revision_heard: u32,
     /// When we last introduced it, by the count of introductions.
     pub named: u32,
+    /// How often we have tried it out as an entry, and when last.
+    pub trials: u8,
+    pub tried_at: Instant,
     /// We have answered its `Recall`.
     pub recalled: bool,
     /// It belongs on the list that we deposit, whatever its role.
@@ -82,6 +85,8 @@ impl Link {
             welcomed: None,
             revision_heard: 0,
             named: 0,
+            trials: 0,
+            tried_at: now.instant,
             recalled: false,
             deposited: false,
         }
@@ -312,6 +317,11 @@ impl Links {
 
     pub fn set_named(&mut self, id: LinkId, turn: u32) {
         self.open[&id].named = turn;
+    }
+
+    pub fn count_trial(&mut self, now: Instant, id: LinkId) {
+        let link = &mut self.open[&id];
+        (link.trials, link.tried_at) = (link.trials + 1, now);
     }
 
     /// Whether this is the peer's first `Recall` on the link.

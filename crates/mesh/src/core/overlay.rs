@@ -44,6 +44,9 @@ impl Core {
 
     pub(super) fn overlay_tick(&mut self) {
         self.dial_soon();
+        if !self.is_strained() {
+            self.overlay(Overlay::vet);
+        }
         self.overlay(Overlay::tick);
     }
 

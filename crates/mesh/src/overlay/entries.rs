@@ -8,10 +8,11 @@ use std::time::Duration;
 
 use base::{Instant, Map, NodeId};
 
-use super::Context;
 use super::dialer::Dial;
 use super::plan::Plan;
+use super::{Context, vetting};
 use crate::link::Link;
+use crate::machine::LinkId;
 use crate::wire::grid::Cell;
 use crate::wire::meeting::{Contact, Contacts};
 
@@ -70,14 +71,14 @@ impl Entries {
             .any(|it| it.calling.is_some_and(|(to, asks, _)| asks && to.id == *peer))
     }
 
-    /// Whom to dial. A call goes on while it is `busy`.
+    /// Whom to dial, and the links on which to ask. A call goes on while it is `busy`.
     pub fn dials(
         &mut self,
         cx: &Context,
         plan: &Plan,
         busy: impl Fn(&Contact) -> bool,
-    ) -> Vec<Dial> {
-        let (now, mut dials) = (cx.now.instant, Vec::new());
+    ) -> (Vec<Dial>, Vec<LinkId>) {
+        let (now, mut dials, mut asked) = (cx.now.instant, Vec::new(), Vec::new());
         for cell in plan.far_cells() {
             let have = count(cx, cell);
             if have >= if self.member { PER_CELL } else { 1 } {
@@ -90,16 +91,18 @@ impl Entries {
                 .calling
                 .take_if(|(to, _, made)| !busy(to) && (*made || cx.links.to(&to.id).is_some()));
             if search.calling.is_none() {
-                search.calling = search
-                    .next(cx, plan, cell, have, self.member)
-                    .map(|(to, asks)| (to, asks, false));
+                let next = search.next(cx, plan, cell, have, self.member);
+                match next.and_then(|(to, _)| cx.links.to(&to.id)) {
+                    Some((link, _)) => asked.push(link),
+                    None => search.calling = next.map(|(to, asks)| (to, asks, false)),
+                }
             }
             dials.extend(search.calling.filter(|it| !it.2).map(|it| Dial::to(it.0)));
         }
         if self.searches.is_empty() {
             self.searches.shrink_to_fit();
         }
-        dials
+        (dials, asked)
     }
 
     pub fn on_dialed(&mut self, now: Instant, address: SocketAddr) {
@@ -191,13 +194,17 @@ impl Search {
         let first = (start + skipped) as usize % stores.len().max(1);
         (self.visits, self.last) = (self.visits + 1, Some(cx.now.instant));
         let mut in_turn = stores[first..].iter().chain(&stores[..first]);
-        let store = in_turn.find(|it| cx.links.to(&it.id).is_none())?;
+        let store = in_turn.find(|it| member || cx.links.to(&it.id).is_none())?;
         Some((Contact { id: store.id, address: store.address }, member))
     }
 }
 
 /// Our good entries in `cell`.
 pub fn count(cx: &Context, cell: Cell) -> usize {
-    let good = |it: &Link| it.is_ready() && it.member && cx.ledger.trusted(it.account);
-    cx.links.seated_in(cell).filter(|it| good(it.1)).take(PER_CELL).count()
+    let entries =
+        || cx.links.seated_in(cell).map(|it| it.1).filter(|it| it.is_ready() && it.member);
+    let trusted = || entries().filter(|it| cx.ledger.trusted(it.account));
+    let failed = trusted().filter(|it| vetting::has_failed(cx, it)).count();
+    // If more than two fail, the fault is likely their keepers'.
+    (trusted().count() - failed.min(PER_CELL)).min(PER_CELL)
 }

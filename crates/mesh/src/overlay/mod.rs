@@ -18,6 +18,7 @@ mod silence;
 #[cfg(test)]
 mod tests;
 pub mod twin;
+mod vetting;
 
 use std::collections::VecDeque;
 use std::net::SocketAddr;
@@ -37,6 +38,7 @@ use self::joining::Joining;
 use self::plan::Plan;
 use self::shortcuts::Shortcuts;
 use self::signers::Signers;
+use self::vetting::Vetting;
 use crate::link::{Link, Links, Role};
 use crate::machine::{LinkId, Output};
 use crate::wire::frame::Frame;
@@ -107,6 +109,7 @@ pub struct Overlay {
     greetings: Greetings,
     dialer: Dialer,
     entries: Entries,
+    vetting: Vetting,
     shortcuts: Shortcuts,
     joining: Joining,
     absent: Absent,
@@ -144,6 +147,7 @@ impl Overlay {
             charter,
             trial_ends: credential.is_none().then_some(now + STRANGERS_TRIAL),
             entries: Entries::new(credential.is_some()),
+            vetting: Vetting::new(now),
             credential,
             address,
             rng: fastrand::Rng::with_seed(config.seed),
@@ -207,6 +211,7 @@ impl Overlay {
     /// Something may have changed whom to dial, such as the trust in an entry.
     pub fn dial_soon(&mut self, now: Instant) {
         self.complete = false;
+        self.vetting.resume();
         self.round.get_or_insert(now + SOON);
     }
 
@@ -239,6 +244,19 @@ impl Overlay {
         match note {
             Note::Ping => self.send(id, Note::Pong),
             Note::Pong => {}
+            Note::Seek if member => {
+                let from = cx.links[id].reached_at;
+                // Our own turn is of no use to one that is linked to us already.
+                let mut turns =
+                    (0..2).map(|_| self.entries.introduce(cx, from, true, &mut self.rng));
+                let contacts = turns.find(|it| !it.is_empty()).unwrap_or_default();
+                self.send(id, Note::Introduced(contacts.into()));
+            }
+            Note::Introduced(contacts) if member => {
+                self.entries.on_introduced(cx.links[id].seat, false, &contacts);
+                self.dial_soon(cx.now.instant);
+            }
+            Note::Seek | Note::Introduced(_) => {}
             Note::Deposit { whole, contacts } if near => self.vault.add(peer, whole, contacts),
             Note::Deposit { .. } => {}
             Note::Recall if member && cx.links.recall(id) => {
@@ -299,6 +317,18 @@ impl Overlay {
             self.record_partners(cx);
         }
         cx.links.check();
+    }
+
+    /// Call at each tick at which the node has time to spare.
+    pub fn vet(&mut self, cx: &mut Context) {
+        // One that has just failed must be replaced.
+        self.complete &= !self.vetting.is_open();
+        if self.is_member(cx) {
+            for id in self.vetting.choose(cx, &self.plan) {
+                cx.links.count_trial(cx.now.instant, id);
+                self.actions.push_back(Action::Probe(id));
+            }
+        }
     }
 
     /// Call this before the account of `peer` is saved, so that nobody holds a checkpoint with us
@@ -373,7 +403,9 @@ impl Overlay {
         let mut rng = self.rng.fork();
         let meeting = |id: &NodeId| self.greetings.has(id) || cx.links.is_greeting(id);
         let busy = |it: &Contact| self.dialer.is_calling(it.address) || meeting(&it.id);
-        dials.extend(self.entries.dials(cx, &self.plan, busy));
+        let (calls, asked) = self.entries.dials(cx, &self.plan, busy);
+        dials.extend(calls);
+        asked.into_iter().for_each(|link| self.send(link, Note::Seek));
         dials.extend(
             self.shortcuts
                 .dials(directory)

@@ -218,3 +218,32 @@ fn a_shortcut_is_dialed_once_carries_only_streams_and_closes_when_unused() {
     host.meet(1, 100, false, Some(Seeks::Shortcut));
     assert!(host.links[LinkId(1)].is_shortcut());
 }
+
+#[test]
+fn a_node_with_a_shortcut_to_every_store_of_a_cell_still_finds_an_entry_there() {
+    let mut rig = Rig::new(100);
+    let seat = |rig: &Rig, node| rig.overlay.plan.seat_of(&rig.directory, &rig.id(node));
+    let cell = rig.links.cell().at(rig.links.cell().span().first ^ 1 << 63);
+    for store in (0..STORES).filter(|&it| seat(&rig, it) == cell).collect::<Vec<_>>() {
+        rig.overlay.want_shortcut(rig.now.instant, &rig.links, rig.id(store));
+        rig.meet(store as u64 + 1, store, true, None);
+    }
+    let asked = rig.call(Overlay::tick).into_iter().find_map(|output| match output {
+        Output::Send { link, frame: Frame::Overlay(note) } if matches!(*note, Note::Seek) => {
+            Some(link)
+        }
+        _ => None,
+    });
+    let relay = (101..400).find(|&it| seat(&rig, it) == cell).unwrap();
+    let (link, contact) = (asked.unwrap(), Contact { id: rig.id(relay), address: address(relay) });
+    rig.now.instant = rig.now.instant + Duration::from_secs(1);
+    let outputs = rig.call(|overlay, cx| {
+        overlay.on_note(cx, link, Note::Introduced(Box::new([contact].into_iter().collect())));
+        overlay.tick(cx);
+    });
+    assert!(
+        outputs
+            .iter()
+            .any(|it| matches!(it, Output::Dial { peer, .. } if *peer == Some(contact.id)))
+    );
+}

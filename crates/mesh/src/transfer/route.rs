@@ -25,7 +25,10 @@ const ALWAYS_FAILS: f32 = 2.5;
 const STALLED: f32 = 5.0;
 const NO_CREDIT: f32 = 2.5;
 const JUST_MET: f32 = 1.0;
-const NEVER_SERVED: f32 = 0.25;
+/// More than the noise, so that users' requests keep to entries that have been tried out.
+const NEVER_SERVED: f32 = 0.35;
+/// This does not fade, as a rate of failures does.
+const ONLY_FAILED: f32 = 0.5;
 const UNPROVEN_STRANGER: f32 = 10.0;
 const UNTRUSTED: f32 = 20.0;
 /// Spreads traffic over neighbours that are about as good.
@@ -139,12 +142,13 @@ impl Transfer {
     pub fn penalty(&self, now: Instant, ledger: &Ledger, id: LinkId, link: &Link) -> f32 {
         let flag = |set: bool, hops: f32| if set { hops } else { 0.0 };
         let spent = 1.0 - ledger.headroom(link.account);
-        let conduct = self.peers.get(&id).map_or(NEVER_SERVED, |peer| {
-            ALWAYS_FAILS * peer.failure_rate()
-                + flag(peer.stalled.is_some(), STALLED)
-                + flag(!peer.has_served(), NEVER_SERVED)
-        });
-        conduct
+        let (failures, stalled) = (self.peers.get(&id))
+            .map_or((0.0, false), |peer| (peer.failure_rate(), peer.stalled.is_some()));
+        let never_served = !ledger.has_served(link.account);
+        ALWAYS_FAILS * failures
+            + flag(stalled, STALLED)
+            + flag(never_served, NEVER_SERVED)
+            + flag(never_served && failures > 0.0, ONLY_FAILED)
             + NO_CREDIT * spent * spent
             + flag(now - link.since < INTRODUCTION, JUST_MET)
             + flag(!link.member && !ledger.proven(link.account), UNPROVEN_STRANGER)

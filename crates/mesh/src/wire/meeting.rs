@@ -34,6 +34,10 @@ pub enum Seeks {
 pub enum Note {
     Ping,
     Pong,
+    /// Asks a store that the sender is linked to for an entry in its cell.
+    Seek,
+    /// The best last.
+    Introduced(Box<Contacts>),
     /// Partners of the sender, for the receiver to keep: all of them, or some more.
     Deposit {
         whole: bool,

@@ -208,12 +208,17 @@ fn a_slow_freeloader_cannot_live_on_its_many_links_in_a_large_network() {
 fn honest_nodes_of_a_large_network_store_no_decoys() {
     let mut world = World::running(Settings { cells: Some(4), encode: false, ..lossy(1, 40, 20) });
     let (nodes, senders) = (world.nodes().collect::<Vec<_>>(), world.relays()[..4].to_vec());
+    let probes = |world: &mut World| -> u64 {
+        world.statuses(&nodes).iter().map(|it| it.counters.probes).sum()
+    };
+    world.run_for(60 * SECOND);
+    let trials_of_entries = probes(&mut world);
     offer(&mut world, &senders, 5, 20 * SECOND);
     world.run_for(20 * SECOND);
     let sent = 4 * 5 * 20;
     let held: base::Set<_> =
         world.stores().iter().flat_map(|&it| world.disk(it).messages()).collect();
-    let probes: u64 = world.statuses(&nodes).iter().map(|it| it.counters.probes).sum();
+    let probes = probes(&mut world) - trials_of_entries;
     assert!(
         held.len() == sent && (1..sent as u64 / 4).contains(&probes),
         "{}, {probes}",

@@ -1,7 +1,7 @@
 //! Who links to whom: two hops, limits, crowds that join, and partners that are found again.
 
 use base::NodeId;
-use lab::workload::Joining;
+use lab::workload::{AdversaryKind, Joining};
 use ledger::PeerReport;
 use mesh::{Cell, Setup};
 use sim::{Blocks, Disk, Node, Role, Settings, World};
@@ -143,7 +143,8 @@ fn every_node_has_two_entries_in_each_cell_and_none_has_many() {
 #[test]
 fn a_relay_at_rest_sends_nothing_and_hears_of_a_new_store_from_few() {
     let mut world = World::running(eight_cells(2));
-    world.run_for(40 * SECOND);
+    // It has then tried out its entries, and signed for that.
+    world.run_for(900 * SECOND);
     let relays = world.relays();
     let sent = |world: &World| relays.iter().map(|&it| world.traffic(it).frames).sum::<u64>();
     let before = sent(&world);
@@ -273,4 +274,34 @@ fn every_pair_agrees_within_ten_seconds_of_a_heal_while_a_tenth_stay_dead() {
         assert_eq!(world.disagreements(&alive), [], "seed {seed}");
     }
     assert!(apart > 0, "the cut kept no checkpoint from an old disk");
+}
+
+#[test]
+fn no_publish_is_the_one_to_find_that_an_entry_is_a_freeloader() {
+    let wires = sim::Wires { jitter: std::time::Duration::ZERO, ..<_>::default() };
+    let settings = Settings {
+        stores: 48,
+        relays: 160,
+        cells: Some(8),
+        wires,
+        encode: false,
+        ..<_>::default()
+    };
+    let mut world = World::new(settings);
+    let (cheats, honest): (Vec<_>, Vec<_>) =
+        world.relays().into_iter().partition(|it| it.index() % 5 == 0);
+    for cheat in cheats {
+        world.set_build(cheat, sim::adversary(AdversaryKind::Freeloader));
+    }
+    world.nodes().for_each(|node| world.start(node));
+    world.run_for(40 * SECOND);
+    let began = world.now();
+    for (number, &node) in honest.iter().cycle().take(8 * honest.len()).enumerate() {
+        world.send(node, &topic(number), b"hello");
+    }
+    world.run_for(SECOND);
+    let quick = |it: &&sim::Heard| {
+        matches!(it.reply, mesh::Reply::Published(Ok(_))) && it.at - began < wires.rtt * 5 / 2
+    };
+    assert_eq!(world.replies().iter().filter(quick).count(), 8 * honest.len());
 }
