@@ -29,21 +29,25 @@ pub struct Stakes {
 }
 
 impl Stakes {
-    /// Takes each live store with its size. The ring gives every store the same load, so a store
-    /// counts for no more than the median one, whatever size it claims.
-    pub fn new(stores: impl IntoIterator<Item = (Lineage, u64)>) -> Self {
+    /// Takes each live store with its size and its places on the ring. Each place brings about the
+    /// same load, so it counts for no more than the median store's, whatever size is claimed.
+    pub fn new(stores: impl IntoIterator<Item = (Lineage, u64, u8)>) -> Self {
         let stores: Vec<_> = stores.into_iter().collect();
-        let mut sizes: Vec<u64> = stores.iter().map(|store| store.1).collect();
-        sizes.sort_unstable();
-        let typical_bytes = sizes.get(sizes.len() / 2).copied().unwrap_or(0);
-        let counted = |bytes: u64| bytes.min(typical_bytes).max(1) as f64;
-        let total: f64 = sizes.into_iter().map(counted).sum();
+        let median = |size: fn(&(Lineage, u64, u8)) -> u64| {
+            let mut sizes: Vec<u64> = stores.iter().map(size).collect();
+            sizes.sort_unstable();
+            sizes.get(sizes.len() / 2).copied().unwrap_or(0)
+        };
+        let (typical_bytes, each) = (median(|it| it.1), median(|it| it.1 / u64::from(it.2)));
+        let counted =
+            |bytes: u64, places: u8| bytes.min(each.saturating_mul(places.into())).max(1) as f64;
+        let total: f64 = stores.iter().map(|it| counted(it.1, it.2)).sum();
         let (mut operators, mut families) = (Map::default(), Map::default());
-        for &(Lineage { operator, family }, bytes) in &stores {
+        for &(Lineage { operator, family }, bytes, places) in &stores {
             for stake in [operators.entry(operator), families.entry(family)] {
                 let stake: &mut Stake = stake.or_default();
                 stake.stores += 1;
-                stake.share += counted(bytes) / total;
+                stake.share += counted(bytes, places) / total;
             }
         }
         Self { stores: stores.len(), typical_bytes, operators, families }
@@ -76,9 +80,10 @@ mod tests {
     fn a_small_store_counts_for_less_and_a_huge_one_for_no_more() {
         let id = |byte| OperatorId([byte; 32]);
         let stores = [(1, 1, 100), (2, 1, 400), (3, 3, 400), (4, 4, u64::MAX), (4, 4, 300)];
-        let stakes = Stakes::new(
-            stores.map(|(own, head, size)| (Lineage { operator: id(own), family: id(head) }, size)),
-        );
+        let stakes =
+            Stakes::new(stores.map(|(own, head, size)| {
+                (Lineage { operator: id(own), family: id(head) }, size, 1)
+            }));
         let sixteenths = [1, 2, 3, 4, 5].map(|it| 16.0 * stakes.of_operator(&id(it)).share);
         assert_eq!(sixteenths, [1.0, 4.0, 4.0, 7.0, 0.0]);
         assert_eq!(stakes.of_family(&id(1)), Stake { stores: 2, share: 5.0 / 16.0 });

@@ -389,3 +389,12 @@ fn an_invitation_survives_windows_but_not_editing() {
     network.edit("ada.json", "harbor", "harbour");
     network.refused(&at(2, "join ada.json"), "not a valid invitation");
 }
+
+#[test]
+fn a_store_with_only_ipv6_is_refused_by_an_ipv4_network_and_uses_up_nothing() {
+    let network = Network::found();
+    let before = network.read("founder.json");
+    let address = format!("[::1]:{}", network.ports[1]);
+    network.refused(&at(1, &format!("join founder.json --address {address} --store 50MB")), "IPv6");
+    assert!(network.read("founder.json") == before && !network.path("n1").exists());
+}

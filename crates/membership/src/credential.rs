@@ -132,7 +132,7 @@ impl Chain {
 }
 
 /// A serial under a founder: the room for one node, or for one operator.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Seat {
     pub(crate) founder: OperatorId,
     pub(crate) serial: u32,

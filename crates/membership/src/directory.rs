@@ -1,6 +1,5 @@
 //! A snapshot of the stores and their groups.
 
-use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::sync::{Arc, Mutex, Weak};
@@ -10,14 +9,19 @@ use base::{Map, NodeId, OperatorId, Span, Stakes};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use crate::credential::Seat;
-use crate::record::{Key, Listing, USUAL_BYTES};
+use crate::record::{Listing, USUAL_BYTES};
 use crate::revoked::Revoked;
 use crate::signing::{Remembered, Verifier};
+use crate::sizing::Scale;
 use crate::table::Table;
-use crate::{Charter, Credential, Error, Group, Member, Record, View, eviction, placement, ring};
+use crate::{
+    Charter, Credential, Error, Group, Member, Record, View, eviction, placement, ring, seating,
+};
 
-static NO_GROUP: Group = Group { span: Span::ALL, keepers: ArrayVec::new_const(), view: View(0) };
+static NO_GROUP: Group =
+    Group { span: Span::ALL, keepers: ArrayVec::new_const(), view: View(0), reach: 0 };
 
+/// A store at one of its places.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Store {
     pub id: NodeId,
@@ -33,6 +37,8 @@ pub struct Store {
     /// False once it has left, or been voted out or revoked.
     pub live: bool,
     pub(crate) slot: u8,
+    /// Which of its places this is, from 0.
+    pub(crate) place: u8,
     pub(crate) serial: u32,
     pub(crate) operator_serial: u32,
 }
@@ -55,9 +61,14 @@ impl Store {
             incarnation,
             live,
             slot,
+            place: 0,
             serial,
             operator_serial,
         }
+    }
+
+    pub(crate) fn at(&self, position: u64, place: usize) -> Self {
+        Self { position, place: place as u8, ..*self }
     }
 
     pub(crate) fn seat(&self) -> Seat {
@@ -83,9 +94,9 @@ struct Snapshot {
     table: Table,
     version: u64,
     /// In ring order, with the departed.
-    stores: Vec<Store>,
-    /// For each of `stores`, in the same order, the indexes of the groups that it is in.
-    kept: Map<NodeId, Vec<u32>>,
+    places: Vec<Store>,
+    stores: Map<NodeId, Entry>,
+    scale: Scale,
     live: usize,
     revoked: Revoked,
     stakes: Arc<Stakes>,
@@ -93,6 +104,16 @@ struct Snapshot {
     /// Where each group's span ends. Kept apart so that a search touches few cache lines.
     ends: Vec<u64>,
     lineage: Arc<Lineage>,
+}
+
+struct Entry {
+    /// The index of its first place, and how many are live.
+    first: u32,
+    places: u8,
+    /// The most that its invitation has serials for.
+    room: u8,
+    /// The indexes of the groups that it is in.
+    kept: Vec<u32>,
 }
 
 /// Work shared by all the snapshots that descend from one. Many nodes in one process, seeded with
@@ -142,9 +163,9 @@ impl Directory {
         self.0.version
     }
 
-    /// Finds departed stores too.
+    /// The store at its first place. Finds departed stores too.
     pub fn store(&self, id: &NodeId) -> Option<&Store> {
-        self.0.kept.get_index_of(id).map(|at| &self.0.stores[at])
+        self.0.stores.get(id).map(|it| &self.0.places[it.first as usize])
     }
 
     /// Where a node sits on the ring: a store where it is listed, and any other by its id.
@@ -152,9 +173,40 @@ impl Directory {
         self.store(id).filter(|store| store.live).map_or(id.prefix(), |store| store.position)
     }
 
-    /// The live stores, in ring order.
+    /// The live stores, in the order of their first places.
     pub fn stores(&self) -> impl Iterator<Item = &Store> + Clone {
-        self.0.stores.iter().filter(|store| store.live)
+        self.places().filter(|store| store.place == 0)
+    }
+
+    /// Those whose first place is in `span`, which must not wrap.
+    pub fn stores_in(&self, span: Span) -> impl Iterator<Item = &Store> {
+        let from = &self.0.places[self.0.places.partition_point(|it| it.position < span.first)..];
+        let within = from.iter().take_while(move |it| it.position <= span.last);
+        within.filter(|it| it.live && it.place == 0)
+    }
+
+    pub(crate) fn places(&self) -> impl Iterator<Item = &Store> + Clone {
+        self.0.places.iter().filter(|store| store.live)
+    }
+
+    /// How many places a store has on the ring.
+    pub fn places_of(&self, id: &NodeId) -> usize {
+        self.0.stores.get(id).map_or(0, |it| it.places.into())
+    }
+
+    /// How many the size of `store` calls for.
+    pub fn places_for(&self, store: &Store) -> usize {
+        self.0.scale.places_for(store.bytes)
+    }
+
+    /// How many its invitation has serials for.
+    pub fn places_allowed(&self, id: &NodeId) -> usize {
+        self.0.stores.get(id).map_or(0, |it| it.room.into())
+    }
+
+    /// Whether stores have complained that this one keeps moving, so that no listing of its counts.
+    pub fn is_barred(&self, id: &NodeId) -> bool {
+        self.store(id).is_some_and(|it| !it.live && it.incarnation == eviction::BARRED)
     }
 
     /// Each operator's share of the live stores.
@@ -162,9 +214,9 @@ impl Directory {
         self.0.stakes.clone()
     }
 
-    /// The stores that are no longer live, in ring order.
+    /// The places that are no longer live, in ring order.
     pub fn departed(&self) -> impl Iterator<Item = &Store> + Clone {
-        self.0.stores.iter().filter(|store| !store.live)
+        self.0.places.iter().filter(|store| !store.live)
     }
 
     /// The group that keeps `position`. It has no keepers if there are no stores.
@@ -188,7 +240,12 @@ impl Directory {
         &'a self,
         id: &NodeId,
     ) -> impl Iterator<Item = &'a Group> + Clone + use<'a> {
-        self.0.kept.get(id).into_iter().flatten().map(|&at| &self.0.groups[at as usize])
+        self.0
+            .stores
+            .get(id)
+            .into_iter()
+            .flat_map(|it| &it.kept)
+            .map(|&at| &self.0.groups[at as usize])
     }
 
     /// The slot that the store already has, or else the one that best evens out the ring.
@@ -196,7 +253,7 @@ impl Directory {
         if let Some(store) = self.store(&listing.id) {
             return store.slot;
         }
-        let (new, all) = (Store::new(listing), self.stores().collect::<Vec<_>>());
+        let (new, all) = (Store::new(listing), self.places().collect::<Vec<_>>());
         let kin = all.iter().filter(|store| store.founder == new.founder);
         placement::best_slot(&new, &all, &kin.map(|store| store.position).collect::<Vec<_>>())
     }
@@ -229,7 +286,7 @@ impl Directory {
     /// The live store that is listed under this credential's serial. While that is another
     /// node, the credential's owner cannot join.
     pub fn holder(&self, credential: &Credential) -> Option<&Store> {
-        let listing = self.0.table.get(&Key::Listing(credential.seat()))?.as_listing()?;
+        let listing = self.0.table.listing(credential.seat())?;
         self.store(&listing.id).filter(|store| store.live)
     }
 
@@ -275,41 +332,33 @@ impl Directory {
 
 impl Snapshot {
     fn build(table: Table, version: u64, lineage: Arc<Lineage>) -> Self {
-        let listings = table.records().filter_map(Record::as_listing);
-        let mut stores: Vec<_> = listings.map(Store::new).collect();
-        // A node with several credentials is listed under each. Its latest word counts.
-        stores.sort_by_cached_key(|store| (store.id, Reverse(store.incarnation), store.live));
-        stores.dedup_by_key(|store| store.id);
-        stores.sort_by_cached_key(|store| store.position);
-        stores.shrink_to_fit();
         let revoked = Revoked::new(table.records().filter_map(Record::as_revocation));
-        for store in &mut stores {
-            store.live &= !revoked.covers(Seat { serial: store.operator_serial, ..store.seat() });
-            let offer = table.get(&Key::Offer(store.seat())).and_then(Record::as_offer);
-            store.bytes = offer.filter(|it| it.id == store.id).map_or(store.bytes, |it| it.bytes);
+        let (places, room) = seating::places(&table, &revoked);
+        let mut stores = Map::default();
+        for (first, store) in (0..).zip(&places).filter(|(_, it)| it.place == 0) {
+            let room = room.get(&store.id).copied().unwrap_or(1);
+            stores.insert(store.id, Entry { first, places: 0, room, kept: Vec::new() });
         }
-        let ballots = table.records().filter_map(Record::as_ballot);
-        let ballots = ballots.filter(|it| !revoked.covers(it.credential.operator_seat()));
-        eviction::apply(&mut stores, ballots);
-
-        let live: Vec<_> = stores.iter().filter(|store| store.live).collect();
+        let live: Vec<_> = places.iter().filter(|store| store.live).collect();
+        live.iter().for_each(|place| stores[&place.id].places += 1);
         let groups = ring::groups(&live);
-        let mut kept: Map<_, _> = stores.iter().map(|store| (store.id, Vec::new())).collect();
         for (at, group) in (0..).zip(&groups) {
-            group.keepers.iter().for_each(|keeper| kept[keeper].push(at));
+            group.keepers.iter().for_each(|keeper| stores[keeper].kept.push(at));
         }
         let ends = groups.iter().map(|group| group.span.last).collect();
-        let stake =
-            |it: &&Store| (base::Lineage { operator: it.operator, family: it.family }, it.bytes);
-        let stakes = Arc::new(Stakes::new(live.iter().map(stake)));
+        let sized = live.iter().filter(|it| it.place == 0).map(|it| (it, stores[&it.id].places));
+        let stake = |(it, places): (&&Store, u8)| {
+            (base::Lineage { operator: it.operator, family: it.family }, it.bytes, places)
+        };
         Self {
             table,
             version,
-            live: live.len(),
+            live: sized.clone().count(),
             revoked,
-            stakes,
+            stakes: Arc::new(Stakes::new(sized.clone().map(stake))),
+            scale: Scale::new(sized.map(|(it, places)| (it.bytes, places.into()))),
+            places,
             stores,
-            kept,
             groups,
             ends,
             lineage,

@@ -1,4 +1,4 @@
-//! Counts the votes against silent stores.
+//! Counts the votes against silent stores, and the complaints against restless ones.
 //!
 //! A vote counts if the voter sits near its target. That covers every fellow keeper, with a
 //! margin, and holds for a voter that has since departed. A strict test of fellowship would bring
@@ -6,19 +6,22 @@
 
 use std::collections::BTreeMap;
 
-use base::{COPIES, NodeId};
+use base::{COPIES, NodeId, Set};
 
-use crate::Store;
-use crate::record::Ballot;
+use crate::record::{Ballot, Charge, Complaint};
 use crate::ring::LOOK_AHEAD;
+use crate::{Seat, Store};
 
 /// Voters are sought to either side, up to the first live stores of this many operators.
 const REACH: usize = LOOK_AHEAD + 4;
 /// An eviction can bring more voters within reach. This bounds the recounts.
 const MAX_ROUNDS: usize = 8;
 
-/// Marks as departed the `stores`, in ring order, that enough of their neighbours voted out.
-pub fn apply<'a>(stores: &mut [Store], ballots: impl Iterator<Item = &'a Ballot>) {
+/// Stands for every incarnation of a store that is barred.
+pub const BARRED: u32 = u32::MAX;
+
+/// Marks as departed those of `places`, in ring order, whose store enough neighbours voted out.
+pub fn apply<'a>(places: &mut [Store], ballots: impl Iterator<Item = &'a Ballot>) {
     let mut votes = BTreeMap::<(NodeId, u32), Vec<NodeId>>::new();
     for ballot in ballots {
         for target in &ballot.against {
@@ -27,26 +30,66 @@ pub fn apply<'a>(stores: &mut [Store], ballots: impl Iterator<Item = &'a Ballot>
     }
     votes.retain(|_, voters| voters.len() >= COPIES);
     for _ in 0..MAX_ROUNDS {
-        let is_out = |&at: &usize| {
-            let Store { id, incarnation, live, .. } = stores[at];
-            live && votes.get(&(id, incarnation)).is_some_and(|voters| carried(stores, at, voters))
+        let is_out = |it: &&Store| {
+            let voters = votes.get(&(it.id, it.incarnation)).filter(|_| it.live);
+            voters.is_some_and(|voters| carried(places, it, it.position, voters))
         };
-        let out: Vec<_> = (0..stores.len()).filter(is_out).collect();
+        let out: Set<_> = places.iter().filter(is_out).map(|it| it.id).collect();
         if out.is_empty() {
             return;
         }
-        out.into_iter().for_each(|at| stores[at].live = false);
+        places.iter_mut().for_each(|it| it.live &= !out.contains(&it.id));
     }
 }
 
-/// It takes three voters, of three operators if the target has that many others around it.
-fn carried(stores: &[Store], target: usize, voters: &[NodeId]) -> bool {
-    let clockwise = stores[target + 1..].iter().chain(&stores[..target]);
-    let mut near: Vec<_> = within_reach(clockwise.clone()).collect();
-    let unseen = stores.len() - 1 - near.len();
-    near.extend(within_reach(clockwise.rev().take(unseen)));
+/// Does the same for complaints. While they are open, the store shows as one departure that stays
+/// as it is whatever the store signs, so that no group has to catch up again.
+pub fn bar<'a>(places: &mut Vec<Store>, complaints: impl Iterator<Item = &'a Complaint>) {
+    let mut charges = BTreeMap::<Seat, Vec<(NodeId, Charge)>>::new();
+    for complaint in complaints {
+        for charge in &complaint.charges {
+            charges.entry(charge.seat).or_default().push((complaint.voter, *charge));
+        }
+    }
+    let mut out = Vec::new();
+    for (seat, charges) in charges.into_iter().filter(|it| it.1.len() >= COPIES) {
+        let Some(store) = places.iter().find(|it| it.seat() == seat && it.place == 0) else {
+            continue;
+        };
+        let upheld = |holds: &dyn Fn(Option<u32>) -> bool| {
+            let held = charges.iter().filter(|it| holds(it.1.through));
+            let (voters, positions): (Vec<_>, Vec<_>) =
+                held.map(|it| (it.0, it.1.position)).unzip();
+            positions.into_iter().filter(|&at| carried(places, store, at, &voters)).min()
+        };
+        if let Some(position) = upheld(&|through| through.is_none()) {
+            out.push((
+                store.id,
+                Some(Store { position, incarnation: BARRED, live: false, ..*store }),
+            ));
+        } else if upheld(&|through| through.is_none_or(|it| store.incarnation <= it)).is_some() {
+            out.push((store.id, None));
+        }
+    }
+    for (id, marker) in out {
+        places.iter_mut().for_each(|it| it.live &= it.id != id);
+        if let Some(marker) = marker {
+            places.retain(|it| it.id != id);
+            places.insert(places.partition_point(|it| it.position < marker.position), marker);
+        }
+    }
+}
 
-    let others = near.iter().filter(|store| store.live && !store.shares_operator(&stores[target]));
+/// It takes three voters near `position`, of three operators if the target has that many others there.
+fn carried(places: &[Store], target: &Store, position: u64, voters: &[NodeId]) -> bool {
+    let (before, after) = places.split_at(places.partition_point(|it| it.position < position));
+    let clockwise = after.iter().chain(before).filter(|it| it.id != target.id);
+    let mut near: Vec<_> =
+        within_reach(clockwise.clone()).chain(within_reach(clockwise.rev())).collect();
+    near.sort_by_key(|it| (it.id, !it.live));
+    near.dedup_by_key(|it| it.id);
+
+    let others = near.iter().filter(|store| store.live && !store.shares_operator(target));
     let needed = count_operators(others.copied());
     near.retain(|store| voters.contains(&store.id));
     near.len() >= COPIES && count_operators(near.into_iter()) >= needed

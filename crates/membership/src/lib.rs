@@ -17,7 +17,9 @@ mod placement;
 mod record;
 mod revoked;
 mod ring;
+mod seating;
 mod signing;
+mod sizing;
 mod table;
 #[cfg(test)]
 mod tests;

@@ -65,10 +65,10 @@ impl Mint {
         self.founders[turn].invite(key, allowance, Vec::new()).expect("the founder has serials")
     }
 
-    /// A credential for `node`, as the only node of a new operator.
+    /// A credential for `node`, as the only node of a new operator, who has serials for a large store.
     pub fn credential(&mut self, node: &NodeId) -> Credential {
-        let mut operator = self.operator_with(Allowance { operators: 1, nodes: 1 });
-        operator.admit(node).expect("it has room for one node")
+        let mut operator = self.operator_with(Allowance { operators: 1, nodes: 8 });
+        operator.admit(node).expect("it has room")
     }
 }
 

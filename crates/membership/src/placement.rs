@@ -8,7 +8,7 @@ use crate::ring::{self, LOOK_AHEAD};
 /// The best splitters of gaps, whose effect on their neighbours' shares is then worked out.
 const SHORTLIST: usize = 32;
 /// The stores to either side whose shares a new store can change, with those that decide them.
-const REACH: usize = 2 * LOOK_AHEAD - 1;
+pub(crate) const REACH: usize = 2 * LOOK_AHEAD - 1;
 
 /// `all` are the live stores in ring order, and `kin` the positions of those under the founder of
 /// `new`. Founders that alternate give groups of distinct founders without skipping any store.

@@ -16,6 +16,9 @@ use crate::{Chain, Credential, Error};
 /// The most stores that one ballot votes against.
 pub(crate) const MAX_VOTES: usize = 32;
 
+/// The most places that one store has on the ring.
+pub(crate) const MAX_PLACES: usize = 32;
+
 /// A store's word on itself: a join, or with `live` false a leave.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Listing {
@@ -37,17 +40,39 @@ pub(crate) struct Ballot {
     pub against: Vec<(NodeId, u32)>,
 }
 
+/// All that one store holds against those before it on the ring that keep moving.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Complaint {
+    pub voter: NodeId,
+    pub credential: Credential,
+    pub sequence: u32,
+    /// The oldest first.
+    pub charges: Vec<Charge>,
+}
+
+/// It names a serial, since the store could take another key.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct Charge {
+    pub seat: Seat,
+    /// Where the store was.
+    pub position: u64,
+    /// The last incarnation that it covers, once the store has calmed down.
+    pub through: Option<u32>,
+}
+
 /// The size of a store that has no [`Offer`].
 pub const USUAL_BYTES: u64 = 20_000_000_000;
 
-/// A store's word on the size of its disk. It is apart from the listing, so that a new size changes
-/// no group's view.
+/// A store's word on the size of its disk. It is apart from the listing, so that it changes no group
+/// but those at a new place.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Offer {
     pub id: NodeId,
     pub credential: Credential,
     pub sequence: u32,
     pub bytes: u64,
+    /// Its places after the first. The list only grows, so that no group has an old view again.
+    pub places: Vec<u64>,
 }
 
 /// An operator's word that an invitation below it, and all that hangs from it, is void.
@@ -85,16 +110,18 @@ pub(crate) enum Body {
     Ballot(Ballot, Signature),
     Revocation(Revocation),
     Offer(Offer, Signature),
+    Complaint(Complaint, Signature),
 }
 
 /// A place in the set, which holds one record.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize)]
 pub(crate) enum Key {
     Listing(Seat),
     Ballot(Seat),
     /// Of an operator's seat, where the others are of a node's.
     Revocation(Seat),
     Offer(Seat),
+    Complaint(Seat),
 }
 
 impl Key {
@@ -125,6 +152,7 @@ impl Record {
             Body::Listing(listing, _) => Key::Listing(listing.credential.seat()),
             Body::Ballot(ballot, _) => Key::Ballot(ballot.credential.seat()),
             Body::Offer(offer, _) => Key::Offer(offer.credential.seat()),
+            Body::Complaint(complaint, _) => Key::Complaint(complaint.credential.seat()),
             Body::Revocation(Revocation { chain, .. }) => Key::Revocation(Seat {
                 founder: chain.founder(),
                 serial: chain.grant().operators.start,
@@ -148,6 +176,11 @@ impl Record {
     pub(crate) fn offer(network: &NetworkId, key: &Identity, offer: Offer) -> Self {
         let signature = sign(key, network, Purpose::Offer, &offer);
         Self::new(Body::Offer(offer, signature))
+    }
+
+    pub(crate) fn complaint(network: &NetworkId, key: &Identity, complaint: Complaint) -> Self {
+        let signature = sign(key, network, Purpose::Complain, &complaint);
+        Self::new(Body::Complaint(complaint, signature))
     }
 
     pub(crate) fn id(&self) -> RecordId {
@@ -174,6 +207,10 @@ impl Record {
         if let Body::Offer(offer, _) = self.body() { Some(offer) } else { None }
     }
 
+    pub(crate) fn as_complaint(&self) -> Option<&Complaint> {
+        if let Body::Complaint(complaint, _) = self.body() { Some(complaint) } else { None }
+    }
+
     pub(crate) fn as_revocation(&self) -> Option<&Revocation> {
         if let Body::Revocation(revocation) = self.body() { Some(revocation) } else { None }
     }
@@ -184,6 +221,7 @@ impl Record {
             Body::Listing(listing, _) => (listing.incarnation, !listing.live, self.id()),
             Body::Ballot(ballot, _) => (ballot.sequence, false, self.id()),
             Body::Offer(offer, _) => (offer.sequence, false, self.id()),
+            Body::Complaint(complaint, _) => (complaint.sequence, false, self.id()),
             Body::Revocation(_) => (0, false, self.id()),
         }
     }
@@ -213,6 +251,12 @@ impl Record {
                 ballot.credential.check(verifier, &ballot.voter)?;
                 verifier.check(ballot.voter.0, Purpose::Vote, ballot, signature)
             }
+            Body::Complaint(it, _) if it.charges.len() > MAX_VOTES => Err(Error::Malformed),
+            Body::Complaint(complaint, signature) => {
+                complaint.credential.check(verifier, &complaint.voter)?;
+                verifier.check(complaint.voter.0, Purpose::Complain, complaint, signature)
+            }
+            Body::Offer(offer, _) if offer.places.len() >= MAX_PLACES => Err(Error::Malformed),
             Body::Offer(offer, signature) => {
                 offer.credential.check(verifier, &offer.id)?;
                 verifier.check(offer.id.0, Purpose::Offer, offer, signature)

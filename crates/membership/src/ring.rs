@@ -11,7 +11,7 @@ use crate::signing::digest;
 /// under some founder would keep the whole ring.
 pub(crate) const LOOK_AHEAD: usize = 8;
 
-/// A hash of a group's keepers with their incarnations.
+/// A hash of a group's keepers with their incarnations and places.
 #[derive(
     Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
 )]
@@ -24,6 +24,8 @@ pub struct Group {
     /// In ring order. The first three are the homes, and the rest are spares.
     pub keepers: ArrayVec<NodeId, GROUP>,
     pub view: View,
+    /// How far past the span's start the place of its farthest keeper lies.
+    pub reach: u64,
 }
 
 pub fn position(id: &NodeId, slot: u8) -> u64 {
@@ -32,14 +34,17 @@ pub fn position(id: &NodeId, slot: u8) -> u64 {
     u64::from_le_bytes(digest(&bytes))
 }
 
-/// The groups of `ring`, the live stores in order.
+/// The groups of `ring`, the live places in order.
 pub(crate) fn groups(ring: &[&Store]) -> Vec<Group> {
     let mut groups = Vec::with_capacity(ring.len());
     for_each_span(ring, |span, keepers| {
         let keepers = keepers.iter().map(|&keeper| ring[keeper]);
-        let named: ArrayVec<_, GROUP> = keepers.map(|k| (k.id, k.incarnation)).collect();
+        let reach = keepers.clone().map(|it| it.position.wrapping_sub(span.first)).max();
+        let life = |it: &Store| u64::from(it.place) << 32 | u64::from(it.incarnation);
+        let named: ArrayVec<_, GROUP> = keepers.map(|it| (it.id, life(it))).collect();
         groups.push(Group {
             span,
+            reach: reach.unwrap_or(0),
             keepers: named.iter().map(|(id, _)| *id).collect(),
             view: View(u32::from_le_bytes(digest(&codec::encode(&named)))),
         });
@@ -78,7 +83,7 @@ fn keepers(ring: &[&Store], ahead: &[usize]) -> ArrayVec<usize, GROUP> {
         if chosen.is_full() {
             break;
         }
-        if !chosen.contains(&at) {
+        if chosen.iter().all(|&other: &usize| ring[other].id != ring[at].id) {
             chosen.push(at);
         }
     }

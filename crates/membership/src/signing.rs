@@ -24,6 +24,7 @@ pub enum Purpose {
     Vote,
     Revoke,
     Offer,
+    Complain,
 }
 
 pub fn sign(

@@ -2,7 +2,8 @@
 
 use std::sync::Arc;
 
-use crate::record::{Key, Record, RecordId};
+use crate::Seat;
+use crate::record::{Key, Listing, Offer, Record, RecordId};
 use crate::signing::digest;
 
 pub const BUCKETS: usize = 256;
@@ -55,6 +56,14 @@ impl Table {
     pub fn get(&self, key: &Key) -> Option<&Record> {
         let bucket = self.bucket(key.bucket());
         bucket.search(key).ok().map(|at| &bucket.records[at])
+    }
+
+    pub fn listing(&self, seat: Seat) -> Option<&Listing> {
+        self.get(&Key::Listing(seat))?.as_listing()
+    }
+
+    pub fn offer(&self, seat: Seat) -> Option<&Offer> {
+        self.get(&Key::Offer(seat))?.as_offer()
     }
 
     pub fn find(&self, id: &RecordId) -> Option<&Record> {

@@ -79,6 +79,9 @@ impl Health<'_> {
                 _ if self.is_barred() => {
                     "its invitation was revoked, so it is no store; leave it running until it has handed over"
                 }
+                _ if directory.is_barred(&self.id) => {
+                    "this store has changed its listing so often that its fellows have barred it for an hour; make sure that its key runs only once"
+                }
                 _ if self.address.is_some_and(|it| !directory.suits(&self.id, it)) => {
                     "of IPv4 and IPv6, the network's stores use the other, so this one is not listed; give it such an address, or run it as a relay"
                 }
@@ -114,7 +117,18 @@ impl Health<'_> {
         let stopped = (stopped > 0).then(|| {
             format!("{down} stores cannot be reached, which leaves some topics too few keepers")
         });
-        stopped.or_else(|| self.keeper?.warning())
+        stopped.or_else(|| self.keeper?.warning()).or_else(|| self.lacks_serials())
+    }
+
+    fn lacks_serials(&self) -> Option<String> {
+        let store = self.directory.store(&self.id).filter(|store| store.live)?;
+        let (wanted, due) =
+            (self.directory.places_for(store), self.directory.places_allowed(&self.id));
+        (wanted > due + 1).then(|| {
+            format!(
+                "this store is large enough for {wanted} places on the ring, and its invitation has serials for {due}; the rest of its disk will stay empty"
+            )
+        })
     }
 
     /// How many of the stores that we should link to are down, and how many groups that stops.

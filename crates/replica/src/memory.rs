@@ -40,11 +40,9 @@ pub(crate) struct Epoch {
 
 impl Epoch {
     pub fn of(group: &Group, directory: &Directory) -> Self {
-        let Group { span, view, .. } = *group;
+        let Group { span, view, reach, .. } = *group;
         let distance = |position: u64| position.wrapping_sub(span.first);
-        let keepers = group.keepers.iter().filter_map(|id| directory.store(id));
         let whole_ring = group.keepers.len() == directory.len();
-        let reach = keepers.map(|keeper| distance(keeper.position)).max().unwrap_or(0);
         let departures = directory
             .departed()
             .filter(|store| whole_ring || distance(store.position) <= reach)
@@ -159,7 +157,8 @@ impl Memory {
     pub fn settle(&mut self, directory: &Directory) {
         let mut departed: Vec<_> = directory.departed().collect();
         departed.sort_by_key(|store| store.position.wrapping_sub(self.epoch.span.first));
-        self.outlived = departed.into_iter().take(MAX_OUTLIVED).map(Departure::of).collect();
+        let stores = departed.iter().filter_map(|it| directory.store(&it.id)).filter(|it| !it.live);
+        self.outlived = stores.take(MAX_OUTLIVED).map(Departure::of).collect();
         self.history.clear();
         (self.stage, self.disk) = (Stage::Settled, Disk::Sound);
     }

@@ -64,7 +64,7 @@ impl Store {
     }
 
     fn list(&mut self, stores: u32) {
-        let stakes = Stakes::new((0..stores).map(|it| (guest(it, it), BUDGET)));
+        let stakes = Stakes::new((0..stores).map(|it| (guest(it, it), BUDGET, 1)));
         self.allowances.set_stakes(Arc::new(stakes));
     }
 

@@ -317,7 +317,7 @@ fn a_probe_that_is_left_undone_is_followed_up_before_the_peer_asks_again() {
     let (own, peer, start) = (identity(0), identity(1), Instant(0));
     let lineage = Lineage { operator: own.operator_id(), family: own.operator_id() };
     let mut ledger = Ledger::new(Config::default(), own, NETWORK, Vec::new(), start);
-    ledger.set_stakes(Stakes::new([(lineage, 1); 600]).into());
+    ledger.set_stakes(Stakes::new([(lineage, 1, 1); 600]).into());
     let member = Admission::Member { operator: peer.operator_id() };
     let (id, price) = (ledger.open(start, peer.id(), member, None).unwrap(), Price::relay(100, 1));
     for now in (0..20).map(|half| start + ms(500 * half)) {

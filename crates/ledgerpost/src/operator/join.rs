@@ -109,6 +109,13 @@ impl Args {
         let first = *bootstrap.first().context("no node to join through; give --bootstrap")?;
         if let Some((text, own)) = self.address.as_ref().zip(address) {
             address::check_own(text, own, first)?;
+            let alike = |it: &SocketAddr| {
+                it.ip().to_canonical().is_ipv4() == own.ip().to_canonical().is_ipv4()
+            };
+            ensure!(
+                self.store.is_none() || bootstrap.iter().any(alike),
+                "of IPv4 and IPv6, {own} uses one and the network's {first} the other, so its stores could not reach this one; give another --address, or leave out --store"
+            );
         }
         bootstrap.retain(|&other| Some(other) != address);
         let usual = address::local_for(address.unwrap_or(first), address.map_or(0, |it| it.port()));

@@ -7,6 +7,7 @@
 mod note;
 mod own;
 mod pull;
+mod unrest;
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -16,6 +17,7 @@ use base::{Bucket, Identity, Instant, Map, NodeId, Rate, codec};
 
 pub use note::Note;
 use pull::Pull;
+use unrest::Unrest;
 
 use crate::credential::Seat;
 use crate::table::Table;
@@ -84,6 +86,9 @@ pub struct Gossip {
     pulling: Bucket,
     publishing: Bucket,
     newcomers: Bucket,
+    unrest: Unrest,
+    /// The places that this store wanted and the ring had, and since when.
+    outgrown: ((usize, usize), Instant),
     synced: bool,
     /// Of the credential given to `join`.
     seat: Option<Seat>,
@@ -132,6 +137,8 @@ impl Gossip {
             pulling: Bucket::default(),
             publishing: Bucket::default(),
             newcomers: Bucket::default(),
+            unrest: Unrest::default(),
+            outgrown: <_>::default(),
             synced: false,
             seat: None,
             left: false,
@@ -231,6 +238,7 @@ impl Gossip {
         if self.pull.is_some() {
             return;
         }
+        self.review_unrest(now);
         let unpublished = self.unpublished && !self.partial;
         if unpublished && self.publishing.take(now, ROUNDS, 1.0) {
             self.publish();

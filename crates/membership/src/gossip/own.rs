@@ -1,30 +1,36 @@
 //! The records that start at this node: its listing, offer and ballot, and its operator's revocations.
 
 use std::net::SocketAddr;
+use std::time::Duration;
 
-use base::{COPIES, Instant, NodeId};
+use base::{COPIES, GROUP, Instant, NodeId};
 
 use super::Gossip;
 use crate::record::{Ballot, Key, Listing, MAX_VOTES, Offer, USUAL_BYTES};
-use crate::{Credential, Error, Record, Revocation, Store};
+use crate::{Credential, Error, Record, Revocation, Store, sizing};
+
+/// A store takes more places only once the ring has been as it is for this long, and up to a tenth
+/// of a second more for each store. So large stores take turns, and each sees what the others took.
+const STEADY: Duration = Duration::from_secs(3);
 
 impl Gossip {
     /// Lists this node as a store, unless its listing is live and current.
     ///
     /// Does nothing after [`leave`](Self::leave), while another store is the serial's
-    /// [holder](crate::Directory::holder), if the credential is revoked, or if the address does not
-    /// [suit](crate::Directory::suits) the network.
+    /// [holder](crate::Directory::holder), if the credential is revoked or [barred](crate::Directory::is_barred),
+    /// or if the address does not [suit](crate::Directory::suits) the network.
     pub fn join(&mut self, now: Instant, credential: Credential, address: SocketAddr) {
         let id = self.identity.id();
         if self.left
             || self.directory.holder(&credential).is_some_and(|holder| holder.id != id)
             || self.directory.is_revoked(&credential)
+            || self.directory.is_barred(&id)
             || !self.directory.suits(&id, address)
         {
             return;
         }
         self.seat = Some(credential.seat());
-        let seated = self.table.get(&Key::Listing(credential.seat())).and_then(Record::as_listing);
+        let seated = self.table.listing(credential.seat());
         let listed = self.directory.store(&id);
         let is_current = |seated: &Listing| {
             (seated.id, seated.address, seated.live) == (id, address, true)
@@ -44,14 +50,50 @@ impl Gossip {
 
     /// States the size of this store's disk, if the directory lists it with another.
     pub fn offer(&mut self, now: Instant, bytes: u64) {
-        let Some(Listing { id, credential, .. }) = self.own_listing() else { return };
-        let last = self.table.get(&Key::Offer(credential.seat())).and_then(Record::as_offer);
-        if last.filter(|it| it.id == *id).map_or(USUAL_BYTES, |it| it.bytes) != bytes
-            && let Some(sequence) = last.map_or(Some(0), |it| it.sequence.checked_add(1))
-        {
-            let offer = Offer { id: *id, credential: credential.clone(), sequence, bytes };
-            self.originate(now, Record::offer(&self.charter.network(), &self.identity, offer));
+        if self.own_offer().map_or(USUAL_BYTES, |it| it.bytes) != bytes {
+            self.amend_offer(now, |offer| offer.bytes = bytes);
         }
+    }
+
+    /// Takes more places on the ring, if this store is larger than others and `is_ready` for more. Once
+    /// it `is_filling`, it also takes those that relieve stores which fill faster.
+    pub fn grow(&mut self, now: Instant, is_filling: bool, is_ready: impl FnOnce() -> bool) {
+        let (id, directory) = (self.id(), self.directory.clone());
+        let Some(store) = directory.store(&id).filter(|it| it.live) else { return };
+        let trims = if is_filling && directory.len() > GROUP { sizing::TRIMS } else { 0 };
+        let wanted = (directory.places_for(store) + trims).min(directory.places_allowed(&id));
+        let held = directory.places_of(&id);
+        let state = (wanted, directory.groups().len());
+        if self.outgrown.0 != state {
+            self.outgrown = (state, now);
+        }
+        let turn = Duration::from_millis(id.prefix() % (100 * directory.len() as u64).max(3000));
+        let stated = self.own_offer().map_or(0, |it| it.places.len());
+        if wanted <= held || stated + 1 != held || now - self.outgrown.1 < STEADY + turn {
+            return;
+        }
+        self.outgrown.1 = now;
+        if is_ready() {
+            let places = sizing::further_places(&directory, store, wanted);
+            if !places.is_empty() {
+                self.amend_offer(now, |offer| offer.places.extend(places));
+            }
+        }
+    }
+
+    fn own_offer(&self) -> Option<&Offer> {
+        self.table.offer(self.own_listing()?.credential.seat()).filter(|it| it.id == self.id())
+    }
+
+    fn amend_offer(&mut self, now: Instant, amend: impl FnOnce(&mut Offer)) {
+        let Some(Listing { id, credential, .. }) = self.own_listing().cloned() else { return };
+        let last = self.table.offer(credential.seat());
+        let Some(sequence) = last.map_or(Some(0), |it| it.sequence.checked_add(1)) else { return };
+        let (bytes, places) =
+            self.own_offer().map_or((USUAL_BYTES, Vec::new()), |it| (it.bytes, it.places.clone()));
+        let mut offer = Offer { id, credential, sequence, bytes, places };
+        amend(&mut offer);
+        self.originate(now, Record::offer(&self.charter.network(), &self.identity, offer));
     }
 
     /// Takes this store out of the directory until its process starts again.
@@ -112,17 +154,17 @@ impl Gossip {
         self.originate(now, Record::ballot(&self.charter.network(), &self.identity, ballot));
     }
 
-    fn own_listing(&self) -> Option<&Listing> {
+    pub(super) fn own_listing(&self) -> Option<&Listing> {
         let id = self.identity.id();
         let seat = self.seat.or_else(|| self.directory.store(&id).map(Store::seat))?;
-        self.table.get(&Key::Listing(seat))?.as_listing().filter(|listing| listing.id == id)
+        self.table.listing(seat).filter(|listing| listing.id == id)
     }
 
     fn list(&mut self, now: Instant, listing: Listing) {
         self.originate(now, Record::listing(&self.charter.network(), &self.identity, listing));
     }
 
-    fn originate(&mut self, now: Instant, record: Record) {
+    pub(crate) fn originate(&mut self, now: Instant, record: Record) {
         self.accept(record);
         self.tick(now);
     }

@@ -94,7 +94,7 @@ impl Gossip {
                 self.peers[&peer].strikes = MAX_STRIKES;
                 return self.fail_pull(now);
             }
-            self.accept(record);
+            self.accept_in_turn(now, record);
             self.partial |= directory.version() == 0;
             news += 1;
         }
@@ -112,6 +112,7 @@ impl Gossip {
             Body::Listing(listing, _) => (listing.id, &listing.credential),
             Body::Ballot(ballot, _) => (ballot.voter, &ballot.credential),
             Body::Offer(offer, _) => (offer.id, &offer.credential),
+            Body::Complaint(complaint, _) => (complaint.voter, &complaint.credential),
             Body::Revocation(_) => return false,
         };
         signer == peer && self.directory.is_revoked(credential)

@@ -5,6 +5,8 @@ mod directory;
 mod gossip;
 mod hostile;
 mod network;
+mod sizes;
+mod unrest;
 
 use std::net::SocketAddr;
 

@@ -320,6 +320,9 @@ impl Keeper {
             }
             gossip.join(now, credential.clone(), address);
             disk.inspect(|&disk| gossip.offer(now, disk));
+            // More than takers can fill, so that they cause no copying.
+            let is_filling = self.condition.bytes > self.condition.max_bytes / 5;
+            gossip.grow(now, is_filling, || self.replica.report().not_ready.is_none());
         }
     }
 

@@ -183,11 +183,7 @@ impl Search {
         if self.last.is_some_and(|last| cx.now.instant - last < pause) {
             return None;
         }
-        let firsts = directory.groups_in(cell.span()).filter_map(|group| group.keepers.first());
-        let stores: Vec<_> = firsts
-            .filter_map(|id| directory.store(id))
-            .filter(|it| cell.span().contains(it.position))
-            .collect();
+        let stores: Vec<_> = directory.stores_in(cell.span()).collect();
         // A store that has answered is asked again, since only it knows whose turn it is.
         let skipped = if have > 0 { self.visits / 2 } else { self.visits };
         let start = if member { plan.cell().index() } else { plan.id().prefix() as u32 / 2 };

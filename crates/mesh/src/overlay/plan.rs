@@ -128,6 +128,5 @@ impl Plan {
 /// Whether a store sits in `cell`. Only a forced grid has cells without one. Nobody could introduce
 /// their nodes, so all link to their keepers.
 fn has_store(directory: &Directory, cell: Cell) -> bool {
-    let next = directory.group(cell.span().first).keepers.first();
-    next.is_some_and(|id| cell.span().contains(directory.position_of(id)))
+    directory.stores_in(cell.span()).next().is_some()
 }

@@ -122,7 +122,7 @@ impl Month<'_> {
             if converted { new.ceil() as usize } else { 0 }
         ];
         let listed = operators.iter().flat_map(|it| vec![it.lineage; it.stores]);
-        Stakes::new(listed.chain(new).map(|lineage| (lineage, size)))
+        Stakes::new(listed.chain(new).map(|lineage| (lineage, size, 1)))
     }
 
     /// The share of the workload's traffic that starts at `node`.

@@ -139,6 +139,12 @@ impl Mischief {
                 world.setup_mut(store).store.iter_mut().for_each(|it| it.retention = retention);
             }
         }
+        // In a quarter of the trials, large stores take more places while the faults strike.
+        if world.settings.seed.is_multiple_of(4) {
+            for &store in stores.iter().skip(3) {
+                world.log_mut(store).max_bytes *= 2 + u64::from(store.0 % 3);
+            }
+        }
         if self.draws(Fault::ShortRetention) {
             let count = rng.usize(1..=2);
             for &store in rng.choose_multiple(&stores, count) {

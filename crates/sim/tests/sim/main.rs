@@ -8,6 +8,7 @@ mod expiry;
 mod forgery;
 mod health;
 mod liars;
+mod listings;
 mod load;
 mod multitudes;
 mod notices;
