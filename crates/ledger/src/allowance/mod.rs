@@ -3,6 +3,7 @@
 //! An account sees one link, on which a busy giver and a taker look the same. So work is also
 //! metered in bytes against the operator that it started from, whichever link it came by.
 
+mod focus;
 mod meter;
 mod report;
 mod rule;
@@ -14,6 +15,7 @@ use std::time::Duration;
 use base::{Instant, Lineage, Map, Now, OperatorId, Refusal, Stakes, Stamp, codec};
 use serde::{Deserialize, Serialize};
 
+use self::focus::Focus;
 use self::meter::{Meter, Slot};
 pub use self::report::{Allowance, Budgets, Limited, OperatorReport, Operators, Spent, Use};
 use self::rule::{Kind, Room};
@@ -127,6 +129,7 @@ pub struct Allowances {
     swept: Instant,
     meters: Map<(Holder, Kind), Meter>,
     notices: Map<(Holder, Kind), Notice>,
+    focus: Focus,
     saves: VecDeque<MeterSave>,
 }
 
@@ -144,6 +147,7 @@ impl Allowances {
             swept: now,
             meters: Map::default(),
             notices: Map::default(),
+            focus: Focus::default(),
             saves: VecDeque::new(),
         }
     }

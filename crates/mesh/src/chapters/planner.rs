@@ -28,6 +28,9 @@ const GRACE: Duration = MARGIN.saturating_add(Duration::from_secs(2));
 const TRUST: u32 = 4;
 /// A topic that has not brought this share of a chapter's limit by half time goes back home.
 const WORTHWHILE: u64 = 256;
+/// One operator's allowance cuts a chapter to no less than this share of the longest lease. Or any
+/// member could break a busy topic into more chapters than it may have.
+const NARROWEST: u32 = 16;
 /// Each keeper leaves the one before it this long to plan, or a sixteenth of the lease.
 const TURN: Duration = Duration::from_secs(2);
 
@@ -77,6 +80,12 @@ impl Need {
         let micros = u128::from(bytes) * self.took.as_micros() / u128::from(self.bytes.max(1));
         Duration::from_micros(micros.try_into().unwrap_or(u64::MAX))
     }
+
+    fn narrowed(self, narrow: u64, book: &Book) -> Self {
+        let shortest = (book.longest_lease() / NARROWEST).as_micros();
+        let least = u128::from(self.bytes) * shortest / self.took.as_micros().max(1);
+        Self { limit: self.limit.min(narrow.max(least.try_into().unwrap_or(u64::MAX))), ..self }
+    }
 }
 
 impl Planner {
@@ -85,7 +94,8 @@ impl Planner {
     }
 
     pub fn on_alarm(&mut self, now: Instant, alarm: Alarm) {
-        self.alarm = (alarm, now);
+        // The home takes too little now to show whose allowance the topic lives on.
+        self.alarm = (Alarm { narrow: alarm.narrow.min(self.alarm.0.narrow), ..alarm }, now);
         match &mut self.stage {
             Stage::Idle(due) => *due = (now + TURN).min(*due),
             Stage::Over => self.stage = Stage::Idle(now),
@@ -124,7 +134,7 @@ impl Planner {
                 weigh(current.id);
                 self.stage = Stage::Weighing(current.id, current.terms);
             }
-            None => match self.need_at_home(now, 8 * TURN) {
+            None => match self.need_at_home(now, book, 8 * TURN) {
                 None if book.choose(now.instant, now.wall + NOTICE).is_none() => {
                     self.stage = Stage::Over
                 }
@@ -147,7 +157,7 @@ impl Planner {
         });
         match &mut self.stage {
             &mut Stage::Weighing(current, terms) if current == id => {
-                let need = self.need_after(desk.now, terms, load);
+                let need = self.need_after(desk.now, desk.book, terms, load);
                 self.consider(desk, Some((id, terms)), need);
             }
             Stage::Choosing(candidates) if candidates.contains_key(&id) => {
@@ -169,16 +179,20 @@ impl Planner {
     }
 
     /// The chapter that would relieve the home, if there has been an alarm so `lately`.
-    fn need_at_home(&self, now: Now, lately: Duration) -> Option<Need> {
-        let (Alarm { limit, bytes, took, .. }, at) = self.alarm;
-        (now.instant - at <= lately).then_some(Need { from: now.wall, limit, bytes, took })
+    fn need_at_home(&self, now: Now, book: &Book, lately: Duration) -> Option<Need> {
+        let (Alarm { limit, narrow, bytes, took, .. }, at) = self.alarm;
+        let need = Need { from: now.wall, limit, bytes, took };
+        (now.instant - at <= lately).then(|| need.narrowed(narrow, book))
     }
 
     /// The chapter to follow one with this `load`, once it is time to name it.
-    fn need_after(&self, now: Now, terms: Terms, load: Option<Load>) -> Option<Need> {
+    fn need_after(&self, now: Now, book: &Book, terms: Terms, load: Option<Load>) -> Option<Need> {
         // If writers cannot reach its keepers either, they come home.
-        let Some(Load { bytes, limit, .. }) = load else { return self.need_at_home(now, 2 * TURN) };
+        let Some(Load { bytes, limit, .. }) = load else {
+            return self.need_at_home(now, book, 2 * TURN);
+        };
         let need = Need { from: now.wall, limit, bytes, took: now.wall - terms.from };
+        let need @ Need { limit, .. } = need.narrowed(self.alarm.0.narrow, book);
         let full = now.wall + need.time_for(limit.saturating_sub(bytes));
         let from = full.max(terms.from + SHORTEST).min(terms.until);
         let is_time = from - now.wall <= ((from - terms.from) / 2).max(NOTICE);

@@ -25,6 +25,9 @@ impl Core {
             Action::Serve(service) => self.serve(service),
             Action::Outcome(ticket, outcome) => self.client_on_outcome(ticket, outcome),
             Action::Dead(link) => self.streams_on_stall(link),
+            Action::Outgrown { topic, size } => {
+                self.keeper.iter_mut().for_each(|keeper| keeper.narrow(topic, size))
+            }
         }
         true
     }

@@ -245,6 +245,11 @@ impl Keeper {
         }
     }
 
+    /// Has `topic` go on in chapters of about `size`.
+    pub fn narrow(&mut self, topic: TopicId, size: u64) {
+        self.weights.narrow(topic, size);
+    }
+
     pub(super) fn report_copies(&mut self, now: Now) {
         if self.copied > 0 {
             self.replica.copied(now, std::mem::take(&mut self.copied), Ok(()));

@@ -27,6 +27,8 @@ pub fn chapter_limit(max_bytes: u64, used: u64) -> u64 {
 pub struct Alarm {
     pub topic: TopicId,
     pub limit: u64,
+    /// A lower one, if one operator's allowance calls for that.
+    pub narrow: u64,
     /// It has brought so many bytes in so much time.
     pub bytes: u64,
     pub took: Duration,
@@ -46,11 +48,12 @@ struct Weight {
     since: Instant,
     /// Its bytes at the last alarm or at the start, and when that was.
     alarmed: (u64, Instant),
+    narrow: u64,
 }
 
 impl Weight {
     fn new(now: Instant, bytes: u64) -> Self {
-        Self { bytes, since: now, alarmed: (bytes, now) }
+        Self { bytes, since: now, alarmed: (bytes, now), narrow: u64::MAX }
     }
 }
 
@@ -91,11 +94,16 @@ impl Weights {
         let weight = self.topics.entry(topic).or_insert_with(|| Weight::new(now, 0));
         weight.bytes += len as u64 + OVERHEAD;
         let bytes = weight.bytes - weight.alarmed.0;
-        let is_due = (weight.bytes >= limit || has_chapters) && bytes >= limit / ALARMS;
+        let least = limit.min(weight.narrow);
+        let is_due = (weight.bytes >= least || has_chapters) && bytes >= least / ALARMS;
         (is_due && !topic.is_chapter()).then(|| {
             let (_, since) = std::mem::replace(&mut weight.alarmed, (weight.bytes, now));
-            Alarm { topic, limit, bytes, took: now - since }
+            Alarm { topic, limit, narrow: weight.narrow, bytes, took: now - since }
         })
+    }
+
+    pub fn narrow(&mut self, topic: TopicId, size: u64) {
+        self.topics.entry(topic).and_modify(|weight| weight.narrow = size);
     }
 
     pub fn load(&self, log: &Condition, topic: TopicId) -> Load {

@@ -7,7 +7,7 @@ use base::{GROUP, Refusal};
 use ledger::{AccountId, Lane, Payer};
 
 use super::credit::grant;
-use super::job::Asker;
+use super::job::{Asker, Job};
 use super::origins::Serial;
 use super::tab::Tab;
 use super::tariff::Tariff;
@@ -163,7 +163,9 @@ impl Transfer {
 
     /// Sends a neighbour the answers that its job holds.
     pub(super) fn send_answers(&mut self, net: &mut Net, number: u64) {
-        let Asker::Neighbour(bill) = &mut self.jobs[&number].asker else { return };
+        let Job { asker: Asker::Neighbour(bill), order, .. } = &mut self.jobs[&number] else {
+            return;
+        };
         let (link, id, peer) = (bill.link, bill.id, &mut self.peers[&bill.link]);
         let account = bill.account;
         let delay = peer.delay(bill.lane);
@@ -172,8 +174,10 @@ impl Transfer {
             let price = bill.tariff.price(leg.keeper, bill.paid == 0, body);
             net.ledger.earn(net.now, account, price);
             bill.tab.on_proof(net.now, net.ledger, hops == 0, body);
-            if let Some(serial) = bill.serial.filter(|_| hops == 0) {
-                self.origins.replays.on_opened(serial, leg.lock);
+            if hops == 0 {
+                bill.serial.inspect(|&it| self.origins.replays.on_opened(it, leg.lock));
+                let outgrown = bill.tab.outgrown(net.now, net.ledger, &order.work);
+                self.actions.extend(outgrown.map(|(topic, size)| Action::Outgrown { topic, size }));
             }
             bill.paid += 1;
             bill.reserved -= price.total();

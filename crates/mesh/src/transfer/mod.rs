@@ -64,6 +64,11 @@ pub enum Action {
     Outcome(Ticket, Outcome),
     /// The link has stalled for so long that streams should leave it too.
     Dead(LinkId),
+    /// A topic is using up one operator's allowance here, and needs chapters of this size.
+    Outgrown {
+        topic: base::TopicId,
+        size: u64,
+    },
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]

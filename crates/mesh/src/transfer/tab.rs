@@ -3,7 +3,7 @@
 //! Only a proof shows that a relayed request came from the origin that it names. So work that proves
 //! nothing is charged to the neighbour.
 
-use base::Instant;
+use base::{Instant, TopicId};
 use ledger::{AccountId, Ledger, Payer, Usage};
 
 use crate::wire::frame::Work;
@@ -25,7 +25,9 @@ impl Tab {
         let (disk, answers, bytes) = match work {
             Work::Store(bundle) => {
                 let bytes = bundle.bytes() as u64;
-                (bytes + RECORD_OVERHEAD * bundle.len() as u64, 0, bytes)
+                // Only fellows may write pointers, and a full store needs them most.
+                let is_free = bundle.iter().all(|it| it.topic().is_contents());
+                (if is_free { 0 } else { bytes + RECORD_OVERHEAD * bundle.len() as u64 }, 0, bytes)
             }
             Work::Read(_) => (0, FRAME_OVERHEAD, 0),
         };
@@ -48,6 +50,19 @@ impl Tab {
             Usage { links: body as u64, ..Usage::default() }
         };
         ledger.allowances_mut().charge(now, self.payer, usage);
+    }
+
+    /// A topic of `work`, which our own store has kept, that should go on in chapters of some size.
+    pub fn outgrown(
+        &self,
+        now: Instant,
+        ledger: &mut Ledger,
+        work: &Work,
+    ) -> Option<(TopicId, u64)> {
+        let Work::Store(bundle) = work else { return None };
+        let records =
+            bundle.iter().map(|it| (it.topic(), it.bytes().len() as u64 + RECORD_OVERHEAD));
+        ledger.allowances_mut().on_stored(now, self.payer, records)
     }
 
     pub fn close(&self, now: Instant, ledger: &mut Ledger, account: AccountId, proven: bool) {

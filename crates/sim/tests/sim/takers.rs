@@ -8,7 +8,7 @@ use membership::mint::{self, Mint};
 use mesh::{Command, Reply, Start};
 use sim::{Node, Settings, World};
 
-use crate::{SECOND, lossy, topic};
+use crate::{SECOND, ids, lossy, topic};
 
 const DISK: u64 = 20_000_000;
 const TRAFFIC: u64 = 2_000_000_000;
@@ -16,7 +16,11 @@ const PAYLOAD: &[u8] = &[7; 8_000];
 
 /// Each of `stores` has its own operator. `relays` gives the operator of each relay.
 fn network(stores: usize, cells: Option<u32>, relays: &[usize]) -> World {
-    let mut settings = Settings { cells, ..lossy(1, stores, relays.len()) };
+    network_with(Settings { cells, ..lossy(1, stores, relays.len()) }, relays)
+}
+
+fn network_with(mut settings: Settings, relays: &[usize]) -> World {
+    let stores = settings.stores;
     (settings.log.max_bytes, settings.ledger.monthly_traffic) = (DISK, Size(TRAFFIC));
     let (mut world, mut mint) = (World::new(settings), Mint::new("takers", 1, 5));
     let mut operators: Vec<_> = (0..64).map(|_| mint.operator()).collect();
@@ -207,4 +211,20 @@ fn a_taker_hears_of_its_allowance_though_a_keeper_is_dead() {
         "{:?}",
         runs(&ends)
     );
+}
+
+#[test]
+fn a_small_operators_busy_channel_takes_four_times_its_allowance_at_one_store() {
+    let settings = Settings { retention: 1800 * SECOND, encode: false, ..lossy(1, 48, 1) };
+    let mut world = network_with(settings, &[60]);
+    let (member, allowed) = (world.relays()[0], DISK / 48);
+    let sent: Vec<_> = (0..4 * allowed / 2_000)
+        .map(|count| {
+            world.run_for(SECOND / 2);
+            let published = world.publish(member, &topic(0), &PAYLOAD[..2_000]);
+            published.unwrap_or_else(|why| panic!("{why:?} after {count}")).0
+        })
+        .collect();
+    assert_eq!(ids(&world.history(Node(0), &topic(0)).unwrap()), sent);
+    assert!(fullest(&mut world) < DISK / 20);
 }
