@@ -6,6 +6,9 @@
 //! and each node's real allowances admit or refuse them. There are no failures, and no checkpoints:
 //! the ledger forgives whatever the allowances let in.
 
+mod channels;
+mod chapters;
+mod circles;
 mod network;
 mod report;
 mod server;
@@ -18,10 +21,13 @@ use std::time::Duration;
 use anyhow::Result;
 use base::{COPIES, Instant, Lineage, OperatorId, Stakes};
 use clap::Parser;
+use fastrand::Rng;
 use lab::workload::Workload;
 use ledger::{Config, Payer, Usage};
 use rayon::prelude::*;
 
+use channels::Channel;
+use chapters::Topic;
 use network::Network;
 use server::{DISK_OVERHEAD, Server};
 use traffic::{Flows, Traffic};
@@ -43,9 +49,15 @@ struct Args {
     /// The figures are for the last 30, and throttles count from the first.
     #[arg(long, default_value_t = 45)]
     days: u32,
-    /// What if a topic moved to other keepers after each so many MB? With 0 it stays, as it does.
+    /// The part of each operator's publishes that is in one channel of its own.
     #[arg(long, default_value_t = 0.0)]
-    chapter_mb: f64,
+    own_channel: f64,
+    /// Leaves out the second month, in which takers collude.
+    #[arg(long)]
+    apart: bool,
+    /// Runs the rival rule instead.
+    #[arg(long)]
+    circles: bool,
     #[arg(long, default_value_t = store::Config::default().max_bytes / 1_000_000_000)]
     store_gb: u64,
 }
@@ -53,8 +65,18 @@ struct Args {
 struct Month<'a> {
     network: &'a Network,
     traffic: &'a Traffic,
+    args: &'a Args,
     /// Takers use each other's relays, pass work on for nobody, and invite sub-operators.
     collude: bool,
+}
+
+struct Outcome {
+    servers: Vec<Server>,
+    /// How full the disks were when one first said that it was full, and when a publish first failed.
+    first_passed_over: Option<f64>,
+    first_full: Option<f64>,
+    topics: Vec<Topic>,
+    channels: Vec<Channel>,
 }
 
 fn main() -> Result<()> {
@@ -62,31 +84,38 @@ fn main() -> Result<()> {
     let mut workload = Workload::load(&args.workload)?;
     workload.scale_to(args.nodes);
     let network = Network::form(&workload, args.nodes as usize / NODES_A_TAKER + 1)?;
-    let chapter = Some(args.chapter_mb * 1e6).filter(|&it| it > 0.0);
-    let traffic = Traffic::new(workload, &network, chapter)?;
+    let traffic = Traffic::new(workload, &network)?;
     let links = network.ways.iter().flatten().map(Vec::len).sum::<usize>() / network.ways.len();
     let cells = network.grid.count() as usize;
     let lacks = |node: usize| (0..cells).filter(|&it| network.ways[node][it].is_empty()).count();
     let gaps: usize = (0..network.ways.len()).map(lacks).sum();
     println!("{} nodes, {cells} cells, {links} links each, {gaps} ways missing", args.nodes);
-    let run = |collude| Month { network: &network, traffic: &traffic, collude }.run(&args);
-    let (apart, together) = rayon::join(|| run(false), || run(true));
-    for (name, (servers, first_full)) in [("apart", apart), ("that collude", together)] {
+    if args.circles {
+        circles::compare(&network, &traffic, args.days);
+        return Ok(());
+    }
+    let run = |collude| Month { network: &network, traffic: &traffic, args: &args, collude }.run();
+    let (apart, together) = rayon::join(|| Some(run(false)), || (!args.apart).then(|| run(true)));
+    for (name, outcome) in [("apart", apart), ("that collude", together)] {
+        let Some(outcome) = outcome else { continue };
         println!("\ntakers {name}");
-        report::print(&network, &servers, first_full, args.days);
+        report::print(&network, &outcome, args.days);
     }
     Ok(())
 }
 
 impl Month<'_> {
-    /// Also returns how full the disks were when one first refused a publish for room.
-    fn run(&self, args: &Args) -> (Vec<Server>, Option<f64>) {
-        let (network, size) = (self.network, args.store_gb * 1_000_000_000);
+    fn run(&self) -> Outcome {
+        let Self { network, traffic, args, .. } = *self;
+        let size = args.store_gb * 1_000_000_000;
         let size_of = |node| if node < network.stores() { size } else { 0 };
         let mut servers: Vec<_> = (0..network.owner.len())
             .map(|it| Server::new(&Config::default(), size_of(it)))
             .collect();
-        let mut first_full = None;
+        let (mut first_passed_over, mut first_full) = (None, None);
+        let (mut topics, rng) = (traffic.topics(network), &mut Rng::with_seed(1));
+        let written = traffic.publishes_per_s() * (traffic.record + DISK_OVERHEAD);
+        let mut channels = Channel::all(network, args.own_channel * written);
         for step in 0..args.days * 4 {
             let now = Instant(0) + STEP * step;
             if step == 0 || now == Instant(0) + DAY * CONVERT_DAY {
@@ -97,17 +126,22 @@ impl Month<'_> {
                 let tallies = servers.iter_mut().flat_map(|server| server.took.values_mut());
                 tallies.for_each(|it| (it.disk, it.answers, it.links) = (0.0, 0.0, 0.0));
             }
-            let flows = self.traffic.at(network, (now - Instant(0)).as_secs_f64());
+            servers.par_iter_mut().for_each(|it| it.advance(now, mesh::RETENTION));
+            channels.iter_mut().for_each(|it| it.step(network, &mut servers, rng));
+            let flows =
+                traffic.step(network, &mut servers, (&mut topics, rng), 1.0 - args.own_channel);
             servers.par_iter_mut().enumerate().for_each(|(node, server)| {
-                server.advance(now, mesh::RETENTION);
                 self.serve_takers(node, server, &flows);
                 self.serve_users(node, server, &flows);
             });
-            if first_full.is_none() && servers.iter().any(|it| it.full > 0.0) {
+            if first_passed_over.is_none() && servers.iter().any(|it| it.is_full) {
+                first_passed_over = Some(report::fullness(&servers));
+            }
+            if first_full.is_none() && flows.refused > 0.0 {
                 first_full = Some(report::fullness(&servers));
             }
         }
-        (servers, first_full)
+        Outcome { servers, first_passed_over, first_full, topics, channels }
     }
 
     fn convert(&self) -> usize {
@@ -138,14 +172,15 @@ impl Month<'_> {
         let bytes = |per_second: f64| (per_second * STEP.as_secs_f64()) as u64;
         let lineage = |node: usize| network.operators[network.owner[node]].lineage;
         let links = |per_second| Usage { links: bytes(per_second), ..Usage::default() };
-        if let Some(&home) = flows.homes.get(node) {
+        if let Some(home) = flows.homes.get(node) {
             for (number, operator) in network.operators.iter().enumerate() {
                 let users = if number == self.convert() {
                     self.users(operator.nodes[0])
                 } else {
                     operator.users
                 };
-                let disk = bytes(users * home * (record + DISK_OVERHEAD));
+                let disk =
+                    bytes(users * home * (record + DISK_OVERHEAD) * (1.0 - self.args.own_channel));
                 let answers = bytes(users * home * pages_a_publish * page / COPIES as f64);
                 for usage in [Usage { disk, ..<_>::default() }, Usage { answers, ..<_>::default() }]
                 {

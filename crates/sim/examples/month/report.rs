@@ -4,14 +4,15 @@ use base::Instant;
 
 use crate::network::Network;
 use crate::server::{Server, Tally};
-use crate::{CONVERT_DAY, DAY};
+use crate::{CONVERT_DAY, DAY, Outcome};
 
 pub fn fullness(servers: &[Server]) -> f64 {
     let sum = |part: fn(&Server) -> u64| servers.iter().map(part).sum::<u64>() as f64;
     sum(|it| it.used) / sum(|it| it.size)
 }
 
-pub fn print(network: &Network, servers: &[Server], first_full: Option<f64>, days: u32) {
+pub fn print(network: &Network, outcome: &Outcome, days: u32) {
+    let Outcome { servers, first_passed_over, first_full, topics, channels } = outcome;
     let months = f64::from(days) / 30.0;
     let mut took = vec![Tally::default(); network.operators.len()];
     for (&number, tally) in servers.iter().flat_map(|it| &it.took) {
@@ -62,11 +63,23 @@ pub fn print(network: &Network, servers: &[Server], first_full: Option<f64>, day
     let day = convert.last_throttled.map(|at| (at - Instant(0)).div_duration_f64(DAY));
     println!("a taker that lists stores on day {CONVERT_DAY} was last throttled on day {day:.1?}");
 
+    let moved: Vec<_> = topics.iter().map(|it| it.chapters).filter(|&it| it > 0).collect();
+    let most = moved.iter().max().unwrap_or(&0);
+    println!("{} of {} topics had chapters, and one had {most}", moved.len(), topics.len());
+    if let Some(most) = channels.iter().map(|it| it.topic.chapters).max() {
+        let refused = channels.iter().filter(|it| it.refused).count();
+        println!(
+            "{refused} of {} own channels were ever refused; one had {most} chapters",
+            channels.len()
+        );
+    }
     let fullest = servers.iter().map(|it| it.used as f64 / it.size as f64).fold(0.0, f64::max);
     println!(
-        "disks end {:.0}% full, the fullest {:.0}%; the first refusal for room came at {:.0?}%",
+        "disks end {:.0}% full, the fullest {:.0}%; the first was full at {:.0?}%, and the \
+         first publish was refused for room at {:.0?}%",
         100.0 * fullness(servers),
         100.0 * fullest,
+        first_passed_over.map(|it| 100.0 * it),
         first_full.map(|it| 100.0 * it),
     );
     let share = |part: fn(&Server) -> f64| {

@@ -25,10 +25,13 @@ pub struct Server {
     pub now: Instant,
     pub size: u64,
     pub used: u64,
+    /// With what has been placed here in this step.
+    pub expected: u64,
     held: VecDeque<(Instant, u64)>,
     pub took: base::Map<usize, Tally>,
-    /// Bytes refused through nobody's fault: for room, and for the traffic budget.
-    pub full: f64,
+    /// It has refused an honest write for room, and has no more of that since.
+    pub is_full: bool,
+    /// Bytes refused for the traffic budget.
     pub over_budget: f64,
     /// Streams that it would not feed to a relay, so that they must take another.
     pub rerouted: f64,
@@ -38,16 +41,17 @@ impl Server {
     pub fn new(config: &Config, size: u64) -> Self {
         let (allowances, now) = (Allowances::new(config, Instant(0)), Instant(0));
         let (held, took) = Default::default();
-        let (used, full, over_budget, rerouted) = Default::default();
-        Self { allowances, now, size, used, held, took, full, over_budget, rerouted }
+        let (used, expected, is_full, over_budget, rerouted) = Default::default();
+        Self { allowances, now, size, used, expected, held, took, is_full, over_budget, rerouted }
     }
 
     pub fn advance(&mut self, now: Instant, retention: Duration) {
         while let Some((_, bytes)) = self.held.pop_front_if(|it| now - it.0 >= retention) {
             self.used -= bytes;
+            self.is_full &= bytes == 0;
         }
         self.held.push_back((now, 0));
-        self.now = now;
+        (self.now, self.expected) = (now, self.used);
         self.allowances.set_disk(self.size, self.used);
         self.allowances.tick(now);
         while self.allowances.poll_save().is_some() {}
@@ -70,7 +74,7 @@ impl Server {
             (Err(refusal), _) if refusal.is_for_allowance() => {
                 (tally.throttled, tally.last_throttled) = (tally.throttled + bytes, Some(self.now));
             }
-            (Err(Refusal::Full), _) => self.full += bytes,
+            (Err(Refusal::Full), _) => self.is_full = true,
             (Err(_), Payer::Through(_)) => self.rerouted += bytes,
             (Err(_), _) => self.over_budget += bytes,
         }
@@ -79,9 +83,9 @@ impl Server {
 
     /// Takes all that it can, up to `most` bytes.
     pub fn flood(&mut self, operator: usize, payer: Payer, piece: Usage, most: f64) {
-        let before = (self.full, self.over_budget, self.rerouted);
+        let before = (self.is_full, self.over_budget, self.rerouted);
         let pieces = most / (piece.disk + piece.answers + piece.links) as f64;
         (0..pieces.ceil() as u64).all(|_| self.ask(operator, payer, piece));
-        (self.full, self.over_budget, self.rerouted) = before;
+        (self.is_full, self.over_budget, self.rerouted) = before;
     }
 }
