@@ -8,7 +8,6 @@
 
 mod channels;
 mod chapters;
-mod circles;
 mod network;
 mod report;
 mod server;
@@ -55,9 +54,6 @@ struct Args {
     /// Leaves out the second month, in which takers collude.
     #[arg(long)]
     apart: bool,
-    /// Runs the rival rule instead.
-    #[arg(long)]
-    circles: bool,
     #[arg(long, default_value_t = store::Config::default().max_bytes / 1_000_000_000)]
     store_gb: u64,
 }
@@ -90,10 +86,6 @@ fn main() -> Result<()> {
     let lacks = |node: usize| (0..cells).filter(|&it| network.ways[node][it].is_empty()).count();
     let gaps: usize = (0..network.ways.len()).map(lacks).sum();
     println!("{} nodes, {cells} cells, {links} links each, {gaps} ways missing", args.nodes);
-    if args.circles {
-        circles::compare(&network, &traffic, args.days);
-        return Ok(());
-    }
     let run = |collude| Month { network: &network, traffic: &traffic, args: &args, collude }.run();
     let (apart, together) = rayon::join(|| Some(run(false)), || (!args.apart).then(|| run(true)));
     for (name, outcome) in [("apart", apart), ("that collude", together)] {
