@@ -29,7 +29,7 @@ impl Channel {
     /// `rate` is that of all the channels together.
     pub fn all(network: &Network, rate: f64) -> Vec<Self> {
         let channel = |(operator, it): (usize, &Operator)| {
-            let topic = Topic::new(network, &format!("own{operator}"), 0.0);
+            let topic = Topic::new(network, &format!("own{operator}"));
             Self { operator, rate: rate * it.users, topic, refused: false }
         };
         network.operators.iter().enumerate().map(channel).filter(|it| it.rate > 0.0).collect()
@@ -42,7 +42,7 @@ impl Channel {
             let span = if at_home { PIECE } else { left };
             let bytes = self.rate * span.as_secs_f64();
             left -= span;
-            for (place, share) in self.topic.write(network, servers, rng, bytes) {
+            for (place, share) in self.topic.write(network, servers, rng, bytes, |_| 0.0) {
                 let (disk, topic) = ((bytes * share) as u64, &mut self.topic);
                 let takes = |&keeper: &usize| {
                     let server = &mut servers[keeper];

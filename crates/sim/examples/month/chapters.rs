@@ -53,36 +53,39 @@ pub struct Topic {
     home: Place,
     /// What its home has taken.
     bytes: f64,
-    /// The part of its writers that have not heard of the open chapter, and so write at home.
-    unaware: f64,
+    /// The limit of its last chapter.
+    lately: f64,
     /// The size of chapter that one operator's allowance calls for.
     pub narrowed: f64,
     pub chapters: u32,
 }
 
 impl Topic {
-    pub fn new(network: &Network, name: &str, unaware: f64) -> Self {
+    pub fn new(network: &Network, name: &str) -> Self {
         let id = TopicId(base::short_hash(name.as_bytes()));
         let home = Place::at(network, id.prefix());
-        Self { id, home, bytes: 0.0, unaware, narrowed: f64::MAX, chapters: 0 }
+        Self { id, home, bytes: 0.0, lately: f64::MAX, narrowed: f64::MAX, chapters: 0 }
     }
 
     pub fn is_away(&self, servers: &[Server]) -> bool {
         self.bytes >= self.home.limit(servers).min(self.narrowed)
     }
 
-    /// Shares out `bytes`, as the parts of them that each place gets.
+    /// Shares out a step's `bytes`, as the parts of them that each place gets. If a chapter lasts so
+    /// many steps, the `unaware` part comes from nodes that have not heard of it, and stays at home.
     pub fn write(
         &mut self,
         network: &Network,
         servers: &mut [Server],
         rng: &mut Rng,
         bytes: f64,
+        unaware: impl Fn(f64) -> f64,
     ) -> Vec<(Place, f64)> {
         let limit = self.home.limit(servers).min(self.narrowed);
         let moving = (bytes - (limit - self.bytes).max(0.0)).max(0.0);
         // A home that is full sends its writers to look for the chapter.
-        let unaware = if self.home.holders(servers).is_some() { self.unaware } else { 0.0 };
+        let lease = (self.lately / bytes).min(1.0);
+        let unaware = if self.home.holders(servers).is_some() { unaware(lease) } else { 0.0 };
         let mut left = if bytes < limit / WORTHWHILE { 0.0 } else { moving * (1.0 - unaware) };
         let mut parts = vec![(self.home, bytes - left)];
         self.bytes += bytes - left;
@@ -95,7 +98,8 @@ impl Topic {
             let places = (0..CANDIDATES).map(|_| Place::at(network, rng.u64(..)));
             let best = places.min_by(|a, b| a.fill(servers).total_cmp(&b.fill(servers)));
             let place = best.expect("there are candidates");
-            let part = (place, left.min(place.limit(servers)).min(self.narrowed));
+            self.lately = place.limit(servers).min(self.narrowed);
+            let part = (place, left.min(self.lately));
             expect(servers, part);
             parts.push(part);
             (left, self.chapters) = (left - part.1, self.chapters + 1);

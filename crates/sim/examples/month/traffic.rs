@@ -7,7 +7,6 @@ use base::{COPIES, Map};
 use fastrand::Rng;
 use lab::plan::{Lane, OpKind, Plan, Schedule};
 use lab::workload::Workload;
-use rayon::prelude::*;
 
 use crate::STEP;
 use crate::chapters::Topic;
@@ -19,8 +18,7 @@ const HEADER: f64 = 85.0;
 const KEY: f64 = 24.0;
 /// The streams of one topic that a keeper feeds itself.
 const FEEDS: usize = 12;
-/// A node that has not used a topic for so many seconds knows no chapter that is still open.
-const FORGOTTEN: f64 = 5.0 * 3600.0;
+const GRAIN: f64 = 8.0;
 
 pub struct Traffic {
     plan: Arc<Plan>,
@@ -31,6 +29,8 @@ pub struct Traffic {
     pub pages_a_publish: f64,
     /// Each node's share of the honest users.
     pub users: Vec<f64>,
+    /// [`Traffic::firsts`], for publishes that double every [`GRAIN`] entries.
+    firsts: Vec<f64>,
 }
 
 /// What flows during one step.
@@ -63,7 +63,12 @@ impl Traffic {
             operator.nodes.iter().rev().zip(shares).for_each(|(&node, share)| users[node] = share);
         }
         let pages_a_publish = traffic.history_reads_per_s / traffic.publishes_per_s;
-        Ok(Self { plan, rates, record, page, pages_a_publish, users })
+        let firsts = (0..32 * GRAIN as u32).map(|at| {
+            let uses = (f64::from(at) / GRAIN).exp2() * (1.0 + pages_a_publish);
+            users.iter().map(|users| 1.0 - (-users * uses).exp()).sum::<f64>() / uses
+        });
+        let firsts = firsts.collect();
+        Ok(Self { plan, rates, record, page, pages_a_publish, users, firsts })
     }
 
     pub fn publishes_per_s(&self) -> f64 {
@@ -71,12 +76,14 @@ impl Traffic {
     }
 
     pub fn topics(&self, network: &Network) -> Vec<Topic> {
-        let topic = |(number, rate): (usize, &f64)| {
-            let uses = rate * (1.0 + self.pages_a_publish) * FORGOTTEN;
-            let firsts: f64 = self.users.iter().map(|users| 1.0 - (-users * uses).exp()).sum();
-            Topic::new(network, &Plan::topic_name(number as u32), firsts / uses)
-        };
-        self.rates.par_iter().enumerate().map(topic).collect()
+        let topic = |number| Topic::new(network, &Plan::topic_name(number));
+        (0..self.rates.len() as u32).map(topic).collect()
+    }
+
+    /// The part of a topic's `publishes` that are their node's first use of it among those.
+    fn firsts(&self, publishes: f64) -> f64 {
+        let at = (GRAIN * publishes.log2()) as usize;
+        self.firsts[at.min(self.firsts.len() - 1)]
     }
 
     /// Writes a step's messages to each topic, of which this `part` reaches the disks.
@@ -97,7 +104,8 @@ impl Traffic {
         };
         let bytes = part * STEP.as_secs_f64() * (self.record + DISK_OVERHEAD);
         for (number, (topic, rate)) in topics.iter_mut().zip(&self.rates).enumerate() {
-            for (place, share) in topic.write(network, servers, rng, rate * bytes) {
+            let unaware = |steps: f64| self.firsts(rate * STEP.as_secs_f64() * steps);
+            for (place, share) in topic.write(network, servers, rng, rate * bytes, unaware) {
                 match place.holders(servers) {
                     Some(homes) => {
                         self.add(network, &mut flows, (number, homes, place.cell), rate * share)
