@@ -180,7 +180,11 @@ impl Paging {
             let longer = Some(round.longer_listing()).filter(|it| self.listing < Some(*it));
             let is_cut = round.merged.more && round.through < self.from.through;
             let may_show = !self.from.lone.is_empty() && round.recalled.is_empty();
-            if let Some(longer) = longer.filter(|_| is_cut && may_show && late.is_in_dispute()) {
+            if is_cut && may_show && late.is_in_dispute() {
+                let Some(longer) = longer else {
+                    self.from.lone = self.from.lone.emptied();
+                    return self.take_records(round);
+                };
                 self.listing = Some(longer);
                 self.budget = self.budget.max(Read::room_for_keys(longer));
                 return Step::Scan;

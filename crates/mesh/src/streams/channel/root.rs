@@ -236,6 +236,8 @@ impl Channel {
 
     fn poll(&mut self, cx: &mut Cx) {
         let root = self.root.as_mut().expect("only a root polls");
+        // A resumed stream repeats what no second keeper has listed, if that is thousands.
+        let is_busy = root.unpolled >= POLL_MESSAGES;
         (root.polled, root.unpolled) = (cx.now, 0);
         // Each further report would cost every subscriber, and three homes are enough.
         let started = || self.sources.iter().filter(|it| it.link != LOCAL && it.started);
@@ -245,7 +247,10 @@ impl Channel {
             witness.asked.get_or_insert(cx.now);
             let (stream, prompt) = (source.stream, witness.is_prompt);
             let poll = Frame::Poll { topic: self.topic, stream, prompt };
-            cx.out.send_later(cx.now, source.link, poll);
+            match is_busy {
+                true => cx.out.send(source.link, poll),
+                false => cx.out.send_later(cx.now, source.link, poll),
+            }
         }
     }
 

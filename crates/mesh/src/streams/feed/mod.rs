@@ -156,7 +156,8 @@ impl Feed {
             let root = &mut self.roots[at];
             root.told = report.to;
             root.untold = (self.tail.last() > root.told).then_some(cx.now);
-            let send = if root.prompt { Sink::send } else { Sink::send_later };
+            let is_long = report.arrivals.len() >= BATCH_RECORDS / 2;
+            let send = if root.prompt || is_long { Sink::send } else { Sink::send_later };
             send(&mut root.sink, cx, Item::Batch(Batch::free(topic, Some(report), None)));
             if root.told >= to {
                 return self.tail.trim(to);
