@@ -239,6 +239,8 @@ impl Core {
             | Frame::Poll { .. }
             | Frame::Want { .. }
             | Frame::Crowded { .. }
+            | Frame::Watch(_)
+            | Frame::Silent(_)
             | Frame::Ended { .. }
             | Frame::Unsubscribe { .. }
             | Frame::Receipts(_) => self.on_stream_frame(id, frame),

@@ -44,8 +44,12 @@ pub trait Host {
     fn distance(&self, topic: TopicId) -> u8;
     /// The best neighbour from which the keepers are within `relays` relays.
     fn next_hop(&mut self, topic: TopicId, relays: u8, avoid: &[LinkId]) -> Option<LinkId>;
-    /// The stores of the topic's cell that we are linked to, this node included.
+    /// The stores of the topic's cell.
     fn stores_near(&self, topic: TopicId) -> Vec<NodeId>;
+    /// Whether it is one of the stores that this node's cell links to, or this node as one.
+    fn is_near(&self, store: &NodeId) -> bool;
+    /// The neighbours in the cells that this store serves.
+    fn cell_mates(&self) -> Vec<LinkId>;
 
     /// Whether a neighbour that takes `streams` from us may take one more.
     fn admit_stream(&mut self, link: LinkId, streams: usize) -> Result<(), Refusal>;

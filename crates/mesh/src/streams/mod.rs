@@ -5,6 +5,7 @@
 //! | [`feed`] | a keeper's signed reports of what it stores |
 //! | [`channel`] | the tree that carries a topic from one keeper to its subscribers |
 //! | [`follow`] | a user's subscription, which checks the reports and reads what is missing |
+//! | [`lookout`] | word that a source has died |
 //! | [`billing`], [`outbox`] | receipts, and the frames that wait for company |
 
 mod billing;
@@ -13,6 +14,7 @@ mod feed;
 mod follow;
 mod given;
 mod host;
+mod lookout;
 mod outbox;
 mod recent;
 mod sink;
@@ -32,6 +34,7 @@ pub use self::given::{Given, Novelty};
 pub use self::host::Action;
 use self::host::Cx;
 use self::host::Host;
+use self::lookout::Lookout;
 use self::outbox::Outbox;
 use self::sink::Sink;
 pub use self::surroundings::Surroundings;
@@ -39,13 +42,14 @@ use crate::api::{Call, Command};
 use crate::client;
 use crate::link::LOCAL;
 use crate::machine::LinkId;
-use crate::wire::frame::{Frame, Upstream};
+use crate::wire::frame::{Frame, Item, Upstream};
 
 #[derive(Default)]
 pub struct Streams {
     feeds: Feeds,
     channels: Channels,
     followers: Followers,
+    lookout: Lookout,
     billing: Billing,
     out: Outbox,
 }
@@ -91,6 +95,15 @@ impl Streams {
     }
 
     pub fn handle_frame(&mut self, host: &mut dyn Host, link: LinkId, frame: Frame) {
+        let (cx, lookout) = &mut self.lookout(host);
+        match frame {
+            Frame::Watch(store) => return lookout.on_watch(cx, link, store),
+            Frame::Silent(store) => return lookout.on_silent(cx, store),
+            Frame::Item { item: Item::Started(ref start), .. } => {
+                lookout.on_source(cx, link, start.topic)
+            }
+            _ => {}
+        }
         let (cx, feeds, channels, _) = &mut self.split(host);
         match frame {
             Frame::Subscribe {
@@ -117,7 +130,9 @@ impl Streams {
                 let reason = cx.host.believed(link, reason);
                 channels.on_ended(cx, link, (topic, stream), reason)
             }
-            Frame::Crowded { topic, stream } => channels.on_crowded(cx, link, topic, stream),
+            Frame::Crowded { topic, stream, to } => {
+                channels.on_crowded(cx, link, (topic, stream), to)
+            }
             Frame::Poll { topic, stream, prompt } => {
                 feeds.on_poll(cx, link, (topic, stream), prompt)
             }
@@ -172,7 +187,9 @@ impl Streams {
     pub fn handle_stall(&mut self, host: &mut dyn Host, link: LinkId) {
         if !host.is_strained() {
             self.handle_distrust(host, link);
-            self.out.alarm(host.now().instant);
+            let (cx, lookout) = &mut self.lookout(host);
+            lookout.on_stall(cx, link);
+            cx.out.alarm(cx.now);
         }
     }
 
@@ -195,6 +212,7 @@ impl Streams {
             channels.leave(cx, |source| source == LOCAL);
         }
         self.handle_distrust(host, link);
+        self.lookout.on_link_down(link);
         self.out.remove(link);
         self.billing.remove(link)
     }
@@ -217,6 +235,8 @@ impl Streams {
         followers.tick(cx);
         cx.billing.tick(cx.host);
         cx.out.tick(cx.now);
+        let (cx, lookout) = &mut self.lookout(host);
+        lookout.tick(cx);
     }
 
     /// The next thing to do. Call it until there is none, after each input.
@@ -266,11 +286,16 @@ impl Streams {
         true
     }
 
+    fn lookout<'a>(&'a mut self, host: &'a mut dyn Host) -> (Cx<'a>, &'a mut Lookout) {
+        let Self { lookout, billing, out, .. } = self;
+        (Cx { now: host.now().instant, host, out, billing }, lookout)
+    }
+
     fn split<'a>(
         &'a mut self,
         host: &'a mut dyn Host,
     ) -> (Cx<'a>, &'a mut Feeds, &'a mut Channels, &'a mut Followers) {
-        let Self { feeds, channels, followers, billing, out } = self;
+        let Self { feeds, channels, followers, billing, out, .. } = self;
         (Cx { now: host.now().instant, host, out, billing }, feeds, channels, followers)
     }
 }

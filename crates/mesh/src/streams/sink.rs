@@ -14,12 +14,14 @@ pub struct Sink {
     pub stream: u64,
     /// The neighbour takes it for others.
     pub relayed: bool,
+    /// It has been told to go elsewhere.
+    pub is_leaving: bool,
     next_seq: u64,
 }
 
 impl Sink {
     pub fn new(link: LinkId, stream: u64, relayed: bool) -> Self {
-        Self { link, stream, relayed, next_seq: 0 }
+        Self { link, stream, relayed, is_leaving: false, next_seq: 0 }
     }
 
     pub fn send(&mut self, cx: &mut Cx, item: Item) {

@@ -6,7 +6,7 @@ use membership::{Group, View};
 
 use super::host::{Host, Log};
 use crate::keeper::Keeper;
-use crate::link::Link;
+use crate::link::{Link, Role};
 use crate::machine::LinkId;
 use crate::transfer::{Net, Transfer};
 
@@ -101,10 +101,24 @@ impl Host for Surroundings<'_> {
     }
 
     fn stores_near(&self, topic: TopicId) -> Vec<NodeId> {
-        let linked =
-            self.net.links.keepers().iter().filter_map(|store| self.net.links.ready_to(store));
-        let near = linked.filter(|(_, link)| link.cell.distance(topic.prefix()) == 0);
-        near.map(|(_, link)| link.peer).chain(self.keeper.map(|_| self.id)).collect()
+        let (cell, directory) = (self.net.links.cell().at(topic.prefix()), self.net.directory);
+        let keepers = directory.groups_in(cell.span()).flat_map(|group| &group.keepers).copied();
+        let mut stores: Vec<_> = keepers.collect();
+        stores.sort_unstable();
+        stores.dedup();
+        stores.retain(|store| cell.distance(directory.position_of(store)) == 0);
+        stores
+    }
+
+    fn is_near(&self, store: &NodeId) -> bool {
+        self.net.links.keepers().contains(store) || self.keeper.is_some() && *store == self.id
+    }
+
+    fn cell_mates(&self) -> Vec<LinkId> {
+        let is_mate = |link: &Link| matches!(link.role, Role::Keeper | Role::Client);
+        let mates =
+            self.net.links.iter().filter(|(_, it)| is_mate(it) && it.is_ready() && it.member);
+        mates.map(|it| it.0).collect()
     }
 
     fn admit_stream(&mut self, link: LinkId, streams: usize) -> Result<(), Refusal> {

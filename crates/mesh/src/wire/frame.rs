@@ -69,10 +69,12 @@ pub enum Frame {
         stream: u64,
         prints: Vec<Print>,
     },
-    /// Turns a subscription down, since the sender feeds enough others.
+    /// The sender feeds enough others, and names a store to ask. A stream that has started goes on
+    /// until then.
     Crowded {
         topic: TopicId,
         stream: u64,
+        to: NodeId,
     },
     Ended {
         topic: TopicId,
@@ -86,6 +88,10 @@ pub enum Frame {
     /// These deliveries reached a subscriber that could open them, so the sender owes for them.
     /// An empty list only shows whether the receiver is still there.
     Receipts(Vec<u64>),
+    /// Asks an entry to pass on any word that this store of its cell is dead.
+    Watch(NodeId),
+    /// That word. Sent to the store itself, it only shows whether it is still there.
+    Silent(NodeId),
     Hello(Box<Hello>),
     Place(Box<Place>),
     Overlay(Box<meeting::Note>),
@@ -143,6 +149,7 @@ impl Frame {
             Self::Item { .. }
             | Self::Receipts(_)
             | Self::Poll { .. }
+            | Self::Watch(_)
             | Self::Subscribe { .. }
             | Self::Unsubscribe { .. } => Wait::ForCompany,
             _ => Wait::No,

@@ -126,26 +126,25 @@ fn a_far_subscriber_leaves_its_relay_out_and_comes_back_to_one_when_its_root_die
     }
 }
 
-/// Links are silent at rest, so this is the price of a dead source that nobody else has met.
+/// The reader's links are silent, and it has so many that their beats are 40 s apart.
 #[test]
-fn a_quiet_topic_whose_source_dies_is_late_by_one_round_of_beats() {
-    for (topics, seconds) in [(1, 5), (28, 45)] {
-        let mut world = World::running(Settings { cells: Some(4), ..lossy(2, 40, 8) });
-        let (writer, reader) = (world.relays()[0], world.relays()[1]);
+fn a_quiet_topic_is_hardly_late_when_its_root_dies() {
+    for (seed, reader) in (1..=4).flat_map(|seed| (1..=3).map(move |it| (seed, it))) {
+        let mut world = World::running(Settings { cells: Some(4), ..lossy(seed, 40, 8) });
+        let (writer, reader) = (world.relays()[0], world.relays()[reader]);
         let streams: Vec<_> =
-            (0..topics).map(|n| world.subscribe(reader, &topic(n), None).unwrap()).collect();
+            (0..28).map(|n| world.subscribe(reader, &topic(n), None).unwrap()).collect();
         world.run_for(100 * SECOND);
         let id = topic(0).id();
         let root =
             world.setup(reader).directory.group(id.prefix()).keepers[usize::from(id.0[15]) % 3];
-        world.kill(world.node(root).unwrap());
+        world.power_cut(world.node(root).unwrap());
         let died = world.now();
         world.publish(writer, &topic(0), b"anybody?").unwrap();
         while world.events(streams[0]).is_empty() {
-            assert!(world.now() - died < seconds * SECOND, "with {topics} topics");
+            assert!(world.now() - died < 2 * SECOND, "seed {seed}, {reader}");
             world.run_for(SECOND / 10);
         }
-        println!("with {topics} topics: {:?}", world.now() - died);
     }
 }
 
@@ -376,7 +375,7 @@ fn the_stores_of_a_cell_share_a_crowd_and_its_streams_outlive_them() {
     let mut sent = chat(&mut world, &relays[..1], 10);
     let fed = world.statuses(&stores).into_iter().map(|it| it.counters.deliveries_sent / 10);
     let fed: Vec<_> = fed.collect();
-    assert!(fed.iter().all(|&sinks| sinks <= 30), "{fed:?}");
+    assert!(fed.iter().all(|&sinks| sinks <= 8), "{fed:?}");
 
     let keepers = world.setup(stores[0]).directory.group(topic(0).id().prefix()).keepers.clone();
     let spreaders = stores.into_iter().filter(|&it| !keepers.contains(&world.id(it)));
@@ -387,6 +386,26 @@ fn the_stores_of_a_cell_share_a_crowd_and_its_streams_outlive_them() {
         let heard: Vec<_> = world.events(call).iter().map(|it| it.message.key.id).collect();
         assert_eq!(heard, sent);
     }
+}
+
+/// They come at once, through shared relays, and some have a shortcut to the root already.
+#[test]
+fn no_store_feeds_many_of_a_far_crowd() {
+    let mut world = World::running(Settings { cells: Some(2), ..lossy(1, 100, 200) });
+    let (stores, relays) = (world.stores(), world.relays());
+    for number in (0..20).rev() {
+        for &node in relays.iter().step_by(if number == 0 { 1 } else { 4 }) {
+            world.command(node, Command::Subscribe { topic: topic(number), after: None });
+        }
+    }
+    world.run_for(10 * SECOND);
+    chat(&mut world, &relays[..1], 10);
+    let events = world.replies().into_iter().filter(|it| matches!(it.reply, Reply::Event(_)));
+    assert_eq!(events.count(), 10 * relays.len());
+    let fed = world.statuses(&stores).into_iter().map(|it| it.counters.deliveries_sent / 10);
+    let fed: Vec<_> = fed.filter(|&sinks| sinks > 0).collect();
+    // The last stores of a small cell have nobody to send a relay's other subscribers to.
+    assert!(fed.iter().all(|&sinks| sinks <= 16) && fed.iter().sum::<u64>() <= 270, "{fed:?}");
 }
 
 /// A fast clock puts the stream's start after all that follows, and a slow one's messages before it.

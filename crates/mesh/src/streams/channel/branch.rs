@@ -23,6 +23,9 @@ pub struct Branch {
     /// They start when the channel is live.
     waiting: Vec<Sink>,
     is_followed: bool,
+    /// How many it has sent to other stores, and whether it will look for more to send.
+    sent_on: u32,
+    pub is_shedding: bool,
     /// The last report of each keeper that has gone down.
     standing: Vec<Report>,
     pub recent: Recent,
@@ -33,9 +36,21 @@ pub struct Branch {
 
 impl Default for Branch {
     fn default() -> Self {
-        let (sinks, waiting, standing, recent, last_message) = Default::default();
+        let (sinks, waiting, sent_on, is_shedding, standing, recent, last_message) =
+            Default::default();
         let (is_followed, through, depth) = (false, Key::MIN, 0);
-        Self { sinks, waiting, is_followed, standing, recent, through, depth, last_message }
+        Self {
+            sinks,
+            waiting,
+            is_followed,
+            sent_on,
+            is_shedding,
+            standing,
+            recent,
+            through,
+            depth,
+            last_message,
+        }
     }
 }
 
@@ -63,6 +78,25 @@ impl Branch {
 
     pub fn links(&self) -> impl Iterator<Item = LinkId> {
         self.sinks.iter().chain(&self.waiting).map(|sink| sink.link)
+    }
+
+    /// Those that have not been told to go elsewhere.
+    pub fn staying(&self) -> impl Iterator<Item = LinkId> {
+        self.sinks.iter().chain(&self.waiting).filter(|it| !it.is_leaving).map(|sink| sink.link)
+    }
+
+    /// Notes that the sink on `link` has been told to go. Returns its stream.
+    pub fn let_go(&mut self, link: LinkId) -> u64 {
+        let mut sinks = self.sinks.iter_mut().chain(&mut self.waiting);
+        let sink = sinks.find(|sink| sink.link == link).expect("it is staying");
+        sink.is_leaving = true;
+        sink.stream
+    }
+
+    /// Counts one more that is sent to another store. Returns how many were before.
+    pub fn count_sent_on(&mut self) -> usize {
+        self.sent_on = self.sent_on.wrapping_add(1);
+        self.sent_on.wrapping_sub(1) as usize
     }
 
     pub fn marks(&self) -> Marks {

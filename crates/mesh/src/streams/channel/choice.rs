@@ -1,12 +1,11 @@
 //! Where a channel's messages should come from.
 //!
-//! Everybody prefers the same home as a topic's root. A crowd spreads over the other stores of the
-//! cell, which everybody ranks alike for that topic. Each of those takes from one of higher rank,
-//! so they form a tree.
+//! Everybody prefers the same home as a topic's root, until its [crowd](super::crowd) sends them on.
 
 use arrayvec::ArrayVec;
 use base::{COPIES, GROUP, NodeId, TopicId};
 
+use super::crowd::{Tree, keepers_in_turn, role_of};
 use super::source::Source;
 use crate::client::read_quorum;
 use crate::link::LOCAL;
@@ -14,11 +13,6 @@ use crate::machine::LinkId;
 use crate::streams::host::Host;
 use crate::wire::cursor::Name;
 use crate::wire::frame::{MAX_RELAYS, Upstream};
-
-/// One that has been sent away this often insists.
-pub const MOST_CROWDED: u8 = 4;
-/// The stores that take from one of higher rank.
-const BRANCHING: usize = 5;
 
 pub enum Choice {
     One(LinkId, Upstream),
@@ -30,17 +24,17 @@ pub struct Chooser<'a> {
     pub host: &'a mut dyn Host,
     pub topic: TopicId,
     pub reach: u8,
-    pub crowding: u8,
+    pub post: Option<NodeId>,
+    pub insist: bool,
     pub failed: &'a [LinkId],
     pub sinks: Vec<LinkId>,
 }
 
 impl Chooser<'_> {
     /// `witnesses`: those that the channel has, if it is a root.
-    pub fn choose(mut self, witnesses: &[Source]) -> Option<Choice> {
-        let group = self.host.group(self.topic);
-        let (mut keepers, view) = (group.keepers.clone(), group.view);
-        keepers.get_mut(..COPIES)?.rotate_left(usize::from(self.topic.0[15]) % COPIES);
+    pub fn choose(self, witnesses: &[Source]) -> Option<Choice> {
+        let (keepers, view) =
+            (keepers_in_turn(self.host, self.topic)?, self.host.group(self.topic).view);
         let (homes, spares) = keepers.split_at(COPIES);
         let is_home = homes.contains(&self.host.id());
         let root = self.as_root(&keepers, witnesses);
@@ -50,22 +44,22 @@ impl Chooser<'_> {
         let is_near = self.host.distance(self.topic) == 0;
         if is_near
             && self.reach > 1
-            && self.crowding > 0
-            && let Some(store) = self.spread(homes)
+            && let Some(store) = self.posted()
         {
             return Some(store);
         }
+        let is_uncrowded = self.post.is_none();
         let shortcut = self.host.feed_from(&homes[0]).filter(|link| {
             !(self.failed.contains(link)
                 || self.sinks.contains(link)
                 || self.host.is_doubtful(*link))
         });
-        if let Some(root) = shortcut.filter(|_| self.crowding == 0 && self.reach > MAX_RELAYS) {
-            return Some(Choice::One(root, Upstream::Root { view, insist: false }));
+        if let Some(root) = shortcut.filter(|_| is_uncrowded && self.reach > MAX_RELAYS) {
+            return Some(Choice::One(root, Upstream::Root { view, insist: !is_near }));
         }
-        let insist = !is_near || self.reach == 1 || self.crowding > 0;
+        let insist = !is_near || self.reach == 1 || self.insist;
         if let Some(home) =
-            self.first_of(homes).filter(|_| is_near || self.crowding == 0 || self.reach == 1)
+            self.first_of(homes).filter(|_| is_near || is_uncrowded || self.reach == 1)
         {
             return Some(Choice::One(home, Upstream::Root { view, insist }));
         }
@@ -121,37 +115,14 @@ impl Chooser<'_> {
         (has_quorum && !self.failed.contains(&LOCAL)).then_some(Choice::Root(added))
     }
 
-    /// Another store for one that has been sent away from a crowd.
-    fn spread(&mut self, homes: &[NodeId]) -> Option<Choice> {
-        let (me, view) = (self.host.id(), self.host.group(self.topic).view);
-        let mut ranked = self.host.stores_near(self.topic);
-        ranked.retain(|store| !homes.contains(store));
-        ranked.sort_by_key(|store| (store.prefix() ^ self.topic.prefix()).wrapping_mul(SCRAMBLE));
-        ranked.splice(..0, homes.iter().copied());
-        let (range, insist) = match ranked.iter().position(|&store| store == me) {
-            Some(own) => (0..own / BRANCHING + 1, true),
-            None if self.crowding == MOST_CROWDED => (0..ranked.len(), true),
-            // Ranks 1 and 2, then 3 to 8, then 9 to 26.
-            None => {
-                (3usize.pow(u32::from(self.crowding) - 1)..3usize.pow(self.crowding.into()), false)
-            }
-        };
-        let (range, insist) = match range.start < ranked.len() {
-            true => (range.start..range.end.min(ranked.len()), insist),
-            false => (0..ranked.len(), true),
-        };
-        let mut candidates = ranked[range].to_vec();
-        match ranked.contains(&me) {
-            true => candidates.reverse(),
-            false => self.host.rng().shuffle(&mut candidates),
-        }
-        let link = self.first_of(&candidates)?;
-        let is_home = self.host.peer(link).is_some_and(|peer| homes.contains(&peer));
-        let role =
-            if is_home { Upstream::Root { view, insist } } else { Upstream::Spreader { insist } };
-        Some(Choice::One(link, role))
+    /// Where a crowd has sent it. A store of the cell goes to its own place in the tree instead.
+    fn posted(&self) -> Option<Choice> {
+        let post = self.post?;
+        let above = Tree::of(self.host, self.topic).above(&self.host.id());
+        let insist = self.insist || !above.is_empty();
+        let link =
+            self.first_of(if above.is_empty() { std::slice::from_ref(&post) } else { &above })?;
+        let store = self.host.peer(link).filter(|_| !self.host.is_doubtful(link))?;
+        Some(Choice::One(link, role_of(self.host, self.topic, &store, insist)))
     }
 }
-
-/// An odd number with its bits well mixed: 2^64 over the golden ratio.
-const SCRAMBLE: u64 = 0x9e37_79b9_7f4a_7c15;

@@ -7,6 +7,7 @@
 
 mod branch;
 mod choice;
+mod crowd;
 mod root;
 mod search;
 mod shortcut;
@@ -17,6 +18,7 @@ use std::collections::VecDeque;
 use base::{Instant, Map, NodeId, Refusal, TopicId};
 
 use self::branch::Branch;
+use self::crowd::HOME_CHILDREN;
 use self::root::Root;
 use self::search::{Agenda, Search};
 use self::shortcut::Shortcut;
@@ -30,8 +32,6 @@ use crate::wire::frame::{Frame, Item, MAX_RELAYS, Report, Start, Upstream};
 
 /// As many as the API's users may have, and room to relay for others.
 const MAX_CHANNELS: usize = 5 << 18;
-/// With so many sinks, a channel sends those that can go elsewhere away.
-const CROWD: usize = 8;
 /// The weight of one link's items that may wait for earlier ones, which are still on their way.
 const MAX_EARLY: usize = 8 << 20;
 
@@ -85,7 +85,7 @@ impl Channels {
     }
 
     pub fn is_crowded(&self, topic: TopicId) -> bool {
-        self.sinks(topic).count() >= CROWD
+        self.sinks(topic).count() >= HOME_CHILDREN
     }
 
     pub fn news(&mut self) -> &mut VecDeque<News> {
@@ -121,11 +121,15 @@ impl Channels {
         if !channel.branch.retire(cx, sink.link, sink.stream) {
             return Ok(());
         }
-        if !insist && channel.branch.links().count() >= CROWD {
-            cx.out.send(sink.link, Frame::Crowded { topic, stream: sink.stream });
+        if !insist && let Some(to) = channel.send_on(cx) {
+            cx.out.send(sink.link, Frame::Crowded { topic, stream: sink.stream, to });
             return Ok(());
         }
         channel.branch.add(cx, sink)?;
+        channel.plan_shedding(cx, agenda);
+        if new && matches!(from, Upstream::Spreader { .. }) {
+            channel.search.post = Some(Box::new(cx.host.id()));
+        }
         if new || channel.search.is_queued() {
             // The asker's budget has paid for it.
             channel.connect(cx, agenda);
@@ -174,10 +178,15 @@ impl Channels {
         }
     }
 
-    pub fn on_crowded(&mut self, cx: &mut Cx, link: LinkId, topic: TopicId, stream: u64) {
+    pub fn on_crowded(
+        &mut self,
+        cx: &mut Cx,
+        link: LinkId,
+        (topic, stream): (TopicId, u64),
+        to: NodeId,
+    ) {
         if let Some(channel) = self.channels.get_mut(&topic).filter(|it| it.has(link, stream)) {
-            channel.source(link).into_iter().for_each(|source| source.has_ended = true);
-            channel.give_way(cx, &mut self.agenda, link);
+            channel.give_way(cx, &mut self.agenda, link, to);
             self.tidy(cx, topic);
         }
     }
@@ -249,6 +258,9 @@ impl Channels {
                 channel.on_poll_due(cx, &mut self.agenda);
                 self.tidy(cx, topic);
             }
+        }
+        while let Some((_, topic)) = self.agenda.sheddings.pop_front_if(|it| it.0 <= cx.now) {
+            self.channels.get_mut(&topic).into_iter().for_each(|channel| channel.shed(cx));
         }
         if self.agenda.take_recovery(cx.now) {
             self.channels.values_mut().for_each(|it| it.end_pause(cx.now, &mut self.agenda));

@@ -4,10 +4,11 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use arrayvec::ArrayVec;
-use base::{GROUP, Instant, Map, Refusal, TopicId};
+use base::{GROUP, Instant, Map, NodeId, Refusal, TopicId};
 use membership::View;
 
-use super::choice::{Choice, Chooser, MOST_CROWDED};
+use super::choice::{Choice, Chooser};
+use super::crowd::Tree;
 use super::{Channel, News};
 use crate::link::LOCAL;
 use crate::machine::LinkId;
@@ -35,6 +36,8 @@ const SINK_PATIENCE: Duration = Duration::from_secs(2);
 const REBUFF_MEMORY: Duration = Duration::from_secs(10);
 /// The fault may be the root's, which every source leads to. So doubt moves a channel rarely.
 const LEAVE_PAUSE: Duration = Duration::from_secs(10);
+/// One that has been sent on this often stays where it is.
+const MOST_MOVES: u8 = 8;
 
 /// What all channels share.
 #[derive(Default)]
@@ -42,6 +45,7 @@ pub struct Agenda {
     pub news: VecDeque<News>,
     pub timers: Timers<TopicId>,
     pub polls: VecDeque<(Instant, TopicId)>,
+    pub sheddings: VecDeque<(Instant, TopicId)>,
     /// Channels that wait for the budget: the urgent, and the rest.
     queues: [VecDeque<TopicId>; 2],
     asking: usize,
@@ -102,8 +106,10 @@ pub struct Search {
     pub view: View,
     /// How many further nodes it may go through, the root included.
     pub reach: u8,
-    /// How often it has been sent away from a crowd.
-    crowding: u8,
+    /// The store that a crowd has sent it to, which may be this one.
+    pub post: Option<Box<NodeId>>,
+    /// How often it has been sent on since it last lost a source.
+    moves: u8,
     /// `None` while it is live.
     outage: Option<Box<Outage>>,
     rebuffed: Option<Instant>,
@@ -134,7 +140,7 @@ enum Phase {
 impl Search {
     pub fn new(now: Instant) -> Self {
         let (outage, may_leave) = (Some(Outage::new(now)), now);
-        Self { view: View(0), reach: 0, crowding: 0, outage, rebuffed: None, may_leave }
+        Self { view: View(0), reach: 0, post: None, moves: 0, outage, rebuffed: None, may_leave }
     }
 
     pub fn is_over(&self) -> bool {
@@ -220,11 +226,12 @@ impl Channel {
     }
 
     fn choose(&self, cx: &mut Cx) -> Option<Choice> {
-        let Search { reach, crowding, .. } = self.search;
+        let (reach, post) = (self.search.reach, self.search.post.as_deref().copied());
+        let insist = self.search.moves >= MOST_MOVES;
         let failed = self.search.outage.as_ref().map_or(&[][..], |outage| &outage.avoid);
         let sinks = self.branch.links().collect();
         let witnesses = if self.root.is_some() { &self.sources[..] } else { &[] };
-        Chooser { host: cx.host, topic: self.topic, reach, crowding, failed, sinks }
+        Chooser { host: cx.host, topic: self.topic, reach, post, insist, failed, sinks }
             .choose(witnesses)
     }
 
@@ -323,19 +330,28 @@ impl Channel {
         }
     }
 
-    /// The source on `link` has sent us away from its crowd.
-    pub(super) fn give_way(&mut self, cx: &mut Cx, agenda: &mut Agenda, link: LinkId) {
-        let may_refuse = self.source(link).is_some_and(|source| {
-            use Upstream::{Root, Spreader};
-            !source.started
-                && matches!(source.role, Root { insist: false, .. } | Spreader { insist: false })
-        });
-        if !may_refuse {
+    /// The source on `link` has a crowd, and sends us `to` another store.
+    pub(super) fn give_way(&mut self, cx: &mut Cx, agenda: &mut Agenda, link: LinkId, to: NodeId) {
+        use Upstream::{Root, Spreader};
+        let source = self.sources.iter_mut().find(|it| it.link == link).expect("it has sent this");
+        let (started, may_move) = (source.started, self.search.moves < MOST_MOVES);
+        let is_refusal = !started
+            && matches!(source.role, Root { insist: false, .. } | Spreader { insist: false });
+        source.has_ended |= is_refusal;
+        if matches!(source.role, Upstream::Witness { .. }) {
             return self.lose(cx, agenda, link, Refusal::Invalid);
         }
-        self.search.crowding = MOST_CROWDED.min(self.search.crowding + 1);
-        self.drop_sources(cx, agenda, |_| true);
-        self.seek(agenda, true);
+        (self.search.post, self.search.moves) =
+            (Some(Box::new(to)), MOST_MOVES.min(self.search.moves + 1));
+        if is_refusal {
+            self.drop_sources(cx, agenda, |_| true);
+            self.seek(agenda, true);
+        } else if may_move {
+            let place = Tree::of(cx.host, self.topic).above(&cx.host.id()).first().copied();
+            let is_there = place.is_some() && place == cx.host.peer(link);
+            self.shortcut.redirect(Some(place.unwrap_or(to)).filter(|_| !is_there));
+            self.cut_short(cx, agenda);
+        }
     }
 
     pub(super) fn doubt(&mut self, cx: &mut Cx, agenda: &mut Agenda) {
@@ -350,6 +366,8 @@ impl Channel {
         // When the group changes, the other sources are ending too, and nobody is at fault.
         let regrouping = self.search.view != cx.host.group(self.topic).view;
         self.drop_sources(cx, agenda, |source| source.link == link || link == LOCAL || regrouping);
+        self.search.moves = 0;
+        self.shortcut.redirect(None);
         let is_rebuff = reason.is_for_debt() || reason.is_for_load() || reason == Refusal::Invalid;
         let again = |last| now - last < REBUFF_MEMORY;
         let pauses = was_live && is_rebuff && self.search.rebuffed.replace(now).is_some_and(again);

@@ -8,6 +8,7 @@ use std::time::Duration;
 use base::{Instant, NodeId};
 
 use super::Channel;
+use super::crowd::role_of;
 use super::search::Agenda;
 use crate::streams::host::{Action, Cx};
 use crate::wire::frame::Upstream;
@@ -19,15 +20,22 @@ const LONGEST_PAUSE: Duration = Duration::from_secs(3600);
 
 #[derive(Default)]
 pub struct Shortcut {
-    /// The store that feeds its relay.
+    /// The store that feeds its relay, or that its source has sent it to.
     feeder: Option<NodeId>,
+    is_sent: bool,
     not_before: Instant,
     pause: Duration,
 }
 
 impl Shortcut {
     pub fn learn(&mut self, feeder: Option<NodeId>) {
-        self.feeder = feeder;
+        if !self.is_sent {
+            self.feeder = feeder;
+        }
+    }
+
+    pub fn redirect(&mut self, store: Option<NodeId>) {
+        (self.feeder, self.is_sent) = (store, store.is_some());
     }
 
     pub fn leads_to(&self, store: &NodeId) -> bool {
@@ -44,9 +52,9 @@ impl Channel {
 
     /// Moves to the feeder if there is a link to it, and otherwise asks for one.
     pub(super) fn cut_short(&mut self, cx: &mut Cx, agenda: &mut Agenda) {
-        let may_move = self.search.is_over()
-            && self.branch.is_followed()
-            && cx.now >= self.shortcut.not_before;
+        let Shortcut { is_sent, not_before, pause, .. } = self.shortcut;
+        let is_due = is_sent || self.branch.is_followed() && cx.now >= not_before;
+        let may_move = self.search.is_over() && self.root.is_none() && is_due;
         let Some(store) = self.shortcut.feeder.filter(|&it| may_move && it != cx.host.id()) else {
             return;
         };
@@ -54,18 +62,13 @@ impl Channel {
             return cx.out.push(Action::Shortcut(store));
         };
         if !cx.host.is_doubtful(link) && self.branch.links().all(|sink| sink != link) {
-            let Shortcut { not_before, pause, .. } = self.shortcut;
-            let pause = if cx.now - not_before > pause {
-                PAUSE
-            } else {
-                (2 * pause).clamp(PAUSE, LONGEST_PAUSE)
-            };
-            self.shortcut = Shortcut { feeder: None, not_before: cx.now + pause, pause };
-            let group = cx.host.group(self.topic);
-            let role = match group.keepers.contains(&store) {
-                true => Upstream::Root { view: group.view, insist: true },
-                false => Upstream::Spreader { insist: true },
-            };
+            self.shortcut.redirect(None);
+            if !is_sent {
+                let is_rare = cx.now - not_before > pause;
+                let pause = if is_rare { PAUSE } else { (2 * pause).clamp(PAUSE, LONGEST_PAUSE) };
+                (self.shortcut.not_before, self.shortcut.pause) = (cx.now + pause, pause);
+            }
+            let role = role_of(cx.host, self.topic, &store, true);
             self.move_to(cx, agenda, link, role);
         }
     }

@@ -269,6 +269,14 @@ impl Host for Node {
         self.group.keepers.to_vec()
     }
 
+    fn is_near(&self, store: &NodeId) -> bool {
+        self.group.keepers.contains(store)
+    }
+
+    fn cell_mates(&self) -> Vec<LinkId> {
+        (0..READER).filter(|&it| it != self.place).map(link).collect()
+    }
+
     fn admit_stream(&mut self, _: LinkId, _: usize) -> Result<(), Refusal> {
         Ok(())
     }

@@ -1,0 +1,165 @@
+//! How a crowd spreads over the stores of a topic's cell, so that none of them feeds many.
+//!
+//! Everybody ranks those stores alike, the three homes first. Each rank has a fixed parent. A store
+//! that is full sends newcomers to its children, and so brings them into the tree. They take the
+//! places of its other sinks, which it sends after them.
+
+use std::time::Duration;
+
+use base::{COPIES, NodeId, TopicId};
+
+use super::Channel;
+use super::search::Agenda;
+use crate::streams::host::{Cx, Host};
+use crate::wire::frame::{Frame, Upstream};
+
+/// The most sinks that a home feeds,
+const HOME_SINKS: usize = 8;
+/// and fewer if they are its children, since it has the publishes and pages as well.
+pub const HOME_CHILDREN: usize = 4;
+/// What any other store feeds. So 372 subscribers are within three links of a home.
+const SPREADER_SINKS: usize = 6;
+const SPREADER_CHILDREN: usize = 5;
+/// A subscriber that takes its relay's place is one too many only until the relay has gone.
+const SHED_AFTER: Duration = Duration::from_secs(1);
+/// An odd number with its bits well mixed: 2^64 over the golden ratio.
+const SCRAMBLE: u64 = 0x9e37_79b9_7f4a_7c15;
+
+/// The stores of a topic's cell, by rank.
+pub struct Tree(Vec<NodeId>);
+
+/// The homes and then the spares, in the order in which they are wanted as the root.
+pub fn keepers_in_turn(host: &dyn Host, topic: TopicId) -> Option<Vec<NodeId>> {
+    let mut keepers = host.group(topic).keepers.to_vec();
+    keepers.get_mut(..COPIES)?.rotate_left(usize::from(topic.0[15]) % COPIES);
+    Some(keepers)
+}
+
+/// The rank that feeds this one. Siblings lie far apart, so a level that is cut short stays even.
+fn parent(rank: usize) -> Option<usize> {
+    let (mut first, mut size, mut children) = (0, COPIES, HOME_CHILDREN);
+    while rank >= first + size + size * children {
+        (first, size, children) = (first + size, size * children, SPREADER_CHILDREN);
+    }
+    Some(first + rank.checked_sub(first + size)? % size)
+}
+
+impl Tree {
+    pub fn of(host: &dyn Host, topic: TopicId) -> Self {
+        let mut ranked = keepers_in_turn(host, topic).unwrap_or_default();
+        ranked.truncate(COPIES);
+        let mut others = host.stores_near(topic);
+        others.retain(|store| !ranked.contains(store));
+        others.sort_by_key(|store| (store.prefix() ^ topic.prefix()).wrapping_mul(SCRAMBLE));
+        ranked.extend(others);
+        Self(ranked)
+    }
+
+    /// Where `store` should take the topic from, best first. Empty if it has no parent.
+    pub fn above(&self, store: &NodeId) -> Vec<NodeId> {
+        let first = self.0.iter().position(|it| it == store).and_then(parent);
+        let ranks = std::iter::successors(first, |&rank| parent(rank));
+        ranks.map(|rank| self.0[rank]).collect()
+    }
+
+    fn children(&self, store: &NodeId) -> Vec<NodeId> {
+        let Some(own) = self.0.iter().position(|it| it == store) else { return Vec::new() };
+        (own..self.0.len()).filter(|&it| parent(it) == Some(own)).map(|it| self.0[it]).collect()
+    }
+}
+
+/// How to ask `store` for a topic.
+pub fn role_of(host: &dyn Host, topic: TopicId, store: &NodeId, insist: bool) -> Upstream {
+    let group = host.group(topic);
+    match group.keepers.iter().take(COPIES).any(|home| home == store) {
+        true => Upstream::Root { view: group.view, insist },
+        false => Upstream::Spreader { insist },
+    }
+}
+
+/// This store's place in the tree of a topic that may be crowded.
+struct Place {
+    is_home: bool,
+    children: Vec<NodeId>,
+    /// Where it sends newcomers, a spreader's fill at a time.
+    turns: Vec<NodeId>,
+}
+
+impl Place {
+    fn of(host: &dyn Host, topic: TopicId) -> Self {
+        let (me, tree) = (host.id(), Tree::of(host, topic));
+        let is_up = |it: &NodeId| host.link_to(it).is_some_and(|link| !host.is_doubtful(link));
+        let homes = &tree.0[..COPIES.min(tree.0.len())];
+        let (rank, children) = (homes.iter().position(|it| *it == me), tree.children(&me));
+        let mut turns: Vec<_> = children.iter().copied().filter(is_up).collect();
+        // The first home that is up shares with the others, which get as many as its children do.
+        if let Some(rank) = rank.filter(|&rank| !homes[..rank].iter().any(is_up)) {
+            let others = || homes[rank + 1..].iter().copied().filter(is_up);
+            turns = match turns.is_empty() {
+                true => others().collect(),
+                false => turns.into_iter().flat_map(|child| others().chain([child])).collect(),
+            };
+        }
+        Self { is_home: rank.is_some(), children, turns }
+    }
+}
+
+impl Channel {
+    /// How many more sinks it has than it should.
+    fn excess(&self, cx: &Cx, place: &Place, newcomers: usize) -> usize {
+        let peers = self.branch.staying().filter_map(|link| cx.host.peer(link));
+        let weight = |peer| 1 + usize::from(place.is_home && place.children.contains(&peer));
+        let room = if place.is_home { HOME_SINKS } else { SPREADER_SINKS };
+        (peers.map(weight).sum::<usize>() + newcomers).saturating_sub(room)
+    }
+
+    fn next_turn(&mut self, place: &Place) -> Option<NodeId> {
+        let turn = (self.branch.count_sent_on() / SPREADER_SINKS).checked_rem(place.turns.len())?;
+        Some(place.turns[turn])
+    }
+
+    /// The store that a newcomer should ask instead, if this one is full.
+    pub(super) fn send_on(&mut self, cx: &Cx) -> Option<NodeId> {
+        let may_be_full = self.branch.staying().count() >= HOME_CHILDREN;
+        let place = may_be_full.then(|| Place::of(cx.host, self.topic))?;
+        if self.excess(cx, &place, 1) > 0 { self.next_turn(&place) } else { None }
+    }
+
+    pub(super) fn plan_shedding(&mut self, cx: &Cx, agenda: &mut Agenda) {
+        if self.branch.staying().count() > HOME_CHILDREN
+            && !std::mem::replace(&mut self.branch.is_shedding, true)
+        {
+            agenda.sheddings.push_back((cx.now + SHED_AFTER, self.topic));
+        }
+    }
+
+    /// Sends the latest of too many sinks on. Each is fed until it has gone.
+    pub(super) fn shed(&mut self, cx: &mut Cx) {
+        self.branch.is_shedding = false;
+        let (place, topic) = (Place::of(cx.host, self.topic), self.topic);
+        for _ in 0..self.excess(cx, &place, 0) {
+            let is_free = |link| cx.host.peer(link).is_some_and(|it| !place.children.contains(&it));
+            let Some(link) = self.branch.staying().filter(|&link| is_free(link)).last() else {
+                return;
+            };
+            let Some(to) = self.next_turn(&place) else { return };
+            let stream = self.branch.let_go(link);
+            cx.out.send(link, Frame::Crowded { topic, stream, to });
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn every_store_is_below_a_home_and_no_store_has_many_children() {
+        let tree = Tree((0..200).map(|rank| NodeId([rank; 32])).collect());
+        let depths: Vec<_> = tree.0.iter().map(|store| tree.above(store).len()).collect();
+        assert!(depths.is_sorted());
+        assert_eq!([0, 1, 2].map(|it| depths.partition_point(|depth| *depth <= it)), [3, 15, 75]);
+        let most = |ranks: &[NodeId]| ranks.iter().map(|it| tree.children(it).len()).max();
+        assert_eq!((most(&tree.0[..3]), most(&tree.0[3..])), (Some(4), Some(5)));
+    }
+}
