@@ -159,6 +159,9 @@ async fn every_documented_operation_answers_as_documented() {
     assert!(node.endpoint().peers().await.unwrap().iter().any(|peer| peer.checkpoint.is_some()));
     let charter = node::files::read_json(&dir.path().join("charter.json")).unwrap();
     let mut founder = Invitation::founder(charter, mint::identity(1, "founder", 0)).unwrap();
+    // This copy of the founder must pass over the serials that the cluster's operators have.
+    let used = Allowance { operators: 100, nodes: 1000 };
+    founder.invite(mint::identity(1, "nobody", 0), used, Vec::new()).unwrap();
     let allowance = Allowance { operators: 1, nodes: 1 };
     let invitee = founder.invite(mint::identity(1, "invitee", 0), allowance, Vec::new()).unwrap();
     let revocation = json!(founder.revoke(invitee.chain()).unwrap()).to_string();
