@@ -167,9 +167,14 @@ impl Lateness {
         if now < self.strained_until { STRAINED_SILENCE } else { SILENCE }
     }
 
-    /// Whether there is room for one more second copy, on the line and on the CPU.
+    /// Whether a packet may be spent on hiding a loss.
+    pub fn affords_packets(&self, now: Instant) -> bool {
+        self.wait < QUEUE && !self.is_crowded(now)
+    }
+
+    /// Whether the line has room for one more second copy.
     pub fn grant_copy(&mut self) -> bool {
-        self.copy_earned += if self.wait < QUEUE { self.copy_share.min(1.0) } else { 0.0 };
+        self.copy_earned += self.copy_share.min(1.0);
         let granted = self.copy_earned >= 1.0;
         self.copy_earned -= f32::from(granted);
         granted
@@ -201,10 +206,10 @@ mod tests {
     fn waiting_for_the_cpu_ends_ease_and_then_copies_though_one_pause_ends_no_copies() {
         let (mut node, now, ms) = (Lateness::default(), Instant(1), Duration::from_millis);
         node.on_wait(now, ms(500));
-        assert!(node.grant_copy());
+        assert!(node.affords_packets(now));
         for (wait, at_ease, copies) in [(1, true, true), (3, false, true), (9, false, false)] {
             (0..50).for_each(|_| node.on_wait(now, ms(wait)));
-            assert_eq!((node.is_at_ease(now), node.grant_copy()), (at_ease, copies));
+            assert_eq!((node.is_at_ease(now), node.affords_packets(now)), (at_ease, copies));
         }
     }
 

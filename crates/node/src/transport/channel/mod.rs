@@ -80,6 +80,8 @@ pub struct Channel {
     paced: Option<Instant>,
     keep_alive: Option<Duration>,
     clean_segments: u16,
+    /// A segment that deserved a copy has got none. A short packet follows it, and shows its loss.
+    tail: bool,
     overdue: bool,
 }
 
@@ -108,6 +110,7 @@ impl Channel {
             paced: None,
             keep_alive,
             clean_segments: 0,
+            tail: false,
             overdue: false,
         }
     }
@@ -191,7 +194,7 @@ impl Channel {
     pub fn poll(&mut self, now: Instant, node: &mut Lateness, may_copy: bool) -> Option<Packet> {
         let stamp = now.max(self.stamp + Duration::from_micros(1));
         let (segment, needs) = self.next_segment(stamp, node, may_copy).unzip();
-        if segment.is_none() && !self.arrivals.is_ack_due(now) {
+        if segment.is_none() && !std::mem::take(&mut self.tail) && !self.arrivals.is_ack_due(now) {
             return None;
         }
         let kind = match (&segment, needs) {
@@ -232,15 +235,17 @@ impl Channel {
             return None;
         }
         let (bytes, timeouts) = (self.flight.bytes(), self.trip.timeouts(stamp, node));
-        let may_copy = may_copy && !node.is_crowded(stamp);
-        let may_copy = may_copy && self.is_lossy() && self.congestion.has_room_to_copy(bytes);
+        let may_add = may_copy && self.is_lossy() && node.affords_packets(stamp);
+        let has_room = self.congestion.has_room_to_copy(bytes);
         let unasked = self.arrivals.is_awaited() && bytes <= MAX_UNASKED;
         let pressed = 2 * bytes >= self.congestion.size();
         self.flight.send(stamp, timeouts, self.paced.is_none(), |needs| {
             if needs.copy && node.is_at_ease(stamp) {
                 needs.ack_within = needs.ack_within.min(ACK_DELAY.into());
             }
-            needs.copy = needs.copy && may_copy && node.grant_copy();
+            let deserving = needs.copy && may_add;
+            needs.copy = deserving && has_room && node.grant_copy();
+            self.tail = !needs.copy && (self.tail || deserving);
             match needs.request {
                 _ if pressed => Timing::Within(Delay::default()),
                 true if needs.ack_within == Delay::default() => Timing::Within(needs.ack_within),

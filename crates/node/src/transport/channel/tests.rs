@@ -368,3 +368,15 @@ fn a_dead_relay_shows_within_two_round_trips_unless_the_node_is_short_of_cpu() {
         assert_eq!(pair.ends[0].channel.is_overdue(), overdue);
     }
 }
+
+#[test]
+fn on_a_full_line_a_short_packet_shows_the_loss_of_a_publish() {
+    let relayed = Handling { answer: Answer::Relayed, purpose: Purpose::Publish, ..request() };
+    let mut pair = Pair::new(|number| number == 1);
+    (0..100).for_each(|_| pair.ends[0].node.on_loss());
+    pair.send(0, relayed, 0, 1000);
+    pair.run(MS);
+    assert!(pair.packets == 2 && pair.path.values().all(|it| it.2.len() < 40));
+    pair.run(80 * MS);
+    assert_eq!(pair.ends[1].frames.len(), 1);
+}
