@@ -36,6 +36,12 @@ impl Digest {
         self
     }
 
+    /// Whether `print` was removed from it, and had not been in it.
+    pub fn lacks_only(mut self, print: Print) -> bool {
+        self.add(print);
+        self.is_empty()
+    }
+
     pub fn to_bytes(self) -> [u8; 8] {
         (u64::from(self.salt) << 32 | u64::from(self.sum)).to_le_bytes()
     }

@@ -66,12 +66,13 @@ impl Late {
         mut keepers: Vec<NodeId>,
         reach: Duration,
     ) -> Option<(Vec<Key>, Vec<NodeId>)> {
-        let can_tell = |keeper: &NodeId, listed: &[(NodeId, Stamp)]| {
+        let can_tell = |keeper: &NodeId, (key, listed): (&Key, &Vec<(NodeId, Stamp)>)| {
+            let reach = if self.vouched.contains_key(key) { FAR } else { reach };
             listed.iter().all(|it| it.0 != *keeper)
                 && marks.get(keeper).is_some_and(|mark| is_within(reach, mark, listed))
         };
-        keepers.retain(|keeper| self.listed.values().any(|listed| can_tell(keeper, listed)));
-        let keys = self.listed.iter().filter(|it| keepers.iter().any(|id| can_tell(id, it.1)));
+        keepers.retain(|keeper| self.listed.iter().any(|it| can_tell(keeper, it)));
+        let keys = self.listed.iter().filter(|it| keepers.iter().any(|id| can_tell(id, *it)));
         (!keepers.is_empty()).then_some((keys.map(|it| *it.0).collect(), keepers))
     }
 
@@ -96,15 +97,21 @@ impl Late {
     }
 
     /// Takes out the messages that `digest` stands for, if they are all that are left, or all that
-    /// one keeper vouches for. It may also stand for the cursor's `own` message.
+    /// one keeper vouches for, or all but one of those. It may also stand for the cursor's `own`.
     pub fn take_recalled(&mut self, digest: Digest, own: Key) -> Vec<Key> {
-        let is_it = |keys: &Vec<Key>| {
+        let matching = |mut keys: Vec<Key>| {
             let rest = digest.without(keys.iter().copied().map(Print::of));
-            !digest.is_empty() && (rest.is_empty() || rest.without([Print::of(own)]).is_empty())
+            let rests = [rest, rest.without([Print::of(own)])];
+            if !rests.iter().any(Digest::is_empty) {
+                let is_odd = |key: &Key| rests.iter().any(|it| it.lacks_only(Print::of(*key)));
+                keys.remove(keys.iter().position(is_odd)?);
+            }
+            Some(keys).filter(|_| !digest.is_empty())
         };
         let all = self.listed.keys().copied().collect::<Vec<_>>();
         let vouched = all.iter().copied().filter(|key| self.vouched.contains_key(key)).collect();
-        let recalled = [all, vouched].into_iter().find(is_it).unwrap_or_default();
+        let recalled = [vouched, all].into_iter().filter_map(matching).max_by_key(Vec::len);
+        let recalled = recalled.unwrap_or_default();
         self.listed.retain(|key, _| recalled.binary_search(key).is_err());
         self.vouched.retain(|key, _| self.listed.contains_key(key));
         recalled
