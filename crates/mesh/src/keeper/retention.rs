@@ -132,11 +132,10 @@ impl Retention {
         date
     }
 
-    /// The same for a copy. Its source must not make us keep it for longer than a new message.
+    /// The same for a copy. Its source must not make us keep it for much longer than a new message.
     /// But all that we know of the time may be far behind, and the arrival `clock` never goes back.
     pub fn stamp_copy(&self, now: Now, clock: Stamp, sent_at: Stamp, stored_at: Stamp) -> Stamp {
-        let latest = self.latest(now);
-        stored_at.min(latest).max(sent_at.min(latest.max(clock) + MAX_AHEAD))
+        stored_at.max(sent_at).min(self.latest(now).max(clock) + MAX_AHEAD)
     }
 
     /// How much later than a message a record of `topic` counts as stored. A pointer must outlast its chapter.
@@ -148,8 +147,10 @@ impl Retention {
     pub fn reach(&self, now: Now, clock: Stamp) -> Reach {
         let latest = self.latest(now);
         // An earlier run may have deleted messages, though this one has yet to hear its fellows.
+        // It saved its count at most a period before, and our wall clock may be wild.
         let retention = self.group.map_or(self.owed(now).retention, |_| self.expiry.retention);
-        let sent = self.group.map_or(latest - retention, |_| self.expiry.horizon());
+        let counted = self.count.map_or(latest, |count| latest.min(count + period(retention)));
+        let sent = self.group.map_or(counted - retention, |_| self.expiry.horizon());
         // Wall clocks that have just jumped say nothing of how old the expired are.
         Reach { sent, arrived: clock - (latest - sent).min(retention) }
     }
@@ -227,7 +228,7 @@ impl Retention {
     }
 
     fn period(&self) -> Duration {
-        (self.expiry.retention / 16).clamp(MIN_PERIOD, MAX_PERIOD)
+        period(self.expiry.retention)
     }
 
     fn reckon(&mut self, now: Now, step: Duration) {
@@ -270,17 +271,21 @@ impl Retention {
             )
         });
         if let Some(lead) = self.lead.take_if(|lead| lead.lasted >= retention) {
-            count = count + lead.least;
+            (count, self.next_save) = (count + lead.least, now.instant);
         }
         // One fellow's word must not have new messages kept for ever. But that is all there is to
         // date them by, if our own clock is plainly behind.
         let most = match now.wall + MAX_AHEAD < count {
             true => walls.into_iter().fold(most, Stamp::max),
-            false => most.min(count.max(wall) + retention),
+            false => most.min(count.max(wall) + retention).max(least),
         };
         (self.count, self.group) = (Some(count), Some((most, wall)));
         self.expiry = Expiry { now: count.min(least) - retention / MARGIN, retention };
     }
+}
+
+fn period(retention: Duration) -> Duration {
+    (retention / 16).clamp(MIN_PERIOD, MAX_PERIOD)
 }
 
 /// The retention of a group with these settings. It takes all to shorten the usual one, and most to

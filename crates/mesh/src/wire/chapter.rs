@@ -88,15 +88,18 @@ pub struct Signs {
 
 impl Signs {
     pub(crate) fn note(&mut self, findings: &[(NodeId, Finding)]) {
-        fn middle<T: Copy>(mut all: Vec<T>, by: impl Fn(&T) -> Stamp) -> Option<T> {
-            all.sort_unstable_by_key(by);
+        fn middle(all: impl Iterator<Item = Stamp>) -> Option<Stamp> {
+            let mut all: Vec<_> = all.collect();
+            all.sort_unstable();
             all.get(all.len() / 2).copied()
         }
         let findings = findings.iter().map(|it| &it.1);
         self.has_chapters |= findings.clone().any(|it| it.has_chapters);
-        self.clock =
-            middle(findings.clone().map(|it| it.position).collect(), |it| *it).unwrap_or_default();
-        self.reach = middle(findings.flat_map(|it| it.reach).collect(), |it| it.arrived);
+        self.clock = middle(findings.clone().map(|it| it.position)).unwrap_or_default();
+        let reaches = findings.flat_map(|it| it.reach);
+        let (sent, arrived) = (reaches.clone().map(|it| it.sent), reaches.map(|it| it.arrived));
+        self.reach =
+            middle(sent).zip(middle(arrived)).map(|(sent, arrived)| Reach { sent, arrived });
     }
 }
 

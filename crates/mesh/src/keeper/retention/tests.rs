@@ -268,3 +268,24 @@ fn clocks_that_jump_ahead_hide_no_expiry_from_a_reader() {
     group.run(SHORT / 4);
     assert_eq!(group.of(0).reach(group.now(0), EPOCH).arrived, EPOCH - SHORT);
 }
+
+/// Readers of chapters forget those that lie beyond a keeper's reach.
+#[test]
+fn a_store_that_starts_with_a_wild_clock_does_not_say_that_everything_may_have_expired() {
+    let mut group = Group::new(&[SHORT; 3]);
+    let message = group.publish(0);
+    group.stores[0].skew = micros(400 * DAY);
+    group.start(0);
+    assert!(group.of(0).reach(group.now(0), EPOCH).sent < message);
+}
+
+#[test]
+fn a_newcomer_whose_clock_is_far_behind_dates_by_its_fellows() {
+    let mut group = Group::new(&[SHORT; 5]);
+    group.stores.iter_mut().for_each(|store| store.skew = -micros(40 * DAY));
+    group.stores[0].saved = None;
+    group.start(0);
+    let copy = group.of(0).stamp_copy(group.now(0), EPOCH, group.now(0).wall, EPOCH);
+    group.run(4 * SECOND);
+    assert!(copy >= EPOCH && group.publish(0) >= EPOCH);
+}
