@@ -268,6 +268,9 @@ impl Overlay {
         let (now, peer) = (cx.now.instant, link.peer);
         cx.ledger.close(now, link.account);
         cx.gossip.link_down(peer);
+        silence::to_warn(cx, &self.id, &peer)
+            .into_iter()
+            .for_each(|id| self.send(id, Note::Stranded));
         self.depositor.on_link_down(&peer);
         let Some(contact) = link.contact().filter(|_| link.member) else { return };
         let pressing = cx.ledger.doubt(&peer) > 0;

@@ -244,6 +244,10 @@ impl Overlay {
         match note {
             Note::Ping => self.send(id, Note::Pong),
             Note::Pong => {}
+            Note::Stranded if near => {
+                silence::quiet_stores(cx).into_iter().for_each(|id| self.send(id, Note::Ping))
+            }
+            Note::Stranded => {}
             Note::Seek if member => {
                 let from = cx.links[id].reached_at;
                 // Our own turn is of no use to one that is linked to us already.

@@ -2,6 +2,8 @@
 
 use std::time::Duration;
 
+use base::{COPIES, GROUP, NodeId};
+
 use super::Context;
 use super::signers::Signers;
 use crate::link::{Link, Links};
@@ -43,4 +45,22 @@ pub fn after_loss(cx: &Context, rng: &mut fastrand::Rng) -> Vec<LinkId> {
         return Vec::new();
     }
     rng.choose_multiple(cx.links.iter().filter(|(_, it)| it.is_ready()).map(|(id, _)| id), count)
+}
+
+/// The neighbours to tell that `lost` has left store `me` too few others for any publish. Their own
+/// links to it are silent, so their health would be good, and their next publish would wait in vain.
+pub fn to_warn(cx: &Context, me: &NodeId, lost: &NodeId) -> Vec<LinkId> {
+    let is_store = |id: &NodeId| cx.gossip.directory().store(id).is_some_and(|store| store.live);
+    let stores = || cx.links.all().filter(|link| is_store(&link.peer));
+    if !is_store(me) || !is_store(lost) || stores().nth(COPIES - 2).is_some() {
+        return Vec::new();
+    }
+    cx.links.iter().filter(|(_, link)| link.is_ready()).map(|(id, _)| id).collect()
+}
+
+/// The links to ping on such a warning.
+pub fn quiet_stores(cx: &Context) -> Vec<LinkId> {
+    let links = cx.links.keepers().iter().filter_map(|store| cx.links.to(store));
+    let quiet = links.filter(|(_, link)| cx.now.instant - link.last_heard > DYING);
+    quiet.map(|(id, _)| id).take(2 * GROUP).collect()
 }

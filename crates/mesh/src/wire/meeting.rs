@@ -34,6 +34,8 @@ pub enum Seeks {
 pub enum Note {
     Ping,
     Pong,
+    /// The sender is a store that has lost so many others that nothing can be published.
+    Stranded,
     /// Asks a store that the sender is linked to for an entry in its cell.
     Seek,
     /// The best last.

@@ -84,3 +84,20 @@ fn too_few_running_stores_are_named() {
         world.settle(30 * SECOND).unwrap();
     }
 }
+
+#[test]
+fn an_idle_relay_knows_of_too_few_stores_before_its_first_publish() {
+    for (stores, dead) in [(3, 1), (4, 2), (5, 3)] {
+        let mut world = World::running(lossy(1, stores, 1));
+        let relay = world.relays()[0];
+        world.run_for(60 * SECOND);
+        world.stores()[..dead].iter().for_each(|&store| world.power_cut(store));
+        world.run_for(12 * SECOND);
+        assert!(reason(&mut world, relay).starts_with("only 2 of"), "{stores} stores");
+        // Until then it waits, in case they are only restarting.
+        world.run_for(8 * SECOND);
+        let asked = world.now();
+        assert_eq!(world.publish(relay, &topic(0), b"m").err(), Some(Refusal::Unreachable));
+        assert!(world.now() - asked < SECOND / 2, "{stores} stores");
+    }
+}
