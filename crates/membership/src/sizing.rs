@@ -32,7 +32,11 @@ impl Scale {
             .unzip();
         let Some(last) = sizes.len().checked_sub(1) else { return Self::default() };
         let usual = *each.select_nth_unstable(last.div_ceil(2)).1;
-        let small = *sizes.select_nth_unstable((last / 10).max(COPIES - 1).min(last)).1;
+        sizes.sort_unstable();
+        // No number of places would make up for the tiniest.
+        let tiny = sizes[last.div_ceil(2)] / MAX_PLACES as u64;
+        let sizes = &sizes[sizes.partition_point(|&it| it < tiny)..];
+        let small = sizes[(sizes.len() / 10).max(COPIES - 1).min(sizes.len() - 1)];
         Self { small, usual }
     }
 

@@ -72,9 +72,9 @@ fn large_stores_take_places_until_all_fill_alike() {
 }
 
 #[test]
-fn equal_stores_and_two_small_ones_leave_the_ring_as_it_is() {
-    let network = grown(&[1, 1, 50, 50, 50, 50, 55, 50], false);
-    assert_eq!(network.directory(0).groups(), network.world.directory(8).groups());
+fn equal_stores_with_two_small_ones_and_some_tiny_ones_leave_the_ring_as_it_is() {
+    let network = grown(&[1, 1, 1, 10, 10, 50, 50, 50, 50, 55, 50, 50], false);
+    assert_eq!(network.directory(0).groups(), network.world.directory(12).groups());
 }
 
 #[test]
