@@ -76,3 +76,4 @@ Simulator, c064e07, one run each.
 
 With a tenth down, 0.86% of groups lack three keepers, so the last target needs a silent keeper replaced before a third one fails. Voting one out as soon as two are silent would do that
 in a simulator, whose disks are nearly empty. It was not built: a changed group serves nothing until its spares have copied what the two held, which for 15 GB is a quarter of an hour.
+[What was done instead](a-third-keeper-fails.md).

@@ -44,3 +44,21 @@ shortening takes all fellows, and lengthening takes most. The price is that one 
 that messages *may* have expired. The cursor's key alone is not enough: the last message of a quiet topic gets old while its reader misses nothing. Its
 marks alone are not either: a reader halfway through a backlog has new marks. So a cursor has one more bit, which says that it was at the end.
 A message is never dated before its `sent_at`, or the key would say nothing within 15 minutes of the horizon. It is a field and not an error, because programs of 0.1.0 would stop at an error.
+
+## Trials aimed at expiry
+
+A trial lasts two minutes, so a copy that was dated two weeks early passed every check. Now each copy's date is compared with its store's count whenever that moves, and one fault
+gives the whole network a retention of 15 to 60 s. With wrong clocks and power cuts, 67 of the first 300 seeds failed, and one gave a page with a hole.
+
+| finding | cause | cure |
+|---|---|---|
+| messages expired minutes early | Counts begin as far apart as the clocks. They closed up whenever a wall clock allowed it, past dates that the lower had given. | A count never rises past a date that it has given since its store was last down, and messages stay 1/720 longer. |
+| a copy dated days early | A newcomer with a slow clock capped the source's date by its own time, and so did its cap on one fellow's word. | The arrival clock bounds the first, and a majority's count lifts the second. |
+| a reader not told of expiry | Wall clocks that had jumped ahead made the expired look older than the reader's marks. | Nothing expires younger than the retention, so that bounds it. |
+| a stream not told | It was told only after one interruption of 15 s. | Any interruption will do. |
+| pages without a whole chapter, at 30 days too | A store that had just started said by its wild clock what *may* have expired, and readers forgot chapters by that. | It goes by its saved count, and readers take the middle one. |
+
+**Wrong guess: that making the counts converge would do.** Letting them close up at once, and dating by the highest nearby, took 67 failures to 41. Each restart or new fellow opened another gap.
+
+**Not built: ages in place of dates.** Copies would carry their age, and a store would be credited only with what its fellows counted while it was down. That is exact for any skew, but a store whose fellows
+were down at other times keeps messages longer, and so copies them back. The margin costs 0.14% of a disk. Its limit is a short retention among clocks that stay minutes apart, which the trials do not draw.
