@@ -248,13 +248,12 @@ fn a_count_that_was_too_high_is_saved_again_once_it_is_put_right() {
 }
 
 #[test]
-fn clocks_that_began_minutes_apart_shorten_no_message() {
+fn a_store_whose_clock_stood_still_while_it_was_down_shortens_no_message_as_it_catches_up() {
     let mut group = Group::new(&[SHORT; 5]);
-    for (at, store) in group.stores.iter_mut().enumerate() {
-        (store.skew, store.saved) = (-micros(5 * SHORT) * i64::from(at == 0), None);
-    }
-    (0..5).for_each(|at| group.start(at));
-    group.run(4 * SECOND);
+    group.stores[0].running = None;
+    group.run(2 * SHORT);
+    group.stores[0].skew = -micros(2 * SHORT);
+    group.start(0);
     let message = group.publish(0);
     group.stores[0].skew = 0;
     group.run(SHORT - SECOND);
