@@ -40,7 +40,8 @@ pub enum Phase {
 pub struct Queued {
     pub dirty: bool,
     pub reading: [bool; Flow::ALL.len()],
-    pub writing: bool,
+    /// For its other frames, and for its hot ones.
+    pub writing: [bool; 2],
     /// Its entry among the timers.
     pub timer: Option<Instant>,
     /// Its part in the bytes that all links hold.

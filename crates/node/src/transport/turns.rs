@@ -22,6 +22,15 @@ const BURST: Duration = Duration::from_millis(16);
 /// A turn that took longer was interrupted, which is not its link's doing.
 const LONGEST_TURN: Duration = Duration::from_millis(100);
 
+/// Hot and bulk work pay for a turn several times over.
+fn surcharge(flow: Flow) -> u64 {
+    match flow {
+        Flow::Ordinary | Flow::First => 1,
+        Flow::Hot => 4,
+        Flow::Bulk => 16,
+    }
+}
+
 pub struct Readers {
     ranked: Ranked<(LinkId, Flow)>,
     /// Those whose [`Flow::First`] is to be read.
@@ -60,15 +69,10 @@ impl Readers {
         self.flow
     }
 
-    /// Says how long the last turn `took`. Hot and bulk work pay several times over.
+    /// Says how long the last turn `took`.
     pub fn charge(&mut self, link: &Link, took: Duration) {
-        let surcharge = match self.flow {
-            Flow::Ordinary | Flow::First => 1,
-            Flow::Hot => 4,
-            Flow::Bulk => 16,
-        };
         let cost = took.min(LONGEST_TURN).as_micros() as u64 + 1;
-        self.ranked.charge((link.id, self.flow), link.rank, cost * surcharge);
+        self.ranked.charge((link.id, self.flow), link.rank, cost * surcharge(self.flow));
     }
 
     pub fn is_empty(&self) -> bool {
@@ -86,7 +90,8 @@ impl Readers {
 
 /// The uplink's cap holds back new segments only, so that a link that is kept waiting stays alive.
 pub struct Writers {
-    ranked: Ranked<LinkId>,
+    /// Hot frames take turns of their own, so that they do not use up their link's.
+    ranked: Ranked<(LinkId, bool)>,
     cap: Option<(Bucket, Rate)>,
 }
 
@@ -105,9 +110,11 @@ impl Writers {
     }
 
     pub fn offer(&mut self, now: Instant, link: &mut Link) {
-        if !link.queued.writing && link.phase != Phase::Ending && link.channel.can_cut(now) {
-            link.queued.writing = true;
-            self.ranked.push(link.id, link.rank);
+        if link.phase != Phase::Ending && link.channel.can_cut(now) {
+            let hot = link.channel.is_hot_next();
+            if !std::mem::replace(&mut link.queued.writing[usize::from(hot)], true) {
+                self.ranked.push((link.id, hot), link.rank);
+            }
         }
     }
 
@@ -115,13 +122,15 @@ impl Writers {
     pub fn cut(&mut self, now: Instant, links: &mut Links) {
         let mut left = self.cap.map_or(f64::INFINITY, |(bucket, rate)| bucket.left(now, rate));
         while left > 0.0
-            && let Some(id) = self.ranked.pop()
+            && let Some((id, hot)) = self.ranked.pop()
         {
             let Some(link) = links.touch(id) else { continue };
-            link.queued.writing = false;
-            let bytes = link.channel.cut(now, self.batch());
+            link.queued.writing[usize::from(hot)] = false;
+            let most = if hot == link.channel.is_hot_next() { self.batch() } else { 0 };
+            let bytes = link.channel.cut(now, most);
             left -= bytes as f64;
-            self.ranked.charge(id, link.rank, bytes as u64);
+            let flow = if hot { Flow::Hot } else { Flow::Ordinary };
+            self.ranked.charge((id, hot), link.rank, bytes as u64 * surcharge(flow));
             self.offer(now, link);
         }
     }

@@ -392,6 +392,11 @@ impl Channel {
         self.outbox.wait(now, flow)
     }
 
+    /// Whether the next frame to leave is hot.
+    pub fn is_hot_next(&self) -> bool {
+        self.outbox.is_hot_next()
+    }
+
     /// Whether the peer has acknowledged every frame.
     pub fn is_flushed(&self) -> bool {
         self.outbox.bytes() == 0 && self.flight.is_empty()

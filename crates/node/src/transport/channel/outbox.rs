@@ -167,6 +167,10 @@ impl Outbox {
         now - queues.filter_map(|(queue, _)| Some(queue.front()?.since)).min().unwrap_or(now)
     }
 
+    pub fn is_hot_next(&self) -> bool {
+        self.next().is_some_and(|class| URGENCIES[class].0 == Urgency::Hot)
+    }
+
     pub fn can_cut(&self) -> bool {
         self.queued > 0 && self.next().is_some()
     }
