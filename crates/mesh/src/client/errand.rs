@@ -377,10 +377,11 @@ impl Errand {
     }
 
     /// The queue that its gate should heed. That of a lone slow keeper is left to the keeper's credit,
-    /// unless there is no spare, or the topic is hot and so must keep to its slowest keeper's pace.
+    /// unless there is no spare, or a hot topic's flood must keep to the pace of its subscribers.
     pub fn queue(&self, cx: &Context) -> Duration {
         let group = cx.net.directory.group(self.task.work.topic().prefix());
-        let avoidable = self.task.lane == Lane::Ordinary && group.keepers.len() > COPIES;
+        let bundled = matches!(&self.task.work, Work::Store(bundle) if bundle.len() > 1);
+        let avoidable = !(bundled && self.task.lane == Lane::Hot) && group.keepers.len() > COPIES;
         let [longest, next] = self.queued;
         if avoidable && next.is_zero() { next } else { longest }
     }

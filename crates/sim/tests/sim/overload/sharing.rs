@@ -6,10 +6,10 @@ use std::time::Duration;
 
 use lab::adversary::filter;
 use mesh::{Command, Core, Input, Reply, Start};
-use sim::{Node, Settings, World};
+use sim::{Settings, World};
 
 use super::Queue;
-use crate::{SECOND, lossy, offer, topic};
+use crate::{SECOND, lossy, topic};
 
 /// How many replies there were, and how many of them were refusals.
 fn tally(world: &mut World) -> (usize, usize) {
@@ -59,11 +59,20 @@ fn a_hot_topic_is_not_shed_for_short_queues() {
 
 #[test]
 fn one_slow_keeper_closes_no_gate_while_there_is_a_spare() {
-    let mut world = World::running(lossy(1, 4, 1));
-    let user = world.relays()[0];
-    offer(&mut world, &[user], 20, 5 * SECOND);
-    world.set_frame_time(Node(0), Duration::from_millis(38));
-    [40, 400].into_iter().for_each(|per_s| offer(&mut world, &[user], per_s, 5 * SECOND));
-    world.run_for(5 * SECOND);
-    assert_eq!(tally(&mut world), (2300, 0));
+    // A lone topic is hot.
+    for topics in [50, 1] {
+        let mut world = World::running(lossy(1, 4, 1));
+        let user = world.relays()[0];
+        let home = world.setup(user).directory.group(topic(0).id().prefix()).keepers[0];
+        let home = world.node(home).unwrap();
+        for (per_s, frame_ms) in [(20, 0), (40, 38), (400, 38)] {
+            world.set_frame_time(home, Duration::from_millis(frame_ms));
+            for number in 0..5 * per_s {
+                world.send(user, &topic(number as usize % topics), b"load");
+                world.run_for(SECOND / per_s);
+            }
+        }
+        world.run_for(5 * SECOND);
+        assert_eq!(tally(&mut world), (2300, 0), "{topics} topics");
+    }
 }
