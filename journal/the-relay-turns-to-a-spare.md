@@ -9,6 +9,19 @@ keepers asks that many, and one more for each that refuses or is late. It answer
 In the simulator, with 80 nodes in 16 cells and no loss, the slowest publish after a store or relay was killed or frozen took 164 to 172 ms, against 95 before the fault. Part of
 that gain is from paths of two hops. With a tenth of 200 nodes without power or cut off, over four seeds, every publish whose topic had three keepers was acknowledged, at a p99 of 167 to 230 ms.
 
+## A dead entry
+
+On real processes the slowest publish of `stalls-far.toml` still took 248 to 337 ms. **Wrong guess:** we looked at keepers. Every publish over 200 ms had met a dead *entry*.
+A relayed request was acknowledged with its answer, so its link was overdue only after 140 ms, and the second try took 95 more. The simulator had said 171 because its acknowledgements never wait.
+
+| option | verdict |
+|---|---|
+| the origin hedges as soon as the usual answer is late | Reasoned: about 195 ms, with no margin, and it races each relay that is turning to a spare. |
+| always acknowledge a relayed request within 24 ms | Reasoned: two more packets on a quiet link, also where a publish has only eight. |
+| **the same for publishes, while the sender waits under 1.5 ms for its CPU and meets no queue** | 254 ms became 182, one run each on a busy machine. |
+
+On four cores with 40 nodes each, acknowledgements rose from 0.78 to 1.55 packets a publish at 200 publishes a second a core. At twice that rate they were 0.72.
+
 ## Who pays for the spare
 
 | option | verdict |
