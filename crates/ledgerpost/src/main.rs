@@ -1,5 +1,6 @@
 //! The command line. Each subcommand lives in a module of its own.
 
+mod allocator;
 mod bench;
 mod cluster;
 mod completions;
@@ -14,10 +15,6 @@ mod simulate;
 use std::process::ExitCode;
 
 use clap::{CommandFactory, Parser, Subcommand};
-
-/// Records are made on one thread and freed on another, which the system's allocator does slowly.
-#[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 /// Fair-share peer-to-peer messaging.
 #[derive(Parser)]
@@ -52,6 +49,7 @@ enum Command {
 }
 
 fn main() -> ExitCode {
+    allocator::tune();
     let result = match Cli::parse().command {
         Command::Node(args) => run_node::run(args),
         Command::Operator(command) => operator::run(command),
