@@ -26,6 +26,19 @@ That comparison is poor. That core took up to 150 s to start, so only 17 and 48 
 overloaded. It shows memory and the direction. The stress row is a real loss, which [lateness](#what-went-wrong) had to mend. **The new transport
 alone did not meet the target:** 193 packets a publish, and a p99 that fell on refusals. It made [shortcuts](one-feed.md) cheap, and those did.
 
+Later the same two commits ran without overload, on one quiet 32-core machine, once each for 20 s. Every publish was acknowledged.
+
+| QUIC / datagrams | `main.toml` | `harborline-calm.toml`, 400 nodes on 10 cores |
+|---|---|---|
+| publish p99, ms | 118 / 100 | 95 / 95 |
+| delivery p99, ms | 236 / 269 | 265 / 375 |
+| node CPU for a publish, ms | 7.9 / 6.0 | 27.9 / 25.1 |
+| packets for a publish | 67 / 54 | 158 / 130 |
+| bytes for a publish, kB | 34 / 32 | 72 / 54 |
+| the largest node, MB | 50 / 40 | 43 / 27 |
+
+So datagrams save a fifth of the packets and a tenth to a quarter of the CPU, and the slowest deliveries come later.
+
 | `harborline.toml` on 100 machines | packets a publish | median core | publish p50, p99 |
 |---|---|---|---|
 | 0.1.0 | 230 | 79% | 158, 682 ms |
