@@ -76,3 +76,12 @@ after its source dies: 3.6 s with one subscription and 25.6 s with 28 in one tes
 
 **Real processes.** 100,000 subscriptions on one node took 23 s and 308 MB, and its five stores about 70 MB each. After one was killed and restarted, 300 messages came within 1.2 s,
 and 30 new subscriptions were taken. In a first run, with four times as much work as cores, 443 of the 100,000 were refused as unavailable.
+
+## Receipts on the acknowledgement
+
+A lone delivery took four packets: itself, its acknowledgement, and 12 s later its receipt with another. A link that was quiet for 2 s acknowledges at once,
+so the receipt now leaves in that packet. On 200 real nodes at the realistic load, with at most 30 subscribers a topic, acknowledgements and
+subscription packets fell from 11.9 to 9.9 for each publish, in one pair of runs.
+
+Asking for a prompt acknowledgement after 640 ms of quiet, so that a lost delivery is repaired sooner, was tried and dropped. It added 1.4 acknowledgements to a publish's 65 packets,
+and the delivery p99 was 554 against 591 ms in one pair of runs on a busy machine, which proves nothing.
