@@ -83,7 +83,8 @@ impl Chapters {
             Command::Publish(record) => Some(Command::Publish(self.place(now, call, record))),
             Command::History { topic, start, limit, max_bytes, partial } => {
                 let deadline = now.instant + DEADLINE;
-                let request = Request { topic, start, limit, max_bytes, partial, deadline };
+                let request =
+                    Request { topic, start, limit, max_bytes, partial, deadline, newest: now.wall };
                 let cursor = match &request.start {
                     Start::Latest => None,
                     Start::Before(cursor) | Start::After(cursor) => Some(cursor),
@@ -219,9 +220,12 @@ impl Chapters {
 
     /// Call twice a second.
     pub fn tick(&mut self, now: Instant) {
-        let overdue = self.pages.iter().filter(|(_, it)| it.1.request.deadline < now);
-        for number in overdue.map(|it| *it.0).collect::<Vec<_>>() {
-            self.finish(now, number, Err(Refusal::Unreachable));
+        for number in self.pages.keys().copied().collect::<Vec<_>>() {
+            match self.pages.get(&number).map(|it| it.1.request.deadline < now) {
+                Some(true) => self.finish(now, number, Err(Refusal::Unreachable)),
+                Some(false) => self.advance_page(now, number),
+                None => {}
+            }
         }
         for call in self.streams.keys().copied().collect::<Vec<_>>() {
             self.advance_stream(now, call);
@@ -372,15 +376,7 @@ impl Chapters {
         match page.step(now, &self.books[&page.request.topic.id()]) {
             Step::Finish(result) => self.finish(now, number, result),
             Step::Read(reads) => {
-                let Request { ref topic, limit, max_bytes, partial, .. } = page.request;
-                for (part, start) in reads {
-                    let read = Command::History {
-                        topic: topic.part(part),
-                        start,
-                        limit,
-                        max_bytes,
-                        partial,
-                    };
+                for (part, read) in reads {
                     self.calls.ask(*call, Purpose::Part { page: number, part }, read);
                 }
             }

@@ -1,24 +1,29 @@
 //! One page of a topic that has chapters: the pages of its *parts*, merged.
 //!
 //! The parts are the home and the chapters. The page ends where the first of theirs was cut short,
-//! and every chapter whose range begins before that is read.
+//! and every chapter whose range begins before that is read. Most parts add little or nothing, so
+//! they are only *sampled*, and read in full if their sample is what cuts the page.
 
 use std::cmp::Ordering;
 use std::time::Duration;
 
-use base::{Instant, Key, Map, Message, Refusal, Stamp, Topic, TopicId};
+use base::{Instant, Key, Map, Message, Refusal, Set, Stamp, Topic, TopicId};
 
 use super::book::{Book, Chapter};
 use super::place::{Place, edge, unread};
-use crate::api::{DEADLINE, MAX_PAGE, MAX_PAGE_BYTES, MAX_WIDE_PAGE, Page, Start};
+use crate::api::{Command, DEADLINE, MAX_PAGE, MAX_PAGE_BYTES, MAX_WIDE_PAGE, Page, Start};
 use crate::wire::chapter::MAX_NAMED;
 use crate::wire::cursor::{self, Cursor, Marks};
 
 /// With so many parts, or after so long, a short page is better than a further round.
-const ENOUGH_PARTS: usize = 8;
+const ENOUGH_PARTS: usize = 16;
 const ENOUGH_TIME: Duration = Duration::from_secs(3);
 /// With so many, even an empty one is.
 const MANY_PARTS: usize = 64;
+/// With so little time left, it waits for no part that a short page can do without.
+const LAST_MOMENT: Duration = Duration::from_secs(2);
+/// The messages and bytes of a sample.
+const SAMPLE: (usize, usize) = (4, 16 << 10);
 /// Chapters that are begun at once.
 const BATCH: usize = 16;
 /// What a record takes beside its payload, roughly.
@@ -32,14 +37,18 @@ pub struct Request {
     pub max_bytes: usize,
     pub partial: bool,
     pub deadline: Instant,
+    /// A guess at when the newest message was sent.
+    pub newest: Stamp,
 }
 
 pub struct Spanning {
     pub request: Request,
     /// Where a page that is read forwards starts. Backwards, only its key counts.
     from: Place,
-    /// `None` while one is being read.
-    parts: Map<TopicId, Option<Page>>,
+    parts: Map<TopicId, Page>,
+    /// Those that are being read, and whether only for a sample.
+    pending: Map<TopicId, bool>,
+    samples: Set<TopicId>,
     /// The contents have been read since the page was asked for.
     has_contents: bool,
     complete: bool,
@@ -48,7 +57,7 @@ pub struct Spanning {
 #[expect(clippy::large_enum_variant, reason = "it is never kept")]
 pub enum Step {
     /// Each is answered by [`Spanning::on_part`].
-    Read(Vec<(TopicId, Start)>),
+    Read(Vec<(TopicId, Command)>),
     Finish(Result<Page, Refusal>),
 }
 
@@ -61,7 +70,8 @@ impl Spanning {
             Start::Latest => Cursor::at(request.topic.id(), Key::MAX),
             Start::Before(cursor) | Start::After(cursor) => cursor.clone(),
         });
-        Self { request, from, parts: Map::default(), has_contents: false, complete: true }
+        let (parts, pending, samples) = Default::default();
+        Self { request, from, parts, pending, samples, has_contents: false, complete: true }
     }
 
     pub fn on_contents(&mut self, complete: bool) {
@@ -69,57 +79,117 @@ impl Spanning {
     }
 
     pub fn on_part(&mut self, book: &mut Book, id: TopicId, page: Result<Page, Refusal>) {
-        let page = page.unwrap_or_else(|_| {
-            let start =
-                book.get(id).map_or(self.from.home().clone(), |it| self.from.in_chapter(it));
-            Page { more: false, complete: false, ..Page::empty(start) }
-        });
+        let lacking =
+            || Page { more: false, complete: false, ..Page::empty(self.start_in(book, id)) };
+        let page = page.unwrap_or_else(|_| lacking());
         self.complete &= page.complete;
         // Other marks may be the reader's own, which say nothing to anybody else.
         if !(self.is_onward() && page.more) {
             book.on_clock(id, clock_of(&page));
         }
-        self.parts.insert(id, Some(page));
+        match self.pending.swap_remove(&id) {
+            Some(true) => _ = self.samples.insert(id),
+            _ => _ = self.samples.swap_remove(&id),
+        }
+        self.parts.insert(id, page);
     }
 
     pub fn step(&mut self, now: Instant, book: &Book) -> Step {
-        let is_first = self.parts.is_empty();
-        if !is_first && (!self.has_contents || self.parts.values().any(Option::is_none)) {
+        let (home, left) = (self.request.topic.id(), self.request.deadline - now);
+        let is_first = self.parts.is_empty() && self.pending.is_empty();
+        let could_end = self.has_contents && self.parts.contains_key(&home);
+        if !(is_first || could_end && (self.pending.is_empty() || left < LAST_MOMENT)) {
             return Step::Read(Vec::new());
         }
-        let (mut entries, mut cut) = self.merge();
+        let (mut entries, mut cut, is_full) = self.merge();
         let mut wanted: Vec<_> =
             book.chapters().filter_map(|it| self.wants(book, it, cut)).collect();
         wanted.sort_by(|a, b| self.order(&a.0, &b.0));
-        let is_weary = self.parts.len() >= ENOUGH_PARTS
-            || self.request.deadline - now < DEADLINE - ENOUGH_TIME;
-        match wanted.first() {
+
+        // What keeps the page from going further, if more of that would help, and where.
+        let is_near = |edge: &Key| cut.is_none_or(|cut| self.order(edge, &cut).is_lt());
+        let unread = wanted.first().map(|(edge, it)| (it.id, *edge)).filter(|it| is_near(&it.1));
+        let cuts = |id: &&TopicId| !is_full && cut.is_some() && self.reach(&self.parts[*id]) == cut;
+        let sample = self.samples.iter().find(cuts).copied().zip(cut);
+        let next = unread.or(sample).filter(|_| cut.is_none() || sample.is_some());
+
+        let is_weary = self.parts.len() >= ENOUGH_PARTS || left < DEADLINE - ENOUGH_TIME;
+        match wanted.first().map(|it| it.0).or(cut.filter(|_| next.is_some())) {
             _ if is_first => {}
             None => return Step::Finish(Ok(self.finish(book, &entries, cut))),
-            Some(&(edge, _)) if is_weary && self.is_progress(book, &entries, edge) => {
+            Some(edge) if is_weary && self.is_progress(book, &entries, edge) => {
                 cut = cut.into_iter().chain([edge]).min_by(|a, b| self.order(a, b));
                 entries.retain(|it| self.order(&it.0, &edge).is_le());
                 return Step::Finish(Ok(self.finish(book, &entries, cut)));
             }
+            Some(_) if !self.pending.is_empty() => return Step::Read(Vec::new()),
             Some(_) if self.parts.len() + BATCH > MAX_NAMED => {
                 return Step::Finish(Err(Refusal::Overloaded));
             }
             Some(_) => {}
         }
+
         // A reader that keeps up needs all the open chapters. One that is behind would waste the later ones.
+        let (likeliest, keeps_up) =
+            (self.likeliest(book), self.is_onward() && self.from.is_at_end());
         let nearest = wanted.first().map(|(edge, it)| (*edge, !book.is_closed(it)));
         let batch = wanted.into_iter().filter(|(edge, it)| {
             nearest.is_some_and(|(near, is_open)| {
                 *edge == near
-                    || is_open && self.from.is_at_end() && it.terms.closes > book.read_at()
+                    || is_open && keeps_up && it.terms.closes > book.read_at()
                     || self.must_mark(book, it)
             })
         });
-        let home = is_first.then(|| self.from.home().clone());
-        let starts = home.into_iter().chain(batch.take(BATCH).map(|it| self.from.in_chapter(it.1)));
-        let reads: Vec<_> = starts.map(|it| (it.topic, self.start(it))).collect();
-        self.parts.extend(reads.iter().map(|(id, _)| (*id, None)));
+        let first = if is_first { Some(home) } else { next.map(|it| it.0) };
+        let ids: Set<_> = first.into_iter().chain(batch.take(BATCH).map(|it| it.1.id)).collect();
+        let mut reads = Vec::new();
+        for id in ids {
+            let size = match next.filter(|it| it.0 == id && !is_first) {
+                Some((_, edge)) => Some(self.room(&entries, edge)),
+                None => (id == likeliest || keeps_up).then(|| self.room(&[], Key::MIN)),
+            };
+            self.pending.insert(id, size.is_none());
+            reads.push((id, self.read(book, id, size.unwrap_or(SAMPLE))));
+        }
         Step::Read(reads)
+    }
+
+    /// The part that writers chose at the time where the page starts.
+    fn likeliest(&self, book: &Book) -> TopicId {
+        let start = self.from.through().sent_at.min(self.request.newest);
+        let chosen = book.chapters().filter(|it| it.terms.covers(start));
+        chosen.max_by_key(|it| (it.terms.from, it.id)).map_or(book.topic, |it| it.id)
+    }
+
+    /// The messages and bytes that would fill the page from `edge` on, and a sample more.
+    fn room(&self, entries: &[Entry], edge: Key) -> (usize, usize) {
+        let Request { limit, max_bytes, .. } = self.request;
+        let sure = entries.iter().filter(|it| self.order(&it.0, &edge).is_le());
+        let (count, bytes) =
+            sure.fold((0, 0), |(count, bytes), it| (count + 1, bytes + self.size(it)));
+        let limit =
+            if limit >= MAX_WIDE_PAGE { limit } else { limit.saturating_sub(count) + SAMPLE.0 };
+        (limit, max_bytes.min(MAX_PAGE_BYTES).saturating_sub(bytes) + SAMPLE.1)
+    }
+
+    fn read(&self, book: &Book, id: TopicId, (limit, max_bytes): (usize, usize)) -> Command {
+        let start = match self.request.start {
+            Start::Latest => Start::Latest,
+            Start::Before(_) => Start::Before(Cursor::at(id, self.from.through())),
+            Start::After(_) => Start::After(self.start_in(book, id)),
+        };
+        let (limit, max_bytes) =
+            (limit.min(self.request.limit), max_bytes.min(self.request.max_bytes));
+        let (topic, partial) = (self.request.topic.part(id), self.request.partial);
+        Command::History { topic, start, limit, max_bytes, partial }
+    }
+
+    fn start_in(&self, book: &Book, id: TopicId) -> Cursor {
+        match book.get(id) {
+            Some(chapter) => self.from.in_chapter(chapter),
+            None if id == book.topic => self.from.home().clone(),
+            None => unread(id),
+        }
     }
 
     fn is_onward(&self) -> bool {
@@ -131,20 +201,8 @@ impl Spanning {
         if self.is_onward() { a.cmp(b) } else { b.cmp(a) }
     }
 
-    fn start(&self, onward: Cursor) -> Start {
-        match self.request.start {
-            Start::Latest => Start::Latest,
-            Start::Before(_) => Start::Before(Cursor::at(onward.topic, self.from.through())),
-            Start::After(_) => Start::After(onward),
-        }
-    }
-
-    fn pages(&self) -> impl Iterator<Item = &Page> {
-        self.parts.values().flatten()
-    }
-
-    fn page(&self, part: usize) -> &Page {
-        self.parts[part].as_ref().expect("every part has been read")
+    fn size(&self, &(_, part, at): &Entry) -> usize {
+        RECORD_OVERHEAD + self.parts[part].messages[at].payload.len()
     }
 
     /// The furthest key that a part's page covers, if there is more beyond it.
@@ -156,29 +214,29 @@ impl Spanning {
         }
     }
 
-    /// What the parts that have been read would make of the page, and where that is cut.
-    fn merge(&self) -> (Vec<Entry>, Option<Key>) {
-        let mut cut = self.pages().filter_map(|it| self.reach(it)).min_by(|a, b| self.order(a, b));
+    /// What the parts that have been read would make of the page, where that is cut, and whether it is full.
+    fn merge(&self) -> (Vec<Entry>, Option<Key>, bool) {
+        let mut cut =
+            self.parts.values().filter_map(|it| self.reach(it)).min_by(|a, b| self.order(a, b));
         let mut entries = Vec::new();
-        for (part, page) in self.pages().enumerate() {
+        for (part, page) in self.parts.values().enumerate() {
             entries.extend(page.messages.iter().enumerate().map(|(at, it)| (it.key, part, at)));
         }
         entries.retain(|it| cut.is_none_or(|cut| self.order(&it.0, &cut).is_le()));
         entries.sort_by(|a, b| self.order(&a.0, &b.0));
         let Request { limit, max_bytes, .. } = self.request;
         let limit = if limit >= MAX_WIDE_PAGE { MAX_WIDE_PAGE } else { limit.clamp(1, MAX_PAGE) };
-        let (mut kept, mut bytes) = (0, 0);
-        for (count, alike) in entries.chunk_by(|a, b| a.0 == b.0).enumerate() {
-            if count == limit || count > 0 && bytes >= max_bytes.min(MAX_PAGE_BYTES) {
+        let (mut kept, mut bytes, mut is_full) = (0, 0, false);
+        for (count, alike) in (1..).zip(entries.chunk_by(|a, b| a.0 == b.0)) {
+            if is_full {
                 cut = Some(entries[kept - 1].0);
                 break;
             }
-            let (_, part, at) = alike[0];
-            bytes += RECORD_OVERHEAD + self.page(part).messages[at].payload.len();
-            kept += alike.len();
+            (kept, bytes) = (kept + alike.len(), bytes + self.size(&alike[0]));
+            is_full = count == limit || bytes >= max_bytes.min(MAX_PAGE_BYTES);
         }
         entries.truncate(kept);
-        (entries, cut)
+        (entries, cut, is_full)
     }
 
     /// The chapter, if it has yet to be read, after the furthest key that the page can cover without it.
@@ -216,14 +274,16 @@ impl Spanning {
 
     /// Whether the chapter has been read, has nothing more, and never will.
     fn is_drained(&self, chapter: &Chapter) -> bool {
-        let page = self.parts.get(&chapter.id).and_then(Option::as_ref);
+        let page = self.parts.get(&chapter.id);
         page.is_some_and(|it| it.messages.is_empty() && !it.more && is_final(chapter, it))
     }
 
     /// A message that lies outside its chapter's range was never acknowledged there.
     fn message(&self, book: &Book, &(key, part, at): &Entry) -> Option<&Message> {
         let chapter = self.parts.get_index(part).and_then(|(id, _)| book.get(*id));
-        chapter.is_none_or(|it| it.terms.covers(key.sent_at)).then(|| &self.page(part).messages[at])
+        chapter
+            .is_none_or(|it| it.terms.covers(key.sent_at))
+            .then(|| &self.parts[part].messages[at])
     }
 
     fn finish(&self, book: &Book, entries: &[Entry], cut: Option<Key>) -> Page {
@@ -255,7 +315,7 @@ impl Spanning {
         let mut taken = vec![0; self.parts.len()];
         for alike in entries.chunk_by(|a, b| a.0 == b.0) {
             for &(key, part, at) in alike {
-                place.set(self.page(part).cursors[at].clone());
+                place.set(self.parts[part].cursors[at].clone());
                 place.pass(key);
                 taken[part] += 1;
             }
@@ -265,7 +325,7 @@ impl Spanning {
             }
         }
         place.pass(cut.unwrap_or(Key::MIN));
-        for ((id, part), taken) in self.parts.keys().zip(self.pages()).zip(taken) {
+        for ((id, part), taken) in self.parts.iter().zip(taken) {
             let next = part.messages.get(taken).map(|it| cursor::previous(it.key));
             let had = next.or(self.reach(part)).unwrap_or(Key::MAX);
             match book.get(*id) {
@@ -279,7 +339,7 @@ impl Spanning {
             }
         }
         page.newer = place.restated(book).ending(self.complete && !page.more).cursor();
-        page.expired = self.from.is_beyond(book) || self.pages().any(|it| it.expired);
+        page.expired = self.from.is_beyond(book) || self.parts.values().any(|it| it.expired);
     }
 
     /// The place of one who has had all that lay up to `through` when the parts were read. If the
@@ -289,10 +349,12 @@ impl Spanning {
             true => page.newer.clone(),
             false => Cursor::new(page.newer.topic, through, page.newer.front().1.clone()),
         };
-        Place::new(book, at(self.page(0)), through, |chapter| match self.parts.get(&chapter.id) {
-            Some(Some(page)) if !is_final(chapter, page) => at(page),
-            None if !book.is_closed(chapter) => unread(chapter.id),
-            _ => Cursor::at(chapter.id, through),
+        Place::new(book, at(&self.parts[&book.topic]), through, |chapter| {
+            match self.parts.get(&chapter.id) {
+                Some(page) if !is_final(chapter, page) => at(page),
+                None if !book.is_closed(chapter) => unread(chapter.id),
+                _ => Cursor::at(chapter.id, through),
+            }
         })
     }
 }

@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use base::{Instant, Key, Map, Message, Refusal, Set, Topic, TopicId};
+use base::{Instant, Key, Map, Message, Refusal, Set, Stamp, Topic, TopicId};
 
 use super::book::{Book, MAX_OPEN};
 use super::calls::{Calls, Purpose};
@@ -325,7 +325,7 @@ impl Stream {
     fn request(&self, now: Instant, limit: usize, max_bytes: usize) -> Request {
         let start = self.place.as_ref().map_or(Start::Latest, |it| Start::After(it.cursor()));
         let (topic, deadline) = (self.topic.clone(), now + DEADLINE);
-        Request { topic, start, limit, max_bytes, partial: false, deadline }
+        Request { topic, start, limit, max_bytes, partial: false, deadline, newest: Stamp::MAX }
     }
 
     fn refuse(&self, calls: &mut Calls, reason: Refusal) -> Outcome {

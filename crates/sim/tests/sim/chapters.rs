@@ -351,17 +351,18 @@ fn stores_of_different_sizes_fill_evenly() {
 
 #[test]
 fn a_node_that_finds_the_home_full_looks_up_the_chapter() {
-    let mut world = World::new(Settings { stores: 30, ..small_chapters(10) });
-    for keeper in liars::keepers(&world) {
-        world.log_mut(keeper).max_bytes = 300_000;
-        world.setup_mut(keeper).ledger.allowances = false;
-    }
-    let mut busy = liars::started(world);
+    let mut settings = Settings { stores: 30, ..small_chapters(10) };
+    (settings.log.max_bytes, settings.ledger.allowances) = (600_000, false);
+    let mut busy = Busy::new(settings);
     busy.publish(10, 20, 300);
     // A clock that fits no chapter fills the home.
     let slow = busy.world.relays()[0];
     busy.world.set_clock(slow, -600_000);
-    busy.publish(80, 20, 1500);
+    for _ in 0..60 {
+        let record = busy.world.seal(slow, busy.world.now(), &topic(0), &[7; 20_000]);
+        busy.send(slow, record);
+        busy.publish(1, 20, 300);
+    }
     busy.world.set_clock(slow, 0);
     assert!(busy.refused > 0);
 
@@ -374,4 +375,22 @@ fn a_node_that_finds_the_home_full_looks_up_the_chapter() {
     busy.publish(5, 20, 1500);
     busy.run_for(SECOND);
     assert_eq!(busy.refused, 0);
+}
+
+#[test]
+fn a_page_is_sent_little_more_than_it_holds() {
+    let mut busy = Busy::new(Settings { largest_chapter: 400_000, ..small_chapters(16) });
+    busy.publish(40, 20, 4000);
+    busy.run_for(20 * SECOND);
+    let newcomer = busy.world.add(sim::Role::Relay);
+    busy.world.start(newcomer);
+    busy.run_for(10 * SECOND);
+    let sent = |world: &World| world.nodes().map(|it| world.traffic(it).bytes).sum::<u64>();
+    let (before, mut start, mut pages) = (sent(&busy.world), Some(Start::Latest), 0);
+    while let Some(from) = start {
+        let page = busy.world.page(newcomer, &topic(0), from, 50).unwrap();
+        (start, pages) = (page.older.map(Start::Before), pages + 1);
+    }
+    let bytes = sent(&busy.world) - before;
+    assert!(pages <= 17 && bytes < 800 * 4200 * 3 / 2, "{pages} pages, {bytes} bytes");
 }
