@@ -296,7 +296,8 @@ impl Paging {
         if full || self.is_brief() || (self.wide && self.cut().is_some()) {
             return Step::Finish { more: true };
         }
-        self.budget = (self.max_bytes - self.bytes).clamp(MAX_RECORD, MAX_ANSWER);
+        let listing = Read::room_for_keys(self.listing.unwrap_or(0));
+        self.budget = (self.max_bytes - self.bytes).max(listing).clamp(MAX_RECORD, MAX_ANSWER);
         Step::Scan
     }
 
