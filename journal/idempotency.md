@@ -55,6 +55,9 @@ Half of the linked stores must agree. Letting one suffice had failed the outside
 | the new message names the old, and readers hide that | every reader and cursor would have to know |
 | **a keeper refuses a time only after looking for the message; the origin asks all five** | Chosen. One that holds it names it to the homes, and the next retry is acknowledged, with its wild date. If all five lack it, the key gets a new stamp. |
 
+Chapters then made such a key stick again, in the outside check: the try lay in a chapter that a wild planner had named, and that had closed. The origin now asks each chapter
+that covers the time. A closed one cannot acknowledge, so the home also takes a time for which it holds a pointer that is itself wild.
+
 A restart used to judge keys' ages by the wall clock, so a step across it forgot them. A gap that would outdate every key now counts as no time.
 
 What is left: while a keeper is away, such a retry gets `503`. Refusals are not signed, so a lying relay could void a try that a wild keeper did take.

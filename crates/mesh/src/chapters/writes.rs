@@ -2,9 +2,9 @@
 
 use std::time::Duration;
 
-use base::{Instant, Map, Party, Record, Refusal, Stamp, TopicId};
+use base::{Instant, Map, Party, Record, Refusal, Set, Stamp, TopicId};
 
-use super::book::{Book, MARGIN};
+use super::book::{Book, Chapter, MARGIN};
 use super::calls::{Action, Calls};
 use crate::api::{Call, Published, Reply};
 use crate::client::Unplaced;
@@ -18,6 +18,8 @@ pub struct Writes {
     placed: Map<Call, Placed>,
     /// Those that their home has turned away, and that wait for their topic's book.
     waiting: Map<TopicId, Vec<Unplaced>>,
+    /// For those with a wild time: their deadlines, and the chapters that surely lack them.
+    searched: Map<Call, (Instant, Set<TopicId>)>,
 }
 
 struct Placed {
@@ -36,10 +38,18 @@ impl Writes {
         (call, record): (Call, &Record),
         deadline: Instant,
     ) -> Option<Record> {
-        let chosen = book.choose(now, record.sent_at())?;
+        Some(self.place_in(book.choose(now, record.sent_at())?, (call, record), deadline))
+    }
+
+    fn place_in(
+        &mut self,
+        chosen: &Chapter,
+        (call, record): (Call, &Record),
+        deadline: Instant,
+    ) -> Record {
         let (chapter, closes) = (chosen.id, chosen.terms.closes);
         self.placed.insert(call, Placed { record: record.clone(), chapter, closes, deadline });
-        Some(record.in_chapter(chapter))
+        record.in_chapter(chapter)
     }
 
     /// Returns the user's answer, unless the publish goes home: since it came too late for its
@@ -59,7 +69,10 @@ impl Writes {
             Ok(ref it) if it.arrived + MARGIN > closes => (Refusal::StaleView, Instant::MAX),
             Err(it) if it.party() == Party::Keeper && !it.is_for_load() => (it, now + SHUNNED),
             // An earlier try may have gone elsewhere.
-            Err(Refusal::NeverStored) => return Some(Err(Refusal::BadClock)),
+            Err(Refusal::NeverStored) => {
+                self.searched.entry(call).or_insert((deadline, Set::default())).1.insert(chapter);
+                (Refusal::Unreachable, now)
+            }
             _ => return Some(result),
         };
         books.get_mut(&record.topic()).into_iter().for_each(|book| book.shun(chapter, until));
@@ -79,10 +92,14 @@ impl Writes {
             let Unplaced { call, record, mut reason, deadline } = waiting;
             if reason == Refusal::NeverStored {
                 // The home's keepers can speak only for themselves.
+                let lacks = |id| self.searched.get(&call).is_some_and(|it| it.1.contains(&id));
+                let may_hold = |it: &&Chapter| it.terms.covers(record.sent_at()) && !lacks(it.id);
                 if !is_fresh {
                     reason = Refusal::Unreachable;
-                } else if book.chapters().any(|it| it.terms.covers(record.sent_at())) {
-                    reason = Refusal::BadClock;
+                } else if let Some(chapter) = book.chapters().find(may_hold) {
+                    let record = self.place_in(chapter, (call, &record), deadline);
+                    calls.push(Action::Republish { call, record, deadline });
+                    continue;
                 }
             } else if let Some(record) = self.place(now, book, (call, &record), deadline) {
                 calls.push(Action::Republish { call, record, deadline });
@@ -100,6 +117,7 @@ impl Writes {
                 if late.reason == Refusal::Full { late.reason } else { Refusal::Unreachable };
             calls.reply(late.call, Reply::Published(Err(reason)));
         }
+        self.searched.retain(|_, (deadline, _)| now < *deadline);
         self.placed.shrink_to(2 * self.placed.len() + 8);
     }
 }

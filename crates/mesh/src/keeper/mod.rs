@@ -11,6 +11,7 @@ mod backlog;
 mod inspection;
 mod retention;
 mod serve;
+mod untimely;
 mod weights;
 mod writes;
 

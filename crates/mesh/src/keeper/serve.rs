@@ -6,7 +6,7 @@ use base::{Instant, NodeId, Now, Record, Refusal, Stamp, TopicId};
 use ledger::{Lane, Standing};
 use membership::View;
 use replica::Access;
-use store::{Answer, DiskFault, Entry, Query, StoreError};
+use store::{Answer, DiskFault, Entry, StoreError};
 
 use super::answer::{self, Answering, Position};
 use super::backlog::{Line, Party};
@@ -23,7 +23,7 @@ use crate::wire::proof::{Proof, SharedKey, Subject};
 /// Origins slow down well before this, unless they are too many.
 const MAX_FEED_QUEUE: Duration = Duration::from_millis(400);
 /// Queries that may wait for the disk.
-const MAX_WAITING: usize = 4096;
+pub(super) const MAX_WAITING: usize = 4096;
 
 /// What a keeper asks of the rest of the node about a request.
 pub trait Host {
@@ -123,7 +123,7 @@ impl Keeper {
         })
     }
 
-    fn write(
+    pub(super) fn write(
         &mut self,
         now: Now,
         duty: Duty,
@@ -138,37 +138,6 @@ impl Keeper {
             return Err(Refusal::Overloaded);
         }
         self.writes.publish(now, &self.retention, (duty, bundle), line)
-    }
-
-    /// We may have taken this record while our clock was as wrong. So a lone one is refused for its
-    /// time only if we lack it, and its origin can tell whether it will ever appear.
-    fn look_for_untimely(&mut self, duty: Duty, bundle: &Bundle) -> Result<(), Refusal> {
-        let [record] = &bundle[..] else { return Err(Refusal::BadClock) };
-        if self.lookups.len() >= MAX_WAITING || self.writes.is_writing(record) {
-            return Err(Refusal::Overloaded);
-        }
-        let query = Query::Locate { topic: record.topic(), keys: vec![record.key()] };
-        self.look_up(Lookup::Untimely(Box::new((duty, record.clone()))), query);
-        Ok(())
-    }
-
-    /// If we hold it, the homes are made to as well, so that a retry can be acknowledged.
-    pub(super) fn on_untimely(
-        &mut self,
-        now: Now,
-        (duty, record): (Duty, Record),
-        result: Result<Answer, StoreError>,
-    ) {
-        let found = self.still_admits(&duty, duty.topic).and(result.map_err(refusal_for));
-        let result = found.and_then(|answer| {
-            if !matches!(answer, Answer::Arrivals { arrivals, .. } if !arrivals.is_empty()) {
-                return Err(Refusal::BadClock);
-            }
-            self.replica.spread(now, Entry { topic: record.topic(), key: record.key() });
-            let line = Line { class: Standing::Contributor.rank(), party: Party::HotTopics };
-            self.write(now, duty, &record.into(), || line)
-        });
-        result.unwrap_or_else(|reason| self.refuse(duty.owner, duty.leg, reason));
     }
 
     fn read(&mut self, now: Now, host: &impl Host, duty: Duty, read: &Read) -> Result<(), Refusal> {
@@ -257,7 +226,7 @@ impl Keeper {
     }
 
     /// Fails if the view was fenced while the disk worked.
-    fn still_admits(&self, duty: &Duty, topic: TopicId) -> Result<(), Refusal> {
+    pub(super) fn still_admits(&self, duty: &Duty, topic: TopicId) -> Result<(), Refusal> {
         self.replica.admits(duty.access, topic.prefix(), duty.view)
     }
 
@@ -284,7 +253,7 @@ fn refusal_for_fault(fault: DiskFault) -> Refusal {
     if fault == DiskFault::Full { Refusal::Full } else { Refusal::DiskFailing }
 }
 
-fn refusal_for(error: StoreError) -> Refusal {
+pub(super) fn refusal_for(error: StoreError) -> Refusal {
     match error {
         StoreError::Full => Refusal::Full,
         StoreError::Damaged => Refusal::CatchingUp,

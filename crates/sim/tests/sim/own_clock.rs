@@ -117,3 +117,41 @@ fn a_retry_with_a_wild_time_is_acknowledged_if_any_keeper_took_it_and_void_if_no
         }
     }
 }
+
+/// The first try is acknowledged, but its user never hears that.
+#[test]
+fn a_retry_with_a_wild_time_is_settled_on_a_topic_with_chapters() {
+    for (seed, ahead_ms) in [(1, DAYS_40), (2, -DAYS_40), (3, 3_600_000)] {
+        let mut world = World::running(Settings { largest_chapter: 10_000, ..lossy(seed, 12, 1) });
+        let origin = world.relays()[0];
+        let chatter = |world: &mut World| {
+            for _ in 0..200 {
+                world.send(origin, &topic(0), &[0; 500]);
+                world.run_for(SECOND / 20);
+            }
+        };
+        chatter(&mut world);
+        world.nodes().for_each(|node| world.set_clock(node, ahead_ms));
+        chatter(&mut world);
+        let [stored, lost] = [b"1", b"2"].map(|it| world.seal(origin, world.now(), &topic(0), it));
+        try_once(&mut world, origin, &stored).unwrap();
+        let group = world.setup(origin).directory.group(topic(0).id().prefix()).keepers.clone();
+        let home = world.node(group[0]).unwrap();
+        let is_at_home = world.disk(home).messages().contains(&stored.id());
+        assert!(ahead_ms < 0 || !is_at_home, "seed {seed}");
+        world.nodes().for_each(|node| world.set_clock(node, 0));
+
+        for pause_s in [1, 60] {
+            world.run_for(pause_s * SECOND);
+            assert_eq!(try_once(&mut world, origin, &stored), Ok(()), "seed {seed}");
+            let result = try_once(&mut world, origin, &lost);
+            let history = ids(&world.history(origin, &topic(0)).unwrap());
+            let shown =
+                [&stored, &lost].map(|it| history.iter().filter(|id| **id == it.id()).count());
+            assert!(
+                matches!((result, shown), (Ok(()), [1, 1]) | (Err(Refusal::NeverStored), [1, 0])),
+                "seed {seed}: {result:?}"
+            );
+        }
+    }
+}
