@@ -29,6 +29,8 @@ pub struct Repute {
     witnesses: ArrayVec<(ShortId, Option<Charge>), WITNESSES>,
     /// The keepers of our cell that have let a dial go unanswered, and have not greeted us since.
     down: Set<ShortId>,
+    /// When most of them last agreed. Others still serve in between, which must not make that flicker.
+    agreed: Option<Instant>,
 }
 
 /// A refusal for debt that a witness has not taken back.
@@ -65,13 +67,24 @@ impl Repute {
         }
     }
 
-    /// The gravest recent charge, if most witnesses refuse us, counting at least `expected` of them.
+    /// Whether most witnesses refuse us, counting at least `expected` of them.
+    fn is_agreed(&self, expected: usize) -> bool {
+        let charges = self.witnesses.iter().filter(|it| it.1.is_some());
+        2 * charges.count() > self.witnesses.len().max(expected)
+    }
+
+    /// The gravest recent charge, if they agree.
     fn verdict(&self, now: Instant, expected: usize) -> Option<Refusal> {
-        let charges = || self.witnesses.iter().filter_map(|it| it.1);
-        let recent = charges().filter(|it| now - it.felt < LATELY).map(|it| it.reason);
-        let most = 2 * charges().count() > self.witnesses.len().max(expected);
+        let charges = self.witnesses.iter().filter_map(|it| it.1);
+        let recent = charges.filter(|it| now - it.felt < LATELY).map(|it| it.reason);
+        let most = self.is_agreed(expected) || self.agreed.is_some_and(|at| now - at < THROTTLING);
         recent.max_by_key(|it| it.is_over_quota()).filter(|_| most)
     }
+}
+
+/// The witnesses that a verdict counts on, though fewer have answered.
+fn expected(net: &Net) -> usize {
+    net.links.keepers().len().min(GROUP)
 }
 
 impl Transfer {
@@ -101,6 +114,9 @@ impl Transfer {
         let debt = net.ledger.our_debt(link.account);
         if debt != Debt::Never {
             self.repute.on_refused(now, peer, reason);
+            if self.repute.is_agreed(expected(net)) {
+                self.repute.agreed = Some(now);
+            }
         }
         // A stranger can be refused before it owes anything, for an empty pool.
         (!self.member || debt == Debt::Deep || self.debt(net).is_some()).then_some(reason)
@@ -108,12 +124,12 @@ impl Transfer {
 
     /// The debt for which most of the members that answered last refuse this node, if they do.
     pub fn debt(&self, net: &Net) -> Option<Refusal> {
-        self.repute.verdict(net.now, net.links.keepers().len().min(GROUP))
+        self.repute.verdict(net.now, expected(net))
     }
 
     /// If this node is refused for debt, that debt, and those of `legs` whose silence it explains.
     pub(super) fn explain_silence(&mut self, net: &Net, legs: &[Leg]) -> Option<(Refusal, u8)> {
-        let (debt, Repute { witnesses, down }) = (self.debt(net)?, &mut self.repute);
+        let (debt, Repute { witnesses, down, .. }) = (self.debt(net)?, &mut self.repute);
         // A queue can be so long that no refusal comes in time to be heard.
         let charges = witnesses.iter_mut().filter_map(|it| it.1.as_mut());
         charges.filter(|_| down.is_empty()).for_each(|it| it.felt = net.now);
