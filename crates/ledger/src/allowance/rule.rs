@@ -34,12 +34,12 @@ impl Kind {
 
     /// The part of the free pool that one operator may have. Every node has a pool, so the part
     /// shrinks with the number of nodes that can be asked. An operator's gifts thus add up to one
-    /// store's disk, and to half of one node's traffic, in a network of any size.
+    /// store's disk, and to about half of one node's traffic. That is just under twenty mean nodes' use.
     fn gift(self, stores: f64) -> f64 {
         match self {
             Self::Disk => (6.0 / stores).min(1.0 / 6.0),
             Self::Answers => (1.0 / stores).min(1.0 / 24.0),
-            Self::Links => (1.0 / stores.sqrt()).min(1.0 / 24.0),
+            Self::Links => (0.94 / stores.sqrt()).min(1.0 / 24.0),
         }
     }
 

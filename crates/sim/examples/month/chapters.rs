@@ -50,7 +50,7 @@ impl Place {
 
 pub struct Topic {
     pub id: TopicId,
-    home: Place,
+    pub home: Place,
     /// What its home has taken.
     bytes: f64,
     /// The limit of its last chapter.

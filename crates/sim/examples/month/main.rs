@@ -45,8 +45,8 @@ struct Args {
     workload: PathBuf,
     #[arg(long, default_value_t = 4000)]
     nodes: u32,
-    /// The figures are for the last 30, and throttles count from the first.
-    #[arg(long, default_value_t = 45)]
+    /// A taker's first 30 are its best, so use is counted over those. Throttles count in all.
+    #[arg(long, default_value_t = 30)]
     days: u32,
     /// The part of each operator's publishes that is in one channel of its own.
     #[arg(long, default_value_t = 0.0)]
@@ -114,10 +114,6 @@ impl Month<'_> {
                 let stakes = Arc::new(self.stakes(size, step > 0));
                 servers.iter_mut().for_each(|it| it.allowances.set_stakes(stakes.clone()));
             }
-            if now == Instant(0) + DAY * args.days.saturating_sub(30) {
-                let tallies = servers.iter_mut().flat_map(|server| server.took.values_mut());
-                tallies.for_each(|it| (it.disk, it.answers, it.links) = (0.0, 0.0, 0.0));
-            }
             servers.par_iter_mut().for_each(|it| it.advance(now, mesh::RETENTION));
             channels.iter_mut().for_each(|it| it.step(network, &mut servers, rng));
             let flows =
@@ -173,7 +169,8 @@ impl Month<'_> {
                 };
                 let disk =
                     bytes(users * home * (record + DISK_OVERHEAD) * (1.0 - self.args.own_channel));
-                let answers = bytes(users * home * pages_a_publish * page / COPIES as f64);
+                let read = home * page + flows.away[node] * self.traffic.glance;
+                let answers = bytes(users * pages_a_publish * read / COPIES as f64);
                 for usage in [Usage { disk, ..<_>::default() }, Usage { answers, ..<_>::default() }]
                 {
                     server.ask(number, Payer::Operator(operator.lineage), usage);

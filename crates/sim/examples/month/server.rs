@@ -64,9 +64,11 @@ impl Server {
         match (self.allowances.check(self.now, payer, usage), payer) {
             (Ok(()), _) => {
                 self.allowances.charge(self.now, payer, usage);
-                tally.disk += usage.disk as f64;
-                tally.answers += usage.answers as f64;
-                tally.links += usage.links as f64;
+                if self.now - Instant(0) < 30 * crate::DAY {
+                    tally.disk += usage.disk as f64;
+                    tally.answers += usage.answers as f64;
+                    tally.links += usage.links as f64;
+                }
                 self.used += usage.disk;
                 self.held.back_mut().expect("a step has begun").1 += usage.disk;
                 return true;

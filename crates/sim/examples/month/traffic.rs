@@ -18,6 +18,9 @@ const HEADER: f64 = 85.0;
 const KEY: f64 = 24.0;
 /// The streams of one topic that a keeper feeds itself.
 const FEEDS: usize = 12;
+/// The messages that a page of a topic with chapters reads at its home, and the six answers' frames.
+const AT_HOME: f64 = 4.0;
+const FRAMES: f64 = 6.0 * 160.0;
 const GRAIN: f64 = 8.0;
 
 pub struct Traffic {
@@ -26,6 +29,8 @@ pub struct Traffic {
     rates: Vec<f64>,
     pub record: f64,
     pub page: f64,
+    /// What a page that is read from a chapter also takes from the home.
+    pub glance: f64,
     pub pages_a_publish: f64,
     /// Each node's share of the honest users.
     pub users: Vec<f64>,
@@ -38,6 +43,8 @@ pub struct Flows {
     /// Publishes a second, by home and by cell.
     pub homes: Vec<f64>,
     pub cells: Vec<f64>,
+    /// By home: those of its topics that went to a chapter.
+    pub away: Vec<f64>,
     /// Those that found too few keepers with room.
     pub refused: f64,
     /// Live messages a second, by sender: to a subscriber, and to a relay that passes them on.
@@ -56,6 +63,7 @@ impl Traffic {
         let (count, bytes) = sizes.fold((0.0, 0.0), |sum, len| (sum.0 + 1.0, sum.1 + len));
         let record = bytes / count + HEADER;
         let page = f64::from(traffic.history_page) * (record + 2.0 * KEY);
+        let glance = AT_HOME * (record + 2.0 * KEY) + FRAMES;
         let rates = zipf(traffic.topics as usize, traffic.topic_skew, traffic.publishes_per_s);
         let mut users = vec![0.0; network.owner.len()];
         for operator in &network.operators {
@@ -68,7 +76,7 @@ impl Traffic {
             users.iter().map(|users| 1.0 - (-users * uses).exp()).sum::<f64>() / uses
         });
         let firsts = firsts.collect();
-        Ok(Self { plan, rates, record, page, pages_a_publish, users, firsts })
+        Ok(Self { plan, rates, record, page, glance, pages_a_publish, users, firsts })
     }
 
     pub fn publishes_per_s(&self) -> f64 {
@@ -98,6 +106,7 @@ impl Traffic {
         let mut flows = Flows {
             homes: vec![0.0; network.stores()],
             cells: vec![0.0; network.grid.count() as usize],
+            away: vec![0.0; network.stores()],
             refused: 0.0,
             deliveries: vec![Map::default(); nodes],
             feeds: vec![Map::default(); nodes],
@@ -106,6 +115,11 @@ impl Traffic {
         for (number, (topic, rate)) in topics.iter_mut().zip(&self.rates).enumerate() {
             let unaware = |steps: f64| self.firsts(rate * STEP.as_secs_f64() * steps);
             for (place, share) in topic.write(network, servers, rng, rate * bytes, unaware) {
+                if place.keepers != topic.home.keepers {
+                    topic.home.keepers[..COPIES]
+                        .iter()
+                        .for_each(|&it| flows.away[it] += rate * share);
+                }
                 match place.holders(servers) {
                     Some(homes) => {
                         self.add(network, &mut flows, (number, homes, place.cell), rate * share)
