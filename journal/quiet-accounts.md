@@ -21,7 +21,7 @@ machines about 400 µs. Every link with any work signed within a minute. On 100 
 - Work that a relay passes on for another member is proof enough, so a keeper need not probe the relays that feed it.
 - In a large network the first probe comes at the second request, and is one read by one keeper. Simulated at 4,000 nodes, freeloaders now get 1.4%. At 40,000, where each has 250 links, they got 6.4%.
 - We took that for the price of waiting for the second request, and probed at the first: 3.1% where it had been 5.2%, on 1,500 nodes in the same 64 cells, for 173 probes where a test allows 100.
-  But each link had given *three* requests. A probe did not set the timer for its follow-up, so the verdict waited for the next request. With that mended, the second request is soon enough.
+  But each link had given *three* requests. A probe did not set the timer for its follow-up, so the verdict waited for the next request. With that mended, the second request is soon enough: 3.5% there, and 3.8% at 40,000.
 - **Wrong at first:** we held a peer as soon as that read was left undone. In a partition the keeper was often the one at fault, and honest users were refused. A light probe that fails is now followed by one that is tried a second way.
 - A large network has no probation. It deferred 10,511 honest requests in one run, to stop a tourist whom its allowance stops anyway.
 

@@ -11,6 +11,9 @@
 The fixed quota stays as a cap, and for strangers, who have no estimate. The estimate is cautious, so everyone keeps a hundredth, and the admin's use is left out: else an operator's own bot
 could lock users out while the network still serves. A quota that the admin sets replaces the rule.
 
+The estimate was at first 5 to 30 times too low. It counted a fifth of the stores where a message takes three, and took this node's own traffic budget for everybody's.
+Neighbours now state theirs as they link, and the median counts. A member with no store is told what a flood then gets, to within about a tenth. One with stores is told half, as for a network that is half used.
+
 Use is kept by day, not in a token bucket, because storage is held for 30 days and a bucket would let twice the quota through. Bytes are charged where the
 node pays: when a publish leaves, a page arrives or a live message is queued. Charging what the client takes would let it hang up and pay nothing.
 
