@@ -22,7 +22,9 @@ The simulator charges nothing for a refusal at the origin, and showed no loss of
 | acknowledged a second, before | 1,610 | 1,780 | | 670 | 490 |
 | with the brake | 1,400 | | 1,140 | | 1,410 |
 
-These are single runs of 10 s, onset included, and the machine's load average moved between 38 and 112.
+These are single runs of 10 s, onset included, and the machine's load average moved between 38 and 112. A later series with the brake, at a steadier 80, gave 1,580 and 1,790 at 2,500 a second,
+1,380 at 8,000 and 900 at 32,000. **So 90% of the best is still missed:** about 80% at five times the capacity, and 55% at twenty. We suspect the first second, in which no refusal has
+yet applied the brake, and the cost of reading and answering each request at all. We did not measure them apart.
 
 | option | verdict |
 |---|---|
@@ -58,3 +60,8 @@ Designs with fewer than eight packets were only reasoned about:
 - **The first keeper passes the message to its fellows.** Their links carry 33 requests a second, so a wait of 30 ms would save about two packets, for a third hop.
 - **Few entries for each cell,** so that their links to the keepers batch. One core would then take 2,600 publishes a second.
 - **Checking a sample of origins' credentials.** At the full size a cold keeper checks two signatures for nearly every request, perhaps a tenth of its work. But it remembers 100,000, so the cost passes in minutes, and sampling would let a relay charge others for good.
+
+## The size of the rules
+
+Counting the files that decide on queues, retries and shedding in the core, the ledger, the transport and the gateway gives 18 files with 87 constants. The same choice of files in 0.1.0 gives 23 with 87,
+where an earlier count had 22 with 91. So there are fewer files, and one fair queue where there were two, but no fewer numbers to tune.

@@ -49,3 +49,8 @@ Two seeds in 10,000 refused a request as `overloaded` while one store was slow.
   then waited for the retry budget, past the deadline.
 - A forward page keeps to its marked keepers, and turned to others only if its node was not strained. But one slow marked keeper strains it. We first had the gate heed
   the second longest of an errand's queues. Goodput at 20 times the capacity fell from 7,900 to 5,300 in 8 s, since the slowest keeper then sheds in mid-path. So the page now always turns.
+
+## A verdict that flickered
+
+While about half of its neighbours throttled a freeloader, its users heard of the debt and of a backlog by turns, 134 times in a simulated run. Having the gate's line inherit the last errand's debt left 106, and was dropped.
+The verdict now stands for 2 s after most witnesses last agreed, as each witness's own charge does.
