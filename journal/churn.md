@@ -77,3 +77,10 @@ Simulator, c064e07, one run each.
 With a tenth down, 0.86% of groups lack three keepers, so the last target needs a silent keeper replaced before a third one fails. Voting one out as soon as two are silent would do that
 in a simulator, whose disks are nearly empty. It was not built: a changed group serves nothing until its spares have copied what the two held, which for 15 GB is a quarter of an hour.
 [What was done instead](a-third-keeper-fails.md).
+
+## How much is due to routes
+
+Each refusal of the rolling workload (2,000 nodes, 50 s, no subscribers) was sorted by its keepers when it was sent and when it ended. Of 222, routes could explain at most 7. In 65, three keepers were down throughout, and in 39 enough ran but
+were catching up. In 111 enough were back before the end. With no retry budget the pauses double, so the last try had come after 4 of the 8 s. One more, a second before the end, took that run from 99.03% to 99.28%; other changes landed between the two.
+
+`harborline-churn.toml` at 4,000 nodes went from 99.19% to 99.59% over the same commits. In the second run one delivery had not come after the drain, which was not traced.
