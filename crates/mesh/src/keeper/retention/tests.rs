@@ -288,3 +288,17 @@ fn a_newcomer_whose_clock_is_far_behind_dates_by_its_fellows() {
     group.run(4 * SECOND);
     assert!(copy >= EPOCH && group.publish(0) >= EPOCH);
 }
+
+#[test]
+fn clocks_that_began_minutes_apart_shorten_no_message() {
+    let mut group = Group::new(&[SHORT; 5]);
+    for (at, store) in group.stores.iter_mut().enumerate() {
+        (store.skew, store.saved) = (-micros(5 * SHORT) * i64::from(at == 0), None);
+    }
+    (0..5).for_each(|at| group.start(at));
+    group.run(4 * SECOND);
+    let message = group.publish(0);
+    group.stores[0].skew = 0;
+    group.run(SHORT - SECOND);
+    assert!(group.of(0).expiry().horizon() <= message);
+}
