@@ -110,7 +110,7 @@ impl Core {
     /// The link has left the table. Its account closes after this.
     pub(super) fn streams_link_down(&mut self, id: LinkId, link: &Link) {
         let (streams, host) = &mut self.streams();
-        let reserved = streams.handle_link_down(host, id);
+        let reserved = streams.handle_link_down(host, id, link.peer);
         self.ledger.release(self.now.instant, link.account, reserved, 0);
     }
 }

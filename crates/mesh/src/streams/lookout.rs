@@ -11,6 +11,7 @@ use base::{Instant, Map, NodeId, Set, TopicId};
 use super::host::Cx;
 use crate::machine::LinkId;
 use crate::wire::frame::Frame;
+use crate::wire::grid::Cell;
 
 /// Word of one store is acted on once in this time.
 const MEMORY: Duration = Duration::from_secs(10);
@@ -21,8 +22,9 @@ const TELLING_PAUSE: Duration = Duration::from_millis(250);
 pub struct Lookout {
     /// For stores of our cell, the neighbours that watch them.
     watchers: Map<NodeId, Set<LinkId>>,
-    /// For the links to far stores that feed us, the entry that watches, and a topic whose cell it is in.
-    sentries: Map<LinkId, (Option<LinkId>, TopicId)>,
+    /// For the links to far stores that feed us, and each cell that they do it for: the entry that
+    /// watches, and a topic of that cell.
+    sentries: Map<(LinkId, Cell), (Option<LinkId>, TopicId)>,
     heard: Map<NodeId, Instant>,
     next_telling: Instant,
 }
@@ -35,10 +37,11 @@ impl Lookout {
         };
         let far = cx.host.shortcut_peer(link).or(cx.host.peer(link).filter(is_far_keeper));
         let Some(store) = far else { return };
-        if self.sentries.get(&link).is_none_or(|it| it.0.is_none()) {
+        let key = (link, cx.host.cell_of(topic));
+        if self.sentries.get(&key).is_none_or(|it| it.0.is_none()) {
             let entry = cx.host.next_hop(topic, 1, &[link]);
             entry.into_iter().for_each(|entry| cx.out.send(entry, Frame::Watch(store)));
-            self.sentries.insert(link, (entry, topic));
+            self.sentries.insert(key, (entry, topic));
         }
     }
 
@@ -48,23 +51,29 @@ impl Lookout {
         }
     }
 
-    /// We have found `link` dead ourselves.
-    pub fn on_stall(&mut self, cx: &mut Cx, link: LinkId) {
-        let Some(store) = cx.host.peer(link).filter(|peer| cx.host.is_near(peer)) else { return };
+    /// We have found `store` dead ourselves.
+    pub fn on_dead(&mut self, cx: &mut Cx, store: NodeId) {
+        if !cx.host.is_near(&store) {
+            return;
+        }
+        let link = cx.host.link_to(&store);
         if self.pass_on(cx, store) && cx.host.is_near(&cx.host.id()) && cx.now >= self.next_telling
         {
             self.next_telling = cx.now + TELLING_PAUSE;
-            for mate in cx.host.cell_mates().into_iter().filter(|&mate| mate != link) {
+            for mate in cx.host.cell_mates().into_iter().filter(|&mate| Some(mate) != link) {
                 cx.out.send(mate, Frame::Silent(store));
             }
         }
     }
 
     pub fn on_silent(&mut self, cx: &mut Cx, store: NodeId) {
-        let Some(link) = cx.host.feed_from(&store) else { return };
+        let link = cx.host.feed_from(&store);
         // A store may soon want it for a witness.
-        let matters = cx.out.has_sources(link) || cx.host.is_near(&cx.host.id());
-        if self.pass_on(cx, store) && matters {
+        if (link.is_some() || self.watchers.contains_key(&store))
+            && self.pass_on(cx, store)
+            && let Some(link) = link
+            && (cx.out.has_sources(link) || cx.host.is_near(&cx.host.id()))
+        {
             cx.out.send(link, Frame::Silent(store));
         }
     }
@@ -82,7 +91,7 @@ impl Lookout {
     }
 
     pub fn on_link_down(&mut self, link: LinkId) {
-        self.sentries.swap_remove(&link);
+        self.sentries.retain(|key, _| key.0 != link);
         self.sentries.values_mut().for_each(|it| _ = it.0.take_if(|entry| *entry == link));
         self.watchers.retain(|_, watchers| {
             watchers.swap_remove(&link);
@@ -93,9 +102,9 @@ impl Lookout {
     pub fn tick(&mut self, cx: &mut Cx) {
         self.heard.retain(|_, at| cx.now - *at < MEMORY);
         let unwatched = self.sentries.iter().filter(|it| it.1.0.is_none());
-        for (link, topic) in unwatched.map(|it| (*it.0, it.1.1)).collect::<Vec<_>>() {
-            self.sentries.swap_remove(&link);
-            self.on_source(cx, link, topic);
+        for (key, topic) in unwatched.map(|it| (*it.0, it.1.1)).collect::<Vec<_>>() {
+            self.sentries.swap_remove(&key);
+            self.on_source(cx, key.0, topic);
         }
     }
 }

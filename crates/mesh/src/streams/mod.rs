@@ -22,7 +22,7 @@ mod surroundings;
 #[cfg(test)]
 mod tests;
 
-use base::{Instant, Key, Record, Stamp, TopicId};
+use base::{Instant, Key, NodeId, Record, Stamp, TopicId};
 use store::{Answer, StoreError};
 
 use self::billing::Billing;
@@ -188,7 +188,7 @@ impl Streams {
         if !host.is_strained() {
             self.handle_distrust(host, link);
             let (cx, lookout) = &mut self.lookout(host);
-            lookout.on_stall(cx, link);
+            cx.host.peer(link).into_iter().for_each(|peer| lookout.on_dead(cx, peer));
             cx.out.alarm(cx.now);
         }
     }
@@ -201,9 +201,9 @@ impl Streams {
     }
 
     /// Returns the units that were reserved on the link.
-    pub fn handle_link_down(&mut self, host: &mut dyn Host, link: LinkId) -> u64 {
+    pub fn handle_link_down(&mut self, host: &mut dyn Host, link: LinkId, peer: NodeId) -> u64 {
         let (cx, feeds, channels, _) = &mut self.split(host);
-        feeds.on_link_down(link);
+        let was_fed = feeds.on_link_down(link) || cx.billing.has_streams(link);
         if cx.billing.has_streams(link) {
             channels.drop_sinks_of(cx, link);
         }
@@ -212,7 +212,12 @@ impl Streams {
             channels.leave(cx, |source| source == LOCAL);
         }
         self.handle_distrust(host, link);
-        self.lookout.on_link_down(link);
+        let (cx, lookout) = &mut self.lookout(host);
+        lookout.on_link_down(link);
+        // A busy machine reports no stall before a link ends.
+        if was_fed && !cx.host.is_strained() {
+            lookout.on_dead(cx, peer);
+        }
         self.out.remove(link);
         self.billing.remove(link)
     }

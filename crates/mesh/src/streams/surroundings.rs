@@ -9,6 +9,7 @@ use crate::keeper::Keeper;
 use crate::link::{Link, Role};
 use crate::machine::LinkId;
 use crate::transfer::{Net, Transfer};
+use crate::wire::grid::Cell;
 
 /// The most streams that one member may take from us, and one stranger.
 const MAX_STREAMS: usize = 1 << 20;
@@ -100,8 +101,12 @@ impl Host for Surroundings<'_> {
         Some(self.transfer.next_hop(&self.net, topic.prefix(), relays, avoid)?.0)
     }
 
+    fn cell_of(&self, topic: TopicId) -> Cell {
+        self.net.links.cell().at(topic.prefix())
+    }
+
     fn stores_near(&self, topic: TopicId) -> Vec<NodeId> {
-        let (cell, directory) = (self.net.links.cell().at(topic.prefix()), self.net.directory);
+        let (cell, directory) = (self.cell_of(topic), self.net.directory);
         let keepers = directory.groups_in(cell.span()).flat_map(|group| &group.keepers).copied();
         let mut stores: Vec<_> = keepers.collect();
         stores.sort_unstable();

@@ -193,6 +193,10 @@ pub(crate) struct Panel {
 }
 
 impl Panel {
+    pub fn homes_among(&self, marks: &Marks) -> usize {
+        self.homes.iter().filter(|home| marks.get(**home).is_some()).count()
+    }
+
     pub fn of(keepers: &[NodeId]) -> Self {
         let homes =
             std::array::from_fn(|rank| keepers.get(rank).map(Name::from).unwrap_or_default());

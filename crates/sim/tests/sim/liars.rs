@@ -120,10 +120,11 @@ fn no_lie_holds_up_a_resume() {
 /// The witnesses have yet to confirm up to 10 s of a slow topic, and hundreds of a fast one's messages.
 #[test]
 fn with_honest_keepers_a_resume_repeats_nothing() {
-    for (stores, burst, limit) in
-        [(5, 1, 50), (5, 100, 50), (5, 100, 500), (5, 200, 500), (3, 10, 5)]
+    let slow = (0..8).map(|seed| (seed, 5, 1, 50));
+    for (seed, stores, burst, limit) in
+        slow.chain([(4, 5, 100, 50), (4, 5, 100, 500), (4, 5, 200, 500), (4, 3, 10, 5)])
     {
-        let (mut world, reader, [_, writer]) = among(stores, 4, None);
+        let (mut world, reader, [_, writer]) = among(stores, seed, None);
         let call = world.command(reader, Command::Subscribe { topic: topic(0), after: None });
         let Reply::Subscribed(Ok(_)) = world.wait(call) else { panic!("refused") };
         let (mut unheard, mut other) = (Set::default(), None);

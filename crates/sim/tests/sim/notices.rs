@@ -37,8 +37,8 @@ fn a_listener_to_a_busy_topic_is_told_within_500_messages_of_its_last() {
             world.send(*turns.next().expect("it meets its limit"), &topic(0), &[0; 250]);
             world.run_for(SECOND / 200);
             unheard = if world.events(stream).is_empty() { unheard + 1 } else { 0 };
+            assert!(unheard < 500, "seed {seed}");
         }
-        assert!(unheard < 500, "seed {seed}: {unheard}");
     }
 }
 

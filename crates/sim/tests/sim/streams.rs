@@ -148,7 +148,25 @@ fn a_quiet_topic_is_hardly_late_when_its_root_dies() {
     }
 }
 
-/// The home that takes its place cannot list the last 13 s in one report.
+/// Many of these stores keep topics of two cells.
+#[test]
+fn in_small_cells_too_every_subscriber_hears_that_a_store_has_died() {
+    for seed in 0..6 {
+        let mut world = World::running(Settings { cells: Some(4), ..lossy(seed, 24, 4) });
+        let (relays, store) = (world.relays(), world.stores()[5]);
+        for (number, &reader) in (0..48).flat_map(|n| relays[1..].iter().map(move |it| (n, it))) {
+            world.command(reader, Command::Subscribe { topic: topic(number), after: None });
+        }
+        world.run_for(40 * SECOND);
+        world.kill(store);
+        (0..48).for_each(|number| _ = world.send(relays[0], &topic(number), b"anybody?"));
+        world.run_for(2 * SECOND);
+        let events = world.replies().into_iter().filter(|it| matches!(it.reply, Reply::Event(_)));
+        assert_eq!(events.count(), 3 * 48, "seed {seed}");
+    }
+}
+
+/// A keeper that took its place could not list the last 13 s in one report.
 #[test]
 fn a_busy_topic_that_loses_a_witness_is_not_read_from_history() {
     let (mut world, scans) = counting_scans(lossy(1, 5, 2));

@@ -219,11 +219,14 @@ impl Feeds {
         }
     }
 
-    pub fn on_link_down(&mut self, link: LinkId) {
+    /// Returns whether it led to a root.
+    pub fn on_link_down(&mut self, link: LinkId) -> bool {
+        let mut roots = 0;
         self.feeds.retain(|_, feed| {
-            feed.roots.retain(|root| root.sink.link != link);
+            roots += feed.roots.extract_if(.., |root| root.sink.link == link).count();
             !feed.roots.is_empty()
         });
+        roots > 0
     }
 
     /// Ends the feeds of topics that this node no longer keeps as it did.

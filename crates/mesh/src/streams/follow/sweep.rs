@@ -150,7 +150,7 @@ impl Sweep {
             _ => {
                 // One without a mark is read from 13 s back, which is much of a busy topic.
                 let marked = keepers.among(&cursor.marks);
-                let suffice = self.cause != Cause::Skip && tally.are_enough(&marked);
+                let suffice = self.cause != Cause::Skip && tally.stand_for(&marked, &keepers);
                 Way::From { keepers: if suffice { marked } else { keepers }, large: self.large }
             }
         }

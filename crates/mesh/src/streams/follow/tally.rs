@@ -78,6 +78,12 @@ impl Tally {
         keepers.checked(&self.panel).is_some()
     }
 
+    /// Whether reading `some` will do for `all`. A home among them may be the root, which takes what
+    /// it has had since before the stream as gone by, though no other keeper had it yet.
+    pub fn stand_for(&self, some: &Marks, all: &Marks) -> bool {
+        self.are_enough(some) && self.panel.homes_among(some) == self.panel.homes_among(all)
+    }
+
     /// How many keepers' marks it needs.
     fn keep(&self) -> usize {
         read_quorum(self.panel.size.into())
@@ -142,6 +148,10 @@ impl Tally {
         match () {
             _ if rest.contains(&Err(Gap::Certain)) => Err(Gap::Certain),
             _ if rest.iter().all(Result::is_ok) => Ok(()),
+            // What it had after they reported, it may have sent already.
+            _ if reports.iter().any(|it| !joined(&it) && it.from > ours.covered()) => {
+                Err(Gap::Possible)
+            }
             _ if ours.len() >= keep && theirs.covered() - ours.covered() < MOMENT => Ok(()),
             _ => Err(Gap::Possible),
         }
@@ -304,5 +314,33 @@ impl Tally {
         let novelty = self.given.admit(now, message);
         self.is_too_late |= novelty == Novelty::Unsure && !self.may_repeat;
         novelty != Novelty::Repeat && !self.is_too_late
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use base::{NodeId, Signature, TopicId};
+
+    use super::*;
+
+    #[test]
+    fn three_keepers_cannot_stand_in_for_a_root_that_has_sent_more_since_they_reported() {
+        let (keepers, at) = ([1, 2, 3, 4, 5].map(|it| NodeId([it; 32])), |s: u64| Stamp(s << 20));
+        let report = |keeper: usize, from, to| Report {
+            keeper: keepers[keeper].into(),
+            from: at(from),
+            to: at(to),
+            arrivals: Vec::new(),
+            has_chapters: false,
+            signature: Signature([0; 64]),
+        };
+        for (from, outcome) in [(99, Ok(())), (102, Err(Gap::Possible))] {
+            let marks = keepers[..3].iter().map(|keeper| (keeper, at(100))).collect();
+            let mut tally = Tally::resume(Cursor::new(TopicId([0; 16]), Key::MIN, marks), 0, false);
+            tally.panel = Panel::of(&keepers);
+            let reports = [(0, 90, 101), (1, 90, 101), (2, 90, 101), (3, from, 103)];
+            let reports = reports.map(|(keeper, from, to)| report(keeper, from, to));
+            assert_eq!(tally.rejoin(Instant(0), &reports), outcome);
+        }
     }
 }

@@ -265,6 +265,10 @@ impl Host for Node {
         Some(link(RELAY)).filter(|relay| self.place == READER && !avoid.contains(relay))
     }
 
+    fn cell_of(&self, topic: TopicId) -> crate::Cell {
+        crate::Cell::new(topic.prefix(), GROUP, None)
+    }
+
     fn stores_near(&self, _: TopicId) -> Vec<NodeId> {
         self.group.keepers.to_vec()
     }

@@ -229,3 +229,29 @@ fn a_stream_whose_relay_changes_keepers_sweeps_the_new_ones() {
         }
     }
 }
+
+/// The cursor has no mark for the root, which alone has the message when the stream resumes.
+#[test]
+fn a_resumed_stream_gets_what_was_on_its_way_from_the_root_to_the_other_keepers() {
+    let mut world = World::running(Settings { stores: 3, relays: 2, ..Settings::default() });
+    let ([reader, writer], id) = (world.relays().try_into().unwrap(), topic(0).id());
+    let root = world.setup(reader).directory.group(id.prefix()).keepers[usize::from(id.0[15]) % 3];
+    let root = world.node(root).unwrap();
+    world.pause(root);
+    let cursor = world.page(writer, &topic(0), Start::Latest, 1).unwrap().newer;
+    world.resume(root);
+    world.run_for(10 * SECOND);
+
+    let others: Vec<_> = world.stores().into_iter().filter(|&it| it != root).collect();
+    others.iter().for_each(|&it| world.disk(it).log.set_capacity(Some(0)));
+    let message = world.seal(writer, world.now(), &topic(0), b"on its way");
+    world.command(writer, Command::Publish(message.clone()));
+    world.run_for(SECOND / 2);
+    let stream = world.subscribe(reader, &topic(0), Some(cursor)).unwrap();
+    world.run_for(SECOND / 2);
+    others.iter().for_each(|&it| world.disk(it).log.set_capacity(None));
+    let call = world.command(writer, Command::Publish(message.clone()));
+    assert!(matches!(world.wait(call), Reply::Published(Ok(_))));
+    world.run_for(SECOND);
+    assert!(world.events(stream).iter().any(|event| event.message.key == message.key()));
+}
