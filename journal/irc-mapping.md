@@ -31,7 +31,7 @@ Escaping them (`#%47eneral`, *reasoned*) would give one topic several names.
 `CHATHISTORY` names a place by `msgid`, but stores index by `(sent_at, id)`. An index by id alone
 (*reasoned*) would cost every store for one protocol's sake, so the `msgid` carries both. Putting a
 whole cursor in it (*reasoned*) would close the gap for late messages, but cursors differ between
-nodes and reads, and a `msgid` must not. The gap is documented instead.
+nodes and reads, and a `msgid` must not. `one-liar.md` says how the gap was closed.
 
 Presence among one node's users (*reasoned*) would show a partial list as if it were whole, and 10,000
 clients joining one channel would be sent 50 million `JOIN` lines. It is left out.
