@@ -56,7 +56,7 @@ Trials of 400 seeds with `--faults destroy,KIND`, of which about 68 destroy a st
 The nine were stores that restarted again before they were confirmed, and so forfeited the marker. Reusing the life's number would have let two copies of that folder
 share it. The file's times cannot serve after a crash, since nothing records them at that moment and a snapshot restores them too.
 
-**Wrong guess: that the 3 s wait was only for lost proofs.** It also lets the fellows' clocks pass every mark that the last life gave. A clean stop now saves the clock; a crash still waits.
+**Wrong guess: that the 3 s wait was only for lost proofs.** It also lets the fellows' clocks pass every mark that the last life gave. A clean stop now saves the clock, and a crash [leaves it in memory](a-third-keeper-fails.md).
 
 ## What the trials and the outside check then found
 
