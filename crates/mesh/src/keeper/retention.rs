@@ -123,6 +123,12 @@ impl Retention {
         self.count.unwrap_or_default().max(counted).max(wall) + since
     }
 
+    /// Whether it has nothing to date a message by: its clock is plainly behind, its count has stood
+    /// still while it was down, and it has yet to hear its fellows.
+    pub fn is_lost(&self, now: Now) -> bool {
+        self.group.is_none() && self.count.is_some_and(|count| now.wall + MAX_AHEAD < count)
+    }
+
     /// When a message that is published now counts as stored. That is never before `sent_at`, so
     /// that a cursor can tell whether anything beyond it may have expired.
     pub fn stamp(&self, now: Now, sent_at: Stamp) -> Stamp {

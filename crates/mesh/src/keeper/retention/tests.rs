@@ -302,3 +302,15 @@ fn clocks_that_began_minutes_apart_shorten_no_message() {
     group.run(SHORT - SECOND);
     assert!(group.of(0).expiry().horizon() <= message);
 }
+
+#[test]
+fn a_store_that_starts_with_its_clock_far_behind_is_lost_until_it_hears_its_fellows() {
+    for (behind, lost) in [(SECOND, false), (40 * DAY, true)] {
+        let mut group = Group::new(&[SHORT; 3]);
+        group.stores[0].skew = -micros(behind);
+        group.start(0);
+        assert_eq!(group.of(0).is_lost(group.now(0)), lost);
+        group.run(2 * SECOND);
+        assert!(!group.of(0).is_lost(group.now(0)));
+    }
+}
