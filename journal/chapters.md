@@ -40,5 +40,39 @@ The price is paid by readers of busy topics. A page reads the pointers, the home
 | The home's clock has passed a closing time, but the chapter's has not. | Only a chapter's own marks close it. Planners pass on what they have seen. |
 | Any member writes ten thousand pointers, and each page needs as many reads. | Keepers take pointers only from the topic's own keepers. |
 
-**What is left.** A lying keeper of the home can still write many pointers, and so make the topic slow or refuse its pages, as it can today with junk. Two keepers'
-signatures on each pointer would stop that. But a reader cannot tell who was a keeper a month ago, and to ignore a true pointer is to hide a chapter.
+## Measured
+
+Real processes on one busy machine: `workloads/chapters.toml`, with 40 stores of 40 MB, 40 ms and 2% loss. Three copies of ten stores' worth do not fit on 30 stores.
+One topic took 300 messages of 4 KiB a second, under two kills, two partitions and a wiped disk.
+
+| | first run | second |
+|---|---|---|
+| acknowledged, outside the publisher's own outages | all 98,055 | all 98,054 |
+| the network at the end | 85% full | 84% |
+| publish p99 | 161 ms | 178 ms |
+| delivery p99 in calm stretches of 10 s | 160 to 190 ms | 165 to 195 ms |
+
+After the second, every store was restarted, and pages read backwards had every acknowledged message once. The first 85 s alone, with one kill:
+
+| | stores of 20 GB, so no chapters | chapters | with samples (below) |
+|---|---|---|---|
+| publish p99 | 164 ms | 155 ms | 149 ms |
+| page p99 | 792 ms | 841 ms | 716 ms |
+| history's packets for each publish | 10.1 | 21.4 | 14.9 |
+
+The first move delays a topic's streams once, by about 2 s, since each starts again from its cursor.
+
+## Wrong guesses
+
+- **That reading every part in full would do.** With messages of 64 KiB a page took 3.5 s, and one in fifteen ran out of time. And the home of the busiest topic would have sent a
+  full page for every read, which is four times its budget of traffic. Parts are now sampled first.
+- **That a page may end at a chapter's edge.** Its `older` cursor then began below its first message, and a late message fell between the two. It now begins at that message.
+- **That a few parts are enough for an empty page.** With chapters of seconds, the latest page was often empty.
+
+## What is left
+
+- A lying keeper of the home can write so many pointers that the topic's pages and streams are refused. Two keepers' signatures on each would stop that.
+  But a reader cannot tell who was a keeper a month ago, and to ignore a true pointer is to hide a chapter.
+- A chapter takes three neighbours. With ten stores of each of two sizes, each with one place on the ring, both kinds filled to about 60% where the large ones lay together.
+  Where they alternated, the small ones reached 94% and the large ones about 50%.
+- A node whose clock is off by more than a lease writes at the home, and can fill it.
