@@ -237,6 +237,9 @@ impl Stream {
         book: &mut Book,
         page: Page,
     ) -> Outcome {
+        if page.expired {
+            self.tell_of_expiry(calls);
+        }
         let id = page.newer.topic;
         let is_over = !page.more && book.get(id).is_none_or(|chapter| is_final(chapter, &page));
         for (message, cursor) in page.messages.into_iter().zip(page.cursors) {
