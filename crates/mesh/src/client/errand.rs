@@ -219,7 +219,9 @@ impl Errand {
         let lacking = if probes.is_some() && !first { 1 } else { self.quorum.lacking() };
         let mut need = lacking.max(1).min(slots.len());
         if let Work::Read(read) = work {
-            let has_fourth = slots.get(need).is_some_and(|&it| !cx.doubts(&self.quorum.id(it)));
+            let has_fourth = slots
+                .get(need)
+                .is_some_and(|&it| !cx.doubts(&self.quorum.id(it)) && !self.quorum.has_failed(it));
             need +=
                 usize::from(probes.is_none() && has_fourth && self.quorum.is_thin(&slots[..need]));
             let fresh = self.quorum.copies(GROUP).next().is_none();

@@ -113,6 +113,10 @@ impl Quorum {
         self.keepers[usize::from(slot)].out
     }
 
+    pub fn has_failed(&self, slot: u8) -> bool {
+        self.keepers[usize::from(slot)].strikes > 0
+    }
+
     pub fn lacking(&self) -> usize {
         self.need.saturating_sub(self.copies(GROUP).count())
     }
@@ -256,7 +260,8 @@ impl Quorum {
                 .cause
                 .is_some_and(|it| it.1 == reason && (it.2 != via || keeper.strikes > 1));
             keeper.out |= reason.is_lasting() && (word == Word::FirstHand || seconded);
-            (keeper.waiting, keeper.strikes) = (false, keeper.strikes.saturating_add(1));
+            let strike = u8::from(!is_unasked((word, reason, via)));
+            (keeper.waiting, keeper.strikes) = (false, keeper.strikes.saturating_add(strike));
             let milder = |old| old != reason && old == graver(reason);
             if keeper.cause.is_none_or(|(was, old, _)| (was <= word || keeper.out) && !milder(old))
             {
@@ -287,7 +292,8 @@ impl Quorum {
 
     /// Whether there are keepers enough beside those whose refusals are `such`.
     pub fn could_do_without(&self, such: fn(Refusal) -> bool) -> bool {
-        let other = |it: &&Keeper| !it.out && !it.cause.is_some_and(|cause| such(cause.1));
+        let refused = |cause: (_, _, _)| such(cause.1) && !is_unasked(cause);
+        let other = |it: &&Keeper| !it.out && !it.cause.is_some_and(refused);
         self.keepers.iter().filter(other).count() >= self.need
     }
 
@@ -325,6 +331,11 @@ impl Keeper {
         (self.proven, self.strikes) = (None, self.strikes.saturating_add(1));
         self.cause = Some((Word::Hearsay, Refusal::CatchingUp, LOCAL));
     }
+}
+
+/// Whether a keeper was only left out for want of the rest, and so has refused nothing.
+fn is_unasked(cause: (Word, Refusal, LinkId)) -> bool {
+    cause == (Word::Doubtful, Refusal::RelayBusy, LOCAL)
 }
 
 fn in_slots(keepers: &mut [Keeper], slots: u8) -> impl Iterator<Item = &mut Keeper> {
@@ -413,6 +424,15 @@ mod tests {
             refuse(&mut quorum, 0b11111, RelayBusy, Word::Doubtful, 2);
             assert_eq!(quorum.cause(), Some(cause));
         }
+    }
+
+    #[test]
+    fn keepers_that_were_left_unasked_beside_two_busy_ones_are_tried_next() {
+        let mut quorum = five();
+        refuse(&mut quorum, 0b00011, Overloaded, Word::FirstHand, LOCAL.0);
+        refuse(&mut quorum, 0b11100, RelayBusy, Word::Doubtful, LOCAL.0);
+        assert!(quorum.could_do_without(Refusal::is_for_load));
+        assert_eq!(quorum.candidates(|_, _| ())[..3], [2, 3, 4]);
     }
 
     #[test]
