@@ -48,6 +48,9 @@ a store of two cells is watched in both. Which of those it was is not known. In 
 With a tenth of 4,000 nodes killed, and later a tenth cut off, delivery p99 was 1.47 s before the tree and the watchers, and is 1.80 s. With the watchers and the faulty, shallow tree above it was 1.00 s. So the deeper tree seems to cost more than the watchers
 gain: it puts more stores above each subscriber of a busy topic. Word of the dead is about 200,000 packets in that run, a quarter of what moving the streams takes.
 
+**The subscriber can be the one that was away.** Twelve deliveries on 600 real processes had not come when the run ended, all to nodes that had been cut off for 10 s. In the simulator, a source drops its link to such a node after 2 s, and
+the node learns of that only at its next beat. The source now dials it until it answers, and a node that loses one source tries all the others, even under strain.
+
 ## A root that lacks a spare
 
 14 of 600 fuzz seeds left a topic silent. The root had no link to one spare, the publish passed over the root, and so the message lay with that spare and the two homes, which report only when polled. Unasked, they do after 16 s,

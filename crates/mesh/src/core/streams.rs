@@ -41,6 +41,7 @@ impl Core {
             Action::Widen(it) => self.widen(it.reader, it.topic, it.page, it.cut),
             Action::Handover(it) => self.chapters.handle_handover(self.now.instant, *it),
             Action::Shortcut(store) => self.want_shortcut(store),
+            Action::Call(contact) => self.overlay.call(self.now.instant, contact),
             Action::Cache(topic, message) => self.client.offer(topic, &message),
         }
         true
@@ -110,7 +111,7 @@ impl Core {
     /// The link has left the table. Its account closes after this.
     pub(super) fn streams_link_down(&mut self, id: LinkId, link: &Link) {
         let (streams, host) = &mut self.streams();
-        let reserved = streams.handle_link_down(host, id, link.peer);
+        let reserved = streams.handle_link_down(host, id, link);
         self.ledger.release(self.now.instant, link.account, reserved, 0);
     }
 }

@@ -215,6 +215,12 @@ impl Overlay {
         self.round.get_or_insert(now + SOON);
     }
 
+    /// Dials `contact` until it answers.
+    pub fn call(&mut self, now: Instant, contact: Contact) {
+        self.absent.miss(now, contact, false);
+        self.dial_soon(now);
+    }
+
     /// Works out our place again.
     pub fn on_directory(&mut self, cx: &mut Context) {
         let (now, directory) = (cx.now.instant, cx.gossip.directory().clone());

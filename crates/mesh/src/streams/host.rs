@@ -13,6 +13,7 @@ use crate::machine::LinkId;
 use crate::wire::cursor::Marks;
 use crate::wire::frame::Frame;
 use crate::wire::grid::Cell;
+use crate::wire::meeting::Contact;
 
 pub trait Host {
     fn now(&self) -> Now;
@@ -89,6 +90,8 @@ pub enum Action {
     Shortcut(NodeId),
     /// A subscription has found that its topic has chapters, and has ended here.
     Handover(Box<Handover>),
+    /// Wants this subscriber dialed until it answers.
+    Call(Contact),
     /// A live message that the read cache may want.
     Cache(TopicId, Message),
 }

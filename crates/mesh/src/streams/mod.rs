@@ -22,7 +22,7 @@ mod surroundings;
 #[cfg(test)]
 mod tests;
 
-use base::{Instant, Key, NodeId, Record, Stamp, TopicId};
+use base::{Instant, Key, Record, Stamp, TopicId};
 use store::{Answer, StoreError};
 
 use self::billing::Billing;
@@ -40,7 +40,7 @@ use self::sink::Sink;
 pub use self::surroundings::Surroundings;
 use crate::api::{Call, Command};
 use crate::client;
-use crate::link::LOCAL;
+use crate::link::{LOCAL, Link};
 use crate::machine::LinkId;
 use crate::wire::frame::{Frame, Item, Upstream};
 
@@ -201,7 +201,7 @@ impl Streams {
     }
 
     /// Returns the units that were reserved on the link.
-    pub fn handle_link_down(&mut self, host: &mut dyn Host, link: LinkId, peer: NodeId) -> u64 {
+    pub fn handle_link_down(&mut self, host: &mut dyn Host, link: LinkId, old: &Link) -> u64 {
         let (cx, feeds, channels, _) = &mut self.split(host);
         let was_fed = feeds.on_link_down(link) || cx.billing.has_streams(link);
         if cx.billing.has_streams(link) {
@@ -211,15 +211,23 @@ impl Streams {
         if cx.host.is_isolated() {
             channels.leave(cx, |source| source == LOCAL);
         }
+        if cx.out.has_sources(link) {
+            cx.out.alarm(cx.now);
+        }
         self.handle_distrust(host, link);
         let (cx, lookout) = &mut self.lookout(host);
         lookout.on_link_down(link);
         // A busy machine reports no stall before a link ends.
         if was_fed && !cx.host.is_strained() {
-            lookout.on_dead(cx, peer);
+            lookout.on_dead(cx, old.peer);
         }
         self.out.remove(link);
-        self.billing.remove(link)
+        let reserved = self.billing.remove(link);
+        // It may have missed a delivery, and not know that the link has ended.
+        if let Some(contact) = old.contact().filter(|_| reserved > 0 && old.member) {
+            self.out.push(Action::Call(contact));
+        }
+        reserved
     }
 
     pub fn next_wake(&self) -> Instant {

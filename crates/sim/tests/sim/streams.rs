@@ -148,6 +148,24 @@ fn a_quiet_topic_is_hardly_late_when_its_root_dies() {
     }
 }
 
+/// Its source drops their link. The reader sends nothing meanwhile, so it sees no sign of that.
+#[test]
+fn a_quiet_reader_that_was_cut_off_for_a_moment_is_called_by_its_source() {
+    for (seed, reader) in (1..=3).flat_map(|seed| (1..=3).map(move |it| (seed, it))) {
+        let mut world = World::running(Settings { cells: Some(4), ..lossy(seed, 40, 8) });
+        let (writer, reader) = (world.relays()[0], world.relays()[reader]);
+        let streams: Vec<_> =
+            (0..28).map(|n| world.subscribe(reader, &topic(n), None).unwrap()).collect();
+        world.run_for(100 * SECOND);
+        let cut = world.partition(&[reader], sim::Blocks::Both);
+        world.publish(writer, &topic(0), b"anybody?").unwrap();
+        world.run_for(4 * SECOND);
+        world.heal(cut);
+        world.run_for(6 * SECOND);
+        assert_eq!(world.events(streams[0]).len(), 1, "seed {seed}, {reader}");
+    }
+}
+
 /// Many of these stores keep topics of two cells.
 #[test]
 fn in_small_cells_too_every_subscriber_hears_that_a_store_has_died() {
