@@ -16,6 +16,7 @@ use crate::machine::LinkId;
 use crate::streams::Streams;
 use crate::streams::host::{Action, Host, Log};
 use crate::wire::frame::Frame;
+use crate::wire::grid::Cell;
 
 pub const RELAY: usize = GROUP;
 pub const READER: usize = GROUP + 1;
@@ -265,8 +266,8 @@ impl Host for Node {
         Some(link(RELAY)).filter(|relay| self.place == READER && !avoid.contains(relay))
     }
 
-    fn cell_of(&self, topic: TopicId) -> crate::Cell {
-        crate::Cell::new(topic.prefix(), GROUP, None)
+    fn cell_of(&self, topic: TopicId) -> Cell {
+        Cell::new(topic.prefix(), GROUP, None)
     }
 
     fn stores_near(&self, _: TopicId) -> Vec<NodeId> {
