@@ -113,7 +113,9 @@ impl Spanning {
         let sample = self.samples.iter().find(cuts).copied().zip(cut);
         let next = unread.or(sample).filter(|_| cut.is_none() || sample.is_some());
 
-        let is_weary = self.parts.len() >= ENOUGH_PARTS || left < DEADLINE - ENOUGH_TIME;
+        // A slow clock may add a sample's worth in the time of each page, which must not be all it gives.
+        let is_long = self.parts.len() >= ENOUGH_PARTS || left < DEADLINE - ENOUGH_TIME;
+        let is_weary = left < LAST_MOMENT || is_long && (sample.is_none() || unread.is_some());
         match wanted.first().map(|it| it.0).or(cut.filter(|_| next.is_some())) {
             _ if is_first => {}
             None => return Step::Finish(Ok(self.finish(book, &entries, cut))),
@@ -132,6 +134,7 @@ impl Spanning {
         // A reader that keeps up needs all the open chapters. One that is behind would waste the later ones.
         let (likeliest, keeps_up) =
             (self.likeliest(book), self.is_onward() && self.from.is_at_end());
+        let onward = wanted.first().map(|it| it.1.id).filter(|_| is_first && self.is_onward());
         let nearest = wanted.first().map(|(edge, it)| (*edge, !book.is_closed(it)));
         let batch = wanted.into_iter().filter(|(edge, it)| {
             nearest.is_some_and(|(near, is_open)| {
@@ -146,7 +149,8 @@ impl Spanning {
         for id in ids {
             let size = match next.filter(|it| it.0 == id && !is_first) {
                 Some((_, edge)) => Some(self.room(&entries, edge)),
-                None => (id == likeliest || keeps_up).then(|| self.room(&[], Key::MIN)),
+                None => (id == likeliest || Some(id) == onward || keeps_up)
+                    .then(|| self.room(&[], Key::MIN)),
             };
             self.pending.insert(id, size.is_none());
             reads.push((id, self.read(book, id, size.unwrap_or(SAMPLE))));

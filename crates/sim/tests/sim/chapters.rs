@@ -394,3 +394,24 @@ fn a_page_is_sent_little_more_than_it_holds() {
     let bytes = sent(&busy.world) - before;
     assert!(pages <= 17 && bytes < 800 * 4200 * 3 / 2, "{pages} pages, {bytes} bytes");
 }
+
+#[test]
+fn late_messages_at_the_home_do_not_hold_back_a_reader_whose_rounds_are_slow() {
+    let mut busy = Busy::new(Settings { wires: <_>::default(), ..small_chapters(17) });
+    let [slow, reader, ..] = busy.world.relays()[..] else { unreachable!() };
+    busy.world.set_clock(slow, -300_000);
+    busy.publish(10, 20, 300);
+    let mut cursor = busy.world.page(reader, &topic(0), Start::Latest, 1).unwrap().newer;
+    busy.publish(20, 20, 300);
+    cursor = busy.world.page(reader, &topic(0), Start::After(cursor), 1).unwrap().newer;
+    let (topic, start) = (topic(0), Start::After(cursor));
+    let read = Command::History { topic, start, limit: 500, max_bytes: usize::MAX, partial: false };
+    let call = busy.world.command(reader, read);
+    // Its first round takes as long as one that waits for a dead keeper.
+    busy.world.run_for(SECOND / 100);
+    busy.world.pause(reader);
+    busy.world.run_for(3 * SECOND);
+    busy.world.resume(reader);
+    let Reply::Page(Ok(page)) = busy.world.wait(call) else { panic!("it was refused") };
+    assert!(page.messages.len() > 50, "{}", page.messages.len());
+}
