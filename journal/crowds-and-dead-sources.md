@@ -22,6 +22,7 @@ that took its relay's place could insist, and so could a spreader.
 | 40,000 nodes: deliveries of the busiest topic's homes | 1,145 to 1,587 | 369 to 408 |
 | of the busiest spreader | 1,547 | 633 |
 | all that the busiest store sends | 3,240 | 2,120 |
+| sends for each delivery; delivery p99 | 1.15; 319 ms | 1.19; 360 ms |
 
 **Wrong guess: that a keeper knows its topic's cell by its links.** A home just across the cell's edge does not. It ranked five stores, and sent 115 subscribers to one. Ranks now come from the directory.
 
