@@ -40,6 +40,20 @@ all that its core saw. A freeloader among slow stores heard it for up to 45% (si
 The same run then gave 8,682 of 8,682 as `over_quota`. **Wrong guess:** we expected a freeloader under overload to follow. It still hears `overloaded` 1,100 times, but all
 in its first 6 s, before any store has judged it. It is then a newcomer that is shed for real load.
 
+## A debt leaves a node with the relays that serve nobody
+
+On real processes with four cells a non-signer still heard `unavailable` for 11% of its requests, with every store up. **Wrong guess:** that its dials were turned away.
+Alone in the simulator it heard none. It took the other adversaries: a freeloader calls the keepers unreachable, and is the one neighbour that a non-signer never hangs up on.
+A request that met only such relays waited 8 s, which made a known outage of it, and later ones were refused after two attempts. Six seeds gave 0 to 49%.
+
+| option | why not |
+|---|---|
+| Put every relay's "unreachable" down to the debt | Reasoned: an honest relay that still serves us knows better than we do. |
+| Only that of a relay which has brought no proof on its link | None in six seeds, but it would also apply while we know first-hand that keepers are down. |
+| **The same, while no dial to a keeper has failed** | Chosen. None in six seeds, and from 40 s after seven of nine stores were killed it never applied. |
+
+**Still so:** a node dials only its own cell's keepers. With those seven dead it heard `unavailable` for 14 to 93% of its requests (22 to 100% before), and mostly of its debt for the rest.
+
 ## An overloaded keeper was worse than a dead one
 
 Two seeds in 10,000 refused a request as `overloaded` while one store was slow.

@@ -332,15 +332,17 @@ impl Transfer {
         if failed.reason == Refusal::Unreachable && job.link() != LOCAL && self.is_relinking(net) {
             failed.reason = Refusal::Relinking;
         }
+        let link = net.links.get(failed.via).map(|_| failed.via);
         let unheard = matches!(failed.reason, Refusal::Unreachable | Refusal::Isolated)
-            && net.links.get(failed.via).is_none();
+            && link.is_none_or(|link| failed.word < Word::FirstHand && self.is_excuse(link));
         if unheard
             && job.link() == LOCAL
             && let Some((reason, slots)) = self.explain_silence(net, &job.order.legs.clone())
         {
             let slots = slots & failed.slots;
             failed.slots &= !slots;
-            self.close_legs(number, Failed { slots, reason, word: Word::Believed, via: LOCAL });
+            let via = link.unwrap_or(LOCAL);
+            self.close_legs(number, Failed { slots, reason, word: Word::Believed, via });
         }
         self.close_legs(number, failed);
     }

@@ -137,6 +137,12 @@ impl Transfer {
         Some((debt, up.fold(0, |slots, leg| slots | 1 << leg.slot)))
     }
 
+    /// Whether nothing bears out a relay that calls keepers unreachable: it has brought no proof, and
+    /// we know of no keeper that is down. A debt leaves a node with just the relays that serve nobody.
+    pub(super) fn is_excuse(&self, relay: LinkId) -> bool {
+        !self.has_served(relay) && self.repute.down.is_empty()
+    }
+
     pub fn handle_dial_failed(&mut self, net: &Net, address: SocketAddr) {
         let listed = net.links.keepers().iter().filter_map(|id| net.directory.store(id));
         let down = listed.filter(|it| {

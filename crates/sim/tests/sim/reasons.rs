@@ -298,3 +298,35 @@ fn an_overloaded_keeper_does_not_cut_short_the_wait_for_one_that_is_catching_up(
     world.run_for(5 * SECOND);
     assert_eq!(outcomes(&mut world, user), [Ok(())]);
 }
+
+/// Those that serve nobody blame the keepers, and are the last that a cheat has links to.
+#[test]
+fn a_non_signer_left_with_relays_that_serve_nobody_hears_of_its_debt() {
+    use AdversaryKind::*;
+    for seed in 1..=6 {
+        let mut world = World::running(Settings { cells: Some(4), ..lossy(seed, 9, 2) });
+        let honest: Vec<_> = world.nodes().collect();
+        let [.., cheat] = [Freeloader, Liar, MinimalServer, Taker, Sybil, NonSigner].map(|kind| {
+            let node = world.add(Role::Relay);
+            world.set_build(node, sim::adversary(kind));
+            world.start(node);
+            node
+        });
+        world.run_for(5 * SECOND);
+        let users = [&[cheat; 8], &honest[2..4], &honest[9..]].concat();
+        let unreachable = |world: &mut World, seconds| {
+            offer(world, &users, 10, 40 * SECOND);
+            world.replies();
+            offer(world, &users, 10, seconds * SECOND);
+            let ends = outcomes(world, cheat);
+            (ends.iter().filter(|&&end| end == Err(Refusal::Unreachable)).count(), ends.len())
+        };
+        let (lost, all) = unreachable(&mut world, 60);
+        assert!(lost < 50 && all > 4_000, "{seed}: {lost} of {all}");
+
+        // It dials only the keepers of its own cell, so only of those can it know.
+        [&honest[..2], &honest[4..9]].concat().into_iter().for_each(|store| world.kill(store));
+        let (lost, all) = unreachable(&mut world, 10);
+        assert!(lost > all / 10, "{seed}: {lost} of {all}");
+    }
+}
