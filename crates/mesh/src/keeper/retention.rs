@@ -144,6 +144,12 @@ impl Retention {
         stored_at.max(sent_at).min(self.latest(now).max(clock) + MAX_AHEAD)
     }
 
+    /// The earliest date for a copy that arrived at its source `age` ago, by the arrival clock. The
+    /// source's count and the sender's clock may both have been far behind.
+    pub fn earliest(&self, age: Duration) -> Stamp {
+        self.count.unwrap_or_default() - age.saturating_add(MAX_AHEAD)
+    }
+
     /// How much later than a message a record of `topic` counts as stored. A pointer must outlast its chapter.
     pub fn head_start(&self, topic: TopicId) -> Duration {
         if topic.is_contents() { head_start(self.expiry.retention) } else { Duration::ZERO }
@@ -154,10 +160,11 @@ impl Retention {
         let latest = self.latest(now);
         // An earlier run may have deleted messages, though this one has yet to hear its fellows.
         // It saved its count at most a period before, and our wall clock may be wild.
-        let retention = self.group.map_or(self.owed(now).retention, |_| self.expiry.retention);
+        let retention = self.agreed().unwrap_or(self.owed(now).retention);
         let counted = self.count.map_or(latest, |count| latest.min(count + period(retention)));
         let sent = self.group.map_or(counted - retention, |_| self.expiry.horizon());
-        // Wall clocks that have just jumped say nothing of how old the expired are.
+        // Wall clocks that have just jumped say nothing of how old the expired are. Nor does the usual
+        // retention, which applies only until a new fellow has been heard.
         Reach { sent, arrived: clock - (latest - sent).min(retention) }
     }
 

@@ -229,6 +229,7 @@ impl Writes {
                     let arrived = self.clock.for_copy(now.instant, age);
                     let clock = self.clock.read(now.instant);
                     let ahead = retention.head_start(record.topic());
+                    let stored_at = stored_at.max(retention.earliest(age) + ahead);
                     let stored_at =
                         retention.stamp_copy(now, clock, record.sent_at(), stored_at - ahead)
                             + ahead;

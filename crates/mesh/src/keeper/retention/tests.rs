@@ -314,3 +314,18 @@ fn a_store_that_starts_with_its_clock_far_behind_is_lost_until_it_hears_its_fell
         assert!(!group.of(0).is_lost(group.now(0)));
     }
 }
+
+#[test]
+fn a_fellow_that_has_yet_to_be_heard_hides_no_expiry_from_a_reader() {
+    let mut group = Group::new(&[SHORT; 4]);
+    let (now, own) = (group.now(0), group.stores[0].running.as_mut().unwrap());
+    own.tick(now, (1..5).map(|at| NodeId([at; 32])));
+    assert_eq!((own.expiry().retention, own.reach(now, EPOCH).arrived), (RETENTION, EPOCH - SHORT));
+}
+
+#[test]
+fn a_copy_is_dated_no_earlier_than_its_age_allows() {
+    let group = Group::new(&[RETENTION; 3]);
+    let sent_at = group.now(0).wall - DAY;
+    assert!((sent_at - 2 * MAX_AHEAD..=sent_at).contains(&group.of(0).earliest(DAY)));
+}
