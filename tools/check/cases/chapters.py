@@ -54,8 +54,8 @@ def a_topic_outgrows_its_stores(stage: Stage) -> Iterator[str]:
     for listener in listeners:
         with listener:
             heard = {id for _, _, text in listener.heard for id in re.findall(r"\b[0-9a-f]{32}\b", text)}
-            if missed := len(sent.keys() - heard):
-                yield f"a stream by {listener.protocol} lacks {missed} of {len(sent)} messages"
+            if lacking := [number for number, id in enumerate(sent) if id not in heard]:
+                yield f"a stream by {listener.protocol} lacks {len(lacking)} of {len(sent)} messages: {lacking[:5]}"
     latest = page(reader, TOPIC, limit="1")
     ways = {
         "back": walk(reader, TOPIC, "before", latest["older"]) | {latest["messages"][0]["id"]},

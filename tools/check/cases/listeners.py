@@ -21,6 +21,7 @@ class Listener:
         self.protocol = protocol
         self.heard: list[tuple[float, bool, str]] = []
         """When, whether it was a message, and the text."""
+        deadline = time.time() + api.TIMEOUT
         if protocol == "events":
             stream = api.Connection(node)
             stream.http.connect()
@@ -34,7 +35,9 @@ class Listener:
             websocket = WebSocket(node)
             self.socket = websocket.socket
             websocket.queue({"type": "subscribe", "tag": 1, "topic": topic})
-            websocket.receive(0)
+            while not any('"subscribed"' in text for _, text in self.answers(websocket)):
+                if time.time() > deadline:
+                    raise RuntimeError("a subscription was not confirmed")
             items = (it for _ in iter(int, 1) for it in self.answers(websocket))
         else:
             irc = Irc(node)
