@@ -165,3 +165,35 @@ These runs shared a machine whose load was 20 to 190 on 32 cores. None lost, alt
 matters is two that reach everybody but each other. The check also excused a retry across an upgrade at first, because the changelog did. Running the old client showed that no operator could follow that step.
 
 **Two excuses were added**, each as wide as its cause: the silence of a node that still runs release 0.1.0, and the `400` for a key that was first tried while clocks were far off.
+
+## Every interface, causes and chapters
+
+**Problem.** The check spoke only HTTP and the text WebSocket, took any reason for a `503`, and was content if a cheat heard `over_quota` once. So it had passed a non-signer
+whose users heard the wrong thing four times in five.
+
+| gap | now |
+|---|---|
+| interfaces | Half of the WebSockets are binary, written from the API's page alone. IRC users talk and listen, and some readers use `/v1/updates`. |
+| a refusal's cause | A clock, a disk or isolation may be named only near such a fault, and a spent budget or too few stores never. A cheat may hear `503` 500 times in calm times. |
+| faults | A power cut that takes the note in shared memory, and a revocation. |
+| chapters | The largest is set to 1 MB. Small stores with heavy topics were weighed first, but give two or three moves in a run, and throttle the honest relays. |
+| the upgrade | Clients stay with one node meanwhile, as the changelog asks. That ends the one verdict that it failed. |
+| faults that a random run seldom meets | [Cases](tests-that-fail-on-the-first-release.md), each on a small network. |
+
+The excuse for a key that a wild clock had spent is gone. These runs shared a machine whose load was 20 to 130 on 32 cores, at 400 or 500 publishes a second.
+None lost, altered or skipped a message.
+
+| seed | finding | outcome |
+|---|---|---|
+| 52001 to 52003 | A non-signer heard `503` thousands of times in calm times. | Mended, but for 11% of its requests in 53002. |
+| 52004, 52005 | An emptied store told its users that the network has fewer than three stores. While a store copied from a live fellow, its health advised giving that fellow up. | Neither came again after they were mended. |
+| 52005 | With one store dead, a taker heard of missing keepers for a quarter of its publishes. | A spent allowance now outranks a dead keeper. |
+| 52008 | On a topic with chapters, a message was stored with a wild time. Its 108 retries were each told to set a clock that was right. | Mended. |
+| 52006, 53001 | Paging back through 64 KiB messages in chapters took up to 8 s a page, and 10 of 147 pages were refused. | Parts are now sampled first. One was refused then, and it is still slow. |
+| 53001 | After a store died, a resumed stream got only what went to its topic's home for over a minute, with no notice. Only the verdict on speed saw it, since the stream was never silent. | Each page of its backlog had ended at the home's sample. See the later runs. |
+| 52004, 52010, 52011 | Stores were unready for 22 to 27 s after a fault, against 20: a newcomer after a partition, a vote after 20 s, and an emptied disk. | The verdict stays. Its 20 s do not grow with the data to copy. |
+
+**Where it was wrong.** It reused an HTTP connection that the node had closed, and counted that as a failure. It paged IRC until an answer was empty, though late messages
+make that go on for ever and a short answer is the end. And a case published before its WebSocket had subscribed, which is the likely reason why one stream once lacked one message of 5,000.
+
+**Reading the history found what no run did.** One commit silently undid two others, with a test of theirs. It showed in a list of all changes to tests, and in a search for files that went back to earlier contents.
