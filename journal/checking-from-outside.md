@@ -185,12 +185,13 @@ None lost, altered or skipped a message.
 
 | seed | finding | outcome |
 |---|---|---|
-| 52001 to 52003 | A non-signer heard `503` thousands of times in calm times. | Mended, but for 11% of its requests in 53002. |
+| 52001 to 52003 | A non-signer heard `503` thousands of times in calm times. | Mended in two steps: 11% of its requests still did in 53002. |
 | 52004, 52005 | An emptied store told its users that the network has fewer than three stores. While a store copied from a live fellow, its health advised giving that fellow up. | Neither came again after they were mended. |
 | 52005 | With one store dead, a taker heard of missing keepers for a quarter of its publishes. | A spent allowance now outranks a dead keeper. |
 | 52008 | On a topic with chapters, a message was stored with a wild time. Its 108 retries were each told to set a clock that was right. | Mended. |
 | 52006, 53001 | Paging back through 64 KiB messages in chapters took up to 8 s a page, and 10 of 147 pages were refused. | Parts are now sampled first. One was refused then, and it is still slow. |
-| 53001 | After a store died, a resumed stream got only what went to its topic's home for over a minute, with no notice. Only the verdict on speed saw it, since the stream was never silent. | Each page of its backlog had ended at the home's sample. See the later runs. |
+| 53001 | After a store died, a resumed stream got only what went to its topic's home for over a minute, with no notice. Only the verdict on speed saw it, since the stream was never silent. | Each page of its backlog had ended at the home's sample. Mended. |
+| 53004 | 43 streams were told that messages had expired, most when all nodes restarted at once. | It came with a change that passes on the word of expiry from a topic's list of chapters. |
 | 52004, 52010, 52011 | Stores were unready for 22 to 27 s after a fault, against 20: a newcomer after a partition, a vote after 20 s, and an emptied disk. | The verdict stays. Its 20 s do not grow with the data to copy. |
 
 **Where it was wrong.** It reused an HTTP connection that the node had closed, and counted that as a failure. It paged IRC until an answer was empty, though late messages
