@@ -191,10 +191,10 @@ None lost, altered or skipped a message.
 | 52008 | On a topic with chapters, a message was stored with a wild time. Its 108 retries were each told to set a clock that was right. | Mended. |
 | 52006, 53001 | Paging back through 64 KiB messages in chapters took up to 8 s a page, and 10 of 147 pages were refused. | Parts are now sampled first. One was refused then, and it is still slow. |
 | 53001 | After a store died, a resumed stream got only what went to its topic's home for over a minute, with no notice. Only the verdict on speed saw it, since the stream was never silent. | Each page of its backlog had ended at the home's sample. Mended. |
-| 53004 | 43 streams were told that messages had expired, most when all nodes restarted at once. | It came with a change that passes on the word of expiry from a topic's list of chapters. |
+| 53004 | 43 streams were told that messages had expired, most when all nodes restarted at once. | It came with a change that passes on the word of expiry from a topic's list of chapters. That change was taken back. |
 | 52004, 52010, 52011 | Stores were unready for 22 to 27 s after a fault, against 20: a newcomer after a partition, a vote after 20 s, and an emptied disk. | The verdict stays. Its 20 s do not grow with the data to copy. |
 
 **Where it was wrong.** It reused an HTTP connection that the node had closed, and counted that as a failure. It paged IRC until an answer was empty, though late messages
-make that go on for ever and a short answer is the end. And a case published before its WebSocket had subscribed, which is the likely reason why one stream once lacked one message of 5,000.
+make that go on for ever and a short answer is the end. It took one refusal for a damaged request as false, though a liar that damages them is in every run. And a case published before its WebSocket had subscribed, which is the likely reason why one stream once lacked one message of 5,000.
 
 **Reading the history found what no run did.** One commit silently undid two others, with a test of theirs. It showed in a list of all changes to tests, and in a search for files that went back to earlier contents.

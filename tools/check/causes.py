@@ -15,7 +15,6 @@ NEEDS = {
     "spent their traffic": None,
     "spent its traffic": None,
     "fewer than three stores": None,
-    "was damaged": None,
 }
 
 
