@@ -64,10 +64,16 @@ It costs 15 to 50 MB at those rates, and the program's one `unsafe` call.
 ## What sets the peak
 
 A signed record of this workload is a third longer, and at 500,000 a second the three logs write about 750 MB/s to one disk. With the logs in memory,
-550,000 had 1.3% refused instead of 13.8%. So the peak is mostly the disk's, and it falls with every byte of a record.
+550,000 had 1.3% refused instead of 13.8%. So the peak is probably the disk's, and falls with every byte of a record.
 
 **One proof for a bundle**, in place of a path in each message, would save those bytes only on the wire. A batch spans topics, so its messages go to different keepers and
 are read alone, and each must carry its own proof to the disk. The signature also lies [inside the sealed part](signed-messages.md), where no keeper can share it.
+
+## The outcome
+
+At 81b01c3, with much else changed too, in three rounds against 0.1.0 on a calm host: **0.85 of its CPU on `main.toml`**, where a single earlier pair had shown 0.77. A publish
+then took 48 packets, and 45 at 60035d6. **At the peak nothing was gained:** still 1.4 times its CPU, and 400,000 a second was refused in part in two rounds of three. So the
+purge delay did not end the stalls, and its four pairs above may be partly noise. The stalls last 0.6 to 1 s, and were not traced.
 
 ## Reasoned, and not built
 

@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Builds target/profiled/release/ledgerpost, laid out by a profile of its own work. Takes about 7 minutes.
+# Builds target/profiled/release/ledgerpost, laid out by a profile of its own work. Takes about 10 minutes.
 #
 # Needs an llvm-profdata of rustc's LLVM version: `rustup component add llvm-tools`, or name one in $PROFDATA.
 set -euo pipefail
