@@ -82,3 +82,16 @@ The first 12,000 seeds under those rules, and a few narrow mixes, found these. E
 Seeds 200,000 to 209,999 then had five failures at 7251969. One lost messages: a store founded on a wild clock had saved that count of time, and not the corrected one, so a
 restart beside an emptied fellow with the same wild clock expired everything. A count that falls is now saved at once. The rest cost time and are open: 201500 (a checkpoint
 with a store that left, after a lost disk), 207757 (a publish shed for one slow store), and 207941 and 209253 (a sound node that first met its neighbours at their wild moment refuses a publish).
+
+## Thirty thousand seeds with chapters, liars and expiry
+
+| seeds | commit | fail | what they found |
+|---|---|---|---|
+| 600000 on | f15e487 | 22 | Ten reads beside two slow keepers gave up within moments: keepers that had never been asked counted as busy. Two streams missed a message, and one store dated by a count that had stood still. |
+| 620000 on | 9831365 | 11 | One copy took a date two weeks early from its source. |
+| 640000 on | d62a807 | 13 | Eleven have a lying keeper, and two refuse a page. They are the [known misses](../docs/guarantees.md#known-misses). |
+
+In the last, 95 of the 334 that destroyed a store needed an operator. Stores are now destroyed in groups of four and five too, so that cannot be set beside the 62 of 262 before.
+
+**Wrong guess: that those were only trials in which a copy might be lost.** A stricter rule showed 43 of 108 in a mix with no power cut or lost disk at all, only stops, kills, joins and leaves.
+A store could resume only in the group that it had left. A crash [no longer counts](a-third-keeper-fails.md), and a clean stop still does.
