@@ -206,7 +206,7 @@ impl Stream {
                 return self.tend_legs(now, calls, book);
             }
             Reply::Event(event) => return self.give(now, calls, book, *event),
-            Reply::Notice(Notice::Expired) if !part.is_contents() => self.tell_of_expiry(calls),
+            Reply::Notice(Notice::Expired) => self.tell_of_expiry(calls),
             Reply::Notice(Notice::Interrupted(reason)) => leg.trouble = Some(reason),
             Reply::Notice(Notice::Live) => leg.trouble = None,
             Reply::Subscribed(Ok(_)) => leg.trouble = None,
