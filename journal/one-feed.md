@@ -85,3 +85,6 @@ subscription packets fell from 11.9 to 9.9 for each publish, in one pair of runs
 
 Asking for a prompt acknowledgement after 640 ms of quiet, so that a lost delivery is repaired sooner, was tried and dropped. It added 1.4 acknowledgements to a publish's 65 packets,
 and the delivery p99 was 554 against 591 ms in one pair of runs on a busy machine, which proves nothing.
+
+The delivery p99 is a lost packet's repair, and so mostly the wait for an acknowledgement. When other changes took it past the gate, that wait went from eight round trips to six, which still covers two batches of a busy stream.
+On 30 imitated machines, in turn, the p99 was 600, 624 and 612 ms before and 556 three times after, for 2% more packets and no more CPU.
