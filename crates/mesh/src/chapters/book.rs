@@ -125,10 +125,14 @@ impl Book {
         true
     }
 
-    /// Forgets a chapter well after the keepers have dropped its pointer.
+    /// Forgets a chapter well after the keepers have dropped its pointer. Its range alone cannot
+    /// show that, since the wall clocks may have been far behind.
     fn expire(&mut self) {
-        let horizon = self.horizon() - 3 * self.longest_lease();
-        self.chapters.retain(|_, it| it.pointer.sent_at.max(it.terms.until) >= horizon);
+        let (Some(reach), slack) = (self.reach, 3 * self.longest_lease()) else { return };
+        self.chapters.retain(|_, it| {
+            it.pointer.sent_at.max(it.terms.until) >= reach.sent - slack
+                || it.terms.closes >= reach.arrived - slack
+        });
     }
 
     pub fn is_closed(&self, chapter: &Chapter) -> bool {
@@ -203,5 +207,28 @@ impl Book {
             .rev()
             .take_while(move |it| it.terms.closes > soon)
             .filter(|it| !it.is_closed)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const DAY: Duration = Duration::from_secs(24 * 3600);
+
+    #[test]
+    fn a_chapter_from_clocks_that_were_weeks_behind_is_kept_for_a_retention() {
+        let (now, mut book) = (Stamp(0) + 1000 * DAY, Book::new(Instant(0), TopicId([1; 16])));
+        let from = now - 40 * DAY;
+        let terms = Terms { from, until: from + DAY / 24, closes: now, salt: 0 };
+        book.add(Key::first_at(from), &codec::encode(&Pointer { terms, closed: Stamp(0) }));
+        let mut kept_after = |days| {
+            let (clock, oldest) = (now + days * DAY, now + days * DAY - 30 * DAY);
+            book.heard.0 = clock;
+            book.reach = Some(Reach { sent: oldest, arrived: oldest });
+            book.expire();
+            book.chapters().len()
+        };
+        assert_eq!([0, 30, 40].map(&mut kept_after), [1, 1, 0]);
     }
 }
