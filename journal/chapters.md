@@ -76,3 +76,8 @@ The first move delays a topic's streams once, by about 2 s, since each starts ag
 - A chapter takes three neighbours. With ten stores of each of two sizes, each with one place on the ring, both kinds filled to about 60% where the large ones lay together.
   Where they alternated, the small ones reached 94% and the large ones about 50%.
 - A node whose clock is off by more than a lease writes at the home, and can fill it.
+
+## A wall clock decided what a reader forgot
+
+The outside check found one acknowledged message on three disks and in no page. It was sent while every clock was 40 days behind. Reading the code showed that a reader dropped a chapter once its *range* lay before the
+horizon, although its keepers keep it for a retention of counted time. A reader now also waits for the closing time, which is by the arrival clock. A unit test fails without that. The run's logs were gone, so it is not proved that this was the cause.
