@@ -53,7 +53,7 @@ fn fullest(directory: &Directory, copies: usize) -> f64 {
 }
 
 fn under_one_founder(directory: &Directory) -> f64 {
-    let founder = |id| directory.store(id).map(|store| store.founder);
+    let founder = |id| directory.ever_listed(id).map(|store| store.founder);
     let alike = directory.groups().iter().filter(|group| {
         group.keepers[..COPIES].iter().all(|home| founder(home) == founder(&group.keepers[0]))
     });

@@ -163,14 +163,19 @@ impl Directory {
         self.0.version
     }
 
-    /// The store at its first place. Finds departed stores too.
-    pub fn store(&self, id: &NodeId) -> Option<&Store> {
+    /// The store at its first place, while it is in the ring. Only such a store's word has weight.
+    pub fn live_store(&self, id: &NodeId) -> Option<&Store> {
+        self.ever_listed(id).filter(|store| store.live)
+    }
+
+    /// The same, even if it has left, or been voted out or revoked: it may still hold messages.
+    pub fn ever_listed(&self, id: &NodeId) -> Option<&Store> {
         self.0.stores.get(id).map(|it| &self.0.places[it.first as usize])
     }
 
     /// Where a node sits on the ring: a store where it is listed, and any other by its id.
     pub fn position_of(&self, id: &NodeId) -> u64 {
-        self.store(id).filter(|store| store.live).map_or(id.prefix(), |store| store.position)
+        self.live_store(id).map_or(id.prefix(), |store| store.position)
     }
 
     /// The live stores, in the order of their first places.
@@ -206,7 +211,7 @@ impl Directory {
 
     /// Whether stores have complained that this one keeps moving, so that no listing of its counts.
     pub fn is_barred(&self, id: &NodeId) -> bool {
-        self.store(id).is_some_and(|it| !it.live && it.incarnation == eviction::BARRED)
+        self.ever_listed(id).is_some_and(|it| !it.live && it.incarnation == eviction::BARRED)
     }
 
     /// Each operator's share of the live stores.
@@ -250,7 +255,7 @@ impl Directory {
 
     /// The slot that the store already has, or else the one that best evens out the ring.
     pub(crate) fn choose_slot(&self, listing: &Listing) -> u8 {
-        if let Some(store) = self.store(&listing.id) {
+        if let Some(store) = self.ever_listed(&listing.id) {
             return store.slot;
         }
         let (new, all) = (Store::new(listing), self.places().collect::<Vec<_>>());
@@ -279,7 +284,7 @@ impl Directory {
         let alike = |it: &&Store| {
             it.address.ip().to_canonical().is_ipv4() == address.ip().to_canonical().is_ipv4()
         };
-        self.store(id).filter(alike).is_some()
+        self.ever_listed(id).filter(alike).is_some()
             || 2 * self.stores().filter(alike).count() >= self.len()
     }
 
@@ -287,7 +292,7 @@ impl Directory {
     /// node, the credential's owner cannot join.
     pub fn holder(&self, credential: &Credential) -> Option<&Store> {
         let listing = self.0.table.listing(credential.seat())?;
-        self.store(&listing.id).filter(|store| store.live)
+        self.live_store(&listing.id)
     }
 
     /// Like [`Credential::verify`], but skips the signatures that it has checked before.

@@ -56,7 +56,7 @@ pub fn further_places(directory: &Directory, store: &Store, places: usize) -> Ve
     // A store is linked to every node of the cells that its places touch, so they keep to about five.
     let reach = (2.0 * (2.0 / directory.len() as f64).sqrt()).min(0.5);
     let strain = |id: &NodeId, share: f64| {
-        let bytes = directory.store(id).map_or(1, |it| it.bytes.max(1)) as f64;
+        let bytes = directory.ever_listed(id).map_or(1, |it| it.bytes.max(1)) as f64;
         (share / bytes).powi(4) * bytes
     };
     let usual =

@@ -80,7 +80,7 @@ impl Clocks {
     /// Half of the stores among the neighbours must agree, since stores are what would refuse.
     pub fn check(&mut self, now: Now, links: &Links, directory: &Directory) -> Result<(), Refusal> {
         let shared = self.shared.unwrap_or_else(|| {
-            let stores = links.iter().filter(|(_, it)| directory.store(&it.peer).is_some());
+            let stores = links.iter().filter(|(_, it)| directory.live_store(&it.peer).is_some());
             let votes = stores.map(|(id, it)| is_timely(now.wall, self.read(now.instant, id, it)));
             votes.map(|agrees| if agrees { 1 } else { -1 }).sum::<i32>() >= 0
         });

@@ -68,9 +68,7 @@ impl Health<'_> {
             || !(self.linked || self.now.instant - self.started > LINKING)
         {
             "linking to neighbours"
-        } else if self.keeper.is_some()
-            && !directory.store(&self.id).is_some_and(|store| store.live)
-        {
+        } else if self.keeper.is_some() && directory.live_store(&self.id).is_none() {
             match self.credential.and_then(|it| directory.holder(it)) {
                 Some(holder) if holder.id != self.id => {
                     "another store uses this node's serial; admit nodes from one copy of the invitation"
@@ -121,7 +119,7 @@ impl Health<'_> {
     }
 
     fn lacks_serials(&self) -> Option<String> {
-        let store = self.directory.store(&self.id).filter(|store| store.live)?;
+        let store = self.directory.live_store(&self.id)?;
         let (wanted, due) =
             (self.directory.places_for(store), self.directory.places_allowed(&self.id));
         (wanted > due + 1).then(|| {
@@ -134,9 +132,8 @@ impl Health<'_> {
     /// How many of the stores that we should link to are down, and how many groups that stops.
     fn stopped_groups(&self) -> (usize, usize) {
         let directory = self.directory;
-        let is_down = |id: &&NodeId| {
-            self.links.to(*id).is_none() && directory.store(id).is_some_and(|store| store.live)
-        };
+        let is_down =
+            |id: &&NodeId| self.links.to(*id).is_none() && directory.live_store(id).is_some();
         let down: Set<_> = self.links.keepers().iter().filter(is_down).collect();
         let groups = down.iter().flat_map(|id| directory.groups_of(id));
         let stopped =

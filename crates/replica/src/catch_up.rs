@@ -172,7 +172,7 @@ impl CatchUp {
             && standing.history.iter().all(|past| past.keepers.len() <= GROUP)
         {
             let mut named = standing.history.iter().flat_map(|past| &past.keepers);
-            if named.all(|id| cx.directory.store(id).is_some()) {
+            if named.all(|id| cx.directory.ever_listed(id).is_some()) {
                 cx.pledge(memory);
                 probe.standing = Some((*standing, losses));
             } else {

@@ -69,7 +69,7 @@ impl Context {
     }
 
     pub fn has_departed(&self, id: &NodeId) -> bool {
-        self.directory.store(id).is_some_and(|store| !store.live)
+        self.directory.ever_listed(id).is_some_and(|store| !store.live)
     }
 
     pub fn check_company(&mut self) {
@@ -92,7 +92,8 @@ impl Context {
 
     /// Takes what somebody knows of another store. See [`Saves::pledges`].
     pub fn learn(&mut self, id: NodeId, known: Known) {
-        if id != self.me && self.directory.store(&id).is_some() && self.lives.learn(id, known) {
+        if id != self.me && self.directory.ever_listed(&id).is_some() && self.lives.learn(id, known)
+        {
             self.saves.pledges = self.saves.request();
         }
     }

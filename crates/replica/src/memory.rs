@@ -157,7 +157,8 @@ impl Memory {
     pub fn settle(&mut self, directory: &Directory) {
         let mut departed: Vec<_> = directory.departed().collect();
         departed.sort_by_key(|store| store.position.wrapping_sub(self.epoch.span.first));
-        let stores = departed.iter().filter_map(|it| directory.store(&it.id)).filter(|it| !it.live);
+        let stores =
+            departed.iter().filter_map(|it| directory.ever_listed(&it.id)).filter(|it| !it.live);
         self.outlived = stores.take(MAX_OUTLIVED).map(Departure::of).collect();
         self.history.clear();
         (self.stage, self.disk) = (Stage::Settled, Disk::Sound);

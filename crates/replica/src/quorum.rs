@@ -90,7 +90,7 @@ impl<'a> Quorum<'a> {
 
     /// Whether we or a source have been ready since `id` departed, and so merged from its groups.
     fn is_outlived(&self, id: &NodeId) -> bool {
-        let Some(store) = self.cx.directory.store(id).filter(|store| !store.live) else {
+        let Some(store) = self.cx.directory.ever_listed(id).filter(|store| !store.live) else {
             return false;
         };
         let theirs = self.sources.iter().map(|(id, standing)| (id, &standing.outlived));

@@ -20,7 +20,7 @@ pub(crate) fn of(cx: &Context, shares: &[Share]) -> Report {
         State::CatchingUp(catch_up) => Some(catch_up.reason(cx, &share.memory)),
         _ => None,
     });
-    let not_ready = match cx.directory.store(&cx.me) {
+    let not_ready = match cx.directory.ever_listed(&cx.me) {
         None => Some("this store is not in the directory yet".to_owned()),
         Some(store) if store.live && cx.directory.len() < COPIES => {
             Some(format!("the network has fewer than {COPIES} stores"))

@@ -31,7 +31,7 @@ impl Gossip {
         }
         self.seat = Some(credential.seat());
         let seated = self.table.listing(credential.seat());
-        let listed = self.directory.store(&id);
+        let listed = self.directory.ever_listed(&id);
         let is_current = |seated: &Listing| {
             (seated.id, seated.address, seated.live) == (id, address, true)
                 && listed.is_none_or(|store| {
@@ -59,7 +59,7 @@ impl Gossip {
     /// it `is_filling`, it also takes those that relieve stores which fill faster.
     pub fn grow(&mut self, now: Instant, is_filling: bool, is_ready: impl FnOnce() -> bool) {
         let (id, directory) = (self.id(), self.directory.clone());
-        let Some(store) = directory.store(&id).filter(|it| it.live) else { return };
+        let Some(store) = directory.live_store(&id) else { return };
         let trims = if is_filling && directory.len() > GROUP { sizing::TRIMS } else { 0 };
         let wanted = (directory.places_for(store) + trims).min(directory.places_allowed(&id));
         let held = directory.places_of(&id);
@@ -134,7 +134,7 @@ impl Gossip {
     }
 
     fn vote(&mut self, now: Instant, store: NodeId, out: bool) {
-        let Some(store) = self.directory.store(&store).filter(|store| store.live) else { return };
+        let Some(store) = self.directory.live_store(&store) else { return };
         let Some(Listing { id: voter, credential, .. }) = self.own_listing() else { return };
         let last = self.table.get(&Key::Ballot(credential.seat())).and_then(Record::as_ballot);
         let own = last.filter(|ballot| ballot.voter == *voter);
@@ -145,7 +145,10 @@ impl Gossip {
         }
         against.retain(|(id, incarnation)| {
             *id != store.id
-                && self.directory.store(id).is_some_and(|other| other.incarnation == *incarnation)
+                && self
+                    .directory
+                    .ever_listed(id)
+                    .is_some_and(|other| other.incarnation == *incarnation)
         });
         against.extend(out.then_some(vote));
         against.drain(..against.len().saturating_sub(MAX_VOTES));
@@ -156,7 +159,7 @@ impl Gossip {
 
     pub(super) fn own_listing(&self) -> Option<&Listing> {
         let id = self.identity.id();
-        let seat = self.seat.or_else(|| self.directory.store(&id).map(Store::seat))?;
+        let seat = self.seat.or_else(|| self.directory.ever_listed(&id).map(Store::seat))?;
         self.table.listing(seat).filter(|listing| listing.id == id)
     }
 

@@ -116,7 +116,7 @@ fn nodes_converge_after_churn_and_reordering() {
 fn a_store_is_voted_out_and_returns_to_its_place() {
     let mut network = seeded(5, 8, 5);
     let id = network.world.id(4);
-    let before = network.directory(0).store(&id).unwrap().clone();
+    let before = network.directory(0).ever_listed(&id).unwrap().clone();
     let vote = |network: &mut Network, n| network.act(n, |gossip, now| gossip.vote_out(now, id));
     vote(&mut network, 0);
     network.act(0, |gossip, now| gossip.pardon(now, id));
@@ -128,7 +128,7 @@ fn a_store_is_voted_out_and_returns_to_its_place() {
 
     network.nodes[4].stores = true;
     network.settle(5);
-    let after = network.directory(0).store(&id).unwrap();
+    let after = network.directory(0).ever_listed(&id).unwrap();
     assert_eq!((after.position, after.incarnation), (before.position, 2));
     network.act(4, Gossip::leave);
     network.run(5 * SECOND);
@@ -141,7 +141,7 @@ fn a_store_that_moves_is_listed_at_its_new_address() {
     let credential = network.world.credentials[1].clone();
     network.act(1, |gossip, now| gossip.join(now, credential, address(77)));
     network.settle(4);
-    let store = network.directory(3).store(&network.world.id(1)).unwrap();
+    let store = network.directory(3).ever_listed(&network.world.id(1)).unwrap();
     assert_eq!((store.address, store.incarnation), (address(77), 2));
 }
 

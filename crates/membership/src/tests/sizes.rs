@@ -88,7 +88,7 @@ fn a_place_takes_a_serial_of_the_invitation_and_departs_with_its_store() {
     let directory = Directory::verified(world.charter(), records()).unwrap();
     assert_eq!((directory.len(), directory.places_of(&id), directory.groups().len()), (6, 3, 8));
 
-    let leave = world.listing(0, directory.store(&id).unwrap().slot, 1, false);
+    let leave = world.listing(0, directory.ever_listed(&id).unwrap().slot, 1, false);
     let directory = Directory::with(records().into_iter().chain([leave]));
     assert_eq!((directory.groups().len(), directory.departed().count()), (5, 10));
 }
@@ -128,7 +128,7 @@ fn figures() {
                 (vec![Vec::new(); count], vec![first_refusal(&directory)]);
             for trims in 0..=sizing::TRIMS {
                 for (n, places) in places.iter_mut().enumerate() {
-                    let store = directory.store(&world.id(n)).unwrap();
+                    let store = directory.ever_listed(&world.id(n)).unwrap();
                     let wanted = directory.places_for(store) + trims;
                     places.extend(sizing::further_places(&directory, store, wanted));
                     let mut table = directory.table().clone();

@@ -28,7 +28,7 @@ fn stores(count: usize) -> Network {
 fn one_that_keeps_relisting_is_barred_and_may_return_after_an_hour_of_calm() {
     let mut network = stores(12);
     let credential = network.world.credentials[0].clone();
-    let slot = network.directory(1).store(&network.world.id(0)).unwrap().slot;
+    let slot = network.directory(1).ever_listed(&network.world.id(0)).unwrap().slot;
     let mut barred = None;
     for turn in 2..400 {
         let listing = network.world.listing(0, slot, turn, true);
@@ -81,7 +81,7 @@ fn a_store_may_change_its_address_every_ten_minutes() {
     for turn in 100..130 {
         network.act(0, |gossip, now| gossip.join(now, credential.clone(), address(turn)));
         network.run(600 * SECOND);
-        let store = network.directory(3).store(&network.world.id(0)).unwrap();
+        let store = network.directory(3).ever_listed(&network.world.id(0)).unwrap();
         assert_eq!((store.live, store.address), (true, address(turn)));
     }
 }

@@ -168,7 +168,8 @@ impl Core {
     }
 
     pub(super) fn on_keeper_note(&mut self, id: LinkId, note: KeeperNote) {
-        let store = self.links.get(id).and_then(|link| self.gossip.directory().store(&link.peer));
+        let store =
+            self.links.get(id).and_then(|link| self.gossip.directory().ever_listed(&link.peer));
         if let (Some(keeper), Some(store)) = (&mut self.keeper, store) {
             keeper.handle_note(self.now, store.id, note);
         }

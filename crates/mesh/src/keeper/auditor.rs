@@ -72,7 +72,7 @@ impl Auditor {
     }
 
     pub fn handle_directory(&mut self, directory: &Directory) {
-        self.audits.forget(|id| directory.store(id).is_none_or(|store| !store.live));
+        self.audits.forget(|id| directory.live_store(id).is_none());
     }
 
     pub fn tick(&mut self, cx: &mut Context) {

@@ -316,7 +316,7 @@ impl Keeper {
                 gossip.leave(now);
             }
         } else if let Some((credential, address)) = listing {
-            if gossip.directory().store(&gossip.id()).is_none() {
+            if gossip.directory().ever_listed(&gossip.id()).is_none() {
                 self.replica.found_unlisted();
             }
             gossip.join(now, credential.clone(), address);

@@ -91,7 +91,7 @@ impl Overlay {
         let member = credential.is_some();
         let seat = self.plan.seat_of(&directory, &peer);
         let shortcut = greeting.shortcut
-            || hello.seeks == Some(Seeks::Shortcut) && directory.store(&self.id).is_some();
+            || hello.seeks == Some(Seeks::Shortcut) && directory.ever_listed(&self.id).is_some();
         let place = match self.plan.role_of(&directory, &peer) {
             Role::Entry if shortcut && member => Role::Shortcut,
             Role::Entry if greeting.dialed && room::has_plenty(cx, seat) => Role::Visitor,

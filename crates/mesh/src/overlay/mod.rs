@@ -405,7 +405,7 @@ impl Overlay {
         self.round = None;
         let stores = self.wanted.iter().chain(self.plan.keepers());
         let stores = stores.filter(|id| cx.links.to(*id).is_none());
-        let stores = stores.filter_map(|id| directory.store(id)).map(|store| {
+        let stores = stores.filter_map(|id| directory.ever_listed(id)).map(|store| {
             let dial = Dial::to(Contact { id: store.id, address: store.address });
             Dial { pressing: self.wanted.contains(&store.id), ..dial }
         });

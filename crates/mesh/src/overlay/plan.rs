@@ -115,7 +115,7 @@ impl Plan {
     /// Whether we tell this neighbour of each new directory. Stores tell enough of each other, and
     /// every node hears from its custodians.
     pub fn gossips_with(&self, directory: &Directory, peer: &NodeId) -> bool {
-        let stores = |id| directory.store(id).is_some_and(|store| store.live);
+        let stores = |id| directory.live_store(id).is_some();
         let sampled =
             (self.id.prefix() ^ peer.prefix()) % (self.keepers.len() as u64 + 1) < TOLD_IN_CELL;
         self.custodians.contains(peer)

@@ -51,8 +51,11 @@ impl Shortcuts {
     }
 
     pub fn dials<'a>(&'a self, directory: &'a Directory) -> impl Iterator<Item = Dial> {
-        let stores =
-            self.wishes.iter().filter(|it| !it.1.dialed).filter_map(|it| directory.store(it.0));
+        let stores = self
+            .wishes
+            .iter()
+            .filter(|it| !it.1.dialed)
+            .filter_map(|it| directory.live_store(it.0));
         stores.map(|store| Dial::to(Contact { id: store.id, address: store.address }))
     }
 

@@ -50,7 +50,7 @@ pub fn after_loss(cx: &Context, rng: &mut fastrand::Rng) -> Vec<LinkId> {
 /// The neighbours to tell that `lost` has left store `me` too few others for any publish. Their own
 /// links to it are silent, so their health would be good, and their next publish would wait in vain.
 pub fn to_warn(cx: &Context, me: &NodeId, lost: &NodeId) -> Vec<LinkId> {
-    let is_store = |id: &NodeId| cx.gossip.directory().store(id).is_some_and(|store| store.live);
+    let is_store = |id: &NodeId| cx.gossip.directory().live_store(id).is_some();
     let stores = || cx.links.all().filter(|link| is_store(&link.peer));
     if !is_store(me) || !is_store(lost) || stores().nth(COPIES - 2).is_some() {
         return Vec::new();

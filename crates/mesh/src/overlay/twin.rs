@@ -139,7 +139,7 @@ impl Twin {
     }
 
     pub fn handle_directory(&mut self, now: Instant, directory: &Directory) {
-        let listed = directory.store(&self.id).filter(|it| it.live && self.address.is_some());
+        let listed = directory.live_store(&self.id).filter(|_| self.address.is_some());
         let before = std::mem::replace(&mut self.listed_at, listed.map(|it| it.address));
         let moved = self.listed_at != before && self.listed_at != self.address;
         let Some(address) = self.listed_at.filter(|_| moved && !self.stands_by()) else { return };

@@ -144,7 +144,7 @@ impl Transfer {
     }
 
     pub fn handle_dial_failed(&mut self, net: &Net, address: SocketAddr) {
-        let listed = net.links.keepers().iter().filter_map(|id| net.directory.store(id));
+        let listed = net.links.keepers().iter().filter_map(|id| net.directory.live_store(id));
         let down = listed.filter(|it| {
             it.address == address || self.repute.down.contains(&ShortId::from(&it.id))
         });

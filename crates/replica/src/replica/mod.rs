@@ -126,7 +126,7 @@ impl Replica {
     /// While `distrusted`, the peer's copies are not counted.
     pub fn distrust(&mut self, now: Now, peer: NodeId, distrusted: bool) {
         self.cx.now = now;
-        if distrusted && self.cx.directory.store(&peer).is_some() {
+        if distrusted && self.cx.directory.ever_listed(&peer).is_some() {
             self.cx.fellows.distrusted.insert(peer);
         } else {
             self.cx.fellows.distrusted.swap_remove(&peer);
@@ -149,7 +149,7 @@ impl Replica {
     pub fn link_down(&mut self, now: Now, peer: NodeId) {
         self.cx.now = now;
         self.cx.fellows.link_down(now.instant, &peer, self.cx.unseen());
-        if self.cx.directory.store(&peer).is_some() {
+        if self.cx.directory.ever_listed(&peer).is_some() {
             self.server.link_down(&peer);
             self.shares.iter_mut().for_each(|share| share.link_down(now.instant, &peer));
             self.advance();

@@ -30,7 +30,7 @@ impl Replica {
     }
 
     fn on_beat(&mut self, peer: NodeId, beat: Beat) {
-        if self.cx.directory.store(&peer).is_none() {
+        if self.cx.directory.ever_listed(&peer).is_none() {
             return self.cx.port.actions.push_back(Action::Reconcile(peer));
         }
         self.hear_of_us(beat.yours.0);
@@ -148,7 +148,7 @@ impl Replica {
         }
         let cx = &mut self.cx;
         if let Reply::Records { records, clock, .. } = &mut reply
-            && cx.directory.store(&peer).is_some()
+            && cx.directory.ever_listed(&peer).is_some()
         {
             let ages = records.iter_mut().map(|it| &mut it.age).collect();
             let cap = cx.fellows.credible(cx.now.instant, &peer);

@@ -22,7 +22,8 @@ fn run(seed: u64) {
             let host = present[world.rng.usize(..present.len())];
             let running = world.running().contains(&host);
             let live = present.len() - leaving.len();
-            let listed = world.hosts[host].data.directory.store(&world.hosts[host].id).is_some();
+            let listed =
+                world.hosts[host].data.directory.ever_listed(&world.hosts[host].id).is_some();
             match world.rng.u8(..10) {
                 0..=3 if !running => world.start(host),
                 0 if world.rng.bool() => world.stop(host),
