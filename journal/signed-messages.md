@@ -44,7 +44,7 @@ one origin, took 9.3 for one origin and 16.1 for 25, parsing included: too littl
 The AVX-512 backend picks itself at run time, but must be compiled in with `--cfg curve25519_dalek_backend="avx512"`.
 
 The two libraries can disagree on a signature that its own signer has built from points of small order. An origin can so
-show its own message to some readers only. Nobody else can do that to a message, or give it a second id.
+show its own message to some readers only. Nobody else can do that to a message, or give it a second id. [One rule](one-rule-for-signatures.md) now decides.
 
 **What is checked is remembered,** as 32,768 fingerprints of (origin, root, signature) in 256 KiB. Signing adds one too, so a node
 never checks its own fresh messages. It let the core's change be two calls: check a page's records together, then open them
