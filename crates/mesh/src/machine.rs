@@ -3,7 +3,7 @@
 use std::net::SocketAddr;
 use std::sync::Arc;
 
-use base::{Identity, Instant, NodeId, Now, Stamp};
+use base::{Identity, Instant, NodeId, Now, OperatorId, Stamp};
 pub use ledger::Lane;
 use membership::{Charter, Credential, Directory};
 use store::{Answer, Append, Condition, Expiry, Query, StoreError};
@@ -86,7 +86,7 @@ pub enum Input {
         lane: Lane,
         delay: std::time::Duration,
     },
-    /// Round trips on all links take this much longer than they could, for queues that no node sees.
+    /// Round trips to most members take this much longer than they could, for queues that no node sees.
     /// Sent when that changes, and as zero when it is little.
     Lateness {
         delay: std::time::Duration,
@@ -112,6 +112,11 @@ pub enum Output {
     Rank {
         link: LinkId,
         rank: u8,
+    },
+    /// The peer is a member, of the family that this operator heads.
+    Member {
+        link: LinkId,
+        family: OperatorId,
     },
     Reply {
         call: Call,

@@ -278,6 +278,7 @@ impl Shell {
                     self.transport.send(now, link, Handling::of(&frame, usual), encode);
                 }
                 Output::Rank { link, rank } => self.transport.rank(link, rank),
+                Output::Member { link, family } => self.transport.identify(link, family),
                 Output::Reply { call, reply } if self.api.is_some() => {
                     self.replies.push(now, self.transport.usual_trip(), call, reply);
                 }

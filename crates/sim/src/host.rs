@@ -224,7 +224,7 @@ impl Host {
             Output::Close { link } => self.transport.close(turn, link),
             Output::Send { link, frame } => self.transport.send(turn, link, frame),
             // The wires are never short of room.
-            Output::Rank { .. } => {}
+            Output::Rank { .. } | Output::Member { .. } => {}
             Output::Reply { call, reply } => {
                 self.heard.push(Heard { at: turn.now, node: turn.node, call, reply });
             }

@@ -2,7 +2,7 @@
 
 use super::Core;
 use super::saved::Shelf;
-use crate::machine::LinkId;
+use crate::machine::{LinkId, Output};
 use crate::overlay::{Action, Context, Overlay};
 
 impl Core {
@@ -18,6 +18,8 @@ impl Core {
             Action::Output(output) => self.out.push(output),
             Action::Opened(peer, credential) => {
                 if let Some(credential) = credential {
+                    let (family, link) = (credential.lineage().family, self.links.to(&peer));
+                    self.out.extend(link.map(|(link, _)| Output::Member { link, family }));
                     self.transfer.handle_member_up(peer, *credential);
                 }
                 if let Some((id, link)) = self.links.to(&peer) {

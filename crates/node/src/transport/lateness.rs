@@ -1,11 +1,14 @@
 //! How late the node's packets are, over all its links.
 //!
 //! Most links are too quiet to measure anything, but all share one line and one CPU. When either
-//! is short, every round trip grows.
+//! is short, every round trip grows. Only what [most voices](super::voices) say counts.
 
 use std::time::Duration;
 
 use base::Instant;
+use mesh::LinkId;
+
+use super::voices::{FRESH, Sample, Voice, Voices};
 
 /// A packet that waited this long shows strain, which then counts for a while. Dropping a slow link
 /// costs a handshake and every subscription on it, so a strained node is patient.
@@ -18,7 +21,6 @@ const LAG_LASTS: Duration = Duration::from_millis(500);
 /// Round trips that are this much too long on average show a crowded line or CPU, unless none has
 /// been measured lately.
 const CROWDED: Duration = Duration::from_millis(25);
-const CROWDING_LASTS: Duration = Duration::from_secs(3);
 /// No one peer's lateness counts for more.
 const LATEST: Duration = Duration::from_secs(1);
 /// A queue stands, and halves the share of second copies, once so many packets in a row have met it
@@ -54,8 +56,11 @@ impl Estimate {
 }
 
 pub struct Lateness {
-    /// Of how much longer than its link's shortest a round trip takes.
+    voices: Voices,
+    /// Of how much longer than its link's shortest the middle round trip takes.
     excess: Estimate,
+    /// The same of single trips, which vary more. None counts for much above the middle one.
+    spread: Estimate,
     /// Of those shortest round trips.
     usual_trip: Estimate,
     /// The longest that packets have lately waited in the socket, and when.
@@ -76,7 +81,9 @@ impl Default for Lateness {
     fn default() -> Self {
         let (excess, usual_trip, lag, strained_until, queued, sampled) = Default::default();
         Self {
+            voices: Voices::default(),
             excess,
+            spread: Estimate::default(),
             usual_trip,
             lag,
             wait: Duration::ZERO,
@@ -90,28 +97,38 @@ impl Default for Lateness {
 }
 
 impl Lateness {
-    pub fn on_trip(&mut self, now: Instant, trip: Duration, shortest: Duration) {
-        self.excess.add((trip - shortest).min(LATEST), 16);
-        self.usual_trip.add(shortest, 16);
+    pub fn on_trip(&mut self, now: Instant, voice: Voice, trip: Duration, shortest: Duration) {
+        let excess = (trip - shortest).min(LATEST);
+        let middle = self.voices.hear(now, voice, Sample { shortest, excess });
+        self.excess.add(middle.excess, 16);
+        self.spread.add(excess.min(2 * middle.excess + QUEUE), 16);
+        self.usual_trip.add(middle.shortest, 16);
         if self.excess.mean >= STRAINING / 2 {
             self.strained_until = now + STRAIN_LASTS;
         }
         let elapsed = now - std::mem::replace(&mut self.sampled, now);
         let (late, since) = self.queued;
-        if trip < shortest + shortest / 8 + QUEUE {
+        let is_timely = |it: Sample| it.excess < it.shortest / 8 + QUEUE;
+        if is_timely(Sample { shortest, excess }) {
             let gained = COPIES_GAINED + COPIES_GAINED_A_SECOND * elapsed.as_secs_f32();
             self.copy_share = (self.copy_share + gained).min(MOST_COPIES);
             self.queued = (0, since.max(now));
-        } else if late >= STANDING_PACKETS && now - since >= STANDING {
+        } else if late >= STANDING_PACKETS && now - since >= STANDING && !is_timely(middle) {
             self.copy_share /= 2.0;
-            self.queued = (0, now + shortest);
+            self.queued = (0, now + middle.shortest);
         } else {
             self.queued.0 = late.saturating_add(1);
         }
     }
 
-    pub fn on_loss(&mut self) {
-        self.copy_share = (self.copy_share - COPIES_LOST).max(0.0);
+    pub fn on_loss(&mut self, voice: Voice) {
+        if self.voices.counts_loss(voice) {
+            self.copy_share = (self.copy_share - COPIES_LOST).max(0.0);
+        }
+    }
+
+    pub fn on_link_down(&mut self, link: LinkId) {
+        self.voices.forget(link);
     }
 
     /// Takes how long packets waited to be read.
@@ -133,7 +150,7 @@ impl Lateness {
 
     /// How much longer round trips are than jitter explains.
     pub fn crowding(&self, now: Instant) -> Duration {
-        let fresh = now - self.sampled < CROWDING_LASTS;
+        let fresh = now - self.sampled < FRESH;
         if fresh { self.excess.mean.saturating_sub(QUEUE) } else { Duration::ZERO }
     }
 
@@ -149,7 +166,7 @@ impl Lateness {
 
     /// What to allow a round trip beyond its link's shortest.
     pub fn margin(&self) -> Duration {
-        self.excess.bound()
+        self.excess.bound().max(self.spread.bound())
     }
 
     /// What to allow a peer beyond its usual time to answer. Were its acknowledgement to leave
@@ -185,11 +202,53 @@ impl Lateness {
 mod tests {
     use super::*;
 
+    const MS: Duration = Duration::from_millis(1);
+
+    fn voice(link: u64, family: u8) -> Voice {
+        Voice::new(LinkId(link), base::OperatorId([family; 32]))
+    }
+
+    /// A node with five families, of which the first `late` have twenty busy links each, all late.
+    /// The others have one link, which is heard in each round or only in the first.
+    fn beside_late_families(late: u8, others_are_quiet: bool) -> (Lateness, Instant) {
+        let (mut node, mut now) = (Lateness::default(), Instant(1));
+        for round in 0..100 {
+            now = now + 100 * MS;
+            for family in (late..5).filter(|_| round == 0 || !others_are_quiet) {
+                node.on_trip(now, voice(family.into(), family), 41 * MS, 40 * MS);
+            }
+            for (family, link) in (0..late).flat_map(|it| (10..30).map(move |link| (it, link))) {
+                let voice = voice(100 * u64::from(family) + link, family);
+                node.on_trip(now, voice, 940 * MS, 40 * MS);
+                if late == 1 {
+                    node.on_loss(voice);
+                }
+            }
+        }
+        (node, now)
+    }
+
+    #[test]
+    fn a_node_is_late_only_if_most_families_are_however_many_links_and_packets_they_have() {
+        for (late, others_are_quiet) in [(1, false), (1, true), (2, false)] {
+            let (node, now) = beside_late_families(late, others_are_quiet);
+            assert!(node.is_at_ease(now) && node.silence(now) == SILENCE, "{late} late");
+            assert!(node.margin() < 20 * MS);
+        }
+        let (node, now) = beside_late_families(3, false);
+        assert!(node.crowding(now) > 800 * MS && node.silence(now) == STRAINED_SILENCE);
+    }
+
     /// Of the last hundred copies, when the packets that `late` picks meet a queue.
     fn copies(late: impl Fn(u64) -> bool) -> usize {
         let (mut node, trip) = (Lateness::default(), Duration::from_millis(40));
         let mut step = |&count: &u64| {
-            node.on_trip(Instant(5000 * count), trip * (1 + u32::from(late(count))), trip);
+            node.on_trip(
+                Instant(5000 * count),
+                voice(1, 1),
+                trip * (1 + u32::from(late(count))),
+                trip,
+            );
             node.grant_copy()
         };
         (0..2000).filter(&mut step).filter(|&count| count >= 1900).count()

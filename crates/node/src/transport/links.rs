@@ -8,6 +8,7 @@ use mesh::LinkId;
 
 use super::link::Link;
 use super::packet::Route;
+use super::voices::Voice;
 
 #[derive(Default)]
 pub struct Links {
@@ -87,10 +88,11 @@ impl Links {
         }
     }
 
-    /// The link that holds the most, if all together hold more than `bytes`.
+    /// If all links together hold more than `bytes`, the largest of the family that holds the most.
+    /// Strangers are one family, so that many small links cannot end a neighbour's large one.
     pub fn largest_above(&self, bytes: usize) -> Option<LinkId> {
         let links = (self.bytes > bytes).then(|| self.all.values())?;
-        Some(links.max_by_key(|link| link.queued.bytes)?.id)
+        heaviest(links.map(|it| (it.id, it.channel.voice.map(Voice::family), it.queued.bytes)))
     }
 
     /// The first timer that is still wanted. Most are cancelled by an acknowledgement, and finding
@@ -116,5 +118,28 @@ impl Links {
         let link = self.touch(id)?;
         link.queued.timer = None;
         Some(link)
+    }
+}
+
+/// Takes each link with its family and its bytes.
+fn heaviest(links: impl Iterator<Item = (LinkId, Option<u64>, usize)>) -> Option<LinkId> {
+    let mut families = Map::<_, (usize, (usize, LinkId))>::default();
+    for (id, family, bytes) in links {
+        let (total, largest) = families.entry(family).or_insert((0, (bytes, id)));
+        (*total, *largest) = (*total + bytes, (bytes, id).max(*largest));
+    }
+    families.into_values().max().map(|(_, (_, id))| id)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn strangers_that_fill_the_backlog_lose_their_own_links() {
+        let neighbours = [(LinkId(1), Some(1), 8 << 20), (LinkId(2), Some(2), 1 << 20)];
+        let strangers = (10..96).map(|id| (LinkId(id), None, 3 << 20));
+        assert_eq!(heaviest(neighbours.into_iter().chain(strangers)), Some(LinkId(95)));
+        assert_eq!(heaviest(neighbours.into_iter()), Some(LinkId(1)));
     }
 }

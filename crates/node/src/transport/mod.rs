@@ -19,13 +19,14 @@ mod rest;
 mod socket;
 mod traffic;
 mod turns;
+mod voices;
 
 use std::collections::VecDeque;
 use std::io;
 use std::net::{IpAddr, SocketAddr};
 use std::time::Duration;
 
-use base::{Instant, NodeId};
+use base::{Instant, NodeId, OperatorId};
 use bytes::Bytes;
 use mesh::{Lane, LinkId, Urgency};
 
@@ -44,10 +45,11 @@ use self::socket::{Datagram, Socket};
 use self::traffic::Kind;
 pub use self::traffic::Traffic;
 use self::turns::{NEWCOMER, Readers, Writers};
+use self::voices::Voice;
 
 /// A link that has more than this waiting for its peer is closed.
 const MAX_LINK_BACKLOG: usize = 32 << 20;
-/// While all links together hold more than this, those that hold the most are closed.
+/// While all links together hold more than this, the family that holds the most loses links.
 const MAX_BACKLOG: usize = 256 << 20;
 /// The most links and dials together at which another dial is begun.
 const MAX_LINKS: usize = 1 << 15;
@@ -125,7 +127,7 @@ impl Transport {
         timers.into_iter().flatten().fold(Instant::MAX, Ord::min)
     }
 
-    /// How much longer than they could be the round trips of all links are, or zero if that is little.
+    /// How much longer than they could be the round trips of most members are, or zero if that is little.
     pub fn lateness(&self, now: Instant) -> Duration {
         self.lateness.crowding(now)
     }
@@ -160,6 +162,12 @@ impl Transport {
         }
     }
 
+    /// Says that the peer is a member, so that its round trips count towards this node's lateness.
+    pub fn identify(&mut self, id: LinkId, family: OperatorId) {
+        let Some(link) = self.links.get(id) else { return };
+        link.channel.voice = Some(Voice::new(id, family));
+    }
+
     /// Closes a link once its frames have arrived, or have had a moment to. No event follows.
     pub fn close(&mut self, now: Instant, id: LinkId) {
         self.events.retain(|event| !matches!(event, Event::Down { link } if *link == id));
@@ -176,6 +184,7 @@ impl Transport {
     /// Closes a link at once, tells its peer, and reports it as down.
     pub fn abort(&mut self, now: Instant, id: LinkId, reason: Broken) {
         let Some(link) = self.links.remove(id) else { return };
+        self.lateness.on_link_down(id);
         tracing::debug!(address = %link.route.address, reason, "closing a link");
         if link.phase != Phase::Ending {
             // Nothing else tells a quiet peer.
@@ -261,7 +270,11 @@ impl Transport {
                 self.follow_up(now, id, result);
             }
             (Some(link), Body::Reset(token)) if link.is_reset_by(&token) => match link.phase {
-                Phase::Lingering { .. } => _ = self.links.remove(id.expect("it has a link")),
+                Phase::Lingering { .. } => {
+                    let id = link.id;
+                    self.links.remove(id);
+                    self.lateness.on_link_down(id);
+                }
                 _ => link.phase = Phase::Ending,
             },
             // A reset is shorter than any sealed packet, so a forged sender gains nothing by it.

@@ -58,6 +58,7 @@ impl Inbox {
     fn reserve(&mut self, length: usize) -> Result<(), Broken> {
         self.unread += length + BATCH_COST;
         match (length > MAX_BATCH, self.unread > WINDOW) {
+            _ if length == 0 => Err("a batch is empty"),
             (true, _) => Err("a batch is too long"),
             (_, true) => Err("more was sent than the window allows"),
             _ => Ok(()),

@@ -34,6 +34,7 @@ use self::trip::{Timeouts, Trip};
 use super::handling::{ACK_DELAY, Handling};
 use super::lateness::Lateness;
 use super::traffic::Kind;
+use super::voices::Voice;
 
 /// The longest batch, and so the longest frame.
 pub const MAX_BATCH: usize = 512 << 10;
@@ -61,6 +62,8 @@ const OLDEST_SAMPLE: Duration = Duration::from_secs(1);
 pub type Broken = &'static str;
 
 pub struct Channel {
+    /// Set if the peer is a member.
+    pub voice: Option<Voice>,
     outbox: Outbox,
     flight: Flight,
     congestion: Congestion,
@@ -96,6 +99,7 @@ pub struct Packet {
 impl Channel {
     pub fn new(now: Instant, trip: Duration, room: usize, keep_alive: Option<Duration>) -> Self {
         Self {
+            voice: None,
             outbox: Outbox::default(),
             flight: Flight::default(),
             congestion: Congestion::new(now, room),
@@ -305,7 +309,7 @@ impl Channel {
             let trip = (now - ack.newest).saturating_sub(age);
             self.trip.sample(now, trip);
             let shortest = self.trip.shortest();
-            node.on_trip(now, trip, shortest);
+            self.voice.into_iter().for_each(|voice| node.on_trip(now, voice, trip, shortest));
             // Waiting for the CPU, here and likely at the peer too, is no queue on the path.
             let on_path = trip.saturating_sub(2 * node.lag(now));
             self.congestion.on_trip(now, ack.newest, on_path, shortest);
@@ -333,8 +337,8 @@ impl Channel {
             let alarming = losses.alarming || clean && self.flight.has_timed_out();
             self.overdue |= alarming && !node.is_crowded(now);
             // A dead peer says nothing of the way to the others.
-            if !alarming {
-                node.on_loss();
+            if !alarming && let Some(voice) = self.voice {
+                node.on_loss(voice);
             }
         }
         Ok(())

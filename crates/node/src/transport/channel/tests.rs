@@ -36,6 +36,10 @@ struct Pair {
     answering: bool,
 }
 
+fn voice() -> Voice {
+    Voice::new(mesh::LinkId(1), base::OperatorId([1; 32]))
+}
+
 fn request() -> Handling {
     Handling { answer: Answer::AtOnce, purpose: Purpose::History, ..Urgency::Urgent.into() }
 }
@@ -48,7 +52,7 @@ impl Pair {
     fn new(loses: impl FnMut(usize) -> bool + 'static) -> Self {
         let now = Instant(10_000_000);
         let end = |_| End {
-            channel: Channel::new(now, 40 * MS, ROOM, None),
+            channel: Channel { voice: Some(voice()), ..Channel::new(now, 40 * MS, ROOM, None) },
             node: Lateness::default(),
             frames: Vec::new(),
             reading: true,
@@ -350,7 +354,7 @@ fn where_everything_is_late_an_exchange_still_takes_two_packets() {
 #[test]
 fn a_node_whose_packets_are_all_late_copies_nothing_and_calls_nobody_overdue() {
     let mut pair = Pair::new(|_| true);
-    (0..3).for_each(|_| pair.ends[0].node.on_trip(pair.now, 300 * MS, 40 * MS));
+    (0..3).for_each(|_| pair.ends[0].node.on_trip(pair.now, voice(), 300 * MS, 40 * MS));
     pair.send(0, Urgency::Urgent.into(), 0, 100);
     pair.run(MS);
     assert_eq!(pair.packets, 1);
@@ -373,10 +377,19 @@ fn a_dead_relay_shows_within_two_round_trips_unless_the_node_is_short_of_cpu() {
 fn on_a_full_line_a_short_packet_shows_the_loss_of_a_publish() {
     let relayed = Handling { answer: Answer::Relayed, purpose: Purpose::Publish, ..request() };
     let mut pair = Pair::new(|number| number == 1);
-    (0..100).for_each(|_| pair.ends[0].node.on_loss());
+    (0..100).for_each(|_| pair.ends[0].node.on_loss(voice()));
     pair.send(0, relayed, 0, 1000);
     pair.run(MS);
     assert!(pair.packets == 2 && pair.path.values().all(|it| it.2.len() < 40));
     pair.run(80 * MS);
     assert_eq!(pair.ends[1].frames.len(), 1);
+}
+
+/// It holds no frame that could show it to be out of turn, so a flood of them would pass every rank.
+#[test]
+fn an_empty_batch_ends_the_link() {
+    for part in [None, Some(contents::Part { batch: 1, length: 0, offset: 0 })] {
+        let chunk = contents::Chunk { flow: Flow::First, part, bytes: Bytes::new() };
+        assert_eq!(Inbox::default().accept(Instant(1), chunk), Err("a batch is empty"));
+    }
 }
