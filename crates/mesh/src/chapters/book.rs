@@ -2,8 +2,9 @@
 
 use std::time::Duration;
 
-use base::{COPIES, Instant, Key, Map, NodeId, Now, Stamp, TopicId, codec};
+use base::{COPIES, Instant, Key, Map, NodeId, Now, Set, Stamp, TopicId, codec};
 
+use super::contents::Reading;
 use super::place::unread;
 use crate::api::Page;
 use crate::wire::arrival::{Came, DATE_SPREAD};
@@ -18,6 +19,8 @@ const LAST_CALL: Duration = MARGIN.saturating_add(Duration::from_secs(1));
 /// A writer looks for new chapters about eight times in a lease, within these bounds.
 const FRESHEST: Duration = Duration::from_millis(300);
 const STALEST: Duration = Duration::from_secs(30);
+/// The contents are not read again from their start more often than this, or than once in a lease.
+const RECOUNT_PAUSE: Duration = Duration::from_secs(5);
 /// A topic with more is refused. Planners stop at half as many.
 pub const MAX_CHAPTERS: usize = 1 << 14;
 /// So is one with more that are open at once, which only a lying keeper brings about.
@@ -47,6 +50,9 @@ pub struct Book {
     reach: Option<Reach>,
     /// Planners have seen the chapters close that were to by this time.
     closed: Stamp,
+    /// While the contents are read again from their start: the chapters that they have yet to list.
+    unlisted: Option<Set<TopicId>>,
+    next_recount: Instant,
     /// When it was last of use, and to how many pages, streams and planners it still is.
     pub used: Instant,
     pub readers: usize,
@@ -58,7 +64,21 @@ impl Book {
     pub fn new(now: Instant, topic: TopicId) -> Self {
         let (chapters, read_at, heard, reach, closed, readers, updated) = Default::default();
         let cursor = unread(topic.contents());
-        Self { topic, chapters, cursor, read_at, heard, reach, closed, used: now, readers, updated }
+        let (unlisted, next_recount, used) = (None, now, now);
+        Self {
+            topic,
+            chapters,
+            cursor,
+            read_at,
+            heard,
+            reach,
+            closed,
+            unlisted,
+            next_recount,
+            used,
+            readers,
+            updated,
+        }
     }
 
     pub fn chapters(&self) -> impl DoubleEndedIterator<Item = &Chapter> + ExactSizeIterator {
@@ -109,30 +129,50 @@ impl Book {
     }
 
     /// Takes a page of its contents. Returns false if they list too many chapters.
-    pub fn take_page(&mut self, now: Instant, page: &Page) -> bool {
+    pub fn take_page(&mut self, now: Instant, reading: Reading, page: &Page) -> bool {
         if !page.messages.iter().all(|message| self.add(message.key, &message.payload)) {
             return false;
         }
-        if page.complete {
+        if reading.is_whole {
             self.cursor.clone_from(&page.newer);
         }
-        if page.complete && !page.more {
+        if reading.is_whole && !page.more {
             self.read_at = self.read_at.max(page.newer.marks.covered());
             (self.heard, self.reach) = ((page.signs.clock, now), page.signs.reach);
-            self.expire();
             return self.open(now).nth(MAX_OPEN).is_none();
         }
         true
     }
 
-    /// Forgets a chapter well after the keepers have dropped its pointer. Its range alone cannot
-    /// show that, since the wall clocks may have been far behind.
-    fn expire(&mut self) {
-        let (Some(reach), slack) = (self.reach, 3 * self.longest_lease()) else { return };
-        self.chapters.retain(|_, it| {
-            it.pointer.sent_at.max(it.terms.until) >= reach.sent - slack
-                || it.terms.closes >= reach.arrived - slack
-        });
+    /// Returns whether the contents are to be read again, since some pointer should have expired.
+    /// Clocks and settings can only suggest that.
+    pub fn begin_recount(&mut self, now: Instant) -> bool {
+        let (Some(reach), lease) = (self.reach, self.longest_lease()) else { return false };
+        let is_old = |it: &Chapter| it.terms.closes < reach.arrived - 3 * lease;
+        let is_due = now >= self.next_recount && self.chapters().next().is_some_and(is_old);
+        if !is_due || self.unlisted.is_some() {
+            return false;
+        }
+        // Any other may be missed because its pointer is still on its way to the keepers.
+        let past = self.chapters().take_while(|it| it.terms.closes <= self.read_at);
+        self.unlisted = Some(past.map(|it| it.id).collect());
+        self.next_recount = now + lease.max(RECOUNT_PAUSE);
+        true
+    }
+
+    pub fn take_recounted(&mut self, page: &Page) {
+        let Some(unlisted) = &mut self.unlisted else { return };
+        for Pointer { terms, .. } in page.messages.iter().flat_map(|it| codec::decode(&it.payload))
+        {
+            unlisted.swap_remove(&terms.id(self.topic));
+        }
+    }
+
+    /// If the recount `is_whole`, forgets the chapters that no new reader would find.
+    pub fn end_recount(&mut self, is_whole: bool) {
+        if let Some(gone) = self.unlisted.take().filter(|_| is_whole) {
+            self.chapters.retain(|id, _| !gone.contains(id));
+        }
     }
 
     pub fn is_closed(&self, chapter: &Chapter) -> bool {
@@ -222,13 +262,15 @@ mod tests {
         let from = now - 40 * DAY;
         let terms = Terms { from, until: from + DAY / 24, closes: now, salt: 0 };
         book.add(Key::first_at(from), &codec::encode(&Pointer { terms, closed: Stamp(0) }));
-        let mut kept_after = |days| {
+        let mut kept_after = |(days, is_whole)| {
             let (clock, oldest) = (now + days * DAY, now + days * DAY - 30 * DAY);
-            book.heard.0 = clock;
+            (book.heard.0, book.read_at) = (clock, clock);
             book.reach = Some(Reach { sent: oldest, arrived: oldest });
-            book.expire();
+            book.begin_recount(Instant(0) + days * DAY);
+            book.end_recount(is_whole);
             book.chapters().len()
         };
-        assert_eq!([0, 30, 40].map(&mut kept_after), [1, 1, 0]);
+        let recounts = [(0, true), (30, true), (39, false), (40, true)];
+        assert_eq!(recounts.map(&mut kept_after), [1, 1, 1, 0]);
     }
 }

@@ -4,6 +4,7 @@ use std::collections::VecDeque;
 
 use base::{Instant, Map, NodeId, Record, TopicId};
 
+use super::contents::Reading;
 use crate::api::{Call, Command, Reply};
 use crate::wire::frame::{Question, Read, Work};
 
@@ -28,7 +29,12 @@ pub enum Action {
 
 #[derive(Clone, Copy)]
 pub enum Purpose {
-    /// The contents, or one part, of a page with this number.
+    /// The contents, for the page with this number.
+    Contents {
+        page: u64,
+        reading: Reading,
+    },
+    /// One part of that page.
     Part {
         page: u64,
         part: TopicId,
@@ -38,11 +44,13 @@ pub enum Purpose {
         part: TopicId,
     },
     /// The steps of bringing a topic's book up to date for writers.
-    Update(TopicId),
+    Update(TopicId, Reading),
     Confirm {
         topic: TopicId,
         all: bool,
     },
+    /// Finding out which of a book's chapters have expired.
+    Recount(TopicId, Reading),
     /// A planner's steps.
     Weigh {
         topic: TopicId,

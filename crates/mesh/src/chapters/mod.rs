@@ -7,12 +7,13 @@
 //! | piece | job |
 //! |---|---|
 //! | [`planner`] | a keeper of the home names the next chapter, in the topic's *contents* |
-//! | [`book`] | what this node has read of the contents, and where it may write |
+//! | [`contents`], [`book`] | what this node has read of the contents, and where it may write |
 //! | [`writes`] | sends a publish to the open chapter, or home |
 //! | [`page`], [`stream`], [`place`] | reading the home and the chapters as one topic |
 
 mod book;
 mod calls;
+mod contents;
 mod page;
 mod place;
 mod planner;
@@ -27,11 +28,12 @@ use membership::Directory;
 use self::book::Book;
 pub use self::calls::Action;
 use self::calls::{Calls, Purpose};
+use self::contents::Reading;
 use self::page::{Request, Spanning, Step};
 use self::planner::{Desk, Planner};
 use self::stream::{Outcome, Stream};
 use self::writes::Writes;
-use crate::api::{Call, Command, DEADLINE, MAX_PAGE, Page, Reply, Start};
+use crate::api::{Call, Command, DEADLINE, Page, Reply, Start};
 use crate::client::Unplaced;
 use crate::keeper::Alarm;
 use crate::streams::Handover;
@@ -106,7 +108,7 @@ impl Chapters {
             }
             Command::Subscribe { .. } | Command::Resume { .. } | Command::Listen { .. } => {
                 self.end_stream(call);
-                match Handover::of(call, &command) {
+                match Handover::of(now.instant, call, &command) {
                     Some(it) if self.has_chapters(&it.topic, it.cursor.as_ref()) => {
                         self.handle_handover(now.instant, it);
                         Some(Command::Unsubscribe)
@@ -131,8 +133,14 @@ impl Chapters {
                 (Purpose::Part { page, part }, Reply::Page(result)) => {
                     self.on_part(now, page, part, result.map(|it| *it))
                 }
-                (Purpose::Update(topic), Reply::Page(result)) => {
-                    self.on_update(cx, call, topic, result)
+                (Purpose::Contents { page, reading }, Reply::Page(result)) => {
+                    self.on_contents(now, page, reading, result)
+                }
+                (Purpose::Update(topic, reading), Reply::Page(result)) => {
+                    self.on_update(cx, call, (topic, reading), result)
+                }
+                (Purpose::Recount(topic, reading), Reply::Page(result)) => {
+                    self.on_recount(now, topic, reading, result)
                 }
                 (Purpose::Leg { stream, part }, reply) => {
                     let it = self.streams.get_mut(&stream)?;
@@ -172,14 +180,14 @@ impl Chapters {
     pub fn handle_hint(&mut self, now: Now, call: Call, topic: TopicId) {
         let book = self.book(now.instant, topic);
         if now.instant >= book.updated + book.pace(now) {
-            self.update(call, topic);
+            self.update(now.instant, call, topic);
         }
     }
 
     /// A topic's home has turned a publish away, but its chapters may have something else to say.
     pub fn handle_unplaced(&mut self, now: Instant, unplaced: Unplaced) {
         let topic = self.book(now, unplaced.record.topic()).topic;
-        self.update(unplaced.call, topic);
+        self.update(now, unplaced.call, topic);
         self.writes.wait(unplaced);
     }
 
@@ -253,9 +261,9 @@ impl Chapters {
         self.writes.tick(now, &mut self.calls);
     }
 
-    pub fn poll(&mut self) -> Option<Action> {
+    pub fn poll(&mut self, now: Instant) -> Option<Action> {
         while let Some((call, topic)) = self.calls.next_update() {
-            self.update(call, topic);
+            self.update(now, call, topic);
         }
         self.calls.next_action()
     }
@@ -279,10 +287,11 @@ impl Chapters {
     }
 
     /// Reads a topic's new pointers and confirms them, unless that is under way.
-    fn update(&mut self, on_behalf: Call, topic: TopicId) {
+    fn update(&mut self, now: Instant, on_behalf: Call, topic: TopicId) {
         if let Some(book) = self.books.get_mut(&topic).filter(|it| it.updated != Instant::MAX) {
             (book.updated, book.readers) = (Instant::MAX, book.readers + 1);
-            self.calls.ask(on_behalf, Purpose::Update(topic), read_contents(book.cursor(), false));
+            let (reading, command) = Reading::onward(now, book, false);
+            self.calls.ask(on_behalf, Purpose::Update(topic, reading), command);
         }
     }
 
@@ -290,15 +299,57 @@ impl Chapters {
         &mut self,
         cx: &Context,
         call: Call,
-        topic: TopicId,
+        (topic, reading): (TopicId, Reading),
         page: Result<Box<Page>, Refusal>,
     ) {
-        match page.ok().filter(|page| self.books[&topic].take_page(cx.now.instant, page)) {
-            Some(page) if page.more => {
-                self.calls.ask(call, Purpose::Update(topic), read_contents(&page.newer, false));
+        let now = cx.now.instant;
+        match page.ok().filter(|page| self.take_contents(now, topic, reading.with(page), page)) {
+            Some(page) if !page.more => self.confirm(cx, topic, Some(false)),
+            Some(page) if let Some(command) = reading.next(now, &page) => {
+                self.calls.ask(call, Purpose::Update(topic, reading.with(&page)), command);
             }
-            Some(_) => self.confirm(cx, topic, Some(false)),
-            None => self.on_updated(cx, topic, false),
+            _ => self.on_updated(cx, topic, false),
+        }
+    }
+
+    /// Returns false if they list too many chapters.
+    fn take_contents(
+        &mut self,
+        now: Instant,
+        topic: TopicId,
+        reading: Reading,
+        page: &Page,
+    ) -> bool {
+        let book = &mut self.books[&topic];
+        let has_room = book.take_page(now, reading, page);
+        if book.begin_recount(now) {
+            book.readers += 1;
+            let (reading, command) = Reading::recount(now, book);
+            self.calls.ask(Call::NOBODY, Purpose::Recount(topic, reading), command);
+        }
+        has_room
+    }
+
+    fn on_recount(
+        &mut self,
+        now: Instant,
+        topic: TopicId,
+        reading: Reading,
+        page: Result<Box<Page>, Refusal>,
+    ) {
+        let (book, page) = (&mut self.books[&topic], page.ok().filter(|it| it.complete));
+        page.iter().for_each(|page| book.take_recounted(page));
+        match page {
+            Some(page)
+                if page.more
+                    && let Some(command) = reading.next(now, &page) =>
+            {
+                self.calls.ask(Call::NOBODY, Purpose::Recount(topic, reading), command);
+            }
+            last => {
+                book.end_recount(last.is_some_and(|page| !page.more));
+                book.readers -= 1;
+            }
         }
     }
 
@@ -338,35 +389,48 @@ impl Chapters {
         let (Reader::User(call) | Reader::Stream(call)) = reader;
         let book = self.book(now, request.topic.id());
         book.readers += 1;
-        let (part, command) =
-            (book.topic.contents(), read_contents(book.cursor(), request.partial));
+        let (reading, command) = Reading::onward(now, book, request.partial);
         self.page_numbers += 1;
-        self.calls.ask(call, Purpose::Part { page: self.page_numbers, part }, command);
+        self.calls.ask(call, Purpose::Contents { page: self.page_numbers, reading }, command);
         self.pages.insert(self.page_numbers, (reader, Spanning::new(request)));
         self.advance_page(now, self.page_numbers);
     }
 
-    fn on_part(&mut self, now: Instant, number: u64, part: TopicId, result: Result<Page, Refusal>) {
-        let Some((Reader::User(call) | Reader::Stream(call), page)) = self.pages.get_mut(&number)
+    fn on_contents(
+        &mut self,
+        now: Instant,
+        number: u64,
+        reading: Reading,
+        result: Result<Box<Page>, Refusal>,
+    ) {
+        let Some((Reader::User(call) | Reader::Stream(call), page)) = self.pages.get(&number)
         else {
             return;
         };
-        let (book, partial) = (&mut self.books[&page.request.topic.id()], page.request.partial);
+        let (call, topic) = (*call, page.request.topic.id());
+        let (reading, contents) = match result {
+            Ok(contents) => (reading.with(&contents), contents),
+            Err(reason) => return self.finish(now, number, Err(reason)),
+        };
+        if !self.take_contents(now, topic, reading, &contents) {
+            self.finish(now, number, Err(Refusal::Overloaded));
+        } else if !contents.more {
+            self.pages[&number].1.on_contents(reading.is_whole);
+            self.advance_page(now, number);
+        } else if let Some(command) = reading.next(now, &contents) {
+            self.calls.ask(call, Purpose::Contents { page: number, reading }, command);
+        } else {
+            self.finish(now, number, Err(Refusal::Unreachable));
+        }
+    }
+
+    fn on_part(&mut self, now: Instant, number: u64, part: TopicId, result: Result<Page, Refusal>) {
+        let Some((_, page)) = self.pages.get_mut(&number) else { return };
         match result {
-            Err(reason) if !(partial && part.is_chapter()) => {
+            Err(reason) if !(page.request.partial && part.is_chapter()) => {
                 return self.finish(now, number, Err(reason));
             }
-            Ok(contents) if part.is_contents() => {
-                if !book.take_page(now, &contents) {
-                    return self.finish(now, number, Err(Refusal::Overloaded));
-                } else if contents.more {
-                    let purpose = Purpose::Part { page: number, part };
-                    self.calls.ask(*call, purpose, read_contents(&contents.newer, partial));
-                } else {
-                    page.on_contents(contents.complete);
-                }
-            }
-            result => page.on_part(book, part, result),
+            result => page.on_part(&mut self.books[&page.request.topic.id()], part, result),
         }
         self.advance_page(now, number);
     }
@@ -410,9 +474,4 @@ impl Chapters {
         self.books[&stream.topic.id()].readers -= 1 + unwanted;
         stream.end(&mut self.calls);
     }
-}
-
-fn read_contents(after: &Cursor, partial: bool) -> Command {
-    let (topic, start) = (Topic::contents(after.topic), Start::After(after.clone()));
-    Command::History { topic, start, limit: MAX_PAGE, max_bytes: usize::MAX, partial }
 }

@@ -31,6 +31,8 @@ pub struct Stream {
     given: Given,
     may_repeat: bool,
     is_answered: bool,
+    /// When it subscribed.
+    asked: Instant,
     legs: Map<TopicId, Leg>,
     /// The chapters that it has had the whole of.
     finished: Set<TopicId>,
@@ -79,6 +81,7 @@ impl Stream {
             given,
             may_repeat,
             is_answered,
+            asked: handover.asked,
             legs,
             finished,
             told,
@@ -92,6 +95,9 @@ impl Stream {
     }
 
     pub fn end(self, calls: &mut Calls) {
+        if self.stage == Stage::Owed {
+            calls.reply(self.call, Reply::Page(Err(Refusal::Invalid)));
+        }
         self.legs.into_values().for_each(|leg| leg.stop(calls));
     }
 
@@ -129,7 +135,7 @@ impl Stream {
         calls: &mut Calls,
         page: Result<Page, Refusal>,
     ) -> Outcome {
-        let is_owed = self.stage == Stage::Owed;
+        let is_owed = std::mem::replace(&mut self.stage, Stage::Reading) == Stage::Owed;
         let mut page = match page {
             Ok(page) => page,
             Err(reason) if is_owed => {
@@ -327,7 +333,9 @@ impl Stream {
 
     fn request(&self, now: Instant, limit: usize, max_bytes: usize) -> Request {
         let start = self.place.as_ref().map_or(Start::Latest, |it| Start::After(it.cursor()));
-        let (topic, deadline) = (self.topic.clone(), now + DEADLINE);
+        let is_waited_for = !self.is_answered && self.stage != Stage::Owed;
+        let deadline = if is_waited_for { self.asked } else { now } + DEADLINE;
+        let topic = self.topic.clone();
         Request { topic, start, limit, max_bytes, partial: false, deadline, newest: Stamp::MAX }
     }
 

@@ -25,7 +25,7 @@ impl Core {
     }
 
     pub(super) fn chapters_step(&mut self) -> bool {
-        let Some(action) = self.chapters.poll() else { return false };
+        let Some(action) = self.chapters.poll(self.now.instant) else { return false };
         match action {
             Action::Reply(call, reply) => self.reply_to_user(call, reply),
             Action::Command(call, command) => self.on_command(call, command),

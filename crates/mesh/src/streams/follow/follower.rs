@@ -29,6 +29,8 @@ pub struct Follower {
     pub tally: Option<Tally>,
     pub watch: Watch,
     may_repeat: bool,
+    /// When the user subscribed.
+    asked: Instant,
     /// The user has been told that it is subscribed.
     pub is_answered: bool,
     /// Why its channel is down, and since when.
@@ -77,6 +79,7 @@ impl Follower {
             tally,
             watch,
             may_repeat,
+            asked: cx.now,
             is_answered,
             outage,
             told,
@@ -91,7 +94,8 @@ impl Follower {
 
     /// Takes out what it needs to go on elsewhere. In its backlog, that is as a page comes.
     pub fn hand_over(&mut self) -> Handover {
-        let fresh = Handover::new(self.call, self.topic.clone(), self.cursor().cloned());
+        let fresh =
+            Handover::new(self.asked, self.call, self.topic.clone(), self.cursor().cloned());
         let mut given =
             self.tally.as_mut().map(|it| std::mem::take(it.given_mut())).unwrap_or_default();
         given.join();

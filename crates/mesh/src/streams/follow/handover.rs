@@ -1,6 +1,6 @@
 //! A subscription that is to go on above the streams, since its topic has chapters.
 
-use base::{Refusal, Topic};
+use base::{Instant, Refusal, Topic};
 
 use crate::api::{Call, Command};
 use crate::streams::given::Given;
@@ -9,6 +9,8 @@ use crate::wire::cursor::Cursor;
 pub struct Handover {
     pub call: Call,
     pub topic: Topic,
+    /// When the user subscribed.
+    pub asked: Instant,
     /// `None` starts from now.
     pub cursor: Option<Cursor>,
     pub given: Given,
@@ -23,15 +25,27 @@ pub struct Handover {
 
 impl Handover {
     /// One that has yet to begin.
-    pub fn new(call: Call, topic: Topic, cursor: Option<Cursor>) -> Self {
+    pub fn new(asked: Instant, call: Call, topic: Topic, cursor: Option<Cursor>) -> Self {
         let (given, may_repeat, is_answered, told, is_paced, owes_page) = Default::default();
-        Self { call, topic, cursor, given, may_repeat, is_answered, told, is_paced, owes_page }
+        Self {
+            call,
+            topic,
+            asked,
+            cursor,
+            given,
+            may_repeat,
+            is_answered,
+            told,
+            is_paced,
+            owes_page,
+        }
     }
 
     /// The one that `command` asks for, if it subscribes.
-    pub fn of(call: Call, command: &Command) -> Option<Self> {
-        let new =
-            |topic: &Topic, after: Option<&Cursor>| Self::new(call, topic.clone(), after.cloned());
+    pub fn of(now: Instant, call: Call, command: &Command) -> Option<Self> {
+        let new = |topic: &Topic, after: Option<&Cursor>| {
+            Self::new(now, call, topic.clone(), after.cloned())
+        };
         match command {
             Command::Subscribe { topic, after } => Some(new(topic, after.as_ref())),
             Command::Resume { topic, after } => {
