@@ -257,7 +257,8 @@ impl Greeter {
     pub fn on_foreign_call(&mut self, now: Instant, address: SocketAddr, version: u32) {
         let problem = match version {
             1 => "speaks link protocol 1, of release 0.1.0, and must be upgraded",
-            _ => "speaks another link protocol than 2; upgrade whichever node is older",
+            0x4c50_0002 => "speaks link protocol 2, and must be upgraded",
+            _ => "speaks another link protocol than 3; upgrade whichever node is older",
         };
         self.warn(now, address, problem);
     }
