@@ -27,4 +27,4 @@ pub use wire::frame::{Frame, MAX_FRAME, Urgency, Wait};
 pub use wire::grid::Cell;
 pub use wire::{frame, meeting, proof};
 
-pub use crate::core::{Core, is_foreign};
+pub use crate::core::{Core, is_anothers, is_foreign};

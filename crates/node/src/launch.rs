@@ -92,7 +92,7 @@ impl Launch {
         let bell = Arc::new(Bell::new(poll.registry(), shell::BELL)?);
 
         let mut disk = Disk::new(Arc::clone(&bell));
-        let saved = if keep_state { disk.open_state(&data, &charter)? } else { Vec::new() };
+        let saved = if keep_state { disk.open_state(&data, &charter, id)? } else { Vec::new() };
         let Impairment { request_time, disk: disk_rate, largest_chapter, .. } =
             config.impairment.clone().unwrap_or_default();
         let store = config.store.as_ref().map(|store| {

@@ -64,6 +64,11 @@ impl Life {
             .concat()
     }
 
+    /// Whether it has been lived, but not by `store`.
+    pub fn is_foreign_to(&self, store: &NodeId) -> bool {
+        self.signature.is_some() && !self.is_of(store)
+    }
+
     fn is_of(&self, store: &NodeId) -> bool {
         self.signature.is_some_and(|signature| store.verify(&self.signed(), &signature))
     }

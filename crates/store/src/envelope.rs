@@ -4,7 +4,9 @@ use base::codec;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
-pub const FORMAT: u8 = 1;
+/// It stands for the whole log, records included, so that no release cuts off what it cannot read.
+/// The structures themselves are the same in format 1.
+pub const FORMAT: u8 = 2;
 
 #[derive(Debug, PartialEq, Eq)]
 pub enum Unreadable {
@@ -22,9 +24,14 @@ pub fn wrap<T: Serialize>(value: &T) -> Vec<u8> {
 /// Ignores whatever follows the envelope.
 pub fn unwrap<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, Unreadable> {
     match split(bytes).ok_or(Unreadable::Damaged)? {
-        (FORMAT, body, _) => codec::decode(body).map_err(|_| Unreadable::Damaged),
+        (1..=FORMAT, body, _) => codec::decode(body).map_err(|_| Unreadable::Damaged),
         (format, ..) => Err(Unreadable::Format(format)),
     }
+}
+
+/// Whether these bytes are a whole envelope that an earlier release would open.
+pub fn is_outdated(bytes: &[u8]) -> bool {
+    split(bytes).is_some_and(|(format, ..)| format < FORMAT)
 }
 
 /// What follows a whole envelope.

@@ -35,6 +35,12 @@ struct Header {
     id: [u8; 16],
 }
 
+impl Header {
+    fn kind_and_len(&self) -> (u32, usize) {
+        (self.shape.get() >> LEN_BITS, (self.shape.get() % (1 << LEN_BITS)) as usize)
+    }
+}
+
 /// The body of a frame whose record is held already.
 #[derive(FromBytes, IntoBytes, Immutable, KnownLayout, Unaligned)]
 #[repr(C)]
@@ -71,12 +77,8 @@ pub fn encode(batch: &mut Vec<u8>, segment: u64, row: &Row, record: &Record) {
 /// The frame at `at` in `bytes`, if it is whole and was written for `offset` in `segment`.
 pub fn decode(bytes: &Bytes, at: usize, segment: u64, offset: u32) -> Option<Frame> {
     let (header, _) = Header::ref_from_prefix(bytes.get(at..)?).ok()?;
-    let shape = header.shape.get();
-    let (kind, len) = (shape >> LEN_BITS, (shape % (1 << LEN_BITS)) as usize);
-    if !matches!(kind, FOLLOWS | OPENS) || !(REARRIVAL_FRAME..=MAX_FRAME).contains(&len) {
-        return None;
-    }
-    if checksum(segment, offset, bytes.get(at + CHECKSUM..at + len)?) != header.checksum.get() {
+    let (kind, len) = header.kind_and_len();
+    if !matches!(kind, FOLLOWS | OPENS) || !is_whole(&bytes[at..], segment, offset) {
         return None;
     }
     let (id, body) = (MessageId(header.id), at + HEADER..at + len);
@@ -91,6 +93,15 @@ pub fn decode(bytes: &Bytes, at: usize, segment: u64, offset: u32) -> Option<Fra
     let (arrived, stored_at) = (Stamp(header.arrived.get()), Stamp(header.stored_at.get()));
     let row = Row::new(entry, arrived, stored_at, offset, len);
     Some(Frame { row, record, opens_batch: kind == OPENS })
+}
+
+/// Whether `bytes` begin with a frame of any format that is as it was written.
+fn is_whole(bytes: &[u8], segment: u64, offset: u32) -> bool {
+    Header::ref_from_prefix(bytes).is_ok_and(|(header, _)| {
+        let (_, len) = header.kind_and_len();
+        let checked = bytes.get(CHECKSUM..len).filter(|_| (HEADER..=MAX_FRAME).contains(&len));
+        checked.is_some_and(|it| checksum(segment, offset, it) == header.checksum.get())
+    })
 }
 
 /// Covers the frame's place too, so a misplaced write or a frame quoted in a payload fails it.
@@ -110,6 +121,9 @@ pub struct Scanned {
 
 /// Visits the whole frames that start in `range` of a segment `len` bytes long. After a bad one
 /// it tries every byte until it finds the next, so damage costs only the frames that it touches.
+///
+/// A whole frame that cannot be read is of a later format, and an error. That is not asked within
+/// a hole, where the bytes may be those of a sender's payload.
 pub fn scan(
     disk: &dyn Disk,
     segment: u64,
@@ -128,7 +142,14 @@ pub fn scan(
             window = salvage(disk, FileName::Segment(segment), at.into(), size)?.into();
             window_at = at;
         }
-        let frame = decode(&window, (at - window_at) as usize, segment, at);
+        let place = (at - window_at) as usize;
+        let frame = decode(&window, place, segment, at);
+        if frame.is_none() && !in_hole && is_whole(&window[place..], segment, at) {
+            return Err(io::Error::other(format!(
+                "segment {segment} has a frame of an unknown format at byte {at}; run a newer \
+                 ledgerpost"
+            )));
+        }
         match (&frame, holes.last_mut()) {
             (Some(_), _) => {}
             (None, Some(hole)) if in_hole => hole.end += 1,

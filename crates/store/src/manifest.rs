@@ -60,6 +60,8 @@ pub struct Saved {
     generation: u64,
     /// Which copies have a name that is sure to be on the disk, once the folder is synced.
     exists: [bool; COPIES as usize],
+    /// It is in an earlier format, and so must be saved again though nothing has changed.
+    outdated: bool,
 }
 
 impl Saved {
@@ -69,14 +71,17 @@ impl Saved {
             let name = FileName::Manifest(copy);
             let Some(&len) = files.get(&name) else { continue };
             saved.exists[copy as usize] = true;
-            match envelope::unwrap(&salvage(disk, name, 0, len.min(MAX_BYTES) as usize)?) {
+            let bytes = salvage(disk, name, 0, len.min(MAX_BYTES) as usize)?;
+            match envelope::unwrap(&bytes) {
                 Ok((generation, manifest)) if generation > saved.generation => {
                     (saved.generation, saved.manifest) = (generation, manifest);
+                    saved.outdated = envelope::is_outdated(&bytes);
                 }
                 Ok(_) | Err(Unreadable::Damaged) => {}
                 Err(Unreadable::Format(format)) => {
                     return Err(io::Error::other(format!(
-                        "the log is in format {format}, and this version reads only format {}",
+                        "the log is in format {format}, and this version reads up to {}; run a \
+                         newer ledgerpost",
                         envelope::FORMAT
                     )));
                 }
@@ -99,7 +104,7 @@ impl Saved {
         let only_grown = History { last_arrival: old.history.last_arrival, ..new.history }
             == old.history
             && old.segments.keys().eq(new.segments.keys());
-        if self.generation < COPIES || !only_grown {
+        if self.is_unfinished() || !only_grown {
             return self.save(disk, manifest);
         }
         if *self.draft.as_ref().unwrap_or(old) != manifest {
@@ -113,13 +118,17 @@ impl Saved {
 
     /// Does nothing if `manifest` is saved already.
     pub fn save(&mut self, disk: &dyn Disk, manifest: Manifest) -> io::Result<()> {
-        // The first save writes both copies, while there is room for them.
-        while self.manifest != manifest || self.draft.is_some() || self.generation < COPIES {
+        while self.manifest != manifest || self.draft.is_some() || self.is_unfinished() {
             disk.sync(self.write_next(disk, &manifest)?)?;
             self.generation = self.generation.saturating_add(1);
-            (self.manifest, self.draft) = (manifest.clone(), None);
+            (self.manifest, self.draft, self.outdated) = (manifest.clone(), None, false);
         }
         Ok(())
+    }
+
+    /// The first save writes both copies, while there is room for them.
+    fn is_unfinished(&self) -> bool {
+        self.generation < COPIES || self.outdated
     }
 
     fn write_next(&mut self, disk: &dyn Disk, manifest: &Manifest) -> io::Result<FileName> {

@@ -25,8 +25,8 @@ use ::ledger::Ledger;
 use base::{Identity, Instant, NodeId, Now};
 use membership::{Credential, Gossip};
 
-pub use self::saved::is_foreign;
 use self::saved::{Saved, Saving, Shelf};
+pub use self::saved::{is_anothers, is_foreign};
 use crate::api::{Call, Command, Counters, Reply};
 use crate::chapters::Chapters;
 use crate::client::Client;

@@ -27,8 +27,16 @@ pub type Saving = VecDeque<Shelf>;
 
 /// Whether the directory among these `saved` values is that of another network.
 pub fn is_foreign(charter: &membership::Charter, saved: &[(Vec<u8>, Vec<u8>)]) -> bool {
-    let mut directory = saved.iter().filter(|it| it.0.first() == Some(&(Shelf::Directory as u8)));
-    directory.any(|(_, value)| membership::Gossip::is_foreign(charter, value))
+    on_shelf(saved, Shelf::Directory).any(|value| membership::Gossip::is_foreign(charter, value))
+}
+
+/// Whether these `saved` values are those of another store than `me`.
+pub fn is_anothers(me: &NodeId, saved: &[(Vec<u8>, Vec<u8>)]) -> bool {
+    on_shelf(saved, Shelf::Replica).any(|value| replica::Replica::is_foreign(me, value))
+}
+
+fn on_shelf(saved: &[(Vec<u8>, Vec<u8>)], shelf: Shelf) -> impl Iterator<Item = &[u8]> {
+    saved.iter().filter(move |it| it.0.first() == Some(&(shelf as u8))).map(|it| &it.1[..])
 }
 
 /// What an earlier run saved.

@@ -13,6 +13,7 @@ use std::time::Duration;
 
 use base::{Stamp, codec, short_hash};
 use replica::Intact;
+use rustix::fs::{FsWord, statfs};
 use rustix::time::{ClockId, clock_gettime};
 use serde::{Deserialize, Serialize};
 use store::Condition;
@@ -21,8 +22,7 @@ use super::state::Version;
 
 const FILE: &str = "stopped";
 const MEMORY: &str = "/dev/shm";
-/// A note from another boot is ignored, in case that folder is on a disk after all.
-const BOOT_ID: &str = "/proc/sys/kernel/random/boot_id";
+const TMPFS: FsWord = 0x0102_1994;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Position {
@@ -75,12 +75,16 @@ impl Marker {
             [None, None] => Intact::Unknown,
         };
 
-        let mut options = File::options();
-        let options = options.write(true).create_new(true).mode(0o600);
         let file = in_memory.as_ref().and_then(|path| {
             _ = fs::remove_file(path);
-            options.open(path).ok().filter(|file| file.try_lock().is_ok())
+            create(path)
         });
+        if file.is_none() {
+            tracing::warn!(
+                "cannot keep a note in {MEMORY}, so a crash will count as a power cut; make that a \
+                 tmpfs which the node may write to"
+            );
+        }
         let note = Mutex::new((Note { position: own, clock: None }, file));
         (Self { in_folder, in_memory, note }, intact)
     }
@@ -97,6 +101,10 @@ impl Marker {
     fn write(&self, change: impl FnOnce(&mut Note)) {
         let (note, file) = &mut *self.lock();
         change(note);
+        // A user's files in shared memory are removed when they log out.
+        if file.as_ref().is_some_and(|file| file.metadata().is_ok_and(|it| it.nlink() == 0)) {
+            *file = self.in_memory.as_deref().and_then(create);
+        }
         let written = |file: &mut File| file.write_all_at(&codec::encode(note), 0).is_ok();
         if file.take_if(|file| !written(file)).is_some() {
             self.forget();
@@ -122,10 +130,19 @@ impl Drop for Marker {
     }
 }
 
+/// `None` unless a note there is sure to end with the page cache.
 fn memory_path(data: &Path) -> Option<PathBuf> {
-    let (boot, data) = (fs::read(BOOT_ID).ok()?, data.canonicalize().ok()?);
-    let hash = short_hash(&[&boot, data.as_os_str().as_encoded_bytes()].concat());
+    statfs(MEMORY).ok().filter(|it| it.f_type == TMPFS)?;
+    // Containers that share their memory may have different nodes' folders at one path.
+    let node = fs::read(data.join(super::label::NODE)).unwrap_or_default();
+    let data = data.canonicalize().ok()?;
+    let hash = short_hash(&[&node, data.as_os_str().as_encoded_bytes()].concat());
     Some(Path::new(MEMORY).join(format!("ledgerpost-{:032x}", u128::from_be_bytes(hash))))
+}
+
+fn create(path: &Path) -> Option<File> {
+    let file = File::options().write(true).create_new(true).mode(0o600).open(path).ok()?;
+    file.try_lock().is_ok().then_some(file)
 }
 
 /// Reads a note and removes it, unless its process lives. Anybody can put a file in shared memory.
@@ -155,7 +172,7 @@ mod tests {
         let (data, left) = (folder.path(), at(1, 5, 5, 5));
         fs::write(data.join(super::super::STATE_FILE), "").unwrap();
         let others = [at(2, 5, 5, 5), at(1, 4, 5, 5), at(1, 5, 4, 5), at(1, 5, 5, 4)];
-        let shared = memory_path(data).is_some_and(|_| Path::new(MEMORY).is_dir());
+        let shared = memory_path(data).is_some();
         for crash in [false, true] {
             for found in others.into_iter().chain([left]) {
                 let (marker, _) = Marker::open(data, Position::default(), at(1, 0, 0, 0));
@@ -177,6 +194,29 @@ mod tests {
                 }
                 assert_eq!(intact(4), Intact::Unknown, "the last process saved nothing");
             }
+        }
+    }
+
+    #[test]
+    fn a_note_that_a_logout_removed_is_made_again() {
+        let folder = tempfile::tempdir().unwrap();
+        let (data, left) = (folder.path(), at(1, 5, 5, 5));
+        fs::write(data.join(super::super::STATE_FILE), "").unwrap();
+        let (marker, _) = Marker::open(data, Position::default(), left);
+        fs::remove_file(memory_path(data).unwrap()).unwrap();
+        marker.note_clock(Stamp(1 << 50));
+        marker.lock().1 = None;
+        std::mem::forget(marker);
+        assert!(matches!(Marker::open(data, left, at(2, 0, 0, 0)).1, Intact::ByMemory { .. }));
+    }
+
+    #[test]
+    fn the_packaged_service_keeps_the_note_across_a_crash() {
+        let unit = include_str!("../../../../packaging/ledgerpost.service");
+        let keys = Vec::from_iter(unit.lines().filter_map(|line| Some(line.split_once('=')?.0)));
+        assert!(keys.contains(&"Restart"));
+        for harmful in ["RemoveIPC", "DynamicUser", "TemporaryFileSystem"] {
+            assert!(!keys.contains(&harmful), "{harmful} takes the note away");
         }
     }
 

@@ -15,6 +15,7 @@ use std::thread::JoinHandle;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
+use base::NodeId;
 use membership::Charter;
 use mesh::Input;
 use store::{Append, Condition, Expiry, FileDisk, Holdings, Query, Store};
@@ -103,10 +104,10 @@ impl Disk {
     }
 
     /// Locks the data folder, reads what was saved there, and keeps later saves.
-    pub fn open_state(&mut self, data: &Path, charter: &Charter) -> Result<Saved> {
+    pub fn open_state(&mut self, data: &Path, charter: &Charter, me: NodeId) -> Result<Saved> {
         self.lock = Some(lock(data)?);
         let (state, saved) = State::open(data.join(STATE_FILE))?;
-        label::claim(data, charter, &saved)?;
+        label::claim(data, charter, me, &saved)?;
         self.versions = Some([state.found, state.version]);
         let ((saver, queue), reporter) = (mpsc::channel(), self.reporter.clone());
         self.threads.spawn("save", || workers::save(state, queue, reporter))?;

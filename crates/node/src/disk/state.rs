@@ -8,8 +8,11 @@ use anyhow::{Context, Result, bail};
 use redb::backends::FileBackend;
 use redb::{BackendError, Database, ReadableDatabase, ReadableTable, StorageBackend};
 use redb::{TableDefinition, TableError};
+use rustix::io::Errno;
 
-const FORMAT: u32 = 1;
+/// Raise it whenever an earlier release would misread anything in the data folder, since this is the
+/// first thing that each of them checks. The tables are the same in format 1.
+const FORMAT: u32 = 2;
 const META: TableDefinition<&str, u32> = TableDefinition::new("meta");
 const VALUES: TableDefinition<&[u8], &[u8]> = TableDefinition::new("values");
 /// The core holds all values in memory, so this serves only the writes.
@@ -35,6 +38,9 @@ pub struct State {
     /// Opened when needed, so that a node can start on a full disk. redb must also be opened afresh
     /// after any failure.
     database: Option<Database>,
+    /// Nothing has been read from the file or saved in it. Whatever is there was left by a try at
+    /// making it, which redb cannot go on from.
+    unmade: bool,
 }
 
 impl State {
@@ -42,8 +48,9 @@ impl State {
     /// one: its neighbours hold the same checkpoints.
     pub fn open(path: PathBuf) -> Result<(Self, Saved)> {
         let version = Version { writer: u32::from_le_bytes(crate::files::random()), writes: 0 };
-        let mut state = Self { path, found: Version::default(), version, database: None };
-        if !state.path.exists() {
+        let unmade = !path.exists() || path.metadata()?.len() == 0;
+        let mut state = Self { path, found: Version::default(), version, database: None, unmade };
+        if unmade {
             return Ok((state, Saved::new()));
         }
         let name = state.path.display().to_string();
@@ -60,7 +67,7 @@ impl State {
                 );
                 std::fs::rename(&state.path, aside)
                     .with_context(|| format!("cannot move {name}"))?;
-                Ok((state, Saved::new()))
+                Ok((Self { unmade: true, ..state }, Saved::new()))
             }
             Err(error) => Err(error).with_context(|| format!("cannot read {name}")),
         }
@@ -84,7 +91,7 @@ impl State {
         }
         drop(values);
         transaction.commit()?;
-        self.database = Some(database);
+        (self.database, self.unmade) = (Some(database), false);
         Ok(())
     }
 
@@ -98,7 +105,7 @@ impl State {
         let (format, found) =
             (meta("format")?, Version { writer: meta("writer")?, writes: meta("writes")? });
         let mut saved = Saved::new();
-        if format == FORMAT {
+        if (1..=FORMAT).contains(&format) {
             for entry in transaction.open_table(VALUES)?.iter()? {
                 let (key, value) = entry?;
                 saved.push((key.value().to_vec(), value.value().to_vec()));
@@ -113,7 +120,8 @@ impl State {
             return Ok(database);
         }
         let mut options = File::options();
-        let file = options.read(true).write(true).create(true).truncate(false).open(&self.path)?;
+        let options = options.read(true).write(true).create(true).truncate(self.unmade);
+        let file = options.open(&self.path)?;
         let database = open_database(FileBackend::new(file))?;
         durable::sync_name(&self.path)?;
         Ok(database)
@@ -132,9 +140,9 @@ fn write_again(file: &impl StorageBackend) -> Result<(), BackendError> {
     let (length, mut buffer) = (file.len()?, [0; PAGE]);
     for offset in (0..length).step_by(PAGE) {
         let page = &mut buffer[..PAGE.min((length - offset) as usize)];
-        file.read(offset, page)?;
+        // A page that cannot be read may be a free one. If not, redb will say so.
         // Holes stay holes, so this needs no room.
-        if page.iter().any(|&byte| byte != 0) {
+        if file.read(offset, page).is_ok() && page.iter().any(|&byte| byte != 0) {
             file.write(offset, page)?;
         }
     }
@@ -145,6 +153,7 @@ fn is_damage(error: &redb::Error) -> bool {
     match error {
         redb::Error::Io(error) => {
             matches!(error.kind(), ErrorKind::InvalidData | ErrorKind::UnexpectedEof)
+                || Errno::from_io_error(error) == Some(Errno::IO)
         }
         redb::Error::Corrupted(_) | redb::Error::UpgradeRequired(_) => true,
         _ => false,
@@ -169,6 +178,8 @@ mod tests {
         dirty: BTreeSet<usize>,
         /// The sync that is to fail, counted down.
         failing: Option<u8>,
+        /// A page that gives an error until it is written.
+        unreadable: Option<usize>,
     }
 
     impl StorageBackend for Cached {
@@ -177,7 +188,12 @@ mod tests {
         }
 
         fn read(&self, offset: u64, out: &mut [u8]) -> Result<(), BackendError> {
-            out.copy_from_slice(&self.0.lock().unwrap().cache[offset as usize..][..out.len()]);
+            let (pages, offset) = (self.0.lock().unwrap(), offset as usize);
+            let touched = offset / PAGE..(offset + out.len()).div_ceil(PAGE);
+            if pages.unreadable.is_some_and(|page| touched.contains(&page)) {
+                return Err(std::io::Error::from(Errno::IO).into());
+            }
+            out.copy_from_slice(&pages.cache[offset..][..out.len()]);
             Ok(())
         }
 
@@ -193,6 +209,7 @@ mod tests {
             let (pages, offset) = (&mut *self.0.lock().unwrap(), offset as usize);
             pages.cache[offset..][..data.len()].copy_from_slice(data);
             pages.dirty.extend(offset / PAGE..(offset + data.len()).div_ceil(PAGE));
+            pages.unreadable.take_if(|page| pages.dirty.contains(page));
             Ok(())
         }
 
@@ -211,17 +228,60 @@ mod tests {
         }
     }
 
-    #[test]
-    fn a_failed_sync_and_a_later_power_cut_lose_no_saved_value() {
-        let open = |file: &Cached| State {
+    fn open_cached(file: &Cached) -> Result<State, redb::Error> {
+        Ok(State {
             path: PathBuf::new(),
             found: Version::default(),
             version: Version::default(),
-            database: Some(open_database(file.clone()).unwrap()),
-        };
-        let set = |keys: std::ops::Range<u8>| -> Vec<Change> {
-            keys.map(|key| (vec![key], Some(vec![key; 300]))).collect()
-        };
+            database: Some(open_database(file.clone())?),
+            unmade: false,
+        })
+    }
+
+    fn set(keys: std::ops::Range<u8>) -> Vec<Change> {
+        keys.map(|key| (vec![key], Some(vec![key; 300]))).collect()
+    }
+
+    #[test]
+    fn a_page_that_cannot_be_read_is_either_free_or_damage() {
+        let file = Cached::default();
+        for _ in 0..2 {
+            open_cached(&file).unwrap().write(&set(0..40)).unwrap();
+        }
+        let whole = file.0.lock().unwrap().disk.clone();
+        let mut free = 0;
+        for page in 0..whole.len() / PAGE {
+            let (cache, disk) = (whole.clone(), whole.clone());
+            let pages = Pages { cache, disk, unreadable: Some(page), ..Pages::default() };
+            match open_cached(&Cached(Arc::new(pages.into()))).and_then(|mut it| it.read()) {
+                Ok((_, saved)) => {
+                    assert_eq!(saved.len(), 40);
+                    free += 1;
+                }
+                Err(error) => assert!(is_damage(&error), "page {page}: {error}"),
+            }
+        }
+        assert!(free > 0);
+    }
+
+    /// A full disk lets the file have its length, but takes none of its bytes.
+    #[test]
+    fn a_file_that_could_not_be_made_is_made_afresh() {
+        for left_by_the_last_process in [None, Some(&[][..]), Some(&[0; PAGE][..])] {
+            let folder = tempfile::tempdir().unwrap();
+            let path = folder.path().join("state.redb");
+            left_by_the_last_process.inspect(|bytes| std::fs::write(&path, bytes).unwrap());
+            let (mut state, _) = State::open(path.clone()).unwrap();
+            std::fs::write(&path, [0; 4 * PAGE]).unwrap();
+            state.write(&set(0..2)).unwrap();
+            drop(state);
+            assert_eq!(State::open(path).unwrap().1.len(), 2);
+        }
+    }
+
+    #[test]
+    fn a_failed_sync_and_a_later_power_cut_lose_no_saved_value() {
+        let open = |file: &Cached| open_cached(file).unwrap();
         for (failing, more) in (0..6).flat_map(|failing| [(failing, 0), (failing, 1)]) {
             let file = Cached::default();
             let mut state = open(&file);

@@ -1,5 +1,6 @@
 //! Whole nodes in this process, started from their files and used through their API.
 
+mod first_release;
 mod releases;
 
 use std::net::{Ipv4Addr, SocketAddr, UdpSocket};
@@ -12,10 +13,10 @@ use node::{Config, Launch, Node, StoreConfig, files};
 
 const TOKEN: &str = "0123456789abcdef0123456789abcdef";
 
-/// Writes the files of three stores, and returns their configs. A port of 0 is any free one.
-fn provision(folder: &Path, ports: [u16; 3]) -> Vec<Config> {
+/// Writes the files of three stores, and returns their configs.
+fn provision(folder: &Path) -> Vec<Config> {
     let mut mint = Mint::new("test", 1, 1);
-    let sockets = ports.map(|port| UdpSocket::bind((Ipv4Addr::LOCALHOST, port)).unwrap());
+    let sockets = [(); 3].map(|()| UdpSocket::bind((Ipv4Addr::LOCALHOST, 0)).unwrap());
     let addresses = sockets.map(|socket| socket.local_addr().unwrap());
     let write = |(index, address): (usize, SocketAddr)| {
         let home = folder.join(index.to_string());
@@ -56,7 +57,7 @@ async fn client(node: &Node, token: &str) -> Client {
 #[tokio::test]
 async fn a_message_outlives_a_restart_of_every_node() {
     let folder = tempfile::tempdir().unwrap();
-    let configs = provision(folder.path(), [0; 3]);
+    let configs = provision(folder.path());
     let start_all = || configs.iter().map(|config| start(config).unwrap()).collect::<Vec<_>>();
     let nodes = start_all();
     client(&nodes[1], TOKEN).await.publish("news", "hello").await.unwrap();
@@ -70,7 +71,7 @@ async fn a_message_outlives_a_restart_of_every_node() {
 #[test]
 fn a_start_that_cannot_work_says_why() {
     let folder = tempfile::tempdir().unwrap();
-    let configs = provision(folder.path(), [0; 3]);
+    let configs = provision(folder.path());
     let refusal = |config: Config| format!("{:#}", start(&config).err().unwrap());
     let _running = start(&configs[0]).unwrap();
     let other = || configs[1].clone();
@@ -85,7 +86,7 @@ fn a_start_that_cannot_work_says_why() {
 #[tokio::test]
 async fn the_data_of_another_network_is_refused_with_or_without_its_label() {
     let folder = tempfile::tempdir().unwrap();
-    let configs = provision(folder.path(), [0; 3]);
+    let configs = provision(folder.path());
     let nodes: Vec<_> = configs.iter().map(|config| start(config).unwrap()).collect();
     client(&nodes[0], TOKEN).await.publish("news", "hello").await.unwrap();
     drop(nodes);
@@ -97,5 +98,22 @@ async fn the_data_of_another_network_is_refused_with_or_without_its_label() {
     assert!(refusal().contains("data of another network"));
     std::fs::remove_file(configs[0].home.join("data/network")).unwrap();
     assert!(refusal().contains("data of another network"));
+    start(&configs[0]).unwrap();
+}
+
+#[tokio::test]
+async fn the_data_of_another_store_is_refused_with_or_without_its_label() {
+    let folder = tempfile::tempdir().unwrap();
+    let configs = provision(folder.path());
+    let nodes: Vec<_> = configs.iter().map(|config| start(config).unwrap()).collect();
+    client(&nodes[0], TOKEN).await.publish("news", "hello").await.unwrap();
+    drop(nodes);
+
+    let data = configs[0].home.join("data");
+    let mistaken = Config { data: data.clone(), ..configs[1].clone() };
+    let refusal = || format!("{:#}", start(&mistaken).err().unwrap());
+    assert!(refusal().contains("data of another node"));
+    std::fs::remove_file(data.join("node")).unwrap();
+    assert!(refusal().contains("data of another node"));
     start(&configs[0]).unwrap();
 }

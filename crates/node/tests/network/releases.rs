@@ -1,37 +1,50 @@
-//! Every release must open what each earlier one wrote. `tests/releases` holds the folders of two
-//! stores from a real run of each, which are never changed again.
+//! Every release must open what each earlier one wrote. `tests/releases` holds the folders from a
+//! real run of each, which are never changed again. `tools/sample.py` makes such a sample.
 
-use std::io::{Read, Write};
-use std::net::{Ipv4Addr, SocketAddr, TcpStream, UdpSocket};
-use std::path::{Path, PathBuf};
+use std::collections::BTreeMap;
+use std::path::Path;
 use std::time::Duration;
 
-use client::{Checkpoint, Client, Endpoint, NodeId, Start, User};
-use node::{Config, files};
-use serde::{Deserialize, Serialize};
+use client::{Checkpoint, Client, Event, Message, NodeId, Start};
+use node::{Config, Node, files};
+use serde::Deserialize;
+use tempfile::TempDir;
 
-use crate::{TOKEN, client, endpoint, provision, start};
+use crate::{TOKEN, client, endpoint, start};
 
-/// The saved directory names these, so they cannot be chosen afresh.
-const PORTS: [u16; 3] = [7791, 7792, 7793];
-const TOPIC: &str = "general";
-const EXPECTED: &str = "expected.json";
+pub const EXPECTED: &str = "expected.json";
+const STORES: usize = 7;
+const PATIENCE: Duration = Duration::from_secs(90);
+
+/// Id, sender and text.
+type Facts = (String, String, String);
 
 /// What the run saw through the first store.
-#[derive(Serialize, Deserialize)]
+#[derive(Deserialize)]
 struct Expected {
     user_token: String,
-    /// Id, sender and text.
-    messages: Vec<(String, String, String)>,
-    /// From just after the first message.
-    cursor: String,
-    /// The store that is left out, and the last checkpoint with it.
-    absent: NodeId,
-    checkpoint: Checkpoint,
+    revoked_token: String,
+    topics: BTreeMap<String, Vec<Facts>>,
+    cursors: Vec<Cursors>,
+    /// One store was voted out, and another's operator revoked.
+    gone: Vec<NodeId>,
+    checkpoints: BTreeMap<NodeId, Checkpoint>,
 }
 
-fn releases() -> PathBuf {
-    Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/releases")
+/// Those of a page of the latest message, and of a stream, when the topic had `read` messages.
+#[derive(Deserialize)]
+struct Cursors {
+    topic: String,
+    read: usize,
+    older: Option<String>,
+    newer: Vec<String>,
+}
+
+pub fn copy_of(release: &str) -> TempDir {
+    let folder = tempfile::tempdir().unwrap();
+    let releases = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/releases");
+    copy_folder(&releases.join(release), folder.path());
+    folder
 }
 
 /// Git keeps no file modes, so this makes every file private again.
@@ -47,120 +60,108 @@ fn copy_folder(from: &Path, to: &Path) {
     }
 }
 
-async fn messages(client: &Client, start: Start<'_>) -> Vec<(String, String, String)> {
-    let page = client.history(TOPIC, start, 50).await.unwrap();
-    let facts =
-        |it: &client::Message| (it.id.to_string(), it.sender.clone(), it.text().unwrap().into());
-    page.messages.iter().map(facts).collect()
+fn start_store(folder: &Path, number: usize) -> Node {
+    let mut config = Config::load(&folder.join(format!("{number}/node.toml"))).unwrap();
+    let store = config.store.as_mut().unwrap();
+    // However old the sample has grown, and however slow the machine is.
+    store.retention = Duration::from_secs(100 * 365 * 24 * 3600);
+    store.vote_out_after = PATIENCE;
+    start(&config).unwrap()
 }
 
-/// What a store says of its health once it waits for `absent` alone.
-async fn reason_for_waiting(store: Endpoint, absent: NodeId) -> String {
-    for _ in 0..600 {
-        let reason = store.status().await.unwrap().not_ready;
-        if let Some(reason) =
-            reason.filter(|it| it.contains(&format!("[{}]", &absent.to_string()[..8])))
-        {
-            return reason;
-        }
-        tokio::time::sleep(Duration::from_millis(100)).await;
-    }
-    panic!("the two stores never met");
+fn facts(message: &Message) -> Facts {
+    assert!(message.verified);
+    (message.id.to_string(), message.sender.clone(), message.text().unwrap().into())
 }
 
-/// With the third store away, its directory entry and checkpoint can come from nowhere else. The
-/// gateway's own tests read the idempotency keys, which a running node would drop for their age.
-#[tokio::test]
-async fn the_folders_of_every_release_open_whole() {
-    for release in releases().read_dir().unwrap() {
-        let (release, folder) = (release.unwrap(), tempfile::tempdir().unwrap());
-        copy_folder(&release.path(), folder.path());
-        let expected: Expected = files::read_json(&folder.path().join(EXPECTED)).unwrap();
-        let _absent = UdpSocket::bind((Ipv4Addr::LOCALHOST, PORTS[2])).unwrap();
-        let start_both = |dead: &[NodeId]| {
-            ["0", "1"].map(|name| {
-                let mut config = Config::load(&folder.path().join(name).join("node.toml")).unwrap();
-                let store = config.store.as_mut().unwrap();
-                store.retention = Duration::from_secs(100 * 365 * 24 * 3600);
-                store.dead = dead.iter().map(|id| id.to_string().parse().unwrap()).collect();
-                start(&config).unwrap()
-            })
-        };
-        let nodes = start_both(&[]);
-        for node in &nodes {
-            let reason = reason_for_waiting(endpoint(node, TOKEN), expected.absent).await;
-            assert!(!reason.contains("empty, old or damaged"), "{reason}");
-        }
-        nodes.into_iter().for_each(|node| node.stop().unwrap());
-        let nodes = start_both(&[expected.absent]);
-
-        let user = client(&nodes[0], &expected.user_token).await;
-        assert_eq!(messages(&user, Start::Latest).await, expected.messages);
-        assert_eq!(messages(&user, Start::After(&expected.cursor)).await, expected.messages[1..]);
-        let old = user.history(TOPIC, Start::Latest, 50).await.unwrap().messages;
-        let signed = release.file_name() != "0.1.0";
-        assert!(old.iter().all(|it| it.verified == signed));
-        let peer = endpoint(&nodes[0], TOKEN).peer(expected.absent).await.unwrap();
-        assert_eq!(peer.checkpoint, Some(expected.checkpoint));
-        for node in &nodes {
-            let status = endpoint(node, TOKEN).status().await.unwrap();
-            let store = status.store.unwrap();
-            assert_eq!(status.stores, 3);
-            assert_eq!(
-                (&store["log"]["damage"], &store["replica"]["copied_messages"]),
-                (&0.into(), &0.into())
-            );
+async fn read_back(user: &Client, topic: &str, mut older: Option<String>) -> Vec<Facts> {
+    let mut all = Vec::new();
+    loop {
+        let from = older.as_deref().map_or(Start::Latest, Start::Before);
+        let page = user.history(topic, from, 60).await.unwrap();
+        all.splice(..0, page.messages.iter().map(facts));
+        older = page.older;
+        if older.is_none() {
+            return all;
         }
     }
 }
 
-#[tokio::test]
-#[ignore = "run once for each release, and commit what it writes"]
-async fn keep_the_folders_of_this_release() {
-    let kept = releases().join(env!("CARGO_PKG_VERSION"));
-    assert!(!kept.exists(), "a release's folders are never changed");
-    let folder = tempfile::tempdir().unwrap();
-    let mut configs = provision(folder.path(), PORTS);
-    for config in &mut configs {
-        // So that a segment is soon closed and given its index.
-        config.store.as_mut().unwrap().retention = Duration::from_secs(80);
-        config.ledger.checkpoint_interval = Duration::from_secs(1);
-        config.save(&config.home.join("node.toml")).unwrap();
+async fn read_on(user: &Client, topic: &str, mut newer: String) -> Vec<Facts> {
+    let mut all = Vec::new();
+    loop {
+        let page = user.history(topic, Start::After(&newer), 60).await.unwrap();
+        assert!(!page.expired, "{topic} after {newer}");
+        all.extend(page.messages.iter().map(facts));
+        newer = page.newer;
+        if !page.more {
+            return all;
+        }
     }
-    let mut nodes: Vec<_> = configs.iter().map(|config| start(config).unwrap()).collect();
+}
 
+async fn check_cursors(user: &Client, cursors: &Cursors, sent: &[Facts]) {
+    let Cursors { topic, read, older, newer } = cursors;
+    if older.is_some() {
+        assert_eq!(read_back(user, topic, older.clone()).await, sent[..read - 1]);
+    }
+    for cursor in newer {
+        let later = read_on(user, topic, cursor.clone()).await;
+        assert!(sent[*read..].iter().all(|it| later.contains(it)), "{topic} after {read}");
+        let mut stream = user.subscribe(topic, Some(cursor)).await.unwrap();
+        let mut due = sent[*read..].to_vec();
+        while !due.is_empty() {
+            let event = tokio::time::timeout(PATIENCE, stream.next_event()).await;
+            if let Event::Message(message) = event.expect("the stream lacks messages").unwrap() {
+                due.retain(|it| *it != facts(&message));
+            }
+        }
+    }
+}
+
+async fn goes_on(folder: &Path) {
+    let mut expected: Expected = files::read_json(&folder.join(EXPECTED)).unwrap();
+    // While it is alone, its directory and its checkpoints can come from nowhere else.
+    let mut nodes = vec![start_store(folder, 0)];
     let admin = endpoint(&nodes[0], TOKEN);
-    let ada = User { name: "ada".into(), rate: None, burst: None };
-    let user_token = admin.create_user(&ada).await.unwrap();
-    let user = client(&nodes[0], &user_token).await;
-    user.publish(TOPIC, "first").await.unwrap();
-    let cursor = user.history(TOPIC, Start::Latest, 1).await.unwrap().newer;
-    client(&nodes[2], TOKEN).await.publish(TOPIC, "from afar").await.unwrap();
-    tokio::time::sleep(Duration::from_secs(7)).await;
-    publish_with_key(nodes[0].api_address.unwrap(), &user_token);
-    let messages = messages(&user, Start::Latest).await;
-    tokio::time::sleep(Duration::from_secs(3)).await;
-
-    let absent = endpoint(&nodes[2], TOKEN).status().await.unwrap().id;
-    nodes.pop().unwrap().stop().unwrap();
-    let checkpoint = admin.peer(absent).await.unwrap().checkpoint.unwrap();
-    nodes.into_iter().for_each(|node| node.stop().unwrap());
-    for name in ["0", "1"] {
-        copy_folder(&folder.path().join(name), &kept.join(name));
+    assert_eq!(admin.status().await.unwrap().stores, STORES);
+    assert!(expected.gone.iter().any(|id| expected.checkpoints.contains_key(id)));
+    for (id, checkpoint) in &expected.checkpoints {
+        assert_eq!(admin.peer(*id).await.unwrap().checkpoint.as_ref(), Some(checkpoint));
     }
-    let expected = Expected { user_token, messages, cursor, absent, checkpoint };
-    files::write_json(&kept.join(EXPECTED), &expected).unwrap();
+    // To the node, the sample is a restored backup.
+    admin.confirm_users().await.unwrap();
+    let users = admin.accounts().await.unwrap().users;
+    let users = Vec::from_iter(users.iter().map(|it| (&*it.user.name, it.quota.publish)));
+    assert_eq!(users, [("ada", 5_000_000_000)]);
+    assert!(Client::connect(endpoint(&nodes[0], &expected.revoked_token)).await.is_err());
+
+    nodes.extend((1..STORES).map(|number| start_store(folder, number)));
+    let user = client(&nodes[0], &expected.user_token).await;
+    let afar = client(&nodes[STORES - 1], TOKEN).await;
+    for (topic, sent) in &mut expected.topics {
+        assert_eq!(read_back(&afar, topic, None).await, *sent);
+        let id = user.publish(topic, "upgraded").await.unwrap().id;
+        sent.push((id.to_string(), "ada".into(), "upgraded".into()));
+        assert_eq!(read_back(&user, topic, None).await, *sent);
+    }
+    for cursors in &expected.cursors {
+        check_cursors(&user, cursors, &expected.topics[&cursors.topic]).await;
+    }
+    for node in &nodes {
+        let status = endpoint(node, TOKEN).status().await.unwrap();
+        assert_eq!((status.stores, &status.store.unwrap()["log"]["damage"]), (STORES, &0.into()));
+    }
 }
 
-/// The Rust client has stamps, and so no need of keys.
-fn publish_with_key(api: SocketAddr, token: &str) {
-    let (mut tcp, mut answer) = (TcpStream::connect(api).unwrap(), String::new());
-    write!(
-        tcp,
-        "POST /v1/topics/{TOPIC}/messages HTTP/1.0\r\nauthorization: Bearer {token}\r\n\
-         idempotency-key: k1\r\ncontent-length: 4\r\n\r\nonce"
-    )
-    .unwrap();
-    tcp.read_to_string(&mut answer).unwrap();
-    assert!(answer.contains("201 Created"), "{answer}");
+/// One test, since the saved directory fixes the ports.
+#[tokio::test]
+async fn a_network_that_4ed7657_ran_goes_on_after_a_stop_or_a_power_cut() {
+    goes_on(copy_of("4ed7657").path()).await;
+
+    let folder = copy_of("4ed7657");
+    for number in 0..STORES {
+        std::fs::remove_file(folder.path().join(format!("{number}/data/stopped"))).unwrap();
+    }
+    goes_on(folder.path()).await;
 }

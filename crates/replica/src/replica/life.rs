@@ -1,6 +1,6 @@
 //! How a life begins, and what it leaves for the next.
 
-use base::{Now, Stamp};
+use base::{NodeId, Now, Stamp};
 use membership::Directory;
 
 use super::Replica;
@@ -20,6 +20,7 @@ use crate::{Action, Intact, PROOF_LIFE, Setup};
 impl Replica {
     pub fn new(setup: Setup, directory: &Directory, now: Now) -> Self {
         let Setup { config, identity, condition, saved, intact, seed } = setup;
+        let saved = saved.filter(|it| !Self::is_foreign(&identity.id(), it));
         let saved = saved.as_deref().and_then(Saved::decode);
         let (same_life, carried) = match intact {
             Intact::ByMemory { clock } if saved.is_some() => (true, clock),
@@ -87,6 +88,11 @@ impl Replica {
         }
         replica.advance();
         replica
+    }
+
+    /// Whether another store than `me` wrote `saved`. It then says nothing of what `me` has lost.
+    pub fn is_foreign(me: &NodeId, saved: &[u8]) -> bool {
+        Saved::decode(saved).is_some_and(|saved| saved.roll.life.is_foreign_to(me))
     }
 
     /// The process is ending, with its arrival clock at `clock`. No other call may follow.

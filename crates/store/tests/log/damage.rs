@@ -181,13 +181,32 @@ fn a_later_arrival_does_not_stand_in_for_a_lost_record() {
 #[test]
 fn a_log_of_a_later_format_is_refused_and_left_alone() {
     let log = Log::new();
-    let checked = [2, 0, 0, 0, 0];
+    let checked = [3, 0, 0, 0, 0];
     let manifest = [&crc32fast::hash(&checked).to_le_bytes()[..], &checked].concat();
     log.disk.write(FileName::Manifest(0), 0, &manifest).unwrap();
     let files = log.disk.list().unwrap();
     let error = Store::open(log.disk.clone(), small_segments(), START).err().unwrap();
-    assert!(error.to_string().contains("format 2"), "{error}");
+    assert!(error.to_string().contains("format 3"), "{error}");
     assert_eq!(log.disk.list().unwrap(), files);
+}
+
+#[test]
+fn a_whole_frame_of_a_later_format_is_refused_and_left_alone() {
+    let (last, kind, record_format) = (FileName::Segment(4), 7, 40);
+    for changed in [kind, record_format] {
+        let log = Log::new();
+        let (mut frame, end) = (vec![0; log.frame() as usize], log.len(last));
+        log.disk.read(last, 0, &mut frame).unwrap();
+        frame[changed] = 0x77;
+        let mut checksum = crc32fast::Hasher::new_with_initial(4u32.reverse_bits() ^ end as u32);
+        checksum.update(&frame[4..]);
+        frame[..4].copy_from_slice(&checksum.finalize().to_le_bytes());
+        log.disk.write(last, end, &frame).unwrap();
+        let files = log.disk.list().unwrap();
+        let error = Store::open(log.disk.clone(), small_segments(), START).err().unwrap();
+        assert!(error.to_string().contains("unknown format"), "{error}");
+        assert_eq!(log.disk.list().unwrap(), files);
+    }
 }
 
 fn mutate(disk: &MemoryDisk, rng: &mut Rng) {
