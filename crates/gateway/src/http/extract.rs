@@ -34,8 +34,23 @@ impl FromRequestParts<Arc<Service>> for Session {
     }
 }
 
-/// The service, for the holder of the admin token.
-pub struct Admin(pub Arc<Service>);
+/// The service, for the holder of the admin token, and only while it is that.
+pub struct Admin {
+    service: Arc<Service>,
+    user: Arc<User>,
+}
+
+impl Admin {
+    pub fn service(&self) -> Result<&Service> {
+        Ok(self.user.check().map(|()| &*self.service)?)
+    }
+
+    /// The token may be replaced while a body comes.
+    pub async fn json<T: DeserializeOwned>(&self, body: Body) -> Result<T> {
+        let value = json(body, MAX_PAYLOAD).await;
+        self.service().and(value)
+    }
+}
 
 impl FromRequestParts<Arc<Service>> for Admin {
     type Rejection = Failure;
@@ -47,7 +62,7 @@ impl FromRequestParts<Arc<Service>> for Admin {
         if !user.is_admin {
             return Err(Refusal::new(Code::Forbidden, "this call needs the admin token").into());
         }
-        Ok(Self(service.clone()))
+        Ok(Self { service: service.clone(), user })
     }
 }
 

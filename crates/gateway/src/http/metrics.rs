@@ -33,7 +33,8 @@ const OPERATOR_FIELDS: [(&str, &str); 7] = [
 /// A store meets every operator of the network, so only the heaviest get series.
 const MAX_OPERATORS: usize = 100;
 
-pub async fn metrics(Admin(service): Admin) -> Result<impl IntoResponse> {
+pub async fn metrics(admin: Admin) -> Result<impl IntoResponse> {
+    let service = admin.service()?;
     let (report, peers, uses) =
         tokio::try_join!(service.report(), service.peers(), service.operators())?;
     let mut text = Exposition::default();

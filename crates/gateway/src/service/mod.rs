@@ -124,6 +124,7 @@ impl Service {
     pub async fn run(self: Arc<Self>) {
         tokio::join!(
             self.hub.run(),
+            self.switch.expire_reads(),
             self.record_activity(),
             self.follow_allowance(),
             self.clone().roll_usage()

@@ -2,7 +2,7 @@
 //!
 //! A page's size is unknown until it has been read, and may be megabytes. So a page starts only with
 //! memory reserved for it, a user has only a few under way, and the rest wait here at no cost to others.
-//! A client that leaves frees nothing until the core has answered.
+//! A client that leaves frees nothing until the core has answered, or is past its deadline.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -14,10 +14,10 @@ use client::{Code, Refusal};
 use foldhash::HashMap;
 use mesh::{Call, Command, Page};
 
-use super::User;
 use super::limits::Lease;
 use super::mailbox::{MESSAGE_OVERHEAD, size, weight};
 use super::usage::Kind;
+use super::{DEADLINE, User, too_late};
 
 /// A user has as many pages under way as would fill this, going by their last ones.
 const WINDOW: usize = 512 << 10;
@@ -32,15 +32,30 @@ const SHORT_PAGE_RECORD: usize = 1 << 10;
 
 #[derive(Default)]
 pub struct Reads {
-    running: HashMap<Call, (Arc<User>, Lease)>,
+    running: HashMap<Call, Turn>,
     /// By user, while they have a page under way.
     queues: HashMap<u32, Queue>,
 }
 
+/// All that a page holds while the core reads it. Dropping it frees that.
+struct Turn {
+    user: Arc<User>,
+    deadline: Instant,
+    memory: Lease,
+    place: Arc<()>,
+}
+
 #[derive(Default)]
 struct Queue {
-    running: usize,
+    /// Each of the user's turns has a clone.
+    places: Arc<()>,
     waiting: VecDeque<(Instant, Call, Command)>,
+}
+
+impl Queue {
+    fn running(&self) -> usize {
+        Arc::strong_count(&self.places) - 1
+    }
 }
 
 /// What has had its turn.
@@ -62,9 +77,10 @@ impl Reads {
         self.advance(user, turns);
     }
 
-    /// Takes the core's answer to `call`. Returns the memory for it, if it was a user's page.
+    /// Takes the core's answer to `call`. Returns the memory for it, unless it is too late.
     pub fn finish(&mut self, call: Call, page: Option<&Page>, turns: &mut Turns) -> Option<Lease> {
-        let (user, mut memory) = self.running.remove(&call)?;
+        let Turn { user, mut memory, place, .. } = self.running.remove(&call)?;
+        drop(place);
         let messages = page.map_or(&[][..], |page| &page.messages);
         let size: usize = messages.iter().map(size).sum();
         user.usage.add(Kind::Read, page.map_or(0, |_| MESSAGE_OVERHEAD + size));
@@ -72,21 +88,30 @@ impl Reads {
         let longest = messages.iter().max_by_key(|it| it.payload.len());
         memory.settle(2 * size + longest.map_or(0, weight));
         user.recent_page.store(size.max(user.recent_page.load(Relaxed) / 4 * 3), Relaxed);
-        self.queues.get_mut(&user.number).expect("it has a page under way").running -= 1;
         self.advance(&user, turns);
         Some(memory)
     }
 
+    /// Ends the turns that the core has left unanswered. Returns when to call again.
+    pub fn expire(&mut self, now: Instant, turns: &mut Turns) -> Instant {
+        let overdue = self.running.extract_if(|_, turn| turn.deadline <= now);
+        for (call, user) in overdue.map(|(call, turn)| (call, turn.user)).collect::<Vec<_>>() {
+            turns.refused.push((call, too_late()));
+            self.advance(&user, turns);
+        }
+        self.running.values().map(|turn| turn.deadline).min().unwrap_or(now + DEADLINE)
+    }
+
     fn advance(&mut self, user: &Arc<User>, turns: &mut Turns) {
-        let queue = self.queues.get_mut(&user.number).expect("the caller has just seen it");
+        let Some(queue) = self.queues.get_mut(&user.number) else { return };
         let most = match user.is_admin {
             true => usize::MAX,
             false => (WINDOW / user.recent_page.load(Relaxed).max(1)).clamp(1, MAX_RUNNING),
         };
-        while queue.running < most
+        while queue.running() < most
             && let Some((asked, call, mut command)) = queue.waiting.pop_front()
         {
-            if let Err(refusal) = user.usage.check(Kind::Read) {
+            if let Err(refusal) = user.check().and_then(|()| user.usage.check(Kind::Read)) {
                 turns.refused.push((call, refusal));
                 continue;
             }
@@ -99,14 +124,14 @@ impl Reads {
             *max_bytes = (*limit * each).clamp(SHORT_PAGE_BYTES, MAX_PAGE_BYTES);
             match user.in_flight.take(*max_bytes).filter(|_| asked.elapsed() < mesh::DEADLINE) {
                 Some(memory) => {
-                    queue.running += 1;
-                    self.running.insert(call, (user.clone(), memory));
+                    let (deadline, place) = (Instant::now() + DEADLINE, queue.places.clone());
+                    self.running.insert(call, Turn { user: user.clone(), deadline, memory, place });
                     turns.started.push((call, command));
                 }
                 None => turns.refused.push((call, too_many())),
             }
         }
-        if queue.running == 0 {
+        if queue.running() == 0 {
             self.queues.remove(&user.number);
         }
     }

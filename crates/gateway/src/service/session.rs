@@ -243,12 +243,13 @@ impl Session {
         Ok(())
     }
 
-    /// Charges one request to the user's rate. Returns the time.
+    /// Every request passes here, and is charged to the user's rate. Returns the time.
     pub(super) fn admit(&self) -> Result<Instant, Refusal> {
         self.admit_many(1)
     }
 
     fn admit_many(&self, count: usize) -> Result<Instant, Refusal> {
+        self.user.check()?;
         let now = Instant::now();
         if self.user.rate.as_ref().is_some_and(|rate| !rate.allow(clock::monotonic(now), count)) {
             return Err(self

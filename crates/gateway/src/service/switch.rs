@@ -13,10 +13,10 @@ use foldhash::HashMap;
 use mesh::{Call, Command, Reply};
 use parking_lot::{Mutex, RwLock};
 
-use super::User;
 use super::limits::Pool;
 use super::mailbox::{Accounts, Item, Mailbox, fell_behind};
 use super::reads::{Reads, Turns};
+use super::{User, too_late};
 
 /// New work is refused while a command has waited this long for the core.
 const MAX_WAIT: Duration = Duration::from_secs(2);
@@ -82,6 +82,16 @@ impl Switch {
         let mut turns = Turns::default();
         self.reads.lock().ask(user, call, command, &mut turns);
         self.take_turns(turns);
+    }
+
+    /// Must run, or a page that the core never answers would keep its turn.
+    pub(super) async fn expire_reads(&self) {
+        loop {
+            let mut turns = Turns::default();
+            let next = self.reads.lock().expire(Instant::now(), &mut turns);
+            self.take_turns(turns);
+            tokio::time::sleep_until(next.into()).await;
+        }
     }
 
     fn take_turns(&self, Turns { started, refused }: Turns) {
@@ -163,7 +173,7 @@ impl Switch {
         let Reply::Page(result) = reply else { return Item::Reply(reply) };
         let memory = self.reads.lock().finish(call, result.as_deref().ok(), turns);
         match result {
-            Ok(page) => Item::Page(page, memory.expect("only users read pages")),
+            Ok(page) => memory.map_or(Item::Refusal(too_late()), |it| Item::Page(page, it)),
             Err(refusal) => Item::Reply(Reply::Page(Err(refusal))),
         }
     }

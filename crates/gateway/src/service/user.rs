@@ -1,6 +1,6 @@
 //! One user of a running node, with all that they hold.
 
-use std::sync::atomic::{AtomicU32, AtomicUsize, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU32, AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, Weak};
 
 use client::{Code, Refusal};
@@ -26,8 +26,9 @@ pub struct User {
     pub(super) buffers: Option<Arc<Share>>,
     /// The bytes of the longest page lately.
     pub(super) recent_page: AtomicUsize,
-    /// The mailboxes of open sessions. `None` once revoked.
-    mailboxes: Mutex<Option<Vec<Weak<Mailbox>>>>,
+    is_revoked: AtomicBool,
+    /// Those of open sessions.
+    mailboxes: Mutex<Vec<Weak<Mailbox>>>,
 }
 
 impl User {
@@ -52,24 +53,32 @@ impl User {
             in_flight: share(&pools.in_flight, pools.in_flight.quarter()),
             buffers: (!is_admin).then(|| pools.buffers.share(pools.buffers.quarter())),
             recent_page: AtomicUsize::new(0),
-            mailboxes: Mutex::new(Some(Vec::new())),
+            is_revoked: AtomicBool::new(false),
+            mailboxes: Mutex::default(),
         })
+    }
+
+    /// A token is shown once, and the connection may go on for long. So each request asks this.
+    pub fn check(&self) -> Result<(), Refusal> {
+        if self.is_revoked.load(Relaxed) { Err(revoked()) } else { Ok(()) }
     }
 
     /// Arranges for `mailbox` to be closed when this user is revoked.
     pub(super) fn enrol(&self, mailbox: &Arc<Mailbox>) -> Result<(), Refusal> {
         let mut mailboxes = self.mailboxes.lock();
-        let mailboxes = mailboxes.as_mut().ok_or_else(revoked)?;
+        self.check()?;
         if mailboxes.len() == mailboxes.capacity() {
             mailboxes.retain(|mailbox| mailbox.strong_count() > 0);
-            mailboxes.reserve(mailboxes.len());
+            let open = mailboxes.len();
+            mailboxes.reserve(open);
         }
         mailboxes.push(Arc::downgrade(mailbox));
         Ok(())
     }
 
     pub(super) fn revoke(&self) {
-        let mailboxes = self.mailboxes.lock().take().unwrap_or_default();
+        self.is_revoked.store(true, Relaxed);
+        let mailboxes = std::mem::take(&mut *self.mailboxes.lock());
         mailboxes.iter().filter_map(Weak::upgrade).for_each(|mailbox| mailbox.close(revoked()));
     }
 }

@@ -18,7 +18,7 @@ pub static IDENTITY: LazyLock<Identity> = LazyLock::new(|| Identity::from_seed([
 pub struct Core {
     /// The answer to everything. A publish is stored all the same, as it may be in a network.
     pub refusal: Option<Refusal>,
-    /// Publishes to this topic are never answered.
+    /// Publishes to this topic, and reads of it, are never answered.
     pub black_hole: Option<TopicId>,
     /// Publishes are acknowledged and delivered, but not kept.
     pub forgetful: bool,
@@ -74,6 +74,9 @@ impl Core {
             }
             Command::History { topic, start, limit, .. } => {
                 self.pages += 1;
+                if self.black_hole == Some(topic.id()) {
+                    return;
+                }
                 Reply::Page(
                     verdict.map(|()| self.log(topic.id()).page(&topic, start, limit).into()),
                 )
@@ -96,6 +99,9 @@ impl Core {
                     Ok(backlog) => backlog,
                     Err(refusal) => return self.replies.push((call, Reply::Page(Err(refusal)))),
                 };
+                if self.black_hole == Some(topic.id()) {
+                    return;
+                }
                 let subscribed = (call, Reply::Subscribed(Ok(after.clone().into())));
                 self.replies.extend(is_first.then_some(subscribed));
                 let page = self.log(topic.id()).page(&topic, Start::After(after), limit);
@@ -216,6 +222,7 @@ pub struct Node {
     pub irc: IrcConfig,
     pub home: TempDir,
     core: Arc<Mutex<Core>>,
+    reloader: Option<gateway::Reloader>,
     /// Wakes the core's thread, or with `false` ends it.
     running: Option<(mpsc::Sender<bool>, JoinHandle<()>)>,
 }
@@ -231,7 +238,8 @@ impl Node {
         let home = tempfile::tempdir().unwrap();
         configure(&mut config, home.path());
         let irc = IrcConfig { listen, ..IrcConfig::default() };
-        let mut node = Self { config, irc, home, core: Arc::default(), running: None };
+        let (core, reloader, running) = Default::default();
+        let mut node = Self { config, irc, home, core, reloader, running };
         node.restart();
         node
     }
@@ -266,12 +274,19 @@ impl Node {
         self.config.listen = port.address();
         self.irc.listen.set_port(0);
         self.irc.listen = port.open_irc(&self.irc, &self.config, self.home.path()).unwrap();
+        self.reloader = Some(port.reloader());
         let run = move || serve(&port, &core, &signals);
         self.running =
             Some((signal, thread::Builder::new().name("core".into()).spawn(run).unwrap()));
     }
 
+    /// Applies `config`, as a hang-up signal does.
+    pub fn reload(&self) -> anyhow::Result<()> {
+        self.reloader.as_ref().unwrap().reload(&self.config, None, self.home.path())
+    }
+
     pub fn stop(&mut self) {
+        self.reloader = None;
         if let Some((signal, thread)) = self.running.take() {
             signal.send(false).unwrap();
             thread.join().unwrap();

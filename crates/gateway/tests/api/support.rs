@@ -33,6 +33,11 @@ impl Node {
         client::Client::connect(self.endpoint(TOKEN)).await.unwrap()
     }
 
+    /// One of the status's figures for what users hold.
+    pub async fn held(&self, what: &str) -> u64 {
+        send(self.get("/v1/status")).await.1["api"][what].as_u64().unwrap()
+    }
+
     /// Returns the new user's token.
     pub async fn user(&self, name: &str, rate: u32) -> String {
         let user = client::User { name: name.into(), rate: Some(rate), burst: None };
@@ -133,10 +138,21 @@ impl Socket {
     }
 
     pub async fn open_with(node: &Node, protocol: &str, query: &str) -> Self {
+        Self::connect(node, TOKEN, protocol, query).await
+    }
+
+    /// A user's, in text, with its greeting read.
+    pub async fn of(node: &Node, token: &str) -> Self {
+        let mut socket = Self::connect(node, token, "ledgerpost.v1.json", "").await;
+        assert_eq!(socket.next().await["type"], "hello");
+        socket
+    }
+
+    pub async fn connect(node: &Node, token: &str, protocol: &str, query: &str) -> Self {
         let request =
             ClientRequestBuilder::new(format!("ws://localhost/v1/ws{query}").parse().unwrap())
                 .with_sub_protocol(protocol)
-                .with_sub_protocol(format!("bearer.{TOKEN}"));
+                .with_sub_protocol(format!("bearer.{token}"));
         let tcp = TcpStream::connect(node.config.listen).await.unwrap();
         Self(tokio_tungstenite::client_async(request, tcp).await.unwrap().0)
     }

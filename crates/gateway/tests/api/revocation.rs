@@ -1,0 +1,95 @@
+//! A token does nothing once it is revoked, whatever it had begun.
+
+use client::wire::{self, Request, Start};
+use futures_util::{SinkExt, StreamExt};
+use gateway::Token;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::TcpStream;
+use tokio_tungstenite::tungstenite::Message;
+
+use crate::fake::{Node, TOKEN};
+use crate::support::Socket;
+
+/// A request whose token has been checked, and whose body is still to come.
+struct Begun(TcpStream, &'static str);
+
+impl Begun {
+    async fn new(node: &Node, token: &str, call: &str, body: &'static str) -> Self {
+        let mut tcp = TcpStream::connect(node.config.listen).await.unwrap();
+        let head = format!(
+            "{call} HTTP/1.1\r\nhost: x\r\nauthorization: Bearer {token}\r\n\
+             expect: 100-continue\r\ncontent-length: {}\r\n\r\n",
+            body.len()
+        );
+        tcp.write_all(head.as_bytes()).await.unwrap();
+        let mut answer = [0; 25];
+        tcp.read_exact(&mut answer).await.unwrap();
+        assert_eq!(&answer, b"HTTP/1.1 100 Continue\r\n\r\n");
+        Self(tcp, body)
+    }
+
+    async fn finish(mut self) -> String {
+        self.0.write_all(self.1.as_bytes()).await.unwrap();
+        let mut status = [0; 12];
+        self.0.read_exact(&mut status).await.unwrap();
+        String::from_utf8_lossy(&status[9..]).into_owned()
+    }
+}
+
+#[tokio::test]
+async fn a_body_that_comes_after_a_revocation_publishes_and_reads_nothing() {
+    let node = Node::start();
+    let ada = node.user("ada", 1000).await;
+    let publish = Begun::new(&node, &ada, "POST /v1/topics/a/messages", "too late").await;
+    let read = Begun::new(&node, &ada, "POST /v1/updates", r#"{"topics":[{"topic":"a"}]}"#).await;
+    node.endpoint(TOKEN).revoke_user("ada").await.unwrap();
+    assert_eq!([publish.finish().await, read.finish().await], ["401", "401"]);
+    node.held("sessions").await;
+    let core = node.core();
+    assert_eq!((core.publishes, core.pages), (0, 0));
+}
+
+#[tokio::test]
+async fn a_body_that_comes_after_the_admin_token_is_replaced_changes_nothing() {
+    let mut node = Node::start();
+    node.user("ada", 1000).await;
+    let create = Begun::new(&node, TOKEN, "POST /v1/users", r#"{"name":"thief"}"#).await;
+    let quota = Begun::new(&node, TOKEN, "PUT /v1/users/ada/quota", r#"{"read":1}"#).await;
+    let revocation = Begun::new(&node, TOKEN, "POST /v1/revocations", "{}").await;
+    node.config.token = Some(Token("new".into()));
+    node.reload().unwrap();
+    for request in [create, quota, revocation] {
+        assert_eq!(request.finish().await, "401");
+    }
+    let users = node.endpoint("new").accounts().await.unwrap().users;
+    assert!(users.len() == 1 && users[0].quota.read > 1);
+}
+
+#[tokio::test]
+async fn a_socket_that_is_behind_with_its_answers_publishes_nothing_after_a_revocation() {
+    let node = Node::start();
+    let ada = node.user("ada", 1000).await;
+    // Their refusals are more than the kernel holds, so the node stops before the publish.
+    let mut frame = Vec::new();
+    let refused =
+        Request::History { topic: "", start: Start::Before(""), limit: 0, partial: false };
+    (0..140_000).for_each(|_| wire::put(&mut frame, &(1_u64, &refused)));
+    let mut last = Vec::new();
+    wire::put(&mut last, &(2_u64, Request::Publish { topic: "a", stamp: None, payload: b"x" }));
+    let mut sockets = Vec::new();
+    for _ in 0..8 {
+        let Socket(mut socket) = Socket::connect(&node, &ada, wire::PROTOCOL, "").await;
+        socket2::SockRef::from(socket.get_ref()).set_recv_buffer_size(64 << 10).unwrap();
+        socket.send(Message::binary(frame.clone())).await.unwrap();
+        // The greeting, and the first refusals.
+        socket.by_ref().take(2).count().await;
+        sockets.push(socket);
+    }
+    node.endpoint(TOKEN).revoke_user("ada").await.unwrap();
+    for mut socket in sockets {
+        _ = socket.send(Message::binary(last.clone())).await;
+        while let Some(Ok(_)) = socket.next().await {}
+    }
+    node.held("sessions").await;
+    assert_eq!(node.core().publishes, 0);
+}

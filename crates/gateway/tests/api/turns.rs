@@ -1,0 +1,32 @@
+//! A page's turn and memory come back, whatever the core does.
+
+use base::Topic;
+use reqwest::Method;
+use serde_json::json;
+
+use crate::fake::Node;
+use crate::support::{Socket, eventually, send};
+
+#[tokio::test]
+async fn pages_that_the_core_never_answers_cost_their_user_nothing_for_good() {
+    let node = Node::start();
+    let ada = node.user("ada", 1000).await;
+    let page = |topic| {
+        let path = format!("/v1/topics/{topic}/messages");
+        send(node.anonymous(Method::GET, &path).bearer_auth(&ada))
+    };
+    let cursor = page("void").await.1["newer"].take();
+    node.core().black_hole = Some(Topic::new("void").unwrap().id());
+    let mut socket = Socket::of(&node, &ada).await;
+    for tag in 1..=20 {
+        socket
+            .send(json!({"type": "subscribe", "tag": tag, "topic": "void", "after": cursor}))
+            .await;
+        socket.send(json!({"type": "history", "tag": 100 + tag, "topic": "void"})).await;
+    }
+    eventually(async || node.core().pages > 32).await;
+    drop(socket);
+
+    eventually(async || node.held("in_flight_bytes").await == 0).await;
+    assert_eq!(page("other").await.0, 200);
+}

@@ -1,0 +1,11 @@
+# Revoked tokens that still acted
+
+**How it showed.** A WebSocket with a long row of refusals to read published 40 s after its user was revoked. A request whose head came before the
+admin token was replaced, and its body after, created a user.
+
+**Cause.** A token was checked once, with the head. A revocation only closed the session's mailbox, which a busy connection need never look at.
+
+**Fix.** A user knows that they are revoked. Every request of a session asks as it is admitted, and a waiting page asks again at its turn. The admin's handlers
+can reach the service only through a call that asks, and ask once a body has come.
+
+**Tests.** `crates/gateway/tests/api/revocation.rs`. **Cost.** One atomic load for each request.
