@@ -8,6 +8,8 @@
 //!
 //! Reading forwards goes in *laps*. A lap takes new marks, and goes through history from its start,
 //! leaving out what lies behind the cursor. Once it passes the cursor's key, it takes its place.
+//!
+//! A read of too few keepers moves a cursor on, but [counts for nothing](Cursor::doubted).
 
 use std::cmp::Reverse;
 use std::num::NonZeroU64;
@@ -26,7 +28,8 @@ use super::digest::Digest;
 /// A cursor that has not been read forwards has no floor, lap or runs, and its text leaves those out.
 const PLAIN: u8 = 1;
 const FULL: u8 = 2;
-/// Added to either of those.
+/// Added to either of those. A key to go back to comes first, after any digest.
+const WITH_REWIND: u8 = 8;
 const AT_END: u8 = 16;
 const WARY: u8 = 32;
 /// A digest comes before the rest.
@@ -51,6 +54,8 @@ pub struct Cursor {
     /// Its marks say only when `through` arrived, so no keeper can vouch for what the reader has
     /// had. It has none until its first page.
     pub(crate) is_wary: bool,
+    /// What lies beyond this key was read from too few keepers. Enough of them start again from here.
+    pub(crate) rewind: Option<Box<Key>>,
     /// For a topic with chapters. The fields above are then about its home alone.
     pub(crate) bookmark: Option<Box<Bookmark>>,
 }
@@ -85,8 +90,8 @@ impl Cursor {
     }
 
     pub(crate) fn new(topic: TopicId, through: Key, marks: Marks) -> Self {
-        let (lap, at_end, lone, is_wary) = Default::default();
-        Self { topic, through, marks, lap, at_end, lone, is_wary, bookmark: None }
+        let (lap, at_end, lone, is_wary, rewind) = Default::default();
+        Self { topic, through, marks, lap, at_end, lone, is_wary, rewind, bookmark: None }
     }
 
     /// Whether a message that this cursor has yet to give can have expired. Nobody remembers what
@@ -109,7 +114,24 @@ impl Cursor {
             return Self::new(self.topic, through, marks.clone());
         }
         let lap = (through > Key::MIN).then(|| Box::new(Place { through, marks: marks.clone() }));
-        Self { lap, marks: self.marks.clone(), bookmark: None, ..*self }
+        Self {
+            lap,
+            marks: self.marks.clone(),
+            rewind: self.rewind.clone(),
+            bookmark: None,
+            ..*self
+        }
+    }
+
+    /// The same place, reached from `before` by a read that may have lacked messages. It covers no
+    /// more than `before`, so the keepers that were not read will list whatever has come since. That
+    /// is all that was unread if `before` was at the end. Otherwise it notes where to go back to.
+    pub(crate) fn doubted(mut self, before: &Self) -> Self {
+        let lap = self.lap.iter_mut().map(|lap| &mut lap.marks);
+        lap.chain([&mut self.marks]).for_each(|marks| marks.hold_at(before.marks.covered()));
+        let has_passed = !before.at_end && self.through > before.through;
+        let rewind = before.rewind.clone().or_else(|| has_passed.then(|| before.through.into()));
+        Self { at_end: before.at_end, rewind, ..self }
     }
 
     /// The cursor as URL-safe text. Any node of the network accepts it.
@@ -125,6 +147,10 @@ impl Cursor {
             _ => codec::encode(&(FULL, self.through, &self.marks, &self.lap, runs)),
         };
         bytes[0] += if self.at_end { AT_END } else { 0 } + if self.is_wary { WARY } else { 0 };
+        if let Some(rewind) = &self.rewind {
+            bytes[0] += WITH_REWIND;
+            bytes.splice(1..1, rewind.sent_at.0.to_le_bytes().into_iter().chain(rewind.id.0));
+        }
         if !self.lone.is_empty() {
             bytes[0] += WITH_DIGEST;
             bytes.splice(1..1, self.lone.to_bytes());
@@ -146,7 +172,16 @@ impl Cursor {
                 rest.split_first_chunk().map(|it| (Digest::from(*it.0), it.1)).ok_or(CursorError)?
             }
         };
-        let parts = match form & !(AT_END | WARY | WITH_DIGEST) {
+        let (rewind, rest) = match form & WITH_REWIND {
+            0 => (None, rest),
+            _ => {
+                let (sent_at, rest) = rest.split_first_chunk().ok_or(CursorError)?;
+                let (id, rest) = rest.split_first_chunk().ok_or(CursorError)?;
+                let key = Key { sent_at: Stamp(u64::from_le_bytes(*sent_at)), id: MessageId(*id) };
+                (Some(Box::new(key)), rest)
+            }
+        };
+        let parts = match form & !(WITH_REWIND | AT_END | WARY | WITH_DIGEST) {
             _ if *sum != check(topic, body) => None,
             PLAIN => (codec::decode(rest).ok())
                 .map(|(through, each)| (through, Marks { each, floor: None }, None, Runs::new())),
@@ -155,7 +190,8 @@ impl Cursor {
         };
         let (through, marks, lap, runs) = parts.ok_or(CursorError)?;
         let (at_end, is_wary) = (form & AT_END != 0, form & WARY != 0);
-        let mut cursor = Self { topic, through, marks, lap, at_end, lone, is_wary, bookmark: None };
+        let mut cursor =
+            Self { lap, at_end, lone, is_wary, rewind, ..Self::new(topic, through, marks) };
         let lap = cursor.lap.iter_mut().flat_map(|lap| &mut lap.marks.each);
         cursor.marks.each.iter_mut().chain(lap).zip(runs).for_each(|(mark, run)| mark.run = run);
         Ok(cursor)
@@ -281,6 +317,11 @@ impl Marks {
         }
     }
 
+    /// Lets them cover no more than `most`.
+    fn hold_at(&mut self, most: Stamp) {
+        self.floor = NonZeroU64::new(self.covered().min(most).0.max(1));
+    }
+
     /// Where to start reading `keeper`: its own mark, but never much before what the marks cover.
     pub(crate) fn since(&self, keeper: impl Into<Name>) -> Stamp {
         self.get(keeper).unwrap_or_default().max(self.covered() - LOOK_BACK)
@@ -379,7 +420,7 @@ impl Marks {
     }
 
     pub(crate) fn forget(&mut self, keeper: NodeId) {
-        self.floor = NonZeroU64::new(self.covered().0.max(1));
+        self.hold_at(Stamp::MAX);
         self.each.retain(|mark| mark.name != keeper.into());
     }
 
@@ -429,6 +470,7 @@ mod tests {
         let marks = [(NodeId([2; 32]), Stamp(7))].into_iter().collect();
         let mut cursor = Cursor::new(topic, Key::first_at(Stamp(5)), marks);
         (cursor.lone, cursor.is_wary) = (Digest::from([9; 8]), true);
+        cursor.rewind = Some(Box::new(previous(cursor.through)));
         let text = cursor.encode();
         assert_eq!(Cursor::decode(&text, topic), Ok(cursor));
         assert_eq!(Cursor::decode(&text, TopicId([3; 16])), Err(CursorError));

@@ -134,6 +134,18 @@ impl Late {
     }
 }
 
+/// The copies that are late only for being dated back behind their keepers' marks. Every lap lists
+/// them until the marks cover more, so they are left to one that reads enough keepers for that.
+pub fn stale(findings: &[(NodeId, Finding)], marks: &Marks) -> Set<Key> {
+    let listed =
+        findings.iter().flat_map(|(keeper, it)| it.late.iter().map(move |it| (keeper, it)));
+    let (stale, fresh): (Vec<_>, Vec<_>) = listed.partition(|(keeper, (_, arrived))| {
+        Came::of(*arrived) == Came::Backdated && Some(*arrived) <= marks.get(*keeper)
+    });
+    let fresh: Set<Key> = fresh.into_iter().map(|it| it.1.0).collect();
+    stale.into_iter().map(|it| it.1.0).filter(|key| !fresh.contains(key)).collect()
+}
+
 /// Whether no listed arrival came more than `span` after `time`.
 fn is_within(span: Duration, time: Stamp, listed: &[(NodeId, Stamp)]) -> bool {
     listed.iter().all(|listed| listed.1 - time <= span)

@@ -162,6 +162,10 @@ impl History {
                     (paging.reader, paging.topic.clone(), paging.current);
                 return self.widen(at, reader, topic, paging.into_page(true), cut, current);
             }
+            // Its reader would only ask the same again. A brief one goes on in another way.
+            Step::Finish { more: true } if paging.is_fruitless() && !paging.is_brief() => {
+                return self.answer(paging.reader, Err(Refusal::Invalid));
+            }
             Step::Finish { more } => {
                 let (topic, keep) = (paging.topic.id(), if paging.latest { MAX_CACHED } else { 0 });
                 paging.messages.iter().take(keep).for_each(|it| self.cache.offer(topic, it));
@@ -272,6 +276,11 @@ impl History {
             return self.take_step(at, paging, Step::Scan);
         }
         let group = &at.directory.group(paging.topic.id().prefix()).keepers;
+        let has_other = || group.iter().filter(|id| !(at.doubts)(id)).count() > findings.len();
+        if let Some(keeper) = paging.renewed(&findings).filter(|_| result.is_ok() && has_other()) {
+            paging.cast_out(keeper);
+            return self.take_step(at, paging, Step::Scan);
+        }
         let stream = paging.reader.stream();
         let given = |key| stream.is_some_and(|call| given(call, key));
         let sound = |id: &NodeId| findings.iter().any(|it| it.0 == *id) || !(at.doubts)(id);
@@ -317,7 +326,8 @@ impl History {
     /// What earlier rounds found is still a correct page, though a short one.
     fn give_up(&mut self, paging: Paging, reason: Refusal) {
         let is_progress = paging.skipped && !reason.is_over_quota();
-        let (reader, fruitless) = (paging.reader, paging.messages.is_empty() && !is_progress);
+        let (reader, fruitless) =
+            (paging.reader, paging.is_fruitless() || paging.messages.is_empty() && !is_progress);
         self.answer(
             reader,
             if fruitless { Err(reason) } else { Ok((paging.into_page(true), None)) },

@@ -34,6 +34,8 @@ pub struct Paging {
     pub(super) deadline: Instant,
     /// What the reader has had.
     pub(super) from: Cursor,
+    /// The cursor's key, and how far its lap had come, when the page was asked for.
+    pub(super) began: (Key, Key),
     /// The next round reads beyond `at.through`. The marks are those of the lap's first round.
     pub(super) at: Place,
     /// What it has passed in this lap, and only one keeper has found.
@@ -62,6 +64,7 @@ pub struct Paging {
     /// It is the latest page, which the cache may keep.
     pub(super) latest: bool,
     pub(super) rounds: u32,
+    /// Enough keepers have answered every round.
     pub(super) complete: bool,
     pub(super) expired: bool,
     pub(super) signs: Signs,
@@ -119,6 +122,7 @@ impl Paging {
             Start::Before(cursor) => (Direction::Older, nothing(), cursor::next(cursor.through)),
             Start::After(cursor) => (Direction::Newer, cursor, Key::MIN),
         };
+        let began = (from.through, through.max(from.front().0));
         let at = from.lap.take().map_or(Place { through, marks: Marks::default() }, |lap| *lap);
         let (expected, partial) = match reader {
             Reader::User { partial, .. } if !wide => (limit.min(USUAL_PAGE), partial),
@@ -134,6 +138,7 @@ impl Paging {
             wide,
             deadline: now + DEADLINE,
             from,
+            began,
             at,
             lone: Digest::empty(salt),
             current: false,

@@ -2,11 +2,11 @@
 
 use std::collections::VecDeque;
 
-use base::{Key, MAX_RECORD, Message, NodeId, Record, Stamp};
+use base::{Key, MAX_RECORD, Message, NodeId, Record, Set, Stamp};
 use store::Direction;
 
 use super::Reader;
-use super::late::Late;
+use super::late::{Late, stale};
 use super::merge::{Bounds, Entry, Merged};
 use super::paging::{MAX_ROUNDS, Paging, Round, Step, USUAL_RECORD, Waiting};
 use super::wide::Cut;
@@ -30,7 +30,7 @@ impl Paging {
     /// How the rest of the lap could be read in stretches.
     pub(super) fn cut(&self) -> Option<Cut> {
         let usual = self.bytes.checked_div(self.messages.len()).unwrap_or(USUAL_RECORD);
-        let spacing = self.spacing.filter(|_| self.is_in_lap())?;
+        let spacing = self.spacing.filter(|_| self.is_in_lap() && self.complete)?;
         Some(Cut::new(spacing, usual, self.listing.is_some()))
     }
 
@@ -56,12 +56,23 @@ impl Paging {
 
     /// The place of a forward reader that has had the page so far.
     fn cursor(&self) -> Cursor {
-        let cursor = self.from.lapped(self.at.through, &self.at.marks);
-        if self.at.through < self.from.through {
-            cursor
-        } else {
-            Cursor { lone: self.lone, ..cursor }
+        let mut cursor = self.from.lapped(self.at.through, &self.at.marks);
+        if self.at.through >= self.from.through {
+            cursor.lone = self.lone;
         }
+        if self.complete { cursor } else { cursor.doubted(&self.from) }
+    }
+
+    /// Whether a page that ended here would leave its reader where it was, with nothing.
+    pub(super) fn is_fruitless(&self) -> bool {
+        let reached = match self.direction {
+            Direction::Older => (self.from.through, self.at.through),
+            Direction::Newer => {
+                let cursor = self.cursor();
+                (cursor.through, cursor.front().0)
+            }
+        };
+        self.messages.is_empty() && reached == self.began
     }
 
     pub(super) fn scan(&self) -> Question {
@@ -99,6 +110,16 @@ impl Paging {
         laggard.filter(|_| takes_marks && self.spoilers.is_empty()).map(|it| it.0)
     }
 
+    /// A keeper that has caught up since the lap began. That breaks the lap, and it could say so in
+    /// every one. So a reader whose earlier laps have long covered nothing goes on with another.
+    pub(super) fn renewed(&self, findings: &[(NodeId, Finding)]) -> Option<NodeId> {
+        let is_free = matches!(self.reader, Reader::User { .. }) && self.spoilers.is_empty();
+        let Cursor { through, ref marks, .. } = self.from;
+        let is_stuck = self.at.through < through && marks.newest() - marks.covered() > LOOK_BACK;
+        let may_change = is_free && is_stuck && self.waiting.is_none() && self.is_in_lap();
+        findings.iter().find(|it| may_change && it.1.renewed).map(|it| it.0)
+    }
+
     pub(super) fn cast_out(&mut self, keeper: NodeId) {
         self.spoilers.push(keeper);
         (self.outcast, self.failed) = (Some(keeper), true);
@@ -112,6 +133,11 @@ impl Paging {
         mut merged: Merged,
         given: impl Fn(Key) -> bool,
     ) -> Step {
+        if let Some(rewind) = self.from.rewind.take_if(|_| self.complete) {
+            self.from = Cursor::new(self.from.topic, *rewind, self.from.marks.clone());
+            self.at = Place { through: Key::MIN, marks: Marks::default() };
+            return Step::Scan;
+        }
         // Where every keeper was to send records, a bare key is a lie.
         merged.entries.retain(|entry| self.thrifty || self.listing.is_some() || entry.1.is_ok());
         self.expired |= findings.iter().flat_map(|it| it.1.reach).any(|it| self.from.is_beyond(it));
@@ -155,7 +181,8 @@ impl Paging {
 
         // A cursor's own key is that of a message already read, or of none. And a stream knows what
         // it has given, which saves asking the keepers.
-        let had = |key| key == passed || (key < passed && given(key));
+        let stale = if self.complete { Set::default() } else { stale(findings, &self.from.marks) };
+        let had = |key| key == passed || (key < passed && (given(key) || stale.contains(&key)));
         round.merged.entries.retain(|entry| !had(entry.0));
         let is_late = |key| key <= through.min(passed) && !had(key) && !self.from.is_wary;
         let late = Late::new(findings, group, is_late);
@@ -213,6 +240,10 @@ impl Paging {
         self.skipped |= new < round.found;
         self.listing = (2 * new < round.found).then_some(round.longer_listing());
         round.truncate(self.room());
+        self.fetch(round)
+    }
+
+    fn fetch(&mut self, round: Round) -> Step {
         let (keys, mut keepers): (Vec<_>, Vec<_>) = self.missing(&round.merged).unzip();
         if keys.is_empty() {
             return self.take_whole(round);
@@ -242,6 +273,11 @@ impl Paging {
             None => {}
             // A limit cut the answer short.
             Some(whole @ 1..) if findings.iter().any(|it| it.1.more) => round.truncate(whole),
+            // Not even the first has fitted.
+            Some(0) if self.budget < MAX_RECORD && findings.iter().any(|it| it.1.more) => {
+                self.budget = MAX_RECORD;
+                return self.fetch(round);
+            }
             Some(_) => return self.scan_in_full(),
         }
         self.take_whole(round)
@@ -319,9 +355,11 @@ impl Paging {
             Direction::Older => {
                 // A record that does not open must not take the cursor into the future.
                 let newest = messages.first().map(|it| it.key).or(self.newest.filter(|_| more));
+                let rewind = (!complete && newest.is_some())
+                    .then(|| Box::new(if more { cursor::previous(at.through) } else { Key::MIN }));
                 messages.reverse();
                 let older = more.then(|| boundary(cursor::previous(at.through)));
-                (older, Cursor { lone: self.lone, ..boundary(newest.unwrap_or(Key::MIN)) })
+                (older, Cursor { lone: self.lone, rewind, ..boundary(newest.unwrap_or(Key::MIN)) })
             }
             Direction::Newer => {
                 let before =

@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use base::{Key, Refusal, Topic};
+use base::{Key, MAX_RECORD, Refusal, Topic};
 
 use super::{History, Outlook, Reader};
 use crate::api::{MAX_PAGE, MAX_WIDE_PAGE, Page};
@@ -44,9 +44,12 @@ pub struct Cut {
 impl Cut {
     /// For a topic with a message every `spacing`, whose records take about `usual` bytes.
     pub fn new(spacing: Duration, usual: usize, mostly_had: bool) -> Self {
-        let limit = (MAX_ANSWER / usual.max(1)).min(MAX_PAGE);
+        // Records that do not open can make it seem that no message would fit.
+        let usual = usual.clamp(1, MAX_RECORD);
+        let limit = (MAX_ANSWER / usual).min(MAX_PAGE);
         let listing = mostly_had.then_some(Read::most_keys(MAX_ANSWER));
-        let budget = if mostly_had { MAX_ANSWER } else { (limit * usual * 5 / 4).min(MAX_ANSWER) };
+        let budget = if mostly_had { MAX_ANSWER } else { limit * usual * 5 / 4 };
+        let budget = budget.clamp(MAX_RECORD, MAX_ANSWER);
         let stride = spacing.mul_f64(STRIDE * (listing.unwrap_or(limit) - 1) as f64);
         Self { stride, limit, budget, listing }
     }

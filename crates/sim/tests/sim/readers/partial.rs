@@ -1,0 +1,79 @@
+//! An incomplete page may lack messages, but its cursors lead to them.
+
+use base::Set;
+use mesh::{Command, Reply, Start};
+use sim::{Blocks, Settings, World};
+
+use super::{five, keepers, partial_page, publish, read_on};
+use crate::{SECOND, ids, topic};
+
+#[test]
+fn the_cursor_of_an_incomplete_page_leads_to_what_the_page_lacked() {
+    let has_it = |seed, partial: bool| {
+        let mut world = World::running(Settings { seed, ..Settings::default() });
+        let [home, _, _, spare, _] = keepers(&world);
+        let [writer, reader, _] = world.relays().try_into().unwrap();
+        world.run_for(10 * SECOND);
+        let mut cursor = world.page(reader, &topic(0), Start::Latest, 1).unwrap().newer;
+        let (first, _) = world.publish(writer, &topic(0), b"on the homes").unwrap();
+        world.run_for(20 * SECOND);
+        world.kill(home);
+        world.publish(writer, &topic(0), b"on a spare too").unwrap();
+        world.start(home);
+        world.run_for(20 * SECOND);
+        let cut = world.partition(&[reader, spare], Blocks::Both);
+        let (start, limit, max_bytes) = (Start::After(cursor.clone()), 50, usize::MAX);
+        let read = Command::History { topic: topic(0), start, limit, max_bytes, partial };
+        let (call, mut read) = (world.command(reader, read), Vec::new());
+        if let Reply::Page(Ok(page)) = world.wait(call) {
+            (read, cursor) = (ids(&page.messages), page.newer);
+        }
+        world.heal(cut);
+        world.run_for(30 * SECOND);
+        read.extend(read_on(&mut world, reader, &mut cursor, 100).0);
+        read.contains(&first)
+    };
+    let of = |partial| (0..8).map(|seed| has_it(seed, partial)).collect::<Vec<_>>();
+    assert_eq!([of(false), of(true)], [[true; 8]; 2]);
+}
+
+/// A spare has every other message. The reader starts from the beginning, from a backlog or from the
+/// latest page, and goes through what the spare has in small pages.
+#[test]
+fn incomplete_pages_lead_through_a_backlog_and_then_back_to_what_they_lacked() {
+    for (seed, backlog) in (0..3).flat_map(|seed| [Some(0), Some(1), None].map(|it| (seed, it))) {
+        let (mut world, [home, _, _, spare, _], [reader, writer]) = five(seed, None);
+        let mut cursor = world.page(reader, &topic(0), Start::Latest, 1).unwrap().newer;
+        let mut sent = publish(&mut world, writer, 3);
+        for _ in 0..5 {
+            world.kill(home);
+            sent.extend(publish(&mut world, writer, 1));
+            world.start(home);
+            world.run_for(40 * SECOND);
+            sent.extend(publish(&mut world, writer, 1));
+        }
+        world.run_for(30 * SECOND);
+        let mut read = Set::default();
+        if let Some(limit @ 1..) = backlog {
+            let page = world.page(reader, &topic(0), Start::After(cursor), limit).unwrap();
+            (read, cursor) = (ids(&page.messages).into_iter().collect(), page.newer);
+        }
+        let cut = world.partition(&[reader, spare], Blocks::Both);
+        let start = backlog.map_or(Start::Latest, |_| Start::After(cursor));
+        let limit = if backlog.is_some() { 2 } else { 50 };
+        let mut page = partial_page(&mut world, reader, start, limit).unwrap();
+        for pages in 0.. {
+            assert!(!page.complete && pages < 10);
+            read.extend(ids(&page.messages));
+            if !page.more {
+                break;
+            }
+            page = partial_page(&mut world, reader, Start::After(page.newer), limit).unwrap();
+        }
+        assert!((2..sent.len()).contains(&read.len()), "the spare has some: {}", read.len());
+        world.heal(cut);
+        world.run_for(30 * SECOND);
+        read.extend(read_on(&mut world, reader, &mut page.newer, 10).0);
+        assert_eq!(sent.iter().filter(|id| !read.contains(*id)).count(), 0, "from {backlog:?}");
+    }
+}

@@ -1,0 +1,85 @@
+//! A reader that asks for more comes to the end.
+
+use mesh::{Command, Cursor, Reply, Start};
+use rayon::prelude::*;
+use sim::{Disk, Lie, Node, World};
+
+use super::{assert_none, five, publish, read_on};
+use crate::{SECOND, lossy, topic};
+
+/// Nobody lies and nothing fails. The reader polls while small messages are in flight.
+#[test]
+fn a_cursor_gets_past_a_large_message() {
+    let is_stuck = |(stores, seed): &(usize, u64), large: usize| {
+        let mut settings = lossy(*seed, *stores, 3);
+        settings.wires.jitter = SECOND / 30;
+        let mut world = World::running(settings);
+        let [reader, writers @ ..]: [Node; 3] = world.relays().try_into().unwrap();
+        let mut cursor = world.page(reader, &topic(0), Start::Latest, 1).unwrap().newer;
+        (0..100).any(|round| {
+            for turn in 0..8 {
+                world.send(writers[turn % 2], &topic(0), b"chat");
+                world.run_for(SECOND / 200);
+            }
+            let start = Start::After(cursor.clone());
+            cursor = world.page(reader, &topic(0), start, 50).unwrap().newer;
+            world.send(writers[round % 2], &topic(0), &vec![0; large]);
+            world.run_for(SECOND);
+            !read_on(&mut world, reader, &mut cursor, 20).1
+        })
+    };
+    let runs: Vec<_> =
+        [3, 5].into_iter().flat_map(|n| (0..40).map(move |seed| (n, seed))).collect();
+    let stuck = |large| runs.par_iter().filter(|it| is_stuck(it, large)).collect::<Vec<_>>();
+    assert!(stuck(1000).is_empty(), "with small messages");
+    let stuck = stuck(60_000);
+    assert!(stuck.is_empty(), "20 pages bring no reader to the end, in (stores, seed) {stuck:?}");
+}
+
+/// A page's first rounds have room for 46 KB. It may have to give a larger message again.
+#[test]
+fn each_cursor_of_a_stream_leads_on_though_some_messages_are_large() {
+    let stuck = |seed, largest| {
+        let (mut world, mut rng) =
+            (World::running(lossy(seed, 5, 1)), fastrand::Rng::with_seed(seed));
+        let stores = world.stores();
+        let stream = world.subscribe(world.relays()[0], &topic(0), None).unwrap();
+        for &writer in stores.iter().cycle().take(200) {
+            world.send(writer, &topic(0), &vec![7; if rng.u8(..4) == 0 { largest } else { 300 }]);
+            world.run_for(SECOND / 10);
+        }
+        world.run_for(30 * SECOND);
+        let cursors = world.events(stream).into_iter().map(|it| it.cursor);
+        let mut stays = |cursor: &Cursor, reader| {
+            let (topic, start) = (topic(0), Start::After(cursor.clone()));
+            let read =
+                Command::History { topic, start, limit: 50, max_bytes: 3 << 20, partial: false };
+            let call = world.command(reader, read);
+            matches!(world.wait(call), Reply::Page(Ok(it)) if it.more && it.newer == *cursor)
+        };
+        cursors.filter(|it| stores.iter().cycle().take(10).all(|&node| stays(it, node))).count()
+    };
+    let of = |largest| (0..6).map(|seed| stuck(seed, largest)).collect::<Vec<_>>();
+    assert_eq!([of(20_000), of(60_000)], [[0; 6]; 2]);
+}
+
+/// The liar says of every round that it has caught up since the lap began.
+#[test]
+fn a_cursor_comes_to_an_end_beside_a_keeper_that_always_says_it_is_renewed() {
+    assert_none("readers that 300 pages bring to no end", Lie::Renewed, |seed, lie| {
+        let (mut world, keepers, [reader, writer]) = five(seed, lie);
+        publish(&mut world, writer, 200);
+        let mut cursor = world.page(reader, &topic(0), Start::Latest, 1).unwrap().newer;
+        world.run_for(20 * SECOND);
+        for &home in &keepers[1..3] {
+            world.kill(home);
+            world.swap_disk(home, Disk::default());
+            world.start(home);
+        }
+        world.settle(60 * SECOND).unwrap();
+        world.run_for(30 * SECOND);
+        let new = publish(&mut world, writer, 1)[0];
+        let (read, ended) = read_on(&mut world, reader, &mut cursor, 300);
+        usize::from(!(ended && read.contains(&new)))
+    });
+}
