@@ -23,4 +23,4 @@ one message must stay missing for 20 minutes, which covers the clocks that keepe
 **On real processes.** Five stores hold 200 messages whose origin has stopped. With a retention of ten minutes, one store deletes after 100 s. By 220 s three of its four
 fellows distrust it, and by 240 s every message is on three other disks. (`forgets-after.json` beside a cluster node's config makes it such a store.)
 
-**Left open.** A store that fetches each challenged message from a fellow passes. So does a spare that stands in and discards, until it becomes a home.
+**Left open.** A store that fetches each challenged message from a fellow passes. Leads, and who is challenged, have [since changed](who-is-inspected.md).

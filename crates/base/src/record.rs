@@ -105,7 +105,7 @@ impl Record {
     }
 
     /// Its bytes as they were sealed.
-    pub(crate) fn bare(&self) -> &[u8] {
+    pub fn bare(&self) -> &[u8] {
         bare(&self.bytes)
     }
 

@@ -71,11 +71,13 @@ pub enum Access {
     Write,
 }
 
-/// What a home says that it holds of a span.
+/// What this store counts on a fellow to hold of a span.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Holding {
-    /// It is out of reach, catching up, short of room or retiring.
-    Unknown,
+    /// Nothing, since it is unfit or others come before it.
+    Excused,
+    /// It has an acting home's place, and is not ready.
+    CatchingUp,
     /// It has yet to compare everything with its fellows.
     Repairing,
     All,

@@ -3,11 +3,14 @@
 //! They compare everything whenever a keeper comes, goes or restarts. In between they fetch only the
 //! [strays](crate::strays) that spares name.
 
+mod pickups;
+
 use std::time::Duration;
 
 use base::{COPIES, Instant, NodeId};
 use store::Entry;
 
+use self::pickups::Pickups;
 use crate::absent::Absence;
 use crate::context::Context;
 use crate::memory::Memory;
@@ -32,6 +35,7 @@ pub(crate) struct Repair {
     /// `None` unless we are an acting home.
     home: Option<Home>,
     taken: Taken,
+    pub pickups: Pickups,
 }
 
 #[derive(Debug, Default)]
@@ -55,7 +59,7 @@ type Footing = (NodeId, Option<u64>, bool);
 
 impl Repair {
     pub fn new(since: Instant) -> Self {
-        Self { since, home: None, taken: Taken::default() }
+        Self { since, home: None, taken: Taken::default(), pickups: Pickups::default() }
     }
 
     pub fn merge(&mut self) -> Option<&mut Merge> {
@@ -97,7 +101,8 @@ impl Repair {
 
     pub fn advance(&mut self, cx: &mut Context, memory: &Memory, fenced: Option<Absence>) {
         self.taken.advance(cx, memory);
-        if acting_homes(cx, memory).any(|id| *id == cx.me) {
+        self.pickups.advance(cx);
+        if is_acting_home(cx, memory, &cx.me) {
             self.home.get_or_insert_default().advance(cx, memory, fenced);
         } else {
             self.home = None;
@@ -151,21 +156,24 @@ impl Home {
     }
 }
 
-/// The first three keepers that are fit to hold everything. Those that a topic of this span crowds
-/// come last, or they would copy from their fellows all that they have refused.
-fn acting_homes<'a>(cx: &'a Context, memory: &'a Memory) -> impl Iterator<Item = &'a NodeId> {
-    let crowded = move |id: &NodeId| {
+/// Whether `id` is among the first three keepers that are fit to hold everything, but for our own
+/// opinion of it. Those that a topic of this span crowds come last, or they would copy from their
+/// fellows all that they have refused.
+pub(crate) fn is_acting_home(cx: &Context, memory: &Memory, id: &NodeId) -> bool {
+    let crowded = |keeper: &NodeId| {
         let answers = || {
-            !cx.is_silent(id)
-                && cx.vouches(id)
-                && cx.fellows.role(id, &memory.epoch) != Some(Role::Stuck)
+            !cx.is_silent(keeper)
+                && cx.lives.of(keeper).fenced().is_none()
+                && (keeper == id || !cx.fellows.distrusted.contains(keeper))
+                && cx.fellows.role(keeper, &memory.epoch) != Some(Role::Stuck)
         };
-        match if *id == cx.me { cx.health } else { answers().then(|| cx.fellows.health(id))? } {
+        let own = (*keeper == cx.me).then_some(cx.health);
+        match own.or_else(|| answers().then(|| cx.fellows.health(keeper)))? {
             Health::Able => Some(false),
             Health::Crowded(position) => Some(memory.epoch.span.contains(position)),
             Health::Unable | Health::Retiring => None,
         }
     };
-    let fit = move |last| memory.keepers.iter().filter(move |id| crowded(id) == Some(last));
-    fit(false).chain(fit(true)).take(COPIES)
+    let fit = |last| memory.keepers.iter().filter(move |it| crowded(it) == Some(last));
+    fit(false).chain(fit(true)).take(COPIES).any(|home| home == id)
 }

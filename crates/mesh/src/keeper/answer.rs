@@ -26,6 +26,8 @@ pub struct Position {
     /// Marks up to this one may have been given from another disk, by a twin.
     pub foreign: Stamp,
     pub has_chapters: bool,
+    /// Otherwise it may have left to others a message that it once acknowledged.
+    pub holds_all: bool,
     /// If it was asked for.
     pub load: Option<Load>,
 }
@@ -108,7 +110,7 @@ impl Answering {
         let finding = Finding {
             position: until,
             ready_for: u8::try_from(at.ready_for.as_millis() / 100).unwrap_or(u8::MAX),
-            incomplete: duty.access == Access::Incomplete,
+            incomplete: duty.access == Access::Incomplete || (fetch && !at.holds_all),
             has_chapters: at.has_chapters,
             renewed: until < at.mark.min(at.clock - at.ready_for),
             reach: (onward || fetch).then_some(at.reach),

@@ -1,9 +1,10 @@
 //! Audits between fellow keepers, which reach messages of every age.
 //!
-//! A store draws a message from its own log at random, and challenges the topic's other homes to
-//! show that they hold it. An honest home that lacks it soon copies it. One that goes on failing for
-//! a whole *grace* is convicted. Spares hold little to draw from, so they are sent a message that is
-//! in question, without a word on who lacks it, and challenge the homes themselves.
+//! A store draws a message from its own log at random, and challenges the acting homes to show that
+//! they hold it. If one does not, and fewer than three keepers do, it sends all its fellows the
+//! message as a *lead*, without a word on who lacks it. They fetch it, and challenge the acting homes
+//! themselves. So an honest home passes whoever made the message up, and one that goes on failing
+//! for a whole *grace* is convicted by each fellow's own test.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -14,26 +15,29 @@ use store::{Answer, Entry, Expiry, Query, Stored};
 
 use crate::wire::keeping::KeeperNote;
 
-/// The time between rounds, unless the grace is too short for four.
+/// The time between rounds, unless the grace is too short for six.
 const PERIOD: Duration = Duration::from_secs(20);
 /// The grace is an eighth of the retention, within these bounds. The longest covers a full
 /// comparison of logs, and clocks that are as far apart as keepers allow.
 const MIN_GRACE: Duration = Duration::from_secs(30);
 pub const MAX_GRACE: Duration = Duration::from_secs(20 * 60);
-/// A home that says it is still repairing has this many graces.
+/// A home that says it is still catching up or repairing has this many graces.
 const REPAIR_GRACES: u32 = 8;
+/// By this round of a case every keeper has been asked, and a lead has been fetched.
+const INFORMED: u32 = 2;
+/// One fellow's challenges that may be with the disk.
+const MAX_CHALLENGES: usize = 64;
 
 /// What the replica knows of a topic's keepers.
 pub trait Keepers {
-    /// The other homes. Empty unless this store serves the topic.
-    fn homes(&self, topic: TopicId) -> Vec<(NodeId, Holding)>;
-    /// All of them, homes first.
+    fn holding(&self, topic: TopicId, fellow: &NodeId) -> Holding;
+    /// All of them, homes first. Empty unless this store serves the topic.
     fn all(&self, topic: TopicId) -> &[NodeId];
 }
 
 impl Keepers for Replica {
-    fn homes(&self, topic: TopicId) -> Vec<(NodeId, Holding)> {
-        self.other_homes(topic.prefix()).collect()
+    fn holding(&self, topic: TopicId, fellow: &NodeId) -> Holding {
+        self.holding(topic.prefix(), fellow)
     }
 
     fn all(&self, topic: TopicId) -> &[NodeId] {
@@ -46,8 +50,8 @@ pub enum Action {
     /// Answered by [`Inspections::on_answer`].
     Query(Ticket, Query),
     Send(NodeId, KeeperNote),
-    /// [`Inspections::convicts`] may have changed. With `blame`, we have just seen the home fail on a
-    /// message of our own, which nobody can have made up for the purpose.
+    /// [`Inspections::convicts`] may have changed. With `blame`, we have just seen a ready home fail
+    /// on a message that we drew ourselves.
     Verdict {
         home: NodeId,
         blame: bool,
@@ -57,40 +61,64 @@ pub enum Action {
 #[derive(Debug)]
 pub enum Ticket {
     Draw,
-    Challenge { peer: NodeId, nonce: u64 },
+    Challenge {
+        peer: NodeId,
+        nonce: u64,
+    },
+    /// Whether we hold this ourselves. Nobody could fetch it from us otherwise.
+    Own(Entry),
 }
 
 pub struct Inspections {
     me: NodeId,
-    /// The fellows whose challenges are with the disk.
-    challengers: Set<NodeId>,
-    /// At most one for each fellow.
-    cases: Map<NodeId, Case>,
+    /// The fellow behind each challenge that is with the disk.
+    challengers: Vec<NodeId>,
+    /// A fellow is suspect in at most one for each source, so no source can crowd out another's.
+    cases: Vec<Case>,
     /// When each conviction lapses.
     convicted: Map<NodeId, Instant>,
+    /// A message that was stored before this expires too soon for a case.
+    oldest: Stamp,
     next_round: Instant,
     rng: fastrand::Rng,
     actions: VecDeque<Action>,
 }
 
-/// A message that a home has yet to show.
+/// A message that some fellows have yet to show.
 struct Case {
     record: Record,
     nonce: u64,
-    /// How long it has been missing while the home had no excuse.
-    missing: Duration,
-    /// The last challenge is unanswered, and this is how much that counts.
-    at_stake: Duration,
-    first_hand: bool,
+    /// The fellow whose lead it is. `None` if we drew it.
+    source: Option<NodeId>,
+    rounds: u32,
+    shown: Set<NodeId>,
+    suspects: Map<NodeId, Lack>,
 }
 
-/// What only a holder of `record` can answer to a challenge.
+#[derive(Default)]
+struct Lack {
+    /// How long the fellow has been counted on in vain, and how much of that it said it was ready.
+    missing: Duration,
+    while_ready: Duration,
+    /// What it said of itself at the last challenge, which is unanswered.
+    at_stake: Option<Holding>,
+}
+
+pub fn entry_of(record: &Record) -> Entry {
+    Entry { topic: record.topic(), key: record.key() }
+}
+
+/// What only a holder of `record` can answer to a challenge. Two copies may differ in their envelope.
 fn digest(keeper: NodeId, nonce: u64, record: &Record) -> [u8; 16] {
-    base::short_hash(&[&keeper.0[..], &nonce.to_le_bytes(), record.bytes()].concat())
+    base::short_hash(&[&keeper.0[..], &nonce.to_le_bytes(), record.bare()].concat())
 }
 
 fn grace(expiry: Expiry) -> Duration {
     (expiry.retention / 8).clamp(MIN_GRACE, MAX_GRACE)
+}
+
+fn fetch(entry: Entry) -> Query {
+    Query::Fetch { entries: vec![entry], max_bytes: MAX_RECORD }
 }
 
 impl Inspections {
@@ -99,9 +127,10 @@ impl Inspections {
         let next_round = now + PERIOD.mul_f32(rng.f32());
         Self {
             me,
-            challengers: Set::default(),
-            cases: Map::default(),
+            challengers: Vec::new(),
+            cases: Vec::new(),
             convicted: Map::default(),
+            oldest: Stamp(0),
             next_round,
             rng,
             actions: VecDeque::new(),
@@ -122,37 +151,30 @@ impl Inspections {
             return;
         }
         let (grace, actions) = (grace(owed), &mut self.actions);
-        let period = PERIOD.min(grace / 4);
-        self.next_round = now + period;
+        let period = PERIOD.min(grace / 6);
+        (self.next_round, self.oldest) = (now + period, owed.horizon() + grace / 2);
         self.convicted.retain(|&home, until| {
             actions.extend((*until <= now).then_some(Action::Verdict { home, blame: false }));
             now < *until
         });
-        self.cases.retain(|&home, case| {
-            let topic = case.record.topic();
-            let claim = keepers.homes(topic).into_iter().find(|it| it.0 == home);
-            let Some((_, holding)) =
-                claim.filter(|_| case.record.sent_at() > owed.horizon() + grace / 2)
-            else {
+        let mut cases = std::mem::take(&mut self.cases);
+        cases.retain_mut(|case| {
+            case.rounds += 1;
+            if !case.stands(self.oldest, keepers) {
                 return false;
-            };
-            case.missing += std::mem::take(&mut case.at_stake);
-            case.at_stake = match holding {
-                Holding::All => period,
-                Holding::Repairing => period / REPAIR_GRACES,
-                Holding::Unknown => return true,
-            };
-            if case.missing >= grace {
-                self.convicted.insert(home, now + 2 * grace);
-                actions.push_back(Action::Verdict { home, blame: case.first_hand });
             }
-            if case.first_hand && holding == Holding::All && !case.missing.is_zero() {
-                let lead = |spare| Action::Send(spare, KeeperNote::Inspect(case.record.clone()));
-                actions.extend(keepers.all(topic).iter().skip(COPIES).copied().map(lead));
+            for (&home, lack) in &mut case.suspects {
+                let holding = keepers.holding(case.record.topic(), &home);
+                if lack.add_round(period, holding) >= grace && holding != Holding::Excused {
+                    self.convicted.insert(home, now + 2 * grace);
+                    let blame = case.source.is_none() && lack.while_ready >= grace;
+                    self.actions.push_back(Action::Verdict { home, blame });
+                }
             }
-            actions.push_back(case.challenge(home));
-            true
+            self.pursue(case, keepers);
+            !case.suspects.is_empty()
         });
+        self.cases = cases;
         // Old enough to have reached every home, and young enough to outlast a case.
         let stored = owed.horizon() + 2 * grace..owed.now - grace;
         if stored.start < stored.end && owed.now > Stamp(0) {
@@ -163,59 +185,128 @@ impl Inspections {
         }
     }
 
+    /// Sends a round's challenges and leads.
+    fn pursue(&mut self, case: &mut Case, keepers: &impl Keepers) {
+        let (topic, drawn) = (case.record.topic(), case.source.is_none());
+        let is_counted = |id: &NodeId| keepers.holding(topic, id) != Holding::Excused;
+        let informed = case.rounds >= INFORMED;
+        let is_pressing = case.rounds == INFORMED || case.suspects.keys().any(is_counted);
+        for &id in keepers.all(topic).iter().filter(|id| **id != self.me) {
+            let is_suspect = case.suspects.contains_key(&id) && is_counted(&id);
+            if if drawn { informed && is_pressing } else { is_suspect } {
+                self.actions.push_back(Action::Send(id, KeeperNote::Inspect(case.record.clone())));
+            }
+            if is_suspect || (drawn && !informed && !case.shown.contains(&id)) {
+                self.actions.push_back(case.challenge(id));
+            }
+        }
+        if informed {
+            let entry = entry_of(&case.record);
+            self.actions.push_back(Action::Query(Ticket::Own(entry), fetch(entry)));
+            // One that excuses itself to us may tell the spares otherwise, and they now have the lead.
+            case.suspects.retain(|id, lack| is_counted(id) || !lack.missing.is_zero());
+        }
+    }
+
     pub fn on_answer(&mut self, ticket: Ticket, answer: Option<Answer>, keepers: &impl Keepers) {
         let found = match answer {
             Some(Answer::Records { mut records, .. }) => records.pop(),
             _ => None,
         };
         match (ticket, found) {
-            (Ticket::Draw, Some(Stored { record, .. })) => self.open(record, true, keepers),
+            (Ticket::Draw, Some(Stored { record, .. })) => self.open(record, None, keepers),
             (Ticket::Draw, None) => {}
             (Ticket::Challenge { peer, nonce }, found) => {
-                self.challengers.swap_remove(&peer);
+                let at = self.challengers.iter().position(|id| *id == peer);
+                at.map(|at| self.challengers.swap_remove(at));
                 let shown = found.map(|it| KeeperNote::Shown(digest(self.me, nonce, &it.record)));
                 self.actions.extend(shown.map(|note| Action::Send(peer, note)));
+            }
+            (Ticket::Own(entry), found) => {
+                if found.is_none_or(|it| it.stored_at <= self.oldest) {
+                    self.cases.retain(|case| entry_of(&case.record) != entry);
+                }
             }
         }
     }
 
     pub fn on_challenge(&mut self, peer: NodeId, entry: Entry, nonce: u64, keepers: &impl Keepers) {
-        if keepers.all(entry.topic).contains(&peer) && self.challengers.insert(peer) {
-            let query = Query::Fetch { entries: vec![entry], max_bytes: MAX_RECORD };
-            self.actions.push_back(Action::Query(Ticket::Challenge { peer, nonce }, query));
+        let waiting = self.challengers.iter().filter(|id| **id == peer).count();
+        if keepers.all(entry.topic).contains(&peer) && waiting < MAX_CHALLENGES {
+            self.challengers.push(peer);
+            self.actions.push_back(Action::Query(Ticket::Challenge { peer, nonce }, fetch(entry)));
         }
     }
 
-    /// Only a spare takes a message to inspect, and only from a home.
+    /// The caller has the replica fetch the message.
     pub fn on_lead(&mut self, peer: NodeId, record: Record, keepers: &impl Keepers) {
-        let is_home = |id| keepers.all(record.topic()).iter().take(COPIES).any(|it| *it == id);
-        if is_home(peer) && !is_home(self.me) {
-            self.open(record, false, keepers);
+        let is_known =
+            |it: &Case| it.source == Some(peer) && entry_of(&it.record) == entry_of(&record);
+        if keepers.all(record.topic()).contains(&peer) && !self.cases.iter().any(is_known) {
+            self.open(record, Some(peer), keepers);
         }
     }
 
-    pub fn on_shown(&mut self, home: NodeId, shown: [u8; 16]) {
-        if self.cases.get(&home).is_some_and(|it| digest(home, it.nonce, &it.record) == shown) {
-            self.cases.swap_remove(&home);
-        }
+    pub fn on_shown(&mut self, fellow: NodeId, shown: [u8; 16], keepers: &impl Keepers) {
+        self.cases.retain_mut(|case| {
+            if keepers.all(case.record.topic()).contains(&fellow)
+                && !case.shown.contains(&fellow)
+                && digest(fellow, case.nonce, &case.record) == shown
+            {
+                case.shown.insert(fellow);
+                case.suspects.swap_remove(&fellow);
+            }
+            !case.suspects.is_empty()
+        });
     }
 
-    fn open(&mut self, record: Record, first_hand: bool, keepers: &impl Keepers) {
-        for (home, holding) in keepers.homes(record.topic()) {
-            if holding != Holding::Unknown && !self.cases.contains_key(&home) {
-                let (record, nonce, zero) = (record.clone(), self.rng.u64(..), Duration::ZERO);
-                let case = Case { record, nonce, missing: zero, at_stake: zero, first_hand };
-                self.actions.push_back(case.challenge(home));
-                self.cases.insert(home, case);
+    fn open(&mut self, record: Record, source: Option<NodeId>, keepers: &impl Keepers) {
+        let (nonce, topic) = (self.rng.u64(..), record.topic());
+        let (shown, suspects) = Default::default();
+        let mut case = Case { record, nonce, source, rounds: 0, shown, suspects };
+        for (rank, &id) in keepers.all(topic).iter().enumerate() {
+            let is_counted = keepers.holding(topic, &id) != Holding::Excused;
+            let is_open = |it: &Case| it.source == source && it.suspects.contains_key(&id);
+            if (is_counted || (source.is_none() && rank < COPIES))
+                && id != self.me
+                && !self.cases.iter().any(is_open)
+            {
+                case.suspects.insert(id, Lack::default());
+                self.actions.push_back(case.challenge(id));
             }
         }
+        self.cases.extend((!case.suspects.is_empty()).then_some(case));
     }
 }
 
 impl Case {
-    fn challenge(&self, home: NodeId) -> Action {
-        let entry = Entry { topic: self.record.topic(), key: self.record.key() };
-        Action::Send(home, KeeperNote::Challenge { entry, nonce: self.nonce })
+    /// Whether somebody must still show the message. Nobody must if three did before any lead.
+    fn stands(&mut self, oldest: Stamp, keepers: &impl Keepers) -> bool {
+        let all = keepers.all(self.record.topic());
+        self.suspects.retain(|id, _| all.contains(id));
+        let is_safe =
+            self.source.is_none() && self.rounds <= INFORMED && self.shown.len() + 1 >= COPIES;
+        !is_safe && !self.suspects.is_empty() && self.record.sent_at() > oldest
+    }
+
+    fn challenge(&self, fellow: NodeId) -> Action {
+        let (entry, nonce) = (entry_of(&self.record), self.nonce);
+        Action::Send(fellow, KeeperNote::Challenge { entry, nonce })
+    }
+}
+
+impl Lack {
+    /// Counts the last round, and begins one with the fellow `holding` that. Returns the total.
+    fn add_round(&mut self, period: Duration, holding: Holding) -> Duration {
+        let (missing, was_ready) = match self.at_stake.replace(holding) {
+            Some(Holding::All) => (period, true),
+            Some(Holding::Repairing) => (period / REPAIR_GRACES, true),
+            Some(Holding::CatchingUp) => (period / REPAIR_GRACES, false),
+            Some(Holding::Excused) | None => (Duration::ZERO, false),
+        };
+        self.missing += missing;
+        self.while_ready += missing * u32::from(was_ready);
+        self.missing
     }
 }
 
@@ -231,8 +322,8 @@ mod tests {
 
     /// The one home's.
     impl Keepers for Holding {
-        fn homes(&self, _: TopicId) -> Vec<(NodeId, Holding)> {
-            vec![(HOME, *self)]
+        fn holding(&self, _: TopicId, fellow: &NodeId) -> Holding {
+            if *fellow == HOME { *self } else { Holding::Excused }
         }
 
         fn all(&self, _: TopicId) -> &[NodeId] {
@@ -252,7 +343,7 @@ mod tests {
         fn new(age: Duration, first_hand: bool) -> Self {
             let record = Record::decoy(TopicId([1; 16]), HOME, EPOCH - age, 0, &[0; 20]);
             let mut inspections = Inspections::new(Instant(0), NodeId([0; 32]), 1);
-            inspections.open(record.clone(), first_hand, &Holding::All);
+            inspections.open(record.clone(), (!first_hand).then_some(SPARE), &Holding::All);
             Self { inspections, now: Instant(0), record, blamed: false, leads: 0 }
         }
 
@@ -265,9 +356,9 @@ mod tests {
                 self.inspections.tick(self.now, owed, &home);
                 while let Some(action) = self.inspections.poll() {
                     match (action, name) {
-                        (Action::Send(_, KeeperNote::Challenge { nonce, .. }), Some(name)) => {
-                            self.inspections.on_shown(HOME, digest(name, nonce, &self.record))
-                        }
+                        (Action::Send(_, KeeperNote::Challenge { nonce, .. }), Some(name)) => self
+                            .inspections
+                            .on_shown(HOME, digest(name, nonce, &self.record), &home),
                         (Action::Send(SPARE, KeeperNote::Inspect(_)), _) => self.leads += 1,
                         (Action::Verdict { blame, .. }, _) => self.blamed |= blame,
                         _ => {}
@@ -294,10 +385,27 @@ mod tests {
 
     #[test]
     fn a_home_is_excused_while_it_is_down_and_for_a_while_if_it_repairs() {
-        assert!(!Rig::new(DAY, true).run(DAY, Holding::Unknown, None));
+        assert!(!Rig::new(DAY, true).run(DAY, Holding::Excused, None));
         let mut rig = Rig::new(DAY, true);
         assert!(!rig.run(MAX_GRACE * (REPAIR_GRACES - 1), Holding::Repairing, None));
         assert!(rig.run(2 * MAX_GRACE, Holding::Repairing, None));
+    }
+
+    #[test]
+    fn a_home_that_is_long_in_catching_up_is_not_counted_and_not_blamed_once_it_is_ready() {
+        let mut rig = Rig::new(DAY, true);
+        assert!(rig.run(MAX_GRACE * (REPAIR_GRACES + 1), Holding::CatchingUp, None));
+        rig.run(2 * PERIOD, Holding::All, None);
+        assert!(!rig.blamed && rig.leads > 0);
+    }
+
+    #[test]
+    fn an_envelope_makes_no_difference_to_an_answer() {
+        let chapter = TopicId([1; 16]).chapter(b"");
+        let bare = Record::decoy(chapter, HOME, EPOCH, 0, &[0; 20]);
+        let wrapped = bare.in_chapter(chapter);
+        assert_eq!(entry_of(&bare), entry_of(&wrapped));
+        assert_eq!(digest(HOME, 1, &bare), digest(HOME, 1, &wrapped));
     }
 
     #[test]

@@ -233,8 +233,11 @@ impl Keeper {
             KeeperNote::Challenge { entry, nonce } => {
                 self.inspections.on_challenge(peer, entry, nonce, &self.replica)
             }
-            KeeperNote::Shown(digest) => self.inspections.on_shown(peer, digest),
-            KeeperNote::Inspect(record) => self.inspections.on_lead(peer, record, &self.replica),
+            KeeperNote::Shown(digest) => self.inspections.on_shown(peer, digest, &self.replica),
+            KeeperNote::Inspect(record) => {
+                self.replica.pick_up(now, peer, inspection::entry_of(&record));
+                self.inspections.on_lead(peer, record, &self.replica)
+            }
         }
     }
 

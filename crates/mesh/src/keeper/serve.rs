@@ -154,6 +154,7 @@ impl Keeper {
                 - self.replica.ready_since(read.topic.prefix()).unwrap_or(self.changed),
             reach: self.retention.reach(now, clock),
             has_chapters: self.has_chapters(read.topic),
+            holds_all: self.replica.holds_all(read.topic.prefix()),
             load: matches!(read.question, Question::Load)
                 .then(|| self.weights.load(&self.condition, read.topic)),
         };

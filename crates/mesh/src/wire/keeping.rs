@@ -11,14 +11,14 @@ pub enum KeeperNote {
     /// Asks for a [`Reckoning`]. The answer repeats the asker's own time.
     AskTime(Instant),
     Time(Instant, Reckoning),
-    /// Asks a home to show that it holds a message. One that cannot says nothing.
+    /// Asks a fellow to show that it holds a message. One that cannot says nothing.
     Challenge {
         entry: Entry,
         nonce: u64,
     },
     /// The hash of the home's id, the nonce and the record.
     Shown([u8; 16]),
-    /// Gives a spare a message to challenge the homes with.
+    /// A message that is short of copies, for the fellow to fetch and to challenge the others with.
     Inspect(Record),
 }
 

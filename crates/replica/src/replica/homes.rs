@@ -1,37 +1,66 @@
 //! Who should hold what, for audits.
 
-use base::{COPIES, NodeId};
+use base::{NodeId, Now};
+use store::Entry;
 
 use super::Replica;
 use crate::Holding;
-use crate::memory::Memory;
+use crate::merge::Merge;
 use crate::note::{Health, Role};
+use crate::repair::is_acting_home;
+use crate::share::{Share, State};
 
 impl Replica {
     /// The keepers of `position`, homes first. Empty unless this store serves it.
     pub fn keepers(&self, position: u64) -> &[NodeId] {
-        self.served(position).map_or(&[], |memory| &memory.keepers)
+        self.served(position).map_or(&[], |share| &share.memory.keepers)
     }
 
-    /// The homes among those, but for this store.
-    pub fn other_homes(&self, position: u64) -> impl Iterator<Item = (NodeId, Holding)> {
-        let cx = &self.cx;
-        self.served(position).into_iter().flat_map(move |memory| {
-            let homes = memory.keepers.iter().take(COPIES).filter(|id| **id != cx.me);
-            homes.map(|id| {
-                let able = !cx.is_silent(id) && cx.fellows.health(id) == Health::Able;
-                let holding = match cx.fellows.role(id, &memory.epoch).filter(|_| able) {
-                    Some(Role::Home) => Holding::All,
-                    Some(role) if role.is_ready() => Holding::Repairing,
-                    _ => Holding::Unknown,
-                };
-                (*id, holding)
-            })
-        })
+    /// What `fellow` answers for at `position`. Repair goes by the same rule, so whoever keeps a
+    /// spare from standing in is inspected.
+    pub fn holding(&self, position: u64, fellow: &NodeId) -> Holding {
+        let memory = self.served(position).map(|share| &share.memory);
+        let Some(memory) = memory.filter(|it| is_acting_home(&self.cx, it, fellow)) else {
+            return Holding::Excused;
+        };
+        match self.cx.fellows.role(fellow, &memory.epoch) {
+            Some(Role::Home) => Holding::All,
+            Some(role) if role.is_ready() => Holding::Repairing,
+            _ => Holding::CatchingUp,
+        }
     }
 
-    fn served(&self, position: u64) -> Option<&Memory> {
-        let ready = self.shares.iter().filter(|share| share.is_ready());
-        ready.map(|share| &share.memory).find(|memory| memory.epoch.span.contains(position))
+    /// Whether this store has all that its fellows held at `position` when it last compared.
+    pub fn holds_all(&self, position: u64) -> bool {
+        let state = self.served(position).map(|share| &share.state);
+        matches!(state, Some(State::Ready(repair)) if repair.role() == Role::Home)
     }
+
+    /// Copies one message from a fellow that is short of copies, unless we hold it. That waits for
+    /// no comparison, which may be long, or may not see the difference.
+    pub fn pick_up(&mut self, now: Now, holder: NodeId, entry: Entry) {
+        self.cx.now = now;
+        let position = entry.topic.prefix();
+        if let Some(Share { memory, state: State::Ready(repair) }) =
+            self.shares.iter_mut().find(|share| share.memory.epoch.span.contains(position))
+            && memory.keepers.contains(&holder)
+            && matches!(self.cx.health, Health::Able | Health::Crowded(_))
+        {
+            repair.pickups.add(&self.cx, memory.epoch, holder, entry);
+            self.advance();
+        }
+    }
+
+    fn served(&self, position: u64) -> Option<&Share> {
+        self.shares.iter().find(|it| it.is_ready() && it.memory.epoch.span.contains(position))
+    }
+}
+
+/// The merges that [`Replica::pick_up`] has begun.
+pub(super) fn pickups(shares: &mut [Share]) -> impl Iterator<Item = &mut Merge> {
+    let repairs = shares.iter_mut().filter_map(|share| match &mut share.state {
+        State::Ready(repair) => Some(repair),
+        _ => None,
+    });
+    repairs.flat_map(|repair| repair.pickups.merges())
 }

@@ -151,6 +151,7 @@ impl Replica {
         self.cx.fellows.link_down(now.instant, &peer, self.cx.unseen());
         if self.cx.directory.ever_listed(&peer).is_some() {
             self.server.link_down(&peer);
+            homes::pickups(&mut self.shares).for_each(|merge| merge.lose(&peer));
             self.shares.iter_mut().for_each(|share| share.link_down(now.instant, &peer));
             self.advance();
         }
@@ -251,6 +252,9 @@ impl Replica {
     fn on_local(&mut self, id: u64, result: Result<Option<Answer>, StoreError>) {
         let mut merges = self.shares.iter_mut().filter_map(Share::merge);
         if let Some(merge) = merges.find(|merge| merge.awaits(id)) {
+            return merge.on_local(id, result);
+        }
+        if let Some(merge) = homes::pickups(&mut self.shares).find(|merge| merge.awaits(id)) {
             merge.on_local(id, result);
         }
     }

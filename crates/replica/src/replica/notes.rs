@@ -157,6 +157,10 @@ impl Replica {
         if reply == Reply::Stale {
             cx.port.actions.push_back(Action::Reconcile(peer));
         }
+        if let Some(merge) = super::homes::pickups(&mut self.shares).find(|merge| merge.awaits(id))
+        {
+            return merge.on_reply(cx, &peer, id, losses, reply);
+        }
         for share in &mut self.shares {
             if let State::CatchingUp(catch_up) = &mut share.state
                 && catch_up.awaits(&peer, id)

@@ -1,0 +1,20 @@
+# Whoever is counted is inspected
+
+**How it showed.** A home that discarded, and said that a topic of another span crowded it, left about 90 of 100 messages with two copies for 12 hours, unblamed.
+Honest stores were convicted in three ways: six records with equal sums, a home's made-up lead, and a refill of over 20 minutes.
+
+| cause | fix | test in `sim/tests/audits.rs` |
+|---|---|---|
+| Repair and audits each had a rule for who is a home, and the two differed. | One rule, `is_acting_home`, so a spare that stands in and a home that is not ready are challenged too. | `a_store_that_discards_is_replaced…`, `a_spare_that_stands_in…`, `a_home_that_is_never_ready…` |
+| Spares got a lead only about a home that told the *sender* that it held everything. | A lead goes out whenever fewer than three show the message. | `…tells_only_the_homes_that_it_is_full` |
+| Audits assumed that a comparison finds every difference, but a sender can choose a bucket's sum. | Whoever gets a lead fetches that message, apart from any comparison. | `six_records…` |
+| A spare challenged with a record that nobody held. | It fetches the record, so that the homes can fetch it in turn, and drops the case if it cannot. | `one_homes_made_up_record…` |
+| Origins took a refilling home's misses for discards. | Until it has compared everything, its answer to a fetch says that it is incomplete. Fellows still bound that time. | `a_store_that_refills…` |
+| One entry can be stored with or without an envelope, and the two hashed differently. Found by reading. | The hash leaves the envelope out. | `an_envelope_makes_no_difference…`, a unit test |
+
+**Cost.** A spare convicts 40 s later than before. While a home is down, each draw costs a few more challenges.
+
+**Not chosen.** Hashing each id before it is summed: by reasoning, a sum of 128 bits can still be matched with some thousand records, and every index would have to be rebuilt.
+So equal sums can still hide a difference from a comparison until a draw finds it.
+
+**Left open.** A store that fetches each lead and keeps it passes. So does one that says it is full, and lists in comparisons what it no longer holds.
