@@ -108,7 +108,7 @@ impl Connection {
 
     /// Nothing is read while a write waits, so a client that does not read cannot pile up work.
     async fn converse(&mut self) -> Result<Infallible, End> {
-        self.greet().await?;
+        self.greet(CONNECTION).await?;
         let mut heartbeat = tokio::time::interval(HEARTBEAT);
         heartbeat.set_missed_tick_behavior(MissedTickBehavior::Delay);
         heartbeat.reset();
@@ -120,7 +120,7 @@ impl Connection {
                     let (tag, outcome) = first?;
                     self.write(tag, outcome).await?;
                 }
-                _ = heartbeat.tick() => self.greet().await?,
+                _ = heartbeat.tick() => self.greet(CONNECTION).await?,
             }
             self.write_ready().await?;
             let crowded = self.session.unanswered() >= CROWDED;
@@ -139,7 +139,7 @@ impl Connection {
     async fn write_ready(&mut self) -> Result<(), Error> {
         // A client whose stamp is refused must already know the time.
         if clock::has_stepped(self.greeted, clock::now()) {
-            self.greet().await?;
+            self.greet(CONNECTION).await?;
         }
         while let Some((tag, outcome)) = self.session.next_ready() {
             self.write(tag, outcome).await?;
@@ -172,7 +172,9 @@ impl Connection {
                 }
             }
             Message::Text(frame) if !self.is_binary => {
-                text::read(frame, &mut self.session);
+                if let Some(tag) = text::read(frame, &mut self.session) {
+                    Box::pin(self.greet(tag)).await?;
+                }
                 self.make_room().await?;
             }
             Message::Binary(_) | Message::Text(_) => {
@@ -195,13 +197,13 @@ impl Connection {
         Ok(())
     }
 
-    async fn greet(&mut self) -> Result<(), Error> {
+    async fn greet(&mut self, tag: Tag) -> Result<(), Error> {
         self.greeted = clock::now();
         let hello = self.session.hello(self.greeted.wall);
         if self.is_binary {
-            wire::put(&mut self.frame, &(CONNECTION, wire::Answer::Hello(hello)));
+            wire::put(&mut self.frame, &(tag, wire::Answer::Hello(hello)));
         } else {
-            self.socket.feed(Data::Text, text::hello(&hello)).await?;
+            self.socket.feed(Data::Text, text::hello(tag, &hello)).await?;
         }
         self.flush().await
     }

@@ -20,6 +20,7 @@ enum Kind {
     History,
     Subscribe,
     Unsubscribe,
+    Hello,
 }
 
 /// The fields of all kinds in one struct, which serde reads in one pass.
@@ -42,20 +43,22 @@ struct Incoming {
     partial: bool,
 }
 
-/// A bad request is refused under its tag, if it has one, and the connection goes on.
-pub fn read(frame: &str, session: &mut Session) {
+/// A bad request is refused under its tag, if it has one, and the connection goes on. Returns the tag
+/// of a request for a greeting, which is the connection's to answer.
+pub fn read(frame: &str, session: &mut Session) -> Option<Tag> {
     #[derive(Deserialize)]
     struct Tagged {
         tag: Tag,
     }
     let parsed = serde_json::from_str(frame).map_err(invalid);
-    if let Err(refusal) = parsed.and_then(|incoming| start(incoming, session)) {
+    parsed.and_then(|incoming| start(incoming, session)).unwrap_or_else(|refusal| {
         let tag = serde_json::from_str(frame).map_or(CONNECTION, |Tagged { tag }| tag);
         session.refuse(tag, refusal);
-    }
+        None
+    })
 }
 
-fn start(incoming: Incoming, session: &mut Session) -> Result<(), Refusal> {
+fn start(incoming: Incoming, session: &mut Session) -> Result<Option<Tag>, Refusal> {
     let Incoming { kind, tag, ref topic, text, base64, key, stamp, limit, before, after, partial } =
         incoming;
     if tag == CONNECTION {
@@ -78,8 +81,9 @@ fn start(incoming: Incoming, session: &mut Session) -> Result<(), Refusal> {
             session.request(tag, Request::Subscribe { topic, after: after.as_deref() })
         }
         Kind::Unsubscribe => session.request(tag, Request::Unsubscribe),
+        Kind::Hello => return Ok(Some(tag)),
     }
-    Ok(())
+    Ok(None)
 }
 
 fn payload(text: Option<String>, base64: Option<String>) -> Result<Vec<u8>, Refusal> {
@@ -92,8 +96,8 @@ fn payload(text: Option<String>, base64: Option<String>) -> Result<Vec<u8>, Refu
     }
 }
 
-pub fn hello(hello: &Hello) -> String {
-    frame("hello", CONNECTION, hello)
+pub fn hello(tag: Tag, hello: &Hello) -> String {
+    frame("hello", tag, hello)
 }
 
 pub fn page<'a>(tag: Tag, topic: &Topic, page: &'a Page) -> json::PagePieces<&'a Page> {
