@@ -7,7 +7,7 @@ use base::{Instant, NetworkId, NodeId, OperatorId, Refusal, Signature};
 use serde::{Deserialize, Serialize};
 
 use crate::account::{Account, State};
-use crate::book::balance;
+use crate::book::{Book, balance};
 use crate::exchange::Signer;
 use crate::terms::Hold;
 use crate::{Checkpoint, Limited, Price, Standing, Tally, signed_bytes};
@@ -210,16 +210,15 @@ fn explain(now: Instant, account: &Account) -> (String, String) {
     let State { book, limits, .. } = &account.state;
     let (pressure, soft) = (book.pressure(), limits.soft);
     let (conduct, amends) = conduct(now, account);
-    let settle =
-        || format!("It must work off or sign for {} units.", pressure.saturating_sub(soft));
     let (position, settle) = match account.standing() {
         Standing::CutOff => (
             format!("It reached its hard limit of {}, and stands at {pressure}.", limits.hard),
-            settle(),
+            settlement(book, soft),
         ),
-        Standing::Throttled => {
-            (format!("It stands at {pressure}, past its soft limit of {soft}."), settle())
-        }
+        Standing::Throttled => (
+            format!("It stands at {pressure}, past its soft limit of {soft}."),
+            settlement(book, soft),
+        ),
         Standing::InCredit => (format!("This node owes it {} units.", -book.net()), String::new()),
         _ => (format!("It owes {} units, within its limits.", book.net()), String::new()),
     };
@@ -235,6 +234,20 @@ fn explain(now: Instant, account: &Account) -> (String, String) {
         remedy => remedy.to_owned(),
     };
     (format!("{position} {conduct}{ours}"), remedy)
+}
+
+/// What brings a peer back under its `soft` limit. Signing does not lessen a debt, and working does
+/// not lessen what is unsigned.
+fn settlement(book: &Book, soft: u64) -> String {
+    let unsigned = book.unsigned + book.stale;
+    let to_sign = (unsigned + book.reserved).saturating_sub(soft).min(unsigned);
+    let to_work = (book.exposure().max(0) as u64).saturating_sub(soft);
+    match (to_work, to_sign) {
+        (0, 0) => String::new(),
+        (_, 0) => format!("It must work off {to_work} units."),
+        (0, _) => format!("It must sign for {to_sign} units."),
+        _ => format!("It must work off {to_work} units, and sign for {to_sign}."),
+    }
 }
 
 /// What the peer's conduct has earned it, and how it can do better.
@@ -277,5 +290,21 @@ fn conduct(now: Instant, account: &Account) -> (&'static str, String) {
     } else {
         let reason = "It has done no work for this node yet, so it has only its opening limits.";
         (reason, "Serving one request makes it a contributor.".into())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_peer_is_told_to_sign_only_for_what_is_unsigned() {
+        let mut book = Book::default();
+        book.theirs.owed.store = 1500;
+        assert_eq!(settlement(&book, 1000), "It must work off 500 units.");
+        book.unsigned = 1200;
+        assert_eq!(settlement(&book, 1000), "It must work off 1700 units, and sign for 200.");
+        book.ours.owed.store = 9000;
+        assert_eq!(settlement(&book, 1000), "It must sign for 200 units.");
     }
 }
