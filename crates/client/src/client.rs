@@ -45,7 +45,7 @@ impl Client {
     }
 
     /// Returns once three stores hold the message. However often it is retried, it is stored once.
-    /// After a temporary error it may or may not be stored.
+    /// After a temporary error it may or may not be stored. After any other it is not.
     ///
     /// A topic's messages are stored in the order in which the calls are first polled. They need
     /// not wait for each other.
@@ -87,6 +87,9 @@ impl Client {
                 stamp = None;
             } else if error.is_temporary() && Instant::now() < deadline {
                 may_be_stored |= was_sent;
+            } else if may_be_stored && !error.is_temporary() {
+                let message = format!("an earlier try may have been stored; the last got {error}");
+                return Err(Refusal::new(Code::Unavailable, message).into());
             } else {
                 return Err(error);
             }

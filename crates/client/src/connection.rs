@@ -103,6 +103,11 @@ impl Sender {
         }
         self.sink.flush().await.map_err(failure)
     }
+
+    /// Asks for a sign of life, which comes as a batch with no answers.
+    pub(crate) async fn ping(&mut self) -> Result<(), Error> {
+        self.sink.send(Message::Ping(Bytes::new())).await.map_err(failure)
+    }
 }
 
 pub struct Receiver {
@@ -113,8 +118,10 @@ impl Receiver {
     /// Waits for more answers. If cancelled, it loses nothing.
     pub async fn next(&mut self) -> Result<Batch, Error> {
         while let Some(message) = self.stream.next().await {
-            if let Message::Binary(frame) = message.map_err(failure)? {
-                return Ok(Batch(frame));
+            match message.map_err(failure)? {
+                Message::Binary(frame) => return Ok(Batch(frame)),
+                Message::Pong(_) => return Ok(Batch(Bytes::new())),
+                _ => {}
             }
         }
         Err(Error::connection("the node closed the connection"))

@@ -1,19 +1,26 @@
 //! Shares one connection among many tasks. When it breaks, everything on it fails.
 
 use std::collections::HashMap;
+use std::convert::Infallible;
 use std::sync::{Arc, Mutex, MutexGuard};
+use std::time::Duration;
 
-use tokio::sync::mpsc;
+use tokio::sync::{Notify, mpsc, watch};
 use tokio::task::AbortHandle;
+use tokio::time::timeout;
 
 use crate::clock::Clock;
-use crate::connection::{self, Receiver, Sender};
+use crate::connection::{self, Batch, Receiver, Sender};
 use crate::endpoint::PATIENCE;
 use crate::wire::{self, Answer, CONNECTION, HEARTBEAT, Notice, Receipt, Request, Tag};
 use crate::{Endpoint, Error, Message, Page, Refusal};
 
 /// A subscription with more unread messages is ended, so that it holds up nothing else.
 const MAX_UNREAD: usize = 1024;
+/// While anything listens, a node that has been quiet for this long is asked for a sign of life.
+const QUIET: Duration = Duration::from_secs(2);
+/// With none in this time it counts as silent, though the connection is kept.
+const OVERDUE: Duration = Duration::from_secs(3);
 
 pub enum Reply {
     Published(Receipt),
@@ -33,6 +40,8 @@ struct Shared {
     outbox: mpsc::UnboundedSender<Vec<u8>>,
     state: Mutex<State>,
     clock: Arc<Clock>,
+    ping: Notify,
+    is_silent: watch::Sender<bool>,
 }
 
 struct State {
@@ -47,7 +56,8 @@ impl Link {
         let (outbox, requests) = mpsc::unbounded_channel();
         clock.set(hello.now);
         let state = State { waiters: HashMap::new(), last_tag: CONNECTION, failure: None };
-        let shared = Arc::new(Shared { outbox, state: Mutex::new(state), clock });
+        let (ping, is_silent) = Default::default();
+        let shared = Arc::new(Shared { outbox, state: Mutex::new(state), clock, ping, is_silent });
         let task = tokio::spawn(shared.clone().run(sender, receiver, requests)).abort_handle();
         Ok(Self { shared, task })
     }
@@ -70,7 +80,7 @@ impl Link {
         self.shared.send(tag, request);
         let is_subscription = matches!(request, Request::Subscribe { .. });
         let mut exchange = Exchange { link: self, tag, is_subscription, replies };
-        let Ok(first) = tokio::time::timeout(PATIENCE, exchange.next()).await else {
+        let Ok(first) = timeout(PATIENCE, exchange.next()).await else {
             let error = Error::connection("no answer in time");
             exchange.link.task.abort();
             exchange.link.shared.fail(error.clone());
@@ -95,6 +105,11 @@ pub struct Exchange {
 }
 
 impl Exchange {
+    /// Changes when the node falls silent, and when it is heard again.
+    pub fn silence(&self) -> watch::Receiver<bool> {
+        self.link.shared.is_silent.subscribe()
+    }
+
     pub async fn next(&mut self) -> Result<Reply, Error> {
         match self.replies.recv().await {
             Some(reply) => Ok(reply?),
@@ -141,26 +156,51 @@ impl Shared {
     ) {
         let write = async {
             let mut items = Vec::new();
-            while requests.recv_many(&mut items, usize::MAX).await > 0 {
-                items.drain(..).for_each(|item| sender.push_encoded(&item));
-                sender.flush().await?;
+            loop {
+                tokio::select! {
+                    1.. = requests.recv_many(&mut items, usize::MAX) => {
+                        items.drain(..).for_each(|item| sender.push_encoded(&item));
+                        sender.flush().await?;
+                    }
+                    () = self.ping.notified() => sender.ping().await?,
+                }
             }
-            Ok(())
         };
-        if let Err(error) = tokio::try_join!(write, self.read(&mut receiver)) {
-            self.fail(error);
-        }
+        let Err(error) = tokio::select! {
+            end = write => end,
+            end = self.read(&mut receiver) => end,
+        };
+        self.fail(error);
     }
 
-    async fn read(&self, receiver: &mut Receiver) -> Result<(), Error> {
+    async fn read(&self, receiver: &mut Receiver) -> Result<Infallible, Error> {
         let mut verified = Vec::new();
         loop {
-            let batch = tokio::time::timeout(HEARTBEAT + PATIENCE, receiver.next()).await;
+            let batch = timeout(HEARTBEAT + PATIENCE, self.listen(receiver)).await;
             let batch = batch.map_err(|_| Error::connection("the node has fallen silent"))??;
             batch.answers().try_for_each(|item| self.dispatch(item?, &mut verified))?;
             // Lets subscribers on this thread read before more is heaped on them.
             tokio::task::yield_now().await;
         }
+    }
+
+    /// Waits for a batch, and meanwhile finds out whether a quiet node is still there.
+    async fn listen(&self, receiver: &mut Receiver) -> Result<Batch, Error> {
+        loop {
+            match timeout(QUIET, receiver.next()).await {
+                Ok(batch) => return batch,
+                Err(_) if self.is_silent.is_closed() => {}
+                Err(_) => break,
+            }
+        }
+        self.ping.notify_one();
+        if let Ok(batch) = timeout(OVERDUE, receiver.next()).await {
+            return batch;
+        }
+        self.is_silent.send_replace(true);
+        let batch = receiver.next().await?;
+        self.is_silent.send_replace(false);
+        Ok(batch)
     }
 
     /// `verified` is what the node has said of the next page or event.

@@ -3,6 +3,8 @@
 use std::collections::HashSet;
 use std::mem;
 
+use tokio::sync::watch;
+
 use crate::backoff::Backoff;
 use crate::link::{Exchange, Reply};
 use crate::wire::{Notice, Request};
@@ -14,7 +16,7 @@ const REMEMBERED: usize = 28_672;
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Event {
     Message(Message),
-    /// A lost connection is an interruption too.
+    /// A lost connection is an interruption too, and so is a node that does not answer.
     Notice(Notice),
 }
 
@@ -24,12 +26,20 @@ pub struct Subscription {
     topic: String,
     cursor: String,
     /// `None` while it must be resumed.
-    exchange: Option<Exchange>,
+    feed: Option<Feed>,
     backoff: Backoff,
     /// The interruption that the reader was last told of, unless it is over.
     trouble: Option<Refusal>,
     seen: HashSet<MessageId>,
     seen_earlier: HashSet<MessageId>,
+}
+
+/// The stream on one connection.
+struct Feed {
+    exchange: Exchange,
+    is_silent: watch::Receiver<bool>,
+    /// What the node last said of the stream, which holds again after a silence.
+    state: Notice,
 }
 
 impl Subscription {
@@ -38,10 +48,10 @@ impl Subscription {
         topic: &str,
         after: Option<&str>,
     ) -> Result<Self, Error> {
-        let (cursor, exchange) = started(client.call(&Request::Subscribe { topic, after }).await?)?;
+        let (cursor, feed) = started(client.call(&Request::Subscribe { topic, after }).await?)?;
         let (backoff, trouble, seen, seen_earlier) = Default::default();
-        let (topic, exchange) = (topic.to_owned(), Some(exchange));
-        Ok(Self { client, topic, cursor, exchange, backoff, trouble, seen, seen_earlier })
+        let (topic, feed) = (topic.to_owned(), Some(feed));
+        Ok(Self { client, topic, cursor, feed, backoff, trouble, seen, seen_earlier })
     }
 
     /// Resumes just after the last message returned, through any node.
@@ -66,7 +76,7 @@ impl Subscription {
                 Ok(Event::Notice(notice)) => notice,
                 Ok(message) => return Ok(message),
                 Err(error) => {
-                    self.exchange = None;
+                    self.feed = None;
                     Notice::Interrupted(match error {
                         error if !error.is_temporary() => return Err(error),
                         Error::Refused(refusal) => refusal,
@@ -86,18 +96,33 @@ impl Subscription {
     }
 
     async fn step(&mut self) -> Result<Event, Error> {
-        let Some(exchange) = &mut self.exchange else {
+        let Some(Feed { exchange, is_silent, state }) = &mut self.feed else {
             self.backoff.pause().await;
             let request = Request::Subscribe { topic: &self.topic, after: Some(&self.cursor) };
-            self.exchange = Some(started(self.client.attempt(&request).await?)?.1);
+            self.feed = Some(started(self.client.attempt(&request).await?)?.1);
             return Ok(Event::Notice(Notice::Live));
         };
-        match exchange.next().await? {
+        let reply = tokio::select! {
+            biased;
+            Ok(()) = is_silent.changed() => {
+                let silence = Refusal::new(Code::Unavailable, "the node does not answer");
+                let is_silent = *is_silent.borrow_and_update();
+                let notice = if is_silent { Notice::Interrupted(silence) } else { state.clone() };
+                return Ok(Event::Notice(notice));
+            }
+            reply = exchange.next() => reply?,
+        };
+        match reply {
             Reply::Event(message, cursor) => {
                 (self.cursor, self.backoff) = (cursor, Backoff::default());
                 Ok(Event::Message(message))
             }
-            Reply::Notice(notice) => Ok(Event::Notice(notice)),
+            Reply::Notice(notice) => {
+                if notice != Notice::Expired {
+                    state.clone_from(&notice);
+                }
+                Ok(Event::Notice(notice))
+            }
             _ => Err(Error::protocol("expected an event")),
         }
     }
@@ -110,9 +135,11 @@ impl Subscription {
     }
 }
 
-fn started(answer: (Reply, Exchange)) -> Result<(String, Exchange), Error> {
+fn started(answer: (Reply, Exchange)) -> Result<(String, Feed), Error> {
     match answer {
-        (Reply::Subscribed(cursor), exchange) => Ok((cursor, exchange)),
+        (Reply::Subscribed(cursor), exchange) => {
+            Ok((cursor, Feed { is_silent: exchange.silence(), exchange, state: Notice::Live }))
+        }
         _ => Err(Error::protocol("expected the start of a subscription")),
     }
 }

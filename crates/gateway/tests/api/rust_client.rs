@@ -205,3 +205,45 @@ fn an_address_is_taken_whole_or_refused() {
         assert!(Endpoint::new(url, "t").is_ok(), "{url}");
     }
 }
+
+#[tokio::test]
+async fn a_message_that_may_be_stored_is_not_called_refused() {
+    let node = Node::start();
+    let admin = node.endpoint(TOKEN);
+    let user = serde_json::from_value(serde_json::json!({"name": "ada"})).unwrap();
+    let token = admin.create_user(&user).await.unwrap();
+    let client = Client::connect(node.endpoint(&token)).await.unwrap();
+    node.core().refusal = Some(Refusal::Unreachable);
+    let revoke = async {
+        eventually(async || node.core().publishes >= 2).await;
+        admin.revoke_user("ada").await.unwrap();
+    };
+    let error = tokio::join!(client.publish("a", "doubtful"), revoke).0.unwrap_err();
+    assert!(error.is_temporary() && error.to_string().contains("may have been stored"), "{error}");
+    assert!(!client.publish("a", "refused at once").await.unwrap_err().is_temporary());
+}
+
+#[tokio::test]
+async fn a_subscription_says_that_its_node_is_silent_before_the_connection_is_given_up() {
+    let node = Node::start();
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let url = format!("http://{}", listener.local_addr().unwrap());
+    let (endpoint, address) = (Endpoint::new(&url, TOKEN).unwrap(), node.config.listen);
+    // It carries one connection, and only while it is polled.
+    let mut proxy = std::pin::pin!(async {
+        let mut near = listener.accept().await.unwrap().0;
+        let mut far = tokio::net::TcpStream::connect(address).await.unwrap();
+        tokio::io::copy_bidirectional(&mut near, &mut far).await
+    });
+    let subscribe = async { Client::connect(endpoint).await?.subscribe("a", None).await };
+    let mut subscription = tokio::select! {
+        subscription = subscribe => subscription.unwrap(),
+        end = &mut proxy => panic!("{end:?}"),
+    };
+    let silence = client::Refusal::new(Code::Unavailable, "the node does not answer");
+    assert_eq!(subscription.next_event().await, Ok(Event::Notice(Notice::Interrupted(silence))));
+    tokio::select! {
+        event = subscription.next_event() => assert_eq!(event, Ok(Event::Notice(Notice::Live))),
+        end = proxy => panic!("{end:?}"),
+    }
+}
