@@ -49,7 +49,9 @@ pub enum Refusal {
     NeverStored,
     #[error("this store's key is running twice, and this process stands by; use another node")]
     StandingBy,
-    #[error("the network has fewer than three stores; start more")]
+    #[error(
+        "this node knows of fewer than three stores; unless the network is new, check `bootstrap`"
+    )]
     TooFewStores,
     #[error("a message came so late that this stream may have given it before; resume the stream")]
     TooLate,

@@ -1,5 +1,8 @@
 //! The operator's commands as a user runs them, on real processes and with no launcher.
 
+#[path = "operator/founding.rs"]
+mod founding;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
 use std::io::{BufRead, BufReader, Read, Write};

@@ -5,11 +5,11 @@ use std::net::SocketAddr;
 use std::sync::{Arc, Mutex, Weak};
 
 use arrayvec::ArrayVec;
-use base::{Map, NodeId, OperatorId, Span, Stakes};
+use base::{Identity, Map, NodeId, OperatorId, Span, Stakes};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use crate::credential::Seat;
-use crate::record::{Listing, USUAL_BYTES};
+use crate::record::{Founding, Key, Listing, USUAL_BYTES};
 use crate::revoked::Revoked;
 use crate::signing::{Remembered, Verifier};
 use crate::sizing::Scale;
@@ -93,6 +93,7 @@ pub struct Directory(Arc<Snapshot>);
 struct Snapshot {
     table: Table,
     version: u64,
+    founded: bool,
     /// In ring order, with the departed.
     places: Vec<Store>,
     stores: Map<NodeId, Entry>,
@@ -134,6 +135,13 @@ impl Directory {
         Self::default().successor(table)
     }
 
+    /// The first directory of a new network. Whoever calls this twice for one charter makes two
+    /// networks that each claim every topic.
+    pub fn found(charter: &Charter, first: &Identity, credential: Credential) -> Self {
+        let founding = Founding { id: first.id(), credential };
+        Self::with([Record::founding(&charter.network(), first, founding)])
+    }
+
     /// Like [`Directory::with`], but checks every record first.
     pub fn verified(
         charter: &Charter,
@@ -143,6 +151,13 @@ impl Directory {
         let verifier = Verifier::new(charter, &remembered);
         let checked = records.into_iter().map(|record| record.check(&verifier).map(|()| record));
         checked.collect::<Result<Vec<_>, _>>().map(Self::with)
+    }
+
+    /// The directory of the records of both, in the lineage of this one.
+    pub fn and(&self, other: &Self) -> Self {
+        let mut table = self.table().clone();
+        other.records().for_each(|record| _ = table.insert(record));
+        self.successor(table)
     }
 
     pub fn records(&self) -> impl Iterator<Item = Record> {
@@ -156,6 +171,12 @@ impl Directory {
 
     pub fn is_empty(&self) -> bool {
         self.len() == 0
+    }
+
+    /// Whether it descends from a [first directory](Self::found). A listing shows that too, since a
+    /// store lists itself in no other. A node with any other directory knows nothing of the network.
+    pub fn is_founded(&self) -> bool {
+        self.0.founded
     }
 
     /// A digest of every record. It has no order; zero is the empty directory's.
@@ -355,7 +376,10 @@ impl Snapshot {
         let stake = |(it, places): (&&Store, u8)| {
             (base::Lineage { operator: it.operator, family: it.family }, it.bytes, places)
         };
+        let founded =
+            table.records().any(|it| matches!(it.key(), Key::Founding(_) | Key::Listing(_)));
         Self {
+            founded,
             table,
             version,
             live: sized.clone().count(),

@@ -20,6 +20,8 @@ pub enum Error {
     NotInviter,
     #[error("that would leave fewer than three stores, and stop the network; add a store first")]
     LastStores,
+    #[error("this node has not met the network yet; use a node that is ready")]
+    Uninformed,
     #[error("a directory record has a field out of range")]
     Malformed,
 }

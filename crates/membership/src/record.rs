@@ -75,6 +75,13 @@ pub(crate) struct Offer {
     pub places: Vec<u64>,
 }
 
+/// The word of a network's first node, given once as it is set up, that the directory begins here.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Founding {
+    pub id: NodeId,
+    pub credential: Credential,
+}
+
 /// An operator's word that an invitation below it, and all that hangs from it, is void.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Revocation {
@@ -111,6 +118,7 @@ pub(crate) enum Body {
     Revocation(Revocation),
     Offer(Offer, Signature),
     Complaint(Complaint, Signature),
+    Founding(Founding, Signature),
 }
 
 /// A place in the set, which holds one record.
@@ -122,6 +130,7 @@ pub(crate) enum Key {
     Revocation(Seat),
     Offer(Seat),
     Complaint(Seat),
+    Founding(Seat),
 }
 
 impl Key {
@@ -153,6 +162,7 @@ impl Record {
             Body::Ballot(ballot, _) => Key::Ballot(ballot.credential.seat()),
             Body::Offer(offer, _) => Key::Offer(offer.credential.seat()),
             Body::Complaint(complaint, _) => Key::Complaint(complaint.credential.seat()),
+            Body::Founding(founding, _) => Key::Founding(founding.credential.seat()),
             Body::Revocation(Revocation { chain, .. }) => Key::Revocation(Seat {
                 founder: chain.founder(),
                 serial: chain.grant().operators.start,
@@ -181,6 +191,11 @@ impl Record {
     pub(crate) fn complaint(network: &NetworkId, key: &Identity, complaint: Complaint) -> Self {
         let signature = sign(key, network, Purpose::Complain, &complaint);
         Self::new(Body::Complaint(complaint, signature))
+    }
+
+    pub(crate) fn founding(network: &NetworkId, key: &Identity, founding: Founding) -> Self {
+        let signature = sign(key, network, Purpose::Found, &founding);
+        Self::new(Body::Founding(founding, signature))
     }
 
     pub(crate) fn id(&self) -> RecordId {
@@ -222,7 +237,7 @@ impl Record {
             Body::Ballot(ballot, _) => (ballot.sequence, false, self.id()),
             Body::Offer(offer, _) => (offer.sequence, false, self.id()),
             Body::Complaint(complaint, _) => (complaint.sequence, false, self.id()),
-            Body::Revocation(_) => (0, false, self.id()),
+            Body::Revocation(_) | Body::Founding(..) => (0, false, self.id()),
         }
     }
 
@@ -260,6 +275,10 @@ impl Record {
             Body::Offer(offer, signature) => {
                 offer.credential.check(verifier, &offer.id)?;
                 verifier.check(offer.id.0, Purpose::Offer, offer, signature)
+            }
+            Body::Founding(founding, signature) => {
+                founding.credential.check(verifier, &founding.id)?;
+                verifier.check(founding.id.0, Purpose::Found, founding, signature)
             }
             Body::Revocation(revocation) => revocation.check(verifier),
         }

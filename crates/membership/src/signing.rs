@@ -25,6 +25,7 @@ pub enum Purpose {
     Revoke,
     Offer,
     Complain,
+    Found,
 }
 
 pub fn sign(

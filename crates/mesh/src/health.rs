@@ -58,7 +58,9 @@ impl Health<'_> {
         let directory = self.directory;
         let keepers = directory.group(self.id.prefix()).keepers.len();
         let ready = || self.links.all().filter(|link| Link::is_ready(link));
-        let reason = if self.links.is_isolated() {
+        let reason = if !directory.is_founded() {
+            "no other node can be reached that has met the network; check the bootstrap address, that its node is ready, and that UDP gets through"
+        } else if self.links.is_isolated() {
             "no other node can be reached; check the bootstrap address, and that UDP gets through"
         } else if keepers < COPIES {
             return Some(format!(

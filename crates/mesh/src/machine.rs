@@ -132,6 +132,8 @@ pub enum Output {
         ticket: u64,
         query: Query,
     },
+    /// The directory has changed. A copy that outlives the saved values comes back in [`Setup`].
+    Directory(Directory),
     /// Writes a small value, or removes it. Saves finish in order.
     Save {
         key: Vec<u8>,

@@ -16,6 +16,7 @@ use signal_hook::iterator::Signals;
 use crate::bell::Bell;
 use crate::clock::Clock;
 use crate::disk::Disk;
+use crate::known::{self, Scribe};
 use crate::shell::{self, Api, Shell};
 use crate::transport::{Options, Traffic, Transport};
 use crate::{Config, Impairment, files, handicap, reload};
@@ -130,13 +131,17 @@ impl Launch {
 
         let reloader = api.as_ref().map(|api| api.port.reloader());
 
+        let (network, home) = (charter.network(), config.home);
+        let known = if keep_state { known::read(&home, network) } else { Directory::default() };
+        let scribe =
+            keep_state.then(|| Scribe::start(home, network, known.version())).transpose()?;
         let setup = Setup {
             identity,
             charter,
             credential,
             address: config.address,
             bootstrap: config.bootstrap,
-            directory,
+            directory: directory.and(&known),
             cells: config.cells,
             ledger: config.ledger,
             store,
@@ -144,11 +149,13 @@ impl Launch {
             seed: u64::from_le_bytes(files::random()),
         };
         let (member, stores) = (setup.credential.is_some(), setup.store.is_some());
-        let mut machine = wrap(Core::new(setup, clock.read()));
+        let core = Core::new(setup, clock.read());
+        scribe.iter().for_each(|scribe| scribe.note(core.directory().clone()));
+        let mut machine = wrap(core);
         if !request_time.is_zero() {
             machine = handicap::slow_cpu(machine, request_time);
         }
-        let shell = Shell::new(machine, api, transport, disk, clock);
+        let shell = Shell::new(machine, api, transport, disk, scribe, clock);
         let stopper = Stopper { flag: Arc::default(), bell };
         let Stopper { flag, bell } = stopper.clone();
         let thread = std::thread::Builder::new().name("core".into());

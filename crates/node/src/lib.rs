@@ -8,6 +8,7 @@ mod config;
 mod disk;
 pub mod files;
 mod handicap;
+pub mod known;
 mod launch;
 mod load;
 mod reload;

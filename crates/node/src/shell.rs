@@ -14,6 +14,7 @@ use parking_lot::Mutex;
 use crate::bell::Bell;
 use crate::clock::Clock;
 use crate::disk::Disk;
+use crate::known::Scribe;
 use crate::load::Meter;
 use crate::replies::Replies;
 use crate::transport::{Event, Handling, Traffic, Transport, UsualAge};
@@ -52,6 +53,7 @@ pub struct Shell {
     api: Option<Api>,
     transport: Transport,
     disk: Disk,
+    scribe: Option<Scribe>,
     clock: Clock,
     /// Of the queue of commands.
     meter: Meter,
@@ -75,6 +77,7 @@ impl Shell {
         api: Option<Api>,
         transport: Transport,
         disk: Disk,
+        scribe: Option<Scribe>,
         clock: Clock,
     ) -> Self {
         Self {
@@ -82,6 +85,7 @@ impl Shell {
             api,
             transport,
             disk,
+            scribe,
             meter: Meter::default(),
             lateness: 0,
             usual_age: UsualAge::default(),
@@ -287,6 +291,9 @@ impl Shell {
                 Output::Expire(expiry) => self.disk.expire(expiry),
                 Output::NoteClock(clock) => {
                     self.disk.note_clock(clock + (self.clock.instant() - self.now.instant))
+                }
+                Output::Directory(directory) => {
+                    _ = self.scribe.as_ref().map(|it| it.note(directory))
                 }
                 Output::Query { ticket, query } => self.disk.query(ticket, query),
                 Output::Save { key, value } => self.disk.save(key, value),

@@ -231,6 +231,8 @@ impl Host {
             Output::Append(append) => self.storage.append(turn, append),
             Output::Expire(expiry) => self.storage.expire(expiry),
             Output::NoteClock(clock) => self.storage.clock = Some((clock, turn.now)),
+            // Here a lost disk takes everything with it.
+            Output::Directory(_) => {}
             Output::Query { ticket, query } => self.storage.query(turn, ticket, query),
             Output::Save { key, value } => self.storage.save(turn, key, value),
         }

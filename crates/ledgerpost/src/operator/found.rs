@@ -8,6 +8,7 @@ use membership::{Charter, Invitation, Topics};
 use node::files::{random, write_json};
 
 use super::address;
+use super::first_node::{self, Ticket};
 use super::invitation_file::{InvitationFile, ensure_absent};
 use super::print::{safe, say};
 
@@ -34,7 +35,8 @@ pub fn run(args: Args) -> Result<()> {
         1 => vec![out.join("founder.json")],
         count => (1..=count).map(|n| out.join(format!("founder-{n}.json"))).collect(),
     };
-    paths.iter().chain([&charter_path]).try_for_each(|path| ensure_absent(path))?;
+    let ticket_path = out.join(first_node::FILE);
+    paths.iter().chain([&charter_path, &ticket_path]).try_for_each(|path| ensure_absent(path))?;
     durable::create_folder(durable::folder_of(&charter_path))
         .with_context(|| format!("cannot create {}", out.display()))?;
 
@@ -50,6 +52,11 @@ pub fn run(args: Args) -> Result<()> {
         InvitationFile::create(path, invitation)?;
         say!("  {}: secret; a founder's invitation. Back it up", path.display())?;
     }
+    Ticket { network: charter.network(), addresses: args.bootstrap.clone() }.write(&out)?;
+    say!(
+        "  {}: the first node's `join` uses it up. Move it with that invitation, and keep no copy",
+        ticket_path.display()
+    )?;
     let (founder, first) = (paths[0].display(), &args.bootstrap[0]);
     say!("Next, set up the first node, and invite at least two more operators who store:")?;
     say!("  ledgerpost join {founder} --address {first} --store 100GB")?;

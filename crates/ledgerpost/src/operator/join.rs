@@ -5,10 +5,11 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, anyhow, ensure};
 use base::{Identity, NodeId};
-use membership::{Charter, Credential};
+use membership::{Charter, Credential, Directory};
 use node::files::{random, read_json, write_json, write_key, write_private};
-use node::{Config, Rate, Size, StoreConfig};
+use node::{Config, Rate, Size, StoreConfig, known};
 
+use super::first_node::{self, Ticket};
 use super::invitation_file::{InvitationFile, ensure_absent, give_to};
 use super::print::{safe, say};
 use super::target::SERVICE_CONFIG;
@@ -61,10 +62,14 @@ pub struct Args {
     /// This node's number under the invitation, from 0. Needed only if you use copies of the file.
     #[arg(long, value_name = "N")]
     index: Option<u32>,
+    /// Begins a network that has never run, with no first-node.json at hand. In one that has run, it
+    /// would make a second network that serves every topic as empty.
+    #[arg(long, requires = "address", conflicts_with = "charter")]
+    first: bool,
 }
 
 pub fn run(args: Args) -> Result<()> {
-    let (charter, known): (Charter, _) = match (&args.invitation, &args.charter) {
+    let (charter, addresses): (Charter, _) = match (&args.invitation, &args.charter) {
         (Some(path), _) => {
             let invitation = InvitationFile::read(path)?.invitation;
             (invitation.charter, invitation.bootstrap)
@@ -73,12 +78,22 @@ pub fn run(args: Args) -> Result<()> {
         (None, None) => unreachable!("the parser requires one of them"),
     };
     let config =
-        args.to_config(if args.bootstrap.is_empty() { &known } else { &args.bootstrap })?;
+        args.to_config(if args.bootstrap.is_empty() { &addresses } else { &args.bootstrap })?;
     make_room(&args.config, &config, &charter)?;
 
     let identity = Identity::from_seed(random());
     let credential = args.invitation.as_ref().map(|path| args.admit(path, &identity.id()));
-    write(&args.config, &config, &charter, &identity, credential.transpose()?)?;
+    let credential = credential.transpose()?;
+    let is_first = args.takes_ticket(&config, &charter)? || args.first;
+    write(&args.config, &config, &charter, &identity, credential, is_first)?;
+    if config.bootstrap.is_empty() && !is_first {
+        eprintln!(
+            "warning: it has no other node to join through, so it waits to be called. Add a running \
+             node to `bootstrap` in its config. Only if this network has never run, set it up again \
+             with {} beside the invitation",
+            first_node::FILE
+        );
+    }
 
     let role = match (&config.store, &config.credential) {
         (Some(_), _) => "a store",
@@ -86,6 +101,9 @@ pub fn run(args: Args) -> Result<()> {
         (None, None) => "a stranger's relay",
     };
     say!("Set up node {} as {role} in {}.", identity.id(), safe(&charter.name))?;
+    if is_first {
+        say!("It is the network's first node: the others wait until it runs.")?;
+    }
     match config.address {
         Some(address) => say!("Others must be able to reach it at {address}, over UDP.")?,
         None => say!("It has no address, so it makes outgoing links only.")?,
@@ -140,6 +158,14 @@ impl Args {
         Ok(config)
     }
 
+    fn takes_ticket(&self, config: &Config, charter: &Charter) -> Result<bool> {
+        let Some((invitation, own)) = self.invitation.as_ref().zip(config.address) else {
+            return Ok(false);
+        };
+        let take = |it| Ticket::take(it, charter.network(), own, config.bootstrap.is_empty());
+        Ok(take(durable::folder_of(invitation))? || take(Path::new("."))?)
+    }
+
     fn admit(&self, path: &Path, node: &NodeId) -> Result<Credential> {
         InvitationFile::update(path, |InvitationFile { invitation, .. }| {
             let known = &mut invitation.bootstrap;
@@ -176,7 +202,9 @@ fn write(
     charter: &Charter,
     identity: &Identity,
     credential: Option<Credential>,
+    is_first: bool,
 ) -> Result<()> {
+    let known_stores = PathBuf::from(known::FILE);
     let mut files = vec![&config.key, &config.charter, &config.api.token_file];
     write_key(&config.resolve(&config.key), identity)?;
     write_json(&config.resolve(&config.charter), charter)?;
@@ -184,6 +212,11 @@ fn write(
     if let Some((file, credential)) = config.credential.as_ref().zip(credential) {
         write_json(&config.resolve(file), &credential)?;
         files.push(file);
+        if is_first {
+            let directory = Directory::found(charter, identity, credential);
+            known::write(&config.home, charter.network(), &directory)?;
+            files.push(&known_stores);
+        }
     }
     write_private(path, template::render(config).as_bytes())?;
     let owner = config.home.metadata()?;

@@ -16,6 +16,7 @@ mod tail;
 mod user;
 
 mod address;
+mod first_node;
 mod invitation_file;
 mod print;
 mod target;

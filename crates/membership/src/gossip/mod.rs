@@ -154,7 +154,8 @@ impl Gossip {
         &self.directory
     }
 
-    /// Whether the directory has matched or absorbed a neighbour's since the start.
+    /// Whether the directory has matched or absorbed a neighbour's since the start. That of one
+    /// which knows nothing does not count, or any three empty stores would be a network.
     pub fn is_synced(&self) -> bool {
         self.synced
     }
@@ -258,7 +259,7 @@ impl Gossip {
 
     fn on_version(&mut self, peer: NodeId, sequence: u64, version: u64) {
         let ahead = !self.has_held(version);
-        self.synced |= version == self.directory.version();
+        self.synced |= version == self.directory.version() && self.directory.is_founded();
         let state = &mut self.peers[&peer];
         if sequence >= state.sequence {
             // Until one neighbour has been matched or pulled, even an older one is worth a pull.

@@ -124,6 +124,9 @@ impl Gossip {
     pub fn revoke(&mut self, now: Instant, revocation: Revocation) -> Result<(), Error> {
         let record = Record::from(revocation);
         record.check(&self.directory.verifier(&self.charter))?;
+        if !self.directory.is_founded() {
+            return Err(Error::Uninformed);
+        }
         let mut table = self.table.clone();
         table.insert(record.clone());
         if self.directory.successor(table).len() < COPIES.min(self.directory.len()) {

@@ -95,7 +95,7 @@ impl Gossip {
                 return self.fail_pull(now);
             }
             self.accept_in_turn(now, record);
-            self.partial |= directory.version() == 0;
+            self.partial |= directory.is_empty();
             news += 1;
         }
         let Some(pull) = &mut self.pull else { return };
@@ -113,6 +113,7 @@ impl Gossip {
             Body::Ballot(ballot, _) => (ballot.voter, &ballot.credential),
             Body::Offer(offer, _) => (offer.id, &offer.credential),
             Body::Complaint(complaint, _) => (complaint.voter, &complaint.credential),
+            Body::Founding(founding, _) => (founding.id, &founding.credential),
             Body::Revocation(_) => return false,
         };
         signer == peer && self.directory.is_revoked(credential)
@@ -141,7 +142,7 @@ impl Gossip {
         if (self.partial || !self.synced) && self.unpublished {
             self.publish();
         }
-        self.synced = true;
+        self.synced |= self.is_informed(&peer) && self.directory.is_founded();
     }
 
     pub(super) fn fail_pull(&mut self, now: Instant) {

@@ -9,7 +9,7 @@ const SECOND: Duration = Duration::from_secs(1);
 /// `nodes` nodes with about `links` links each, who all know of `stores` stores.
 fn seeded(nodes: usize, links: usize, stores: usize) -> Network {
     let world = World::new(nodes.max(stores), 3);
-    let directory = world.directory(stores);
+    let directory = if stores == 0 { world.founded() } else { world.directory(stores) };
     let mut network = Network::new(world, nodes, &directory, 1);
     (0..nodes).for_each(|n| network.link_around(n, links / 2 - 1));
     network
@@ -79,7 +79,9 @@ fn a_crowd_of_joins_is_taken_in_batches() {
 #[test]
 fn nodes_converge_after_churn_and_reordering() {
     for seed in 0..25 {
-        let mut network = Network::new(World::new(16, 2), 16, &Directory::default(), seed);
+        let world = World::new(16, 2);
+        let founded = world.founded();
+        let mut network = Network::new(world, 16, &founded, seed);
         network.delay = 1..400;
         (0..16).for_each(|n| network.link_around(n, 1));
         for _ in 0..150 {
@@ -152,7 +154,8 @@ fn two_nodes_on_one_serial_do_not_fight() {
     for n in [0, 2] {
         world.credentials[n] = file.clone().admit(&world.id(n)).unwrap();
     }
-    let mut network = Network::new(world, 4, &Directory::default(), 1);
+    let founded = world.founded();
+    let mut network = Network::new(world, 4, &founded, 1);
     network.nodes.iter_mut().for_each(|node| node.stores = true);
     (0..4).for_each(|n| network.link_around(n, 0));
     network.run(20 * SECOND);

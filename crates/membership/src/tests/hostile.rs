@@ -80,7 +80,7 @@ fn a_greedy_peer_is_told_to_wait() {
 #[test]
 fn silent_peers_that_keep_reconnecting_do_not_starve_a_pull() {
     let world = World::new(12, 1);
-    let directory = world.directory(0);
+    let directory = world.founded();
     let mut network = Network::new(world, 12, &directory, 1);
     network.link(0, 1);
     network.nodes[1].stores = true;

@@ -123,7 +123,7 @@ impl Errand {
             return Next::End(Err(Refusal::OwnBudget));
         }
         if group.keepers.len() < COPIES {
-            // A founder on an empty disk counts as informed before it has met anybody.
+            // The stores of a new network are listed moments after they link.
             return if cx.informed && now - cx.net.links.changed_at() >= DEADLINE / 4 {
                 Next::End(Err(Refusal::TooFewStores))
             } else {

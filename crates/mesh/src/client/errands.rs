@@ -146,7 +146,7 @@ impl<P> Errands<P> {
             } else if errand.attempts > 0 {
                 errand.give_up(strained)
             } else {
-                let linked = !cx.net.links.is_isolated();
+                let linked = cx.informed && !cx.net.links.is_isolated();
                 Next::End(Err(if linked { Refusal::TooFewStores } else { Refusal::Isolated }))
             };
             self.go(cx, number, next);

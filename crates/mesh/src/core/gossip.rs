@@ -2,10 +2,15 @@
 
 use super::Core;
 use super::saved::Shelf;
+use crate::machine::Output;
 use crate::overlay::Overlay;
 use crate::wire::frame::Frame;
 
 impl Core {
+    pub fn directory(&self) -> &membership::Directory {
+        self.gossip.directory()
+    }
+
     pub(super) fn gossip_step(&mut self) -> bool {
         self.gossip.poll().map(|action| self.for_gossip(action)).is_some()
     }
@@ -17,6 +22,7 @@ impl Core {
             }
             membership::Action::Save { key, value } => self.save(Shelf::Directory, &key, value),
             membership::Action::Changed => {
+                self.out.push(Output::Directory(self.directory().clone()));
                 self.keeper_on_directory();
                 self.overlay(Overlay::on_directory);
                 self.dial_soon();

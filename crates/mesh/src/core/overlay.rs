@@ -63,7 +63,7 @@ impl Core {
 
     /// Whether this node's directory is the network's, as far as it can tell.
     pub(super) fn is_informed(&self) -> bool {
-        self.gossip.is_synced() || self.overlay.is_founder()
+        self.gossip.is_synced()
     }
 
     pub(super) fn close(&mut self, id: LinkId, why: &str) {

@@ -2,11 +2,15 @@
 //!
 //! A node hands out whole directories at a bounded rate, and refers other newcomers to its own
 //! links. So a crowd that comes through one address costs it little more than a handshake each.
+//!
+//! A store that has a directory still calls its bootstrap addresses now and then. Either side may
+//! be cut off from the other with no way to know it.
 
 use std::net::SocketAddr;
 use std::time::Duration;
 
 use base::Instant;
+use membership::Directory;
 
 use super::Context;
 use super::dialer::{DIALING, Dial};
@@ -17,6 +21,8 @@ use crate::wire::meeting::{Contact, Contacts};
 const PAUSE: Duration = Duration::from_secs(1);
 const MAX_DOUBLINGS: u8 = 4;
 const MAX_REFERRALS: usize = 12;
+/// Between such calls: so long, and a second for each store, so that an address gets one a second at most.
+const CALL_EVERY: Duration = Duration::from_secs(30);
 
 pub struct Joining {
     bootstrap: Vec<SocketAddr>,
@@ -24,15 +30,24 @@ pub struct Joining {
     referrals: Vec<Contact>,
     tries: u8,
     next: Instant,
+    next_call: Option<Instant>,
 }
 
 impl Joining {
     pub fn new(bootstrap: Vec<SocketAddr>) -> Self {
-        Self { bootstrap, referrals: Vec::new(), tries: 0, next: Instant(0) }
+        Self { bootstrap, referrals: Vec::new(), tries: 0, next: Instant(0), next_call: None }
     }
 
-    pub fn is_founder(&self) -> bool {
-        self.bootstrap.is_empty()
+    /// The bootstrap addresses that it is time to call, of those at which `directory` lists no store.
+    pub fn calls(&mut self, now: Instant, directory: &Directory, turn: u64) -> Vec<SocketAddr> {
+        let pause = CALL_EVERY + Duration::from_secs(directory.len() as u64);
+        let first = now + CALL_EVERY + Duration::from_secs(turn % pause.as_secs());
+        if now < *self.next_call.get_or_insert(first) {
+            return Vec::new();
+        }
+        self.next_call = Some(now + pause);
+        let unlisted = |address: &_| directory.stores().all(|store| store.address != *address);
+        self.bootstrap.iter().copied().filter(unlisted).collect()
     }
 
     /// A node that has a directory tries that first, and so spares the address that all share.

@@ -183,11 +183,6 @@ impl Overlay {
         self.round.unwrap_or(Instant::MAX)
     }
 
-    /// Whether this node has no address to join through.
-    pub fn is_founder(&self) -> bool {
-        self.joining.is_founder()
-    }
-
     /// Whether every keeper and a node in every other cell are ready for work.
     pub fn is_linked(&self, links: &Links) -> bool {
         self.plan.keepers().iter().all(|id| links.ready_to(id).is_some())
@@ -319,6 +314,7 @@ impl Overlay {
                 self.send(id, Note::Ping);
             }
             self.dialer.forget_old(now);
+            self.call_bootstrap(cx);
         }
         if !self.complete {
             self.dial_missing(cx);
@@ -431,6 +427,26 @@ impl Overlay {
             let met = |id| id == self.id || cx.links.to(&id).is_some() || self.greetings.has(&id);
             !dial.peer.is_some_and(met) && Some(dial.address) != self.address
         });
+        self.dial(cx, dials);
+    }
+
+    fn call_bootstrap(&mut self, cx: &Context) {
+        let directory = cx.gossip.directory();
+        if directory.live_store(&self.id).is_none() {
+            return;
+        }
+        for address in self.joining.calls(cx.now.instant, directory, self.id.prefix()) {
+            match cx.links.iter().find(|(_, it)| it.reached_at == address) {
+                // A silent link outlives its peer.
+                Some((id, _)) => self.send(id, Note::Ping),
+                None if Some(address) == self.address => {}
+                None => self.dial(cx, vec![Dial::at(address)]),
+            }
+        }
+    }
+
+    fn dial(&mut self, cx: &Context, dials: Vec<Dial>) {
+        let now = cx.now.instant;
         for Dial { peer, address, .. } in self.dialer.choose(now, cx.links.len(), dials) {
             self.entries.on_dialed(now, address);
             peer.inspect(|peer| self.shortcuts.on_dialed(peer));

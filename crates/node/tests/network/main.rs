@@ -24,7 +24,12 @@ fn provision(folder: &Path) -> Vec<Config> {
         std::fs::create_dir(&home).unwrap();
         files::write_key(&home.join("node.key"), &identity).unwrap();
         files::write_json(&home.join("charter.json"), mint.charter()).unwrap();
-        files::write_json(&home.join("credential.json"), &mint.credential(&identity.id())).unwrap();
+        let credential = mint.credential(&identity.id());
+        files::write_json(&home.join("credential.json"), &credential).unwrap();
+        if index == 0 {
+            let first = membership::Directory::found(mint.charter(), &identity, credential);
+            node::known::write(&home, mint.charter().network(), &first).unwrap();
+        }
         let mut config = Config {
             home,
             credential: Some("credential.json".into()),

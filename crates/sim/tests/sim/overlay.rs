@@ -1,5 +1,7 @@
 //! Who links to whom: two hops, limits, crowds that join, and partners that are found again.
 
+mod newcomers;
+
 use base::NodeId;
 use lab::workload::{AdversaryKind, Joining};
 use ledger::PeerReport;

@@ -1,0 +1,81 @@
+//! A network begins once, whatever its nodes lose later.
+
+use std::fs;
+use std::process::Command;
+
+use super::{Network, at, config, succeed};
+
+impl Network {
+    fn await_stores(&self, n: usize, stores: usize) {
+        let known = format!(r#""stores":{stores},"#);
+        self.await_output(&at(n, "status --json"), |it| it.contains(&known));
+    }
+
+    fn empty(&self, n: usize) {
+        fs::remove_dir_all(self.path(&format!("n{n}/data"))).unwrap();
+    }
+}
+
+#[test]
+fn an_emptied_first_store_and_two_newcomers_are_no_network() {
+    let mut network = Network::running();
+    network.ok(&at(1, "publish t first"));
+    network.running.clear();
+    network.empty(0);
+    fs::remove_file(network.path("n0/known-stores")).unwrap();
+    network.start(0);
+    (3..5).for_each(|n| network.add_store(n));
+    for n in [0, 3, 4] {
+        network.await_output(&at(n, "status"), |it| it.contains("has met the network"));
+    }
+    network.refused(&at(3, "history t"), "no link to the rest of the network");
+
+    (1..3).for_each(|n| network.start(n));
+    (0..5).for_each(|n| network.await_stores(n, 5));
+    network.await_output(&at(3, "history t"), |it| it.contains("first"));
+}
+
+#[test]
+fn stores_on_folders_from_when_they_were_all_know_of_the_others() {
+    let mut network = Network::running();
+    network.running.clear();
+    for n in 0..3 {
+        let copy = ["-r", &format!("n{n}/data"), &format!("old{n}")];
+        succeed(Command::new("cp").args(copy).current_dir(&network.folder));
+        network.start(n);
+    }
+    (3..6).for_each(|n| network.add_store(n));
+    (0..6).for_each(|n| network.await_stores(n, 6));
+    for n in 0..3 {
+        let mut node = network.running.remove(&n).unwrap();
+        succeed(Command::new("kill").arg(node.0.id().to_string()));
+        node.0.wait().unwrap();
+    }
+    network.running.clear();
+
+    for n in 0..3 {
+        network.empty(n);
+        fs::rename(network.path(&format!("old{n}")), network.path(&format!("n{n}/data"))).unwrap();
+        network.start(n);
+    }
+    (0..3).for_each(|n| network.await_stores(n, 6));
+}
+
+#[test]
+fn only_one_node_is_ever_set_up_as_the_first() {
+    let network = Network::found();
+    let join = |n: usize, address: usize, more: &str| {
+        let (config, address) = (config(n), network.address(address));
+        let said =
+            network.ok(&format!("join founder.json --config {config} --address {address}{more}"));
+        let has_directory = network.path(&format!("n{n}/known-stores")).exists();
+        assert_eq!(said.contains("first node"), has_directory);
+        has_directory
+    };
+    fs::copy(network.path("founder.json"), network.path("backup")).unwrap();
+    assert!(!join(0, 1, ""), "it is not at the network's address");
+    assert!(join(1, 0, ""));
+    fs::copy(network.path("backup"), network.path("founder.json")).unwrap();
+    assert!(!join(2, 0, ""), "it replaces the first node");
+    assert!(join(3, 0, " --first"));
+}

@@ -1,0 +1,24 @@
+# Three stores took themselves for the whole network
+
+**How it showed.** An emptied first node and two newcomers reported ready, served every topic as empty and complete, and acknowledged publishes that the real keepers never saw.
+
+**Cause.** A node counted as informed if it had no bootstrap address, or agreed with any peer, even on an empty directory. It then listed itself, and at three stores stopped dialling.
+
+**Fix.**
+
+- `join` signs a founding record for one node. `found` writes a ticket for that, which `join` deletes. A directory counts only if it has that record or a listing, so networks of earlier releases go on.
+- Every node keeps the directory beside its key too. Three stores on old folders from when they were the whole network therefore know better.
+- Stores go on calling bootstrap addresses that no listing names, so an emptied relay that everybody joined through is found again.
+- The refusal for too few stores no longer says to start more.
+
+| option, only reasoned about | why not |
+|---|---|
+| the node with no bootstrap address founds at its first start | The first node's replacement, at the same address, would found again. |
+| the right to found inside the founder's invitation | A restored backup has it again, and the first node may be an invitee's. |
+| only a count of listings beside the key | A listing that only this node had seen would make it wait for ever. |
+
+**Tests.** `newcomers` in the simulator, and `operator/founding.rs` on real processes.
+
+**Cost.** One more file and thread for each node. The file is rewritten after a change, with a pause of 50 ms for each store. A first node on another machine needs the ticket moved, or `--first`.
+
+**What is left.** A node whose whole folder is restored, `known-stores` included, knows only what that copy knew until another node reaches it.
