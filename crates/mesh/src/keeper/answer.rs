@@ -25,6 +25,7 @@ pub struct Position {
     pub reach: Reach,
     /// Marks up to this one may have been given from another disk, by a twin.
     pub foreign: Stamp,
+    pub excused: u8,
     pub has_chapters: bool,
     /// Otherwise it may have left to others a message that it once acknowledged.
     pub holds_all: bool,
@@ -111,6 +112,7 @@ impl Answering {
             position: until,
             ready_for: u8::try_from(at.ready_for.as_millis() / 100).unwrap_or(u8::MAX),
             incomplete: duty.access == Access::Incomplete || (fetch && !at.holds_all),
+            excused: at.excused,
             has_chapters: at.has_chapters,
             renewed: until < at.mark.min(at.clock - at.ready_for),
             reach: (onward || fetch).then_some(at.reach),

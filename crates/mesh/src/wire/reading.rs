@@ -90,6 +90,8 @@ pub struct Finding {
     pub renewed: bool,
     /// The keeper has no room to catch up, so a quorum needs one more, or else the whole group.
     pub incomplete: bool,
+    /// The fellows that it knows to hold nothing which three others do not: a bit for each, by rank.
+    pub excused: u8,
     /// The keeper has a pointer to a chapter of the topic.
     pub has_chapters: bool,
     /// For a fetch, and for a page that is read forwards.
@@ -110,6 +112,7 @@ impl Finding {
             ready_for: 0,
             renewed: false,
             incomplete: false,
+            excused: 0,
             has_chapters: false,
             reach: None,
             late,

@@ -46,6 +46,15 @@ impl Replica {
         Terms::of(&self.cx, self.keepers_at(position), access)
     }
 
+    /// The keepers of `position` that are fenced, and whose messages three others hold: a bit for
+    /// each, by rank. A read can do without one of them.
+    pub fn excused(&self, position: u64) -> u8 {
+        let Some(share) = self.share_at(position) else { return 0 };
+        let spans = [share.memory.epoch.span; 2];
+        let is_cleared = |id| self.cx.absent.is_cleared(&self.cx.lives, id, spans);
+        (0..).zip(&share.memory.keepers).map(|(rank, id)| u8::from(is_cleared(id)) << rank).sum()
+    }
+
     /// New arrivals must be later than this: the keepers' shared clock, and the highest arrival
     /// that a fellow saw before our start.
     pub fn arrival_floor(&self) -> Stamp {

@@ -122,21 +122,7 @@ mod tests {
         Bounds { topic: TOPIC, from: Key::MIN, direction: Direction::Newer, limit: 15 };
 
     fn finding(found: Found, more: bool) -> (NodeId, Finding) {
-        let position = Stamp(0);
-        (
-            NodeId([0; 32]),
-            Finding {
-                position,
-                ready_for: 0,
-                renewed: false,
-                incomplete: false,
-                has_chapters: false,
-                reach: None,
-                late: Vec::new(),
-                found,
-                more,
-            },
-        )
+        (NodeId([0; 32]), Finding { more, ..Finding::of(found) })
     }
 
     fn record(at: u64) -> Record {
