@@ -1,8 +1,9 @@
 import assert from "node:assert/strict";
 import { test, type TestContext } from "node:test";
 import type { Endpoint, Message } from "ledgerpost-web";
-import type { BrowserContextOptions, Page } from "playwright-core";
+import type { BrowserContextOptions } from "playwright-core";
 import { assertFitsWidth, PHONE, visit } from "./browser.ts";
+import { composer, join, joined, openChat, say, shows, skipAhead, texts } from "./chat-page.ts";
 import { eventually, numbered, startCluster } from "./cluster.ts";
 import { startProxy } from "./proxy.ts";
 
@@ -21,33 +22,12 @@ const HOSTILE = [
   "../../v1/peers?a=%zz#b",
 ];
 
-async function chat(
+const chat = (
   t: TestContext,
   topic: string,
   user: Endpoint = ada,
   options?: BrowserContextOptions,
-) {
-  const page = await visit(t, `${String(user.url)}/#token=${user.token}`, options);
-  await composer(page).waitFor();
-  await join(page, topic);
-  return page;
-}
-
-async function join(page: Page, topic: string) {
-  await page.keyboard.press("Control+k");
-  await say(page, topic);
-}
-
-async function say(page: Page, text: string) {
-  await page.keyboard.insertText(text);
-  await page.keyboard.press("Enter");
-}
-
-const composer = (page: Page) => page.getByLabel("Message", { exact: true });
-const joined = (page: Page) => page.locator("nav .topic").allTextContents();
-const texts = (page: Page) => page.locator(".message .text").allTextContents();
-const shows = (page: Page, expected: string[]) =>
-  eventually(async () => assert.deepEqual(await texts(page), expected));
+) => openChat(t, topic, user, options);
 const publishAll = (topic: string, all: string[]) =>
   Promise.all(all.map((text) => far.publish(topic, text)));
 const history = async (topic: string) =>
@@ -121,6 +101,20 @@ test("hostile messages, topics and names stay text, and fit a phone", async (t) 
   assert.equal(await page.title(), "Ledgerpost");
 });
 
+test("text that is slow to lay out is shown in bounded pieces", async (t) => {
+  const piles = ["\u0301", "\u0e33", "\u{1f3fd}"].map((mark) => `Z${mark.repeat(16_000)}`);
+  const long = `${"a\u05d0".repeat(20_000)} the end`;
+  await publishAll("slow text", [...piles, long]);
+  const page = await chat(t, "slow text");
+  await shows(page, [...piles, long]);
+  const lengths = async () =>
+    (await page.locator(".message .text").allInnerTexts()).map((text) => [...text].length);
+  assert.deepEqual(await lengths(), [31, 31, 31, 4000]);
+  for (let left = 4; left > 0; left--)
+    await page.getByRole("button", { name: "Show all" }).first().click();
+  assert.deepEqual(await lengths(), [31, 31, 31, long.length]);
+});
+
 test("scrolling back reaches the start, and the reader keeps their place", async (t) => {
   await publishAll("long", numbered(160));
   const all = await history("long");
@@ -189,7 +183,7 @@ test("a refusal says why, and waiting messages go in order after any outage", as
     for (const text of [...numbered(5), "never mind"]) await say(page, text);
     await page.getByRole("button", { name: "Discard" }).nth(5).click();
     // Past the time for which a client retries by default, and through another failed dial.
-    await page.clock.setFixedTime(Date.now() + 60_000);
+    await skipAhead(page, 60_000);
     await page.waitForEvent("requestfailed");
   });
   await page.getByText("Stored on 3 nodes").nth(4).waitFor();
@@ -205,7 +199,7 @@ test("messages typed under a rate limit keep their order", async (t) => {
   assert.deepEqual(await history("slow"), numbered(5));
 });
 
-test("a message whose answer is lost is confirmed by its own copy", async (t) => {
+test("a message whose answer is lost is not confirmed by its own copy", async (t) => {
   const page = await chat(t, "lost");
   let isLossy = true;
   await page.routeWebSocket(/v1\/ws/, (socket) => {
@@ -218,11 +212,15 @@ test("a message whose answer is lost is confirmed by its own copy", async (t) =>
   await page.reload();
   await page.getByText("No messages yet").waitFor();
   await say(page, "once");
-  await page.getByText("Delivered").waitFor();
-  await shows(page, ["once"]);
+  await eventually(async () => assert.deepEqual(await history("lost"), ["once"]));
+  await far.publish("lost", "after its copy");
+  await page.getByText("after its copy").waitFor();
+  await page.getByText("Retrying. Lost").waitFor();
+  await shows(page, ["after its copy", "once"]);
+  assert.equal(await page.locator(".state.stored").count(), 0);
   isLossy = false;
   await page.getByText("Stored on 3 nodes").waitFor();
-  assert.deepEqual(await history("lost"), ["once"]);
+  assert.deepEqual(await history("lost"), ["once", "after its copy"]);
 });
 
 test("a page whose node is cut off is not live", async (t) => {

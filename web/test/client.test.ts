@@ -6,7 +6,6 @@ import type { AddressInfo } from "node:net";
 import { test } from "node:test";
 import { setImmediate } from "node:timers/promises";
 import { Admin, Client, type Message, type Stamp } from "ledgerpost-web";
-import { Clock } from "../src/client/clock.ts";
 import { eventually, numbered, startCluster } from "./cluster.ts";
 import { startProxy } from "./proxy.ts";
 
@@ -82,7 +81,7 @@ test("publishes do not wait for each other's answers", async (t) => {
   assert.deepEqual(await stored("piped"), numbered(10));
 });
 
-test("a retry after the stamp has lapsed posts only what history lacks", async (t) => {
+test("a retry after the stamp has lapsed is unconfirmed, and makes no second message", async (t) => {
   const proxy = await startProxy(t, relay);
   const client = await cluster.connect(proxy);
   const publish = (text: string) => client.publish("lapsed", text, { patienceMs: Infinity });
@@ -92,12 +91,26 @@ test("a retry after the stamp has lapsed posts only what history lacks", async (
   proxy.dropsRequests = true;
   const second = publish("request lost");
   await setImmediate();
-  // As if nine minutes had passed.
-  const lapsedBy = Date.now() * 1000 + 1000;
-  t.mock.method(Clock.prototype, "isOld", ({ sent_at }: Stamp) => sent_at < lapsedBy);
+  // As if eleven minutes had passed.
+  const sent = new Set<number>();
+  // eslint-disable-next-line @typescript-eslint/unbound-method
+  const { send } = WebSocket.prototype;
+  t.mock.method(WebSocket.prototype, "send", function (this: WebSocket, text: string) {
+    const frame = JSON.parse(text) as { stamp?: Stamp };
+    if (frame.stamp) sent.add((frame.stamp.sent_at -= 11 * 60e6));
+    send.call(this, JSON.stringify(frame));
+  });
   proxy.reset();
-  assert.deepEqual([(await first).copies.length, (await second).copies.length], [0, 3]);
-  assert.deepEqual(await stored("lapsed"), ["answer lost", "request lost"]);
+  await Promise.all([first, second].map((it) => assert.rejects(it, { code: "unconfirmed" })));
+  assert.equal(sent.size, 2);
+  assert.deepEqual(await stored("lapsed"), ["answer lost"]);
+});
+
+test("a publish is stored though the device's clock has been put ahead", async (t) => {
+  const client = await cluster.connect(relay);
+  const now = Date.now.bind(Date);
+  t.mock.method(Date, "now", () => now() + 5000);
+  assert.equal((await client.publish("ahead", "stored")).copies.length, 3);
 });
 
 test("a subscription's cursor resumes it through another node", async () => {

@@ -3,7 +3,7 @@
 import assert from "node:assert/strict";
 import { execFileSync, spawn, type ChildProcess } from "node:child_process";
 import { once } from "node:events";
-import { mkdtemp, readFile, rm } from "node:fs/promises";
+import { mkdtemp, readFile, rm, writeFile } from "node:fs/promises";
 import { tmpdir } from "node:os";
 import { join } from "node:path";
 import { after } from "node:test";
@@ -98,6 +98,21 @@ export async function startCluster(...options: string[]) {
         await meanwhile();
       } finally {
         execFileSync(BINARY, ["cluster", "heal", "--dir", dir]);
+      }
+    },
+    /** Has `node` block `topic` while `meanwhile` runs. */
+    async block(node: Node, topic: string, meanwhile: () => Promise<unknown>) {
+      const usual = await readFile(node.config, "utf8");
+      await writeFile(node.config, usual.replace("topics = []", `topics = ["${topic}"]`));
+      process.kill(node.pid, "SIGHUP");
+      try {
+        await eventually(() =>
+          assert.rejects(call(node, "GET", `topics/${topic}/messages`), /403/),
+        );
+        await meanwhile();
+      } finally {
+        await writeFile(node.config, usual);
+        process.kill(node.pid, "SIGHUP");
       }
     },
     /** Kills `node`, runs `meanwhile`, and starts it again. */

@@ -68,6 +68,13 @@ test("a freeloader heads the list, with the reason and the remedy", async (t) =>
   });
   await first.getByRole("button", { name: freeloader.id.slice(0, 8) }).click();
   await first.getByText(/It must (work off|serve)/).waitFor();
+  const account = (await first.locator(".account").textContent()) ?? "";
+  const figure = (pattern: RegExp) => Number(pattern.exec(account)?.[1]?.replaceAll(",", "") ?? 0);
+  assert(figure(/sign for (\d+)/) <= figure(/with ([\d,]+) unsigned/), account);
+  const card = (name: string) =>
+    page.locator(".card", { has: page.getByRole("heading", { name }) });
+  await card("Operators").getByText("whether signed or not").waitFor();
+  await card("Neighbours").getByText("Only signed work").waitFor();
 });
 
 test("operators and users are shown by name with what they use, behind a proxy", async (t) => {

@@ -4,7 +4,6 @@ import type { Client } from "../client/index.ts";
 import { Channel } from "./channel.ts";
 import type { Saved } from "./saved.ts";
 
-const FIRST_TOPIC = "lobby";
 const MAX_TOPIC_BYTES = 255;
 const MAX_CHANNELS = 50;
 /** Streams that take longer than this to open are not waited for. */
@@ -19,7 +18,11 @@ export class Channels {
     private readonly saved: Saved,
     private readonly changed: () => void,
   ) {
+    // A channel that was left in another tab may still have messages to send.
+    const owed = saved.allUnsent.map(({ topic }) => topic);
+    if (owed.length > 0) saved.changeTopics((topics) => [...new Set([...topics, ...owed])]);
     this.load(saved.open);
+    saved.watchUnsent((key) => this.all.forEach(({ sender }) => sender.discard(key)));
     saved.watchTopics(() => this.load(this.current.topic));
     document.addEventListener("visibilitychange", () => document.hidden && this.savePlaces());
     // The counts are a convenience: each channel shows its own trouble.
@@ -64,6 +67,12 @@ export class Channels {
     this.open(this.current);
   }
 
+  savePlaces(): void {
+    for (const { topic, readTo, joinedAt } of this.all) {
+      this.saved.setReadTo(topic, readTo ?? this.saved.readTo(topic) ?? joinedAt);
+    }
+  }
+
   /** Asks in one call what came while the page was closed. The streams count what comes later. */
   private async countMissed(): Promise<void> {
     const places = this.all.map(({ topic }) => ({ topic, after: this.saved.readTo(topic) }));
@@ -76,15 +85,8 @@ export class Channels {
     }
   }
 
-  private savePlaces(): void {
-    for (const { topic, readTo, joinedAt } of this.all) {
-      this.saved.setReadTo(topic, readTo ?? this.saved.readTo(topic) ?? joinedAt);
-    }
-  }
-
   /** Follows the saved list, and shows `wanted` if it is on it. */
   private load(wanted?: string): void {
-    if (this.saved.topics.length === 0) this.saved.changeTopics(() => [FIRST_TOPIC]);
     const { topics } = this.saved;
     // Leaving in another tab must not discard what this one has yet to send.
     const stays = (channel: Channel) => topics.includes(channel.topic) || channel.unsent.length > 0;
@@ -92,7 +94,7 @@ export class Channels {
     this.all = this.all.filter(stays);
     const find = (name?: string) => this.all.find(({ topic }) => topic === name);
     for (const topic of topics) {
-      if (!find(topic)) this.all.push(new Channel(this.client, topic, this.changed));
+      if (!find(topic)) this.all.push(new Channel(this.client, this.saved, topic, this.changed));
     }
     this.current = find(wanted) ?? this.all[0] ?? this.current;
     this.changed();

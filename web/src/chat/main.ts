@@ -1,10 +1,12 @@
 // The chat page's frame: the list of channels, the composer and the keys.
 
-import { isTemporary } from "../client/error.ts";
+import { hasCode, isTemporary } from "../client/error.ts";
 import { Client, type LedgerpostError } from "../client/index.ts";
 import { button, h, render, submitted, type Child } from "../page/dom.ts";
 import { brief, nodeId, sentence } from "../page/format.ts";
-import { brand, isSignedIn, signIn, signOutButton } from "../page/sign-in.ts";
+import { isSignedIn } from "../page/session.ts";
+import { brand, signIn, signOutButton } from "../page/sign-in.ts";
+import { Vault } from "../page/vault.ts";
 import type { Channel } from "./channel.ts";
 import { Channels } from "./channels.ts";
 import { Saved } from "./saved.ts";
@@ -13,21 +15,24 @@ import { Transcript } from "./transcript.ts";
 const PUBLIC =
   "A name that can be guessed is public: anyone on the network can read and write there. " +
   "For a private channel, share a long random name.";
+const INCOMPLETE =
+  "Too few stores answer, so this history may be incomplete. It fills in by itself.";
 
 let trouble: LedgerpostError | undefined;
-let drawPending = false;
+/** The first draw is the one at the end of the start-up. */
+let drawPending = true;
 /** The channel whose draft is in the composer. */
 let drafting: Channel | undefined;
 
-const client = await signIn("Chat with the token that this node's operator gave you.", (endpoint) =>
-  Client.connect(endpoint, {
-    onLink(reason) {
-      trouble = reason;
-      changed();
-    },
-  }),
-);
-const saved = new Saved(client.identity.user);
+const hint = "Chat with the token that this node's operator gave you.";
+const [client, token] = await signIn(hint, async (endpoint) => {
+  const onLink = (reason?: LedgerpostError) => {
+    trouble = reason;
+    changed();
+  };
+  return [await Client.connect(endpoint, { onLink }), endpoint.token] as const;
+});
+const saved = new Saved(await Vault.open(token), client.identity.user);
 const channels = new Channels(client, saved, changed);
 const transcript = new Transcript(client.identity, changed);
 
@@ -67,7 +72,7 @@ const page = h(
       "footer",
       {},
       h("div", {}, h("strong", {}, user), h("small", "muted", "on node ", nodeId(node))),
-      signOutButton(),
+      signOutButton(() => channels.savePlaces()),
     ),
   ),
   h(
@@ -109,7 +114,7 @@ function draw(): void {
     composer.placeholder = `Message #${current.topic}`;
   }
   render(list, channels.all.map(entry));
-  const down = trouble ?? current.ended ?? current.trouble;
+  const state = status(current);
   const elsewhere = channels.all.filter((channel) => channel !== current);
   const expanded = String(page.classList.contains("menu-open"));
   render(
@@ -120,22 +125,39 @@ function draw(): void {
       "aria-expanded": expanded,
     }),
     h("h1", {}, name(current)),
-    h("span", `dot ${down ? "warn" : "good"}`, status(current)),
+    h("span", `dot ${state === "Live" ? "good" : "warn"}`, state),
     button("Leave", leave, { class: "quiet" }),
   );
-  const waiting = trouble ? "Reconnecting" : "New messages are held up";
-  const outlook = isTemporary(down) ? `${waiting}; nothing will be missed.` : "Sign in again.";
-  render(notice, !!down && h("p", "notice warn", `${sentence(down)} ${outlook}`));
+  render(
+    notice,
+    notices(current).map((text) => h("p", "notice warn", text)),
+  );
 }
 
-function status({ ended, trouble: held }: Channel): string {
-  if (trouble ?? ended) return "Offline";
-  if (!held) return "Live";
-  return held.code === "over_quota"
-    ? "Over quota"
-    : held.code === "unavailable"
-      ? "Cut off"
-      : "Waiting";
+function notices({ ended, trouble: held, history }: Channel): string[] {
+  const down = trouble ?? ended ?? held;
+  const all = down ? [`${sentence(down)} ${outlook(down)}`] : [];
+  return history.partial ? [...all, INCOMPLETE] : all;
+}
+
+function outlook(down: unknown): string {
+  if (hasCode(down, "unauthorized")) return "Sign in again.";
+  if (hasCode(down, "forbidden")) return "The channel opens by itself once that ends.";
+  if (!isTemporary(down)) return "Reload the page.";
+  return `${trouble ? "Reconnecting" : "New messages are held up"}; nothing will be missed.`;
+}
+
+/** A channel is live once it has both its stream and its history. */
+function status({ ended, trouble: held, hasStream, history }: Channel): string {
+  if (trouble) return "Offline";
+  const cause = ended ?? held ?? (history.isUnread ? history.problem : undefined);
+  if (hasCode(cause, "forbidden")) return "Blocked";
+  if (ended) return "Offline";
+  if (hasCode(cause, "over_quota")) return "Over quota";
+  if (hasCode(cause, "unavailable")) return "Cut off";
+  if (cause) return "Waiting";
+  if (!hasStream || history.isUnread) return "Connecting";
+  return history.partial ? "Incomplete" : "Live";
 }
 
 function name({ topic }: Channel): Element {
@@ -192,7 +214,7 @@ function keepDraft(): void {
 }
 
 function send(): void {
-  if (composer.value.trim()) void drafting?.send(composer.value);
+  if (composer.value.trim()) drafting?.sender.send(composer.value);
   composer.value = "";
   keepDraft();
   composer.focus();

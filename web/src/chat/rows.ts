@@ -3,7 +3,9 @@
 import type { Hello, Message } from "../client/index.ts";
 import { button, h, type Child } from "../page/dom.ts";
 import { bytes, nodeId, sentence, shortId, timeOfDay } from "../page/format.ts";
-import type { Channel, Outgoing } from "./channel.ts";
+import type { Channel } from "./channel.ts";
+import type { Outgoing } from "./sender.ts";
+import { textOf } from "./text.ts";
 
 /** A sender's messages this close together stand under one heading. */
 const RUN_MS = 5 * 60_000;
@@ -22,7 +24,8 @@ interface Said extends Pick<Message, "sender" | "origin" | "verified"> {
 }
 
 export function rows(channel: Channel, me: Hello): Child[] {
-  const echoes = new Set(channel.outgoing.map(({ echo }) => echo));
+  const { echoes } = channel;
+  const hidden = new Set(echoes.values());
   let last: Said | undefined;
   /** The rule for a new day, if any, and whether `said` continues the last sender's run. */
   const follow = (said: Said) => {
@@ -38,10 +41,12 @@ export function rows(channel: Channel, me: Hello): Child[] {
   };
 
   const stored = channel.messages.map((message) => {
+    const expired = channel.gaps.has(message.id) && gap(message.id);
+    if (hidden.has(message)) return expired;
     const said = { ...message, time: new Date(message.sent_at) };
     const [rule, continues] = follow(said);
-    const copies = channel.receipts.get(message)?.copies ?? (echoes.has(message) && []);
-    const form = `${message.id} ${continues} ${copies && copies.length}`;
+    const copies = channel.receipts.get(message)?.copies;
+    const form = `${message.id} ${continues} ${copies?.length}`;
     if (built.get(message)?.form !== form) {
       const content = [body(message), copies && storedOn(copies)];
       built.set(message, {
@@ -49,19 +54,24 @@ export function rows(channel: Channel, me: Hello): Child[] {
         row: row(form, "", !continues && heading(said, me), content),
       });
     }
-    return [rule, built.get(message)?.row, channel.gaps.has(message.id) && gap(message.id)];
+    return [rule, built.get(message)?.row, expired];
   });
 
   const unconfirmed = channel.unsent.map((outgoing) => {
     const said = { sender: me.user, origin: me.node, verified: true, time: new Date() };
     const head = !follow(said)[1] && heading(said, me);
     const state = outgoing.problem?.temporary === false ? "refused" : "sending";
-    return row(`unsent ${outgoing.number}`, state, head, [
-      body(outgoing),
-      progress(channel, outgoing),
+    return row(`unsent ${outgoing.unsent.key}`, state, head, [
+      // It was typed here, and its row is built again at each draw.
+      h("p", { class: "text", dir: "auto" }, outgoing.unsent.text),
+      progress(channel, outgoing, echoes.has(outgoing)),
     ]);
   });
-  return [channel.older === null && channel.gaps.has(null) && gap("start"), stored, unconfirmed];
+  return [
+    channel.history.older === null && channel.gaps.has(null) && gap("start"),
+    stored,
+    unconfirmed,
+  ];
 }
 
 function gap(after: string): Element {
@@ -101,26 +111,30 @@ function unverified(): Element {
   return h("code", { class: "warn", title }, "unverified");
 }
 
-function body({ text, base64 = "" }: Pick<Message, "text" | "base64">): Element {
-  if (text) return h("p", { class: "text", dir: "auto" }, text);
+function body({ text, base64 = "" }: Message): Child {
+  if (text) return textOf(text);
   return h("p", "text muted", base64 ? `Binary data, ${bytes(atob(base64).length)}` : "Empty");
 }
 
-/** With no receipt, the message's own copy shows that it has arrived, but not where. */
 function storedOn(copies: string[]): Element {
-  if (copies.length === 0) return h("p", "state stored", "Delivered");
   const title = `On the disks of ${copies.map(shortId).join(", ")}`;
   return h("p", { class: "state stored", title }, `Stored on ${copies.length} nodes`);
 }
 
-function progress(channel: Channel, outgoing: Outgoing): Element {
-  const { problem } = outgoing;
+function progress({ sender }: Channel, outgoing: Outgoing, hasEcho: boolean): Element {
+  const { problem, unsent } = outgoing;
   if (!problem) return h("p", "state", "Sending…");
-  const [tone, verdict] = problem.temporary ? ["warn", "Retrying. "] : ["bad", "Refused. "];
-  return h(
-    "p",
-    `state explained ${tone}`,
-    h("span", {}, h("strong", {}, verdict), sentence(problem)),
-    button("Discard", () => channel.discard(outgoing)),
-  );
+  const explain = (tone: string, verdict: string, why: string, ...buttons: Element[]) =>
+    h("p", `state explained ${tone}`, h("span", {}, h("strong", {}, verdict), why), buttons);
+  const discard = (label: string) => button(label, () => sender.discard(unsent.key));
+  if (problem.temporary)
+    return explain("warn", "Retrying. ", sentence(problem), discard("Discard"));
+  if (problem.code !== "unconfirmed") {
+    return explain("bad", "Refused. ", sentence(problem), discard("Discard"));
+  }
+  const why = hasEcho
+    ? "It is in the channel, though three copies were never acknowledged. Sent again, it shows twice."
+    : `${sentence(problem)} Sent again, it could show twice.`;
+  const again = button("Send again", () => sender.sendAgain(outgoing));
+  return explain("warn", "Unconfirmed. ", why, again, discard(hasEcho ? "Dismiss" : "Discard"));
 }

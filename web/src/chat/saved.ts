@@ -1,6 +1,12 @@
-// What the browser keeps for one user: their channels and places for all tabs, and drafts for this one.
+// What the browser keeps for one account: its channels, places and unsent messages for all tabs, and
+// drafts for this one.
 
-import { HOME } from "../page/sign-in.ts";
+import type { ErrorCode, Stamp } from "../client/index.ts";
+import { HOME } from "../page/session.ts";
+import { UNSENT, type Vault } from "../page/vault.ts";
+
+const LIST = "channels";
+const FIRST_TOPIC = "lobby";
 
 interface List {
   topics: string[];
@@ -8,64 +14,112 @@ interface List {
   open?: string;
 }
 
-export class Saved {
-  private readonly owner: string;
-  private readonly listKey: string;
+/** A message of ours that is not acknowledged. */
+export interface Unsent {
+  /** Makes it one message, though two tabs send it. */
+  key: string;
+  topic: string;
+  text: string;
+  /** Higher for a later one. */
+  number: number;
+  /** From just before its first try. */
+  stamp?: Stamp;
+  /** Why it is no longer tried. */
+  verdict?: { code: ErrorCode; message: string };
+}
 
-  constructor(user: string) {
-    // Several nodes may share a site, each under its own path.
-    this.owner = HOME.pathname === "/" ? user : `${user} ${HOME.pathname}`;
-    this.listKey = `ledgerpost.channels.v1 ${this.owner}`;
+export class Saved {
+  constructor(
+    private readonly vault: Vault,
+    user: string,
+  ) {
+    this.adopt(HOME.pathname === "/" ? user : `${user} ${HOME.pathname}`);
   }
 
   get topics(): string[] {
-    return this.list.topics;
+    const { topics } = this.list;
+    return topics.length > 0 ? topics : [FIRST_TOPIC];
   }
 
   /** Changes the list as it is now, which another tab may have written. */
   changeTopics(change: (topics: string[]) => string[]): void {
-    const { topics, open } = this.list;
-    localStorage.setItem(this.listKey, JSON.stringify({ topics: change(topics), open }));
+    this.vault.set(LIST, JSON.stringify({ ...this.list, topics: change(this.topics) }));
   }
 
   /** Calls `changed` when another tab has written the list. */
   watchTopics(changed: () => void): void {
-    addEventListener("storage", ({ key }) => key === this.listKey && changed());
+    addEventListener("storage", ({ key }) => key === this.vault.key(LIST) && changed());
   }
 
   get open(): string | undefined {
-    return sessionStorage.getItem(this.key("open")) ?? this.list.open;
+    return sessionStorage.getItem(this.vault.key("open #")) ?? this.list.open;
   }
 
   set open(open: string) {
-    sessionStorage.setItem(this.key("open"), open);
-    localStorage.setItem(this.listKey, JSON.stringify({ ...this.list, open }));
+    sessionStorage.setItem(this.vault.key("open #"), open);
+    this.vault.set(LIST, JSON.stringify({ ...this.list, open }));
   }
 
   draft(topic: string): string {
-    return sessionStorage.getItem(this.key("draft", topic)) ?? "";
+    return sessionStorage.getItem(this.vault.key(`draft #${topic}`)) ?? "";
   }
 
   setDraft(topic: string, text: string): void {
-    if (text) sessionStorage.setItem(this.key("draft", topic), text);
-    else sessionStorage.removeItem(this.key("draft", topic));
+    const key = this.vault.key(`draft #${topic}`);
+    if (text) sessionStorage.setItem(key, text);
+    else sessionStorage.removeItem(key);
   }
 
   /** The cursor up to which a channel has been read. */
   readTo(topic: string): string | undefined {
-    return localStorage.getItem(this.key("read", topic)) ?? undefined;
+    return this.vault.get(`read #${topic}`);
   }
 
   setReadTo(topic: string, cursor?: string): void {
-    if (cursor) localStorage.setItem(this.key("read", topic), cursor);
-    else localStorage.removeItem(this.key("read", topic));
+    this.vault.set(`read #${topic}`, cursor);
+  }
+
+  /** Of every channel and tab, oldest first. */
+  get allUnsent(): Unsent[] {
+    const keys = this.vault.names(UNSENT).map((name) => name.slice(UNSENT.length));
+    return keys.flatMap((key) => this.unsent(key) ?? []).sort((a, b) => a.number - b.number);
+  }
+
+  unsent(key: string): Unsent | undefined {
+    const text = this.vault.get(UNSENT + key);
+    return text ? (JSON.parse(text) as Unsent) : undefined;
+  }
+
+  /** Returns whether there was room. */
+  setUnsent(key: string, unsent?: Unsent): boolean {
+    return this.vault.set(UNSENT + key, unsent && JSON.stringify(unsent));
+  }
+
+  /** Calls `settled` when another tab is done with an unsent message. */
+  watchUnsent(settled: (key: string) => void): void {
+    const prefix = this.vault.key(UNSENT);
+    addEventListener("storage", ({ key, newValue }) => {
+      if (key?.startsWith(prefix) && newValue === null) settled(key.slice(prefix.length));
+    });
   }
 
   private get list(): List {
-    return JSON.parse(localStorage.getItem(this.listKey) ?? '{"topics":[]}') as List;
+    return JSON.parse(this.vault.get(LIST) ?? '{"topics":[]}') as List;
   }
 
-  private key(kind: string, topic = ""): string {
-    return `ledgerpost.${kind} ${this.owner} #${topic}`;
+  /** Takes over what earlier releases filed under the user's name. */
+  private adopt(owner: string): void {
+    for (const storage of [localStorage, sessionStorage]) {
+      for (const [key, value] of Object.entries<string>(storage)) {
+        const [, kind, whose, topic] = /^ledgerpost\.(\S+) (.*?)( #.*)?$/s.exec(key) ?? [];
+        const isList = kind === "channels.v1";
+        if (whose !== owner || !(isList || ["read", "open", "draft"].includes(kind ?? "")))
+          continue;
+        const name = isList ? LIST : `${kind}${topic}`;
+        storage.removeItem(key);
+        if (storage === localStorage) this.vault.set(name, value);
+        else storage.setItem(this.vault.key(name), value);
+      }
+    }
   }
 }

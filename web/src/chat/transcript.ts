@@ -4,6 +4,7 @@ import type { Hello } from "../client/index.ts";
 import { button, h, render, type Child } from "../page/dom.ts";
 import { count, sentence } from "../page/format.ts";
 import type { Channel, Place } from "./channel.ts";
+import { mayPass } from "./history.ts";
 import { rows } from "./rows.ts";
 
 /** This close to the bottom counts as being there. */
@@ -56,8 +57,8 @@ export class Transcript {
     if (!channel.place) channel.markRead();
     this.jump.hidden = !channel.place;
     render(this.jump, channel.unread.size ? `${count(channel.unread.size)} new` : "Newest", " ↓");
-    const needsOlder = this.top < LOOK_AHEAD_PX || channel.older === undefined;
-    if (needsOlder && channel.canLoadOlder) void channel.loadOlder();
+    const needsOlder = this.top < LOOK_AHEAD_PX || channel.history.isUnread;
+    if (needsOlder && channel.canLoadOlder) void channel.history.loadOlder();
   }
 
   /** The last stored message in view, unless the view is at the bottom. */
@@ -76,14 +77,14 @@ export class Transcript {
 const bottomOf = (element: Element) => element.getBoundingClientRect().bottom;
 
 /** What stands above the first message. */
-function start(channel: Channel): Child {
-  if (channel.problem) {
-    return [
-      h("p", { class: "bad", role: "alert" }, `Cannot read messages. ${sentence(channel.problem)}`),
-      button("Try again", () => void channel.loadOlder()),
-    ];
+function start({ history, ended, trouble, messages }: Channel): Child {
+  const problem = history.problem ?? (history.isUnread ? ended : undefined);
+  if (problem) {
+    const text = `Cannot read messages. ${sentence(problem)}`;
+    return h("p", { class: "bad", role: "alert" }, text, mayPass(problem) && " Trying again…");
   }
-  if (channel.older === undefined && channel.trouble) return "Waiting…";
-  if (channel.older !== null) return "Loading…";
-  return channel.messages.length ? "There are no earlier messages." : "No messages yet.";
+  if (history.isUnread && trouble) return "Waiting…";
+  if (history.hasOlder) return "Loading…";
+  if (history.partial) return "There may be more messages.";
+  return messages.length ? "There are no earlier messages." : "No messages yet.";
 }

@@ -1,5 +1,5 @@
 import { isRefusal, isTemporary, LedgerpostError, refused, type Refusal } from "./error.ts";
-import { call } from "./http.ts";
+import { call, toBase64 } from "./http.ts";
 import { Link, type OnTrouble } from "./link.ts";
 import { Outbox, type PublishOptions } from "./outbox.ts";
 import { subscribe, type SubscribeOptions, type Subscription } from "./subscription.ts";
@@ -11,7 +11,7 @@ const DEFAULT_PATIENCE_MS = 30_000;
 export interface ClientOptions {
   /** How long a publish or a read is retried. It may be `Infinity`. */
   patienceMs?: number;
-  /** Called with the reason when the connection is lost, and with none when it is back. */
+  /** Called with the reason when the node is lost or silent, and with none when it is back. */
   onLink?: OnTrouble;
 }
 
@@ -49,7 +49,7 @@ export class Client {
   }
 
   /**
-   * Resolves once three stores hold the message. After a temporary error they still may.
+   * Resolves once three stores hold the message. After a temporary error, or `unconfirmed`, they still may.
    * A topic's messages are stored in the order of the calls, which need not wait for each other.
    */
   async publish(
@@ -63,16 +63,19 @@ export class Client {
     if (bytes.length > MAX_PAYLOAD) {
       throw new LedgerpostError("too_large", "a message holds at most 64 KiB; split it");
     }
-    const base64 = btoa(Array.from(bytes, (byte) => String.fromCharCode(byte)).join(""));
     const outbox =
       this.outboxes.get(topic) ?? new Outbox(this.link, topic, () => this.outboxes.delete(topic));
     this.outboxes.set(topic, outbox);
-    return outbox.publish(base64, Date.now() + patienceMs, options);
+    return outbox.publish(toBase64(bytes), performance.now() + patienceMs, options);
   }
 
   /** With no cursor, the latest page. */
-  history(topic: string, query: PageQuery = {}): Promise<Page> {
-    return this.retry(() => this.link.attempt(() => ({ type: "history", topic, ...query })));
+  history(
+    topic: string,
+    { patienceMs, ...query }: PageQuery & { patienceMs?: number } = {},
+  ): Promise<Page> {
+    const request = () => ({ type: "history", topic, ...query });
+    return this.retry(() => this.link.attempt(request), patienceMs);
   }
 
   /**
@@ -97,13 +100,13 @@ export class Client {
     this.link.close();
   }
 
-  private async retry<T>(attempt: () => Promise<T>): Promise<T> {
-    const deadline = Date.now() + this.patienceMs;
+  private async retry<T>(attempt: () => Promise<T>, patienceMs = this.patienceMs): Promise<T> {
+    const deadline = performance.now() + patienceMs;
     for (let failures = 0; ; failures++) {
       try {
         return await attempt();
       } catch (error) {
-        if (!isTemporary(error) || Date.now() >= deadline) throw error;
+        if (!isTemporary(error) || performance.now() >= deadline) throw error;
       }
       await this.link.rest(failures);
     }

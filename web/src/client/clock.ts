@@ -2,17 +2,20 @@
 
 import type { Message, Stamp } from "./types.ts";
 
-/** A node takes a stamp for ten minutes, and this leaves one for the way there. */
-const LIFE_US = 9 * 60e6;
 /** A node takes a stamp up to 2 s ahead of its clock. */
 const LEAD_US = 1e6;
+/** The device's two clocks may part by this much before the node is asked for the time. */
+const DRIFT_MS = 1000;
 
 export class Clock {
   private reading = { node: 0, wall: 0, steady: 0 };
   private last = 0;
+  private wasRefused = false;
 
   /** Takes the time from a greeting. */
   set(node: number): void {
+    if (this.wasRefused && this.last > node + LEAD_US) this.last = 0;
+    this.wasRefused = false;
     this.reading = { node, wall: Date.now(), steady: performance.now() };
   }
 
@@ -28,21 +31,20 @@ export class Clock {
     return { sent_at: this.last, salt: Math.floor(Math.random() * 2 ** 32) };
   }
 
-  isOld({ sent_at }: Stamp): boolean {
-    return sent_at < this.now() - LIFE_US;
+  /** Notes a refusal that a wrong time could explain. */
+  doubt(): void {
+    this.wasRefused = true;
   }
 
-  /** Whether the clock explains a refusal of `stamp`. If so, stamps start again from now. */
-  disowns(stamp: Stamp): boolean {
-    const isAhead = stamp.sent_at > this.now() + LEAD_US;
-    if (isAhead) this.last = 0;
-    return isAhead || this.isOld(stamp);
+  /** A wall clock that has run ahead was set, or the device slept. Only the node can tell which. */
+  get needsGreeting(): boolean {
+    const { wall, steady } = this.reading;
+    return this.wasRefused || Date.now() - wall > performance.now() - steady + DRIFT_MS;
   }
 
-  /** The steady clock may stop while the device sleeps, and the wall clock may be put back. */
   private now(): number {
-    const { node, wall, steady } = this.reading;
-    return node + Math.floor(1000 * Math.max(Date.now() - wall, performance.now() - steady));
+    const { node, steady } = this.reading;
+    return node + Math.floor(1000 * (performance.now() - steady));
   }
 }
 

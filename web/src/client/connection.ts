@@ -10,6 +10,10 @@ const PROTOCOL = "ledgerpost.v1.json";
 const CONNECTION = 0;
 /** The node repeats its hello every 15 s, so a longer silence is a dead link. */
 const SILENCE_MS = 35_000;
+/** With `onSilence`, a node that has been quiet for this long is asked for a greeting. */
+const QUIET_MS = 2000;
+/** With none in this time it counts as silent, though the connection is kept. */
+const OVERDUE_MS = 3000;
 /** A reader that falls this far behind loses its subscription, and resumes from its cursor. */
 const MAX_UNREAD = 1024;
 
@@ -67,11 +71,15 @@ export class Connection {
   private readonly requests = new Map<number, Answers>();
   private lastTag = CONNECTION;
   private watchdog?: ReturnType<typeof setTimeout>;
+  private probe?: ReturnType<typeof setTimeout>;
+  private isSilent = false;
+  private greeting?: Promise<void>;
   private onClosed!: (reason: LedgerpostError) => void;
 
   constructor(
     endpoint: Endpoint,
     private readonly clock: Clock,
+    private readonly onSilence?: (isSilent: boolean) => void,
   ) {
     checkToken(endpoint.token);
     const url = locate(endpoint, "ws?notices=true").href.replace(/^http/, "ws");
@@ -98,10 +106,31 @@ export class Connection {
     return answers;
   }
 
+  /** Sends a request that has one answer. A node that does not give it loses the connection. */
+  async call<T>(request: Request): Promise<T> {
+    const answers = this.ask(request);
+    const overdue = setTimeout(() => this.close(), ANSWER_TIMEOUT_MS);
+    try {
+      return await answers.next<T>();
+    } finally {
+      clearTimeout(overdue);
+      answers.end();
+    }
+  }
+
+  /** Asks for a greeting, which sets the clock. An older node refuses, which shows life too. */
+  greet(): Promise<void> {
+    if (this.failure) return Promise.resolve();
+    const done = () => (this.greeting = undefined);
+    return (this.greeting ??= this.call({ type: "hello" }).then(done, done));
+  }
+
   close(reason = disconnected()): void {
     if (this.failure) return;
     this.failure = reason;
     clearTimeout(this.watchdog);
+    clearTimeout(this.probe);
+    globalThis.removeEventListener?.("offline", this.onOffline);
     this.socket.onmessage = null;
     this.socket.close();
     for (const answers of this.requests.values()) answers.end(reason);
@@ -114,15 +143,38 @@ export class Connection {
 
   private read({ tag, ...frame }: Frame, greet: (hello: Hello) => void): void {
     this.expectFrame(SILENCE_MS);
+    if (this.onSilence) this.watch();
     const { type, ...fields } = frame;
     if (frame.type === "event") this.clock.witness(frame.message);
     if (frame.type === "page") frame.messages.forEach((message) => this.clock.witness(message));
     if (frame.type === "hello") {
       this.clock.set(frame.now);
       greet({ node: frame.node, user: frame.user });
-    } else if (type !== "error") this.requests.get(tag)?.push(fields);
+    }
+    if (type !== "error") this.requests.get(tag)?.push(fields);
     else if (tag === CONNECTION) this.close(refused(fields as Refusal));
     else this.requests.get(tag)?.end(refused(fields as Refusal));
+  }
+
+  /** Starts again with each frame. */
+  private watch(): void {
+    globalThis.addEventListener?.("offline", this.onOffline);
+    this.setSilent(false);
+    clearTimeout(this.probe);
+    this.probe = setTimeout(() => {
+      this.probe = setTimeout(() => this.setSilent(true), OVERDUE_MS);
+      void this.greet();
+    }, QUIET_MS);
+  }
+
+  /** A node on the device itself can still be reached, so this is only a suspicion. */
+  private readonly onOffline = () => {
+    this.setSilent(true);
+    void this.greet();
+  };
+
+  private setSilent(isSilent: boolean): void {
+    if (isSilent !== this.isSilent) this.onSilence?.((this.isSilent = isSilent));
   }
 
   private expectFrame(withinMs: number): void {

@@ -1,8 +1,11 @@
 const TEMPORARY = ["throttled", "over_quota", "overloaded", "unavailable", "disconnected"] as const;
 const LASTING = ["invalid", "unauthorized", "forbidden", "not_found", "too_large"] as const;
 
-/** The API's codes, and `disconnected` when the node gave no answer. */
-export type ErrorCode = (typeof TEMPORARY)[number] | (typeof LASTING)[number];
+/**
+ * The API's codes, `disconnected` when the node gave no answer, and `unconfirmed` for a message that
+ * may be stored and can no longer be retried.
+ */
+export type ErrorCode = (typeof TEMPORARY)[number] | (typeof LASTING)[number] | "unconfirmed";
 
 /** A refusal as the node sends it. */
 export interface Refusal {
@@ -33,6 +36,9 @@ export const isRefusal = (body: unknown): body is Refusal =>
 export const refused = ({ error, message }: Refusal) => new LedgerpostError(error, message);
 
 export const disconnected = () => new LedgerpostError("disconnected", "the node cannot be reached");
+
+export const hasCode = (error: unknown, code: ErrorCode): error is LedgerpostError =>
+  error instanceof LedgerpostError && error.code === code;
 
 export const isTemporary = (error: unknown): error is LedgerpostError =>
   error instanceof LedgerpostError && error.temporary;

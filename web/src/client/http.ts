@@ -18,6 +18,9 @@ export const stringify = (request: object) =>
     typeof value === "string" ? value.toWellFormed() : value,
   );
 
+export const toBase64 = (bytes: Iterable<number>) =>
+  btoa(Array.from(bytes, (byte) => String.fromCharCode(byte)).join(""));
+
 /** Keeps any path of the endpoint, for a node behind a proxy. */
 export const locate = (endpoint: Endpoint, path: string) =>
   new URL(`${String(endpoint.url).replace(/\/$/, "")}/v1/${path}`);

@@ -1,5 +1,6 @@
 export { Admin } from "./admin.ts";
 export { Client, type ClientOptions, type Update } from "./client.ts";
+export { timeOf } from "./clock.ts";
 export { LedgerpostError, type ErrorCode } from "./error.ts";
 export type { PublishOptions } from "./outbox.ts";
 export type { SubscribeOptions, Subscription } from "./subscription.ts";

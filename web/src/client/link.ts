@@ -3,7 +3,6 @@
 import { Clock } from "./clock.ts";
 import { Connection, type Answers, type Request } from "./connection.ts";
 import { LedgerpostError } from "./error.ts";
-import { ANSWER_TIMEOUT_MS } from "./http.ts";
 import type { Endpoint, Hello } from "./types.ts";
 
 const FIRST_PAUSE_MS = 200;
@@ -17,6 +16,8 @@ export class Link {
   private ready: Promise<unknown> = Promise.resolve();
   /** Why the link has stopped for good. */
   private failure?: LedgerpostError;
+  /** Settles when the last request for the node's time does. */
+  private timed?: Promise<void>;
 
   private constructor(
     readonly endpoint: Endpoint,
@@ -30,29 +31,18 @@ export class Link {
 
   static async open(endpoint: Endpoint, onTrouble?: OnTrouble): Promise<Link> {
     const clock = new Clock();
-    const connection = new Connection(endpoint, clock);
+    const connection = dial(endpoint, clock, onTrouble);
     return new Link(endpoint, clock, connection, await connection.hello, onTrouble);
   }
 
   /** Sends requests in the order of the calls. Each is made only if it can be sent. */
-  async ask(request: () => Request): Promise<Answers> {
-    await this.ready;
-    const failure = this.failure ?? this.connection.failure;
-    if (failure) throw failure;
-    return this.connection.ask(request());
+  ask(request: () => Request): Promise<Answers> {
+    return this.whenReady((connection) => connection.ask(request()));
   }
 
   /** One try at a request that has one answer. */
-  async attempt<T>(request: () => Request): Promise<T> {
-    const answers = await this.ask(request);
-    const { connection } = this;
-    const overdue = setTimeout(() => connection.close(), ANSWER_TIMEOUT_MS);
-    try {
-      return await answers.next<T>();
-    } finally {
-      clearTimeout(overdue);
-      answers.end();
-    }
+  attempt<T>(request: () => Request): Promise<T> {
+    return this.whenReady((connection) => connection.call<T>(request()));
   }
 
   /** Waits until another try is worth while. */
@@ -63,6 +53,16 @@ export class Link {
   close(): void {
     this.failure ??= new LedgerpostError("invalid", "the client is closed");
     this.connection.close(this.failure);
+  }
+
+  private async whenReady<T>(use: (connection: Connection) => T | Promise<T>): Promise<T> {
+    await this.ready;
+    const { connection } = this;
+    if (this.clock.needsGreeting) this.timed = connection.greet();
+    await this.timed;
+    const failure = this.failure ?? connection.failure;
+    if (failure) throw failure;
+    return use(connection);
   }
 
   private async stayConnected(): Promise<void> {
@@ -87,12 +87,18 @@ export class Link {
   private async redial(failures: number): Promise<LedgerpostError | undefined> {
     await pause(failures);
     if (this.failure) return this.failure;
-    this.connection = new Connection(this.endpoint, this.clock);
+    this.connection = dial(this.endpoint, this.clock, this.onTrouble);
     return this.connection.hello.then(
       () => undefined,
       (error: unknown) => error as LedgerpostError,
     );
   }
+}
+
+function dial(endpoint: Endpoint, clock: Clock, onTrouble?: OnTrouble): Connection {
+  const silence = new LedgerpostError("disconnected", "the node does not answer");
+  const onSilence = (isSilent: boolean) => onTrouble?.(isSilent ? silence : undefined);
+  return new Connection(endpoint, clock, onTrouble && onSilence);
 }
 
 /** Longer after more failures, and jittered so that a node's clients do not return together. */

@@ -2,14 +2,17 @@
 //
 // History is in the order of stamps, and a message keeps its stamp. So all are sent at once, until
 // one fails. Then the oldest is retried alone, and each success lets one more go at a time.
+//
+// A new stamp makes a new message. A try that failed may have left a copy on a store that nobody can
+// reach, so no reading of history can show that it did not, and its message never gets another stamp.
 
 import { timeOf } from "./clock.ts";
-import { isTemporary, LedgerpostError } from "./error.ts";
-import { ANSWER_TIMEOUT_MS } from "./http.ts";
+import { hasCode, isTemporary, LedgerpostError } from "./error.ts";
 import type { Link } from "./link.ts";
-import type { Message, Page, Receipt, Stamp } from "./types.ts";
+import type { Receipt, Stamp } from "./types.ts";
 
-const LONGEST_PAGE = 500;
+/** A refusal does not say whether the stamp was at fault, so this many new ones are tried. */
+const MAX_NEW_STAMPS = 2;
 
 export interface PublishOptions {
   /** Publishes with the same key, within 10 minutes, are one message. Retries need none. */
@@ -17,7 +20,9 @@ export interface PublishOptions {
   /** Hears of each refusal that will be retried. */
   onRetry?: (refusal: LedgerpostError) => void;
   /** Hears the `sent_at` that the message will have, by which its live copy can be known. */
-  onStamp?: (sentAt: string) => void;
+  onStamp?: (sentAt: string, stamp: Stamp) => void;
+  /** Asked just before the first try, for the stamp of an earlier call that this one goes on with. */
+  savedStamp?: () => Stamp | undefined;
   /** Stops the retries. The message may be stored all the same. */
   signal?: AbortSignal;
 }
@@ -25,10 +30,11 @@ export interface PublishOptions {
 interface Item extends PublishOptions {
   number: number;
   base64: string;
+  /** By `performance.now()`. */
   deadline: number;
   stamp?: Stamp;
-  /** When the last try ended that may have been stored, by `performance.now()`. */
-  doubtedAt?: number;
+  mayBeStored?: boolean;
+  refusedStamps: number;
   resolve: (receipt: Receipt) => void;
   reject: (reason: unknown) => void;
 }
@@ -43,7 +49,6 @@ export class Outbox {
   private trouble?: LedgerpostError;
   private failures = 0;
   private recovering = false;
-  private stampsAreVoid = false;
 
   constructor(
     private readonly link: Link,
@@ -56,7 +61,16 @@ export class Outbox {
     const done = new AbortController();
     return new Promise<Receipt>((resolve, reject) => {
       signal?.addEventListener("abort", () => reject(signal.reason as Error), done);
-      this.waiting.push({ ...options, number: this.count++, base64, deadline, resolve, reject });
+      const number = this.count++;
+      this.waiting.push({
+        ...options,
+        number,
+        base64,
+        deadline,
+        refusedStamps: 0,
+        resolve,
+        reject,
+      });
       if (this.trouble) onRetry?.(this.trouble);
       this.advance();
     }).finally(() => done.abort());
@@ -83,25 +97,34 @@ export class Outbox {
       if (this.window > 0)
         [this.window, this.failures, this.trouble] = [this.window + 1, 0, undefined];
     } catch (error) {
-      const isInvalid = error instanceof LedgerpostError && error.code === "invalid";
-      const isVoid = isInvalid && !!item.stamp && link.clock.disowns(item.stamp);
-      if (isTemporary(error)) [this.trouble, item.doubtedAt] = [error, performance.now()];
-      if (isTemporary(error) || isVoid) {
-        this.stampsAreVoid ||= isVoid;
-        this.window = 0;
-        this.waiting.push(item);
-      } else {
-        item.reject(error);
-      }
+      this.onFailure(item, error);
     }
     this.inFlight--;
     this.advance();
   }
 
+  private onFailure(item: Item, error: unknown): void {
+    if (item.mayBeStored && (hasCode(error, "invalid") || hasCode(error, "forbidden"))) {
+      return item.reject(unconfirmed(error));
+    }
+    if (isTemporary(error)) {
+      [this.trouble, item.mayBeStored] = [error, !!item.stamp];
+    } else if (hasCode(error, "invalid") && item.refusedStamps++ < MAX_NEW_STAMPS) {
+      this.link.clock.doubt();
+      item.stamp = undefined;
+    } else {
+      return item.reject(error);
+    }
+    this.window = 0;
+    this.waiting.push(item);
+  }
+
   private stampOf(item: Item): Stamp {
     if (!item.stamp) {
-      item.stamp = this.link.clock.stamp();
-      item.onStamp?.(timeOf(item.stamp));
+      const saved = item.refusedStamps === 0 ? item.savedStamp?.() : undefined;
+      item.signal?.throwIfAborted();
+      [item.stamp, item.mayBeStored] = [saved ?? this.link.clock.stamp(), !!saved];
+      item.onStamp?.(timeOf(item.stamp), item.stamp);
     }
     return item.stamp;
   }
@@ -113,55 +136,25 @@ export class Outbox {
     try {
       if (this.trouble) this.report(this.trouble);
       if (this.waiting.length > 0) await this.link.rest(this.failures++);
-      const oldest = this.waiting[0]?.stamp;
-      if (this.stampsAreVoid || (oldest && this.link.clock.isOld(oldest))) await this.dropStamps();
-      this.window = 1;
     } catch (error) {
-      if (isTemporary(error)) this.trouble = error;
-      else this.waiting.splice(0).forEach((item) => item.reject(error));
+      this.waiting.splice(0).forEach((item) => item.reject(error));
     }
-    this.recovering = false;
+    [this.window, this.recovering] = [1, false];
     this.advance();
   }
 
   private report(trouble: LedgerpostError): void {
-    const now = Date.now();
+    const now = performance.now();
     for (const item of this.waiting) if (now >= item.deadline) item.reject(trouble);
     this.waiting = this.waiting.filter((item) => now < item.deadline && !item.signal?.aborted);
     for (const item of [...this.waiting]) item.onRetry?.(trouble);
   }
+}
 
-  /** A new stamp makes a new message, so only one that history lacks may have one. */
-  private async dropStamps(): Promise<void> {
-    const doubted = new Map<string, Item>();
-    let quietAt = 0;
-    for (const item of this.waiting) {
-      if (!item.stamp || item.doubtedAt === undefined) continue;
-      doubted.set(timeOf(item.stamp), item);
-      quietAt = Math.max(quietAt, item.doubtedAt + ANSWER_TIMEOUT_MS);
-    }
-    // The node may still be at work on a try whose connection broke.
-    await new Promise((resolve) => setTimeout(resolve, Math.max(0, quietAt - performance.now())));
-    const [earliest] = [...doubted.keys()].sort();
-    for await (const { id, sent_at } of earliest ? this.ownSince(earliest) : []) {
-      const item = doubted.get(sent_at);
-      item?.resolve({ id, sent_at, copies: [] });
-      if (item) this.waiting = this.waiting.filter((other) => other !== item);
-    }
-    for (const item of this.waiting) item.stamp = item.doubtedAt = undefined;
-    this.stampsAreVoid = false;
-  }
-
-  /** This user's messages, back to the time `earliest` at least. */
-  private async *ownSince(earliest: string): AsyncGenerator<Message> {
-    const { link, topic } = this;
-    const { user, node } = link.identity;
-    for (let before: string | undefined; ;) {
-      const request = () => ({ type: "history", topic, limit: LONGEST_PAGE, before });
-      const { messages, older } = await link.attempt<Page>(request);
-      yield* messages.filter((it) => it.verified && it.sender === user && it.origin === node);
-      if (older === null || (messages[0] && messages[0].sent_at < earliest)) return;
-      before = older;
-    }
-  }
+function unconfirmed({ code, message }: LedgerpostError): LedgerpostError {
+  const cause = code === "invalid" ? "it is too late to retry" : message;
+  return new LedgerpostError(
+    "unconfirmed",
+    `it was not acknowledged, and ${cause}; it may still appear`,
+  );
 }

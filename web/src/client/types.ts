@@ -36,7 +36,7 @@ export interface Stamp {
 export interface Receipt {
   id: string;
   sent_at: string;
-  /** Empty if the answer was lost for over 9 minutes, and the message then found in history. */
+  /** At least three. */
   copies: string[];
 }
 

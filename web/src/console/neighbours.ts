@@ -38,7 +38,11 @@ export class Neighbours {
     const head = [...COLUMNS, "Refused"].map((name) => h("th", { scope: "col" }, name));
     return card(
       "Neighbours",
-      h("span", "muted", `${count(connected)} of ${count(peers.length)} connected`),
+      h(
+        "span",
+        "muted",
+        `Only signed work counts here. ${count(connected)} of ${count(peers.length)} connected`,
+      ),
       peers.length === 0
         ? h("p", "muted", "This node has no neighbours yet.")
         : h(

@@ -49,7 +49,7 @@ export class Shares {
       h(
         "span",
         "muted",
-        `Our traffic in 6 days: ${bytes(traffic.used)} of ${bytes(traffic.budget)}`,
+        `Work counts here whether signed or not. Our traffic in 6 days: ${bytes(traffic.used)} of ${bytes(traffic.budget)}`,
       ),
       table(
         "operators",

@@ -4,18 +4,13 @@ import { isTemporary } from "../client/error.ts";
 import type { Endpoint } from "../client/index.ts";
 import { button, h, submitted } from "./dom.ts";
 import { sentence } from "./format.ts";
+import { HOME, isSignedIn, SIGN_OUTS } from "./session.ts";
+import { emptyVaults, lossAtSignOut, whenSealed } from "./vault.ts";
 
-/** The node's address, with the path that a proxy may have given it. */
-export const HOME = new URL(".", location.href);
 /** The two pages take different tokens, so each keeps its own. */
 const tokenKey = (page: string) => `ledgerpost.token ${HOME.pathname}${page}`;
 const PAGES = ["", "console"];
 const KEY = tokenKey(location.pathname.slice(HOME.pathname.length));
-/** Counts sign-outs. A tab that signed in at another count is signed out, even if it slept. */
-const SIGN_OUTS = `ledgerpost.sign-outs ${HOME.pathname}`;
-
-export const isSignedIn = () =>
-  sessionStorage.getItem(SIGN_OUTS) === localStorage.getItem(SIGN_OUTS);
 
 export const brand = (name: string) =>
   h("span", "brand", h("img", { src: "assets/icon.svg", alt: "", width: 22, height: 22 }), name);
@@ -59,16 +54,24 @@ function forgetSession(): void {
 }
 
 function followSignOut(): void {
-  if (!isSignedIn()) location.reload();
+  if (isSignedIn()) return;
+  forgetSession();
+  location.reload();
 }
 
-export function signOutButton(): Element {
-  const signOut = () => {
+/** `save` is the page's last chance to write to its vault. */
+export function signOutButton(save?: () => void): Element {
+  const signOut = async () => {
+    const question = lossAtSignOut();
+    if (question && !confirm(question)) return;
+    save?.();
+    await whenSealed();
     for (const page of PAGES) localStorage.removeItem(tokenKey(page));
     localStorage.setItem(SIGN_OUTS, String(Number(localStorage.getItem(SIGN_OUTS)) + 1));
+    emptyVaults();
     followSignOut();
   };
-  return button("Sign out", signOut, { class: "quiet" });
+  return button("Sign out", () => void signOut(), { class: "quiet" });
 }
 
 function ask(hint: string, problem: unknown, value: string | null, checked: boolean) {

@@ -1,0 +1,15 @@
+# A lapsed stamp
+
+**How it showed.** Messages sent during a partition of over 9 minutes were stored twice.
+
+**Cause.** The TypeScript client [looked in history](order-across-retries.md) before it took a new stamp. But a store that was cut off held the first
+copies, and repair spread them after the look. No read can show that a failed try left nothing.
+
+**Fix.** A message keeps its stamp until the node refuses that. If any try may have been stored, `publish` then fails with `unconfirmed`, and the page
+lets the user choose. The client no longer judges a stamp's age itself, so it has all 10 minutes.
+
+The Rust client never took a second stamp, but it passed on a lasting refusal, which reads as "not stored", after a try that may have been. It now says `unavailable`.
+
+**Tests.** Those with "lapsed" in their names in `web/test`, and `a_message_that_may_be_stored_is_not_called_refused`.
+
+**Cost.** Any `429` or `503` may follow a stored copy, so a message that was only throttled for 10 minutes is unconfirmed too.

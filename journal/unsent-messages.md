@@ -1,0 +1,15 @@
+# Unsent messages and a reload
+
+**How it showed.** Messages typed in an outage vanished at a reload or a sign-out.
+
+**Cause.** They lived only in the page's memory.
+
+**Fix.** Each is written to `localStorage` when it is typed, and again with its stamp before its first try. A page that loads goes on with all that
+it finds, in order. A sign-out asks first.
+
+`sessionStorage` would have been simpler, but a sign-out in another tab could not have seen the messages, and a closed tab would have lost them.
+So two tabs can hold one message. Each looks at the entry just before its first try, and a key covers two that look at the same moment.
+
+**Tests.** `web/test/unsent.test.ts`.
+
+**Cost.** The key costs the node a sync for each message from the page. If the browser's storage is full, a message lives only in its tab, which warns before it closes.

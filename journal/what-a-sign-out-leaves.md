@@ -1,0 +1,13 @@
+# What a sign-out leaves
+
+**How it showed.** A new account with an old name opened the old account's private channels, whose names had stayed in the browser.
+
+**Cause.** Entries were filed under the user's name, and outlasted a sign-out in the clear.
+
+**Fix.** They are filed under a 32-bit mark of the token, and a sign-out removes them. Removing alone would lose a private channel's only key, so a copy is
+kept under AES-GCM with a key from the token. It is written after each change, since the console, which lacks that token, signs the chat page out too.
+
+**Tests.** `web/test/accounts.test.ts`.
+
+**Cost and limits.** A new token starts with no channels. A tab that is closed without a sign-out leaves the names readable by the browser's tools.
+Entries from earlier releases name no token, and go to the first account of that name that signs in. The mark and the copy both allow guesses at a weak `api.token`.

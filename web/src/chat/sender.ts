@@ -1,0 +1,96 @@
+// Our messages to one channel, from being typed until three stores hold them or the user gives up.
+
+import { Client, LedgerpostError, type Receipt } from "../client/index.ts";
+import type { Saved, Unsent } from "./saved.ts";
+
+export interface Outgoing {
+  unsent: Unsent;
+  /** Why it is being retried, or if that is not `temporary`, why it no longer is. */
+  problem?: LedgerpostError;
+  /** Whether the browser's storage has had it. Only another tab can then have removed it. */
+  wasSaved: boolean;
+  stop: AbortController;
+}
+
+export class Sender {
+  /** Oldest first. */
+  outgoing: Outgoing[] = [];
+
+  /** Goes on with what an earlier page left unsent. */
+  constructor(
+    private readonly client: Client,
+    private readonly saved: Saved,
+    private readonly topic: string,
+    private readonly onStored: (text: string, receipt: Receipt) => void,
+    private readonly changed: () => void,
+  ) {
+    for (const unsent of saved.allUnsent)
+      if (unsent.topic === topic) void this.pursue(unsent, true);
+  }
+
+  send(text: string): void {
+    const number = (this.saved.allUnsent.at(-1)?.number ?? 0) + 1;
+    const unsent = { key: Client.freshKey(), topic: this.topic, text, number };
+    void this.pursue(unsent, this.saved.setUnsent(unsent.key, unsent));
+  }
+
+  /** As a new message. */
+  sendAgain(outgoing: Outgoing): void {
+    this.send(outgoing.unsent.text);
+    this.discard(outgoing.unsent.key);
+  }
+
+  discard(key: string): void {
+    const outgoing = this.outgoing.find(({ unsent }) => unsent.key === key);
+    if (!outgoing) return;
+    outgoing.stop.abort();
+    this.saved.setUnsent(key);
+    this.outgoing = this.outgoing.filter((other) => other !== outgoing);
+    this.changed();
+  }
+
+  /** Tries until the message is stored, discarded, or can be tried no more. */
+  private async pursue(unsent: Unsent, wasSaved: boolean): Promise<void> {
+    const { key, text, verdict } = unsent;
+    const problem = verdict && new LedgerpostError(verdict.code, verdict.message);
+    const outgoing: Outgoing = { unsent, problem, wasSaved, stop: new AbortController() };
+    this.outgoing.push(outgoing);
+    if (verdict) return;
+    const show = (problem: LedgerpostError) => {
+      outgoing.problem = problem;
+      this.changed();
+    };
+    try {
+      const receipt = await this.client.publish(this.topic, text, {
+        key,
+        patienceMs: Infinity,
+        signal: outgoing.stop.signal,
+        onRetry: show,
+        savedStamp: () => this.current(outgoing)?.stamp,
+        onStamp: (_, stamp) => this.update(outgoing, { stamp }),
+      });
+      this.onStored(text, receipt);
+      this.discard(key);
+    } catch (error) {
+      if (outgoing.stop.signal.aborted) return;
+      if (!(error instanceof LedgerpostError)) throw error;
+      this.update(outgoing, { verdict: { code: error.code, message: error.message } });
+      show(error);
+    }
+  }
+
+  /** The message as the last tab left it. If that one is done with it, so is this. */
+  private current({ unsent, wasSaved }: Outgoing): Unsent | undefined {
+    const current = wasSaved ? this.saved.unsent(unsent.key) : unsent;
+    if (!current) this.discard(unsent.key);
+    return current;
+  }
+
+  private update(outgoing: Outgoing, change: Partial<Unsent>): void {
+    if (!this.current(outgoing)) return;
+    const unsent = Object.assign(outgoing.unsent, change);
+    outgoing.wasSaved = this.saved.setUnsent(unsent.key, unsent);
+    // An entry without its stamp would become a second message after a reload.
+    if (!outgoing.wasSaved) this.saved.setUnsent(unsent.key);
+  }
+}

@@ -1,0 +1,29 @@
+// A message's text, of which the browser lays out only as much as it can do quickly.
+//
+// For some scripts, and for marks piled on one letter, the time grows with the square of the length.
+
+import { button, h, type Child } from "../page/dom.ts";
+
+/** A longer text shows its start until the reader asks for the rest. */
+const SHOWN = 4000;
+/** The start of a run of characters that join the one before, and the rest, which no language needs. */
+const JOINING = String.raw`[\p{M}\p{Cf}\p{Grapheme_Extend}\p{Emoji_Modifier}\u0e33\u0eb3]`;
+const PILE = new RegExp(`(${JOINING}{30})(${JOINING}+)`, "u");
+
+export function textOf(text: string): Child {
+  const end = text.slice(0, SHOWN).isWellFormed() ? SHOWN : SHOWN - 1;
+  const shown = h("p", { class: "text", dir: "auto" }, unpiled(text.slice(0, end)));
+  if (text.length <= end) return shown;
+  shown.append(cut(text.slice(end)));
+  const showAll = ({ currentTarget }: MouseEvent) => {
+    shown.replaceChildren(h("span", {}, unpiled(text)));
+    (currentTarget as Element).remove();
+  };
+  return [shown, button("Show all", showAll, { class: "quiet" })];
+}
+
+function unpiled(text: string): Child {
+  return text.split(PILE).map((part, index) => (index % 3 === 2 ? cut(part) : part));
+}
+
+const cut = (text: string) => h("span", "cut", h("span", { hidden: true }, text));

@@ -1,0 +1,9 @@
+// Where the page is, and whether this tab is still signed in there.
+
+/** The node's address, with the path that a proxy may have given it. */
+export const HOME = new URL(".", location.href);
+/** Counts sign-outs. A tab that signed in at another count is signed out, even if it slept. */
+export const SIGN_OUTS = `ledgerpost.sign-outs ${HOME.pathname}`;
+
+export const isSignedIn = () =>
+  sessionStorage.getItem(SIGN_OUTS) === localStorage.getItem(SIGN_OUTS);

@@ -1,0 +1,76 @@
+// What the browser keeps belongs to one account, and not to its name.
+
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import type { Endpoint } from "ledgerpost-web";
+import type { Page } from "playwright-core";
+import { visit } from "./browser.ts";
+import { composer, joined, linkFor, openChat, reaches } from "./chat-page.ts";
+import { startCluster } from "./cluster.ts";
+
+const cluster = await startCluster();
+const { relay } = cluster;
+const SECRET = "a-private-channel";
+
+const storage = (page: Page) => page.evaluate(() => JSON.stringify([localStorage, sessionStorage]));
+
+async function signIn(page: Page, user: Endpoint) {
+  await page.goto("about:blank");
+  await page.goto(linkFor(user));
+  await reaches(page, "Live");
+}
+
+async function signOut(page: Page) {
+  await page.getByRole("button", { name: "Sign out" }).click();
+  await page.getByLabel("Token").waitFor();
+}
+
+test("a sign-out leaves no channel's name, and only the same token brings them back", async (t) => {
+  const first = await cluster.addUser(relay, { name: "ada" });
+  const page = await openChat(t, SECRET, first);
+  await page.getByText("No messages yet").waitFor();
+  await page.keyboard.type("a draft");
+  await signOut(page);
+  assert.doesNotMatch(await storage(page), /private|draft/);
+  await signIn(page, first);
+  assert.deepEqual(await joined(page), ["lobby", SECRET]);
+  await signOut(page);
+
+  await cluster.revokeUser(relay, "ada");
+  await signIn(page, await cluster.addUser(relay, { name: "ada" }));
+  assert.deepEqual(await joined(page), ["lobby"]);
+  assert.doesNotMatch(await storage(page), /private/);
+});
+
+test("a new account of the same name gets nothing, though the first never signed out", async (t) => {
+  const page = await openChat(t, SECRET, await cluster.addUser(relay, { name: "bob" }));
+  await cluster.revokeUser(relay, "bob");
+  await signIn(page, await cluster.addUser(relay, { name: "bob" }));
+  assert.deepEqual(await joined(page), ["lobby"]);
+});
+
+test("a page that cannot seal the channels asks before it forgets them", async (t) => {
+  const user = await cluster.addUser(relay, { name: "cy" });
+  const page = await openChat(t, SECRET, user);
+  await page.addInitScript("Object.defineProperty(window, 'isSecureContext', { value: false })");
+  await signIn(page, user);
+  let question = "";
+  page.once("dialog", (dialog) => void ((question = dialog.message()), dialog.accept()));
+  await signOut(page);
+  assert.match(question, /forget your channels/);
+  assert.doesNotMatch(await storage(page), /private/);
+});
+
+test("channels and drafts that earlier releases filed under the name are taken over", async (t) => {
+  const page = await visit(t, relay.url);
+  await page.evaluate((topic) => {
+    localStorage.setItem("ledgerpost.channels.v1 di", JSON.stringify({ topics: ["one", topic] }));
+    sessionStorage.setItem("ledgerpost.open di #", topic);
+    sessionStorage.setItem(`ledgerpost.draft di #${topic}`, "a draft");
+  }, SECRET);
+  await signIn(page, await cluster.addUser(relay, { name: "di" }));
+  assert.deepEqual(await joined(page), ["one", SECRET]);
+  assert.equal(await composer(page).inputValue(), "a draft");
+  await signOut(page);
+  assert.doesNotMatch(await storage(page), /private/);
+});
