@@ -3,6 +3,7 @@
 //! Each folder is one part. `docs/architecture.md` follows a message through them.
 
 mod api;
+mod calls;
 mod chapters;
 mod client;
 mod clocks;

@@ -7,7 +7,7 @@ use std::path::{Path, PathBuf};
 const LAYERS: &[&[&str]] = &[
     &["wire", "slots", "timers"],
     &["api"],
-    &["machine"],
+    &["machine", "calls"],
     &["link"],
     &["overlay", "clocks"],
     &["transfer"],

@@ -1,7 +1,10 @@
-//! Passes users' commands and their replies through the chapters.
+//! Passes users' commands and their replies through the table of open calls, and the chapters.
+
+use base::Refusal;
 
 use super::Core;
 use crate::api::{Call, Command, Reply};
+use crate::calls::Owed;
 use crate::chapters::{Action, Chapters, Context};
 use crate::machine::Output;
 
@@ -12,6 +15,7 @@ impl Core {
     }
 
     pub(super) fn on_user_command(&mut self, call: Call, command: Command) {
+        self.calls.on_command(call, &command);
         if let Some(command) = self.chapters.handle_command(self.now, call, command) {
             self.on_command(call, command);
         }
@@ -42,8 +46,21 @@ impl Core {
         true
     }
 
+    /// Refuses the calls that no part has answered in time.
+    pub(super) fn calls_tick(&mut self) {
+        for (call, owed) in self.calls.tick() {
+            tracing::error!(?owed, "a call got no answer in time, which is a bug; refusing it");
+            self.reply_to_user(call, owed.refusal(Refusal::Unreachable));
+            if owed != Owed::Published {
+                self.on_user_command(call, Command::Unsubscribe);
+            }
+        }
+    }
+
     fn reply_to_user(&mut self, call: Call, reply: Reply) {
-        self.ledger_on_reply(&reply);
-        self.out.push(Output::Reply { call, reply });
+        if self.calls.on_reply(call, &reply) {
+            self.ledger_on_reply(&reply);
+            self.out.push(Output::Reply { call, reply });
+        }
     }
 }

@@ -28,6 +28,7 @@ use membership::{Credential, Gossip};
 use self::saved::{Saved, Saving, Shelf};
 pub use self::saved::{is_anothers, is_foreign};
 use crate::api::{Call, Command, Counters, Reply};
+use crate::calls::OpenCalls;
 use crate::chapters::Chapters;
 use crate::client::Client;
 use crate::clocks::Clocks;
@@ -71,6 +72,7 @@ pub struct Core {
     keys: KeyCache,
     streams: Streams,
     chapters: Chapters,
+    calls: OpenCalls,
 
     // What one call of `handle` works with. Queues keep modules from calling back into each other.
     now: Now,
@@ -176,6 +178,7 @@ impl Core {
             keys: KeyCache::default(),
             streams: Streams::default(),
             chapters: Chapters::new(fastrand::Rng::with_seed(!setup.seed)),
+            calls: OpenCalls::default(),
 
             now,
             out: Vec::new(),
@@ -313,6 +316,7 @@ impl Core {
             self.keeper_tick();
             self.streams_tick();
             self.chapters.tick(self.now.instant);
+            self.calls_tick();
             self.overlay_tick();
             self.twin.tick(self.now.instant);
             self.clocks.tick(self.now, &self.links);
