@@ -79,9 +79,10 @@ impl Spanning {
     }
 
     pub fn on_part(&mut self, book: &mut Book, id: TopicId, page: Result<Page, Refusal>) {
-        let lacking =
-            || Page { more: false, complete: false, ..Page::empty(self.start_in(book, id)) };
-        let page = page.unwrap_or_else(|_| lacking());
+        let start = || if self.is_onward() { self.start_in(book, id) } else { unread(id) };
+        let lacking = || Page { more: false, complete: false, ..Page::empty(start()) };
+        let mut page = page.unwrap_or_else(|_| lacking());
+        page.expired &= !id.is_chapter() || self.start_in(book, id) != unread(id);
         self.complete &= page.complete;
         // Other marks may be the reader's own, which say nothing to anybody else.
         if !(self.is_onward() && page.more) {
@@ -180,7 +181,13 @@ impl Spanning {
         let start = match self.request.start {
             Start::Latest => Start::Latest,
             Start::Before(_) => Start::Before(Cursor::at(id, self.from.through())),
-            Start::After(_) => Start::After(self.start_in(book, id)),
+            Start::After(_) => Start::After(match (book.get(id), self.start_in(book, id)) {
+                // Anybody can write records before its range, and no cursor notes having passed them.
+                (Some(chapter), at) if at.through < chapter.terms.before() => {
+                    Cursor::at(id, chapter.terms.before())
+                }
+                (_, at) => at,
+            }),
         };
         let (limit, max_bytes) =
             (limit.min(self.request.limit), max_bytes.min(self.request.max_bytes));

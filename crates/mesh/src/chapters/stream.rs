@@ -14,7 +14,7 @@ use super::place::{Place, edge};
 use crate::api::{
     Call, Command, DEADLINE, Event, MAX_PAGE, MAX_WIDE_PAGE, Notice, Page, Reply, Start,
 };
-use crate::streams::{Given, Handover, Novelty};
+use crate::streams::{Given, Handover, Headway, Novelty};
 use crate::wire::cursor::Cursor;
 
 /// Before what has failed, or found a chapter still open, is tried again.
@@ -38,7 +38,9 @@ pub struct Stream {
     finished: Set<TopicId>,
     /// The interruption that the user last heard of, unless it is over.
     told: Option<Refusal>,
-    told_of_expiry: bool,
+    /// When it last heard of expiry, unless it has had a message since. Each leg may bring that news.
+    told_of_expiry: Option<Instant>,
+    headway: Headway,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -56,6 +58,7 @@ enum Stage {
 struct Leg {
     state: State,
     trouble: Option<Refusal>,
+    headway: Headway,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -86,6 +89,7 @@ impl Stream {
             finished,
             told,
             told_of_expiry,
+            headway: Headway::default(),
         };
         if handover.owes_page {
             stream.answer(calls);
@@ -155,16 +159,21 @@ impl Stream {
             return Ok(());
         }
         self.answer(calls);
-        self.tell(calls, None);
+        self.place = Some(Place::of(page.newer.clone()));
+        let (front, has_news) = (self.place().through(), self.has_news(&page));
+        let is_stuck = page.more && self.headway.is_stuck(front, has_news);
+        self.tell(calls, is_stuck.then_some(Refusal::Overloaded));
         if std::mem::take(&mut page.expired) {
-            self.tell_of_expiry(calls);
+            self.tell_of_expiry(now, calls);
         }
         self.stage = match (page.more, is_owed) {
+            _ if is_stuck => Stage::Due(now + PAUSE),
             (false, _) => Stage::Live,
             (true, true) => Stage::Asked,
             (true, false) => Stage::Due(now),
         };
-        self.place = Some(Place::of(page.newer.clone()));
+        // It goes on unasked, since only then can it pause.
+        page.more &= !is_stuck;
         let mut outcome = Ok(());
         for (message, cursor) in
             page.messages.split_off(0).into_iter().zip(page.cursors.split_off(0))
@@ -203,6 +212,7 @@ impl Stream {
         part: TopicId,
         reply: Reply,
     ) -> Outcome {
+        let has_news = matches!(&reply, Reply::Page(Ok(page)) if self.has_news(page));
         let Some(leg) = self.legs.get_mut(&part) else { return Ok(()) };
         match reply {
             Reply::Event(event) if part.is_contents() => {
@@ -212,21 +222,20 @@ impl Stream {
                 return self.tend_legs(now, calls, book);
             }
             Reply::Event(event) => return self.give(now, calls, book, *event),
-            Reply::Notice(Notice::Expired) => self.tell_of_expiry(calls),
+            Reply::Notice(Notice::Expired) => self.tell_of_expiry(now, calls),
             Reply::Notice(Notice::Interrupted(reason)) => leg.trouble = Some(reason),
             Reply::Notice(Notice::Live) => leg.trouble = None,
             Reply::Subscribed(Ok(_)) => leg.trouble = None,
             Reply::Subscribed(Err(reason)) | Reply::Page(Err(reason)) => {
                 let trouble = Some(reason).filter(|it| *it != Refusal::TooLate);
-                *leg = Leg { state: State::Due(now + PAUSE), trouble };
+                (leg.state, leg.trouble) = (State::Due(now + PAUSE), trouble);
             }
             Reply::Page(Ok(page)) => {
                 let overdue = book.get(part).map_or(PAUSE, |it| book.clock(now) - it.terms.closes);
                 let pause = (overdue / 16).clamp(PAUSE, LONGEST_PAUSE);
-                *leg = Leg {
-                    state: State::Due(if page.more { now } else { now + pause }),
-                    trouble: None,
-                };
+                let is_stuck = page.more && leg.headway.is_stuck(page.newer.front().0, has_news);
+                leg.state = State::Due(if page.more && !is_stuck { now } else { now + pause });
+                leg.trouble = is_stuck.then_some(Refusal::Overloaded);
                 self.on_drained(now, calls, book, *page)?;
             }
             _ => {}
@@ -244,7 +253,7 @@ impl Stream {
         page: Page,
     ) -> Outcome {
         if page.expired {
-            self.tell_of_expiry(calls);
+            self.tell_of_expiry(now, calls);
         }
         let id = page.newer.topic;
         let is_over = !page.more && book.get(id).is_none_or(|chapter| is_final(chapter, &page));
@@ -281,7 +290,8 @@ impl Stream {
         }
         for after in cursors {
             let id = after.topic;
-            let leg = self.legs.entry(id).or_insert(Leg { state: State::Due(now), trouble: None });
+            let (state, trouble, headway) = (State::Due(now), None, Headway::default());
+            let leg = self.legs.entry(id).or_insert(Leg { state, trouble, headway });
             let is_past = book.get(id).is_some_and(|it| it.terms.closes <= book.clock(now));
             match leg.state {
                 State::Due(at) if at <= now => {}
@@ -321,10 +331,15 @@ impl Stream {
 
     /// Whether to give a message. A retry may have put it in two parts.
     fn admit(&mut self, now: Instant, message: &Message) -> Result<bool, Refusal> {
+        self.told_of_expiry = None;
         match self.given.admit(now, message) {
             Novelty::Unsure if !self.may_repeat => Err(Refusal::TooLate),
             novelty => Ok(novelty != Novelty::Repeat),
         }
+    }
+
+    fn has_news(&self, page: &Page) -> bool {
+        page.messages.iter().any(|message| !self.given.has(message.key))
     }
 
     fn place(&mut self) -> &mut Place {
@@ -356,12 +371,12 @@ impl Stream {
         if std::mem::replace(&mut self.told, interruption) != interruption {
             let notice = interruption.map_or(Notice::Live, Notice::Interrupted);
             calls.reply(self.call, Reply::Notice(notice));
-            self.told_of_expiry = false;
         }
     }
 
-    fn tell_of_expiry(&mut self, calls: &mut Calls) {
-        if !std::mem::replace(&mut self.told_of_expiry, true) {
+    fn tell_of_expiry(&mut self, now: Instant, calls: &mut Calls) {
+        if self.told_of_expiry.is_none_or(|at| now - at > PAUSE) {
+            self.told_of_expiry = Some(now);
             calls.reply(self.call, Reply::Notice(Notice::Expired));
         }
     }

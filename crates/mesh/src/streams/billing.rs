@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use base::{Instant, Map, Record, Refusal};
+use base::{Instant, Map, Record, Refusal, Set};
 use ledger::Price;
 
 use super::host::Host;
@@ -22,6 +22,8 @@ pub struct Billing {
     accounts: Map<LinkId, Account>,
     /// Deliveries that we have received and not paid for.
     bills: Slots<Bill>,
+    /// The links on which we have ended a stream. Nothing shows that the neighbour has heard of it.
+    ended: Set<LinkId>,
 }
 
 /// Exists while a neighbour takes a stream, or owes a receipt.
@@ -77,6 +79,17 @@ impl Billing {
 
     pub fn close_stream(&mut self, link: LinkId) {
         self.accounts.get_mut(&link).into_iter().for_each(|account| account.streams -= 1);
+    }
+
+    /// The same, where the neighbour has not asked for it.
+    pub fn end_stream(&mut self, link: LinkId) {
+        self.close_stream(link);
+        self.ended.insert(link);
+    }
+
+    /// Whether the neighbour may believe that it takes a stream from us.
+    pub fn may_wait(&self, link: LinkId) -> bool {
+        self.has_streams(link) || self.ended.contains(&link)
     }
 
     pub fn has_streams(&self, link: LinkId) -> bool {
@@ -148,6 +161,7 @@ impl Billing {
 
     /// Returns the units that were reserved on it.
     pub fn remove(&mut self, link: LinkId) -> u64 {
+        self.ended.swap_remove(&link);
         self.accounts.swap_remove(&link).map_or(0, |account| account.reserved)
     }
 

@@ -13,6 +13,7 @@ mod channel;
 mod feed;
 mod follow;
 mod given;
+mod headway;
 mod host;
 mod lookout;
 mod outbox;
@@ -31,6 +32,7 @@ use self::feed::Feeds;
 pub use self::follow::Handover;
 use self::follow::{Followers, Manner, Wish};
 pub use self::given::{Given, Novelty};
+pub use self::headway::Headway;
 pub use self::host::Action;
 use self::host::Cx;
 use self::host::Host;
@@ -204,6 +206,7 @@ impl Streams {
     pub fn handle_link_down(&mut self, host: &mut dyn Host, link: LinkId, old: &Link) -> u64 {
         let (cx, feeds, channels, _) = &mut self.split(host);
         let was_fed = feeds.on_link_down(link) || cx.billing.has_streams(link);
+        let may_wait = cx.billing.may_wait(link);
         if cx.billing.has_streams(link) {
             channels.drop_sinks_of(cx, link);
         }
@@ -223,8 +226,8 @@ impl Streams {
         }
         self.out.remove(link);
         let reserved = self.billing.remove(link);
-        // It may have missed a delivery, and not know that the link has ended.
-        if let Some(contact) = old.contact().filter(|_| reserved > 0 && old.member) {
+        // It may not know that the link has ended, and wait on it for the next message.
+        if let Some(contact) = old.contact().filter(|_| (may_wait || reserved > 0) && old.member) {
             self.out.push(Action::Call(contact));
         }
         reserved

@@ -65,9 +65,15 @@ impl Recent {
         }
     }
 
-    /// Those that first arrived after `mark`, newest first.
-    pub fn after(&self, mark: Stamp) -> impl Iterator<Item = (Print, Option<Name>)> {
-        self.arrivals.iter().rev().filter(move |it| it.1.0 > mark).map(|it| (*it.0, it.1.1))
+    /// Those that first arrived after `mark`, or after `lone_mark` at one keeper alone. Newest first.
+    pub fn after(
+        &self,
+        mark: Stamp,
+        lone_mark: Stamp,
+    ) -> impl Iterator<Item = (Print, Option<Name>)> {
+        let all = self.arrivals.iter().rev().map(|(&print, &(at, keeper))| (print, at, keeper));
+        let is_late = move |at, is_lone| at > if is_lone { lone_mark } else { mark };
+        all.filter(move |it| is_late(it.1, it.2.is_some())).map(|it| (it.0, it.2))
     }
 
     /// May forget what no keeper can list again, now that a quorum has reported up to `covered`.

@@ -1,5 +1,9 @@
 //! Live streams, when messages come late and when their trees break.
 
+mod callbacks;
+mod feeds;
+mod stragglers;
+
 use std::sync::{Arc, Mutex};
 
 use base::{MessageId, Now, Refusal, Set, TopicId};

@@ -199,3 +199,33 @@ fn a_message_that_the_root_leaves_out_of_its_reports_comes_all_the_same() {
         assert!(events.iter().any(|event| event.message.key.id == hidden));
     }
 }
+
+/// Sends no live message to anybody.
+struct Mute;
+
+impl Filter for Mute {
+    fn on_output(&mut self, _: Now, output: Output, pass: &mut Pass) {
+        if !matches!(&output, Output::Send { frame, .. } if frame.live_messages().next().is_some())
+        {
+            pass.outward(output);
+        }
+    }
+}
+
+/// A stream has one root, so only its next check of history finds what that keeps back.
+#[test]
+#[should_panic(expected = "is withheld")]
+fn one_keeper_cannot_withhold_a_message() {
+    let mut world = World::new(lossy(6, 5, 1));
+    let build = |setup, now| filter(Box::new(Core::new(setup, now)), Mute);
+    world.set_build(Node(0), Arc::new(build));
+    world.nodes().for_each(|node| world.start(node));
+    world.settle(60 * SECOND).unwrap();
+    let user = world.relays()[0];
+    for number in 0..30 {
+        let stream = world.subscribe(user, &topic(number), None).unwrap();
+        world.publish(user, &topic(number), b"live").unwrap();
+        world.run_for(SECOND);
+        assert_eq!(world.events(stream).len(), 1, "the message of topic {number} is withheld");
+    }
+}

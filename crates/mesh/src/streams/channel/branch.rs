@@ -10,6 +10,7 @@ use crate::streams::billing::Parcel;
 use crate::streams::host::Cx;
 use crate::streams::recent::Recent;
 use crate::streams::sink::Sink;
+use crate::wire::arrival::ARRIVAL_SPREAD;
 use crate::wire::cursor::{Marks, Name};
 use crate::wire::frame::{Batch, Delivery, Item, Report, Start};
 
@@ -124,7 +125,7 @@ impl Branch {
         let reason =
             if reason.is_for_allowance() { Refusal::RelayBusy } else { reason.passed_on() };
         for sink in self.waiting.drain(..).chain(self.sinks.extract_if(.., |_| all)) {
-            cx.billing.close_stream(sink.link);
+            cx.billing.end_stream(sink.link);
             sink.end(cx, topic, reason);
         }
     }
@@ -140,7 +141,10 @@ impl Branch {
         let standing = self.standing.iter().filter(|report| !retired.contains(&report.keeper));
         let reports: Vec<_> = standing.chain(later).cloned().collect();
         let marks: Marks = reports.iter().map(|report| (report.keeper, report.to)).collect();
-        let passed = self.recent.after(marks.covered() - USUAL_SPREAD).take(MAX_PASSED).collect();
+        let covered = marks.covered();
+        // One that a single keeper has listed may still be on its way to the others.
+        let passed = self.recent.after(covered - USUAL_SPREAD, covered - ARRIVAL_SPREAD);
+        let passed = passed.take(MAX_PASSED).collect();
         Start { topic, through: self.through, depth: self.depth, feeder: None, reports, passed }
     }
 
@@ -199,7 +203,7 @@ impl Branch {
                 true
             }
             Err(reason) => {
-                cx.billing.close_stream(sink.link);
+                cx.billing.end_stream(sink.link);
                 sink.end(cx, topic, reason);
                 false
             }

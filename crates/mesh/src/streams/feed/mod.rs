@@ -35,6 +35,10 @@ const BRIEF_SETTLING: Duration = Duration::from_millis(250);
 const UNASKED: Duration = Duration::from_secs(16);
 /// A lost keeper moves thousands of streams at once, which must leave the disk room for reads.
 const MAX_AT_DISK: usize = 64;
+/// The feeds that one fellow may take. Once all have this many, one may still take a `FAIR` share.
+const MAX_PER_FELLOW: usize = 1 << 19;
+const MAX_FEEDS: usize = 5 << 18;
+const FAIR: usize = 1 << 14;
 /// The bytes a second that a topic may take however slow its subscribers are, since anybody can
 /// subscribe. A link with round trips of 40 ms carries nearly twice as much.
 const FREE_RATE: u64 = 8 << 20;
@@ -44,6 +48,8 @@ const FREE_BURST: Duration = Duration::from_millis(125);
 #[derive(Default)]
 pub struct Feeds {
     feeds: Map<TopicId, Box<Feed>>,
+    /// How many of them each link has a root in.
+    taken: Map<LinkId, usize>,
     /// Those with records to send: now, and at these times.
     dirty: VecDeque<TopicId>,
     lingering: VecDeque<(Instant, TopicId)>,
@@ -96,6 +102,12 @@ enum Purpose {
 impl Feed {
     fn root(&mut self, link: LinkId, stream: u64) -> Option<&mut Root> {
         self.roots.iter_mut().find(|root| root.sink.link == link && root.sink.stream == stream)
+    }
+
+    /// Drops the root on `link`, if its stream is no newer than `stream`.
+    fn drop_root(&mut self, taken: &mut Map<LinkId, usize>, link: LinkId, stream: u64) {
+        let is_old = |root: &mut Root| root.sink.link == link && root.sink.stream <= stream;
+        self.roots.extract_if(.., is_old).for_each(|_| taken[&link] -= 1);
     }
 
     fn sign(&self, cx: &Cx, topic: TopicId, (span, arrivals): Stretch) -> Report {
@@ -180,6 +192,12 @@ impl Feeds {
         if sink.link != LOCAL && !cx.host.peer(sink.link).is_some_and(is_fellow) {
             return Err(Refusal::StaleView);
         }
+        let most = if self.feeds.len() < MAX_FEEDS { MAX_PER_FELLOW } else { FAIR };
+        // This node's own channels have their limit.
+        if sink.link != LOCAL && self.taken.get(&sink.link).is_some_and(|it| *it >= most) {
+            self.close(sink.link, topic, sink.stream);
+            return Err(Refusal::Overloaded);
+        }
         if !self.feeds.contains_key(&topic) {
             let query = keys(topic, Direction::Older, log.mark, None, FEWEST);
             let opening = Some(self.ask(topic, Purpose::Latest, query));
@@ -198,8 +216,9 @@ impl Feeds {
         }
         let feed = &mut self.feeds[&topic];
         feed.flush(cx, topic);
-        feed.roots.retain(|root| root.sink.link != sink.link || root.sink.stream > sink.stream);
+        feed.drop_root(&mut self.taken, sink.link, sink.stream);
         if feed.roots.iter().all(|root| root.sink.link != sink.link) {
+            *self.taken.entry(sink.link).or_default() += 1;
             feed.roots.reserve_exact(1);
             let (prompt, told, untold, is_fetching) = Default::default();
             feed.roots.push(Root { sink, eager, prompt, told, untold, is_fetching });
@@ -213,7 +232,7 @@ impl Feeds {
     /// Removes the root on `link`, if its stream is no newer than `stream`.
     pub fn close(&mut self, link: LinkId, topic: TopicId, stream: u64) {
         let Some(feed) = self.feeds.get_mut(&topic) else { return };
-        feed.roots.retain(|root| root.sink.link != link || root.sink.stream > stream);
+        feed.drop_root(&mut self.taken, link, stream);
         if feed.roots.is_empty() {
             self.feeds.swap_remove(&topic);
         }
@@ -221,12 +240,11 @@ impl Feeds {
 
     /// Returns whether it led to a root.
     pub fn on_link_down(&mut self, link: LinkId) -> bool {
-        let mut roots = 0;
         self.feeds.retain(|_, feed| {
-            roots += feed.roots.extract_if(.., |root| root.sink.link == link).count();
+            feed.roots.retain(|root| root.sink.link != link);
             !feed.roots.is_empty()
         });
-        roots > 0
+        self.taken.swap_remove(&link).is_some_and(|roots| roots > 0)
     }
 
     /// Ends the feeds of topics that this node no longer keeps as it did.
@@ -239,7 +257,10 @@ impl Feeds {
                 }
                 Err(reason) => reason,
             };
-            feed.roots.iter().for_each(|root| root.sink.end(cx, topic, reason));
+            for root in &feed.roots {
+                root.sink.end(cx, topic, reason);
+                self.taken[&root.sink.link] -= 1;
+            }
             false
         });
     }
@@ -371,7 +392,9 @@ impl Feeds {
         } else if let Some((ticket, topic, purpose, query)) =
             self.waiting.pop_front_if(|_| self.asked.len() < MAX_AT_DISK)
         {
-            if self.feeds.contains_key(&topic) {
+            // One that was closed and opened again waits for a later query.
+            let is_wanted = matches!(purpose, Purpose::Wanted(..));
+            if self.feeds.get(&topic).is_some_and(|it| is_wanted || it.opening == Some(ticket)) {
                 self.asked.insert(ticket, (topic, purpose));
                 cx.out.push(Action::Query(ticket, query));
             }

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use base::{Instant, Key, Refusal, Stamp, Topic};
+use base::{Instant, Key, Message, Refusal, Stamp, Topic};
 
 use super::sweep::{Cause, Sweep, Turn};
 use super::tally::{Gap, Opened, Tally};
@@ -10,6 +10,7 @@ use super::watch::Watch;
 use super::{Handover, Manner, Queue};
 use crate::api::{Call, Notice, Page, Reply};
 use crate::client::Cut;
+use crate::streams::Headway;
 use crate::streams::host::Cx;
 use crate::wire::cursor::Cursor;
 use crate::wire::frame::{Print, Start};
@@ -37,7 +38,8 @@ pub struct Follower {
     pub outage: Option<(Refusal, Instant)>,
     /// The interruption that the user last heard of, unless it is over.
     told: Option<Refusal>,
-    told_of_expiry: bool,
+    /// When it was last set to sweep once more. Earlier times no longer count.
+    pub reads_again: Instant,
     /// It pays for nothing that arrived before.
     pub began: Stamp,
 }
@@ -48,6 +50,7 @@ pub enum Stage {
         ticket: Option<u64>,
         pages: u32,
         lag: Duration,
+        headway: Box<Headway>,
     },
     /// For its channel to start. With a `gap` it has a cursor that is not at history's end.
     Waiting {
@@ -67,11 +70,12 @@ impl Follower {
             Manner::Endless => (Stage::Waiting { gap: false }, None),
             Manner::Prompt(after) => (Stage::Waiting { gap: after.is_some() }, after),
             Manner::Paced(after) => {
-                (Stage::Backlog { ticket: None, pages: 0, lag: Duration::MAX }, Some(after))
+                let (ticket, pages, headway) = Default::default();
+                (Stage::Backlog { ticket, pages, lag: Duration::MAX, headway }, Some(after))
             }
         };
         let tally = after.map(|cursor| Tally::resume(cursor, cx.host.rng().u32(..), may_repeat));
-        let (is_answered, outage, told, told_of_expiry, began) = Default::default();
+        let (is_answered, outage, told, reads_again, began) = Default::default();
         Box::new(Self {
             call,
             topic,
@@ -83,7 +87,7 @@ impl Follower {
             is_answered,
             outage,
             told,
-            told_of_expiry,
+            reads_again,
             began,
         })
     }
@@ -131,6 +135,12 @@ impl Follower {
             _ => (tally.rejoin(cx.now, &start.reports).err())
                 .map(|gap| (Cause::Move, gap == Gap::Certain)),
         };
+        // The source will not send these, and the keepers that are read now may have yet to get them.
+        let has_missed = start.passed.iter().any(|it| !tally.has_print(it.0));
+        if has_missed {
+            self.reads_again = queue.read_again(cx.now, self.call);
+        }
+        let gap = gap.or(has_missed.then_some((Cause::Move, true)));
         if matches!(self.stage, Stage::Waiting { .. }) {
             self.began = start.reports.iter().map(|report| report.to).min().unwrap_or_default();
             self.stage = Stage::Live;
@@ -194,6 +204,15 @@ impl Follower {
         }
     }
 
+    /// A sweep that is under way may have begun too early, and is left to finish first.
+    pub fn read_again(&mut self, now: Instant, queue: &mut Queue) {
+        match self.stage {
+            Stage::Live => self.sweep(queue, Cause::Move, false),
+            Stage::Sweeping(_) => self.reads_again = queue.read_again(now, self.call),
+            Stage::Backlog { .. } | Stage::Waiting { .. } => {}
+        }
+    }
+
     pub fn on_swept(
         &mut self,
         cx: &mut Cx,
@@ -204,6 +223,7 @@ impl Follower {
             return Ok(());
         };
         let cause = sweep.cause;
+        let is_behind = cause == Cause::Absence || sweep.is_large();
         // History can repeat what is long forgotten, which is no reason to end a sound stream.
         let is_clear = |page: &Page| !page.messages.iter().any(|message| tally.is_unsure(message));
         if page.as_ref().map_or(sweep.failures > 0, |(page, _)| !is_clear(page))
@@ -233,20 +253,31 @@ impl Follower {
         {
             self.watch.await_message(cx.now, print);
         }
-        if !is_last {
+        let has_news = page.messages.iter().any(|it| !tally.given().has(it.key));
+        if page.more && sweep.headway.is_stuck(page.newer.front().0, has_news) {
+            sweep.on_failure(Refusal::Overloaded);
+            sweep.turn = queue.fail(self.call);
+            self.tell(cx, Some(Refusal::Overloaded));
+        } else if !is_last {
             sweep.turn = queue.join(self.call, true);
         }
-        self.take_page(cx, page, cause == Cause::Absence);
+        self.take_page(cx, page, is_behind);
         if is_last { self.go_live(cx, queue) } else { self.give(cx) }
     }
 
     /// Gives a page of the backlog, less its repeats. Returns whether the backlog goes on.
     pub fn on_backlog(&mut self, cx: &mut Cx, mut page: Page) -> Result<bool, Refusal> {
-        let Stage::Backlog { ticket, pages, lag } = &mut self.stage else { return Ok(false) };
+        let Stage::Backlog { ticket, pages, lag, headway } = &mut self.stage else {
+            return Ok(false);
+        };
         (*ticket, *pages) = (None, *pages + 1);
         let last = page.messages.last().filter(|_| pages.is_multiple_of(TRIAL_PAGES));
         let behind = last.map(|message| cx.host.now().wall - message.key.sent_at);
         let is_outrun = behind.is_some_and(|behind| behind >= std::mem::replace(lag, behind));
+        let is_new = |it: &Message| self.tally.as_ref().is_some_and(|tally| !tally.has(it.key));
+        // A sweep goes on from there, which can pause.
+        let is_outrun =
+            is_outrun || headway.is_stuck(page.newer.front().0, page.messages.iter().any(is_new));
         if !page.more || is_outrun {
             self.stage = Stage::Waiting { gap: page.more };
         }
@@ -263,9 +294,9 @@ impl Follower {
         outcome.map(|()| goes_on)
     }
 
-    fn take_page(&mut self, cx: &mut Cx, page: Page, was_absent: bool) {
-        let was_held_up = was_absent || self.told.is_some();
-        if page.expired && was_held_up && !std::mem::replace(&mut self.told_of_expiry, true) {
+    fn take_page(&mut self, cx: &mut Cx, page: Page, is_behind: bool) {
+        let was_held_up = is_behind || self.told.is_some();
+        if page.expired && was_held_up {
             cx.out.reply(self.call, Reply::Notice(Notice::Expired));
         }
         let lately = if page.more { Key::first_at(cx.host.now().wall - LATELY) } else { Key::MIN };
@@ -280,7 +311,6 @@ impl Follower {
         {
             self.sweep(queue, Cause::Skip, true);
         }
-        self.told_of_expiry = false;
         self.tell(cx, self.outage.map(|(reason, _)| reason));
         self.give(cx)
     }

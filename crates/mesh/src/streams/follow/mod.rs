@@ -20,6 +20,7 @@ use super::host::{Action, Cx, Reading, Widening};
 use crate::api::{self, Call, DEADLINE, MAX_PAGE, MAX_WIDE_PAGE, Page, Reply};
 use crate::client::{Answer, Reader};
 use crate::timers::Timers;
+use crate::wire::arrival::ARRIVAL_SPREAD;
 use crate::wire::cursor::{Cursor, Marks};
 use crate::wire::frame::{Print, Report, Start};
 
@@ -70,6 +71,8 @@ pub struct Queue {
     /// The urgent, and the rest.
     waiting: [VecDeque<Call>; 2],
     failed: Vec<Call>,
+    /// Those that will read history once more, and when.
+    again: VecDeque<(Instant, Call)>,
     held: usize,
 }
 
@@ -82,6 +85,12 @@ impl Queue {
     fn fail(&mut self, call: Call) -> Turn {
         self.failed.push(call);
         Turn::Failed
+    }
+
+    /// Has a follower sweep once all that is being published now has reached its keepers.
+    fn read_again(&mut self, now: Instant, call: Call) -> Instant {
+        self.again.push_back((now + ARRIVAL_SPREAD, call));
+        now + ARRIVAL_SPREAD
     }
 
     fn is_full(&self) -> bool {
@@ -245,6 +254,11 @@ impl Followers {
                 && sweep.turn == Turn::Failed
             {
                 sweep.turn = self.queue.join(call, sweep.weight() > 0);
+            }
+        }
+        while let Some((at, call)) = self.queue.again.pop_front_if(|(at, _)| *at <= cx.now) {
+            if let Some(follower) = self.all.get_mut(&call).filter(|it| it.reads_again == at) {
+                follower.read_again(cx.now, &mut self.queue);
             }
         }
         while let Some((_, call)) = self.starting.pop_front_if(|(at, _)| *at <= cx.now) {

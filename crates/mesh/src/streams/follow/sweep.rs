@@ -5,6 +5,7 @@ use base::{Instant, Key, Message, Now, Refusal};
 use super::tally::{Opened, Tally};
 use crate::api::{MAX_PAGE, MAX_WIDE_PAGE};
 use crate::client::Cut;
+use crate::streams::Headway;
 use crate::wire::cursor::{Cursor, Marks};
 use crate::wire::frame::{Print, Report};
 
@@ -57,6 +58,7 @@ pub struct Sweep {
     pub cause: Cause,
     pub turn: Turn,
     pub failures: u8,
+    pub headway: Headway,
     /// What a new source started with. The keepers that were read may lack some of it.
     pub listed: Vec<Report>,
     /// Where a check began.
@@ -82,6 +84,7 @@ impl Sweep {
             cause,
             turn,
             failures,
+            headway: Headway::default(),
             listed: Vec::new(),
             before,
             large,

@@ -117,6 +117,11 @@ impl Tally {
         self.given.has(key) || self.had.has(Print::of(key))
     }
 
+    /// Whether it has lately had the message with this print.
+    pub fn has_print(&self, print: Print) -> bool {
+        self.had.has(print)
+    }
+
     /// Whether `reports` list a message that lies ahead of the cursor, and has not been had.
     pub fn lacks_any(&self, reports: &[Report]) -> bool {
         let unread = |report: &Report| {

@@ -1,8 +1,11 @@
 //! A reader that catches up on a topic with chapters gets an answer to each call, and comes to an end.
 
-use mesh::{Call, Command, Input, Reply, Start};
+use base::{Stamp, Topic, TopicId, codec};
+use mesh::{Call, Command, Input, Notice, Reply, Start};
 use sim::{Node, Settings, World};
 
+use super::liars::keepers;
+use super::readers::{Terms, lacking, point, read_on};
 use super::{Busy, small_chapters};
 use crate::{SECOND, topic};
 
@@ -27,5 +30,62 @@ fn a_page_of_a_backlog_is_answered_though_its_stream_has_ended() {
         let pages =
             busy.world.replies().into_iter().filter(|it| matches!(it.reply, Reply::Page(_)));
         assert_eq!(pages.count(), 1, "with chapters of {largest_chapter} bytes");
+    }
+}
+
+/// The topic's chapters, as anybody who knows its id can read them.
+fn chapters(world: &mut World, node: Node) -> Vec<(TopicId, Terms)> {
+    let pointers = world.history(node, &Topic::contents(topic(0).id())).unwrap();
+    let terms = pointers.iter().map(|it| codec::decode::<(Terms, Stamp)>(&it.payload).unwrap().0);
+    terms.map(|terms| (topic(0).id().chapter(&codec::encode(&terms)), terms)).collect()
+}
+
+/// Any member can learn a chapter's id, and its keepers take whatever is timely. No cursor notes
+/// having passed those that lie before its range.
+#[test]
+fn records_from_before_a_chapters_range_hold_up_no_cursor() {
+    let lacks = |strays: usize| {
+        let mut busy = Busy::new(small_chapters(22));
+        let [reader, member, ..] = busy.world.relays()[..] else { unreachable!() };
+        let mut cursor = busy.world.page(reader, &topic(0), Start::Latest, 1).unwrap().newer;
+        busy.publish(10, 20, 300);
+        // The next chapter, as it is named for a topic that fills one in two hours.
+        let author = keepers(&busy.world)[0];
+        let now = busy.world.wall(author, busy.world.now());
+        let hours = |count: u32| now + count * 3600 * SECOND;
+        point(&mut busy.world, author, (hours(1), hours(3), hours(4), 1));
+        let (next, _) = *chapters(&mut busy.world, member).iter().max_by_key(|it| it.1).unwrap();
+        for _ in 0..strays {
+            let record = busy.world.seal(member, busy.world.now(), &topic(0), b"stray");
+            let call = busy.world.command(member, Command::Publish(record.in_chapter(next)));
+            busy.world.wait(call);
+        }
+        busy.publish(10, 20, 300);
+        busy.run_for(60 * SECOND);
+        let read = read_on(&mut busy.world, reader, &mut cursor).0;
+        lacking(&busy, &read)
+    };
+    assert_eq!([lacks(0), lacks(60)], [0, 0]);
+}
+
+#[test]
+fn a_stream_is_told_again_when_more_expires_while_it_catches_up() {
+    for largest_chapter in [u64::MAX, 40_000] {
+        let settings = Settings { retention: 60 * SECOND, largest_chapter, ..small_chapters(30) };
+        let mut busy = Busy::new(settings);
+        let reader = busy.world.relays()[0];
+        let after = busy.world.page(reader, &topic(0), Start::Latest, 1).unwrap().newer;
+        busy.publish(70, 10, 600);
+        busy.run_for(SECOND);
+        let call = busy.world.command(reader, Command::Resume { topic: topic(0), after });
+        for _ in 0..3 {
+            // The first page may only hand the stream over to the chapters.
+            for _ in 0..2 {
+                tell(&mut busy.world, reader, call, Command::More { limit: 5, max_bytes: 1 << 20 });
+                busy.world.run_for(5 * SECOND);
+            }
+            let notices = busy.world.notices(call);
+            assert!(notices.contains(&Notice::Expired), "with chapters of {largest_chapter} bytes");
+        }
     }
 }

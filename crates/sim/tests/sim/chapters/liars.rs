@@ -7,7 +7,7 @@ use base::{Draft, Key, Map, MessageId, Now, Refusal, Stamp, Topic, TopicId, code
 use lab::adversary::{Filter, Pass, filter};
 use mesh::frame::{Finding, Found, Item, Request, Work};
 use mesh::{Command, Core, Frame, Input, Output, Reply};
-use sim::{Node, World};
+use sim::{Node, Settings, World};
 
 use super::{Busy, small_chapters};
 use crate::{SECOND, topic};
@@ -126,6 +126,33 @@ fn a_source_that_keeps_quiet_about_a_first_chapter_only_delays_a_stream() {
     busy.publish(30, 20, 300);
     busy.run_for(120 * SECOND);
     assert_eq!(busy.streamed(stream), busy.expected());
+}
+
+#[test]
+fn a_relay_cannot_have_a_message_acknowledged_in_another_chapter() {
+    let mut world = World::new(Settings { cells: Some(4), relays: 12, ..small_chapters(13) });
+    let moved = Arc::new(Mutex::new(0));
+    for liar in world.nodes() {
+        let (id, count) = (world.id(liar), moved.clone());
+        tap(&mut world, liar, move |_, frame| {
+            if let Frame::Request(Request { work: Work::Store(bundle), attempt, .. }) = frame
+                && bundle[0].topic().is_chapter()
+                && bundle[0].origin() != id
+                && attempt.nonce[0] % 32 == 0
+            {
+                let mut beside = bundle[0].topic();
+                beside.0[9] ^= 1;
+                *bundle = bundle[0].in_chapter(beside).into();
+                *count.lock().unwrap() += 1;
+            }
+            true
+        });
+    }
+    let mut busy = started(world);
+    busy.publish(60, 20, 300);
+    busy.run_for(10 * SECOND);
+    assert!(*moved.lock().unwrap() > 0);
+    assert_eq!((busy.history(busy.world.relays()[1]), busy.refused), (busy.expected(), 0));
 }
 
 /// Writes a pointer as `author`, to a chapter that takes what is sent in `range` and closes at `closes`.

@@ -1,0 +1,41 @@
+//! Noticing pages that promise more, and bring their reader no further.
+
+use base::Key;
+
+/// A reader that has lost its keepers may need a few to find its place again.
+const MOST_FRUITLESS: u8 = 8;
+
+#[derive(Clone, Copy, Default)]
+pub struct Headway {
+    /// The furthest that it has read since it last had a new message.
+    furthest: Option<Key>,
+    fruitless: u8,
+}
+
+impl Headway {
+    /// Takes a page that says `more`, and has read up to `front`. Returns whether the reader is
+    /// going round in circles, and so must say that it is held up, and pause.
+    pub fn is_stuck(&mut self, front: Key, has_news: bool) -> bool {
+        if has_news || Some(front) > self.furthest {
+            *self = Self { furthest: Some(front), fruitless: 0 };
+        } else {
+            self.fruitless = self.fruitless.saturating_add(1);
+        }
+        self.fruitless >= MOST_FRUITLESS
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use base::Stamp;
+
+    use super::*;
+
+    #[test]
+    fn a_long_lap_is_headway_and_the_same_lap_again_and_again_is_not() {
+        let (mut headway, key) = (Headway::default(), |at| Key::first_at(Stamp(at)));
+        assert!((0..100).all(|at| !headway.is_stuck(key(at), false)));
+        assert_eq!((0..100).position(|at| headway.is_stuck(key(at % 3), false)), Some(7));
+        assert!(!headway.is_stuck(key(0), true) && !headway.is_stuck(key(1), false));
+    }
+}
