@@ -122,6 +122,8 @@ pub enum Output {
         call: Call,
         reply: Reply,
     },
+    /// No part answered this call in time, so the core refuses it. That is a bug.
+    Lapsed(Call),
     /// Appends finish in order, and later queries see them.
     Append(Append),
     /// For [`store::Store::set_expiry`].

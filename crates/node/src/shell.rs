@@ -287,6 +287,9 @@ impl Shell {
                     self.replies.push(now, self.transport.usual_trip(), call, reply);
                 }
                 Output::Reply { .. } => {}
+                Output::Lapsed(_) => {
+                    tracing::error!("a request was lost, and is refused; this is a bug")
+                }
                 Output::Append(append) => self.disk.append(append),
                 Output::Expire(expiry) => self.disk.expire(expiry),
                 Output::NoteClock(clock) => {

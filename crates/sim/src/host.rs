@@ -228,6 +228,7 @@ impl Host {
             Output::Reply { call, reply } => {
                 self.heard.push(Heard { at: turn.now, node: turn.node, call, reply });
             }
+            Output::Lapsed(call) => panic!("no part of {} answered {call:?} in time", turn.node),
             Output::Append(append) => self.storage.append(turn, append),
             Output::Expire(expiry) => self.storage.expire(expiry),
             Output::NoteClock(clock) => self.storage.clock = Some((clock, turn.now)),

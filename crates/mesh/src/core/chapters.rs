@@ -49,7 +49,7 @@ impl Core {
     /// Refuses the calls that no part has answered in time.
     pub(super) fn calls_tick(&mut self) {
         for (call, owed) in self.calls.tick() {
-            tracing::error!(?owed, "a call got no answer in time, which is a bug; refusing it");
+            self.out.push(Output::Lapsed(call));
             self.reply_to_user(call, owed.refusal(Refusal::Unreachable));
             if owed != Owed::Published {
                 self.on_user_command(call, Command::Unsubscribe);

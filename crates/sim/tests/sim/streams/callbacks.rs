@@ -23,9 +23,8 @@ enum Meanwhile {
 
 /// Its source sends it something that is no message, and so drops their link with no delivery
 /// unconfirmed. The reader sends nothing meanwhile, so it sees no sign of that.
-#[test]
-fn a_quiet_reader_that_was_cut_off_between_two_messages_is_called_by_its_source() {
-    let delay = |(seed, reader): (u64, usize), meanwhile| {
+fn assert_prompt(meanwhile: Meanwhile) {
+    let delay = |(seed, reader): (u64, usize)| {
         let mut world = World::running(Settings { cells: Some(4), ..lossy(seed, 40, 8) });
         let (writer, reader) = (world.relays()[0], world.relays()[reader]);
         let streams: Vec<_> =
@@ -52,10 +51,24 @@ fn a_quiet_reader_that_was_cut_off_between_two_messages_is_called_by_its_source(
         }
         world.now() - sent
     };
-    let cases = || (1..=4).flat_map(|seed| (1..=3).map(move |reader| (seed, reader)));
-    let late = |meanwhile| {
-        cases().map(|it| delay(it, meanwhile)).filter(|it| *it > 6 * SECOND).collect::<Vec<_>>()
-    };
-    let all = [Meanwhile::Nothing, Meanwhile::AFellowRestarts, Meanwhile::TheRootIsCutOffToo];
-    assert_eq!(all.map(late), [[Duration::ZERO; 0]; 3]);
+    let cases = (1..=4).flat_map(|seed| (1..=3).map(move |reader| (seed, reader)));
+    assert_eq!(
+        cases.map(delay).filter(|it| *it > 6 * SECOND).collect::<Vec<_>>(),
+        [Duration::ZERO; 0]
+    );
+}
+
+#[test]
+fn a_quiet_reader_that_was_cut_off_between_two_messages_is_called_by_its_source() {
+    assert_prompt(Meanwhile::AFellowRestarts);
+}
+
+#[test]
+fn a_quiet_reader_is_called_by_a_source_that_has_ended_its_stream() {
+    assert_prompt(Meanwhile::TheRootIsCutOffToo);
+}
+
+#[test]
+fn a_quiet_reader_whose_source_sent_nothing_meanwhile_gets_the_next_message_at_once() {
+    assert_prompt(Meanwhile::Nothing);
 }

@@ -27,6 +27,7 @@ struct Plan {
 /// Asks a fellow to be its witness for ever more topics that have the same keepers.
 struct Greedy {
     fellow: NodeId,
+    links: Vec<LinkId>,
     link: Option<LinkId>,
     view: View,
     plan: Arc<Plan>,
@@ -36,7 +37,7 @@ impl Filter for Greedy {
     fn on_input(&mut self, _: Now, input: Input, pass: &mut Pass) {
         let plan = &self.plan;
         match input {
-            Input::LinkUp { link, peer, .. } if peer == self.fellow => self.link = Some(link),
+            Input::LinkUp { link, peer, .. } if peer == self.fellow => self.links.push(link),
             Input::Frame { frame: Frame::Item { stream: OWN_STREAM, seq, .. }, .. } => {
                 plan.started.fetch_add((seq == 0).into(), Relaxed);
                 return;
@@ -54,6 +55,10 @@ impl Filter for Greedy {
                     pass.outward(Output::Send { link, frame });
                 }
             }
+            // Two that dial each other keep one link.
+            Input::Frame { link, frame: Frame::Replica(_) } if self.links.contains(&link) => {
+                self.link = Some(link)
+            }
             _ => {}
         }
         pass.inward(input);
@@ -67,7 +72,7 @@ fn ask_for_feeds(bursts: usize) -> (u64, bool) {
     let (keepers, plan) = (keepers(&world), Arc::<Plan>::default());
     let (fellow, shared) = (world.id(keepers[0]), plan.clone());
     let build = move |setup, now| {
-        let greedy = Greedy { fellow, link: None, view, plan: shared.clone() };
+        let greedy = Greedy { fellow, links: Vec::new(), link: None, view, plan: shared.clone() };
         filter(Box::new(Core::new(setup, now)), greedy)
     };
     world.set_build(keepers[1], Arc::new(build));
