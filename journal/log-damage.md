@@ -30,8 +30,8 @@ So a start writes the last batch again before it syncs.
 
 **Stepping over damage.** A sender chooses a record's bytes, and could put a well-formed frame inside
 one for the search after a bad frame to find. Each checksum therefore depends on the frame's place.
-That stops accidents and misplaced writes. A sender who guessed the exact offset could still plant
-one, which would surface only if the record around it were damaged.
+That stops accidents and misplaced writes. A sender who guessed the segment and the offset could still plant
+one, until [segments got secret numbers](planted-frames.md).
 
 **The count is saved.** Otherwise a restart between a loss and its repair would present a disk with
 a hole as whole. The log cannot know when repair is complete, so the count stays until what was lost

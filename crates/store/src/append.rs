@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use base::{Map, MessageId, Record, Stamp, TopicId};
 
-use crate::config::MAX_SEGMENT_BYTES;
+use crate::config::{MAX_SEGMENT_BYTES, SECRET_NUMBERS};
 use crate::disk::unless_gone;
 use crate::reader::Reader;
 use crate::row::{Period, Row};
@@ -171,8 +171,11 @@ impl Store {
             }
             state.history.next_segment
         };
-        if number == 0 {
-            // From here on, segments without a manifest are a sign of damage.
+        let first = self.config.first_segment.into();
+        let number = if number < SECRET_NUMBERS.start.into() { number.max(first) } else { number };
+        if number == first {
+            // From here on, segments without a manifest are a sign of damage, and so is a gap.
+            self.state.write().history.next_segment = number;
             self.save_manifest()?;
         }
         // The last segment is the only one that may have a torn tail, so the old one is closed

@@ -7,6 +7,8 @@ pub(crate) const MIN_SEGMENTS: u32 = 16;
 const COPY_RESERVE: u64 = 20;
 /// Keeps offsets within 32 bits.
 pub(crate) const MAX_SEGMENT_BYTES: u64 = 1 << 30;
+/// The numbers to draw [`Config::first_segment`] from.
+pub const SECRET_NUMBERS: std::ops::RangeFrom<u32> = 1 << 28..;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Config {
@@ -16,11 +18,19 @@ pub struct Config {
     pub segment_bytes: u64,
     /// About how much one step of the scrub reads to look for damage.
     pub scrub_bytes: u64,
+    /// Where the numbers of segments go on, in a log that has yet to reach [`SECRET_NUMBERS`]. Each
+    /// checksum depends on its segment's, so a sender who knew that could plant a frame in a record.
+    pub first_segment: u32,
 }
 
 impl Default for Config {
     fn default() -> Self {
-        Self { max_bytes: 20_000_000_000, segment_bytes: 64 << 20, scrub_bytes: 4 << 20 }
+        Self {
+            max_bytes: 20_000_000_000,
+            segment_bytes: 64 << 20,
+            scrub_bytes: 4 << 20,
+            first_segment: 0,
+        }
     }
 }
 

@@ -22,7 +22,7 @@ mod summary;
 mod tally;
 mod upkeep;
 
-pub use config::Config;
+pub use config::{Config, SECRET_NUMBERS};
 pub use disk::{Disk, FileDisk, FileName, MemoryDisk};
 pub use ops::*;
 pub use store::{Store, list_ids};

@@ -113,7 +113,9 @@ impl Default for StoreConfig {
 
 impl StoreConfig {
     pub fn log(&self) -> store::Config {
-        store::Config { max_bytes: self.max_bytes.0, ..<_>::default() }
+        let first_segment =
+            u32::from_le_bytes(crate::files::random()) | store::SECRET_NUMBERS.start;
+        store::Config { max_bytes: self.max_bytes.0, first_segment, ..<_>::default() }
     }
 
     pub fn replica(&self) -> replica::Config {
