@@ -8,6 +8,7 @@ use anyhow::{Context, Result, bail};
 use redb::backends::FileBackend;
 use redb::{BackendError, Database, ReadableDatabase, ReadableTable, StorageBackend};
 use redb::{TableDefinition, TableError};
+use rustix::fs::{FallocateFlags, fallocate};
 use rustix::io::Errno;
 
 /// Raise it whenever an earlier release would misread anything in the data folder, since this is the
@@ -18,6 +19,8 @@ const VALUES: TableDefinition<&[u8], &[u8]> = TableDefinition::new("values");
 /// The core holds all values in memory, so this serves only the writes.
 const CACHE: usize = 512 << 10;
 const PAGE: usize = 4096;
+/// Room that the file keeps beyond twice its length, which is how far redb grows it at a time.
+const RESERVE: u64 = 256 << 10;
 
 pub type Saved = Vec<(Vec<u8>, Vec<u8>)>;
 /// A key, and its new value or `None` to remove it.
@@ -41,6 +44,8 @@ pub struct State {
     /// Nothing has been read from the file or saved in it. Whatever is there was left by a try at
     /// making it, which redb cannot go on from.
     unmade: bool,
+    /// The file's length when room was last set aside for it.
+    reserved_at: Option<u64>,
 }
 
 impl State {
@@ -49,7 +54,14 @@ impl State {
     pub fn open(path: PathBuf) -> Result<(Self, Saved)> {
         let version = Version { writer: u32::from_le_bytes(crate::files::random()), writes: 0 };
         let unmade = !path.exists() || path.metadata()?.len() == 0;
-        let mut state = Self { path, found: Version::default(), version, database: None, unmade };
+        let mut state = Self {
+            path,
+            found: Version::default(),
+            version,
+            database: None,
+            unmade,
+            reserved_at: None,
+        };
         if unmade {
             return Ok((state, Saved::new()));
         }
@@ -92,7 +104,20 @@ impl State {
         drop(values);
         transaction.commit()?;
         (self.database, self.unmade) = (Some(database), false);
+        self.reserve();
         Ok(())
+    }
+
+    /// Has the file system set room aside for the next saves, if it can. A store answers nothing
+    /// after a start until it has saved its new life, however full its disk has become.
+    fn reserve(&mut self) {
+        let length = self.path.metadata().map(|it| it.len()).ok();
+        if let Some(length) = length.filter(|it| Some(*it) != self.reserved_at)
+            && let Ok(file) = File::options().write(true).open(&self.path)
+        {
+            let done = fallocate(file, FallocateFlags::KEEP_SIZE, 0, 2 * length + RESERVE);
+            self.reserved_at = (done != Err(Errno::NOSPC)).then_some(length);
+        }
     }
 
     fn read(&mut self) -> Result<(u32, Saved), redb::Error> {
@@ -235,6 +260,7 @@ mod tests {
             version: Version::default(),
             database: Some(open_database(file.clone())?),
             unmade: false,
+            reserved_at: None,
         })
     }
 
@@ -307,6 +333,21 @@ mod tests {
             saved.iter().cloned().map(|(key, value)| (key, Some(value))).collect();
         state.write(&changes).unwrap();
         saved
+    }
+
+    #[test]
+    fn saves_after_a_restart_need_no_more_room_than_the_file_had() {
+        use std::os::unix::fs::MetadataExt;
+        let folder = tempfile::tempdir().unwrap();
+        let path = folder.path().join("state.redb");
+        filled(&path);
+        let room = path.metadata().unwrap().blocks() * 512;
+        let (mut state, _) = State::open(path.clone()).unwrap();
+        for _ in 0..20 {
+            state.write(&set(0..40)).unwrap();
+            let length = path.metadata().unwrap().len();
+            assert!(length <= room, "{length} of {room}");
+        }
     }
 
     #[test]
