@@ -33,6 +33,15 @@ impl Came {
     }
 }
 
+/// Where an arrival clock goes on that had been used up, with 146,000 years to run.
+pub const RENEWED: Stamp = Stamp(1 << 62);
+
+/// What an arrival from a disk or a cursor stands for. Earlier releases let two keys push the clock
+/// to the end of its range, and all readings near there count as one moment.
+pub fn in_range(arrival: Stamp) -> Stamp {
+    if arrival.0 < 2 * RENEWED.0 { arrival } else { Stamp(RENEWED.0 + arrival.0 % 8) }
+}
+
 /// What has expired. The log reads no clock, and keeps everything until it is told one of these.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Expiry {

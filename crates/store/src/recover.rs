@@ -74,6 +74,7 @@ pub fn recover(disk: &dyn Disk, now: Stamp) -> io::Result<Recovered> {
     let files: BTreeMap<_, _> = disk.list()?.into_iter().collect();
     let saved = Saved::load(disk, &files)?;
     let mut history = saved.manifest.history;
+    history.last_arrival = crate::in_range(history.last_arrival);
     if history.last_lost == Stamp(0) {
         history.damage = 0;
     }

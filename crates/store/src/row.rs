@@ -57,7 +57,7 @@ impl Row {
     }
 
     pub fn arrived(&self) -> Stamp {
-        Stamp(self.arrived.get())
+        crate::in_range(Stamp(self.arrived.get()))
     }
 
     pub fn stored_at(&self) -> Stamp {

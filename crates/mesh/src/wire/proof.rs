@@ -9,7 +9,7 @@ use crate::wire::frame::{Attempt, Reading, Seal, ShortId, Work};
 
 /// Bodies up to this length carry a MAC. Longer ones are worth a signature.
 pub(crate) const SHORT_BODY: usize = 2048;
-/// A date counts ticks of 2^20 microseconds, so that four bytes last for over a century.
+/// A date counts ticks of 2^20 microseconds. It is encoded in five bytes until the year 3111.
 const TICK_SHIFT: u32 = 20;
 /// Shared keys kept, in each of two generations.
 const KEYS_KEPT: usize = 16_384;
@@ -24,7 +24,7 @@ pub struct Proof {
 /// A coarse reading of a keeper's arrival clock, and its terms. Only the origin can check them.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 struct Date {
-    ticks: [u8; 4],
+    ticks: u64,
     terms: Terms,
     /// Only a hint, so the MAC leaves it out.
     has_chapters: bool,
@@ -74,12 +74,12 @@ impl SharedKey {
     }
 
     pub fn dated(&self, proof: Proof, arrived: Stamp, terms: Terms) -> Proof {
-        let ticks = ((arrived.0 >> TICK_SHIFT) as u32).to_le_bytes();
-        let mut bytes = [0; 36 + 8 * GROUP];
+        let ticks = arrived.0 >> TICK_SHIFT;
+        let mut bytes = [0; 40 + 8 * GROUP];
         bytes[..16].copy_from_slice(&self.0[16..]);
         bytes[16..32].copy_from_slice(&proof.secret);
-        bytes[32..36].copy_from_slice(&ticks);
-        bytes[36..].copy_from_slice(&terms.to_bytes());
+        bytes[32..40].copy_from_slice(&ticks.to_le_bytes());
+        bytes[40..].copy_from_slice(&terms.to_bytes());
         let mac = *short_hash(&bytes).first_chunk().expect("a hash is longer");
         Proof {
             date: Some(Date { ticks, terms, has_chapters: proof.has_chapters(), mac }),
@@ -90,7 +90,7 @@ impl SharedKey {
     /// The arrival that the keeper put on `proof`, rounded down by up to a second, and its terms.
     pub(crate) fn date_of(&self, proof: Proof) -> Option<(Stamp, Terms)> {
         let Date { ticks, terms, .. } = proof.date?;
-        let arrived = Stamp(u64::from(u32::from_le_bytes(ticks)) << TICK_SHIFT);
+        let arrived = Stamp(ticks << TICK_SHIFT);
         (self.dated(proof, arrived, terms) == proof).then_some((arrived, terms))
     }
 
@@ -222,11 +222,19 @@ mod tests {
             (dated.lock(), KEY.date_of(dated)),
             (bare.lock(), Some((arrived, Terms::default())))
         );
-        let changed = Proof { date: dated.date.map(|it| Date { ticks: [0; 4], ..it }), ..dated };
+        let changed = Proof { date: dated.date.map(|it| Date { ticks: 0, ..it }), ..dated };
         let terms = codec::decode(&[1; 2 * GROUP]).unwrap();
         let later = Proof { date: dated.date.map(|it| Date { terms, ..it }), ..dated };
         for forged in [bare, changed, later, Proof { secret: [5; 16], ..dated }] {
             assert_eq!(KEY.date_of(forged), None);
+        }
+    }
+
+    #[test]
+    fn a_date_holds_any_reading_of_the_clock() {
+        for arrived in [20, 52, 62].map(|bits| Stamp(1 << bits)) {
+            let dated = KEY.dated(Proof::from([4; 16]), arrived, Terms::default());
+            assert_eq!(KEY.date_of(dated), Some((arrived, Terms::default())));
         }
     }
 

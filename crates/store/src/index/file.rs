@@ -132,12 +132,16 @@ impl FileIndex {
         let len = u32::from_le_bytes(trailer.try_into().expect("four bytes were read"));
         let Some(start) = end.checked_sub(len.into()) else { return Ok(None) };
         let footer = salvage(disk, name, start, len as usize)?;
-        let Ok((facts, mut index)) = envelope::unwrap::<(Facts, Self)>(&footer) else {
+        let Ok((mut facts, mut index)) = envelope::unwrap::<(Facts, Self)>(&footer) else {
             return Ok(None);
         };
         if let rest @ [_, ..] = envelope::after(&footer) {
             let Ok(contents) = envelope::unwrap(rest) else { return Ok(None) };
             index.contents = contents;
+        }
+        if crate::in_range(facts.arrived.last) != facts.arrived.last {
+            facts.arrived.last = Stamp(crate::RENEWED.0 + 7);
+            facts.arrived.add(crate::RENEWED);
         }
         index.file_len = file_len;
         index.blocks.shrink_to_fit();

@@ -1,10 +1,12 @@
 //! The log through its public API.
 
+mod arrivals;
 mod chapters;
 mod damage;
 mod files;
 mod limits;
 mod model;
+mod planting;
 mod random;
 
 use std::time::Duration;
