@@ -142,6 +142,11 @@ impl Store {
         self.state.read().history.last_arrival
     }
 
+    /// [`Condition::damage`], without taking the caller to have been told of it.
+    pub fn damage(&self) -> u64 {
+        self.state.read().history.damage
+    }
+
     pub fn condition(&self) -> Condition {
         let state = self.state.read();
         self.reported.fetch_max(state.history.damage, Relaxed);

@@ -190,6 +190,7 @@ impl Keeper {
             self.refuse(duty.owner, duty.leg, Refusal::Overloaded);
         }
         let asked = self.retention.tick(now, self.replica.wanted());
+        self.writes.admit_copies(now, &self.retention);
         self.actions.push_back(Action::Expire(self.retention.expiry()));
         self.weights.expire(now.instant, self.retention.expiry());
         self.actions.extend(self.retention.take_save(now.instant).map(Action::SaveCount));

@@ -141,7 +141,25 @@ impl Retention {
     /// The same for a copy. Its source must not make us keep it for much longer than a new message.
     /// But all that we know of the time may be far behind, and the arrival `clock` never goes back.
     pub fn stamp_copy(&self, now: Now, clock: Stamp, sent_at: Stamp, stored_at: Stamp) -> Stamp {
-        stored_at.max(sent_at).min(self.latest(now).max(clock) + MAX_AHEAD)
+        let latest = self.latest(now).max(clock).max(self.seconded(now).unwrap_or_default());
+        stored_at.max(sent_at).min(latest + MAX_AHEAD)
+    }
+
+    /// Whether a copy can be dated now. All our own clocks may be behind, so it takes two fellows to
+    /// show that its source's `date` is too late.
+    pub fn can_date(&self, now: Now, clock: Stamp, date: Stamp) -> bool {
+        self.stamp_copy(now, clock, date, date) == date || self.seconded(now).is_some()
+    }
+
+    /// The latest time that two fellows have reached, by their counts or their wall clocks.
+    fn seconded(&self, now: Now) -> Option<Stamp> {
+        let heard = self.fellows.values().filter_map(|fellow| fellow.heard.as_ref());
+        let times =
+            heard.map(|it| it.wall.max(it.count.unwrap_or_default()) + (now.instant - it.at));
+        let (_, second) = times.fold((None, None), |(first, second), time| {
+            (first.max(Some(time)), second.max(first.min(Some(time))))
+        });
+        second
     }
 
     /// The earliest date for a copy that arrived at its source `age` ago, by the arrival clock. The

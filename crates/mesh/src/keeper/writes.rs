@@ -25,6 +25,8 @@ pub struct Writes {
     /// The highest arrival that is on disk.
     durable: Stamp,
     backlog: Backlog<Task>,
+    /// Copies that wait until the first of them can be dated.
+    undated: VecDeque<Task>,
     depth: Depth,
     /// Begun, and not yet handed to the shell.
     appends: VecDeque<Append>,
@@ -82,6 +84,7 @@ impl Writes {
             clock: ArrivalClock::new(now, last_arrival),
             durable: last_arrival,
             backlog: Backlog::new(),
+            undated: VecDeque::new(),
             depth: Depth::default(),
             appends: VecDeque::new(),
             writes: VecDeque::new(),
@@ -155,10 +158,22 @@ impl Writes {
         age: Duration,
         stored_at: Stamp,
     ) {
-        let bytes = record.bytes().len();
-        let task = Task::Copy { record, age, seen: now.instant, stored_at };
+        self.undated.push_back(Task::Copy { record, age, seen: now.instant, stored_at });
+        self.admit_copies(now, retention);
+    }
+
+    /// Call at each tick.
+    pub fn admit_copies(&mut self, now: Now, retention: &Retention) {
         let line = Line { class: Standing::Contributor.rank(), party: Party::Repair };
-        self.backlog.push(now.instant, line, bytes, task);
+        while let Some(Task::Copy { record, stored_at, .. }) = self.undated.front() {
+            let date = record.sent_at().max(*stored_at - retention.head_start(record.topic()));
+            if !retention.can_date(now, self.clock.read(now.instant), date) {
+                break;
+            }
+            let bytes = record.bytes().len();
+            let task = self.undated.pop_front().expect("it was just seen");
+            self.backlog.push(now.instant, line, bytes, task);
+        }
         self.release(now, retention);
     }
 

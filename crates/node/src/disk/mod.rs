@@ -18,7 +18,7 @@ use anyhow::{Context, Result, bail};
 use base::NodeId;
 use membership::Charter;
 use mesh::Input;
-use store::{Append, Condition, Expiry, FileDisk, Holdings, Query, Store};
+use store::{Append, Condition, Expiry, FileDisk, Holdings, Query, Store, StoreError};
 
 use self::marker::{Marker, Position};
 pub use self::state::Saved;
@@ -64,6 +64,26 @@ struct Log {
     /// Queries over whole spans can be slow, so they have a thread of their own.
     surveyor: Sender<(u64, Query)>,
     appends: Vec<Append>,
+    /// The log's count of damage when the core was last told of any.
+    told_damage: u64,
+}
+
+impl Log {
+    /// Several threads find damage and report it, so an answer with a hole can overtake the news.
+    fn vet(&mut self, input: &mut Input) {
+        match input {
+            Input::Condition(condition) => {
+                self.told_damage = self.told_damage.max(condition.damage);
+            }
+            Input::Answered { result, .. } => {
+                let damage = self.store.damage();
+                if std::mem::replace(&mut self.told_damage, damage) < damage {
+                    *result = Err(StoreError::Damaged);
+                }
+            }
+            _ => {}
+        }
+    }
 }
 
 #[derive(Default)]
@@ -153,6 +173,7 @@ impl Disk {
             readers: pool("read", READERS)?,
             surveyor: pool("survey", 1)?,
             appends: Vec::new(),
+            told_damage: condition.damage,
             store,
         });
         Ok((condition, holdings))
@@ -209,13 +230,20 @@ impl Disk {
 
     /// The next piece of finished work.
     pub fn poll(&mut self) -> Option<Input> {
-        self.ready.pop_front().or_else(|| self.results.try_recv().ok())
+        let input = self.ready.pop_front().or_else(|| self.results.try_recv().ok())?;
+        Some(self.vetted(input))
     }
 
     /// The same, but waits up to `time` for it. `None` if there is no time.
     pub fn wait(&mut self, time: Duration) -> Option<Input> {
         let time = Some(time).filter(|it| !it.is_zero())?;
-        self.ready.pop_front().or_else(|| self.results.recv_timeout(time).ok())
+        let input = self.ready.pop_front().or_else(|| self.results.recv_timeout(time).ok())?;
+        Some(self.vetted(input))
+    }
+
+    fn vetted(&mut self, mut input: Input) -> Input {
+        self.log.iter_mut().for_each(|log| log.vet(&mut input));
+        input
     }
 
     fn log(&mut self) -> &mut Log {
@@ -232,5 +260,39 @@ fn lock(data: &Path) -> Result<File> {
         Ok(()) => Ok(folder),
         Err(TryLockError::WouldBlock) => bail!("another node is using {name}; stop it first"),
         Err(TryLockError::Error(error)) => Err(error).context(format!("cannot lock {name}")),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use base::{Record, Stamp, TopicId};
+    use store::Entry;
+
+    use super::*;
+
+    #[test]
+    fn no_answer_overtakes_the_news_of_damage() {
+        let (folder, poll) = (tempfile::tempdir().unwrap(), mio::Poll::new().unwrap());
+        let mut disk = Disk::new(Arc::new(Bell::new(poll.registry(), mio::Token(0)).unwrap()));
+        let config = store::Config { scrub_bytes: 0, ..<_>::default() };
+        disk.open_log(folder.path(), config, None).unwrap();
+        let store = disk.log().store.clone();
+        let record = Record::decoy(TopicId([1; 16]), NodeId([2; 32]), Stamp(3), 0, &[0; 20]);
+        let entries = vec![Entry { topic: record.topic(), key: record.key() }];
+        let (arrived, stored_at) = (Stamp(8), Stamp(8));
+        store.append(&[Append { record, arrived, stored_at, copy: false }]).unwrap();
+        let segment = folder.path().join(LOG_FOLDER).join("0000000000.log");
+        let mut bytes = std::fs::read(&segment).unwrap();
+        bytes[60] ^= 1;
+        std::fs::write(segment, bytes).unwrap();
+
+        // Another thread finds it, and has yet to report it.
+        let query = Query::Fetch { entries, max_bytes: usize::MAX };
+        assert_eq!(store.query(&query), Err(StoreError::Damaged));
+        disk.query(1, query);
+        match disk.wait(Duration::from_secs(60)).unwrap() {
+            Input::Answered { result, .. } => assert_eq!(result, Err(StoreError::Damaged)),
+            news => assert!(matches!(news, Input::Condition(it) if it.damage > 0)),
+        }
     }
 }

@@ -6,7 +6,7 @@
 
 mod plan;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use base::{Instant, Map, NodeId, Set, Stamp};
@@ -55,7 +55,8 @@ struct Running {
     /// The ids that it waits for, each with the source that was asked, if one was.
     calls: Map<u64, Option<usize>>,
     replies: Vec<(usize, Reply)>,
-    answers: Vec<Answer>,
+    /// By the ids of their queries, which rise.
+    answers: BTreeMap<u64, Answer>,
 }
 
 impl Merge {
@@ -161,7 +162,7 @@ impl Merge {
         let Some(running) = steps.find(|step| step.calls.contains_key(&id)) else { return };
         running.calls.swap_remove(&id);
         match result {
-            Ok(answer) => running.answers.extend(answer),
+            Ok(answer) => running.answers.extend(answer.map(|answer| (id, answer))),
             Err(error) => self.error = Some(error),
         }
     }
@@ -220,7 +221,7 @@ impl Merge {
                 ask(*from, Question::List { sent: sent.clone(), after: *after });
             }
             Step::Check(held) => {
-                for same in held.chunk_by(|(a, _), (b, _)| a.topic == b.topic) {
+                for same in by_topic(held) {
                     let keys = same.iter().map(|(entry, _)| entry.key).collect();
                     calls.insert(
                         cx.port.query(Query::Locate { topic: same[0].0.topic, keys }),
@@ -241,7 +242,7 @@ impl Merge {
                 calls.insert(cx.port.copy(cx.now.instant, std::mem::take(records)), None);
             }
         }
-        self.running.push(Running { step, calls, replies: Vec::new(), answers: Vec::new() });
+        self.running.push(Running { step, calls, replies: Vec::new(), answers: BTreeMap::new() });
     }
 
     fn complete(&mut self, memo: &Memo, running: Running) {
@@ -253,8 +254,8 @@ impl Merge {
                     Reply::Buckets(buckets) => Some((at, buckets)),
                     _ => None,
                 });
-                let ours = match answers.pop() {
-                    Some(Answer::Buckets(buckets)) => buckets,
+                let ours = match answers.pop_last() {
+                    Some((_, Answer::Buckets(buckets))) => buckets,
                     _ => Vec::new(),
                 };
                 planner.after_compare(sent, shift, &ours, theirs.collect())
@@ -267,12 +268,15 @@ impl Merge {
                 planner.after_list(sent, bare, missing, pages.collect())
             }
             Step::Check(mut entries) => {
-                let found = answers.into_iter().flat_map(|answer| match answer {
-                    Answer::Arrivals { arrivals, .. } => arrivals,
-                    _ => Vec::new(),
-                });
-                let found: Set<_> = found.map(|(key, _)| key).collect();
-                entries.retain(|(entry, _)| !found.contains(&entry.key));
+                // One message may be in two chapters, under the same key.
+                let mut found = BTreeSet::new();
+                for (same, answer) in by_topic(&entries).zip(answers.into_values()) {
+                    if let Answer::Arrivals { arrivals, .. } = answer {
+                        let topic = same[0].0.topic;
+                        found.extend(arrivals.into_iter().map(|(key, _)| Entry { topic, key }));
+                    }
+                }
+                entries.retain(|(entry, _)| !found.contains(entry));
                 plan::fetches(entries)
             }
             Step::Fetch { entries, from } => {
@@ -282,6 +286,11 @@ impl Merge {
         };
         next.into_iter().for_each(|step| self.push(step));
     }
+}
+
+/// A check makes one query for each of these.
+fn by_topic(held: &[(Entry, Sources)]) -> impl Iterator<Item = &[(Entry, Sources)]> {
+    held.chunk_by(|(a, _), (b, _)| a.topic == b.topic)
 }
 
 fn may_start(cx: &Context, step: &Step) -> bool {

@@ -232,6 +232,26 @@ fn an_emptied_store_whose_clock_is_years_behind_dates_no_copy_by_it() {
     assert_eq!(retention.stamp_copy(now, sent_at, forged, forged), sent_at + MAX_AHEAD);
 }
 
+/// The network began two days behind, so its counts and its arrival clock still are.
+#[test]
+fn a_store_that_restarts_with_a_slow_clock_dates_no_copy_early() {
+    for size in [3, 5] {
+        let mut group = Group::new(&vec![RETENTION; size]);
+        group.stores.iter_mut().for_each(|store| store.skew = micros(2 * DAY));
+        group.run(2 * MAX_PERIOD);
+        let date = group.publish(1);
+        group.stores[0].skew = 0;
+        group.start(0);
+        let dated = |group: &Group| {
+            let (own, now) = (group.of(0), group.now(0));
+            own.can_date(now, now.wall, date).then(|| own.stamp_copy(now, now.wall, date, date))
+        };
+        assert_eq!(dated(&group), None);
+        group.run(SECOND);
+        assert_eq!(dated(&group), Some(date));
+    }
+}
+
 #[test]
 fn a_count_that_was_too_high_is_saved_again_once_it_is_put_right() {
     let mut group = Group::new(&[RETENTION; 3]);

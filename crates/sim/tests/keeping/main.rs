@@ -1,0 +1,20 @@
+//! What a group's keepers do about their shared clock, their copies and their disks.
+
+mod copies;
+
+use std::time::Duration;
+
+use base::Topic;
+use sim::{Node, World};
+
+const SECOND: Duration = Duration::from_secs(1);
+
+fn topic(number: usize) -> Topic {
+    Topic::new(&format!("t{number}")).unwrap()
+}
+
+/// The keepers of the first topic, homes first.
+fn keepers(world: &World) -> Vec<Node> {
+    let group = world.setup(Node(0)).directory.group(topic(0).id().prefix());
+    group.keepers.iter().map(|&id| world.node(id).unwrap()).collect()
+}
