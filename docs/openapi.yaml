@@ -286,6 +286,7 @@ paths:
                       $ref: "#/components/schemas/User"
                       required: [quota, used, over_quota]
                       properties:
+                        quota: { $ref: "#/components/schemas/Amounts" }
                         used: { $ref: "#/components/schemas/Amounts" }
                         over_quota: { type: boolean, description: "Past a quota, or past their part of the node's allowance." }
         default: { $ref: "#/components/responses/Error" }
@@ -328,7 +329,7 @@ paths:
         required: true
         content:
           application/json:
-            schema: { $ref: "#/components/schemas/Amounts" }
+            schema: { $ref: "#/components/schemas/Quota" }
       responses:
         "204": { description: Set. }
         default: { $ref: "#/components/responses/Error" }
@@ -381,7 +382,7 @@ components:
   schemas:
     NodeId: { type: string, pattern: "^[0-9a-f]{64}$" }
     MessageId: { type: string, pattern: "^[0-9a-f]{32}$" }
-    Cursor: { type: string, pattern: "^[A-Za-z0-9_-]+$", description: Opaque. Any node accepts it. }
+    Cursor: { type: string, pattern: "^[A-Za-z0-9_.-]+$", description: Opaque. Any node accepts it. }
     Time: { type: string, format: date-time }
     Count: { type: integer, minimum: 0 }
     Counts: { type: object, additionalProperties: { $ref: "#/components/schemas/Count" } }
@@ -457,7 +458,15 @@ components:
         name: { type: string, pattern: "^[A-Za-z][A-Za-z0-9_-]{0,31}$" }
         rate: { type: integer, minimum: 1, description: Requests a second. }
         burst: { type: integer, minimum: 1, description: "Requests at once, after a pause." }
-        quota: { $ref: "#/components/schemas/Amounts" }
+        quota: { $ref: "#/components/schemas/Quota" }
+
+    Quota:
+      description: The most bytes in 30 days. What is null or left out is the node's default.
+      type: object
+      additionalProperties: false
+      properties:
+        publish: { type: [integer, "null"], minimum: 0 }
+        read: { type: [integer, "null"], minimum: 0 }
 
     Amounts:
       description: Bytes in 30 days. A message counts as its payload and 256 bytes.

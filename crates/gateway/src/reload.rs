@@ -34,7 +34,7 @@ impl Reloader {
                 renewed.push((old, Certificate::load(tls, home).context("tls")?));
             }
         }
-        self.service.reload(api, &api.admin_token(home)?);
+        self.service.reload(api, home)?;
         renewed.into_iter().for_each(|(old, new)| old.replace(new));
         Ok(())
     }

@@ -113,6 +113,23 @@ fn fits(template: &str, path: &str) -> bool {
         && template.zip(path).all(|(wanted, part)| wanted.starts_with('{') || wanted == part)
 }
 
+#[test]
+fn a_cursor_of_a_topic_with_chapters_is_as_documented() {
+    let cursor = &Spec::load().document["components"]["schemas"]["Cursor"];
+    assert!(jsonschema::is_valid(cursor, &json!("AQ-x_0.AgQ.Bw")));
+    assert!(!jsonschema::is_valid(cursor, &json!("AQ/x")));
+}
+
+#[test]
+fn the_packaged_proxy_logs_no_path() {
+    let conf = include_str!("../../../packaging/nginx.conf");
+    let (server, locations) = conf.split_once("\n    location ").unwrap();
+    let logs =
+        |text: &'static str| text.lines().map(str::trim).filter(|line| line.contains("_log "));
+    assert!(logs(server).eq(["access_log off;", "error_log /dev/null;"]));
+    assert_eq!(logs(locations).count(), 0);
+}
+
 #[tokio::test]
 async fn every_documented_operation_answers_as_documented() {
     let (mut cluster, dir) = cluster().await;
@@ -136,6 +153,8 @@ async fn every_documented_operation_answers_as_documented() {
     spec.check(101, upgrade).await;
 
     let user = spec.check(201, post(node, "/v1/users").body(r#"{"name": "ada", "rate": 1}"#)).await;
+    let half = r#"{"name": "bob", "quota": {"read": 1000}}"#;
+    spec.check(201, post(node, "/v1/users").body(half)).await;
     let as_user = |path| request(node, user["token"].as_str().unwrap(), Method::GET, path);
     spec.check(403, as_user("/v1/users")).await;
     let quota = request(node, &node.token, Method::PUT, "/v1/users/ada/quota");

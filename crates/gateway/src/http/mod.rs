@@ -6,6 +6,7 @@ mod cors;
 mod error;
 mod events;
 mod extract;
+mod fit;
 mod framing;
 mod head;
 mod messages;

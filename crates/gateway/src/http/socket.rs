@@ -17,7 +17,7 @@ use tokio_tungstenite::tungstenite::protocol::frame::coding::{CloseCode, Data};
 
 use super::error::{Failure, Result as Answer};
 use super::framing::{self, Error, FRAME_HEADER, Framed, Message};
-use super::{binary, extract, text};
+use super::{binary, extract, fit, text};
 use crate::service::{Outcome, Session, clock, invalid};
 
 /// With this many requests under way, each waits longer than a [`REST`] anyway.
@@ -36,7 +36,7 @@ struct Options {
     notices: bool,
 }
 
-pub async fn upgrade(session: Session, request: Request) -> Answer<Response> {
+pub async fn upgrade(mut session: Session, request: Request) -> Answer<Response> {
     let response = match framing::handshake(&request, &[wire::PROTOCOL, text::PROTOCOL]) {
         Ok(response) => response,
         Err(problem) => {
@@ -47,6 +47,7 @@ pub async fn upgrade(session: Session, request: Request) -> Answer<Response> {
     let Options { notices } = extract::query(request.uri())?;
     let is_binary =
         response.headers().get(SEC_WEBSOCKET_PROTOCOL).is_some_and(|it| it == wire::PROTOCOL);
+    session.ask_for_pages_of(fit::ROOM);
     let upgrade = hyper::upgrade::on(request);
     tokio::spawn(async move {
         let Ok(upgraded) = upgrade.await else { return };
@@ -208,7 +209,10 @@ impl Connection {
         self.flush().await
     }
 
-    async fn write(&mut self, tag: Tag, outcome: Outcome) -> Result<(), Error> {
+    async fn write(&mut self, tag: Tag, mut outcome: Outcome) -> Result<(), Error> {
+        if let Outcome::Page(topic, page, _) = &mut outcome {
+            fit::cut(topic, page, self.is_binary);
+        }
         if matches!(outcome, Outcome::Notice(_)) && !self.notices {
             return Ok(());
         }

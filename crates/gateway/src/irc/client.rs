@@ -31,6 +31,7 @@ pub struct Client {
 impl Client {
     pub fn new(mut session: Session) -> Self {
         session.resume_for_client();
+        session.give_whole_pages();
         let (channels, publishes, queries, last_tag) = Default::default();
         Self { session, channels, publishes, queries, last_tag }
     }

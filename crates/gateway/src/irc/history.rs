@@ -7,18 +7,22 @@ use std::time::Duration;
 
 use ::client::wire::{Request, Start, Tag};
 use ::client::{Code, Refusal};
-use base::{Key, NodeId, TopicId};
+use base::{Key, Message, NodeId, TopicId};
 use mesh::{Cursor, Page};
 
 use super::Post;
 use super::client::Client;
 use super::names::{self, CHANNEL_RULE, Channel};
 use super::output::{Label, Output};
+use crate::Blocked;
 use crate::service::{Lease, Session};
 
 pub const MAX_MESSAGES: usize = 200;
 /// Clients take a short answer for the end of history, so a short page is followed by more.
 const MAX_PAGES: u32 = 16;
+/// Pages with blocked messages count apart, up to two million messages.
+const MAX_BLOCKED_PAGES: u32 = 4000;
+const INCOMPLETE: &str = "Too few stores answered, so messages may be missing from this history";
 /// The most late messages in one answer.
 const MAX_LATE: usize = 500;
 const TOO_LATE: &str = "More messages came late than fit in one answer; ask from an earlier time";
@@ -65,7 +69,13 @@ struct Scan {
     late: BTreeMap<Key, Post>,
     /// For those, and the lines that they become.
     memory: Vec<Lease>,
+    /// Where the last page was asked from.
+    cursor: Cursor,
     pages: u32,
+    blocked_pages: u32,
+    /// A whole page has been refused, so it takes what there is.
+    is_partial: bool,
+    is_complete: bool,
     result: Option<Result<(), Refusal>>,
 }
 
@@ -169,8 +179,12 @@ impl Client {
     pub(super) fn on_page(&mut self, tag: Tag, page: Result<Page, Refusal>, out: &mut Output) {
         let mut scans = self.queries.iter_mut().flat_map(|query| &mut query.scans);
         let Some(scan) = scans.find(|scan| scan.tag == tag) else { return };
-        let before = scan.size();
-        let next = page.map(|page| scan.take(page, &out.node)).and_then(|next| {
+        if page.as_ref().is_err_and(|it| it.code == Code::Unavailable) && !scan.is_partial {
+            scan.is_partial = true;
+            return scan.read(&mut self.session);
+        }
+        let (before, blocked) = (scan.size(), self.session.blocked());
+        let next = page.map(|page| scan.take(page, &blocked, &out.node)).and_then(|next| {
             let memory = self.session.lease(COPIES * (scan.size() - before));
             scan.memory
                 .extend(memory.inspect_err(|_| (scan.found, scan.late) = Default::default())?);
@@ -178,7 +192,14 @@ impl Client {
         });
         match next {
             Ok(None) => scan.result = Some(Ok(())),
-            Ok(Some(cursor)) => scan.read(&cursor, &mut self.session),
+            Ok(Some(_)) if scan.pages >= MAX_PAGES || scan.blocked_pages >= MAX_BLOCKED_PAGES => {
+                let message = "this took too many reads; ask for less";
+                scan.result = Some(Err(Refusal::new(Code::Unavailable, message)));
+            }
+            Ok(Some(cursor)) => {
+                scan.cursor = cursor;
+                scan.read(&mut self.session);
+            }
             Err(refusal) => scan.result = Some(Err(refusal)),
         }
         self.answer_queries(out);
@@ -195,7 +216,8 @@ impl Client {
 impl Scan {
     fn start(tag: Tag, channel: Channel, window: Window, session: &mut Session) -> Self {
         let topic = session.topic(channel.topic()).expect("a channel's name is a valid topic");
-        let mut scan = Self {
+        let place = if window.with_late { Cursor::since } else { Cursor::at };
+        let scan = Self {
             tag,
             channel,
             topic: topic.id(),
@@ -203,21 +225,19 @@ impl Scan {
             found: BTreeMap::new(),
             late: BTreeMap::new(),
             memory: Vec::new(),
+            cursor: place(topic.id(), window.start()),
             pages: 0,
+            blocked_pages: 0,
+            is_partial: false,
+            is_complete: true,
             result: None,
         };
-        let place = if window.with_late { Cursor::since } else { Cursor::at };
-        scan.read(&place(topic.id(), window.start()), session);
+        scan.read(session);
         scan
     }
 
-    fn read(&mut self, cursor: &Cursor, session: &mut Session) {
-        self.pages += 1;
-        if self.pages > MAX_PAGES {
-            let refusal = Refusal::new(Code::Unavailable, "this took too many reads; ask for less");
-            return session.refuse(self.tag, refusal);
-        }
-        let cursor = cursor.encode();
+    fn read(&self, session: &mut Session) {
+        let cursor = self.cursor.encode();
         let room = match self.window.limit.saturating_sub(self.found.len()) {
             // Late messages take up room too.
             _ if !self.late.is_empty() => MAX_MESSAGES,
@@ -231,39 +251,60 @@ impl Scan {
             true => (Start::After(&cursor), room),
             false => (Start::Before(&cursor), room + 1),
         };
-        let topic = self.channel.topic();
-        session.request(self.tag, Request::History { topic, start, limit, partial: false });
+        let (topic, partial) = (self.channel.topic(), self.is_partial);
+        match self.blocked_pages {
+            0 => session.request(self.tag, Request::History { topic, start, limit, partial }),
+            _ => session.read_past_blocked(self.tag, topic, start, partial),
+        }
     }
 
     /// Returns where to read on, unless the scan is complete.
-    fn take(&mut self, mut page: Page, here: &NodeId) -> Option<Cursor> {
+    fn take(&mut self, mut page: Page, blocked: &Blocked, here: &NodeId) -> Option<Cursor> {
         let window = self.window;
         if !window.forwards {
             page.messages.reverse();
         }
+        self.is_complete &= page.complete;
+        let is_shown = |message: &Message| !blocked.origins.contains(&message.origin);
+        match page.messages.iter().all(is_shown) {
+            true => self.pages += 1,
+            false => self.blocked_pages += 1,
+        }
         let is_late = |key: Key| window.with_late && key <= window.after;
-        for message in page.messages.iter().filter(|message| is_late(message.key)) {
+        for message in page.messages.iter().filter(|it| is_late(it.key) && is_shown(it)) {
             self.late.insert(message.key, Post::new(self.channel.topic(), message, here));
         }
-        if self.late.len() > MAX_LATE && page.messages.last().is_some_and(|it| is_late(it.key)) {
+        let last = page.messages.last().map(|message| message.key);
+        if self.late.len() > MAX_LATE && last.is_some_and(is_late) {
             self.window.with_late = false;
             return Some(Cursor::at(self.topic, window.after));
         }
         for message in page.messages.iter().filter(|message| window.contains(&message.key)) {
-            let millisecond = |key: &Key| key.sent_at.0 / 1000;
-            let is_tied = self.edge().map(millisecond) == Some(millisecond(&message.key));
-            if self.found.len() >= window.limit && !(window.by_time && is_tied) {
+            if self.found.len() >= window.limit && self.is_past_the_edge(message.key) {
                 return None;
             }
-            self.found.insert(message.key, Post::new(self.channel.topic(), message, here));
+            if is_shown(message) {
+                self.found.insert(message.key, Post::new(self.channel.topic(), message, here));
+            }
         }
-        let past_the_end = page.messages.last().is_some_and(|last| match window.forwards {
-            true => !(Bound::Unbounded, window.before).contains(&last.key),
-            false => last.key <= window.after,
+        let past_the_end = last.is_some_and(|last| match window.forwards {
+            true => !(Bound::Unbounded, window.before).contains(&last),
+            false => last <= window.after,
         });
-        let next = if window.forwards { Some(page.newer) } else { page.older };
+        let next = match last {
+            _ if !window.forwards => page.older,
+            // Such a page's own cursor skips nothing, and so need not move on.
+            Some(last) if !page.complete => Some(Cursor::at(self.topic, last.max(window.after))),
+            _ => Some(page.newer),
+        };
         let has_room = window.by_time || self.found.len() < window.limit.max(1);
         next.filter(|_| page.more && !past_the_end && has_room)
+    }
+
+    /// Whether the answer may end before `key`. A page read forwards can go back, for a late message.
+    fn is_past_the_edge(&self, key: Key) -> bool {
+        let is_tied = |edge| self.window.by_time && millisecond(edge) == millisecond(&key);
+        self.edge().is_none_or(|edge| (key > *edge) == self.window.forwards && !is_tied(edge))
     }
 
     fn size(&self) -> usize {
@@ -297,6 +338,15 @@ impl Query {
                 return out.respond(label, |out| out.fail(VERB, "MESSAGE_ERROR", &details));
             }
         }
+        let mut incomplete: Vec<_> =
+            scans.iter().filter(|scan| !scan.is_complete).map(|scan| scan.channel.name()).collect();
+        incomplete.dedup();
+        for channel in incomplete {
+            match out.caps.knows_fail() {
+                true => out.send("WARN", &[VERB, "INCOMPLETE", channel, INCOMPLETE]),
+                false => out.send("NOTICE", &[channel, INCOMPLETE]),
+            }
+        }
         let batch = match &subject {
             Subject::Messages(channel) => out.open(label, &["chathistory", channel.name()]),
             Subject::Targets(_) => out.open(label, &["draft/chathistory-targets"]),
@@ -316,8 +366,17 @@ impl Query {
 fn list_targets(scans: &[Scan], window: Window, out: &mut Output) {
     let latest = scans.iter().flat_map(|scan| scan.found.keys().map(|key| (key, &scan.channel)));
     let targets: BTreeMap<_, _> = latest.filter(|(key, _)| window.contains(key)).collect();
-    let skipped = if window.forwards { 0 } else { targets.len().saturating_sub(window.limit) };
-    for (key, channel) in targets.into_iter().skip(skipped).take(window.limit) {
+    let mut times = targets.keys().copied().map(millisecond);
+    let within = match window.forwards {
+        true => 0..=times.nth(window.limit - 1).unwrap_or(u64::MAX),
+        false => times.nth_back(window.limit - 1).unwrap_or(0)..=u64::MAX,
+    };
+    for (key, channel) in targets.into_iter().filter(|(key, _)| within.contains(&millisecond(key)))
+    {
         out.send(VERB, &["TARGETS", channel.name(), &names::time(key.sent_at)]);
     }
+}
+
+fn millisecond(key: &Key) -> u64 {
+    key.sent_at.0 / 1000
 }

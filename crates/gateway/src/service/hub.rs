@@ -8,7 +8,7 @@ use foldhash::HashMap;
 use mesh::{Call, Command, Cursor, Notice, Reply};
 use parking_lot::Mutex;
 
-use super::mailbox::{Delivery, Mailbox};
+use super::mailbox::{Bundle, Delivery, Mailbox};
 use super::refused;
 use super::switch::{Line, Switch};
 
@@ -159,9 +159,9 @@ impl State {
 
 impl Feed {
     fn send(&mut self) {
-        let deliveries = std::mem::take(&mut self.unsent);
-        for (listener, mailbox) in self.listeners.iter().filter(|_| !deliveries.is_empty()) {
-            mailbox.deliver(listener.number, &deliveries, self.listeners.len());
+        let bundles = Bundle::split(std::mem::take(&mut self.unsent));
+        for (listener, mailbox) in self.listeners.iter().filter(|_| !bundles.is_empty()) {
+            mailbox.deliver(listener.number, &bundles, self.listeners.len());
         }
     }
 

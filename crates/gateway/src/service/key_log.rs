@@ -1,6 +1,7 @@
 //! Makes an idempotency key's stamp durable before its message leaves the node.
 //!
-//! One thread appends, syncs once for all that is queued, and then passes the publishes on.
+//! One thread appends, syncs once for all that is queued, and then passes the publishes on. Those
+//! without a key that a session sent behind them come this way too, to keep their order.
 //! A file is named `<time of creation>.v1`, and is a row of records:
 //!
 //! | bytes | field |
@@ -53,9 +54,22 @@ pub struct Keys {
     queue: mpsc::SyncSender<Box<Queued>>,
 }
 
+/// A publish on its way to the core.
+pub struct Outgoing {
+    pub call: Call,
+    pub record: Record,
+    pub key: Option<(KeyId, Digest)>,
+}
+
+impl Outgoing {
+    pub fn command(self) -> (Call, Command) {
+        (self.call, Command::Publish(self.record))
+    }
+}
+
 struct Queued {
-    entry: [u8; RECORD],
-    publish: Option<(Call, Record)>,
+    entry: Option<[u8; RECORD]>,
+    publish: Option<(Outgoing, Arc<()>)>,
 }
 
 impl Keys {
@@ -89,7 +103,7 @@ impl Keys {
             Some(known) if known.digest == digest && known.copies.is_some() => Ok(known),
             _ if self.doubted.lock().is_some_and(holds) => Err(refused(base::Refusal::OwnClock)),
             Some(known) if known.digest == digest => {
-                table.count_try(key, 1);
+                table.count_try(key, known.sent_at, 1);
                 Ok(known)
             }
             Some(_) => Err(invalid("this key was used with another payload; use a new key")),
@@ -105,20 +119,21 @@ impl Keys {
         }
     }
 
-    /// Publishes `record` once its key is on disk. A retry is logged again, so it needs no
-    /// knowledge of how the first attempt's write is doing.
-    pub fn publish(&self, key: KeyId, known: &Known, call: Call, record: Record) -> bool {
-        let entry = encode(key, known.sent_at, known.digest);
-        self.queue.try_send(Box::new(Queued { entry, publish: Some((call, record)) })).is_ok()
+    /// Passes `publish` on once its key, and all before it, is on disk, and then drops `place`. A retry
+    /// is logged again, so it needs no knowledge of how the first attempt's write is doing.
+    pub fn publish(&self, publish: Outgoing, place: Arc<()>) -> bool {
+        let sent_at = publish.record.key().sent_at;
+        let entry = publish.key.map(|(key, digest)| encode(key, sent_at, digest));
+        self.queue.try_send(Box::new(Queued { entry, publish: Some((publish, place)) })).is_ok()
     }
 
-    pub fn acknowledge(&self, key: KeyId, copies: &[NodeId]) {
-        self.table.lock().acknowledge(key, copies);
+    pub fn acknowledge(&self, key: KeyId, sent_at: Stamp, copies: &[NodeId]) {
+        self.table.lock().acknowledge(key, sent_at, copies);
     }
 
     /// One try was refused before it left this node.
     pub fn unsent(&self, key: KeyId, sent_at: Stamp) {
-        self.table.lock().count_try(key, -1);
+        self.table.lock().count_try(key, sent_at, -1);
         // The clock may have been put right since that try.
         let now = clock::now();
         *self.doubted.lock() = (clock::distance(sent_at, now.wall) < RETRY_WINDOW).then_some(now);
@@ -134,7 +149,7 @@ impl Keys {
     fn take_back(&self, key: KeyId, sent_at: Stamp, which: Digest) {
         let entry = encode(key, Stamp(sent_at.0 | UNSENT), which);
         // If it is lost, the try counts as sent, which is the safe side.
-        _ = self.queue.try_send(Box::new(Queued { entry, publish: None }));
+        _ = self.queue.try_send(Box::new(Queued { entry: Some(entry), publish: None }));
     }
 }
 
@@ -181,18 +196,18 @@ impl Writer {
     }
 
     fn commit(&mut self, batch: Vec<Queued>) {
-        let bytes: Vec<u8> = batch.iter().flat_map(|queued| queued.entry).collect();
-        let publishes = batch.into_iter().filter_map(|queued| queued.publish);
-        match self.append(&bytes) {
-            Ok(()) => {
-                self.switch.submit(publishes.map(|(call, it)| (call, Command::Publish(it))));
-            }
-            Err(error) => {
-                let message = format!("this node cannot save the idempotency key: {error}");
-                let refusal = Refusal::new(Code::Unavailable, message);
-                publishes.for_each(|(call, _)| self.switch.refuse(call, refusal.clone()));
-            }
+        let bytes: Vec<u8> = batch.iter().filter_map(|queued| queued.entry).flatten().collect();
+        let (mut publishes, _places): (Vec<_>, Vec<_>) =
+            batch.into_iter().filter_map(|queued| queued.publish).unzip();
+        if !bytes.is_empty()
+            && let Err(error) = self.append(&bytes)
+        {
+            let message = format!("this node cannot save the idempotency key: {error}");
+            let refusal = Refusal::new(Code::Unavailable, message);
+            let keyed = publishes.extract_if(.., |publish| publish.key.is_some());
+            keyed.for_each(|publish| self.switch.refuse(publish.call, refusal.clone()));
         }
+        self.switch.submit(publishes.into_iter().map(Outgoing::command));
     }
 
     /// After an error the next call starts a new file, so a torn record ends its own.
@@ -249,7 +264,7 @@ fn load(folder: &Path, now: Now) -> io::Result<(KeyTable, Written)> {
             match table.get(key, now) {
                 _ if !is_try && digest == ALL => table.void(key, sent_at),
                 Some(known) if known.sent_at == sent_at => {
-                    table.count_try(key, if is_try { 1 } else { -1 });
+                    table.count_try(key, sent_at, if is_try { 1 } else { -1 });
                 }
                 known if is_try && known.clone().is_none_or(is_truer) => {
                     table.insert(key, sent_at, digest, clock);

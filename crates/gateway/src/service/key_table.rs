@@ -125,9 +125,8 @@ impl KeyTable {
     }
 
     /// If the stores cannot be named, a retry is published again, which is only slower.
-    pub fn acknowledge(&mut self, key: KeyId, copies: &[NodeId]) {
-        let mut newest_first = self.generations.iter_mut().rev();
-        let Some(entry) = newest_first.find_map(|g| g.entries.get_mut(&key)) else { return };
+    pub fn acknowledge(&mut self, key: KeyId, sent_at: Stamp, copies: &[NodeId]) {
+        let Some(entry) = find(&mut self.generations, key, sent_at) else { return };
         if self.stores.len() + COPIES <= usize::from(UNKNOWN) {
             for (index, store) in entry.copies.iter_mut().zip(copies) {
                 *index = self.stores.insert_full(*store).0 as u16;
@@ -136,9 +135,8 @@ impl KeyTable {
     }
 
     /// Adds a try that may be sent, or takes one off. A count that has overflowed stays.
-    pub fn count_try(&mut self, key: KeyId, change: i16) {
-        let mut newest_first = self.generations.iter_mut().rev();
-        let entry = newest_first.find_map(|g| g.entries.get_mut(&key));
+    pub fn count_try(&mut self, key: KeyId, sent_at: Stamp, change: i16) {
+        let entry = find(&mut self.generations, key, sent_at);
         if let Some(entry) =
             entry.filter(|entry| entry.copies[0] == UNKNOWN && entry.copies[1] < u16::MAX)
         {
@@ -157,6 +155,13 @@ impl KeyTable {
     pub fn expire(&mut self, now: Instant) {
         self.generations.retain(|it| reckon(it.opened, now) - it.newest <= RETRY_WINDOW);
     }
+}
+
+/// A key may name another message by the time that a try of its last is answered.
+fn find(generations: &mut [Generation], key: KeyId, sent_at: Stamp) -> Option<&mut Entry> {
+    generations.iter_mut().rev().find_map(|Generation { base, entries, .. }| {
+        entries.get_mut(&key).filter(|entry| entry.sent_at(*base) == sent_at)
+    })
 }
 
 #[cfg(test)]
@@ -182,7 +187,7 @@ mod tests {
             assert_eq!(table.get(key, now).as_ref(), model.get(&key).map(|(_, known)| known));
             if let Some((_, known)) = model.get_mut(&key) {
                 let copies = [(); COPIES].map(|()| NodeId([rng.u8(..); 32]));
-                table.acknowledge(key, &copies);
+                table.acknowledge(key, known.sent_at, &copies);
                 known.copies = Some(copies.into());
             } else {
                 let digest = rng.u32(..).to_le_bytes();
@@ -197,16 +202,31 @@ mod tests {
     }
 
     #[test]
+    fn the_answer_to_a_keys_last_message_says_nothing_of_its_next() {
+        let (mut table, key) = (KeyTable::default(), KeyId([1; 8]));
+        let first = Now { instant: Instant(0), wall: Stamp(1 << 50) };
+        let pause = RETRY_WINDOW + Duration::from_secs(1);
+        let next = Now { instant: first.instant + pause, wall: first.wall + pause };
+        table.insert(key, first.wall, [1; 4], first);
+        assert_eq!(table.get(key, next), None);
+        table.insert(key, next.wall, [2; 4], next);
+        table.count_try(key, first.wall, -1);
+        table.acknowledge(key, first.wall, &[NodeId([1; 32]); COPIES]);
+        let unanswered = Known { sent_at: next.wall, digest: [2; 4], copies: None };
+        assert_eq!(table.get(key, Now { wall: next.wall + HOUR, ..next }), Some(unanswered));
+    }
+
+    #[test]
     fn a_stamp_is_given_up_only_when_it_is_wrong_and_no_try_was_sent() {
         let (mut table, key) = (KeyTable::default(), KeyId([1; 8]));
         let right = Now { instant: Instant(0), wall: Stamp(1 << 50) };
         let ahead = Now { wall: right.wall + HOUR, ..right };
         table.insert(key, ahead.wall, [0; 4], ahead);
         assert!(table.get(key, right).is_some());
-        table.count_try(key, 1);
-        table.count_try(key, -1);
+        table.count_try(key, ahead.wall, 1);
+        table.count_try(key, ahead.wall, -1);
         assert!(table.get(key, right).is_some());
-        table.count_try(key, -1);
+        table.count_try(key, ahead.wall, -1);
         assert!(table.get(key, ahead).is_some() && table.get(key, right).is_none());
     }
 }

@@ -53,9 +53,10 @@ pub struct Pools {
     pub subscriptions: Arc<Pool>,
     /// Bytes of requests that wait for the core, and of pages until they are written.
     pub in_flight: Arc<Pool>,
-    /// Bytes by which large messages have swollen connections' buffers.
+    /// Bytes by which large messages have swollen connections' buffers, and those that resumed
+    /// streams remember.
     pub buffers: Arc<Pool>,
-    /// Bytes of live messages that some client has yet to read. Each counts once.
+    /// Bytes of what clients have yet to read, but for pages. A shared message counts once.
     pub unread: Arc<Pool>,
 }
 

@@ -22,6 +22,10 @@ use crate::{irc, json};
 pub const BITE: usize = 64 << 10;
 /// The memory that a message takes beside its payload, roughly.
 pub const MESSAGE_OVERHEAD: usize = 256;
+/// A bite has no more letters than this, however light.
+const MAX_BITE_LETTERS: usize = 4096;
+/// The memory of a place in a mailbox, whose queue doubles as it grows.
+const LETTER: usize = 2 * size_of::<Letter>();
 
 /// What a message counts as in a quota.
 pub fn size(message: &Message) -> usize {
@@ -45,18 +49,14 @@ pub struct Delivery {
     pub message: Message,
     /// Resumes just after the message.
     pub cursor: String,
-    weight: usize,
-    /// The mailboxes that it waits in.
-    waiting: AtomicUsize,
     json: OnceLock<String>,
     irc: OnceLock<irc::Post>,
 }
 
 impl Delivery {
     pub(super) fn new(topic: &Topic, message: Message, cursor: &Cursor) -> Arc<Self> {
-        let (topic, cursor, weight) = (topic.clone(), cursor.encode(), weight(&message));
-        let (waiting, json, irc) = Default::default();
-        Arc::new(Self { topic, message, cursor, weight, waiting, json, irc })
+        let (topic, cursor, (json, irc)) = (topic.clone(), cursor.encode(), Default::default());
+        Arc::new(Self { topic, message, cursor, json, irc })
     }
 
     /// The message as IRC lines for users of the node `here`, rendered once.
@@ -74,11 +74,38 @@ impl Delivery {
     }
 }
 
+/// Live messages that came together, up to a bite. They take one place in each listener's mailbox.
+#[derive(Default)]
+pub struct Bundle {
+    pub deliveries: Vec<Arc<Delivery>>,
+    size: usize,
+    weight: usize,
+    /// The mailboxes that it waits in.
+    waiting: AtomicUsize,
+}
+
+impl Bundle {
+    pub(super) fn split(deliveries: Vec<Arc<Delivery>>) -> Vec<Arc<Self>> {
+        let mut bundles = Vec::<Self>::new();
+        for delivery in deliveries {
+            let weight = weight(&delivery.message);
+            if bundles.last().is_none_or(|last| last.weight + weight > BITE) {
+                bundles.push(Self::default());
+            }
+            let last = bundles.last_mut().expect("there is one by now");
+            last.size += size(&delivery.message);
+            last.weight += weight;
+            last.deliveries.push(delivery);
+        }
+        bundles.into_iter().map(Arc::new).collect()
+    }
+}
+
 pub enum Item {
     Reply(Reply),
     /// With the memory that it takes, in its reader's share.
     Page(Box<mesh::Page>, Lease),
-    Delivery(Arc<Delivery>),
+    Bundle(Arc<Bundle>),
     /// Ends a call that the core has not answered.
     Refusal(Refusal),
 }
@@ -107,17 +134,22 @@ impl Mail {
     }
 
     fn bite(&mut self) -> Self {
-        if self.weight <= BITE {
+        if self.weight <= BITE && self.letters.len() <= MAX_BITE_LETTERS {
             return mem::take(self);
         }
         let mut bite = Self::default();
-        while let Some(letter) =
-            self.letters.pop_front_if(|next| bite.weight == 0 || bite.weight + next.weight <= BITE)
+        while bite.letters.len() < MAX_BITE_LETTERS
+            && let Some(letter) = self
+                .letters
+                .pop_front_if(|next| bite.weight == 0 || bite.weight + next.weight <= BITE)
         {
             bite.weight += letter.weight;
             bite.letters.push_back(letter);
         }
         self.weight -= bite.weight;
+        if self.letters.capacity() > 3 * self.letters.len() {
+            self.letters.shrink_to(2 * self.letters.len());
+        }
         bite
     }
 }
@@ -155,18 +187,37 @@ impl Mailbox {
         self.post([(number, Item::Refusal(refusal))]);
     }
 
-    /// The node fetched each message once, so its `listeners` share the cost.
-    pub fn deliver(&self, number: u64, deliveries: &[Arc<Delivery>], listeners: usize) {
-        let bytes: usize = deliveries.iter().map(|delivery| size(&delivery.message)).sum();
-        self.client
-            .iter()
-            .for_each(|client| client.usage.add(Kind::Read, bytes.div_ceil(listeners)));
-        self.post(deliveries.iter().map(|delivery| (number, Item::Delivery(delivery.clone()))));
+    /// The node fetched each message once, so its `listeners` share that cost.
+    pub fn deliver(&self, number: u64, bundles: &[Arc<Bundle>], listeners: usize) {
+        self.post(bundles.iter().map(|bundle| {
+            let paid = self.charge(bundle.size, listeners);
+            (number, paid.map_or_else(Item::Refusal, |()| Item::Bundle(bundle.clone())))
+        }));
     }
 
-    /// The weight of what a client has left unread.
+    /// Live messages are charged as they are queued. A refusal takes their place, and ends their stream.
+    fn charge(&self, bytes: usize, listeners: usize) -> Result<(), Refusal> {
+        let Some(Accounts { usage, .. }) = &self.client else { return Ok(()) };
+        usage.check(Kind::Read).map(|()| usage.add_shared(bytes, listeners))
+    }
+
+    /// The memory of what a client has left unread.
     pub(super) fn backlog(&self) -> usize {
-        self.client.as_ref().map_or(0, |_| self.state.lock().mail.weight)
+        let mail = &self.state.lock().mail;
+        mail.weight + LETTER * mail.letters.len()
+    }
+
+    /// The same for several together, with what they share counted once.
+    pub(super) fn joint_backlog(mailboxes: &[&Self]) -> usize {
+        let (mut shared, mut total) = (foldhash::HashSet::default(), 0);
+        for mailbox in mailboxes {
+            for Letter { item, weight, .. } in &mailbox.state.lock().mail.letters {
+                let is_counted =
+                    matches!(item, Item::Bundle(it) if !shared.insert(Arc::as_ptr(it)));
+                total += LETTER + if is_counted { 0 } else { *weight };
+            }
+        }
+        total
     }
 
     /// Discards all mail until the owner has been told `reason`.
@@ -214,7 +265,7 @@ impl Mailbox {
         }
     }
 
-    /// Returns whether the bell must ring.
+    /// Returns whether the bell must ring. A closed mailbox takes none of the `items`.
     pub(super) fn put(&self, items: impl IntoIterator<Item = (u64, Item)>) -> bool {
         let mut state = self.state.lock();
         if state.closed.is_some() {
@@ -226,18 +277,23 @@ impl Mailbox {
             return false;
         }
         let (was_empty, mut added) = (state.mail.letters.is_empty(), 0);
-        for (number, item) in items {
+        for (number, mut item) in items {
+            if let Item::Reply(Reply::Event(event)) = &item
+                && let Err(refusal) = self.charge(size(&event.message), 1)
+            {
+                item = Item::Refusal(refusal);
+            }
             let (weight, is_first) = match &item {
-                Item::Delivery(it) => (it.weight, it.waiting.fetch_add(1, Relaxed) == 0),
-                Item::Reply(Reply::Event(event)) if let Some(client) = &self.client => {
-                    client.usage.add(Kind::Read, size(&event.message));
+                Item::Bundle(it) => (it.weight, it.waiting.fetch_add(1, Relaxed) == 0),
+                Item::Reply(Reply::Event(event)) if self.client.is_some() => {
                     (weight(&event.message), true)
                 }
                 // Nothing has encoded it yet.
                 Item::Reply(Reply::Event(event)) => (size(&event.message), true),
+                Item::Refusal(refusal) => (refusal.message.len(), true),
                 _ => (0, false),
             };
-            added += if is_first { weight } else { 0 };
+            added += LETTER + if is_first { weight } else { 0 };
             state.mail.weight += weight;
             state.mail.letters.push_back(Letter { number, item, weight });
         }
@@ -246,14 +302,13 @@ impl Mailbox {
     }
 
     fn release(&self, mail: &Mail) {
-        let Some(Accounts { unread, .. }) = self.client.as_ref().filter(|_| mail.weight > 0) else {
-            return;
-        };
+        let Some(Accounts { unread, .. }) = &self.client else { return };
         let is_last = |letter: &&Letter| match &letter.item {
-            Item::Delivery(delivery) => delivery.waiting.fetch_sub(1, Relaxed) == 1,
+            Item::Bundle(bundle) => bundle.waiting.fetch_sub(1, Relaxed) == 1,
             _ => true,
         };
-        unread.remove(mail.letters.iter().filter(is_last).map(|letter| letter.weight).sum());
+        let weight: usize = mail.letters.iter().filter(is_last).map(|letter| letter.weight).sum();
+        unread.remove(weight + LETTER * mail.letters.len());
     }
 }
 

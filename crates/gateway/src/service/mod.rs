@@ -13,16 +13,20 @@ mod limits;
 mod mailbox;
 mod publishing;
 mod reads;
+mod remembered;
 mod screening;
 mod session;
 mod subscriptions;
 mod switch;
 mod topics;
+mod tries;
 mod usage;
 mod user;
 mod user_file;
 mod users;
+mod witness;
 
+use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
@@ -43,13 +47,14 @@ pub use usage::Quota;
 pub use user::User;
 pub use users::{Profile, Users};
 
-use crate::{Blocked, Config, Host, Token, Traffic};
+use crate::{Blocked, Config, Host, Traffic};
 use activity::{Activity, SAMPLE_INTERVAL, Work};
 use clock::Stamper;
 use hub::Hub;
 use key_log::Keys;
 use limits::Pools;
 use topics::Topics;
+use tries::Tries;
 
 /// The core answers sooner. This holds when the core or the disk is stuck.
 const DEADLINE: Duration = mesh::DEADLINE.saturating_add(Duration::from_secs(1));
@@ -67,6 +72,7 @@ pub struct Service {
     blocked: ArcSwap<Blocked>,
     hub: Hub,
     keys: Keys,
+    tries: Mutex<Tries>,
     stamper: Stamper,
     topics: Topics,
     pools: Pools,
@@ -106,12 +112,13 @@ impl Service {
         Ok(Self {
             id: host.identity.id(),
             topics,
-            users: Users::open(config, &host.home, &host.data, pools.clone())?,
+            users: Users::open(config, &host.home, &host.data, host.identity.id(), pools.clone())?,
             blocked: ArcSwap::from_pointee(config.blocked.clone()),
             hub: Hub::new(switch.clone()),
             keys: Keys::open(host.data.join(KEYS_FOLDER), config.max_keys, switch.clone())?,
             switch,
             activity: Mutex::default(),
+            tries: Mutex::default(),
             stamper: Stamper::default(),
             pools,
             reports: Semaphore::new(MAX_REPORTS),
@@ -131,9 +138,10 @@ impl Service {
         );
     }
 
-    pub fn reload(&self, config: &Config, admin_token: &Token) {
-        self.users.reload(config, admin_token);
+    pub fn reload(&self, config: &Config, home: &Path) -> anyhow::Result<()> {
+        self.users.reload(config, home)?;
         self.blocked.store(Arc::new(config.blocked.clone()));
+        Ok(())
     }
 
     /// It changes most while the node is first learning of the stores.
@@ -263,8 +271,16 @@ impl Service {
     }
 }
 
+/// A parser's error may quote all of its input, so only the two ends of a long `cause` are kept.
 pub fn invalid(cause: impl ToString) -> Refusal {
-    Refusal::new(Code::Invalid, cause.to_string())
+    const END: usize = 250;
+    let mut cause = cause.to_string();
+    if cause.len() > 2 * END {
+        let (head, tail) =
+            (cause.floor_char_boundary(END), cause.ceil_char_boundary(cause.len() - END));
+        cause = [&cause[..head], "...", &cause[tail..]].concat();
+    }
+    Refusal::new(Code::Invalid, cause)
 }
 
 pub fn too_late() -> Refusal {

@@ -1,13 +1,15 @@
 //! A session's publishes: checked, stamped, signed, sealed and handed to the core.
 
+use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Instant;
 
 use base::{Batch, Draft, Key, MAX_PAYLOAD, NodeId, Stamp, Topic};
 use client::wire::{self, Receipt, Tag};
 use client::{Code, Id, Refusal};
-use mesh::{Call, Command};
+use mesh::Call;
 
+use super::key_log::Outgoing;
 use super::key_table::KeyId;
 use super::mailbox::MESSAGE_OVERHEAD;
 use super::session::{Outcome, REQUEST_COST, Session, Wait};
@@ -16,9 +18,18 @@ use super::{clock, invalid, refused, too_large};
 
 const MAX_KEY: usize = 255;
 
-/// Publishes that wait for the session's flush, to share a signature.
+/// Those that wait for the session's flush.
 #[derive(Default)]
-pub(super) struct Unsigned {
+pub(super) struct Publishes {
+    unsigned: Option<Unsigned>,
+    signed: Vec<Outgoing>,
+    /// Each publish that waits for the disk has a clone. Later ones must not overtake it.
+    behind_disk: Arc<()>,
+}
+
+/// They will share a signature.
+#[derive(Default)]
+struct Unsigned {
     batch: Batch,
     calls: Vec<Call>,
 }
@@ -35,8 +46,8 @@ impl Session {
         let (sent_at, salt) = self.new_stamp();
         let wait = Wait::Publish { tag, message: Key::MIN, key: None };
         let call = self.begin(now, REQUEST_COST + payload.len(), wait)?;
-        self.user.usage.add(Kind::Publish, MESSAGE_OVERHEAD + payload.len());
-        let mut unsigned = self.unsigned.take().unwrap_or_default();
+        self.charge(None, payload.len());
+        let mut unsigned = self.publishes.unsigned.take().unwrap_or_default();
         let added = unsigned.batch.add(topic, self.draft(sent_at, salt, payload));
         match added {
             Ok(()) => unsigned.calls.push(call),
@@ -45,16 +56,35 @@ impl Session {
         if unsigned.batch.is_full() {
             self.sign(&mut unsigned);
         }
-        self.unsigned = Some(unsigned);
+        self.publishes.unsigned = Some(unsigned);
         Ok(())
     }
 
-    /// Moves the batch to the outbox.
-    pub(super) fn sign(&mut self, Unsigned { batch, calls }: &mut Unsigned) {
+    /// Passes them on in the order in which they were asked for.
+    pub(super) fn flush_publishes(&mut self) {
+        if let Some(mut unsigned) = self.publishes.unsigned.take() {
+            self.sign(&mut unsigned);
+        }
+        let Publishes { signed, behind_disk, .. } = &mut self.publishes;
+        signed.sort_unstable_by_key(|it| it.call.number);
+        let first_keyed = signed.iter().position(|it| it.key.is_some()).unwrap_or(signed.len());
+        let free = Arc::get_mut(behind_disk).map_or(0, |_| first_keyed);
+        if free > 0 {
+            self.service.switch.submit(signed.drain(..free).map(Outgoing::command));
+        }
+        let keys = &self.service.keys;
+        let queued = signed.drain(..).map(|it| (it.call, keys.publish(it, behind_disk.clone())));
+        for (call, _) in queued.filter(|(_, is_queued)| !is_queued).collect::<Vec<_>>() {
+            let busy = self.service.shed(Code::Overloaded, "this node's disk is busy; retry");
+            self.fail_publish(call.number, busy);
+        }
+    }
+
+    fn sign(&mut self, Unsigned { batch, calls }: &mut Unsigned) {
         for (call, record) in calls.drain(..).zip(self.service.topics.seal(batch)) {
             if let Some(Wait::Publish { message, .. }) = self.wait_of(call.number) {
                 *message = record.key();
-                self.outbox.push((call, Command::Publish(record)));
+                self.publishes.signed.push(Outgoing { call, record, key: None });
             }
         }
     }
@@ -76,8 +106,8 @@ impl Session {
         let message = record.key();
         let wait = Wait::Publish { tag, message, key: None };
         let call = self.begin(now, REQUEST_COST + payload.len(), wait)?;
-        self.user.usage.add(Kind::Publish, MESSAGE_OVERHEAD + payload.len());
-        self.outbox.push((call, Command::Publish(record)));
+        self.charge(stamp.map(|_| message), payload.len());
+        self.publishes.signed.push(Outgoing { call, record, key: None });
         Ok(message)
     }
 
@@ -122,12 +152,22 @@ impl Session {
         }
         let wait = Wait::Publish { tag, message: record.key(), key: Some(key) };
         let call = self.begin(now, REQUEST_COST + payload.len(), wait)?;
-        if !self.service.keys.publish(key, &known, call, record) {
-            self.finish(call.number);
-            return Err(self.service.shed(Code::Overloaded, "this node's disk is busy; retry"));
-        }
-        self.user.usage.add(Kind::Publish, MESSAGE_OVERHEAD + payload.len());
+        self.charge(Some(record.key()), payload.len());
+        self.publishes.signed.push(Outgoing { call, record, key: Some((key, known.digest)) });
         Ok(())
+    }
+
+    /// Counts a try in the user's quota, unless it only repeats one of this `message`.
+    fn charge(&self, message: Option<Key>, payload: usize) {
+        if message.is_none_or(|it| self.service.tries.lock().add(clock::now().instant, it.id)) {
+            self.user.usage.add(Kind::Publish, MESSAGE_OVERHEAD + payload);
+        }
+    }
+
+    pub(super) fn refund(&self, message: Key, payload: usize) {
+        if self.service.tries.lock().take_back(message.id) {
+            self.user.usage.refund(MESSAGE_OVERHEAD + payload);
+        }
     }
 
     fn admit_publish(&mut self, name: &str, payload: &[u8]) -> Result<(Topic, Instant), Refusal> {

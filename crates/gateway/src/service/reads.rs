@@ -121,7 +121,7 @@ impl Reads {
                 unreachable!()
             };
             let each = if user.in_flight.is_ample() { MAX_RECORD } else { SHORT_PAGE_RECORD };
-            *max_bytes = (*limit * each).clamp(SHORT_PAGE_BYTES, MAX_PAGE_BYTES);
+            *max_bytes = (*limit * each).clamp(SHORT_PAGE_BYTES, MAX_PAGE_BYTES).min(*max_bytes);
             match user.in_flight.take(*max_bytes).filter(|_| asked.elapsed() < mesh::DEADLINE) {
                 Some(memory) => {
                     let (deadline, place) = (Instant::now() + DEADLINE, queue.places.clone());

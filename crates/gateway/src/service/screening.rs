@@ -1,7 +1,11 @@
 //! Keeps from a session what its user may not have: blocked topics and origins, and what is past
 //! their quota.
 
-use client::wire::Tag;
+use std::sync::Arc;
+use std::time::Instant;
+
+use base::Message;
+use client::wire::{Start, Tag};
 use client::{Code, Refusal};
 
 use super::session::{Outcome, Session};
@@ -15,10 +19,27 @@ impl Session {
         self.user.usage.check(kind)
     }
 
+    /// For a protocol that reads on by itself, and must see how far a page went. It has to leave out
+    /// the origins that are [blocked](Self::blocked).
+    pub fn give_whole_pages(&mut self) {
+        self.gives_whole_pages = true;
+    }
+
+    pub fn blocked(&self) -> Arc<Blocked> {
+        self.service.blocked.load_full()
+    }
+
+    /// Asks for a long page, to get past blocked messages. That is no request of the user's, so it
+    /// counts in their quota and not in their rate.
+    pub fn read_past_blocked(&mut self, tag: Tag, topic: &str, start: Start<'_>, partial: bool) {
+        self.history(Instant::now(), tag, topic, start, mesh::MAX_PAGE, partial)
+            .unwrap_or_else(|refusal| self.refuse(tag, refusal));
+    }
+
     /// Screens the outcomes from the `first` on. A subscription that may not go on is ended.
     pub(super) fn screen(&mut self, first: usize) {
-        let (blocked, quota) = (self.service.blocked.load(), self.user.usage.check(Kind::Read));
-        if blocked.topics.is_empty() && blocked.origins.is_empty() && quota.is_ok() {
+        let blocked = self.service.blocked.load();
+        if blocked.topics.is_empty() && blocked.origins.is_empty() {
             return;
         }
         let mut ended: Vec<Tag> = Vec::new();
@@ -26,7 +47,7 @@ impl Session {
             match &mut outcome {
                 Outcome::Event(_) | Outcome::Notice(_) if ended.contains(&tag) => continue,
                 Outcome::Event(event) => {
-                    if let Err(refusal) = blocked.check(event.topic.name()).and(quota.clone()) {
+                    if let Err(refusal) = blocked.check(event.topic.name()) {
                         self.unsubscribe(tag);
                         ended.push(tag);
                         outcome = Outcome::Refused(refusal);
@@ -34,9 +55,11 @@ impl Session {
                         continue;
                     }
                 }
-                Outcome::Page(_, page, _) => {
-                    page.messages.retain(|message| !blocked.origins.contains(&message.origin));
-                    page.cursors.clear();
+                Outcome::Page(_, page, _) if !self.gives_whole_pages => {
+                    let is_shown = |it: &Message| !blocked.origins.contains(&it.origin);
+                    let mut shown = page.messages.iter().map(is_shown);
+                    page.cursors.retain(|_| shown.next() == Some(true));
+                    page.messages.retain(is_shown);
                 }
                 _ => {}
             }

@@ -18,8 +18,8 @@ use tokio::time::Sleep;
 use super::brake::{self, Brake};
 use super::key_table::KeyId;
 use super::limits::Lease;
-use super::mailbox::{BITE, Delivery, Item, Letter, MESSAGE_OVERHEAD, Mail, fell_behind};
-use super::publishing::{Unsigned, published};
+use super::mailbox::{BITE, Delivery, Item, Letter, Mail, fell_behind};
+use super::publishing::{Publishes, published};
 use super::subscriptions::Subscriptions;
 use super::switch::Line;
 use super::usage::Kind;
@@ -54,7 +54,8 @@ pub struct Session {
     /// By the number of their calls, which mostly begin and end in order.
     pending: BTreeMap<u64, Pending>,
     next_number: u64,
-    pub(super) unsigned: Option<Unsigned>,
+    pub(super) publishes: Publishes,
+    /// All other commands.
     pub(super) outbox: Vec<(Call, Command)>,
     pub(super) ready: VecDeque<(Tag, Outcome)>,
     /// Never later than the earliest deadline, but for the sweep interval.
@@ -63,6 +64,9 @@ pub struct Session {
     pub(super) brake: Brake,
     /// The memory of the large messages among the last outcomes, until the client has taken them.
     unwritten: Vec<Lease>,
+    /// The protocol leaves blocked origins out of pages itself.
+    pub(super) gives_whole_pages: bool,
+    max_page_bytes: usize,
 }
 
 struct Pending {
@@ -94,13 +98,15 @@ impl Session {
             subscriptions: Subscriptions::new(user.subscriptions.lease()),
             pending: BTreeMap::new(),
             next_number: 0,
-            unsigned: None,
+            publishes: Publishes::default(),
             outbox: Vec::new(),
             ready: VecDeque::new(),
             sweep: Box::pin(tokio::time::sleep(DEADLINE)),
             in_flight: user.in_flight.lease(),
             brake: Brake::default(),
             unwritten: Vec::new(),
+            gives_whole_pages: false,
+            max_page_bytes: usize::MAX,
             service,
             user,
             line,
@@ -148,6 +154,11 @@ impl Session {
         Ok(())
     }
 
+    /// For a protocol that would have to cut a longer page.
+    pub fn ask_for_pages_of(&mut self, bytes: usize) {
+        self.max_page_bytes = bytes;
+    }
+
     /// Answers `tag` with `refusal`, in turn with the other outcomes.
     pub fn refuse(&mut self, tag: Tag, refusal: Refusal) {
         self.ready.push_back((tag, Outcome::Refused(refusal)));
@@ -155,9 +166,7 @@ impl Session {
 
     /// Hands the requests made so far to the core.
     pub fn flush(&mut self) {
-        if let Some(mut unsigned) = self.unsigned.take() {
-            self.sign(&mut unsigned);
-        }
+        self.flush_publishes();
         let is_read = |(_, command): &mut (Call, Command)| {
             matches!(command, Command::History { .. } | Command::More { .. })
         };
@@ -221,7 +230,7 @@ impl Session {
         self.ready.pop_front()
     }
 
-    fn history(
+    pub(super) fn history(
         &mut self,
         now: Instant,
         tag: Tag,
@@ -238,8 +247,8 @@ impl Session {
             wire::Start::After(text) => Start::After(cursor(text, &topic)?),
         };
         let call = self.begin(now, REQUEST_COST, Wait::History { tag, topic: topic.clone() })?;
-        self.outbox
-            .push((call, Command::History { topic, start, limit, max_bytes: usize::MAX, partial }));
+        let max_bytes = self.max_page_bytes;
+        self.outbox.push((call, Command::History { topic, start, limit, max_bytes, partial }));
         Ok(())
     }
 
@@ -311,7 +320,7 @@ impl Session {
             match item {
                 Item::Reply(reply) => self.on_reply(number, reply),
                 Item::Page(page, memory) => self.on_page(number, page, memory),
-                Item::Delivery(delivery) => self.on_delivery(number, delivery),
+                Item::Bundle(bundle) => self.on_bundle(number, &bundle),
                 Item::Refusal(refusal) => self.fail(number, refusal),
             }
         }
@@ -333,10 +342,9 @@ impl Session {
     }
 
     fn on_unpublished(&mut self, number: u64, refusal: base::Refusal) {
-        if let Some(Pending { wait: Wait::Publish { key, message, .. }, cost, .. }) =
+        if let Some(Pending { wait: Wait::Publish { key, message, .. }, .. }) =
             self.pending.get(&number)
         {
-            self.user.usage.refund(cost - REQUEST_COST + MESSAGE_OVERHEAD);
             match (key, refusal) {
                 (Some(key), base::Refusal::OwnClock) => {
                     self.service.keys.unsent(*key, message.sent_at)
@@ -347,8 +355,18 @@ impl Session {
                 _ => {}
             }
         }
-        self.fail(number, refused(refusal));
+        self.fail_publish(number, refused(refusal));
         self.brake.on_refused(Instant::now(), refusal, self.unanswered());
+    }
+
+    /// Gives back what the try was charged.
+    pub(super) fn fail_publish(&mut self, number: u64, refusal: Refusal) {
+        if let Some(Pending { wait: Wait::Publish { message, .. }, cost, .. }) =
+            self.pending.get(&number)
+        {
+            self.refund(*message, cost - REQUEST_COST);
+        }
+        self.fail(number, refusal);
     }
 
     fn on_page(&mut self, number: u64, page: Box<mesh::Page>, memory: Lease) {
@@ -371,7 +389,7 @@ impl Session {
         match (wait, reply) {
             (Wait::Publish { tag, message, key }, Reply::Published(Ok(receipt))) => {
                 if let Some(key) = key {
-                    self.service.keys.acknowledge(key, &receipt.copies);
+                    self.service.keys.acknowledge(key, message.sent_at, &receipt.copies);
                 }
                 self.brake.on_served();
                 self.ready.push_back((tag, published(message, &receipt.copies)));

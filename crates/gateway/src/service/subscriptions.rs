@@ -5,7 +5,6 @@
 
 use std::collections::VecDeque;
 use std::mem;
-use std::sync::Arc;
 use std::time::Instant;
 
 use base::{Message, Topic};
@@ -16,7 +15,8 @@ use mesh::{Command, Cursor, MAX_WIDE_PAGE, Notice, Page};
 
 use super::hub::Listener;
 use super::limits::Lease;
-use super::mailbox::Delivery;
+use super::mailbox::{Bundle, Delivery};
+use super::remembered::Remembered;
 use super::session::{Outcome, Session, Wait, cursor};
 use super::{invalid, refused};
 
@@ -45,6 +45,7 @@ struct Subscription {
     stage: Stage,
     /// The pages of its backlog that have been asked for.
     pages: u32,
+    remembered: Option<Box<Remembered>>,
 }
 
 enum Stage {
@@ -109,7 +110,10 @@ impl Session {
                 Stage::Shared
             }
         };
-        self.subscriptions.all.insert(call.number, Subscription { tag, topic, stage, pages: 0 });
+        let share = self.user.streams.as_ref().filter(|_| !matches!(stage, Stage::Shared));
+        let remembered = share.map(|share| Box::new(Remembered::new(now, share.lease())));
+        let subscription = Subscription { tag, topic, stage, pages: 0, remembered };
+        self.subscriptions.all.insert(call.number, subscription);
         self.subscriptions.numbers.insert(tag, call.number);
         Ok(())
     }
@@ -193,9 +197,13 @@ impl Session {
     }
 
     pub(super) fn on_event(&mut self, number: u64, message: Message, cursor: &Cursor) {
-        if let Some(Subscription { tag, topic, .. }) = self.subscriptions.all.get(&number) {
-            self.ready.push_back((*tag, Outcome::Event(Delivery::new(topic, message, cursor))));
+        let Some(subscription) = self.subscriptions.all.get_mut(&number) else { return };
+        let Subscription { tag, topic, remembered, .. } = subscription;
+        if remembered.as_mut().is_some_and(|it| !it.add(Instant::now())) {
+            let message = "this user's resumed streams hold too much memory; resume fewer at once";
+            return self.fail(number, self.service.shed(Code::Overloaded, message));
         }
+        self.ready.push_back((*tag, Outcome::Event(Delivery::new(topic, message, cursor))));
     }
 
     pub(super) fn on_notice(&mut self, number: u64, notice: Notice) {
@@ -211,9 +219,10 @@ impl Session {
         self.ready.push_back((subscription.tag, Outcome::Notice(notice)));
     }
 
-    pub(super) fn on_delivery(&mut self, number: u64, delivery: Arc<Delivery>) {
+    pub(super) fn on_bundle(&mut self, number: u64, bundle: &Bundle) {
         if let Some(subscription) = self.subscriptions.all.get(&number) {
-            self.ready.push_back((subscription.tag, Outcome::Event(delivery)));
+            let events = bundle.deliveries.iter().cloned().map(Outcome::Event);
+            self.ready.extend(events.map(|event| (subscription.tag, event)));
         }
     }
 }

@@ -3,6 +3,7 @@
 //! Each caller has a [`Line`], whose number is the `session` of its calls, and a [`Mailbox`].
 //! The core's thread only moves replies into mailboxes, so it never waits for a client.
 
+use std::collections::BinaryHeap;
 use std::mem;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
@@ -101,13 +102,29 @@ impl Switch {
         refused.into_iter().for_each(|(call, refusal)| self.refuse(call, refusal));
     }
 
-    /// Closes the mailboxes that are furthest behind, until all that is unread fits in memory.
+    /// Until all that is unread fits in memory, closes the fullest mailboxes of the user who holds most.
     pub(super) fn trim(&self) {
-        while self.unread.is_overdrawn() {
-            let mailboxes = self.mailboxes.read();
-            let worst = mailboxes.values().map(|it| (it.backlog(), it)).max_by_key(|it| it.0);
-            let Some((1.., mailbox)) = worst else { return };
-            mailbox.close(fell_behind());
+        if !self.unread.is_overdrawn() {
+            return;
+        }
+        let (mailboxes, mut users) = (self.mailboxes.read(), HashMap::<_, Vec<_>>::default());
+        for (session, mailbox) in mailboxes.iter().filter(|(_, it)| it.backlog() > 0) {
+            users.entry(session >> USER_SHIFT).or_default().push(&**mailbox);
+        }
+        users.remove(&0);
+        let mut heaviest: BinaryHeap<_> =
+            users.iter().map(|(&user, theirs)| (Mailbox::joint_backlog(theirs), user)).collect();
+        while self.unread.is_overdrawn()
+            && let Some((1.., user)) = heaviest.pop()
+        {
+            let theirs = users.get_mut(&user).expect("it came from there");
+            theirs.sort_by_cached_key(|mailbox| mailbox.backlog());
+            // Weighing a user takes a look at each letter, so it is not done for each mailbox.
+            let fullest = theirs.drain(theirs.len() / 2..).rev();
+            fullest
+                .take_while(|_| self.unread.is_overdrawn())
+                .for_each(|it| it.close(fell_behind()));
+            heaviest.push((Mailbox::joint_backlog(theirs), user));
         }
     }
 
@@ -152,7 +169,7 @@ impl Switch {
         let mut turns = Turns::default();
         let mailboxes = self.mailboxes.read();
         // Bells ring last, or a thread would wake for the first reply and again for the rest.
-        let mut to_ring = Vec::new();
+        let (mut to_ring, mut unheard) = (Vec::new(), Vec::new());
         let mut items = batch
             .drain(..)
             .map(|(call, reply)| (call, self.wrap(call, reply, &mut turns)))
@@ -161,10 +178,16 @@ impl Switch {
             let run = std::iter::from_fn(|| items.next_if(|(call, _)| call.session == session));
             let mut run = run.map(|(call, item)| (call.number, item));
             to_ring.extend(mailboxes.get(&session).filter(|mailbox| mailbox.put(run.by_ref())));
-            run.for_each(drop);
+            let events = run.filter(|(_, item)| matches!(item, Item::Reply(Reply::Event(_))));
+            unheard.extend(events.map(|(number, _)| Call { session, number }));
         }
         to_ring.into_iter().for_each(|mailbox| mailbox.ring());
         drop((items, mailboxes));
+        // A client that has been dropped may keep its session for long, by reading slowly.
+        unheard.dedup();
+        if !unheard.is_empty() {
+            self.submit(unheard.into_iter().map(|call| (call, Command::Unsubscribe)));
+        }
         self.take_turns(turns);
         self.trim();
     }

@@ -29,7 +29,12 @@ pub enum Kind {
 /// Bytes by [`Kind`].
 pub type Amounts = [u64; 2];
 /// By days since the Unix epoch.
-pub type Days = BTreeMap<u64, Amounts>;
+pub type Days = BTreeMap<u64, Day>;
+
+/// What was published and read at the node's cost, and then what was read at none. Files from before
+/// the third was counted lack it.
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+pub struct Day(u64, u64, #[serde(default)] u64);
 
 /// Bytes in 30 days. What is left out is the node's default.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -71,7 +76,8 @@ impl Commons {
 pub struct Usage {
     /// `None` for the admin, who is only counted.
     commons: Option<Arc<Commons>>,
-    meters: [Meter; 2],
+    /// By [`Kind`], and then for reads that cost the node nothing.
+    meters: [Meter; 3],
     days: Mutex<Days>,
 }
 
@@ -104,6 +110,13 @@ impl Usage {
         }
     }
 
+    /// A live message counts whole in the quota of each of its `listeners`, and once in the allowance.
+    pub fn add_shared(&self, bytes: usize, listeners: usize) {
+        let part = bytes.div_ceil(listeners);
+        self.add(Kind::Read, part);
+        self.meters[2].fresh.fetch_add((bytes - part) as u64, Relaxed);
+    }
+
     /// Gives back what a refused publish was charged.
     pub fn refund(&self, bytes: usize) {
         let (meter, mut days) = (&self.meters[Kind::Publish as usize], self.days.lock());
@@ -111,7 +124,7 @@ impl Usage {
             total.update(Relaxed, Relaxed, |it| it.saturating_sub(bytes)).min(bytes)
         };
         let entered = bytes as u64 - less(&meter.fresh, bytes as u64);
-        if let Some([published, _]) = days.values_mut().next_back() {
+        if let Some(Day(published, ..)) = days.values_mut().next_back() {
             *published = published.saturating_sub(entered);
         }
         less(&meter.month, entered);
@@ -123,7 +136,9 @@ impl Usage {
 
     /// In the last 30 days.
     pub fn used(&self) -> Amounts {
-        self.meters.each_ref().map(|it| it.month.load(Relaxed) + it.fresh.load(Relaxed))
+        let [published, read, shared] =
+            self.meters.each_ref().map(|it| it.month.load(Relaxed) + it.fresh.load(Relaxed));
+        [published, read + shared]
     }
 
     /// The most that may be used in 30 days, whatever the node's allowance. `None` for the admin.
@@ -164,22 +179,26 @@ impl Usage {
     pub fn roll(&self, now: Stamp) -> bool {
         let (today, mut days) = (now.0 / (24 * 3600 * 1_000_000), self.days.lock());
         let fresh = self.meters.each_ref().map(|meter| meter.fresh.swap(0, Relaxed));
-        if fresh != [0, 0] {
+        if fresh != [0; 3] {
             let day = days.entry(today).or_default();
-            *day = [0, 1].map(|kind| day[kind] + fresh[kind]);
+            *day = Day(day.0 + fresh[0], day.1 + fresh[1], day.2 + fresh[2]);
         }
         while days.len() > MONTH as usize + 1 {
             days.pop_first();
         }
-        for (kind, span) in [MONTH, READ_DAYS].into_iter().enumerate() {
-            let sum = |span| days.range(today.saturating_sub(span)..).map(|(_, it)| it[kind]).sum();
+        for (kind, span) in [MONTH, READ_DAYS, READ_DAYS].into_iter().enumerate() {
+            let sum = |span| {
+                days.range(today.saturating_sub(span)..)
+                    .map(|(_, it)| [it.0, it.1, it.2][kind])
+                    .sum()
+            };
             self.meters[kind].month.store(sum(MONTH), Relaxed);
             let counted = self.meters[kind].lately.swap(sum(span), Relaxed) + fresh[kind];
-            if let Some(commons) = &self.commons {
-                commons.0[kind].used.fetch_add(sum(span).wrapping_sub(counted), Relaxed);
+            if let Some(common) = self.commons.as_ref().and_then(|it| it.0.get(kind)) {
+                common.used.fetch_add(sum(span).wrapping_sub(counted), Relaxed);
             }
         }
-        fresh != [0, 0]
+        fresh != [0; 3]
     }
 
     pub fn days(&self) -> Days {
@@ -206,6 +225,20 @@ mod tests {
 
     fn gorge(usage: &Usage, kind: Kind) -> usize {
         (0..).take_while(|_| usage.check(kind).is_ok()).map(|_| usage.add(kind, 1)).count()
+    }
+
+    #[test]
+    fn a_shared_message_counts_whole_in_each_quota_and_once_in_the_allowance() {
+        let commons = Arc::new(Commons::default());
+        let old = || serde_json::from_str(r#"{"20000": [1, 10]}"#).unwrap();
+        let users = [(); 4].map(|()| Usage::new(Some(commons.clone()), Quota::default(), old()));
+        for user in &users {
+            user.add_shared(1000, users.len());
+            user.roll(day(0));
+            let saved = serde_json::to_string(&user.days()).unwrap();
+            assert_eq!((user.used(), &*saved), ([1, 1010], r#"{"20000":[1,260,750]}"#));
+        }
+        assert_eq!(commons.0[Kind::Read as usize].used.load(Relaxed), 1040);
     }
 
     #[test]

@@ -24,6 +24,8 @@ pub struct User {
     pub(super) in_flight: Arc<Share>,
     /// `None` for the admin.
     pub(super) buffers: Option<Arc<Share>>,
+    /// For what resumed streams remember. `None` for the admin.
+    pub(super) streams: Option<Arc<Share>>,
     /// The bytes of the longest page lately.
     pub(super) recent_page: AtomicUsize,
     is_revoked: AtomicBool,
@@ -41,6 +43,7 @@ impl User {
         static MADE: AtomicU32 = AtomicU32::new(0);
         let is_admin = profile.name == config.admin_name;
         let share = |pool: &Arc<Pool>, most| pool.share(if is_admin { usize::MAX } else { most });
+        let buffers = || (!is_admin).then(|| pools.buffers.share(pools.buffers.quarter()));
         let rate = profile.rate.map_or(0, |rate| rate.get() as usize);
         Arc::new(Self {
             name: profile.name.clone(),
@@ -51,7 +54,8 @@ impl User {
             usage,
             subscriptions: share(&pools.subscriptions, config.user_subscriptions.get().max(rate)),
             in_flight: share(&pools.in_flight, pools.in_flight.quarter()),
-            buffers: (!is_admin).then(|| pools.buffers.share(pools.buffers.quarter())),
+            buffers: buffers(),
+            streams: buffers(),
             recent_page: AtomicUsize::new(0),
             is_revoked: AtomicBool::new(false),
             mailboxes: Mutex::default(),

@@ -1,36 +1,32 @@
 //! Keeps the users on disk, and notices a backup that was put in their place.
 //!
 //! `users.json` is one JSON object with every user, and then a line for each change since. It is
-//! written anew when the node starts or stops, and when the changes outnumber the users.
+//! written anew when the node starts or stops, at a revocation, and when the changes outnumber the users.
 //!
-//! Two files in the data folder guard against a backup. `revoked-tokens` has a hash a line, so a
-//! token stays revoked unless that folder goes back too. `users-written` has the time at which the
-//! file system last saw this node change `users.json`, which no copy of that file can carry.
-//!
-//! If `users.json` is a copy, and those two are copies or missing, nothing knows which tokens were
-//! revoked. Then none works until the operator confirms the users.
+//! The file that this node wrote last has no revoked token. Any other may, and is safe only if the
+//! data folder's [`Witness`] knows of every revocation since. If not, no user's token works until the
+//! operator confirms the users.
 
-use std::collections::{BTreeMap, HashSet};
-use std::fs::{self, File, OpenOptions};
+use std::collections::BTreeMap;
+use std::fs::{self, Metadata};
 use std::io::{self, Write};
-use std::os::unix::fs::{MetadataExt, OpenOptionsExt};
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
-use std::time::{SystemTime, UNIX_EPOCH};
+use std::time::UNIX_EPOCH;
 
 use anyhow::{Context, Result, ensure};
 use serde::{Deserialize, Serialize};
 
+use super::KEYS_FOLDER;
 use super::users::Profile;
-use crate::json;
+use super::witness::{self, Admin, Birth, Witness};
+use crate::{Token, json};
 
 pub const FILE: &str = "users.json";
-const REVOKED: &str = "revoked-tokens";
-const WRITTEN: &str = "users-written";
-const FORMAT: u32 = 1;
-/// The newest of these are kept.
-const MAX_REVOKED: usize = 100_000;
-/// Reading the clock, making a file and naming it may be this many seconds apart.
-const SLACK: u64 = 5;
+const FORMAT: u32 = 2;
+/// Format 1 has only times to go by. Reading the clock, making a file and naming it may be this many
+/// seconds apart.
+const SLACK: i64 = 5;
 
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Account {
@@ -46,20 +42,25 @@ struct Snapshot {
     restored: bool,
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     suspended: bool,
-    /// In seconds since 1970. A file that was made later is a copy.
-    written: Option<u64>,
+    birth: Option<Birth>,
+    era: Option<String>,
+    /// In format 1, but for its first release: seconds since 1970. A file that was made later is a copy.
+    #[serde(skip_serializing)]
+    written: Option<i64>,
 }
 
 #[derive(Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
-pub enum Change {
+enum Change {
     Put(Account),
     Remove(String),
 }
 
 pub struct UserFile {
     path: PathBuf,
-    data: PathBuf,
+    witness: Witness,
+    /// A new one begins whenever the witness may have missed a revocation.
+    era: String,
     /// By name, in lower case.
     accounts: BTreeMap<String, Account>,
     /// Lines after the snapshot. `None` if the file is missing or may end in a torn one.
@@ -72,34 +73,56 @@ pub struct UserFile {
 
 impl UserFile {
     pub fn open(home: &Path, data: &Path) -> Result<Self> {
-        let (path, data, accounts) = (home.join(FILE), data.to_owned(), BTreeMap::new());
-        let mut file =
-            Self { path, data, accounts, changes: None, restored: false, suspended: false };
+        let witness = Witness::open(data).context("cannot read the list of revoked tokens")?;
+        let era = witness.era().map_or_else(|| Token::generate().0, str::to_owned);
+        let (accounts, changes, restored, suspended) = Default::default();
+        let path = home.join(FILE);
+        let mut file = Self { path, witness, era, accounts, changes, restored, suspended };
         if !file.path.try_exists()? {
             return Ok(file);
         }
-        let written = file.load()?;
-        let is_noted = file.has_own_note();
-        file.suspended |= !is_noted && written.is_some_and(|at| was_made_after(&file.path, at));
-        let revoked = file.revoked().with_context(|| format!("cannot read {REVOKED}"))?;
+        let snapshot = file.load()?;
+        file.judge(&snapshot, &file.path.metadata()?, data);
         let count = file.accounts.len();
-        file.accounts.retain(|_, account| !revoked.contains(&account.token_hash));
+        file.accounts.retain(|_, account| !file.witness.is_revoked(&account.token_hash));
         let revived = count - file.accounts.len();
         if revived > 0 {
             tracing::warn!(revived, "{FILE} has tokens that were revoked since; they stay revoked");
         }
-        let is_foreign = file.is_foreign()?;
-        file.restored |= is_foreign || file.suspended;
         if file.restored {
             tracing::warn!("{}", client::USERS_RESTORED);
         }
         // A full disk must not keep the node from starting.
-        if (is_foreign || !is_noted || revived > 0 || file.changes != Some(0))
-            && let Err(error) = file.rewrite()
-        {
-            tracing::warn!(%error, "cannot write {FILE}");
-        }
+        file.rewrite().unwrap_or_else(|error| tracing::warn!(%error, "cannot write {FILE}"));
         Ok(file)
+    }
+
+    fn judge(&mut self, snapshot: &Snapshot, file: &Metadata, data: &Path) {
+        let born = file.created().ok().and_then(|born| born.duration_since(UNIX_EPOCH).ok());
+        let is_born_by = |at| born.is_none_or(|born| born.as_secs() as i64 - at <= SLACK);
+        let is_untouched = match self.witness.has_note() {
+            true => self.witness.has_seen(file),
+            // Most ways to copy a file keep the time of its contents.
+            false => file.ctime() - file.mtime() <= SLACK,
+        };
+        let is_own = match (snapshot.birth, snapshot.written) {
+            (Some(birth), _) => birth == Birth::of(file),
+            // The start that sealed the data folder replaced the file of format 1.
+            _ if self.witness.is_sealed() => false,
+            (None, Some(written)) => self.witness.has_seen(file) || is_born_by(written),
+            // An upgrade from the first release finds that release's data folder.
+            (None, None) => {
+                !self.witness.has_note()
+                    && data.join(KEYS_FOLDER).is_dir()
+                    && is_born_by(file.mtime())
+            }
+        };
+        let is_witnessed = self.witness.era().is_some_and(|it| snapshot.era.as_deref() == Some(it));
+        if !is_witnessed {
+            self.era = Token::generate().0;
+        }
+        self.suspended = snapshot.suspended || !(is_own || is_witnessed);
+        self.restored = snapshot.restored || !(is_own && is_untouched);
     }
 
     pub fn accounts(&self) -> impl ExactSizeIterator<Item = &Account> {
@@ -128,28 +151,57 @@ impl UserFile {
     /// Leaves one plain JSON object, as other programs expect.
     pub fn compact(&mut self) -> io::Result<()> {
         // Somebody may have put another file there, which the next start must see.
-        if self.changes.is_some_and(|changes| changes > 0) && !self.is_foreign()? {
+        let has_changes = self.changes.is_some_and(|changes| changes > 0);
+        if has_changes && self.witness.has_seen(&self.path.metadata()?) {
             self.rewrite()
         } else {
             Ok(())
         }
     }
 
-    /// Makes `change` once it is on disk.
-    pub fn save(&mut self, change: Change) -> io::Result<()> {
+    pub fn is_revoked(&self, token_hash: &str) -> bool {
+        self.witness.is_revoked(token_hash)
+    }
+
+    /// Revokes the admin token that this one replaces.
+    pub fn set_admin(&mut self, admin: Admin) {
+        if let Err(error) = self.witness.set_admin(admin, &self.era) {
+            tracing::warn!(%error, "cannot record the admin token; a backup could revive the last");
+        }
+    }
+
+    /// Adds or changes a user, once that is on disk.
+    pub fn put(&mut self, account: Account) -> io::Result<()> {
         if self.changes.is_none_or(|changes| changes > self.accounts.len().max(64)) {
             self.rewrite()?;
         }
-        if let Change::Remove(name) = &change {
-            let hash = &self.get(name).expect("the caller has found it").token_hash;
-            // The leading break ends any line that a crash tore.
-            append(&self.data.join(REVOKED), &format!("\n{hash}"))?;
-        }
-        let changes = self.changes.take();
-        append(&self.path, &(json::encode(&change) + "\n"))?;
-        self.changes = changes.map(|changes| changes + 1);
+        let change = Change::Put(account);
+        self.append(&change)?;
         self.apply(change);
-        self.note_written();
+        Ok(())
+    }
+
+    /// Revokes a user, once that is on disk. A full disk has room set aside for it.
+    pub fn remove(&mut self, account: Account) -> io::Result<()> {
+        self.witness.revoke(&account.token_hash)?;
+        let name = &account.profile.name;
+        self.apply(Change::Remove(name.clone()));
+        let saved = self.rewrite().or_else(|error| match fs::read(&self.path)?.ends_with(b"\n") {
+            true => self.append(&Change::Remove(name.clone())),
+            false => Err(error),
+        });
+        saved.inspect_err(|_| self.apply(Change::Put(account)))
+    }
+
+    fn append(&mut self, change: &Change) -> io::Result<()> {
+        let (line, changes) = (json::encode(change) + "\n", self.changes.take());
+        self.witness.watch(&self.path, || {
+            if matches!(change, Change::Put(_)) {
+                witness::reserve(&witness::open_to_append(&self.path)?, line.len())?;
+            }
+            witness::append(&self.path, &line)
+        })?;
+        self.changes = changes.map(|changes| changes + 1);
         Ok(())
     }
 
@@ -160,19 +212,17 @@ impl UserFile {
         };
     }
 
-    /// Returns when the snapshot was written, if it says.
-    fn load(&mut self) -> Result<Option<u64>> {
+    /// Returns the snapshot, less its users.
+    fn load(&mut self) -> Result<Snapshot> {
         let text = durable::read_text(&self.path)?;
         let mut values = serde_json::Deserializer::from_str(&text).into_iter();
-        let Snapshot { format, users, restored, suspended, written } =
-            values.next().context("it is empty")??;
-        ensure!(format == FORMAT, "its format is {format}, not {FORMAT}");
-        users.into_iter().for_each(|account| self.apply(Change::Put(account)));
-        (self.restored, self.suspended, self.changes) = (restored, suspended, Some(0));
+        let mut snapshot: Snapshot = values.next().context("it is empty")??;
+        let format = snapshot.format;
+        ensure!((1..=FORMAT).contains(&format), "its format is {format}, not {FORMAT}");
+        snapshot.users.drain(..).for_each(|account| self.apply(Change::Put(account)));
         for line in
             text[values.byte_offset()..].split_inclusive('\n').filter(|it| !it.trim().is_empty())
         {
-            self.changes = None;
             match serde_json::from_str(line) {
                 Ok(change) => self.apply(change),
                 // A crash tore it, so it was never confirmed.
@@ -182,98 +232,37 @@ impl UserFile {
                 }
             }
         }
-        Ok(written)
+        Ok(snapshot)
     }
 
     fn rewrite(&mut self) -> io::Result<()> {
+        let (restored, suspended, era) = (self.restored, self.suspended, Some(self.era.clone()));
         let users = self.accounts.values().cloned().collect();
-        let (restored, suspended, written) =
-            (self.restored, self.suspended, seconds(SystemTime::now()));
-        let snapshot = Snapshot { format: FORMAT, users, restored, suspended, written };
+        let fill = |file: &mut fs::File| {
+            let (birth, written) = (Some(Birth::of(&file.metadata()?)), None);
+            let snapshot =
+                Snapshot { format: FORMAT, users, restored, suspended, birth, era, written };
+            file.write_all((json::encode(&snapshot) + "\n").as_bytes())?;
+            witness::reserve(file, 0)
+        };
         self.changes = None;
-        durable::write_private(&self.path, (json::encode(&snapshot) + "\n").as_bytes())?;
+        self.witness.watch(&self.path, || durable::replace(&self.path, fill))?;
         self.changes = Some(0);
-        self.note_written();
+        // The new file has no revoked token, so the next start will trust it all the same.
+        if let Err(error) = self.witness.seal(&self.era) {
+            tracing::warn!(%error, "cannot note in the data folder that {FILE} has changed");
+        }
         Ok(())
     }
-
-    fn revoked(&self) -> io::Result<HashSet<String>> {
-        let path = self.data.join(REVOKED);
-        let text = if path.try_exists()? { fs::read(&path)? } else { Vec::new() };
-        let text = String::from_utf8_lossy(&text);
-        let hashes: Vec<_> = text.split_whitespace().collect();
-        let kept = &hashes[hashes.len().saturating_sub(MAX_REVOKED)..];
-        if hashes.len() > 2 * MAX_REVOKED {
-            durable::write_private(&path, kept.join("\n").as_bytes())?;
-        }
-        Ok(kept.iter().map(|&hash| hash.to_owned()).collect())
-    }
-
-    /// Whether the data folder has the note that this node wrote, and not a copy of it.
-    fn has_own_note(&self) -> bool {
-        let path = self.data.join(WRITTEN);
-        let noted = || fs::read_to_string(&path).ok()?.split_once('.')?.0.parse().ok();
-        noted().is_some_and(|at| !was_made_after(&path, at))
-    }
-
-    fn is_foreign(&self) -> io::Result<bool> {
-        let file = self.path.metadata()?;
-        Ok(match fs::read_to_string(self.data.join(WRITTEN)) {
-            Ok(written) => written != change_time(&file),
-            // Most ways to copy a file keep the time of its contents.
-            Err(_) => {
-                self.note_written();
-                file.ctime() - file.mtime() > SLACK as i64
-            }
-        })
-    }
-
-    /// If this fails, the next start only warns for nothing.
-    fn note_written(&self) {
-        let note = || {
-            let file = OpenOptions::new()
-                .create(true)
-                .truncate(false)
-                .write(true)
-                .open(self.data.join(WRITTEN));
-            let mut file = file?;
-            file.write_all(change_time(&self.path.metadata()?).as_bytes())?;
-            file.sync_data()
-        };
-        note().unwrap_or_else(|error| tracing::warn!(%error, "cannot write {WRITTEN}"));
-    }
-}
-
-/// A file's birth outlasts a rename, an append and a change of owner, but not a copy.
-fn was_made_after(path: &Path, at: u64) -> bool {
-    let born = path.metadata().and_then(|file| file.created());
-    born.ok().and_then(seconds).is_some_and(|born| born.saturating_sub(at) > SLACK)
-}
-
-fn seconds(time: SystemTime) -> Option<u64> {
-    Some(time.duration_since(UNIX_EPOCH).ok()?.as_secs())
-}
-
-/// Of one length, so that it can be written in place.
-fn change_time(file: &fs::Metadata) -> String {
-    format!("{:020}.{:09}\n", file.ctime(), file.ctime_nsec())
-}
-
-fn append(path: &Path, text: &str) -> io::Result<()> {
-    let is_new = !path.try_exists()?;
-    let mut file = File::options().create(true).append(true).mode(0o600).open(path)?;
-    file.write_all(text.as_bytes())?;
-    file.sync_data()?;
-    if is_new { durable::sync_name(path) } else { Ok(()) }
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
 
-    fn put(name: &str) -> Change {
+    fn account(name: &str) -> Account {
         let profile = Profile { name: name.into(), ..Profile::default() };
-        Change::Put(Account { profile, token_hash: format!("{:064x}", fastrand::u64(..)) })
+        Account { profile, token_hash: format!("{:064x}", fastrand::u64(..)) }
     }
 
     fn names(file: &UserFile) -> Vec<String> {
@@ -287,17 +276,41 @@ mod tests {
         let (mut file, mut rewrites) = (open(), 0);
         for round in 1..=400 {
             let name = format!("u{}", rng.u8(..50));
-            file.save(if file.get(&name).is_some() { Change::Remove(name) } else { put(&name) })
-                .unwrap();
-            rewrites += usize::from(file.changes == Some(1));
+            match file.get(&name).cloned().filter(|_| round % 100 > 90) {
+                Some(account) => file.remove(account).unwrap(),
+                None => {
+                    let birth =
+                        |file: &UserFile| file.path.metadata().ok().map(|it| Birth::of(&it));
+                    let before = birth(&file);
+                    file.put(account(&name)).unwrap();
+                    rewrites += usize::from(birth(&file) != before);
+                }
+            }
             if round % 100 == 0 {
-                append(&file.path, r#"{"put":{"prof"#).unwrap();
-                file.note_written();
+                let tear = || witness::append(&file.path, r#"{"put":{"prof"#);
+                file.witness.watch(&file.path, tear).unwrap();
                 let reopened = open();
                 assert_eq!((names(&reopened), reopened.restored), (names(&file), false));
                 file = reopened;
             }
         }
-        assert_eq!(rewrites, 8);
+        assert_eq!(rewrites, 5);
+    }
+
+    #[test]
+    fn a_kill_just_after_a_change_is_not_taken_for_a_restore() {
+        let home = tempfile::tempdir().unwrap();
+        let open = || UserFile::open(home.path(), home.path()).unwrap();
+        let mut file = open();
+        file.put(account("ada")).unwrap();
+        let (note, mut at_the_kill) = (home.path().join("users-written"), Vec::new());
+        let change = || {
+            witness::append(&file.path, &(json::encode(&Change::Put(account("bob"))) + "\n"))?;
+            fs::read(&note).map(|bytes| at_the_kill = bytes)
+        };
+        file.witness.watch(&file.path, change).unwrap();
+        fs::write(&note, at_the_kill).unwrap();
+        let file = open();
+        assert_eq!((file.accounts().len(), file.restored, file.suspended), (2, false, false));
     }
 }

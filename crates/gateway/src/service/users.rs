@@ -9,13 +9,15 @@ use std::time::{Duration, Instant};
 use std::{fs, io};
 
 use anyhow::{Context, ensure};
+use base::NodeId;
 use client::{Code, Refusal};
 use parking_lot::{Mutex, RwLock};
 use serde::{Deserialize, Serialize};
 
 use super::limits::Pools;
 use super::usage::{Commons, Days, Kind, Quota, Usage};
-use super::user_file::{Account, Change, FILE, UserFile};
+use super::user_file::{Account, FILE, UserFile};
+use super::witness::Admin;
 use super::{User, clock, invalid};
 use crate::{Config, Token, json};
 
@@ -51,6 +53,7 @@ pub struct Users {
 }
 
 struct State {
+    node: NodeId,
     config: Config,
     file: UserFile,
     admin_hash: String,
@@ -63,18 +66,19 @@ impl Users {
         config: &Config,
         home: &Path,
         data: &Path,
+        node: NodeId,
         pools: Pools,
     ) -> anyhow::Result<Self> {
         ensure!(is_name(&config.admin_name), "api.admin_name: {NAME_RULE}");
         durable::create_folder(data)?;
-        let file = UserFile::open(home, data)
+        let mut file = UserFile::open(home, data)
             .with_context(|| format!("cannot read {}", home.join(FILE).display()))?;
         let is_free = file.get(&config.admin_name).is_none();
         ensure!(is_free, "api.admin_name is also a user's name; choose another");
         let (usage_path, commons) = (data.join(USAGE_FILE), Arc::new(Commons::default()));
         commons.set_default_quota(config.user_quota.amounts());
         let mut days = load_usage(&usage_path);
-        let admin_hash = hash(&config.admin_token(home)?.0);
+        let admin_hash = adopt_admin_token(config, home, node, &mut file)?;
         let profile = Profile { name: config.admin_name.clone(), ..Profile::default() };
         let admin = Account { profile, token_hash: admin_hash.clone() };
         let user = |Account { profile, token_hash }: &Account| {
@@ -88,17 +92,24 @@ impl Users {
         let (config, restored, next_usage_save) =
             (config.clone(), file.is_restored().into(), Instant::now());
         let suspended = file.is_suspended().into();
-        let state =
-            Mutex::new(State { config, file, admin_hash, usage_changed: false, next_usage_save });
+        let state = Mutex::new(State {
+            node,
+            config,
+            file,
+            admin_hash,
+            usage_changed: false,
+            next_usage_save,
+        });
         Ok(Self { commons, pools, usage_path, restored, suspended, state, by_token_hash })
     }
 
     /// Takes the default rate and quota from `config`. A new admin token ends the old one's sessions.
-    pub(super) fn reload(&self, config: &Config, admin_token: &Token) {
+    pub(super) fn reload(&self, config: &Config, home: &Path) -> anyhow::Result<()> {
         let mut state = self.state.lock();
+        let admin_hash = adopt_admin_token(config, home, state.node, &mut state.file)?;
         state.config.user_rate = config.user_rate;
         self.commons.set_default_quota(config.user_quota.amounts());
-        let old_hash = std::mem::replace(&mut state.admin_hash, hash(&admin_token.0));
+        let old_hash = std::mem::replace(&mut state.admin_hash, admin_hash);
         if old_hash != state.admin_hash {
             let mut by_token_hash = self.by_token_hash.write();
             let old = by_token_hash.remove(&old_hash).expect("there is always an admin");
@@ -107,12 +118,15 @@ impl Users {
             by_token_hash.insert(state.admin_hash.clone(), new);
             old.revoke();
         }
+        Ok(())
     }
 
     /// Looks up a hash, so the time taken tells nothing about any token.
     pub(super) fn find(&self, token: &str) -> Result<Arc<User>, Refusal> {
         match self.by_token_hash.read().get(&hash(token)) {
-            Some(user) if user.is_admin || !self.suspended.load(Relaxed) => Ok(user.clone()),
+            Some(user) if user.is_admin || !self.suspended.load(Relaxed) => {
+                user.check().map(|()| user.clone())
+            }
             Some(_) => Err(Refusal::new(
                 Code::Unavailable,
                 "this node was restored from a backup; its operator must run `ledgerpost user confirm`",
@@ -166,7 +180,7 @@ impl Users {
         profile.burst = profile.burst.or(profile.rate);
         let token = Token::generate();
         let account = Account { profile: profile.clone(), token_hash: hash(&token.0) };
-        file.save(Change::Put(account)).map_err(unsaved)?;
+        file.put(account).map_err(unsaved)?;
         let usage =
             Usage::new(Some(self.commons.clone()), profile.quota.unwrap_or_default(), Days::new());
         let user = User::new(&profile, usage, config, &self.pools);
@@ -179,19 +193,22 @@ impl Users {
         let file = &mut self.state.lock().file;
         let mut account = named(file, name)?;
         account.profile.quota = Some(quota).filter(|quota| *quota != Quota::default());
-        file.save(Change::Put(account.clone())).map_err(unsaved)?;
+        file.put(account.clone()).map_err(unsaved)?;
         self.by_token_hash.read()[&account.token_hash].usage.set_quota(quota);
         Ok(())
     }
 
-    /// Waits for the disk, and ends the user's open sessions.
+    /// Ends the user's sessions, and waits for the disk. If that fails they still stay out while the
+    /// node runs.
     pub fn revoke(&self, name: &str) -> Result<(), Refusal> {
         let file = &mut self.state.lock().file;
         let account = named(file, name)?;
-        file.save(Change::Remove(name.into())).map_err(unsaved)?;
-        if let Some(user) = self.by_token_hash.write().remove(&account.token_hash) {
-            user.revoke();
-        }
+        let token_hash = account.token_hash.clone();
+        self.by_token_hash.read()[&token_hash].revoke();
+        file.remove(account).map_err(|error| {
+            unsaved(format!("{error}; the token is refused until a restart, so revoke it again"))
+        })?;
+        self.by_token_hash.write().remove(&token_hash);
         Ok(())
     }
 
@@ -248,6 +265,28 @@ impl Config {
     }
 }
 
+/// Returns the admin token's hash. One that was replaced has come back from a backup, and stays revoked.
+fn adopt_admin_token(
+    config: &Config,
+    home: &Path,
+    node: NodeId,
+    file: &mut UserFile,
+) -> anyhow::Result<String> {
+    let mut token_hash = hash(&config.admin_token(home)?.0);
+    if file.is_revoked(&token_hash) {
+        ensure!(
+            config.token.is_none(),
+            "api.token was replaced once, and stays revoked; set a new one"
+        );
+        let path = home.join(&config.token_file);
+        tracing::warn!("{} had a token that was replaced since; it has a new one", path.display());
+        fs::remove_file(&path).with_context(|| format!("cannot replace {}", path.display()))?;
+        token_hash = hash(&config.admin_token(home)?.0);
+    }
+    file.set_admin(Admin { node, token_hash: token_hash.clone() });
+    Ok(token_hash)
+}
+
 fn read_or_create(path: &Path) -> io::Result<Token> {
     if !path.try_exists()? {
         durable::write_private(path, format!("{}\n", Token::generate().0).as_bytes())?;
@@ -267,7 +306,7 @@ fn named(file: &UserFile, name: &str) -> Result<Account, Refusal> {
     account.cloned().ok_or_else(|| Refusal::new(Code::NotFound, "no user has that name"))
 }
 
-fn unsaved(error: io::Error) -> Refusal {
+fn unsaved(error: impl std::fmt::Display) -> Refusal {
     Refusal::new(Code::Unavailable, format!("cannot save {FILE}: {error}"))
 }
 

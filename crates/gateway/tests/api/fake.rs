@@ -26,6 +26,8 @@ pub struct Core {
     pub repetitive: bool,
     /// The next publish is delivered, and then every stream gets this.
     pub notice: Option<mesh::Notice>,
+    /// Too few keepers answer for a whole page.
+    pub is_thin: bool,
     pub publishes: usize,
     pub pages: usize,
     subscribers: HashMap<TopicId, (Topic, Vec<Call>)>,
@@ -72,14 +74,15 @@ impl Core {
                 let copies = [1, 2, 3].map(|n| NodeId([n; 32])).into_iter().collect();
                 Reply::Published(verdict.map(|()| Published { copies, arrived: <_>::default() }))
             }
-            Command::History { topic, start, limit, .. } => {
+            Command::History { topic, start, limit, partial, .. } => {
                 self.pages += 1;
                 if self.black_hole == Some(topic.id()) {
                     return;
                 }
-                Reply::Page(
-                    verdict.map(|()| self.log(topic.id()).page(&topic, start, limit).into()),
-                )
+                let complete = !self.is_thin;
+                let page = Page { complete, ..self.log(topic.id()).page(&topic, start, limit) };
+                let verdict = if complete || partial { verdict } else { Err(Refusal::Unreachable) };
+                Reply::Page(verdict.map(|()| page.into()))
             }
             Command::Subscribe { topic, after } => match verdict {
                 Ok(()) => return self.subscribe(call, topic, after),
@@ -151,6 +154,14 @@ impl Core {
         log.records.iter().map(|record| record.bytes().len()).collect()
     }
 
+    /// Stores a message of the node `origin`, `sent_at` microseconds into 2030.
+    pub fn plant(&mut self, origin: &Identity, topic: &str, sent_at: u64, text: &str) {
+        let (sent_at, payload) = (Stamp(1_893_456_000_000_000 + sent_at), text.as_bytes());
+        let draft = base::Draft { origin: origin.id(), sent_at, salt: 0, sender: "x", payload };
+        let topic = membership::Namespace::default().topic(topic).unwrap();
+        self.store(topic.seal(draft, origin).unwrap());
+    }
+
     pub fn store(&mut self, record: Record) {
         let (id, forgetful) = (record.topic(), self.forgetful);
         let log = self.log(id);
@@ -186,7 +197,16 @@ impl Core {
 
 impl Log {
     fn page(&self, topic: &Topic, start: Start, limit: usize) -> Page {
-        let place = |cursor| self.cursors.iter().rposition(|known| *known == cursor).unwrap();
+        let is_at = |key, cursor: &Cursor| {
+            [Cursor::at, Cursor::since].iter().any(|make| make(topic.id(), key) == *cursor)
+        };
+        // A key that no message has is taken for one of history's ends.
+        let place = |cursor: Cursor| {
+            let given = self.cursors.iter().rposition(|known| *known == cursor);
+            let named = || Some(self.records.iter().position(|it| is_at(it.key(), &cursor))? + 1);
+            let end = if is_at(Key::MAX, &cursor) { self.records.len() } else { 0 };
+            given.or_else(named).unwrap_or(end)
+        };
         let (count, forward) = (self.records.len(), matches!(start, Start::After(_)));
         let ending = |end: usize| (end.saturating_sub(limit), end);
         let starting = |first: usize| (first, count.min(first.saturating_add(limit)));

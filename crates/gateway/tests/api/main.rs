@@ -1,9 +1,13 @@
 //! The whole gateway, over real sockets, in front of a fake core.
 
+mod backups;
 mod fake;
 mod http;
+mod irc;
 mod limits;
+mod memory;
 mod notices;
+mod order;
 mod quotas;
 mod revocation;
 mod rust_client;

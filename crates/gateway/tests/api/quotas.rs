@@ -7,7 +7,7 @@ use tokio::io::{AsyncBufReadExt, AsyncWriteExt, BufReader};
 use tokio::net::TcpStream;
 
 use crate::fake::{Node, TOKEN};
-use crate::support::{Events, failure, send};
+use crate::support::{Events, Socket, failure, send};
 
 const MESSAGES: &str = "/v1/topics/a/messages";
 /// It counts as 1,000 bytes.
@@ -52,14 +52,13 @@ async fn a_quota_binds_its_user_alone_across_restarts_until_the_admin_raises_it(
 }
 
 #[tokio::test]
-async fn listeners_share_the_cost_of_a_live_message_and_are_told_when_they_are_past_their_quota() {
-    let node = Node::with(|config, _| config.user_quota.read = ByteSize(1200));
+async fn listeners_each_count_a_live_message_and_are_told_when_they_are_past_their_quota() {
+    let node = Node::with(|config, _| config.user_quota.read = ByteSize(2000));
     let mut streams = Vec::new();
     for name in ["ada", "amy"] {
         let request = node.anonymous(Method::GET, "/v1/topics/a/events");
         streams.push(Events::open(request.bearer_auth(node.user(name, 1000).await)).await);
     }
-    // IRC has a subscription of its own in the core, so Bob pays alone.
     let bob = node.user("bob", 1000).await;
     let mut irc = TcpStream::connect(node.irc.listen).await.unwrap();
     irc.write_all(format!("PASS {bob}\r\nNICK x\r\nUSER x 0 * :x\r\nJOIN #a\r\n").as_bytes())
@@ -75,6 +74,24 @@ async fn listeners_share_the_cost_of_a_live_message_and_are_told_when_they_are_p
             assert_eq!(events.next().await.is_some(), is_within_quota);
         }
     }
-    assert_eq!(used(&node).await[..2], [Amounts { publish: 0, read: 1500 }; 2]);
+    assert_eq!(used(&node).await[..2], [Amounts { publish: 0, read: 2000 }; 2]);
     while !lines.next_line().await.unwrap().unwrap().contains("KICK #a bob :over_quota: ") {}
+}
+
+#[tokio::test]
+async fn a_read_quota_caps_what_is_sent_however_many_subscriptions_share_it() {
+    let node = Node::with(|config, _| config.user_quota.read = ByteSize(100_000));
+    let mut socket = Socket::of(&node, &node.user("ada", 1000).await).await;
+    for tag in 1..=20 {
+        socket.ask(serde_json::json!({"type": "subscribe", "tag": tag, "topic": "a"})).await;
+    }
+    let (writer, mut open, mut events) = (node.client().await, 20, 0);
+    while open > 0 {
+        writer.publish("a", PAYLOAD).await.unwrap();
+        let due = open;
+        for _ in 0..due {
+            if socket.next().await["type"] == "event" { events += 1 } else { open -= 1 }
+        }
+    }
+    assert_eq!((events, used(&node).await[0].read), (100, 100_000));
 }

@@ -1,6 +1,6 @@
 //! A token does nothing once it is revoked, whatever it had begun.
 
-use client::wire::{self, Request, Start};
+use client::wire::{self, Request};
 use futures_util::{SinkExt, StreamExt};
 use gateway::Token;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
@@ -69,21 +69,13 @@ async fn a_body_that_comes_after_the_admin_token_is_replaced_changes_nothing() {
 async fn a_socket_that_is_behind_with_its_answers_publishes_nothing_after_a_revocation() {
     let node = Node::start();
     let ada = node.user("ada", 1000).await;
-    // Their refusals are more than the kernel holds, so the node stops before the publish.
-    let mut frame = Vec::new();
-    let refused =
-        Request::History { topic: "", start: Start::Before(""), limit: 0, partial: false };
-    (0..140_000).for_each(|_| wire::put(&mut frame, &(1_u64, &refused)));
     let mut last = Vec::new();
     wire::put(&mut last, &(2_u64, Request::Publish { topic: "a", stamp: None, payload: b"x" }));
     let mut sockets = Vec::new();
     for _ in 0..8 {
-        let Socket(mut socket) = Socket::connect(&node, &ada, wire::PROTOCOL, "").await;
-        socket2::SockRef::from(socket.get_ref()).set_recv_buffer_size(64 << 10).unwrap();
-        socket.send(Message::binary(frame.clone())).await.unwrap();
-        // The greeting, and the first refusals.
-        socket.by_ref().take(2).count().await;
-        sockets.push(socket);
+        let mut socket = Socket::connect(&node, &ada, wire::PROTOCOL, "").await;
+        socket.stall().await;
+        sockets.push(socket.0);
     }
     node.endpoint(TOKEN).revoke_user("ada").await.unwrap();
     for mut socket in sockets {

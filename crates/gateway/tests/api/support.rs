@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use client::wire::{self, Request, Start};
 use futures_util::{SinkExt, StreamExt};
 use reqwest::{Method, RequestBuilder, Response};
 use serde_json::Value;
@@ -75,12 +76,29 @@ pub struct Irc(Lines<BufReader<TcpStream>>);
 
 impl Irc {
     pub async fn joined(node: &Node) -> Self {
+        Self::of(node, TOKEN).await
+    }
+
+    pub async fn of(node: &Node, token: &str) -> Self {
         let mut stream = TcpStream::connect(node.irc.listen).await.unwrap();
-        let login = format!("PASS {TOKEN}\r\nNICK x\r\nUSER x 0 * :x\r\nJOIN #a\r\n");
+        let login = format!("PASS {token}\r\nNICK x\r\nUSER x 0 * :x\r\nJOIN #a\r\n");
         stream.write_all(login.as_bytes()).await.unwrap();
         let mut irc = Self(BufReader::new(stream).lines());
         while !irc.next().await.contains(" 366 ") {}
         irc
+    }
+
+    /// All that is said before the answer to a `PING` behind `command`.
+    pub async fn ask(&mut self, command: &str) -> Vec<String> {
+        let lines = format!("{command}\r\nPING done\r\n");
+        self.0.get_mut().write_all(lines.as_bytes()).await.unwrap();
+        let mut said = Vec::new();
+        loop {
+            match self.next().await {
+                line if line.contains(" PONG ") => return said,
+                line => said.push(line),
+            }
+        }
     }
 
     pub async fn next(&mut self) -> String {
@@ -155,6 +173,19 @@ impl Socket {
                 .with_sub_protocol(format!("bearer.{token}"));
         let tcp = TcpStream::connect(node.config.listen).await.unwrap();
         Self(tokio_tungstenite::client_async(request, tcp).await.unwrap().0)
+    }
+
+    /// Asks in binary for more refusals than the kernel holds. Until they are read, the node's end
+    /// takes no mail.
+    pub async fn stall(&mut self) {
+        let mut frame = Vec::new();
+        let request =
+            Request::History { topic: "", start: Start::Latest, limit: 0, partial: false };
+        (0..170_000).for_each(|_| wire::put(&mut frame, &(127_u64, &request)));
+        socket2::SockRef::from(self.0.get_ref()).set_recv_buffer_size(64 << 10).unwrap();
+        self.0.send(Message::binary(frame)).await.unwrap();
+        // A greeting is shorter than the first refusals.
+        while self.0.next().await.unwrap().unwrap().len() < 1000 {}
     }
 
     pub async fn send(&mut self, frame: impl ToString) {

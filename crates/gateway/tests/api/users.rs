@@ -79,7 +79,7 @@ async fn a_backup_revives_no_token_or_else_says_that_it_may_have() {
     fs::write(&users, &backup).unwrap();
     fs::remove_file(data.join("revoked-tokens")).unwrap();
     for _ in 0..2 {
-        assert_eq!(after_restart(&mut node).await, (200, true));
+        assert_eq!(after_restart(&mut node).await, (503, true));
     }
 }
 

@@ -1,0 +1,158 @@
+//! No way of restoring files makes a revoked token work, and the operator confirms only what is unsure.
+
+use std::fs::{self, Permissions};
+use std::os::unix::fs::{MetadataExt, PermissionsExt};
+use std::path::PathBuf;
+
+use gateway::Token;
+use reqwest::Method;
+use serde_json::json;
+
+use crate::fake::{Node, TOKEN};
+use crate::support::send;
+
+const ALL: [&str; 3] = ["users.json", "data/users-written", "data/revoked-tokens"];
+
+struct Backup(Vec<(PathBuf, Vec<u8>)>);
+
+impl Backup {
+    fn of(node: &Node, names: &[&str]) -> Self {
+        let paths = names.iter().map(|name| node.home.path().join(name));
+        Self(paths.map(|path| (path.clone(), fs::read(path).unwrap_or_default())).collect())
+    }
+
+    fn write_in_place(&self, node: &mut Node) {
+        node.stop();
+        self.0.iter().for_each(|(path, bytes)| fs::write(path, bytes).unwrap());
+        node.restart();
+    }
+
+    fn copy_back(&self, node: &mut Node) {
+        node.stop();
+        self.0.iter().for_each(|(path, bytes)| durable::write_private(path, bytes).unwrap());
+        node.restart();
+    }
+}
+
+fn empty_data(node: &mut Node) {
+    node.stop();
+    fs::remove_dir_all(node.home.path().join("data")).unwrap();
+}
+
+async fn read(node: &Node, token: &str) -> u16 {
+    send(node.anonymous(Method::GET, "/v1/topics/a/messages").bearer_auth(token)).await.0
+}
+
+/// With the token of a user who was revoked after the backup.
+async fn revoked_since(names: &[&str]) -> (Node, String, Backup) {
+    let node = Node::start();
+    let eve = node.user("eve", 1000).await;
+    let backup = Backup::of(&node, names);
+    node.endpoint(TOKEN).revoke_user("eve").await.unwrap();
+    (node, eve, backup)
+}
+
+#[tokio::test]
+async fn a_data_folder_that_was_emptied_once_does_not_vouch_for_an_older_backup() {
+    let (mut node, eve, backup) = revoked_since(&["users.json"]).await;
+    empty_data(&mut node);
+    node.restart();
+    let bob = node.user("bob", 1000).await;
+    let newer = Backup::of(&node, &["users.json"]);
+    newer.copy_back(&mut node);
+    assert_eq!(read(&node, &bob).await, 200);
+    backup.copy_back(&mut node);
+    assert_eq!(read(&node, &eve).await, 503);
+}
+
+#[tokio::test]
+async fn restoring_twice_is_no_confirmation() {
+    let (mut node, eve, backup) = revoked_since(&["users.json"]).await;
+    empty_data(&mut node);
+    for _ in 0..2 {
+        backup.copy_back(&mut node);
+        assert_eq!(read(&node, &eve).await, 503);
+    }
+}
+
+#[tokio::test]
+async fn files_that_are_overwritten_in_place_revive_no_token() {
+    let (mut node, eve, backup) = revoked_since(&ALL).await;
+    backup.write_in_place(&mut node);
+    assert_eq!(read(&node, &eve).await, 503);
+
+    let (mut node, eve, backup) = revoked_since(&["users.json"]).await;
+    empty_data(&mut node);
+    backup.write_in_place(&mut node);
+    assert_eq!(read(&node, &eve).await, 503);
+}
+
+#[tokio::test]
+async fn the_first_releases_users_are_trusted_at_an_upgrade_and_not_from_a_backup() {
+    let mut node = Node::start();
+    let account = json!({
+        "profile": {"name": "eve", "rate": 100, "burst": 100},
+        "token_hash": blake3::hash(b"eve's").to_hex().as_str(),
+    });
+    let old = json!({"format": 1, "users": [account]}).to_string();
+    let backup = Backup(vec![(node.home.path().join("users.json"), old.into())]);
+    empty_data(&mut node);
+    fs::create_dir_all(node.home.path().join("data/idempotency")).unwrap();
+    backup.copy_back(&mut node);
+    assert_eq!(read(&node, "eve's").await, 200);
+
+    node.endpoint(TOKEN).revoke_user("eve").await.unwrap();
+    backup.copy_back(&mut node);
+    assert_eq!(read(&node, "eve's").await, 401);
+    empty_data(&mut node);
+    for _ in 0..2 {
+        backup.copy_back(&mut node);
+        assert_eq!(read(&node, "eve's").await, 503);
+    }
+}
+
+#[tokio::test]
+async fn a_change_of_mode_keeps_nobody_out() {
+    let (mut node, eve, _) = revoked_since(&[]).await;
+    let ada = node.user("ada", 1000).await;
+    node.stop();
+    for name in ALL {
+        fs::set_permissions(node.home.path().join(name), Permissions::from_mode(0o640)).unwrap();
+    }
+    node.restart();
+    assert_eq!([read(&node, &ada).await, read(&node, &eve).await], [200, 401]);
+}
+
+#[tokio::test]
+async fn an_admin_token_that_was_replaced_does_not_come_back() {
+    let mut node = Node::with(|config, _| config.token = None);
+    let path = node.home.path().join("admin.token");
+    let current = || fs::read_to_string(&path).unwrap().trim().to_owned();
+    let (old, backup) = (current(), Backup::of(&node, &["admin.token"]));
+    fs::remove_file(&path).unwrap();
+    node.reload().unwrap();
+    backup.copy_back(&mut node);
+    assert_eq!([read(&node, &old).await, read(&node, &current()).await], [401, 200]);
+
+    node.config.token = Some(Token(old.clone()));
+    assert!(node.reload().unwrap_err().to_string().contains("stays revoked"));
+    assert_eq!([read(&node, &old).await, read(&node, &current()).await], [401, 200]);
+}
+
+#[tokio::test]
+async fn a_revocation_has_room_set_aside_and_bars_its_user_even_if_it_cannot_be_saved() {
+    let mut node = Node::start();
+    let eve = node.user("eve", 1000).await;
+    let [users, _, list] = ALL.map(|name| node.home.path().join(name));
+    for file in [&users, &list].map(|path| path.metadata().unwrap()) {
+        assert!(file.blocks() * 512 >= file.len() + (64 << 10));
+    }
+    fs::remove_file(&list).unwrap();
+    fs::create_dir(&list).unwrap();
+    assert!(node.endpoint(TOKEN).revoke_user("eve").await.is_err());
+    assert_eq!(read(&node, &eve).await, 401);
+    fs::remove_dir(&list).unwrap();
+    node.endpoint(TOKEN).revoke_user("eve").await.unwrap();
+    node.restart();
+    assert_eq!(read(&node, &eve).await, 401);
+}

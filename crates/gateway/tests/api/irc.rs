@@ -1,0 +1,87 @@
+//! IRC's history and echoes, in front of a core that does as it is told.
+
+use base::{Identity, Refusal};
+
+use crate::fake::{IDENTITY, Node};
+use crate::support::Irc;
+
+const EVER: &str = "timestamp=2020-01-01T00:00:00.000Z timestamp=2999-01-01T00:00:00.000Z";
+
+fn texts(lines: &[String]) -> Vec<&str> {
+    lines.iter().map(|line| line.split_once(" PRIVMSG #a :").map_or(&**line, |it| it.1)).collect()
+}
+
+#[tokio::test]
+async fn history_reads_past_any_number_of_blocked_messages() {
+    let spammer = Identity::from_seed([9; 32]);
+    let node = Node::with(|config, _| config.blocked.origins = [spammer.id()].into());
+    for at in 0..20_002 {
+        let is_spam = !(10_000..10_002).contains(&at);
+        let origin = if is_spam { &spammer } else { &*IDENTITY };
+        node.core().plant(origin, "a", 1000 * at, &at.to_string());
+    }
+    let mut irc = Irc::of(&node, &node.user("ada", 10).await).await;
+    for command in ["LATEST #a * 10", &format!("BETWEEN #a {EVER} 10")] {
+        assert_eq!(texts(&irc.ask(&format!("CHATHISTORY {command}")).await), ["10000", "10001"]);
+    }
+    let targets = irc.ask(&format!("CHATHISTORY TARGETS {EVER} 10")).await;
+    assert!(targets[0].ends_with("TARGETS #a :2030-01-01T00:00:10.001Z"), "{targets:?}");
+}
+
+#[tokio::test]
+async fn history_that_cannot_be_whole_is_given_in_part_and_says_so() {
+    let node = Node::start();
+    (0..3).for_each(|at| node.core().plant(&IDENTITY, "a", 1000 * at, &at.to_string()));
+    let mut irc = Irc::joined(&node).await;
+    node.core().is_thin = true;
+    let said = irc.ask("CHATHISTORY LATEST #a * 10").await;
+    assert!(said[0].contains(" NOTICE #a :") && said[0].contains("may be missing"), "{said:?}");
+    assert_eq!(texts(&said[1..]), ["0", "1", "2"]);
+
+    irc.ask("CAP REQ draft/chathistory").await;
+    let said = irc.ask(&format!("CHATHISTORY BETWEEN #a {EVER} 2")).await;
+    assert!(said[0].contains(" WARN CHATHISTORY INCOMPLETE #a :"), "{said:?}");
+    assert_eq!(texts(&said[1..]), ["0", "1"]);
+
+    node.core().refusal = Some(Refusal::Unreachable);
+    let said = irc.ask("CHATHISTORY LATEST #a * 10").await;
+    assert!(said.len() == 1 && said[0].contains(" FAIL CHATHISTORY MESSAGE_ERROR "), "{said:?}");
+    (node.core().refusal, node.core().is_thin) = (None, false);
+    assert_eq!(texts(&irc.ask("CHATHISTORY LATEST #a * 10").await), ["0", "1", "2"]);
+}
+
+#[tokio::test]
+async fn a_message_that_arrives_late_does_not_end_an_answer_inside_a_millisecond() {
+    let node = Node::start();
+    for at in [10_000, 20_100, 20_200, 15_000, 20_300, 30_000] {
+        node.core().plant(&IDENTITY, "a", at, &at.to_string());
+    }
+    let said = Irc::joined(&node).await.ask(&format!("CHATHISTORY BETWEEN #a {EVER} 2")).await;
+    assert_eq!(texts(&said), ["10000", "15000", "20100", "20200", "20300"]);
+}
+
+#[tokio::test]
+async fn a_list_of_targets_does_not_end_inside_a_millisecond() {
+    let node = Node::start();
+    for (topic, at) in [("a", 1100), ("b", 1200), ("c", 2000)] {
+        node.core().plant(&IDENTITY, topic, at, "hi");
+    }
+    let mut irc = Irc::joined(&node).await;
+    irc.ask("JOIN #b,#c").await;
+    assert_eq!(irc.ask(&format!("CHATHISTORY TARGETS {EVER} 1")).await.len(), 2);
+}
+
+#[tokio::test]
+async fn a_message_that_is_heard_but_not_acknowledged_gets_no_echo() {
+    let node = Node::start();
+    let mut irc = Irc::joined(&node).await;
+    irc.ask("CAP REQ echo-message").await;
+    node.core().refusal = Some(Refusal::Unreachable);
+    let mut said = irc.ask("PRIVMSG #a :one copy").await;
+    node.core().refusal = None;
+    node.client().await.publish("a", "next").await.unwrap();
+    while !said.last().unwrap().ends_with(":next") {
+        said.push(irc.next().await);
+    }
+    assert!(said.len() == 2 && said[0].contains(" FAIL PRIVMSG UNAVAILABLE #a "), "{said:?}");
+}

@@ -1,0 +1,25 @@
+# Revoked tokens after a restore
+
+**How it showed.** A revoked token worked again when `users.json` was restored onto a data folder that had been emptied once, when a restore was done twice, when
+files were overwritten in place, and from a backup of 0.1.0. An old `admin.token` always worked again.
+
+**Cause.** The node took its own note in the data folder as proof that the list of revocations was whole, though the list only began with that folder. And it knew a copy by
+times, which an overwrite in place does not change.
+
+**Fix.** `users.json` and the note each name their own inode and time of birth, and are made anew at each revocation. So an older version names another file, however it
+is put back, while a `chown` changes nothing. Both also name an *era*, which begins anew whenever the list may have missed something. A `users.json` is trusted if it is the
+node's own, or if the note is the node's own and of the same era. Otherwise users wait for `user confirm`. A replaced admin token goes on the list too.
+
+**Tests.** `crates/gateway/tests/api/backups.rs`.
+
+**Cost.** A revocation rewrites `users.json`, at about 130 B a user. Its format is 2. A backup from before the upgrade needs a confirmation.
+
+**What has no fix on one machine.** A disk that is rolled back whole is, bit for bit, a disk that the node must trust after a stop. The same goes for a plain copy of both folders of
+0.1.0, which is what an upgrade sees. With the data folder lost, nothing knows that an admin token was replaced.
+
+## A kill, and a full disk
+
+A kill between a change and its note was suspected of suspending all users. By reading, it gave only a false warning of a restore. The note now says "changing" first.
+
+A revocation needed a free block, so on a full disk it could fail and leave the token working. Both files now keep 64 KiB allocated past their ends, which only a revocation may use.
+If saving fails all the same, the token is refused until the node restarts, and the answer says so.
