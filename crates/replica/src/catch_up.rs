@@ -6,10 +6,12 @@ use base::{COPIES, GROUP, Instant, Map, NodeId, Refusal, Set};
 use store::StoreError;
 
 use crate::context::Context;
-use crate::memory::{Disk, MAX_HISTORY, MAX_OUTLIVED, Memory};
+use crate::generation::Generation;
+use crate::memory::{Disk, MAX_HISTORY, Memory};
 use crate::merge::{Memo, Merge, Source};
 use crate::note::{Question, Reply, Role, Standing, Status};
 use crate::quorum::Quorum;
+use crate::relief::Stay;
 use crate::{Access, Action};
 
 /// How long a merge waits for keepers that it could do without. With three fellows that agree, a
@@ -38,8 +40,8 @@ pub(crate) struct CatchUp {
     readable: bool,
     /// We have no room for what we lack, all of which is on today's keepers.
     cramped: bool,
-    /// We were ready in this epoch when our last life ended, and the disk is as that life left it.
-    resuming: bool,
+    /// The highest that we or a source entered the epoch with. We become ready at this one.
+    generation: Generation,
 }
 
 /// Our question about one store's standing.
@@ -55,7 +57,7 @@ struct Probe {
 }
 
 impl CatchUp {
-    pub fn new(now: Instant) -> Self {
+    pub fn new(now: Instant, memory: &Memory) -> Self {
         Self {
             since: now,
             candidates: Set::default(),
@@ -68,30 +70,41 @@ impl CatchUp {
             trouble: None,
             readable: false,
             cramped: false,
-            resuming: false,
+            generation: memory.entered,
         }
     }
 
-    pub fn resume(&mut self) {
-        self.resuming = true;
+    pub fn generation(&self) -> Generation {
+        self.generation
     }
 
-    pub fn is_resuming(&self, memory: &Memory) -> bool {
-        self.resuming && memory.disk != Disk::Damaged
-    }
-
-    /// Whether we can go on as after a pause, with no merge. Our disk is the latest unless a later
-    /// life used another. That life would be on record with three fellows, and we would have heard.
-    pub fn may_resume(&self, cx: &Context, memory: &Memory) -> bool {
-        if !self.is_resuming(memory) {
-            return false;
-        }
-        let Quorum { sources, .. } = self.quorum(cx, memory);
-        let heard = |id: &NodeId| memory.keepers.contains(id) && cx.fellows.beat(id).is_some();
-        let heard = sources.iter().filter(|(id, _)| heard(id)).count();
+    /// Whether the disk that our last life left is our latest. It is unless a later life used
+    /// another, which three fellows of its group would have on record, and we would have heard.
+    pub fn is_confirmed(&self, cx: &Context, memory: &Memory) -> bool {
+        let heard = |id: &&NodeId| {
+            let standing = self.probes.get(*id).and_then(|it| it.standing.as_ref());
+            standing.is_some_and(|it| is_current(cx, id, &it.0)) && cx.fellows.beat(id).is_some()
+        };
+        let confirms = |group: &Vec<NodeId>| {
+            !group.contains(&cx.me)
+                || group.iter().filter(heard).count() >= COPIES.min(group.len() - 1)
+        };
         // Our last life may have given marks that the fellows' clocks take a moment to pass.
         let timed = cx.clock_in_use && cx.left_off.is_some();
-        heard >= COPIES.min(memory.keepers.len() - 1) && (timed || cx.now.instant >= cx.hold_until)
+        (timed || cx.now.instant >= cx.hold_until)
+            && confirms(&memory.keepers)
+            && memory.history.iter().all(|past| confirms(&past.keepers))
+            && self.quorum(cx, memory).earlier_groups().iter().all(|past| confirms(&past.keepers))
+    }
+
+    /// The stores that the merge which made us ready has merged from.
+    pub fn merged(&self) -> impl Iterator<Item = (NodeId, Stay)> {
+        self.standings()
+            .map(|(id, it)| (id, Stay { process: it.own.life.process, entered: it.entered }))
+    }
+
+    fn standings(&self) -> impl Iterator<Item = (NodeId, &Standing)> {
+        self.probes.iter().filter_map(|(id, probe)| Some((*id, &probe.standing.as_ref()?.0)))
     }
 
     pub fn merge(&mut self) -> Option<&mut Merge> {
@@ -168,16 +181,14 @@ impl CatchUp {
         (probe.pending, probe.standing) = (None, None);
         if let Reply::Standing(standing) = reply
             && standing.history.len() <= MAX_HISTORY
-            && standing.outlived.len() <= MAX_OUTLIVED
             && standing.history.iter().all(|past| past.keepers.len() <= GROUP)
         {
-            let mut named = standing.history.iter().flat_map(|past| &past.keepers);
-            if named.all(|id| cx.directory.ever_listed(id).is_some()) {
-                cx.pledge(memory);
-                probe.standing = Some((*standing, losses));
-            } else {
+            if !names_only_listed(cx, &standing) {
                 cx.port.actions.push_back(Action::Reconcile(peer));
             }
+            cx.pledge(memory);
+            self.generation = self.generation.max(cx.reach(Some(memory), standing.entered));
+            probe.standing = Some((*standing, losses));
         }
     }
 
@@ -232,10 +243,17 @@ impl CatchUp {
     }
 
     fn quorum<'a>(&'a self, cx: &'a Context, memory: &'a Memory) -> Quorum<'a> {
-        let probes = self.probes.iter();
-        let sources = probes.filter_map(|(id, probe)| Some((*id, &probe.standing.as_ref()?.0)));
-        let sources = sources.filter(|(id, standing)| is_current(cx, id, standing));
-        Quorum { cx, memory, sources: sources.collect() }
+        let counted =
+            |(id, it): &(NodeId, &Standing)| is_current(cx, id, it) && it.backs(self.generation);
+        let all = Quorum { cx, memory, sources: self.standings().filter(counted).collect() };
+        // A store that we do not list may have been replaced on its serial, or made up by a liar.
+        // So we do without a source that names one, if we can.
+        let sources = all.sources.iter().copied().filter(|(_, it)| names_only_listed(cx, it));
+        let plain = Quorum { cx, memory, sources: sources.collect() };
+        match plain.sources.len() < all.sources.len() && plain.awaited(Access::Write).is_none() {
+            true => plain,
+            false => all,
+        }
     }
 
     fn probe(&mut self, cx: &mut Context, memory: &Memory) {
@@ -251,11 +269,15 @@ impl CatchUp {
 
         for &id in &self.candidates {
             let known = self.probes.get(&id);
-            let due = known.is_none_or(|probe| probe.pending.is_none() && probe.outdated);
+            let is_behind = |it: &(Standing, _)| !it.0.backs(self.generation);
+            let due = known.is_none_or(|probe| {
+                probe.pending.is_none()
+                    && (probe.outdated || probe.standing.as_ref().is_some_and(is_behind))
+            });
             if due && id != cx.me && cx.fellows.linked.contains(&id) {
                 let probe = self.probes.entry(id).or_default();
-                probe.pending =
-                    Some(cx.port.ask(id, memory.epoch, Question::Standing(cx.lives.own())));
+                let question = Question::Standing(cx.lives.own(), self.generation);
+                probe.pending = Some(cx.port.ask(id, memory.epoch, question));
                 (probe.status, probe.outdated) = (cx.fellows.status(&id, &memory.epoch), false);
             }
         }
@@ -276,7 +298,7 @@ impl CatchUp {
         let for_reads = !self.readable && now >= self.since + GRACE;
         let access = if for_reads { Access::Read } else { Access::Write };
         now >= self.next_merge
-            && (now >= cx.hold_until || !self.resuming)
+            && (now >= cx.hold_until || !memory.resuming)
             && gathered
             && timed
             && self.quorum(cx, memory).awaited(access).is_none()
@@ -313,6 +335,11 @@ impl CatchUp {
             }
         }
     }
+}
+
+fn names_only_listed(cx: &Context, standing: &Standing) -> bool {
+    let mut named = standing.history.iter().flat_map(|past| &past.keepers);
+    named.all(|id| cx.directory.ever_listed(id).is_some())
 }
 
 /// Whether `standing` comes from the latest life of `id` that we know of.

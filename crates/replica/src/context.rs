@@ -8,6 +8,7 @@ use membership::Directory;
 use crate::Config;
 use crate::absent::Absent;
 use crate::fellows::Fellows;
+use crate::generation::Generation;
 use crate::lives::{Known, Lives};
 use crate::memory::{Disk, Memory, Stage};
 use crate::note::{Health, Integrity};
@@ -22,6 +23,8 @@ pub(crate) struct Context {
     pub fellows: Fellows,
     pub lives: Lives,
     pub absent: Absent,
+    /// The highest that we have had in any span.
+    pub generation: Generation,
     pub port: Port,
     pub saves: Saves,
     pub intake: Throttle,
@@ -68,8 +71,10 @@ impl Context {
         self.fellows.is_wanted(id) && !self.fellows.linked.contains(id)
     }
 
-    pub fn has_departed(&self, id: &NodeId) -> bool {
-        self.directory.ever_listed(id).is_some_and(|store| !store.live)
+    /// Whether `id` is or was a store. A successor on its serial takes its listing away, so the
+    /// directory alone cannot say.
+    pub fn knows(&self, id: &NodeId) -> bool {
+        self.directory.ever_listed(id).is_some() || self.fellows.table.contains_key(id)
     }
 
     pub fn check_company(&mut self) {
@@ -92,8 +97,7 @@ impl Context {
 
     /// Takes what somebody knows of another store. See [`Saves::pledges`].
     pub fn learn(&mut self, id: NodeId, known: Known) {
-        if id != self.me && self.directory.ever_listed(&id).is_some() && self.lives.learn(id, known)
-        {
+        if id != self.me && self.knows(&id) && self.lives.learn(id, known) {
             self.saves.pledges = self.saves.request();
         }
     }
@@ -126,6 +130,19 @@ impl Context {
         let confirming = witnesses.filter(|beat| mark == Stamp(0) || beat.earlier.is_some());
         // A mark from before an earlier start is also refuted by what we copied after it.
         confirming.count() >= needed && !self.refutes(mark)
+    }
+
+    /// Goes on to a generation that another store has named, in the span of `memory` if we have
+    /// one. Returns as much of it as we believe. See [`Saves::pledges`].
+    pub fn reach(&mut self, memory: Option<&mut Memory>, told: Generation) -> Generation {
+        let believed = self.generation.believe(told);
+        for own in memory.map(|it| &mut it.generation).into_iter().chain([&mut self.generation]) {
+            if *own < believed {
+                *own = believed;
+                self.saves.pledges = self.saves.request();
+            }
+        }
+        believed
     }
 
     /// Notes that another store shares the epoch. See [`Saves::pledges`].

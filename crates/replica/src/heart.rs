@@ -13,7 +13,7 @@ use crate::clock::Clock;
 use crate::context::Context;
 use crate::fellows::Fellow;
 use crate::lives::Known;
-use crate::note::{Beat, Body, MAX_STATUSES, News};
+use crate::note::{Beat, Body, MAX_RELIEVED, MAX_STATUSES, News};
 use crate::share::Share;
 
 /// A watcher beats this many times in `repair_after`.
@@ -45,6 +45,7 @@ impl Heart {
             statuses: shares.iter().filter_map(|it| it.status(cx)).take(MAX_STATUSES).collect(),
             silent: silent.map(|id| (id, cx.lives.of(&id))).take(MAX_ABSENT).collect(),
             given_up: cx.absent.given_up().to_vec(),
+            relieved: shares.iter().flat_map(|it| it.relieved(cx)).take(MAX_RELIEVED).collect(),
         };
         if news != self.news {
             self.news = news;

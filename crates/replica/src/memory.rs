@@ -1,40 +1,26 @@
 //! What a store must remember of each span across restarts, and how it follows the directory.
 
-use base::{COPIES, NodeId, Span, Stamp, codec};
-use membership::{Directory, Group, Store, View};
+use base::{COPIES, NodeId, Span, Stamp};
+use membership::{Directory, Group, View};
 use serde::{Deserialize, Serialize};
 use store::Condition;
 
 use crate::absent::Absent;
 use crate::clock::Anchor;
 use crate::fellows::Seen;
+use crate::generation::Generation;
 use crate::lives::{Known, Life};
-
-const FORMAT: u8 = 2;
-/// It ends before [`Saved::roll`].
-const FIRST_FORMAT: u8 = 1;
 
 /// Groups that a span may pass through while a store is never ready in it.
 pub(crate) const MAX_HISTORY: usize = 1024;
-pub(crate) const MAX_OUTLIVED: usize = 32;
-
-/// Stands for the end of one incarnation of one store.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Departure(u64);
-
-impl Departure {
-    pub fn of(store: &Store) -> Self {
-        Self(store.position.wrapping_add(store.incarnation.into()))
-    }
-}
 
 /// One group's time in charge of one span. Stores work together only if they agree on it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Epoch {
     pub span: Span,
     pub view: View,
-    /// A digest of the departed stores among the keepers' positions. A store that joins and leaves
-    /// brings the old view back, but may have taken writes meanwhile.
+    /// A digest of the departed stores among the keepers' positions. When a store joins and
+    /// leaves, it has most keepers that missed both catch up. An epoch can come back all the same.
     departures: u64,
 }
 
@@ -46,7 +32,7 @@ impl Epoch {
         let departures = directory
             .departed()
             .filter(|store| whole_ring || distance(store.position) <= reach)
-            .map(|store| Departure::of(store).0)
+            .map(|store| store.position.wrapping_add(store.incarnation.into()))
             .fold(0, u64::wrapping_add);
         Self { span, view, departures }
     }
@@ -62,6 +48,9 @@ impl Epoch {
 pub(crate) struct Past {
     pub span: Span,
     pub keepers: Vec<NodeId>,
+    /// The [`Memory::generation`] and [`Memory::settled`] with which the store left it.
+    pub generation: Generation,
+    pub settled: Generation,
 }
 
 /// How far this store has come in an epoch.
@@ -95,37 +84,47 @@ pub(crate) struct Memory {
     pub history: Vec<Past>,
     pub stage: Stage,
     pub disk: Disk,
-    /// Stores nearby that had departed when we were last ready in the whole span.
-    pub outlived: Vec<Departure>,
+    /// The generation with which we came to this epoch, and the highest that we have saved in it.
+    pub entered: Generation,
+    pub generation: Generation,
+    /// The one at which we became ready in it. Zero if we have not.
+    pub settled: Generation,
+    /// The disk was sound when our last life ended, and is as that life left it.
+    #[serde(skip)]
+    pub resuming: bool,
+}
+
+/// What a store brings to the groups of a new directory.
+pub(crate) struct Heritage<'a> {
+    pub me: NodeId,
+    pub memories: &'a [Memory],
+    /// The directory that they followed, and how far the store had come under it.
+    pub previous: (&'a Directory, Generation),
+    pub entered: Generation,
+    /// For a span that is new to the store.
+    pub disk: Disk,
 }
 
 impl Memory {
-    /// The memory for `group`, from those of the spans that it overlaps. `disk` is for a span that
-    /// is new to us, and `previous` is the directory that they followed.
-    pub fn inherit(
-        group: &Group,
-        epoch: Epoch,
-        old: &[Self],
-        previous: &Directory,
-        me: &NodeId,
-        disk: Disk,
-    ) -> Self {
+    /// The memory for `group`, from those of the spans that it overlaps.
+    pub fn inherit(group: &Group, epoch: Epoch, heritage: &Heritage) -> Self {
+        let &Heritage { me, memories, previous: (previous, generation), entered, disk } = heritage;
         let span = group.span;
-        let old = || old.iter().filter(|old| old.epoch.span.overlaps(&span));
+        let old = || memories.iter().filter(|old| old.epoch.span.overlaps(&span));
         let same = old().find(|old| old.epoch.continues_as(&epoch));
         let mut history: Vec<_> = old().flat_map(|old| old.history.clone()).collect();
         if same.is_none() {
-            let pledged = old().filter(|old| old.stage >= Stage::Pledged);
-            history.extend(
-                pledged.map(|old| Past { span: old.epoch.span, keepers: old.keepers.clone() }),
-            );
+            history.extend(old().filter(|old| old.stage >= Stage::Pledged).map(Self::as_past));
             // A network's first one or two stores may have found others to make a group with.
             let unkept = previous
                 .groups_in(span)
-                .filter(|before| before.keepers.len() < COPIES || !before.keepers.contains(me));
-            history.extend(
-                unkept.map(|before| Past { span: before.span, keepers: before.keepers.to_vec() }),
-            );
+                .filter(|before| before.keepers.len() < COPIES || !before.keepers.contains(&me));
+            history.extend(unkept.map(|before| Past {
+                span: before.span,
+                keepers: before.keepers.to_vec(),
+                generation,
+                settled: Generation::default(),
+            }));
         }
         let mut memory = Self {
             epoch,
@@ -133,35 +132,36 @@ impl Memory {
             history: Vec::new(),
             stage: same.map_or(Stage::Unheard, |same| same.stage),
             disk: old().map(|old| old.disk).min().unwrap_or(disk),
-            outlived: Vec::new(),
+            entered: same.map_or(entered, |same| same.entered),
+            generation: same.map_or(entered, |same| same.generation),
+            settled: same.map(|same| same.settled).unwrap_or_default(),
+            resuming: old().any(|old| old.resuming)
+                && old().all(|old| old.resuming || old.disk == Disk::Sound),
         };
-        let is_kept = |position: u64| old().any(|old| old.epoch.span.contains(position));
-        let mut beyond = old().map(|old| old.epoch.span.last).filter(|last| *last != span.last);
-        if is_kept(span.first)
-            && beyond.all(|last| !span.contains(last) || is_kept(last.wrapping_add(1)))
-        {
-            let first = old().take(1).flat_map(|old| &old.outlived);
-            memory.outlived =
-                first.filter(|it| old().all(|old| old.outlived.contains(it))).copied().collect();
-        }
-        for past in history {
-            let fits = memory.history.len() < MAX_HISTORY;
-            if fits && past.span.overlaps(&span) && !memory.history.contains(&past) {
-                memory.history.push(past);
-            }
-        }
+        history.into_iter().filter(|it| it.span.overlaps(&span)).for_each(|it| memory.recall(it));
         memory
     }
 
-    /// We are now ready, under `directory`.
-    pub fn settle(&mut self, directory: &Directory) {
-        let mut departed: Vec<_> = directory.departed().collect();
-        departed.sort_by_key(|store| store.position.wrapping_sub(self.epoch.span.first));
-        let stores =
-            departed.iter().filter_map(|it| directory.ever_listed(&it.id)).filter(|it| !it.live);
-        self.outlived = stores.take(MAX_OUTLIVED).map(Departure::of).collect();
+    fn as_past(&self) -> Past {
+        let Self { epoch, generation, settled, .. } = *self;
+        Past { span: epoch.span, keepers: self.keepers.clone(), generation, settled }
+    }
+
+    fn recall(&mut self, past: Past) {
+        let is_same = |it: &&mut Past| (it.span, &it.keepers) == (past.span, &past.keepers);
+        if let Some(known) = self.history.iter_mut().find(is_same) {
+            known.generation = known.generation.max(past.generation);
+            known.settled = known.settled.max(past.settled);
+        } else if self.history.len() < MAX_HISTORY {
+            self.history.push(past);
+        }
+    }
+
+    /// We are now ready, at `generation`.
+    pub fn settle(&mut self, generation: Generation) {
         self.history.clear();
-        (self.stage, self.disk) = (Stage::Settled, Disk::Sound);
+        self.settled = self.settled.max(generation);
+        (self.stage, self.disk, self.resuming) = (Stage::Settled, Disk::Sound, false);
     }
 
     /// The keepers of today and of the history, with repeats.
@@ -190,6 +190,8 @@ pub(crate) struct Saved {
     pub mended: Damage,
     pub anchor: Option<Anchor>,
     pub roll: Roll,
+    /// The highest of any span, those that were handed over included.
+    pub generation: Generation,
 }
 
 /// What follows from our key having run on another disk, which may have lacked some of our arrivals.
@@ -225,37 +227,4 @@ pub(crate) struct Roll {
     pub fork: Fork,
     /// The arrival clock when the process stopped, if this was its last save.
     pub stopped_at: Option<Stamp>,
-}
-
-impl Saved {
-    pub fn encode(&self) -> Vec<u8> {
-        codec::encode(&(FORMAT, self))
-    }
-
-    /// `None` for bytes of another format. The store then starts as if its disk were empty.
-    pub fn decode(bytes: &[u8]) -> Option<Self> {
-        match bytes {
-            [FORMAT, rest @ ..] => codec::decode(rest).ok(),
-            [FIRST_FORMAT, rest @ ..] => {
-                codec::decode(&[rest, &codec::encode(&Roll::default())].concat()).ok()
-            }
-            _ => None,
-        }
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn the_first_format_is_read_whole() {
-        let epoch = Epoch { span: Span::ALL, view: View(7), departures: 9 };
-        let (keepers, none) = (vec![NodeId([1; 32])], Vec::<u8>::new());
-        let memory = (epoch, &keepers, &none, Stage::Settled, Disk::Sound, &none);
-        let old = (1u8, vec![memory], &none, true, (3u64, Stamp(4)), Some((Stamp(5), Stamp(6))));
-        let saved = Saved::decode(&codec::encode(&old)).unwrap();
-        assert_eq!((saved.memories[0].epoch, &saved.memories[0].keepers), (epoch, &keepers));
-        assert!(saved.witness && saved.mended == Damage(3, Stamp(4)) && saved.anchor.is_some());
-    }
 }

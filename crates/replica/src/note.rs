@@ -8,9 +8,11 @@ use serde::{Deserialize, Serialize};
 use store::{Bucket, Entry};
 
 use crate::absent::Absence;
-use crate::clock::Reading;
+use crate::clock::{Basis, Reading};
+use crate::generation::Generation;
 use crate::lives::Known;
-use crate::memory::{Departure, Epoch, Past};
+use crate::memory::{Epoch, Past};
+use crate::relief::Stay;
 
 /// These limits keep a note under 300 KB.
 pub(crate) const MAX_BUCKETS: usize = 4096;
@@ -18,6 +20,7 @@ pub(crate) const MAX_ENTRIES: usize = 2048;
 pub(crate) const MAX_FETCH: usize = 256;
 pub(crate) const MAX_FETCH_BYTES: usize = 256 << 10;
 pub(crate) const MAX_STATUSES: usize = 2048;
+pub(crate) const MAX_RELIEVED: usize = 512;
 pub(crate) const MAX_LIVES: usize = 256;
 const _: () = assert!(MAX_FETCH_BYTES >= base::MAX_RECORD);
 
@@ -88,6 +91,15 @@ pub(crate) struct Beat {
     pub news: News,
 }
 
+impl Beat {
+    /// Only what its sender says of itself and its spans. Its clock and its word on others go.
+    pub fn for_handover(self) -> Self {
+        let news = News { statuses: self.news.statuses, ..News::default() };
+        let (clock, horizon) = (Reading { basis: Basis::Wall, time: Stamp(0) }, Stamp(0));
+        Self { clock, horizon, earlier: None, lost: Vec::new(), news, ..self }
+    }
+}
+
 /// The part of a beat that is sent as soon as it changes.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct News {
@@ -97,6 +109,8 @@ pub(crate) struct News {
     pub statuses: Vec<Status>,
     pub silent: Vec<(NodeId, Known)>,
     pub given_up: Vec<Absence>,
+    /// The former keepers that it has merged from.
+    pub relieved: Vec<(Epoch, NodeId, Stay)>,
 }
 
 impl News {
@@ -121,6 +135,7 @@ pub(crate) enum Health {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Status {
     pub epoch: Epoch,
+    pub entered: Generation,
     pub role: Role,
     pub integrity: Integrity,
     /// It is a home, and has compared everything since all the others fenced this keeper.
@@ -140,7 +155,7 @@ pub(crate) enum Integrity {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) enum Role {
-    /// No longer a keeper, and waiting for the keepers to be ready.
+    /// No longer a keeper, and waiting for the keepers to merge from it.
     Former,
     /// It has long been unable to catch up.
     Stuck,
@@ -160,9 +175,9 @@ impl Role {
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) enum Question {
-    /// Also the fence: the reply comes once the source has saved that it is in this epoch, and
-    /// that the asker is in this life.
-    Standing(Known),
+    /// Also the fence: the reply comes once the source has saved that it is in this epoch, that
+    /// the asker is in this life, and this generation.
+    Standing(Known, Generation),
     Summary {
         sent: Range<Stamp>,
         shift: u32,
@@ -198,14 +213,22 @@ pub(crate) enum Reply {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Standing {
     pub integrity: Integrity,
-    /// It has been ready in this epoch.
-    pub settled: bool,
+    /// See [`Memory`](crate::memory::Memory) for these four.
+    pub entered: Generation,
+    pub generation: Generation,
+    pub settled: Generation,
     pub history: Vec<Past>,
-    pub outlived: Vec<Departure>,
     pub own: Known,
     /// What it knows of the asker, and of the span's other keepers, past and present.
     pub lives: Vec<(NodeId, Known)>,
     pub cleared: Vec<(Span, Absence)>,
+}
+
+impl Standing {
+    /// Whether a store that becomes ready at `generation` may count this source.
+    pub fn backs(&self, generation: Generation) -> bool {
+        (self.entered..=self.generation).contains(&generation)
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

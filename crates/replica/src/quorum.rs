@@ -1,11 +1,12 @@
 //! Which sources are enough. A message was acknowledged by three keepers of some group, so any
 //! majority of that group holds it.
 
-use base::{COPIES, NodeId};
+use base::{COPIES, NodeId, Span};
 
 use crate::Access;
 use crate::context::Context;
-use crate::memory::{Departure, Disk, Memory, Past, Stage};
+use crate::generation::Generation;
+use crate::memory::{Disk, Memory, Past};
 use crate::note::{Integrity, Standing};
 
 /// How many keepers of a group stand for it, in a read or a merge.
@@ -23,20 +24,53 @@ pub(crate) struct Quorum<'a> {
     pub sources: Vec<(NodeId, &'a Standing)>,
 }
 
+/// What one store says of its time in the span.
+struct Account<'a> {
+    id: NodeId,
+    entered: Generation,
+    settled: Generation,
+    history: &'a [Past],
+}
+
 impl<'a> Quorum<'a> {
     /// The earlier groups that must be merged from.
     pub fn earlier_groups(&self) -> Vec<&'a Past> {
-        // A store that has been ready in this epoch has already merged from them all. Even an old
+        // A store that has been ready has merged from all groups of a lower generation. Even an old
         // disk that says so still has those copies.
-        let settled = self.sources.iter().filter(|(_, standing)| standing.settled);
-        let me = (self.memory.stage == Stage::Settled).then_some(&self.cx.me);
-        let mut settled = settled.map(|(id, _)| id).chain(me);
-        if settled.any(|id| self.integrity(id) != Some(Integrity::Lossy)) {
+        let is_witness = |it: &Account| {
+            (it.id == self.cx.me || self.cx.directory.live_store(&it.id).is_some())
+                && self.integrity(&it.id) != Some(Integrity::Lossy)
+        };
+        let witnesses = || self.accounts().filter(is_witness);
+        let keeping = witnesses().filter(|it| self.memory.keepers.contains(&it.id));
+        let (span, settled) = (self.memory.epoch.span, keeping.map(|it| it.settled).max());
+        if settled.is_some_and(|settled| self.has_lasted_since(settled)) {
             return Vec::new();
         }
-        let reported = self.sources.iter().flat_map(|(_, standing)| &standing.history);
-        let reported = reported.filter(|past| !past.keepers.iter().any(|id| self.is_outlived(id)));
-        self.memory.history.iter().chain(reported).collect()
+        let earlier = witnesses().flat_map(|it| it.history).map(|it| (it.span, it.settled));
+        let mut settled: Vec<_> = earlier.chain(settled.map(|it| (span, it))).collect();
+        settled.sort_unstable();
+        settled.dedup();
+        let histories = self.accounts().flat_map(|it| it.history);
+        histories.filter(|past| !is_superseded(past, span, &settled)).collect()
+    }
+
+    /// Whether most keepers have been in this epoch since `generation`. No other group can then
+    /// have fenced it.
+    fn has_lasted_since(&self, generation: Generation) -> bool {
+        let keepers = &self.memory.keepers;
+        let stayed = self.accounts().filter(|it| it.entered <= generation && self.counts(&it.id));
+        stayed.filter(|it| keepers.contains(&it.id)).count() >= majority(keepers.len())
+    }
+
+    /// The sources' and our own.
+    fn accounts(&self) -> impl Iterator<Item = Account<'a>> {
+        let &Memory { entered, settled, ref history, .. } = self.memory;
+        let theirs = self.sources.iter().map(|&(id, standing)| {
+            let &Standing { entered, settled, ref history, .. } = standing;
+            Account { id, entered, settled, history }
+        });
+        [Account { id: self.cx.me, entered, settled, history }].into_iter().chain(theirs)
     }
 
     /// The stores to wait for, of the first group that is short of sources. `None` if none is.
@@ -87,16 +121,13 @@ impl<'a> Quorum<'a> {
         self.integrity(id) == Some(Integrity::Whole)
             && (!on_hearsay || self.sources.len() + 1 >= COPIES)
     }
+}
 
-    /// Whether we or a source have been ready since `id` departed, and so merged from its groups.
-    fn is_outlived(&self, id: &NodeId) -> bool {
-        let Some(store) = self.cx.directory.ever_listed(id).filter(|store| !store.live) else {
-            return false;
-        };
-        let theirs = self.sources.iter().map(|(id, standing)| (id, &standing.outlived));
-        theirs.chain([(&self.cx.me, &self.memory.outlived)]).any(|(witness, outlived)| {
-            outlived.contains(&Departure::of(store))
-                && self.integrity(witness) != Some(Integrity::Lossy)
-        })
-    }
+/// Whether later groups than `past` have been ready in all that it has in common with `span`.
+fn is_superseded(past: &Past, span: Span, settled: &[(Span, Generation)]) -> bool {
+    let later = || settled.iter().filter(|it| it.1 > past.generation).map(|it| it.0);
+    // A gap would begin at one of these.
+    let edges = later().map(|it| it.last.wrapping_add(1)).chain([span.first, past.span.first]);
+    let mut common = edges.filter(|at| span.contains(*at) && past.span.contains(*at));
+    common.all(|at| later().any(|it| it.contains(at)))
 }

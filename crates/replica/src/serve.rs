@@ -129,7 +129,7 @@ impl Server {
 /// `None` for a question that strays outside `span` or the limits.
 fn query(span: Span, question: Question) -> Option<Query> {
     match question {
-        Question::Standing(_) => None,
+        Question::Standing(..) => None,
         Question::Summary { sent, shift } => {
             let width = sent.end.0.checked_sub(sent.start.0)?;
             let bounded = SHIFTS.contains(&shift)

@@ -5,15 +5,19 @@ use base::{COPIES, GROUP, Instant, NodeId, Set};
 use crate::absent::{self, Absence};
 use crate::catch_up::CatchUp;
 use crate::context::Context;
-use crate::memory::{Disk, Epoch, Memory, Stage};
+use crate::generation::Generation;
+use crate::memory::{Disk, Epoch, Heritage, Memory, Stage};
 use crate::merge::Merge;
 use crate::note::{MAX_LIVES, Role, Standing, Status};
+use crate::relief::{Relief, Stay};
 use crate::repair::Repair;
 
 #[derive(Debug)]
 pub(crate) struct Share {
     pub memory: Memory,
     pub state: State,
+    /// Idle unless we are ready.
+    relief: Relief,
 }
 
 #[derive(Debug)]
@@ -28,7 +32,7 @@ pub(crate) enum State {
 /// Turns the shares of the `previous` directory into those of the context's. A span that is new to
 /// us starts with `disk`.
 pub(crate) fn follow(
-    cx: &Context,
+    cx: &mut Context,
     previous: &membership::Directory,
     mut old: Vec<Share>,
     disk: Disk,
@@ -39,6 +43,10 @@ pub(crate) fn follow(
         return old;
     }
     let memories: Vec<_> = old.iter().map(|share| share.memory.clone()).collect();
+    let before = cx.generation.max(Generation::age_of(previous));
+    let entered = before.next().max(Generation::age_of(directory));
+    let heritage =
+        Heritage { me: cx.me, memories: &memories, previous: (previous, before), entered, disk };
     let overlapped = memories.iter().flat_map(|memory| directory.groups_in(memory.epoch.span));
     let mut spans = Set::default();
     let groups = directory.groups_of(&cx.me).chain(overlapped);
@@ -49,23 +57,28 @@ pub(crate) fn follow(
             shares.push(old.swap_remove(at));
             continue;
         }
-        let memory = Memory::inherit(group, epoch, &memories, previous, &cx.me, disk);
+        let memory = Memory::inherit(group, epoch, &heritage);
         let continues = |old: &Share| old.is_ready() && old.memory.epoch.continues_as(&epoch);
         let state = if old.iter().any(continues) {
             State::Ready(Repair::new(cx.now.instant))
         } else if group.keepers.contains(&cx.me) {
-            State::CatchingUp(CatchUp::new(cx.now.instant))
+            State::CatchingUp(CatchUp::new(cx.now.instant, &memory))
         } else if memory.members().any(|id| *id == cx.me) {
             State::Former
         } else {
             continue;
         };
-        shares.push(Share { memory, state });
+        cx.generation = cx.generation.max(memory.generation);
+        shares.push(Share::new(memory, state));
     }
     shares
 }
 
 impl Share {
+    pub fn new(memory: Memory, state: State) -> Self {
+        Self { memory, state, relief: Relief::default() }
+    }
+
     pub fn is_in(&self, epoch: &Epoch) -> bool {
         self.memory.epoch == *epoch && !matches!(self.state, State::Dormant)
     }
@@ -78,12 +91,18 @@ impl Share {
         matches!(self.state, State::Ready(_))
     }
 
-    pub fn merge(&mut self) -> Option<&mut Merge> {
-        match &mut self.state {
+    pub fn merges(&mut self) -> impl Iterator<Item = &mut Merge> {
+        let own = match &mut self.state {
             State::CatchingUp(catch_up) => catch_up.merge(),
             State::Ready(repair) => repair.merge(),
             State::Dormant | State::Former => None,
-        }
+        };
+        own.into_iter().chain(self.relief.merge())
+    }
+
+    /// See [`News::relieved`](crate::note::News::relieved).
+    pub fn relieved<'a>(&'a self, cx: &'a Context) -> impl Iterator<Item = (Epoch, NodeId, Stay)> {
+        self.relief.relieved(cx, &self.memory).map(|(id, stay)| (self.memory.epoch, id, stay))
     }
 
     pub fn backlog(&self) -> u64 {
@@ -106,7 +125,13 @@ impl Share {
     pub fn status(&self, cx: &Context) -> Option<Status> {
         let role = self.role(cx)?;
         let (epoch, integrity) = (self.memory.epoch, cx.integrity(&self.memory));
-        Some(Status { epoch, role, integrity, without: self.without() })
+        Some(Status {
+            epoch,
+            entered: self.memory.entered,
+            role,
+            integrity,
+            without: self.without(),
+        })
     }
 
     fn without(&self) -> Option<Absence> {
@@ -121,9 +146,10 @@ impl Share {
             lives: members.into_iter().map(|id| (id, cx.lives.of(&id))).take(MAX_LIVES).collect(),
             cleared: cleared.filter(|it| it.0.overlaps(&self.memory.epoch.span)).copied().collect(),
             integrity: cx.integrity(&self.memory),
-            settled: self.memory.stage == Stage::Settled,
+            entered: self.memory.entered,
+            generation: self.memory.generation,
+            settled: self.memory.settled,
             history: self.memory.history.clone(),
-            outlived: self.memory.outlived.clone(),
         }
     }
 
@@ -149,22 +175,17 @@ impl Share {
         }
     }
 
-    /// Takes up where a crash left off.
+    /// Takes up where a crash left off, if we were ready then.
     pub fn carry_on(&mut self, now: Instant) {
-        if self.is_kept() {
+        if self.is_kept() && (self.memory.stage, self.memory.disk) == (Stage::Settled, Disk::Sound)
+        {
             self.state = State::Ready(Repair::new(now));
         }
     }
 
-    /// See [`CatchUp::may_resume`].
-    pub fn resume(&mut self) {
-        if let State::CatchingUp(catch_up) = &mut self.state {
-            catch_up.resume();
-        }
-    }
-
+    /// See [`CatchUp::is_confirmed`].
     pub fn is_resuming(&self) -> bool {
-        matches!(&self.state, State::CatchingUp(catch_up) if catch_up.is_resuming(&self.memory))
+        self.memory.resuming && self.memory.disk != Disk::Damaged
     }
 
     pub fn awaits_standing(&self, peer: &NodeId, id: u64) -> bool {
@@ -178,9 +199,7 @@ impl Share {
     }
 
     pub fn link_down(&mut self, now: Instant, peer: &NodeId) {
-        if let Some(merge) = self.merge() {
-            merge.lose(peer);
-        }
+        self.merges().for_each(|merge| merge.lose(peer));
         match &mut self.state {
             State::CatchingUp(catch_up) => catch_up.link_down(peer),
             State::Ready(repair) if self.memory.keepers.contains(peer) => repair.compare_soon(now),
@@ -189,23 +208,30 @@ impl Share {
     }
 
     pub fn damaged(&mut self, cx: &Context) {
-        self.memory.disk = Disk::Damaged;
+        (self.memory.disk, self.relief) = (Disk::Damaged, Relief::default());
         if self.is_kept() {
-            self.state = State::CatchingUp(CatchUp::new(cx.now.instant));
+            self.state = State::CatchingUp(CatchUp::new(cx.now.instant, &self.memory));
         }
     }
 
     /// Returns whether the share has become ready.
     pub fn advance(&mut self, cx: &mut Context) -> bool {
         let was_ready = self.is_ready();
+        if let State::CatchingUp(catch_up) = &self.state
+            && self.is_resuming()
+            && catch_up.is_confirmed(cx, &self.memory)
+        {
+            // We go on as after a pause, with no merge unless the group has changed.
+            (self.memory.disk, self.memory.resuming) = (Disk::Sound, false);
+            cx.saves.request();
+            self.carry_on(cx.now.instant);
+        }
         if let State::CatchingUp(catch_up) = &mut self.state {
-            if catch_up.may_resume(cx, &self.memory) {
-                self.memory.disk = Disk::Sound;
-            } else if catch_up.advance(cx, &self.memory) {
-                self.memory.settle(&cx.directory);
-            } else {
+            if !catch_up.advance(cx, &self.memory) {
                 return false;
             }
+            self.memory.settle(catch_up.generation());
+            self.relief = Relief::after(catch_up.merged());
             self.state = State::Ready(Repair::new(cx.now.instant));
         }
         let State::Ready(repair) = &mut self.state else { return false };
@@ -215,6 +241,7 @@ impl Share {
         }
         let fenced = silent.and_then(|(id, term)| Some((id, term?)));
         repair.advance(cx, &self.memory, fenced);
+        self.relief.advance(cx, &self.memory, repair.role());
         if let Some(absence) = fenced
             && absent::is_made_good(cx, &self.memory, absence, repair.without().is_some())
             && cx.absent.clear(&cx.lives, self.memory.epoch.span, absence)
@@ -242,12 +269,15 @@ impl Share {
         self.is_safe_without(cx, &cx.me) || (staying < COPIES && cx.directory.len() > GROUP)
     }
 
-    /// Whether we were a keeper, and no live keeper of today still needs us.
+    /// Whether we were a keeper, three of today's have merged from us, and no live one still needs us.
     pub fn is_handed_over(&self, cx: &Context) -> bool {
-        let Memory { epoch, keepers, .. } = &self.memory;
+        let Memory { epoch, keepers, entered, .. } = &self.memory;
+        let own = (*epoch, cx.me, Stay { process: cx.lives.own().life.process, entered: *entered });
+        let merged =
+            |id: &NodeId| cx.fellows.beat(id).is_some_and(|it| it.news.relieved.contains(&own));
         let ready = |id: &NodeId| cx.fellows.role(id, epoch).is_some_and(Role::is_ready);
         matches!(self.state, State::Former)
-            && keepers.iter().filter(|id| ready(id)).count() >= COPIES
+            && keepers.iter().filter(|id| merged(id)).count() >= COPIES
             && keepers.iter().all(|id| ready(id) || cx.is_silent(id))
     }
 }

@@ -176,7 +176,10 @@ impl Core {
     }
 
     pub(super) fn on_replica_note(&mut self, id: LinkId, note: replica::Note) {
-        if let (Some(keeper), Some(link)) = (&mut self.keeper, self.links.get(id)) {
+        let directory = self.gossip.directory();
+        let link = self.links.get(id);
+        let link = link.filter(|it| it.member || directory.ever_listed(&it.peer).is_some());
+        if let (Some(keeper), Some(link)) = (&mut self.keeper, link) {
             keeper.handle_replica_note(self.now, link.peer, note);
         }
     }

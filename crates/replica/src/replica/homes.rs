@@ -41,7 +41,7 @@ impl Replica {
     pub fn pick_up(&mut self, now: Now, holder: NodeId, entry: Entry) {
         self.cx.now = now;
         let position = entry.topic.prefix();
-        if let Some(Share { memory, state: State::Ready(repair) }) =
+        if let Some(Share { memory, state: State::Ready(repair), .. }) =
             self.shares.iter_mut().find(|share| share.memory.epoch.span.contains(position))
             && memory.keepers.contains(&holder)
             && matches!(self.cx.health, Health::Able | Health::Crowded(_))

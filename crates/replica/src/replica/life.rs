@@ -9,7 +9,7 @@ use crate::context::Context;
 use crate::fellows::Fellows;
 use crate::heart::Heart;
 use crate::lives::Lives;
-use crate::memory::{Disk, Roll, Saved, Stage};
+use crate::memory::{Disk, Roll, Saved};
 use crate::note::Health;
 use crate::port::{Port, Saves, Throttle};
 use crate::recovery::Recovery;
@@ -21,27 +21,26 @@ impl Replica {
     pub fn new(setup: Setup, directory: &Directory, now: Now) -> Self {
         let Setup { config, identity, condition, saved, intact, seed } = setup;
         let saved = saved.filter(|it| !Self::is_foreign(&identity.id(), it));
-        let saved = saved.as_deref().and_then(Saved::decode);
+        let saved = saved.as_deref().and_then(|it| Saved::decode(it, directory));
         let (same_life, carried) = match intact {
             Intact::ByMemory { clock } if saved.is_some() => (true, clock),
             _ => (false, None),
         };
         let recovery = Recovery::new(&condition, saved.as_ref(), same_life);
-        let Saved { memories, seen, anchor, roll, .. } = saved.unwrap_or_default();
+        let Saved { memories, seen, anchor, roll, generation, .. } = saved.unwrap_or_default();
         let intact = intact != Intact::Unknown && roll.life.number > 0;
         let ((life, waits), sure_round) = match same_life {
             true => ((roll.life, true), roll.sure_round),
             false => (roll.life.next(seed, intact && !roll.resuming.is_empty()), 0),
         };
-        let served =
-            memories.iter().filter(|it| (it.stage, it.disk) == (Stage::Settled, Disk::Sound));
-        let resumed = served.map(|it| it.epoch).chain(roll.resuming.into_iter().filter(|_| waits));
-        let resumed: Vec<_> = resumed.filter(|_| intact).collect();
         let shares = memories.into_iter().map(|mut memory| {
+            let waited = waits && roll.resuming.contains(&memory.epoch);
+            let was_sound = intact && (memory.disk == Disk::Sound || waited);
             if !same_life || recovery.outset.lossy {
                 memory.disk = memory.disk.min(recovery.disk(false));
             }
-            Share { memory, state: State::Dormant }
+            memory.resuming = was_sound && memory.disk != Disk::Sound;
+            Share::new(memory, State::Dormant)
         });
         let mut clock = Clock::new(now, condition.last_arrival, anchor);
         carried.inspect(|time| clock.carry_on(condition.last_arrival.max(*time)));
@@ -64,6 +63,7 @@ impl Replica {
                 me: identity.id(),
                 lives: Lives::new(identity, life, sure_round, roll.others),
                 absent: roll.absent,
+                generation,
                 now,
                 directory: Directory::default(),
                 fellows: Fellows { seen: seen.into_iter().collect(), ..Fellows::default() },
@@ -80,19 +80,15 @@ impl Replica {
             },
         };
         replica.follow(directory);
-        for share in replica.shares.iter_mut().filter(|it| resumed.contains(&it.memory.epoch)) {
-            match share.memory.disk {
-                Disk::Sound => share.carry_on(now.instant),
-                _ => share.resume(),
-            }
-        }
+        replica.shares.iter_mut().for_each(|share| share.carry_on(now.instant));
         replica.advance();
         replica
     }
 
     /// Whether another store than `me` wrote `saved`. It then says nothing of what `me` has lost.
     pub fn is_foreign(me: &NodeId, saved: &[u8]) -> bool {
-        Saved::decode(saved).is_some_and(|saved| saved.roll.life.is_foreign_to(me))
+        Saved::decode(saved, &Directory::default())
+            .is_some_and(|saved| saved.roll.life.is_foreign_to(me))
     }
 
     /// The process is ending, with its arrival clock at `clock`. No other call may follow.
@@ -102,7 +98,8 @@ impl Replica {
     }
 
     pub(super) fn save(&mut self) {
-        let Context { fellows, lives, absent, saves, port, now, caught_up, .. } = &mut self.cx;
+        let Context { fellows, lives, absent, saves, port, now, caught_up, generation, .. } =
+            &mut self.cx;
         // While the directory may be incomplete, so may the list of our fellows.
         if !self.shares.is_empty() && self.shares.iter().all(Share::is_ready) {
             fellows.seen.retain(|id, _| fellows.table.contains_key(id));
@@ -115,6 +112,7 @@ impl Replica {
             seen: fellows.seen.iter().map(|(id, seen)| (*id, *seen)).collect(),
             witness: self.recovery.witness,
             mended: self.recovery.mended,
+            generation: *generation,
             anchor: self.clock.anchor(*now),
             roll: Roll {
                 life: lives.own().life,

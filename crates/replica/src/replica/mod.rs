@@ -65,7 +65,7 @@ impl Replica {
         let previous = std::mem::replace(&mut self.cx.directory, directory.clone());
         let old = std::mem::take(&mut self.shares);
         let disk = self.recovery.disk(self.cx.caught_up);
-        self.shares = share::follow(&self.cx, &previous, old, disk);
+        self.shares = share::follow(&mut self.cx, &previous, old, disk);
         if outline(&self.shares) != before {
             self.cx.saves.request();
             self.cx.port.actions.push_back(Action::Changed);
@@ -149,7 +149,7 @@ impl Replica {
     pub fn link_down(&mut self, now: Now, peer: NodeId) {
         self.cx.now = now;
         self.cx.fellows.link_down(now.instant, &peer, self.cx.unseen());
-        if self.cx.directory.ever_listed(&peer).is_some() {
+        if self.cx.knows(&peer) {
             self.server.link_down(&peer);
             homes::pickups(&mut self.shares).for_each(|merge| merge.lose(&peer));
             self.shares.iter_mut().for_each(|share| share.link_down(now.instant, &peer));
@@ -184,7 +184,7 @@ impl Replica {
     fn name_to_homes(&mut self, now: Now, entry: Entry, even_as_home: bool) {
         self.cx.now = now;
         let position = entry.topic.prefix();
-        if let Some(Share { memory, state: State::Ready(repair) }) =
+        if let Some(Share { memory, state: State::Ready(repair), .. }) =
             self.shares.iter_mut().find(|share| share.memory.epoch.span.contains(position))
             && (even_as_home || repair.role() == Role::Spare)
         {
@@ -250,8 +250,9 @@ impl Replica {
     }
 
     fn on_local(&mut self, id: u64, result: Result<Option<Answer>, StoreError>) {
-        let mut merges = self.shares.iter_mut().filter_map(Share::merge);
-        if let Some(merge) = merges.find(|merge| merge.awaits(id)) {
+        if let Some(merge) =
+            self.shares.iter_mut().flat_map(Share::merges).find(|merge| merge.awaits(id))
+        {
             return merge.on_local(id, result);
         }
         if let Some(merge) = homes::pickups(&mut self.shares).find(|merge| merge.awaits(id)) {
@@ -298,7 +299,7 @@ impl Replica {
             cx.saves.request();
         }
         self.server.advance(cx);
-        if self.shares.iter_mut().any(|share| share.is_ready() || share.merge().is_some()) {
+        if self.shares.iter_mut().any(|share| share.is_ready() || share.merges().next().is_some()) {
             self.clock.start_using();
         }
         self.heart.advance(cx, &self.shares, &self.clock, self.recovery.witness);

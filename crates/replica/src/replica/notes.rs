@@ -6,9 +6,10 @@ use super::Replica;
 use crate::Action;
 use crate::absent::{Absence, MAX_ABSENT};
 use crate::clock::Reading;
+use crate::generation::Generation;
 use crate::lives::Known;
 use crate::memory::{Disk, Epoch};
-use crate::note::{Beat, Body, Integrity, MAX_LIVES, Note, Question, Reply, Standing};
+use crate::note::{Beat, Body, Integrity, MAX_LIVES, Note, Question, Reply, Role, Standing};
 use crate::share::{Share, State};
 
 impl Replica {
@@ -17,7 +18,7 @@ impl Replica {
         match note.0 {
             Body::Beat(beat) => self.on_beat(peer, *beat),
             Body::Strays { epoch, entries } => {
-                if let Some(Share { memory, state: State::Ready(repair) }) =
+                if let Some(Share { memory, state: State::Ready(repair), .. }) =
                     self.shares.iter_mut().find(|share| share.is_in(&epoch))
                 {
                     repair.on_strays(now.instant, memory, peer, entries);
@@ -29,9 +30,15 @@ impl Replica {
         self.advance();
     }
 
-    fn on_beat(&mut self, peer: NodeId, beat: Beat) {
+    fn on_beat(&mut self, peer: NodeId, mut beat: Beat) {
         if self.cx.directory.ever_listed(&peer).is_none() {
-            return self.cx.port.actions.push_back(Action::Reconcile(peer));
+            self.cx.port.actions.push_back(Action::Reconcile(peer));
+            // A store that a successor has replaced on its serial still has spans to hand over.
+            if !self.cx.knows(&peer) && beat.news.statuses.iter().all(|it| it.role != Role::Former)
+            {
+                return;
+            }
+            beat = beat.for_handover();
         }
         self.hear_of_us(beat.yours.0);
         beat.news.given_up.iter().take(MAX_ABSENT).for_each(|it| self.hear_of_death(&peer, *it));
@@ -98,23 +105,25 @@ impl Replica {
     fn on_ask(&mut self, peer: NodeId, id: u64, epoch: Epoch, question: Question) {
         let (cx, asker) = (&mut self.cx, (peer, id));
         let group = cx.directory.group(epoch.span.first);
-        let share = self.shares.iter_mut().find(|share| share.is_in(&epoch));
+        let mut share = self.shares.iter_mut().find(|share| share.is_in(&epoch));
         let current = share.is_some() || Epoch::of(group, &cx.directory) == epoch;
         if !current || !group.keepers.contains(&peer) {
             cx.port.actions.push_back(Action::Reconcile(peer));
             self.server.reply(cx, asker, Reply::Stale);
         } else if self.server.is_busy_with(&peer) {
             self.server.reply(cx, asker, Reply::Failed);
-        } else if let Question::Standing(theirs) = question {
+        } else if let Question::Standing(theirs, generation) = question {
             let keepers = group.keepers.clone();
             cx.learn(peer, theirs);
+            cx.reach(share.as_mut().map(|it| &mut it.memory), generation);
             let lossy = self.recovery.disk(cx.caught_up) == Disk::Damaged;
             let integrity = if lossy { Integrity::Lossy } else { Integrity::Unknown };
             let blank = Standing {
                 integrity,
-                settled: false,
+                entered: Generation::default(),
+                generation: cx.generation,
+                settled: Generation::default(),
                 history: Vec::new(),
-                outlived: Vec::new(),
                 own: cx.lives.own(),
                 lives: keepers.iter().map(|id| (*id, cx.lives.of(id))).collect(),
                 cleared: Vec::new(),
@@ -167,7 +176,7 @@ impl Replica {
             {
                 return catch_up.on_standing(cx, &mut share.memory, peer, losses, reply);
             }
-            if let Some(merge) = share.merge().filter(|merge| merge.awaits(id)) {
+            if let Some(merge) = share.merges().find(|merge| merge.awaits(id)) {
                 return merge.on_reply(cx, &peer, id, losses, reply);
             }
         }

@@ -1,0 +1,95 @@
+//! The layouts in which earlier releases saved a store's memory.
+
+use base::{NodeId, Span, codec};
+use membership::Directory;
+use serde::Deserialize;
+
+use crate::generation::Generation;
+use crate::memory::{Disk, Epoch, Memory, Past, Roll, Saved, Stage};
+
+const FORMAT: u8 = 3;
+/// It has no generations.
+const SECOND_FORMAT: u8 = 2;
+/// It also ends before [`Saved::roll`].
+const FIRST_FORMAT: u8 = 1;
+
+#[derive(Deserialize)]
+struct Unnumbered {
+    epoch: Epoch,
+    keepers: Vec<NodeId>,
+    history: Vec<(Span, Vec<NodeId>)>,
+    stage: Stage,
+    disk: Disk,
+    _departures: Vec<u64>,
+}
+
+impl Unnumbered {
+    /// Numbers it as if the store had entered its epoch under `directory`.
+    fn number(self, directory: &Directory, age: Generation) -> Memory {
+        let Self { epoch, keepers, history, stage, disk, .. } = self;
+        let is_current = epoch == Epoch::of(directory.group(epoch.span.first), directory);
+        let never = Generation::default();
+        let past =
+            |(span, keepers)| Past { span, keepers, generation: age.previous(), settled: never };
+        Memory {
+            epoch,
+            keepers,
+            history: history.into_iter().map(past).collect(),
+            stage,
+            disk,
+            entered: age,
+            generation: age,
+            settled: if stage == Stage::Settled && is_current { age } else { never },
+            resuming: false,
+        }
+    }
+}
+
+impl Saved {
+    pub fn encode(&self) -> Vec<u8> {
+        codec::encode(&(FORMAT, self))
+    }
+
+    /// `directory` is the one that was saved beside it. `None` for bytes of an unknown format: the
+    /// store then starts as if its disk were empty.
+    pub fn decode(bytes: &[u8], directory: &Directory) -> Option<Self> {
+        let (&format, body) = bytes.split_first()?;
+        let roll = match format {
+            FORMAT => return codec::decode(body).ok(),
+            SECOND_FORMAT => Vec::new(),
+            FIRST_FORMAT => codec::encode(&Roll::default()),
+            _ => return None,
+        };
+        let (memories, rest) = codec::decode_prefix::<Vec<Unnumbered>>(body).ok()?;
+        let (seen, witness, mended, anchor, roll) = codec::decode(&[rest, &roll].concat()).ok()?;
+        let generation = Generation::age_of(directory);
+        let memories = memories.into_iter().map(|it| it.number(directory, generation)).collect();
+        Some(Self { memories, seen, witness, mended, anchor, roll, generation })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use base::Stamp;
+
+    use super::*;
+
+    #[test]
+    fn earlier_formats_are_read_whole() {
+        let (epoch, keepers) = ((Span::ALL, [7u8, 0, 0, 0], 9u64), vec![NodeId([1; 32])]);
+        let (none, history) = (Vec::<u8>::new(), vec![(Span::ALL, vec![NodeId([2; 32])])]);
+        let memory = (epoch, &keepers, &history, Stage::Pledged, Disk::Sound, vec![8u64]);
+        let body = (vec![memory], &none, true, (3u64, Stamp(4)), Some((Stamp(5), Stamp(6))));
+        let roll = Roll { sure_round: 2, ..Roll::default() };
+        let (first, second) = (codec::encode(&(1u8, &body)), codec::encode(&(2u8, &body, roll)));
+        for (bytes, round) in [(first, 0), (second, 2)] {
+            let saved = Saved::decode(&bytes, &Directory::default()).unwrap();
+            let saved = Saved::decode(&saved.encode(), &Directory::default()).unwrap();
+            let [memory] = &saved.memories[..] else { panic!("one memory was saved") };
+            assert_eq!(codec::encode(&memory.epoch), codec::encode(&epoch));
+            assert_eq!((&memory.keepers, &memory.history[0].keepers), (&keepers, &history[0].1));
+            assert_eq!(codec::encode(&saved.mended), codec::encode(&body.3));
+            assert!(saved.witness && saved.anchor.is_some() && saved.roll.sure_round == round);
+        }
+    }
+}

@@ -1,0 +1,90 @@
+//! Merging from former keepers, which keep a span until that is done.
+//!
+//! That the new keepers are ready does not show that they have what a former one holds. It may have
+//! served apart from them, with others that were restored from old disks.
+
+use std::time::Duration;
+
+use base::{Instant, Map, NodeId};
+use serde::{Deserialize, Serialize};
+
+use crate::context::Context;
+use crate::generation::Generation;
+use crate::memory::Memory;
+use crate::merge::{Memo, Merge, Source};
+use crate::note::Role;
+
+/// The pause after a merge that failed. A spare also waits this long for the homes to go first.
+const RETRY: Duration = Duration::from_secs(3);
+
+/// One stay of one store in an epoch. It takes no writes there as a former keeper, so one merge will do.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Stay {
+    pub process: u64,
+    pub entered: Generation,
+}
+
+#[derive(Debug, Default)]
+pub(crate) struct Relief {
+    merged: Map<NodeId, Stay>,
+    pass: Option<(Merge, Vec<(NodeId, Stay)>)>,
+    memo: Memo,
+    due: Option<Instant>,
+}
+
+impl Relief {
+    /// After a catch-up that has `merged` from these stores.
+    pub fn after(merged: impl Iterator<Item = (NodeId, Stay)>) -> Self {
+        Self { merged: merged.collect(), ..Self::default() }
+    }
+
+    pub fn merge(&mut self) -> Option<&mut Merge> {
+        self.pass.as_mut().map(|(merge, _)| merge)
+    }
+
+    /// The former keepers that wait to hear that we have merged from them, where we have.
+    pub fn relieved<'a>(
+        &'a self,
+        cx: &'a Context,
+        memory: &'a Memory,
+    ) -> impl Iterator<Item = (NodeId, Stay)> {
+        formers(cx, memory).filter(|(id, stay)| self.merged.get(id) == Some(stay))
+    }
+
+    pub fn advance(&mut self, cx: &mut Context, memory: &Memory, role: Role) {
+        let now = cx.now.instant;
+        if self.pass.is_none() {
+            let waiting = formers(cx, memory).filter(|(id, it)| self.merged.get(id) != Some(it));
+            let waiting: Vec<_> = waiting.collect();
+            let delay = if role == Role::Spare { RETRY } else { Duration::ZERO };
+            self.due = (!waiting.is_empty()).then(|| self.due.unwrap_or(now + delay));
+            if self.due.is_some_and(|due| now >= due) {
+                self.pass = Some((merge_from(cx, memory, &waiting), waiting));
+            }
+        }
+        self.pass.iter_mut().for_each(|(merge, _)| merge.advance(cx, &self.memo));
+        let Some((merge, asked)) = self.pass.take_if(|(merge, _)| merge.is_over()) else { return };
+        let merged = merge.finish(&mut self.memo).unwrap_or_default();
+        self.merged.extend(asked.into_iter().filter(|(id, _)| merged.contains(id)));
+        self.due = Some(now + RETRY);
+    }
+}
+
+/// The stores that say that they have yet to hand the span over.
+fn formers<'a>(cx: &'a Context, memory: &'a Memory) -> impl Iterator<Item = (NodeId, Stay)> {
+    let others = cx.fellows.table.iter().filter(|(id, _)| !memory.keepers.contains(id));
+    others.filter_map(|(id, fellow)| {
+        let beat = fellow.beat.as_ref()?;
+        let mut statuses = beat.news.statuses.iter();
+        let status = statuses.find(|it| it.role == Role::Former && it.epoch == memory.epoch)?;
+        Some((*id, Stay { process: beat.own.life.process, entered: status.entered }))
+    })
+}
+
+/// Our fellows take part, so that what three of them hold is not copied.
+fn merge_from(cx: &Context, memory: &Memory, formers: &[(NodeId, Stay)]) -> Merge {
+    let is_ready = |id: &&NodeId| cx.fellows.role(id, &memory.epoch).is_some_and(Role::is_ready);
+    let fellows = memory.keepers.iter().filter(is_ready).map(|id| (*id, cx.vouches(id)));
+    let sources = fellows.chain(formers.iter().map(|(id, _)| (*id, false)));
+    Merge::new(cx, memory.epoch, sources.map(|(id, vouches)| Source { id, vouches, losses: None }))
+}
