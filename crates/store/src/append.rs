@@ -92,8 +92,10 @@ impl Store {
     fn commit(&self, writer: &mut Writer, plan: &[Planned]) -> Result<(), StoreError> {
         let len: u64 = plan.iter().map(|it| it.len as u64).sum();
         // A full store must still be able to send a topic elsewhere.
-        let limit = match plan.iter().all(|it| it.copy || it.record.topic().is_contents()) {
-            true => self.config.max_bytes,
+        let is_pointer = |it: &Planned| it.record.topic().is_contents();
+        let limit = match plan.iter().all(|it| it.copy || is_pointer(it)) {
+            true if plan.iter().all(is_pointer) => self.config.max_bytes,
+            true => self.config.copy_limit(),
             false => self.config.publish_limit(),
         };
         let needed = len + plan.len() as u64 * INDEX_BYTES_PER_ROW;

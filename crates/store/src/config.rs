@@ -5,6 +5,8 @@
 pub(crate) const MIN_SEGMENTS: u32 = 16;
 /// The share of the cap that only copies may use, so that a full store can still be repaired.
 const COPY_RESERVE: u64 = 20;
+/// The last part in this many is for pointers alone.
+const POINTER_RESERVE: u64 = 128;
 /// Keeps offsets within 32 bits.
 pub(crate) const MAX_SEGMENT_BYTES: u64 = 1 << 30;
 /// The numbers to draw [`Config::first_segment`] from.
@@ -37,6 +39,11 @@ impl Default for Config {
 impl Config {
     pub(crate) fn segment_limit(&self) -> u64 {
         self.segment_bytes.min(self.max_bytes / u64::from(MIN_SEGMENTS)).min(MAX_SEGMENT_BYTES)
+    }
+
+    /// Copies leave a little, so that a pointer to a chapter still fits.
+    pub(crate) fn copy_limit(&self) -> u64 {
+        self.max_bytes - self.max_bytes / POINTER_RESERVE
     }
 
     pub(crate) fn publish_limit(&self) -> u64 {
