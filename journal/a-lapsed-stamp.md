@@ -10,6 +10,7 @@ lets the user choose. The client no longer judges a stamp's age itself, so it ha
 
 The Rust client never took a second stamp, but it passed on a lasting refusal, which reads as "not stored", after a try that may have been. It now says `unavailable`.
 
-**Tests.** Those with "lapsed" in their names in `web/test`, and `a_message_that_may_be_stored_is_not_called_refused`.
+**Tests.** Those with "lapsed" in their names in `web/test`, and `a_message_that_may_be_stored_is_not_called_refused`. In a real partition of 10.5 minutes,
+with seven nodes and a reload, both messages were unconfirmed on the page and stood once in history.
 
 **Cost.** Any `429` or `503` may follow a stored copy, so a message that was only throttled for 10 minutes is unconfirmed too.

@@ -12,7 +12,7 @@
 | Latin and Hebrew letters in turn | 1.2 s |
 | one Arabic word | 0.8 s |
 
-**Fix.** Limiting marks alone would have left the last two, which have none. So the page lays out the first 4,000 characters until the reader asks for
+**Fix.** Limiting marks alone would have left the last two, which have none. So the page lays out the first 2,000 characters until the reader asks for
 more, and never more than 30 joining characters in a row.
 
 **Test.** "text that is slow to lay out is shown in bounded pieces". It checks what is laid out, not how long that takes.

@@ -109,7 +109,7 @@ test("text that is slow to lay out is shown in bounded pieces", async (t) => {
   await shows(page, [...piles, long]);
   const lengths = async () =>
     (await page.locator(".message .text").allInnerTexts()).map((text) => [...text].length);
-  assert.deepEqual(await lengths(), [31, 31, 31, 4000]);
+  assert.deepEqual(await lengths(), [31, 31, 31, 2000]);
   for (let left = 4; left > 0; left--)
     await page.getByRole("button", { name: "Show all" }).first().click();
   assert.deepEqual(await lengths(), [31, 31, 31, long.length]);

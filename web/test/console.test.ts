@@ -74,7 +74,7 @@ test("a freeloader heads the list, with the reason and the remedy", async (t) =>
   const card = (name: string) =>
     page.locator(".card", { has: page.getByRole("heading", { name }) });
   await card("Operators").getByText("whether signed or not").waitFor();
-  await card("Neighbours").getByText("Only signed work").waitFor();
+  await card("Neighbours").getByText("only signed work").waitFor();
 });
 
 test("operators and users are shown by name with what they use, behind a proxy", async (t) => {

@@ -15,8 +15,7 @@ import { Transcript } from "./transcript.ts";
 const PUBLIC =
   "A name that can be guessed is public: anyone on the network can read and write there. " +
   "For a private channel, share a long random name.";
-const INCOMPLETE =
-  "Too few stores answer, so this history may be incomplete. It fills in by itself.";
+const INCOMPLETE = "This history may be incomplete. It fills in by itself.";
 
 let trouble: LedgerpostError | undefined;
 /** The first draw is the one at the end of the start-up. */

@@ -5,7 +5,7 @@
 import { button, h, type Child } from "../page/dom.ts";
 
 /** A longer text shows its start until the reader asks for the rest. */
-const SHOWN = 4000;
+const SHOWN = 2000;
 /** The start of a run of characters that join the one before, and the rest, which no language needs. */
 const JOINING = String.raw`[\p{M}\p{Cf}\p{Grapheme_Extend}\p{Emoji_Modifier}\u0e33\u0eb3]`;
 const PILE = new RegExp(`(${JOINING}{30})(${JOINING}+)`, "u");

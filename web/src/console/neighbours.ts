@@ -41,7 +41,7 @@ export class Neighbours {
       h(
         "span",
         "muted",
-        `Only signed work counts here. ${count(connected)} of ${count(peers.length)} connected`,
+        `Gave, took and owes count only signed work. ${count(connected)} of ${count(peers.length)} connected`,
       ),
       peers.length === 0
         ? h("p", "muted", "This node has no neighbours yet.")
