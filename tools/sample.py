@@ -2,7 +2,8 @@
 
     python3 tools/sample.py PROGRAM crates/node/tests/releases/NAME
 
-The network has chapters, a store with further places, one that was voted out, a revoked operator, users and cursors.
+The network has chapters, a store with further places, one that was voted out, a revoked operator, users, cursors
+and the key of a retry.
 """
 
 import json
@@ -65,9 +66,9 @@ class Network:
         for n in nodes:
             self.running.pop(n).wait()
 
-    def open(self, n: int, path: str, body: str | None = None, token: str = TOKEN) -> Any:
+    def open(self, n: int, path: str, body: str | None = None, token: str = TOKEN, **headers: str) -> Any:
         url, data = f"http://{HOST}:{FIRST_PORT + n}/v1/{path}", None if body is None else body.encode()
-        request = urllib.request.Request(url, data, {"Authorization": f"Bearer {token}"})
+        request = urllib.request.Request(url, data, {"Authorization": f"Bearer {token}", **headers})
         return urllib.request.build_opener(urllib.request.ProxyHandler({})).open(request, timeout=15)
 
     def call(self, n: int, path: str, body: str | None = None, token: str = TOKEN) -> Any:
@@ -124,6 +125,8 @@ def live(net: Network) -> dict[str, Any]:
     net.stop(REVOKED)
     net.settle(len(KEPT))
     spread()
+    with net.open(0, "topics/general/messages", "once", ada, **{"Idempotency-Key": "k1"}) as answer:
+        topics["general"] = [[json.load(answer)["id"], "ada", "once"]]
     time.sleep(5)
     assert net.call(LARGE, "status")["store"]["replica"]["spans"] > len(KEPT), "the large store has one place"
     assert any(net.folder.glob("[0-6]/data/log/*.index")), "no segment was closed"

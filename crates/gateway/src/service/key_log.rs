@@ -318,9 +318,12 @@ mod tests {
     fn the_keys_of_every_release_are_read() {
         let releases = Path::new(env!("CARGO_MANIFEST_DIR")).join("../node/tests/releases");
         for release in releases.read_dir().unwrap() {
-            let folder = release.unwrap().path().join("0/data/idempotency");
+            let home = release.unwrap().path().join("0");
+            let charter = fs::read(home.join("charter.json")).unwrap();
+            let charter: membership::Charter = serde_json::from_slice(&charter).unwrap();
+            let folder = home.join("data/idempotency");
             let (then, _) = files(&folder).unwrap()[0];
-            let key = KeyId::new("ada", base::Topic::new("general").unwrap().id(), b"k1");
+            let key = KeyId::new("ada", charter.namespace().topic("general").unwrap().id(), b"k1");
             let then = Now { instant: Instant(0), wall: then };
             let known = load(&folder, then).unwrap().0.get(key, then).unwrap();
             assert_eq!(known.digest, digest(b"once"));
