@@ -180,7 +180,7 @@ impl Client {
         let mut scans = self.queries.iter_mut().flat_map(|query| &mut query.scans);
         let Some(scan) = scans.find(|scan| scan.tag == tag) else { return };
         if page.as_ref().is_err_and(|it| it.code == Code::Unavailable) && !scan.is_partial {
-            scan.is_partial = true;
+            scan.settle_for_less();
             return scan.read(&mut self.session);
         }
         let (before, blocked) = (scan.size(), self.session.blocked());
@@ -234,6 +234,14 @@ impl Scan {
         };
         scan.read(session);
         scan
+    }
+
+    fn settle_for_less(&mut self) {
+        self.is_partial = true;
+        // Only enough keepers together can say which messages are late.
+        if self.cursor == Cursor::since(self.topic, self.window.start()) {
+            (self.cursor, self.is_complete) = (Cursor::at(self.topic, self.window.start()), false);
+        }
     }
 
     fn read(&self, session: &mut Session) {

@@ -80,6 +80,11 @@ impl Core {
                     return;
                 }
                 let complete = !self.is_thin;
+                // It takes a quorum to find when a message arrived.
+                let since = |it: &Record| Cursor::since(topic.id(), it.key());
+                let is_anchored =
+                    |it: &Record| matches!(&start, Start::After(at) if *at == since(it));
+                let partial = partial && !self.log(topic.id()).records.iter().any(is_anchored);
                 let page = Page { complete, ..self.log(topic.id()).page(&topic, start, limit) };
                 let verdict = if complete || partial { verdict } else { Err(Refusal::Unreachable) };
                 Reply::Page(verdict.map(|()| page.into()))

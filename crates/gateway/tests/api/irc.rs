@@ -43,6 +43,12 @@ async fn history_that_cannot_be_whole_is_given_in_part_and_says_so() {
     assert!(said[0].contains(" WARN CHATHISTORY INCOMPLETE #a :"), "{said:?}");
     assert_eq!(texts(&said[1..]), ["0", "1"]);
 
+    irc.ask("CAP REQ message-tags").await;
+    let all = irc.ask("CHATHISTORY LATEST #a * 10").await;
+    let first = &all[1].split_once(' ').unwrap().0[1..];
+    let said = irc.ask(&format!("CHATHISTORY AFTER #a {first} 10")).await;
+    assert_eq!(said, [&all[..1], &all[2..]].concat());
+
     node.core().refusal = Some(Refusal::Unreachable);
     let said = irc.ask("CHATHISTORY LATEST #a * 10").await;
     assert!(said.len() == 1 && said[0].contains(" FAIL CHATHISTORY MESSAGE_ERROR "), "{said:?}");
