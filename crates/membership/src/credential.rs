@@ -185,8 +185,7 @@ impl Credential {
         Lineage { operator, family: self.chain.grants().nth(1).map_or(operator, |it| it.operator) }
     }
 
-    /// The seat of its operator, which is all that it takes to tell whether it is revoked.
-    pub fn operator_seat(&self) -> Seat {
+    pub(crate) fn operator_seat(&self) -> Seat {
         Seat { founder: self.chain.founder, serial: self.chain.grant().operators.start }
     }
 

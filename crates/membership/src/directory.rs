@@ -15,7 +15,8 @@ use crate::signing::{Remembered, Verifier};
 use crate::sizing::Scale;
 use crate::table::Table;
 use crate::{
-    Charter, Credential, Error, Group, Member, Record, View, eviction, placement, ring, seating,
+    Charter, Credential, Error, Group, Member, Pedigree, Record, View, eviction, placement, ring,
+    seating,
 };
 
 static NO_GROUP: Group =
@@ -36,6 +37,9 @@ pub struct Store {
     pub incarnation: u32,
     /// False once it has left, or been voted out or revoked.
     pub live: bool,
+    pub(crate) voted_out: bool,
+    /// False for a further place that has no serial.
+    pub(crate) seated: bool,
     pub(crate) slot: u8,
     /// Which of its places this is, from 0.
     pub(crate) place: u8,
@@ -60,6 +64,8 @@ impl Store {
             position,
             incarnation,
             live,
+            voted_out: false,
+            seated: true,
             slot,
             place: 0,
             serial,
@@ -284,6 +290,11 @@ impl Directory {
         placement::best_slot(&new, &all, &kin.map(|store| store.position).collect::<Vec<_>>())
     }
 
+    /// The stores that have been voted out near any of `positions`, with their incarnations.
+    pub(crate) fn voted_out_near(&self, positions: &[u64]) -> Vec<(NodeId, u32)> {
+        eviction::near(&self.0.places, positions)
+    }
+
     /// No records, but the same lineage: nodes of one process that start from it share their work.
     pub fn emptied(&self) -> Self {
         self.successor(Table::default())
@@ -291,11 +302,11 @@ impl Directory {
 
     /// Whether an invitation in the credential's chain has been revoked.
     pub fn is_revoked(&self, credential: &Credential) -> bool {
-        self.has_revoked(credential.operator_seat())
+        self.has_revoked(&credential.pedigree())
     }
 
-    /// The same, by [`Credential::operator_seat`].
-    pub fn has_revoked(&self, operator: Seat) -> bool {
+    /// The same, by [`Credential::pedigree`].
+    pub fn has_revoked(&self, operator: &Pedigree) -> bool {
         self.0.revoked.covers(operator)
     }
 
@@ -358,7 +369,7 @@ impl Directory {
 
 impl Snapshot {
     fn build(table: Table, version: u64, lineage: Arc<Lineage>) -> Self {
-        let revoked = Revoked::new(table.records().filter_map(Record::as_revocation));
+        let revoked = Revoked::new(table.records());
         let (places, room) = seating::places(&table, &revoked);
         let mut stores = Map::default();
         for (first, store) in (0..).zip(&places).filter(|(_, it)| it.place == 0) {

@@ -3,12 +3,15 @@
 //! A vote counts if the voter sits near its target. That covers every fellow keeper, with a
 //! margin, and holds for a voter that has since departed. A strict test of fellowship would bring
 //! a dead store back whenever a join or a leave pushed one of its voters out of its groups.
+//!
+//! Voters come and go too, so each store that sees an eviction near it bears witness, which counts
+//! as a vote and is never withdrawn. A store that joins does so before it lists itself.
 
 use std::collections::BTreeMap;
 
-use base::{COPIES, NodeId, Set};
+use base::{COPIES, GROUP, NodeId, Set};
 
-use crate::record::{Ballot, Charge, Complaint};
+use crate::record::{Ballot, Charge, Complaint, Exhibit};
 use crate::ring::LOOK_AHEAD;
 use crate::{Seat, Store};
 
@@ -20,12 +23,15 @@ const MAX_ROUNDS: usize = 8;
 /// Stands for every incarnation of a store that is barred.
 pub const BARRED: u32 = u32::MAX;
 
+/// A successor on its serial erases a voter's listing, and so stands in for it.
+type Voter = (NodeId, Seat);
+
 /// Marks as departed those of `places`, in ring order, whose store enough neighbours voted out.
 pub fn apply<'a>(places: &mut [Store], ballots: impl Iterator<Item = &'a Ballot>) {
-    let mut votes = BTreeMap::<(NodeId, u32), Vec<NodeId>>::new();
+    let mut votes = BTreeMap::<(NodeId, u32), Vec<Voter>>::new();
     for ballot in ballots {
         for target in &ballot.against {
-            votes.entry(*target).or_default().push(ballot.voter);
+            votes.entry(*target).or_default().push((ballot.voter, ballot.credential.seat()));
         }
     }
     votes.retain(|_, voters| voters.len() >= COPIES);
@@ -38,17 +44,41 @@ pub fn apply<'a>(places: &mut [Store], ballots: impl Iterator<Item = &'a Ballot>
         if out.is_empty() {
             return;
         }
-        places.iter_mut().for_each(|it| it.live &= !out.contains(&it.id));
+        for place in places.iter_mut().filter(|it| out.contains(&it.id)) {
+            (place.live, place.voted_out) = (false, true);
+        }
     }
+}
+
+/// The evictions to witness from `positions`, the nearest first. Those lie well within reach.
+pub fn near(places: &[Store], positions: &[u64]) -> Vec<(NodeId, u32)> {
+    let mut found = Vec::new();
+    for &position in positions {
+        let seen = around(places, position, GROUP, |_| true).filter(|it| it.voted_out);
+        let distance = |it: &Store| (it.position.wrapping_sub(position) as i64).unsigned_abs();
+        found.extend(seen.map(|it| (distance(it), it.id, it.incarnation)));
+    }
+    found.sort_unstable();
+    let stores: Set<_> = found.into_iter().map(|(_, id, incarnation)| (id, incarnation)).collect();
+    stores.into_iter().collect()
 }
 
 /// Does the same for complaints. While they are open, the store shows as one departure that stays
 /// as it is whatever the store signs, so that no group has to catch up again.
-pub fn bar<'a>(places: &mut Vec<Store>, complaints: impl Iterator<Item = &'a Complaint>) {
-    let mut charges = BTreeMap::<Seat, Vec<(NodeId, Charge)>>::new();
+pub fn bar<'a>(
+    places: &mut Vec<Store>,
+    complaints: impl Iterator<Item = &'a Complaint>,
+    exhibits: impl Iterator<Item = &'a Exhibit>,
+) {
+    let shown = exhibits.map(|it| Store::new(&it.listing));
+    let shown: Set<_> = shown.map(|it| (it.seat(), it.position)).collect();
+    let mut charges = BTreeMap::<Seat, Vec<(Voter, Charge)>>::new();
     for complaint in complaints {
         for charge in &complaint.charges {
-            charges.entry(charge.seat).or_default().push((complaint.voter, *charge));
+            charges
+                .entry(charge.seat)
+                .or_default()
+                .push(((complaint.voter, complaint.credential.seat()), *charge));
         }
     }
     let mut out = Vec::new();
@@ -60,7 +90,13 @@ pub fn bar<'a>(places: &mut Vec<Store>, complaints: impl Iterator<Item = &'a Com
             let held = charges.iter().filter(|it| holds(it.1.through));
             let (voters, positions): (Vec<_>, Vec<_>) =
                 held.map(|it| (it.0, it.1.position)).unzip();
-            positions.into_iter().filter(|&at| carried(places, store, at, &voters)).min()
+            // Or complainers anywhere could say that it had been beside them.
+            let was_at = |&at: &u64| at == store.position || shown.contains(&(seat, at));
+            positions
+                .into_iter()
+                .filter(was_at)
+                .filter(|&at| carried(places, store, at, &voters))
+                .min()
         };
         if let Some(position) = upheld(&|through| through.is_none()) {
             out.push((
@@ -81,23 +117,35 @@ pub fn bar<'a>(places: &mut Vec<Store>, complaints: impl Iterator<Item = &'a Com
 }
 
 /// It takes three voters near `position`, of three operators if the target has that many others there.
-fn carried(places: &[Store], target: &Store, position: u64, voters: &[NodeId]) -> bool {
-    let (before, after) = places.split_at(places.partition_point(|it| it.position < position));
-    let clockwise = after.iter().chain(before).filter(|it| it.id != target.id);
-    let mut near: Vec<_> =
-        within_reach(clockwise.clone()).chain(within_reach(clockwise.rev())).collect();
+fn carried(places: &[Store], target: &Store, position: u64, voters: &[Voter]) -> bool {
+    let mut near: Vec<_> = around(places, position, REACH, |it| it.id != target.id).collect();
     near.sort_by_key(|it| (it.id, !it.live));
     near.dedup_by_key(|it| it.id);
 
     let others = near.iter().filter(|store| store.live && !store.shares_operator(target));
     let needed = count_operators(others.copied());
-    near.retain(|store| voters.contains(&store.id));
+    near.retain(|store| voters.iter().any(|&(id, seat)| id == store.id || seat == store.seat()));
     near.len() >= COPIES && count_operators(near.into_iter()) >= needed
 }
 
-fn within_reach<'a>(stores: impl Iterator<Item = &'a Store>) -> impl Iterator<Item = &'a Store> {
+/// The places to either side of `position`, up to the live ones of `reach` operators.
+fn around(
+    places: &[Store],
+    position: u64,
+    reach: usize,
+    counts: impl Fn(&Store) -> bool + Copy,
+) -> impl Iterator<Item = &Store> {
+    let (before, after) = places.split_at(places.partition_point(|it| it.position < position));
+    let clockwise = after.iter().chain(before).filter(move |it| it.seated && counts(it));
+    within(reach, clockwise.clone()).chain(within(reach, clockwise.rev()))
+}
+
+fn within<'a>(
+    reach: usize,
+    stores: impl Iterator<Item = &'a Store>,
+) -> impl Iterator<Item = &'a Store> {
     let mut operators = Operators::default();
-    stores.take_while(move |store| !store.live || operators.add(store) <= REACH)
+    stores.take_while(move |store| !store.live || operators.add(store) <= reach)
 }
 
 /// Counts no further than [`COPIES`].

@@ -4,7 +4,7 @@ use base::{Identity, NodeId, OperatorId};
 use serde::{Deserialize, Serialize};
 
 use crate::credential::{Grant, Serials};
-use crate::signing::{Remembered, Verifier};
+use crate::signing::{Purpose, Remembered, Verifier};
 use crate::{Allowance, Chain, Charter, Credential, Error, MAX_DEPTH, Revocation};
 
 /// An operator's private key, with its chain and the network's charter. Keep it secret.
@@ -107,7 +107,7 @@ impl Invitation {
 
     /// Revokes all that is under `invitee`, which must hang below this operator.
     pub fn revoke(&self, invitee: &Chain) -> Result<Revocation, Error> {
-        Revocation::sign(&self.charter.network(), &self.key, invitee.clone())
+        Revocation::sign(&self.charter.network(), &self.key, invitee.clone(), Purpose::Revoke)
     }
 }
 

@@ -30,5 +30,6 @@ pub use directory::{Directory, Store};
 pub use error::Error;
 pub use gossip::{Action, Gossip, Note};
 pub use invitation::Invitation;
-pub use record::{Record, Revocation};
+pub use record::Record;
+pub use revoked::{Pedigree, Revocation};
 pub use ring::{Group, View, position};

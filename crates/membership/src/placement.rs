@@ -51,7 +51,7 @@ fn unevenness(run: &[&Store]) -> f64 {
     ring::for_each_span(run, |span, keepers| {
         if span.last != run[0].position {
             let width = span.last.wrapping_sub(span.first) as f64;
-            keepers[..COPIES].iter().for_each(|&home| shares[home] += width);
+            keepers.iter().take(COPIES).for_each(|&home| shares[home] += width);
         }
     });
     shares.iter().map(|share| share * share * share * share).sum()

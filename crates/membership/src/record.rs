@@ -11,10 +11,13 @@ use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use crate::credential::Seat;
 use crate::signing::{Purpose, Verifier, digest, sign};
-use crate::{Chain, Credential, Error};
+use crate::{Credential, Error, Revocation, revoked};
 
 /// The most stores that one ballot votes against.
 pub(crate) const MAX_VOTES: usize = 32;
+
+/// The most ballots in which one store names the evictions that it has seen.
+pub(crate) const WITNESS_PAGES: u8 = 8;
 
 /// The most places that one store has on the ring.
 pub(crate) const MAX_PLACES: usize = 32;
@@ -28,6 +31,13 @@ pub(crate) struct Listing {
     pub slot: u8,
     pub incarnation: u32,
     pub live: bool,
+}
+
+impl Listing {
+    fn check(&self, verifier: &Verifier, signature: &Signature) -> Result<(), Error> {
+        self.credential.check(verifier, &self.id)?;
+        verifier.check(self.id.0, Purpose::List, self, signature)
+    }
 }
 
 /// All the votes of one store against silent fellows.
@@ -60,6 +70,18 @@ pub(crate) struct Charge {
     pub through: Option<u32>,
 }
 
+/// A listing that shows where a store was when it was charged, since it may have replaced that.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Exhibit {
+    pub voter: NodeId,
+    pub credential: Credential,
+    /// Under [`MAX_VOTES`].
+    pub number: u8,
+    pub sequence: u32,
+    pub listing: Listing,
+    pub signature: Signature,
+}
+
 /// The size of a store that has no [`Offer`].
 pub const USUAL_BYTES: u64 = 20_000_000_000;
 
@@ -82,43 +104,20 @@ pub(crate) struct Founding {
     pub credential: Credential,
 }
 
-/// An operator's word that an invitation below it, and all that hangs from it, is void.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Revocation {
-    /// The signer's depth in `chain`.
-    by: usize,
-    signature: Signature,
-    chain: Chain,
-}
-
-impl Revocation {
-    pub(crate) fn sign(network: &NetworkId, key: &Identity, chain: Chain) -> Result<Self, Error> {
-        let signer = key.operator_id();
-        let by = chain.grants().take(chain.depth()).position(|grant| grant.operator == signer);
-        let signature = sign(key, network, Purpose::Revoke, &chain);
-        Ok(Self { by: by.ok_or(Error::NotInviter)?, signature, chain })
-    }
-
-    pub(crate) fn chain(&self) -> &Chain {
-        &self.chain
-    }
-
-    fn check(&self, verifier: &Verifier) -> Result<(), Error> {
-        let Self { by, signature, chain } = self;
-        chain.check(verifier)?;
-        let signer = chain.grants().take(chain.depth()).nth(*by).ok_or(Error::NotInviter)?;
-        verifier.check(signer.operator.0, Purpose::Revoke, chain, signature)
-    }
-}
-
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum Body {
     Listing(Listing, Signature),
     Ballot(Ballot, Signature),
-    Revocation(Revocation),
+    /// As earlier releases made them: of an invitation's serials, whoever holds those.
+    SerialsRevoked(Revocation),
     Offer(Offer, Signature),
     Complaint(Complaint, Signature),
     Founding(Founding, Signature),
+    /// Of the invitations that begin at one serial. See [`revoked::union`].
+    Revocations(Seat, Vec<Revocation>),
+    /// One page of the stores that the voter has seen voted out.
+    Witness(u8, Ballot, Signature),
+    Exhibit(Box<Exhibit>, Signature),
 }
 
 /// A place in the set, which holds one record.
@@ -127,10 +126,14 @@ pub(crate) enum Key {
     Listing(Seat),
     Ballot(Seat),
     /// Of an operator's seat, where the others are of a node's.
-    Revocation(Seat),
+    SerialsRevoked(Seat),
     Offer(Seat),
     Complaint(Seat),
     Founding(Seat),
+    /// Of an operator's seat too.
+    Revocations(Seat),
+    Witness(Seat, u8),
+    Exhibit(Seat, u8),
 }
 
 impl Key {
@@ -163,10 +166,10 @@ impl Record {
             Body::Offer(offer, _) => Key::Offer(offer.credential.seat()),
             Body::Complaint(complaint, _) => Key::Complaint(complaint.credential.seat()),
             Body::Founding(founding, _) => Key::Founding(founding.credential.seat()),
-            Body::Revocation(Revocation { chain, .. }) => Key::Revocation(Seat {
-                founder: chain.founder(),
-                serial: chain.grant().operators.start,
-            }),
+            Body::SerialsRevoked(revocation) => Key::SerialsRevoked(revocation.seat()),
+            Body::Revocations(seat, _) => Key::Revocations(*seat),
+            Body::Witness(page, ballot, _) => Key::Witness(ballot.credential.seat(), *page),
+            Body::Exhibit(exhibit, _) => Key::Exhibit(exhibit.credential.seat(), exhibit.number),
         };
         let mut id: RecordId = digest(&codec::encode(&body));
         id[0] = key.bucket();
@@ -198,6 +201,16 @@ impl Record {
         Self::new(Body::Founding(founding, signature))
     }
 
+    pub(crate) fn witness(network: &NetworkId, key: &Identity, page: u8, ballot: Ballot) -> Self {
+        let signature = sign(key, network, Purpose::Witness, &(page, &ballot));
+        Self::new(Body::Witness(page, ballot, signature))
+    }
+
+    pub(crate) fn exhibit(network: &NetworkId, key: &Identity, exhibit: Exhibit) -> Self {
+        let signature = sign(key, network, Purpose::Exhibit, &exhibit);
+        Self::new(Body::Exhibit(Box::new(exhibit), signature))
+    }
+
     pub(crate) fn id(&self) -> RecordId {
         self.0.id
     }
@@ -215,7 +228,10 @@ impl Record {
     }
 
     pub(crate) fn as_ballot(&self) -> Option<&Ballot> {
-        if let Body::Ballot(ballot, _) = self.body() { Some(ballot) } else { None }
+        match self.body() {
+            Body::Ballot(ballot, _) | Body::Witness(_, ballot, _) => Some(ballot),
+            _ => None,
+        }
     }
 
     pub(crate) fn as_offer(&self) -> Option<&Offer> {
@@ -226,18 +242,48 @@ impl Record {
         if let Body::Complaint(complaint, _) = self.body() { Some(complaint) } else { None }
     }
 
-    pub(crate) fn as_revocation(&self) -> Option<&Revocation> {
-        if let Body::Revocation(revocation) = self.body() { Some(revocation) } else { None }
+    pub(crate) fn as_exhibit(&self) -> Option<&Exhibit> {
+        if let Body::Exhibit(exhibit, _) = self.body() { Some(exhibit) } else { None }
     }
 
-    /// Of two records with one key the greater stays, whichever came first.
-    pub(crate) fn rank(&self) -> (u32, bool, RecordId) {
+    /// That of the node which signed it. Operators sign the revocations.
+    pub(crate) fn credential(&self) -> Option<&Credential> {
+        Some(match self.body() {
+            Body::Listing(listing, _) => &listing.credential,
+            Body::Ballot(ballot, _) | Body::Witness(_, ballot, _) => &ballot.credential,
+            Body::Offer(offer, _) => &offer.credential,
+            Body::Complaint(complaint, _) => &complaint.credential,
+            Body::Founding(founding, _) => &founding.credential,
+            Body::Exhibit(exhibit, _) => &exhibit.credential,
+            Body::SerialsRevoked(_) | Body::Revocations(..) => return None,
+        })
+    }
+
+    /// What takes the place of `held`, which has the same key, if anything does. In whatever order
+    /// records come, the same one is left.
+    pub(crate) fn over(&self, held: Option<&Self>) -> Option<Self> {
+        let Some(held) = held else { return Some(self.clone()) };
+        if let (Body::Revocations(seat, new), Body::Revocations(_, old)) =
+            (self.body(), held.body())
+        {
+            let both = Self::new(Body::Revocations(*seat, revoked::union(old, new)));
+            return (both.id() != held.id()).then_some(both);
+        }
+        (held.rank() < self.rank()).then(|| self.clone())
+    }
+
+    fn rank(&self) -> (u32, bool, RecordId) {
         match self.body() {
             Body::Listing(listing, _) => (listing.incarnation, !listing.live, self.id()),
-            Body::Ballot(ballot, _) => (ballot.sequence, false, self.id()),
+            Body::Ballot(ballot, _) | Body::Witness(_, ballot, _) => {
+                (ballot.sequence, false, self.id())
+            }
             Body::Offer(offer, _) => (offer.sequence, false, self.id()),
             Body::Complaint(complaint, _) => (complaint.sequence, false, self.id()),
-            Body::Revocation(_) | Body::Founding(..) => (0, false, self.id()),
+            Body::Exhibit(exhibit, _) => (exhibit.sequence, false, self.id()),
+            Body::SerialsRevoked(_) | Body::Revocations(..) | Body::Founding(..) => {
+                (0, false, self.id())
+            }
         }
     }
 
@@ -257,11 +303,12 @@ impl Record {
 
     fn check_signatures(&self, verifier: &Verifier) -> Result<(), Error> {
         match self.body() {
-            Body::Listing(listing, signature) => {
-                listing.credential.check(verifier, &listing.id)?;
-                verifier.check(listing.id.0, Purpose::List, listing, signature)
+            Body::Listing(listing, signature) => listing.check(verifier, signature),
+            Body::Ballot(ballot, _) | Body::Witness(_, ballot, _)
+                if ballot.against.len() > MAX_VOTES =>
+            {
+                Err(Error::Malformed)
             }
-            Body::Ballot(ballot, _) if ballot.against.len() > MAX_VOTES => Err(Error::Malformed),
             Body::Ballot(ballot, signature) => {
                 ballot.credential.check(verifier, &ballot.voter)?;
                 verifier.check(ballot.voter.0, Purpose::Vote, ballot, signature)
@@ -280,14 +327,29 @@ impl Record {
                 founding.credential.check(verifier, &founding.id)?;
                 verifier.check(founding.id.0, Purpose::Found, founding, signature)
             }
-            Body::Revocation(revocation) => revocation.check(verifier),
+            Body::Witness(page, ..) if *page >= WITNESS_PAGES => Err(Error::Malformed),
+            Body::Witness(page, ballot, signature) => {
+                ballot.credential.check(verifier, &ballot.voter)?;
+                verifier.check(ballot.voter.0, Purpose::Witness, &(page, ballot), signature)
+            }
+            Body::Exhibit(it, _) if usize::from(it.number) >= MAX_VOTES => Err(Error::Malformed),
+            Body::Exhibit(exhibit, signature) => {
+                exhibit.listing.check(verifier, &exhibit.signature)?;
+                exhibit.credential.check(verifier, &exhibit.voter)?;
+                verifier.check(exhibit.voter.0, Purpose::Exhibit, exhibit, signature)
+            }
+            Body::SerialsRevoked(revocation) => revocation.check(verifier, Purpose::RevokeSerials),
+            Body::Revocations(seat, all) if !revoked::is_union(*seat, all) => Err(Error::Malformed),
+            Body::Revocations(_, all) => {
+                all.iter().try_for_each(|it| it.check(verifier, Purpose::Revoke))
+            }
         }
     }
 }
 
 impl From<Revocation> for Record {
     fn from(revocation: Revocation) -> Self {
-        Self::new(Body::Revocation(revocation))
+        Self::new(Body::Revocations(revocation.seat(), vec![revocation]))
     }
 }
 

@@ -7,23 +7,23 @@ use base::{Map, NodeId, Set};
 use crate::record::MAX_PLACES;
 use crate::revoked::Revoked;
 use crate::table::Table;
-use crate::{Record, Seat, Store, eviction};
+use crate::{Credential, Record, Seat, Store, eviction};
 
 /// Every place in ring order, live or not. Also the most places that each store has serials for.
 pub fn places(table: &Table, revoked: &Revoked) -> (Vec<Store>, Map<NodeId, u8>) {
     let listings = table.records().filter_map(Record::as_listing);
-    let mut places: Vec<_> = listings.map(Store::new).collect();
+    let counts = |it: &Credential| !revoked.covers(&it.pedigree());
+    let mut places: Vec<_> = listings.map(|it| (Store::new(it), &it.credential)).collect();
     // A node with several credentials is listed under each. Its latest word counts.
-    places.sort_by_cached_key(|store| (store.id, Reverse(store.incarnation), store.live));
-    places.dedup_by_key(|store| store.id);
-    for store in &mut places {
-        store.live &= !revoked.covers(Seat { serial: store.operator_serial, ..store.seat() });
-    }
+    places.sort_by_cached_key(|(it, _)| (it.id, Reverse(it.incarnation), it.live));
+    places.dedup_by_key(|(store, _)| store.id);
+    let judge = |(it, credential): (Store, _)| Store { live: it.live && counts(credential), ..it };
+    let mut places: Vec<_> = places.into_iter().map(judge).collect();
     let room = add_offers(table, &mut places);
     places.sort_by_cached_key(|store| store.position);
-    let counts = |it: &crate::Credential| !revoked.covers(it.operator_seat());
     let complaints = table.records().filter_map(Record::as_complaint);
-    eviction::bar(&mut places, complaints.filter(|it| counts(&it.credential)));
+    let exhibits = table.records().filter_map(Record::as_exhibit);
+    eviction::bar(&mut places, complaints.filter(|it| counts(&it.credential)), exhibits);
     let ballots = table.records().filter_map(Record::as_ballot);
     eviction::apply(&mut places, ballots.filter(|it| counts(&it.credential)));
     places.shrink_to_fit();
@@ -49,8 +49,9 @@ fn add_offers(table: &Table, stores: &mut Vec<Store>) -> Map<NodeId, u8> {
             let next = next.or_insert(serials.start);
             let free = (*next..serials.end).find(|&serial| taken.insert(Seat { founder, serial }));
             *next = free.map_or(serials.end.max(*next), |serial| serial + 1);
-            further.push(Store { live: store.live && free.is_some(), ..store.at(position, place) });
-            held += usize::from(free.is_some());
+            let seated = free.is_some();
+            further.push(Store { live: store.live && seated, seated, ..store.at(position, place) });
+            held += usize::from(seated);
         }
         ranges.push((store.id, founder, serials, held));
     }

@@ -22,10 +22,13 @@ pub enum Purpose {
     Admit,
     List,
     Vote,
-    Revoke,
+    RevokeSerials,
     Offer,
     Complain,
     Found,
+    Revoke,
+    Witness,
+    Exhibit,
 }
 
 pub fn sign(

@@ -70,16 +70,14 @@ impl Table {
         self.bucket(id[0]).records.iter().find(|record| record.id() == *id)
     }
 
-    /// Whether `record` beats the one that holds its key, if any does.
+    /// Whether `record` beats, or adds to, the one that holds its key, if any does.
     pub fn is_news(&self, record: &Record) -> bool {
-        self.get(&record.key()).is_none_or(|held| held.rank() < record.rank())
+        record.over(self.get(&record.key())).is_some()
     }
 
     /// Adds `record` if it is news, and says whether it was.
     pub fn insert(&mut self, record: Record) -> bool {
-        if !self.is_news(&record) {
-            return false;
-        }
+        let Some(record) = record.over(self.get(&record.key())) else { return false };
         let bucket = Arc::make_mut(&mut Arc::make_mut(&mut self.0)[usize::from(record.id()[0])]);
         match bucket.search(&record.key()) {
             Ok(at) => bucket.records[at] = record,

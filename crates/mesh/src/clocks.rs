@@ -77,12 +77,18 @@ impl Clocks {
         self.sends.pop_front()
     }
 
-    /// Half of the stores among the neighbours must agree, since stores are what would refuse.
+    /// Half of the operators of the stores among the neighbours must agree, since stores are what
+    /// would refuse.
     pub fn check(&mut self, now: Now, links: &Links, directory: &Directory) -> Result<(), Refusal> {
         let shared = self.shared.unwrap_or_else(|| {
-            let stores = links.iter().filter(|(_, it)| directory.live_store(&it.peer).is_some());
-            let votes = stores.map(|(id, it)| is_timely(now.wall, self.read(now.instant, id, it)));
-            votes.map(|agrees| if agrees { 1 } else { -1 }).sum::<i32>() >= 0
+            let mut votes = Map::<_, i32>::default();
+            for (id, link) in links.iter() {
+                if let Some(store) = directory.live_store(&link.peer) {
+                    let agrees = is_timely(now.wall, self.read(now.instant, id, link));
+                    *votes.entry(store.operator).or_default() += if agrees { 1 } else { -1 };
+                }
+            }
+            votes.values().map(|it| it.signum()).sum::<i32>() >= 0
         });
         self.shared = Some(shared);
         if shared { Ok(()) } else { Err(Refusal::OwnClock) }

@@ -35,6 +35,7 @@ impl Health<'_> {
     /// The gravest reason why the node is not ready, if there is one.
     pub fn not_ready(&self, store: Option<&StoreStatus>) -> Option<String> {
         (self.twin.not_ready().or_else(|| self.disk_trouble()))
+            .or_else(|| self.dismissed(store?))
             .or_else(|| self.not_joined())
             .or_else(|| store?.replica.not_ready.clone())
             .or_else(|| self.too_few_stores())
@@ -52,6 +53,13 @@ impl Health<'_> {
     /// Whether neighbours take this node for a stranger, because its invitation was revoked.
     fn is_barred(&self) -> bool {
         self.credential.is_some_and(|it| self.directory.is_revoked(it))
+    }
+
+    fn dismissed(&self, store: &StoreStatus) -> Option<String> {
+        (self.is_barred() && store.replica.handed_over).then(|| {
+            "its invitation was revoked, and other stores now hold all that it kept; stop it"
+                .to_owned()
+        })
     }
 
     fn not_joined(&self) -> Option<String> {

@@ -35,8 +35,8 @@ pub struct Link {
     pub peer: NodeId,
     pub account: AccountId,
     pub member: bool,
-    /// That of a member's operator.
-    pub operator_seat: Option<membership::Seat>,
+    /// That of a member.
+    pub pedigree: Option<Box<membership::Pedigree>>,
     /// Where the peer says that it can be reached.
     pub address: Option<SocketAddr>,
     /// Where its packets come from.
@@ -72,7 +72,7 @@ impl Link {
             peer,
             account,
             member: false,
-            operator_seat: None,
+            pedigree: None,
             address: None,
             reached_at,
             dialed: false,

@@ -8,6 +8,7 @@ mod note;
 mod own;
 mod pull;
 mod unrest;
+mod witness;
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -75,6 +76,10 @@ pub struct Gossip {
     unpublished: bool,
     /// The table holds part of a first directory, which waits for another pull to complete it.
     partial: bool,
+    /// One of those records began at this node.
+    originated: bool,
+    /// The last version that was searched for evictions to witness.
+    reviewed: u64,
     past_versions: VecDeque<u64>,
     /// Numbers this run's announcements.
     sequence: u64,
@@ -128,6 +133,8 @@ impl Gossip {
             directory,
             unpublished: false,
             partial: false,
+            originated: false,
+            reviewed: 0,
             past_versions: VecDeque::new(),
             sequence: 1,
             peers: Map::default(),
@@ -232,7 +239,7 @@ impl Gossip {
 
     /// Call about twice a second.
     pub fn tick(&mut self, now: Instant) {
-        if self.pull.as_ref().is_some_and(|pull| pull.deadline <= now) {
+        if self.pull_is_over(now) {
             self.fail_pull(now);
         }
         // Half a pull would make a ring that no other node has.
@@ -240,6 +247,7 @@ impl Gossip {
             return;
         }
         self.review_unrest(now);
+        self.review_evictions();
         let unpublished = self.unpublished && !self.partial;
         if unpublished && self.publishing.take(now, ROUNDS, 1.0) {
             self.publish();
@@ -275,8 +283,11 @@ impl Gossip {
 
     /// Adds a record that has been checked, or that this node signed.
     fn accept(&mut self, record: Record) {
-        if self.table.insert(record.clone()) {
-            let (key, value) = (codec::encode(&record.key()), codec::encode(&(FORMAT, record)));
+        let key = record.key();
+        if self.table.insert(record)
+            && let Some(record) = self.table.get(&key)
+        {
+            let (key, value) = (codec::encode(&key), codec::encode(&(FORMAT, record)));
             self.actions.push_back(Action::Save { key, value: Some(value) });
             self.unpublished = true;
         }
@@ -287,7 +298,7 @@ impl Gossip {
         self.past_versions.push_front(self.directory.version());
         self.directory = self.directory.successor(self.table.clone());
         self.table = self.directory.table().clone();
-        (self.unpublished, self.partial) = (false, false);
+        (self.unpublished, self.partial, self.originated) = (false, false, false);
         self.sequence += 1;
         self.actions.push_back(Action::Changed);
         let (sequence, version) = (self.sequence, self.directory.version());

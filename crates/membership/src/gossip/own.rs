@@ -45,7 +45,9 @@ impl Gossip {
         let latest = seated.map(|own| own.incarnation).max(listed.map(|own| own.incarnation));
         let Some(incarnation) = latest.unwrap_or(0).checked_add(1) else { return };
         let listing = Listing { id, credential, address, slot: 0, incarnation, live: true };
-        self.list(now, Listing { slot: self.directory.choose_slot(&listing), ..listing });
+        let listing = Listing { slot: self.directory.choose_slot(&listing), ..listing };
+        self.witness(&listing);
+        self.list(now, listing);
     }
 
     /// States the size of this store's disk, if the directory lists it with another.
@@ -129,7 +131,9 @@ impl Gossip {
         }
         let mut table = self.table.clone();
         table.insert(record.clone());
-        if self.directory.successor(table).len() < COPIES.min(self.directory.len()) {
+        let after = self.directory.successor(table);
+        let left = self.directory.stores().filter(|it| after.live_store(&it.id).is_some());
+        if left.count() < COPIES.min(self.directory.len()) {
             return Err(Error::LastStores);
         }
         self.originate(now, record);
@@ -172,6 +176,7 @@ impl Gossip {
 
     pub(crate) fn originate(&mut self, now: Instant, record: Record) {
         self.accept(record);
+        self.originated = self.unpublished;
         self.tick(now);
     }
 }

@@ -8,9 +8,9 @@ use std::time::Duration;
 use base::{Instant, NodeId, Rate};
 
 use super::note::{BATCH, MAX_OFFER};
-use super::{Gossip, Note, ROUND, ROUNDS};
+use super::{Gossip, Note, Peer, ROUND, ROUNDS};
 use crate::Record;
-use crate::record::{Body, RecordId};
+use crate::record::RecordId;
 
 /// `Want` notes in flight.
 const WINDOW: usize = 16;
@@ -19,6 +19,8 @@ const PATIENCE: Duration = Duration::from_millis(1500);
 /// Each new record buys this much more, up to [`MAX_PATIENCE`] from now.
 const TIME_PER_RECORD: Duration = Duration::from_millis(50);
 const MAX_PATIENCE: Duration = Duration::from_secs(6);
+/// After this long, a pull gives way to whatever waits for it. What it has brought is kept.
+const TURN: Duration = Duration::from_secs(6);
 /// A peer rests for [`ROUND`] after a pull, doubled for each strike up to this many.
 const MAX_STRIKES: u8 = 6;
 /// `Want`s that a peer is answered: about 1 MB/s, after a burst of 20,000 records.
@@ -28,7 +30,8 @@ const COMPARE_COST: f64 = 8.0;
 
 pub struct Pull {
     pub peer: NodeId,
-    pub deadline: Instant,
+    began: Instant,
+    deadline: Instant,
     /// The first bucket of the `Compare` that awaits its offer.
     comparing: Option<u8>,
     /// The first bucket that is yet to be compared.
@@ -41,6 +44,14 @@ pub struct Pull {
 impl Gossip {
     pub(super) fn is_pulling(&self, peer: NodeId, pull: u32) -> bool {
         pull == self.pulls && self.pull.as_ref().is_some_and(|pull| pull.peer == peer)
+    }
+
+    pub(super) fn pull_is_over(&self, now: Instant) -> bool {
+        let Some(pull) = &self.pull else { return false };
+        let waits =
+            |(peer, it): (&NodeId, &Peer)| *peer != pull.peer && it.ahead && it.rests_until <= now;
+        pull.deadline <= now
+            || now - pull.began > TURN && (self.originated || self.peers.iter().any(waits))
     }
 
     /// Picks the neighbour that has failed least, and among those the one that has rested longest.
@@ -59,7 +70,15 @@ impl Gossip {
         state.ahead = false;
         let deadline = now + MAX_PATIENCE.min(PATIENCE * (1 + u32::from(state.strikes)));
         let missing = Vec::new();
-        let pull = Pull { peer, deadline, comparing: None, rest: Some(0), missing, in_flight: 0 };
+        let pull = Pull {
+            peer,
+            began: now,
+            deadline,
+            comparing: None,
+            rest: Some(0),
+            missing,
+            in_flight: 0,
+        };
         self.pull = Some(Box::new(pull));
         self.pulls = self.pulls.wrapping_add(1);
         self.continue_pull(now);
@@ -104,19 +123,11 @@ impl Gossip {
         self.continue_pull(now);
     }
 
-    /// What a revoked node signs changes nothing, and is kept out where it enters the network.
-    /// Further on it must pass, since it may be older than the revocation and all nodes must end
-    /// with the same set.
+    /// What a revoked node has signed is taken only from a store in good standing. That store had it
+    /// before it knew of the revocation, and all nodes must end with the same set.
     fn is_barred(&self, peer: NodeId, record: &Record) -> bool {
-        let (signer, credential) = match record.body() {
-            Body::Listing(listing, _) => (listing.id, &listing.credential),
-            Body::Ballot(ballot, _) => (ballot.voter, &ballot.credential),
-            Body::Offer(offer, _) => (offer.id, &offer.credential),
-            Body::Complaint(complaint, _) => (complaint.voter, &complaint.credential),
-            Body::Founding(founding, _) => (founding.id, &founding.credential),
-            Body::Revocation(_) => return false,
-        };
-        signer == peer && self.directory.is_revoked(credential)
+        record.credential().is_some_and(|it| self.directory.is_revoked(it))
+            && self.directory.live_store(&peer).is_none()
     }
 
     fn continue_pull(&mut self, now: Instant) {

@@ -10,7 +10,7 @@ use base::{Bucket, Instant, Map, Rate};
 
 use super::Gossip;
 use crate::credential::Seat;
-use crate::record::{Body, Charge, Complaint, Key, MAX_VOTES, Record};
+use crate::record::{Body, Charge, Complaint, Exhibit, Key, MAX_VOTES, Record};
 
 /// Replacements of one record that a node takes. The best of the rest waits for its turn.
 const REPLACEMENTS: Rate = Rate::new(1.0 / 60.0, 16.0);
@@ -34,9 +34,7 @@ impl Gossip {
         let Some(old) = self.table.get(&record.key()).cloned() else { return self.accept(record) };
         let Unrest { replacements, waiting, .. } = &mut self.unrest;
         if !replacements.entry(record.key()).or_default().take(now, REPLACEMENTS, 1.0) {
-            if waiting.get(&record.key()).is_none_or(|it| it.rank() < record.rank()) {
-                waiting.insert(record.key(), record);
-            }
+            waiting.extend(record.over(waiting.get(&record.key())).map(|it| (it.key(), it)));
             return;
         }
         self.accept(record.clone());
@@ -93,7 +91,38 @@ impl Gossip {
             charges.retain(|it| it.seat != seat);
             charges.push(Charge { seat, position, through: None });
             self.complain(charges);
+            self.exhibit(seat);
         }
+    }
+
+    /// Shows the listing on `seat`, in place of one that no charge of ours needs.
+    fn exhibit(&mut self, seat: Seat) {
+        let Some(own) = self.own_listing() else { return };
+        let Some(Body::Listing(listing, signature)) =
+            self.table.get(&Key::Listing(seat)).map(Record::body)
+        else {
+            return;
+        };
+        let shown =
+            |number| self.table.get(&Key::Exhibit(own.credential.seat(), number))?.as_exhibit();
+        let charges = self.charges();
+        let is_needed = |it: &Exhibit| {
+            let of = it.listing.credential.seat();
+            of != seat && charges.iter().any(|charge| charge.seat == of)
+        };
+        let Some(number) = (0..MAX_VOTES as u8).find(|&it| !shown(it).is_some_and(is_needed))
+        else {
+            return;
+        };
+        let exhibit = Exhibit {
+            voter: own.id,
+            credential: own.credential.clone(),
+            number,
+            sequence: shown(number).map_or(0, |it| it.sequence.saturating_add(1)),
+            listing: listing.clone(),
+            signature: *signature,
+        };
+        self.accept(Record::exhibit(&self.charter.network(), &self.identity, exhibit));
     }
 
     fn own_complaint(&self) -> Option<&Complaint> {

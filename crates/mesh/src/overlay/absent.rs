@@ -8,9 +8,9 @@ use base::{Instant, Map, NodeId};
 use super::dialer::Dial;
 use crate::wire::meeting::Contact;
 
-/// The oldest is forgotten first.
+/// The oldest is forgotten first, but a pressing one last.
 pub const MAX_ABSENT: usize = 4096;
-/// How long a partner that is missed is dialed often, and how long at all.
+/// How long a partner that is missed is dialed often, and how long at all unless it is in doubt.
 const HOPEFUL: Duration = Duration::from_secs(30 * 60);
 const REMEMBERED: Duration = Duration::from_secs(24 * 3600);
 const SLOW_REDIAL: Duration = Duration::from_secs(30);
@@ -22,6 +22,17 @@ struct Missed {
     since: Instant,
     /// Its checkpoint may differ from ours.
     pressing: bool,
+    /// Not met since our start, which may have been from an old copy of the disk.
+    unmet: bool,
+    /// A custodian has named it, and our disk had not.
+    recalled: bool,
+}
+
+impl Missed {
+    /// Whether only a meeting can show that our checkpoints agree.
+    fn is_in_doubt(&self, has_signed: impl FnOnce() -> bool) -> bool {
+        self.pressing || self.recalled || self.unmet && has_signed()
+    }
 }
 
 /// A partner is in at most one of the two tables.
@@ -37,8 +48,19 @@ impl Absent {
     pub fn miss(&mut self, now: Instant, Contact { id, address }: Contact, pressing: bool) {
         self.parted.shift_remove(&id);
         let pressing = pressing || self.missed.get(&id).is_some_and(|it| it.pressing);
-        self.missed.insert(id, Missed { address, since: now, pressing });
-        self.missed.drain(..self.missed.len().saturating_sub(MAX_ABSENT));
+        let (unmet, recalled) =
+            self.missed.get(&id).map_or((false, false), |it| (it.unmet, it.recalled));
+        self.missed.insert(id, Missed { address, since: now, pressing, unmet, recalled });
+        if self.missed.len() > MAX_ABSENT {
+            let spared = self.missed.values().position(|it| !it.pressing);
+            self.missed.shift_remove_index(spared.unwrap_or(0));
+        }
+    }
+
+    /// Takes a partner from before our start.
+    pub fn resume(&mut self, now: Instant, contact: Contact, pressing: bool) {
+        self.miss(now, contact, pressing);
+        self.missed.entry(contact.id).and_modify(|it| it.unmet = true);
     }
 
     pub fn part(&mut self, Contact { id, address }: Contact) {
@@ -49,10 +71,18 @@ impl Absent {
     }
 
     /// Takes another node's word that `contact` was our partner. Returns whether that is news.
+    /// If it is, our disk has forgotten it, and any checkpoint too. It takes a second custodian's
+    /// word to make it pressing, or one could have us dial whomever it likes without limit.
     pub fn recall(&mut self, now: Instant, contact: Contact) -> bool {
         let news = !self.contains(&contact.id) && self.missed.len() < MAX_ABSENT;
         if news {
             self.miss(now, contact, false);
+        }
+        if let Some(missed) =
+            self.missed.get_mut(&contact.id).filter(|it| it.address == contact.address)
+        {
+            missed.pressing |= missed.recalled;
+            missed.recalled |= news;
         }
         news
     }
@@ -79,11 +109,20 @@ impl Absent {
         self.parted.iter().map(|(&id, &address)| Contact { id, address }).chain(missed)
     }
 
-    pub fn dials(&mut self, now: Instant) -> impl Iterator<Item = Dial> {
-        self.missed.retain(|_, it| now - it.since < REMEMBERED);
-        self.missed.iter().map(move |(&id, &Missed { address, since, pressing })| {
+    pub fn dials(
+        &mut self,
+        now: Instant,
+        has_signed: impl Fn(&NodeId) -> bool,
+    ) -> impl Iterator<Item = Dial> {
+        self.missed
+            .retain(|id, it| now - it.since < REMEMBERED || it.is_in_doubt(|| has_signed(id)));
+        self.missed.iter().map(move |(&id, missed @ &Missed { address, since, pressing, .. })| {
             let dial = Dial::to(Contact { id, address });
-            let slow = if pressing { SLOW_PRESSING_REDIAL } else { SLOW_REDIAL };
+            let slow = if missed.is_in_doubt(|| has_signed(&id)) {
+                SLOW_PRESSING_REDIAL
+            } else {
+                SLOW_REDIAL
+            };
             let pause = if now - since < HOPEFUL { dial.pause } else { slow };
             Dial { pressing, pause, ..dial }
         })
@@ -101,9 +140,9 @@ mod tests {
         let contact = Contact { id: NodeId([1; 32]), address: ([127, 0, 0, 1], 1).into() };
         absent.miss(Instant(0), contact, true);
         let mut last = 0;
-        for second in 0..7200 {
+        for second in 0..100_000 {
             let now = Instant(second * 1_000_000);
-            for dial in dialer.choose(now, 0, absent.dials(now).collect()) {
+            for dial in dialer.choose(now, 0, absent.dials(now, |_| true).collect()) {
                 dialer.on_failed(now + Duration::from_secs(3), dial.address);
                 last = second;
             }

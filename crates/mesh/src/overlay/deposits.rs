@@ -3,12 +3,17 @@
 //! A node deposits the list with the first three keepers of its position, and recalls it after
 //! every start. It deposits with none that has not answered, so a short list replaces no long one.
 
+use std::cmp::Reverse;
+
 use base::{Map, NodeId, Set, codec};
+use membership::Seat;
+use serde::Serialize;
 
 use super::absent::MAX_ABSENT;
 use crate::wire::meeting::{Contact, Note};
 
-/// The most contacts that a store keeps for all owners. The longest unchanged deposit goes first.
+/// The most contacts that a store keeps for all owners. The family that has the most there loses its
+/// longest unchanged deposit first.
 const MAX_KEPT: usize = 1 << 17;
 /// Additions after which the whole list is sent again, so that the custodian drops what we have.
 const MAX_ADDED: usize = 256;
@@ -84,20 +89,47 @@ impl Depositor {
 /// The custodian's side. Each deposit is the last whole list, and what was added since.
 #[derive(Default)]
 pub struct Vault {
-    deposits: Map<NodeId, (Vec<Contact>, Vec<Contact>)>,
+    deposits: Map<NodeId, Deposit>,
     unsaved: Set<NodeId>,
+}
+
+#[derive(Default, Serialize)]
+struct Deposit {
+    list: Vec<Contact>,
+    added: Vec<Contact>,
+    /// That of its owner. Earlier releases did not save it.
+    family: Option<Seat>,
+}
+
+impl Deposit {
+    fn read(saved: &[u8]) -> Option<Self> {
+        let ((list, added), rest) = codec::decode_prefix(saved).ok()?;
+        Some(Self { list, added, family: codec::decode(rest).ok().flatten() })
+    }
+
+    /// An empty one takes room too.
+    fn weight(&self) -> usize {
+        self.list.len() + self.added.len() + 16
+    }
 }
 
 impl Vault {
     pub fn open(saved: Vec<(Vec<u8>, Vec<u8>)>) -> Self {
         let read = |(owner, value): (Vec<u8>, Vec<u8>)| {
-            Some((NodeId(owner.try_into().ok()?), codec::decode(&value).ok()?))
+            Some((NodeId(owner.try_into().ok()?), Deposit::read(&value)?))
         };
         Self { deposits: saved.into_iter().filter_map(read).collect(), unsaved: Set::default() }
     }
 
-    pub fn add(&mut self, owner: NodeId, whole: bool, mut contacts: Vec<Contact>) {
-        let (mut list, mut added) = self.deposits.shift_remove(&owner).unwrap_or_default();
+    pub fn add(
+        &mut self,
+        owner: NodeId,
+        family: Option<Seat>,
+        whole: bool,
+        mut contacts: Vec<Contact>,
+    ) {
+        let Deposit { mut list, mut added, .. } =
+            self.deposits.shift_remove(&owner).unwrap_or_default();
         if whole {
             // An addition may have overtaken the list that it adds to.
             let named: Set<_> = contacts.iter().map(|it| it.id).collect();
@@ -110,22 +142,23 @@ impl Vault {
         }
         list.shrink_to_fit();
         added.shrink_to_fit();
-        self.deposits.insert(owner, (list, added));
+        self.deposits.insert(owner, Deposit { list, added, family });
         self.unsaved.insert(owner);
-        // An empty deposit takes room too.
-        let weight = |(list, added): &(Vec<_>, Vec<_>)| list.len() + added.len() + 16;
-        let mut kept: usize = self.deposits.values().map(weight).sum();
-        while kept > MAX_KEPT
-            && let Some((oldest, deposit)) = self.deposits.shift_remove_index(0)
-        {
-            kept -= weight(&deposit);
-            self.unsaved.insert(oldest);
+        while self.deposits.values().map(Deposit::weight).sum::<usize>() > MAX_KEPT {
+            let mut weights = Map::<_, usize>::default();
+            self.deposits
+                .values()
+                .for_each(|it| *weights.entry(it.family).or_default() += it.weight());
+            let first = self.deposits.iter().min_by_key(|(_, it)| Reverse(weights[&it.family]));
+            let Some((&owner, _)) = first else { break };
+            self.deposits.shift_remove(&owner);
+            self.unsaved.insert(owner);
         }
     }
 
     pub fn of(&self, owner: &NodeId) -> impl Iterator<Item = Contact> {
         let deposit = self.deposits.get(owner).into_iter();
-        deposit.flat_map(|(list, added)| added.iter().rev().chain(list)).copied()
+        deposit.flat_map(|it| it.added.iter().rev().chain(&it.list)).copied()
     }
 
     pub fn take_unsaved(&mut self) -> impl Iterator<Item = (NodeId, Option<Vec<u8>>)> {
@@ -164,7 +197,7 @@ mod tests {
             rng.shuffle(&mut notes);
             for note in notes {
                 let Note::Deposit { whole, contacts } = note else { unreachable!() };
-                vault.add(owner, whole, contacts);
+                vault.add(owner, None, whole, contacts);
             }
             let saved = vault.take_unsaved().map(|(id, value)| (id.0.to_vec(), value.unwrap()));
             vault = Vault::open(saved.collect());
@@ -175,10 +208,24 @@ mod tests {
     }
 
     #[test]
+    fn one_familys_many_keys_flush_no_other_deposit() {
+        let (old, honest) = (contact(1000), contact(1001));
+        let mut mint = membership::mint::Mint::new("test", 1, 1);
+        let [ours, theirs] = [(); 2].map(|()| Some(mint.credential(&old.id).pedigree().family()));
+        let as_earlier_releases = codec::encode(&(vec![honest], Vec::<Contact>::new()));
+        let mut vault = Vault::open(vec![(old.id.0.to_vec(), as_earlier_releases)]);
+        vault.add(honest.id, ours, true, vec![old]);
+        for owner in 0..64 {
+            vault.add(contact(owner).id, theirs, true, (0..9000).map(contact).collect());
+        }
+        assert!(vault.of(&old.id).eq([honest]) && vault.of(&honest.id).eq([old]));
+    }
+
+    #[test]
     fn a_vault_is_bounded() {
         let mut vault = Vault::default();
         for owner in 0..64 {
-            vault.add(contact(owner).id, true, (0..9000).map(contact).collect());
+            vault.add(contact(owner).id, None, true, (0..9000).map(contact).collect());
         }
         assert!((0..64).map(|it| vault.of(&contact(it).id).count()).sum::<usize>() <= MAX_KEPT);
         assert!(vault.take_unsaved().any(|(_, value)| value.is_none()));

@@ -6,7 +6,7 @@
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use base::{Bucket, Instant, Map, NodeId, Rate};
+use base::{Bucket, Instant, Map, NodeId, Rate, Set};
 
 use crate::wire::meeting::Contact;
 
@@ -56,6 +56,8 @@ struct Attempt {
 
 pub struct Dialer {
     attempts: Map<SocketAddr, Attempt>,
+    /// When each key was last dialed at an address where several are sought.
+    turns: Map<(SocketAddr, Option<NodeId>), Instant>,
     retries: Bucket,
     rate: Rate,
     /// How long a handshake has lately taken. It grows when either end is short of CPU.
@@ -64,14 +66,21 @@ pub struct Dialer {
 
 impl Default for Dialer {
     fn default() -> Self {
-        let (attempts, retries) = Default::default();
-        Self { attempts, retries, rate: Rate::new(RETRIES, RETRY_BURST), handshake: LEAST_FRESH }
+        let (attempts, turns, retries) = Default::default();
+        Self {
+            attempts,
+            turns,
+            retries,
+            rate: Rate::new(RETRIES, RETRY_BURST),
+            handshake: LEAST_FRESH,
+        }
     }
 }
 
 impl Dialer {
     /// Those of `dials` to make now, for a node with so many `links`.
-    pub fn choose(&mut self, now: Instant, links: usize, mut dials: Vec<Dial>) -> Vec<Dial> {
+    pub fn choose(&mut self, now: Instant, links: usize, dials: Vec<Dial>) -> Vec<Dial> {
+        let (mut dials, shared) = self.one_for_each_address(dials);
         self.rate.per_second = RETRIES + links as f64 / 100.0;
         let fresh = (4 * self.handshake).clamp(LEAST_FRESH, MOST_FRESH);
         let busy = self.attempts.values().filter(|it| !it.ended && now - it.at < fresh);
@@ -88,6 +97,9 @@ impl Dialer {
                 && last.is_none_or(rested)
                 && (last.is_none() || dial.pressing || self.retries.take(now, self.rate, 1.0));
             if chosen {
+                if shared.contains(&dial.address) {
+                    self.turns.insert((dial.address, dial.peer), now);
+                }
                 (all, pressing) = (all + 1, pressing + usize::from(dial.pressing));
                 let tries = last.map_or(1, |it| it.tries.saturating_add(1));
                 self.attempts.insert(
@@ -98,6 +110,23 @@ impl Dialer {
             chosen
         });
         dials
+    }
+
+    /// An address takes one dial at a time. The keys that are sought there take turns, at the pace of
+    /// the most pressing, or a dead one would hide its successor. Also returns those addresses.
+    fn one_for_each_address(&self, dials: Vec<Dial>) -> (Vec<Dial>, Set<SocketAddr>) {
+        let (mut chosen, mut shared) = (Map::<SocketAddr, Dial>::default(), Set::default());
+        for dial in dials {
+            let held = chosen.entry(dial.address).or_insert(dial);
+            if held.peer != dial.peer {
+                shared.insert(dial.address);
+                let turn = |peer: &Option<NodeId>| self.turns.get(&(dial.address, *peer)).copied();
+                held.peer = std::cmp::min_by_key(held.peer, dial.peer, turn);
+            }
+            (held.pressing, held.pause) =
+                (held.pressing || dial.pressing, held.pause.min(dial.pause));
+        }
+        (chosen.into_values().collect(), shared)
     }
 
     pub fn is_calling(&self, address: SocketAddr) -> bool {
@@ -125,6 +154,7 @@ impl Dialer {
     pub fn forget_old(&mut self, now: Instant) {
         self.attempts.retain(|_, it| now - it.at < FORGET);
         self.attempts.shrink_to_fit();
+        self.turns.retain(|_, at| now - *at < FORGET);
     }
 }
 

@@ -1,15 +1,20 @@
 //! Connections whose peer has not said hello yet.
 
-use std::net::SocketAddr;
+use std::net::{IpAddr, SocketAddr};
 use std::time::Duration;
 
 use base::{Instant, Map, NodeId, codec};
 
+use super::room::Room;
 use crate::machine::LinkId;
 use crate::wire::frame::Frame;
 
 const HELLO_TIMEOUT: Duration = Duration::from_secs(5);
 const MAX_GREETINGS: usize = 1024;
+/// A peer may restart, or dial as we dial it.
+const MAX_OF_A_PEER: usize = 4;
+/// An honest hello has come by then.
+const PROMPT: Duration = Duration::from_secs(1);
 /// A peer waits for our hello before it sends much, and for our welcome before it asks for work.
 const MAX_EARLY_BYTES: usize = 128 << 10;
 
@@ -35,6 +40,14 @@ impl Greeting {
         Self { peer, reached_at, dialed, since: now, shortcut, early: Vec::new() }
     }
 
+    /// The machine that it comes from, as far as can be told. With IPv6, one has a whole /64.
+    fn site(&self) -> u128 {
+        match self.reached_at.ip().to_canonical() {
+            IpAddr::V4(ip) => ip.to_ipv6_mapped().to_bits(),
+            IpAddr::V6(ip) => ip.to_bits() >> 64 << 64,
+        }
+    }
+
     /// Keeps `frame` until the hello has come, if there is room.
     pub fn keep(&mut self, frame: &Frame) -> bool {
         let fits = self.early.len() + codec::encoded_len(frame) <= MAX_EARLY_BYTES;
@@ -58,9 +71,27 @@ impl Greeting {
 pub struct Greetings(Map<LinkId, Greeting>);
 
 impl Greetings {
-    /// Returns whether there was room.
-    pub fn insert(&mut self, id: LinkId, greeting: Greeting) -> bool {
-        self.0.len() < MAX_GREETINGS && self.0.insert(id, greeting).is_none()
+    /// Whoever keeps the most connections waiting loses its oldest, and so crowds out only itself.
+    pub fn room_for(&self, new: &Greeting) -> Room {
+        let of_peer = || self.0.iter().filter(|(_, it)| it.peer == new.peer);
+        if of_peer().count() >= MAX_OF_A_PEER {
+            let oldest = of_peer().min_by_key(|(_, it)| it.since);
+            return oldest.map_or(Room::None, |(&id, _)| Room::InPlaceOf(id));
+        }
+        if self.0.len() < MAX_GREETINGS {
+            return Room::Free;
+        }
+        let (callers, mut counts) = (self.0.iter().filter(|it| !it.1.dialed), Map::default());
+        callers.clone().for_each(|(_, it)| *counts.entry(it.site()).or_insert(0) += 1);
+        let count = |it: &Greeting| counts.get(&it.site()).copied().unwrap_or(0);
+        let worst = callers.max_by_key(|(_, it)| (count(it), new.since - it.since));
+        let gives_way =
+            |it: &Greeting| new.dialed || count(it) > count(new) || new.since - it.since >= PROMPT;
+        worst.filter(|it| gives_way(it.1)).map_or(Room::None, |(&id, _)| Room::InPlaceOf(id))
+    }
+
+    pub fn insert(&mut self, id: LinkId, greeting: Greeting) {
+        self.0.insert(id, greeting);
     }
 
     pub fn get_mut(&mut self, id: LinkId) -> Option<&mut Greeting> {
@@ -82,5 +113,32 @@ impl Greetings {
     pub fn late(&mut self, now: Instant) -> Vec<LinkId> {
         self.0.shrink_to_fit();
         self.0.iter().filter(|(_, it)| now - it.since > HELLO_TIMEOUT).map(|(&id, _)| id).collect()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_crowd_of_silent_keys_gives_way_to_another_machine_at_once_and_to_its_own_in_time() {
+        let caller = |ms: u64, key: u32, host: u8| {
+            let mut id = [0; 32];
+            id[..4].copy_from_slice(&key.to_be_bytes());
+            Greeting::new(
+                Instant(ms * 1000),
+                NodeId(id),
+                ([127, 0, 0, host], 1).into(),
+                false,
+                false,
+            )
+        };
+        let mut greetings = Greetings::default();
+        greetings.insert(LinkId(0), caller(0, 0, 1));
+        (1..MAX_GREETINGS as u32)
+            .for_each(|n| greetings.insert(LinkId(n as _), caller(1 + u64::from(n > 1), n, 2)));
+        assert!(matches!(greetings.room_for(&caller(9, 5000, 3)), Room::InPlaceOf(LinkId(1))));
+        assert!(matches!(greetings.room_for(&caller(9, 5000, 2)), Room::None));
+        assert!(matches!(greetings.room_for(&caller(1001, 5000, 2)), Room::InPlaceOf(LinkId(1))));
     }
 }

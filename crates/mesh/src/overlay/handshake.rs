@@ -37,9 +37,12 @@ impl Overlay {
             _ => None,
         };
         let greeting = Greeting::new(now, peer, reached_at, dialed, seeks == Some(Seeks::Shortcut));
-        if peer == self.id || !self.greetings.insert(id, greeting) {
-            return self.close(cx, id, "no room to greet it");
+        match self.greetings.room_for(&greeting) {
+            Room::Free if peer != self.id => {}
+            Room::InPlaceOf(other) if peer != self.id => self.close(cx, other, "no hello yet"),
+            _ => return self.close(cx, id, "no room to greet it"),
         }
+        self.greetings.insert(id, greeting);
         let hello = Hello {
             credential: self.credential.clone(),
             introduction: cx.ledger.introduction(),
@@ -86,7 +89,9 @@ impl Overlay {
             return self.turn_away(cx, id, referrals);
         }
         let credential = hello.credential.filter(|it| {
-            !directory.is_revoked(it) && directory.verify(&self.charter, it, &peer).is_ok()
+            !directory.is_revoked(it)
+                && directory.verify(&self.charter, it, &peer).is_ok()
+                && (directory.live_store(&peer).is_some() || room::has_serial_for(cx, it))
         });
         let member = credential.is_some();
         let seat = self.plan.seat_of(&directory, &peer);
@@ -131,7 +136,7 @@ impl Overlay {
         }
         let link = Link {
             member,
-            operator_seat: credential.as_ref().map(|it| it.operator_seat()),
+            pedigree: credential.as_ref().map(|it| Box::new(it.pedigree())),
             address: hello.address,
             dialed: greeting.dialed,
             since: greeting.since,

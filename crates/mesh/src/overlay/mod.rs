@@ -140,7 +140,7 @@ impl Overlay {
         let signers = config.signers.and_then(|it| codec::decode::<Vec<NodeId>>(&it).ok());
         let signers: Set<_> = signers.into_iter().flatten().collect();
         for contact in partners.into_iter().flatten() {
-            absent.miss(now, contact, signers.contains(&contact.id));
+            absent.resume(now, contact, signers.contains(&contact.id));
         }
         Self {
             id,
@@ -227,7 +227,7 @@ impl Overlay {
         cx.ledger.set_stakes(directory.stakes());
         self.entries.on_plan(&self.plan, moved);
         for id in cx.links.ids() {
-            if cx.links[id].operator_seat.is_some_and(|seat| directory.has_revoked(seat)) {
+            if cx.links[id].pedigree.as_ref().is_some_and(|it| directory.has_revoked(it)) {
                 self.close(cx, id, "its invitation was revoked");
             } else {
                 self.review(cx, id, moved);
@@ -262,7 +262,10 @@ impl Overlay {
                 self.dial_soon(cx.now.instant);
             }
             Note::Seek | Note::Introduced(_) => {}
-            Note::Deposit { whole, contacts } if near => self.vault.add(peer, whole, contacts),
+            Note::Deposit { whole, contacts } if near => {
+                let family = cx.links[id].pedigree.as_ref().map(|it| it.family());
+                self.vault.add(peer, family, whole, contacts)
+            }
             Note::Deposit { .. } => {}
             Note::Recall if member && cx.links.recall(id) => {
                 let contacts = self.vault.of(&peer).take(absent::MAX_ABSENT).collect();
@@ -270,7 +273,7 @@ impl Overlay {
             }
             Note::Recall => {}
             Note::Recalled(contacts) if self.depositor.on_recalled(peer) => {
-                for contact in contacts {
+                for contact in contacts.into_iter().collect::<Set<_>>() {
                     if contact.id != self.id && cx.links.to(&contact.id).is_none() {
                         self.unsaved |= self.absent.recall(cx.now.instant, contact);
                     }
@@ -405,7 +408,8 @@ impl Overlay {
             let dial = Dial::to(Contact { id: store.id, address: store.address });
             Dial { pressing: self.wanted.contains(&store.id), ..dial }
         });
-        let mut dials: Vec<_> = stores.chain(self.absent.dials(now)).collect();
+        let has_signed = |peer: &NodeId| cx.ledger.last_checkpoint(peer).is_some();
+        let mut dials: Vec<_> = stores.chain(self.absent.dials(now, has_signed)).collect();
         let mut rng = self.rng.fork();
         let meeting = |id: &NodeId| self.greetings.has(id) || cx.links.is_greeting(id);
         let busy = |it: &Contact| self.dialer.is_calling(it.address) || meeting(&it.id);

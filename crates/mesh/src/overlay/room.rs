@@ -5,6 +5,7 @@
 use std::time::Duration;
 
 use base::{Instant, NodeId, Set};
+use membership::Credential;
 
 use super::{Context, entries};
 use crate::link::{Link, Links, Role};
@@ -19,6 +20,8 @@ const SPARE_ENTRIES: (usize, usize) = (4, 32);
 const MAX_SHORTCUTS: usize = 2048;
 const MAX_VISITORS: usize = 64;
 const MAX_STRANGERS: usize = 32;
+/// Keys that are taken for members on one serial: a node, its successor, and copies made by mistake.
+const MAX_ON_SERIAL: usize = 4;
 /// A guest keeps its link against other guests at least this long, and a busy visitor longer.
 const MIN_STAY: Duration = Duration::from_secs(1);
 const BUSY_STAY: Duration = Duration::from_secs(10);
@@ -35,6 +38,14 @@ pub enum Room {
 
 fn is_visitor(link: &Link) -> bool {
     link.member && (link.role == Role::Visitor || link.welcomed == Some(false))
+}
+
+/// Whether the holder of `credential` may be a member here. Any number of keys can be signed for a
+/// serial, and would take every place.
+pub fn has_serial_for(cx: &Context, credential: &Credential) -> bool {
+    let seat = credential.pedigree().seat();
+    let linked = cx.links.all().filter_map(|it| it.pedigree.as_ref());
+    linked.filter(|it| it.seat() == seat).count() < MAX_ON_SERIAL
 }
 
 /// The role for a member in `seat`, whose place gives it `role`.

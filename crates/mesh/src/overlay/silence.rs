@@ -37,9 +37,10 @@ pub fn due(cx: &Context, remembered: bool, signers: &Signers) -> Vec<LinkId> {
 /// The links to ping after a neighbour was lost, to tell whether it is we who are cut off.
 pub fn after_loss(cx: &Context, rng: &mut fastrand::Rng) -> Vec<LinkId> {
     let count = match cx.links.unanswered_losses() {
-        _ if cx.now.instant - cx.links.last_heard() < DYING => 0,
-        1 => Links::ISOLATING_LOSSES - 1,
-        losses => usize::from(losses >= Links::ISOLATING_LOSSES),
+        // Only an answer ends the belief that we are, even if those that left said goodbye.
+        Links::ISOLATING_LOSSES.. => 1,
+        1 if cx.now.instant - cx.links.last_heard() >= DYING => Links::ISOLATING_LOSSES - 1,
+        _ => 0,
     };
     if count == 0 {
         return Vec::new();

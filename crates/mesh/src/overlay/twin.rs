@@ -143,13 +143,15 @@ impl Twin {
         let before = std::mem::replace(&mut self.listed_at, listed.map(|it| it.address));
         let moved = self.listed_at != before && self.listed_at != self.address;
         let Some(address) = self.listed_at.filter(|_| moved && !self.stands_by()) else { return };
-        // The first time, the store may just have moved.
-        let wait = self.displaced.checked_sub(1).map(|n| FIRST_WAIT * (1 << n.min(MOST_DOUBLINGS)));
+        // The first time, the store may just have moved. So it may until it has listed itself, since
+        // an old disk learns of its later moves one by one.
+        let taken = self.displaced.checked_sub(1).filter(|_| before == self.address);
+        let wait = taken.map(|n| FIRST_WAIT * (1 << n.min(MOST_DOUBLINGS)));
         if let Some(wait) = wait {
             tracing::error!(%address, ?wait, "another process is running with this store's key; this one stands by");
         }
-        (self.displaced, self.rival) =
-            (self.displaced + 1, Some((address, wait.map(|it| now + it))));
+        self.displaced += u32::from(self.displaced == 0 || taken.is_some());
+        self.rival = Some((address, wait.map(|it| now + it)));
         self.actions.push_back(Action::Yield);
         self.suspect(now, address);
     }

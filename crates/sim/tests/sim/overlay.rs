@@ -1,6 +1,9 @@
 //! Who links to whom: two hops, limits, crowds that join, and partners that are found again.
 
+mod callers;
 mod newcomers;
+mod operators;
+mod revoked;
 
 use base::NodeId;
 use lab::workload::{AdversaryKind, Joining};

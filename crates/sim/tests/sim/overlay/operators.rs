@@ -1,0 +1,83 @@
+//! Operators with several nodes, and their revocation.
+
+use membership::mint::{self, Mint};
+use membership::{Allowance, Invitation};
+use mesh::{Command, Reply};
+use sim::{Node, Role, Settings, World};
+
+use crate::{SECOND, topic};
+
+/// Runs `case` for each seed, and fails with what each of them found.
+pub fn for_each_seed(case: impl Fn(u64) -> Result<(), String>) {
+    let found = |seed| case(seed).err().map(|why| format!("seed {seed}: {why}"));
+    let found: Vec<_> = (0..3).filter_map(found).collect();
+    assert!(found.is_empty(), "{} of 3:\n{}", found.len(), found.join("\n"));
+}
+
+/// A founder of the world with this seed, and one whom it has invited to run so many `nodes`.
+pub fn invite(seed: u64, nodes: u32) -> (Invitation, Invitation) {
+    let mint = Mint::new("simulated", fastrand::Rng::with_seed(seed).u64(..), 5);
+    let mut founder = mint.founder(0).clone();
+    let mut invite = |role, allowance| {
+        founder.invite(mint::identity(seed, role, 0), allowance, Vec::new()).unwrap()
+    };
+    // The world's own operators have the first serials.
+    invite("skipped", Allowance { operators: 1000, nodes: 10_000 });
+    let invitee = invite("eve", Allowance { operators: 1, nodes });
+    (founder, invitee)
+}
+
+/// Starts `count` stores of one operator.
+pub fn add_stores(world: &mut World, operator: &mut Invitation, count: usize) -> Vec<Node> {
+    let add = |_| {
+        let node = world.add(Role::Store);
+        world.setup_mut(node).credential = Some(operator.admit(&world.id(node)).unwrap());
+        world.start(node);
+        world.run_for(5 * SECOND);
+        node
+    };
+    let stores = (0..count).map(add).collect();
+    world.settle(60 * SECOND).unwrap();
+    stores
+}
+
+pub fn revoke(world: &mut World, founder: &Invitation, operator: &Invitation) {
+    let revocation = founder.revoke(operator.chain()).unwrap();
+    let call = world.command(Node(0), Command::Revoke(Box::new(revocation)));
+    assert!(matches!(world.wait(call), Reply::Revoked(Ok(()))));
+    world.run_for(60 * SECOND);
+}
+
+/// Whether ten publishes through `node` are all acknowledged.
+pub fn serves(world: &mut World, node: Node) -> Result<(), String> {
+    let refused: Vec<_> =
+        (0..10).filter_map(|number| world.publish(node, &topic(number), b"hi").err()).collect();
+    match refused.first() {
+        Some(why) => Err(format!("{} of 10 publishes were refused: {why:?}", refused.len())),
+        None => Ok(()),
+    }
+}
+
+#[test]
+fn the_clocks_of_one_operators_many_stores_stop_no_other_nodes_publish() {
+    for_each_seed(|seed| {
+        let mut world = World::running(Settings { seed, relays: 1, ..Settings::default() });
+        let stores = add_stores(&mut world, &mut invite(seed, 8).1, 7);
+        stores.iter().for_each(|&node| world.set_clock(node, 48 * 3600 * 1000));
+        world.run_for(30 * SECOND);
+        serves(&mut world, Node(5))
+    });
+}
+
+#[test]
+fn one_serial_makes_few_keys_members() {
+    let mut world = World::running(Settings { relays: 0, ..Settings::default() });
+    let (_, mut eve) = invite(0, 1);
+    for _ in 0..13 {
+        let node = world.add(Role::Relay);
+        world.setup_mut(node).credential = Some(eve.admit_nth(&world.id(node), 0).unwrap());
+        world.start(node);
+    }
+    world.run_for(10 * SECOND);
+    assert_eq!(world.status(Node(0)).neighbours, 4 + 4);
+}

@@ -1,0 +1,16 @@
+# Dead stores were listed again
+
+**How it showed.** Stores that had been voted out came back when a voter was revoked or succeeded, or a new operator joined, and stopped their groups. Also, three members anywhere could bar any 32 stores, or vote through places that had no serial.
+
+**Cause.** An eviction is recounted from today's ballots on today's ring. A complaint's position was taken on trust.
+
+**Fix.** The stores around an evicted one sign that they have seen it out, and a newcomer does so before it lists itself. That counts as a vote and is never withdrawn, so every recount finds voters that are near and current.
+A voter's successor stands in for its erased listing. A complaint counts only where the store is listed, or where an exhibit, its own signed listing, shows that it was. `revoke` counts only the stores that are live now.
+
+A record that carries its three votes, and is final, was only reasoned about. A node that comes later cannot tell whether those voters were near at the time. Either it recounts on today's ring, which is the bug, or any three members can evict anybody.
+
+**Tests.** `evictions` and `entitlement` in `membership`, and `a_revocation_brings_no_dead_stores_back_to_stop_a_group`. Five of the first fail with witnesses switched off.
+
+**Cost.** About ten more records for each eviction, and three new kinds of record.
+
+**What is left.** An eviction still lapses if its voters are revoked before any others have seen it.

@@ -1,0 +1,16 @@
+# A revocation hit the wrong operator, and did not silence the right one
+
+**The wrong operator.** An inviter's file counts the serials that it has given. Restored from a backup, it gave the same ones again, and a revocation covered the serial.
+It now names the invitation's key as well. One record for each key would let a member mint records without end, so those at one serial merge into one record, and the fourth covers the serial.
+Revocations of earlier releases keep their reach. New ones are signed for another purpose, so nobody can pass one off as old. Tests: `revocations` in `membership`.
+
+The two invitees still share node serials, so their stores need different `--index` values.
+
+**Records after the revocation.** They were refused only from their signer, so a stranger could hand them on, and each changed groups. They are now taken only from a listed store, which had them before it knew.
+A store that colludes can still bring them in, until it is revoked itself. Test: `what_a_revoked_operator_signs_changes_nothing`.
+
+**A frozen directory.** A peer that fed a pull just enough news kept it open for ever, and nothing is published during a pull. After 6 s a pull now gives way to whatever waits. Tests: `no_peer_can_…` in `entitlement`.
+
+**Clocks.** Revoked stores counted among the neighbours' clocks. Now only live stores do, and each operator once. Tests: `the_clocks_of_…`.
+
+**An offer that aborted newcomers.** Choosing a slot took three homes for granted in a run of places that might all be one store's. Test: `no_offer_makes_a_store_panic_as_it_joins`.

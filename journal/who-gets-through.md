@@ -1,0 +1,15 @@
+# Five ways to go unreached
+
+| how it showed | cause | fix | test |
+|---|---|---|---|
+| A stranger that never said hello kept neighbours out. | It filled the 1,024 greetings, and newcomers were refused. | A key has four. When all are taken, the machine with the most loses its oldest. | `a_stranger_that_never_says_hello…` |
+| A new key at an old address was not dialled. | An address takes one dial at a time, and the dead key was always more pressing. | The keys at one address take turns. | `a_store_with_a_new_key…` |
+| Checkpoints took 30 s, or for ever, to agree after a long partition. | Partners recalled after a lost disk were not pressing, and all were forgotten after a day. | One that two custodians name is pressing. None in doubt is forgotten. | `checkpoints_agree_within…`, `ledgers_agree_within…` |
+| One serial made any number of members, and could flush all deposits. | Links never counted serials, and the oldest deposit went first. | Four keys for each serial. The family with the most deposits loses first. | `one_serial_makes_few_keys_members`, `one_familys_many_keys…` |
+| A relay with 16 neighbours said that it could reach none. | After four clean goodbyes it pinged nobody, since it had heard from them just then. | From the fourth loss on it always pings. | `a_relay_is_not_cut_off…` |
+
+Two false reports went with them. A restored store that learned of its own earlier move took that for a twin: only the loss of its own listing counts now. And a revoked store now says when it has handed over.
+
+**Cost.** A dead partner whose checkpoint is in doubt is dialled every 7 s without end, since nothing tells it from one behind a partition. The dialer's window holds all of those to 64 dials a second.
+
+**What is left.** By calculation, agreement takes over 10 s beside more than about 450 such partners. The figure is about 14 if only one custodian can be reached, or the disk is an old copy that knew the partner.
