@@ -42,15 +42,22 @@ pub struct Args {
     /// Writes every input and output of every core to standard error.
     #[arg(long, conflicts_with = "workload")]
     trace: bool,
+    /// Runs longer trials, in which stores join, leave, and are revoked, succeeded and voted out.
+    #[arg(long, conflicts_with_all = ["workload", "faults", "sabotage", "trace"])]
+    turnover: bool,
 }
 
 pub fn run(args: Args) -> Result<()> {
-    let Args { workload, resize, json, seed, seeds, faults, sabotage, trace } = args;
+    let Args { workload, resize, json, seed, seeds, faults, sabotage, trace, turnover } = args;
     if let Some(path) = workload {
         return run_workload(resize.load(&path)?, seed, json);
     }
     let seeds = seeds.context("name a workload file, or pass --seeds")?;
-    run_trials(seeds, &Options { sabotage, faults, trace })
+    if turnover {
+        return run_trials(seeds, sim::turnover::run);
+    }
+    let options = Options { sabotage, faults, trace };
+    run_trials(seeds, |seed| trial::run(seed, &options))
 }
 
 fn run_workload(mut workload: Workload, seed: Option<u64>, json: bool) -> Result<()> {
@@ -75,14 +82,14 @@ fn run_workload(mut workload: Workload, seed: Option<u64>, json: bool) -> Result
     Ok(())
 }
 
-fn run_trials(seeds: Range<u64>, options: &Options) -> Result<()> {
+fn run_trials(seeds: Range<u64>, trial: impl Fn(u64) -> Findings + Sync) -> Result<()> {
     thread_local!(static SEED: Cell<u64> = const { Cell::new(0) });
     // A release build aborts at a panic, so the seed must be named before that.
     std::panic::set_hook(Box::new(|panic| eprintln!("seed {}: {panic}", SEED.get())));
     let (began, alone) = (Instant::now(), seeds.end - seeds.start == 1);
     let run = |seed| {
         SEED.set(seed);
-        let findings = trial::run(seed, options);
+        let findings = trial(seed);
         (seed, if alone { findings } else { Findings { story: Vec::new(), ..findings } })
     };
     let all: Vec<(u64, Findings)> = seeds.into_par_iter().map(run).collect();

@@ -4,8 +4,8 @@ use arrayvec::ArrayVec;
 use base::{GROUP, NodeId, Span, codec};
 use serde::{Deserialize, Serialize};
 
-use crate::Store;
 use crate::signing::digest;
+use crate::{Directory, Store};
 
 /// The operators among which a group looks for distinct founders. Without a bound, the only store
 /// under some founder would keep the whole ring.
@@ -32,6 +32,15 @@ pub fn position(id: &NodeId, slot: u8) -> u64 {
     let mut bytes = [slot; 33];
     bytes[..32].copy_from_slice(&id.0);
     u64::from_le_bytes(digest(&bytes))
+}
+
+impl Directory {
+    /// The groups that would be new if `id` departed.
+    pub fn groups_after(&self, id: &NodeId) -> Vec<Group> {
+        let mut after = groups(&self.places().filter(|it| it.id != *id).collect::<Vec<_>>());
+        after.retain(|group| self.group(group.span.last) != group);
+        after
+    }
 }
 
 /// The groups of `ring`, the live places in order.

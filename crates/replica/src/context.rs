@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use base::{COPIES, Instant, NodeId, Now, Stamp};
+use base::{COPIES, Instant, NodeId, Now, Set, Stamp};
 use membership::Directory;
 
 use crate::Config;
@@ -41,6 +41,8 @@ pub(crate) struct Context {
     pub clock_in_use: bool,
     /// Where the arrival clock of our last life ended, if we know.
     pub left_off: Option<Stamp>,
+    /// The keepers of other spans whose word a vote of ours depends on.
+    pub consulted: Set<NodeId>,
     /// When we last had no fellow in reach.
     pub alone_at: Instant,
 }

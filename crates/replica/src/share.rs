@@ -113,7 +113,7 @@ impl Share {
         }
     }
 
-    fn role(&self, cx: &Context) -> Option<Role> {
+    pub fn role(&self, cx: &Context) -> Option<Role> {
         match &self.state {
             State::Dormant => None,
             State::Former => Some(Role::Former),

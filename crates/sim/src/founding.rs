@@ -23,7 +23,7 @@ pub enum Role {
 }
 
 pub(crate) struct Founding {
-    mint: Mint,
+    pub mint: Mint,
     charter: Arc<Charter>,
     /// Every node starts from a clone of it, so that they share its memory and checked signatures.
     directory: Directory,

@@ -24,6 +24,7 @@ mod network;
 mod storage;
 mod transport;
 pub mod trial;
+pub mod turnover;
 mod user;
 pub mod workload;
 mod world;

@@ -76,6 +76,7 @@ impl Replica {
                 caught_up: same_life && roll.caught_up,
                 clock_in_use: false,
                 left_off: roll.stopped_at.filter(|_| intact).max(carried),
+                consulted: <_>::default(),
                 alone_at: now.instant,
             },
         };

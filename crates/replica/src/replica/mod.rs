@@ -7,7 +7,7 @@ mod notes;
 
 use std::time::Duration;
 
-use base::{Instant, NodeId, Now, Set, Stamp};
+use base::{Instant, NodeId, Now, Stamp};
 use membership::Directory;
 use store::{Answer, Condition, Entry, StoreError};
 
@@ -287,7 +287,7 @@ impl Replica {
             }
         }
         if std::mem::take(&mut cx.wants_changed) || changed {
-            let mut wanted = Set::default();
+            let mut wanted = cx.consulted.clone();
             self.shares.iter().for_each(|share| share.want(&mut wanted));
             wanted.swap_remove(&cx.me);
             changed |= cx.fellows.want(cx.now.instant, &wanted);

@@ -3,6 +3,8 @@
 use std::time::Duration;
 
 use base::{MessageId, Topic};
+use membership::Gossip;
+use mesh::Setup;
 use sim::{Blocks, Disk, Node, Role, Settings, World};
 
 use crate::{SECOND, ids, lossy, topic};
@@ -37,7 +39,22 @@ fn assert_heals(world: &mut World, topic: &Topic, acknowledged: &[MessageId]) {
     }
 }
 
-/// Their fellows in other spans cast the votes.
+/// Has the other stores vote against these, as none of them would by itself. A relay brings the votes.
+fn force_votes(world: &mut World, targets: &[Node]) {
+    let mut directory = world.setup(Node(0)).directory.clone();
+    for voter in world.nodes().filter(|node| !targets.contains(node)) {
+        let Setup { charter, identity, .. } = world.setup(voter).clone();
+        let mut gossip = Gossip::new(charter, identity, directory, Vec::new());
+        targets.iter().for_each(|&target| gossip.vote_out(world.now(), world.id(target)));
+        gossip.tick(world.now() + 60 * SECOND);
+        directory = gossip.directory().clone();
+    }
+    let relay = world.add(Role::Relay);
+    world.setup_mut(relay).directory = directory;
+    let sponsor = world.nodes().find(|node| !targets.contains(node)).unwrap();
+    join(world, relay, sponsor);
+}
+
 #[test]
 fn a_span_does_not_go_on_without_three_keepers_though_some_were_voted_out() {
     let mut voted_out = 0;
@@ -47,6 +64,7 @@ fn a_span_does_not_go_on_without_three_keepers_though_some_were_voted_out() {
         let homes: Vec<Node> = published.copies.iter().filter_map(|&id| world.node(id)).collect();
         let outside = world.nodes().find(|node| !homes.contains(node)).unwrap();
         let cut = world.partition(&homes, Blocks::Both);
+        force_votes(&mut world, &homes);
         let acknowledged = write_and_read(&mut world, [homes[0], outside], &topic);
         voted_out = voted_out.max(9 - world.status(outside).stores);
         world.heal(cut);
