@@ -78,6 +78,12 @@ pub enum Refusal {
     DiskFailing,
     #[error("the topic's keepers have spent their traffic for now; their operators must raise it")]
     OverBudget,
+    /// Said only by the origin, of a read that three of five keepers have answered.
+    #[error(
+        "two of the topic's keepers do not answer, so a page could lack a message; retry, or ask \
+         for a partial page"
+    )]
+    Unconfirmed,
 }
 
 /// Whose trouble a refusal is, which says what may get round it.
@@ -101,7 +107,7 @@ impl Refusal {
             Backlogged | TooHot => Party::Origin,
             Isolated | BadClock | OwnClock | TooFewStores | TooLate => Party::Origin,
             NearAllowance | OverAllowance | OwnBudget | NeverStored | StandingBy => Party::Origin,
-            OverBudget => Party::Keeper,
+            OverBudget | Unconfirmed => Party::Keeper,
             RelayBusy | Invalid => Party::Relay,
             Overloaded | Unreachable | Relinking | CatchingUp | StaleView | Full | DiskFailing => {
                 Party::Keeper
@@ -146,11 +152,22 @@ impl Refusal {
         if self == Self::Overloaded { whose } else { self }
     }
 
+    /// Whether a node can know it only of itself. From a peer, it says nothing of the asker.
+    pub fn is_own(self) -> bool {
+        let is_keepers = self.is_for_allowance() || self == Self::BadClock;
+        self.party() == Party::Origin && !is_keepers || self == Self::Unconfirmed
+    }
+
+    /// As an asker takes it from a neighbour.
+    pub fn as_heard(self) -> Self {
+        if self.is_own() { Self::Invalid } else { self }
+    }
+
     /// As a relay passes it on: its own standing with the next node is not its asker's.
     pub fn passed_on(self) -> Self {
         match self {
             Self::Isolated => Self::Relinking,
-            _ if self.party() == Party::Asker => Self::RelayBusy,
+            _ if self.party() == Party::Asker || self.is_own() => Self::RelayBusy,
             _ => self,
         }
     }

@@ -302,7 +302,7 @@ impl Stream {
             let purpose = Purpose::Leg { stream: self.call, part: id };
             leg.state = if is_past {
                 let (start, limit, max_bytes) = (Start::After(after), MAX_PAGE, usize::MAX);
-                let read = Command::History { topic, start, limit, max_bytes, partial: false };
+                let read = Command::History { topic, start, limit, max_bytes, partial: true };
                 State::Draining(calls.ask(self.call, purpose, read))
             } else {
                 let subscribe = Command::Subscribe { topic, after: Some(after) };
@@ -351,7 +351,8 @@ impl Stream {
         let is_waited_for = !self.is_answered && self.stage != Stage::Owed;
         let deadline = if is_waited_for { self.asked } else { now } + DEADLINE;
         let topic = self.topic.clone();
-        Request { topic, start, limit, max_bytes, partial: false, deadline, newest: Stamp::MAX }
+        // A stream goes on where no page can be sure. Its legs come back for what one lacked.
+        Request { topic, start, limit, max_bytes, partial: true, deadline, newest: Stamp::MAX }
     }
 
     fn refuse(&self, calls: &mut Calls, reason: Refusal) -> Outcome {

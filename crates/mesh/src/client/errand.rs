@@ -32,6 +32,8 @@ const ALIBI: Duration = Duration::from_millis(500);
 
 /// Attempts to add a fourth keeper to a [thin](Quorum::is_thin) read, each by another relay.
 const MAX_CHECKS: u8 = 2;
+/// How long a read that insists on a fourth keeper waits for one: about as long as a restart takes.
+pub const FOURTH_PATIENCE: Duration = Duration::from_secs(4);
 
 /// What an errand is to do.
 pub struct Task {
@@ -41,6 +43,8 @@ pub struct Task {
     pub deadline: Instant,
     /// It is new work, which waits at the gate.
     pub gated: bool,
+    /// It is a read that fails unless it [is sure](super::quorum::is_sure).
+    pub insists: bool,
     /// It tests this neighbour, by asking through it first. Any one proof then ends it.
     pub probes: Option<LinkId>,
 }
@@ -76,7 +80,7 @@ pub struct Errand {
     rebuffs: u8,
     checks: u8,
     /// The next attempt is no retry: the latest asked only keepers that had refused our allowance, or
-    /// brought the proof that was missing when the others had grown too old.
+    /// brought a proof that was missing when another had grown too old.
     trial: bool,
     /// First hops that have let it down.
     avoid: ArrayVec<LinkId, 4>,
@@ -140,6 +144,9 @@ impl Errand {
             {
                 self.quorum.ask_all();
             }
+            if self.task.insists {
+                self.quorum.insist();
+            }
             for (slot, id) in (0..).zip(&group.keepers) {
                 if let Some(reason) = bars.forbids(now, id, work.is_read()) {
                     let (word, via) = (Word::FirstHand, LOCAL);
@@ -151,13 +158,15 @@ impl Errand {
             let unmarked = matches!(whom, Whom::Prefer(marks) if marks.get(id).is_none());
             (work.is_read() && cx.doubts(id), unmarked, usize::from(slot) >= COPIES, *id != cx.id)
         });
-        if self.quorum.is_hopeless() {
+        let lacks_fourth = self.task.insists && self.quorum.has_majority();
+        if self.quorum.is_hopeless() || lacks_fourth && now - self.started >= FOURTH_PATIENCE {
             return self.give_up(strained);
         }
         let is_check = self.has_quorum();
         if is_check {
             let is_futile = slots.iter().all(|&slot| cx.doubts(&self.quorum.id(slot)));
-            if slots.is_empty() || strained || self.checks >= MAX_CHECKS - u8::from(is_futile) {
+            let is_spent = self.checks >= MAX_CHECKS - u8::from(is_futile);
+            if slots.is_empty() || is_spent || self.quorum.is_sure() {
                 return Next::End(Ok(()));
             }
             self.checks += 1;
@@ -214,7 +223,7 @@ impl Errand {
         None
     }
 
-    fn order(&mut self, cx: &mut Context, mut slots: &[u8], attempt: Attempt) -> Order {
+    fn order(&mut self, cx: &mut Context, slots: &[u8], attempt: Attempt) -> Order {
         let (first, Task { work, lane, probes, .. }) = (self.attempts == 0, &mut self.task);
         let lacking = if probes.is_some() && !first { 1 } else { self.quorum.lacking() };
         let mut need = lacking.max(1).min(slots.len());
@@ -222,11 +231,9 @@ impl Errand {
             let has_fourth = slots
                 .get(need)
                 .is_some_and(|&it| !cx.doubts(&self.quorum.id(it)) && !self.quorum.has_failed(it));
-            need +=
-                usize::from(probes.is_none() && has_fourth && self.quorum.is_thin(&slots[..need]));
-            let fresh = self.quorum.copies(GROUP).next().is_none();
-            // With one spare at most, a relay cannot choose a quorum in which it alone is a home.
-            slots = &slots[..slots.len().min(need + 1)];
+            let proven = self.quorum.copies(GROUP).count();
+            need += usize::from(has_fourth && self.quorum.is_thin(proven + need));
+            let fresh = proven == 0;
             // One sender will do where the keepers probably agree: a home, before any has answered.
             let homes = slots[..need].iter().filter(|&&slot| usize::from(slot) < COPIES && fresh);
             let nearest = |id: &NodeId| {
@@ -266,7 +273,7 @@ impl Errand {
         let (slot, asked, hops, queued) =
             (proven.leg.slot, proven.asked, proven.hops, proven.queued);
         let key = cx.keys.get(cx.identity, &self.quorum.id(slot)).expect("it made the lock");
-        self.trial |= self.quorum.lacking() == 1 && cx.net.now - self.started > PROOF_LIFE;
+        let lacked = self.quorum.lacking();
         if let Err(reason) = self.quorum.take_proof(cx.net.now, &self.task.work, &key, proven) {
             self.quorum.stop_waiting();
             self.on_failed(
@@ -276,6 +283,8 @@ impl Errand {
             );
             return false;
         }
+        let has_outlived = lacked == 1 || lacked == self.quorum.lacking();
+        self.trial |= has_outlived && cx.net.now - self.started > PROOF_LIFE;
         bars.on_served(&self.quorum.id(slot), self.task.work.is_read());
         let [longest, next] = self.queued;
         self.queued = [longest.max(queued), next.max(longest.min(queued))];
@@ -283,7 +292,10 @@ impl Errand {
         self.failure.take_if(|_| hops > 0 && asked >= self.attempted);
         // A relay that was only slow has now brought the proof itself.
         self.suspect.take_if(|it| asked < it.2);
-        let is_thin = self.task.work.is_read() && self.quorum.is_thin(&self.quorum.proven_slots());
+        // Even where three would do, a fourth is awaited, or a reader's keepers would keep changing.
+        let is_thin = self.task.work.is_read()
+            && !matches!(self.task.whom, Whom::Exactly(_))
+            && self.quorum.is_thin(self.quorum.copies(GROUP).count());
         let done = self.quorum.lacking() == 0 && !is_thin || self.task.probes.is_some();
         // A retry that has mended a path is free. One that was overtaken only added to a queue.
         if done && asked >= self.attempted && self.queued[0].is_zero() && !strained {
@@ -303,12 +315,9 @@ impl Errand {
             let flat = failed.reason == Refusal::Unreachable && *evidence != Evidence::Busy;
             *evidence = if flat { Evidence::Refused } else { Evidence::Busy };
         }
-        failed.reason = match failed.reason {
-            Refusal::Relinking => Refusal::Unreachable,
-            // Only this node can know that a message is stored nowhere.
-            Refusal::OwnClock | Refusal::NeverStored => Refusal::BadClock,
-            reason => reason,
-        };
+        if failed.reason == Refusal::Relinking {
+            failed.reason = Refusal::Unreachable;
+        }
         // A detour to an overloaded keeper would only spend the relay's standing with it.
         if matches!(failed.reason.party(), Party::Asker | Party::Relay) {
             self.shun(failed.via);
@@ -357,12 +366,13 @@ impl Errand {
             self.quorum.stop_waiting();
             return Next::Retry(now);
         }
-        let rebuffed = over.late == 0 && self.is_rebuffed(strained);
+        let awaits = over.late != 0 && self.quorum.debt().is_none();
+        let rebuffed = !awaits && self.is_rebuffed(strained);
         self.rebuffs += u8::from(rebuffed) << u8::from(strained);
         if self.quorum.is_hopeless() || self.rebuffs >= MAX_REBUFFS {
             return self.give_up(strained);
         }
-        let quick = over.late != 0 || self.attempts < QUICK_ATTEMPTS && (over.sent || !rebuffed);
+        let quick = awaits || self.attempts < QUICK_ATTEMPTS && (over.sent || !rebuffed);
         Next::Retry(if quick { now } else { now + self.pause(now) })
     }
 

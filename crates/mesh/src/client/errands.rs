@@ -9,7 +9,7 @@ use membership::View;
 
 use super::Context;
 use super::bars::Bars;
-use super::errand::{Errand, Next, Task};
+use super::errand::{Errand, FOURTH_PATIENCE, Next, Task};
 use super::gate::{Gate, PATIENCE, Turn};
 use super::quorum::Whom;
 use crate::api::DEADLINE;
@@ -31,10 +31,13 @@ pub struct Errands<P> {
     /// One for each [`Kind`] of work.
     gates: [Gate; 4],
     /// Groups that have failed an errand for all its time, and have served none of its kind since.
-    outages: Map<(View, bool), Instant>,
+    outages: Map<Need, Instant>,
     bars: Bars,
     ended: VecDeque<Ended<P>>,
 }
+
+/// A group, and whether it is asked for a read, and for one that is sure.
+type Need = (View, bool, bool);
 
 type Ended<P> = (Box<Entry<P>>, Result<(), Refusal>);
 
@@ -104,13 +107,13 @@ impl<P> Errands<P> {
                 }
                 let next = errand.on_over(cx, over, strained);
                 // A known outage gets a try and a detour, and its users then hear of it at once.
-                let known = self.outages.contains_key(&(ticket.view, errand.task.work.is_read()))
+                let known = self.outages.contains_key(&need(ticket.view, &errand.task))
                     || cx.net.now - cx.net.links.changed_at() >= DEADLINE
                         && errand.quorum.lacks_links(cx.net.links);
                 let lost =
                     matches!(errand.quorum.cause(), Some(Refusal::Unreachable | Refusal::Isolated));
-                let futile =
-                    known && lost && over.late == 0 && errand.attempts >= 2 && errand.task.gated;
+                let is_cheap = errand.task.gated || errand.quorum.has_majority();
+                let futile = known && lost && over.late == 0 && errand.attempts >= 2 && is_cheap;
                 if futile { errand.give_up(strained) } else { next }
             }
         };
@@ -222,9 +225,10 @@ impl<P> Errands<P> {
             // Or a gate that has closed would stay so, and hide the true cause from users.
             Err(_) => gate.on_refused(now),
         }
-        if let Some(group) = errand.quorum.view().map(|it| (it, errand.task.work.is_read())) {
-            let new =
-                now - errand.started >= DEADLINE - PATIENCE && self.outages.len() < MAX_OUTAGES;
+        if let Some(group) = errand.quorum.view().map(|it| need(it, &errand.task)) {
+            let all_its_time =
+                if errand.task.insists { FOURTH_PATIENCE } else { DEADLINE - PATIENCE };
+            let new = now - errand.started >= all_its_time && self.outages.len() < MAX_OUTAGES;
             match result {
                 Ok(()) => _ = self.outages.swap_remove(&group),
                 Err(Refusal::Unreachable | Refusal::Isolated)
@@ -237,6 +241,10 @@ impl<P> Errands<P> {
         }
         self.ended.push_back((entry, result));
     }
+}
+
+fn need(view: View, task: &Task) -> Need {
+    (view, task.work.is_read(), task.insists)
 }
 
 fn gate_of(kind: Kind) -> usize {

@@ -18,7 +18,7 @@ use std::time::Duration;
 
 use arrayvec::ArrayVec;
 use base::{COPIES, GROUP, Identity, Instant, Key, Message, NodeId, Now, Record, Refusal, Stamp};
-use base::{Topic, TopicId};
+use base::{MAX_RECORD, Topic, TopicId};
 use ledger::Lane;
 
 use self::errand::{Errand, Task};
@@ -34,7 +34,7 @@ use crate::machine::LinkId;
 use crate::transfer::{Failed, Net, Outcome, Ticket, Transfer};
 use crate::wire::bundle::Bundle;
 use crate::wire::cursor::Marks;
-use crate::wire::frame::{Finding, Read, Work};
+use crate::wire::frame::{Finding, Found, Question, Read, Work};
 use crate::wire::proof::KeyCache;
 
 /// How long keepers are waited for where no user waits.
@@ -108,6 +108,8 @@ pub struct Unplaced {
 enum Purpose {
     /// One call for each record.
     Publish(Vec<Call>),
+    /// The same, whose errand has heard that no keeper took it.
+    Voiding(Vec<Call>, Box<Errand>),
     History(Box<Paging>),
     /// Another part, with its ticket.
     Inquiry(u64),
@@ -260,7 +262,8 @@ impl Client {
                 history::Action::Ask { paging, read, whom, deadline } => {
                     let task = self.task(cx, Work::Read(read), whom, deadline, paging.call());
                     // A page's later rounds do not wait, since refusing them would waste the first.
-                    let task = Task { gated: paging.is_new(), ..task };
+                    let insists = paging.insists() && !matches!(task.whom, Whom::Exactly(_));
+                    let task = Task { gated: paging.is_new(), insists, ..task };
                     self.errands.start(cx, Purpose::History(paging), task);
                 }
                 history::Action::Doubt(keeper) => {
@@ -302,13 +305,13 @@ impl Client {
         call: Option<Call>,
     ) -> Task {
         let lane = self.lane(cx, work.topic(), call);
-        Task { work, whom, lane, deadline, gated: false, probes: None }
+        Task { work, whom, lane, deadline, gated: false, insists: false, probes: None }
     }
 
     fn start_publish(&mut self, cx: &mut Context, publish: Publish, deadline: Instant) {
         let Publish { calls, bundle, lane } = publish;
         let (work, whom) = (Work::Store(bundle), Whom::Any);
-        let task = Task { work, whom, lane, deadline, gated: true, probes: None };
+        let task = Task { work, whom, lane, deadline, gated: true, insists: false, probes: None };
         self.errands.start(cx, Purpose::Publish(calls), task);
     }
 
@@ -332,6 +335,19 @@ impl Client {
         given: &dyn Fn(Call, Key) -> bool,
     ) {
         match purpose {
+            Purpose::Publish(calls) if result == Err(Refusal::NeverStored) => {
+                self.look_for(cx, calls, errand)
+            }
+            Purpose::Voiding(calls, publish) => {
+                let lacks = |it: &Finding| matches!(&it.found, Found::Fetched(it) if it.is_empty());
+                let findings = errand.quorum.into_findings();
+                let reason = match result {
+                    Ok(()) if findings.iter().all(|it| lacks(&it.1)) => Refusal::NeverStored,
+                    Ok(()) => Refusal::Invalid,
+                    Err(reason) => reason,
+                };
+                self.on_published(cx, &calls, &publish, Err(reason))
+            }
             Purpose::Publish(calls) => self.on_published(cx, &calls, &errand, result),
             Purpose::History(paging) => self.in_history(cx, |history, at| {
                 history.handle_findings(at, paging, errand.quorum.into_findings(), result, given)
@@ -346,6 +362,18 @@ impl Client {
             }
             Purpose::Probe => {}
         }
+    }
+
+    /// Refusals are not signed, and a message that is taken for void is sent again as another. So
+    /// each keeper must also say, in an answer that no relay can forge, that it lacks the message.
+    fn look_for(&mut self, cx: &mut Context, calls: Vec<Call>, publish: Errand) {
+        let Work::Store(bundle) = &publish.task.work else { unreachable!("a publish stores") };
+        let (topic, question) = (bundle[0].topic(), Question::Fetch(vec![bundle[0].key()]));
+        let (max_bytes, have) = (MAX_RECORD as u32, Vec::new());
+        let read = Read { origin: cx.id, topic, question, max_bytes, only: None, have };
+        let whom = Whom::Exactly(cx.net.directory.group(topic.prefix()).keepers.to_vec());
+        let task = self.task(cx, Work::Read(Box::new(read)), whom, publish.task.deadline, None);
+        self.errands.start(cx, Purpose::Voiding(calls, Box::new(publish)), task);
     }
 
     fn on_published(

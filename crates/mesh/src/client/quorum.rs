@@ -15,9 +15,23 @@ use crate::wire::cursor::Marks;
 use crate::wire::frame::{Finding, Question, Work};
 use crate::wire::proof::SharedKey;
 
-/// How many of a group of `keepers` must answer a read.
+/// How many of a group of `keepers` hold every acknowledged message between them.
 pub fn read_quorum(keepers: usize) -> usize {
     replica::majority(keepers)
+}
+
+/// Whether `findings` show every acknowledged message even if one of them is a lie. That takes two
+/// of any three keepers, and so all of the `group` but one.
+///
+/// A group of five with an excused keeper is one of four. Each answer must say so: that keeper writes
+/// again once three fellows have saved its return, and only one of those need be honest and here.
+pub fn is_sure(group: &[NodeId], findings: &[(NodeId, Finding)]) -> bool {
+    let whole = || findings.iter().filter(|it| !it.1.incomplete);
+    let unheard = (0..).zip(group).filter(|(_, id)| whole().all(|it| it.0 != **id));
+    let unheard: u8 = unheard.map(|(rank, _)| 1 << rank).sum();
+    let is_excused =
+        group.len() == GROUP && whole().fold(unheard, |all, it| all & it.1.excused) != 0;
+    unheard.count_ones() <= 1 + u32::from(is_excused) || findings.len() == group.len()
 }
 
 /// Which keepers to ask.
@@ -38,7 +52,10 @@ pub struct Quorum {
     view: Option<View>,
     /// The group, in rank order. A keeper's rank is its slot.
     keepers: ArrayVec<Keeper, GROUP>,
+    /// The fewest proofs that will do.
     need: usize,
+    /// It is a read that needs more than those, unless it [is sure](is_sure).
+    insists: bool,
     findings: Vec<(NodeId, Finding)>,
     /// Proofs that were asked for before this time no longer count.
     floor: Instant,
@@ -94,6 +111,11 @@ impl Quorum {
         self.thorough = true;
     }
 
+    /// For a read that is of no use unless it is sure.
+    pub fn insist(&mut self) {
+        self.insists = true;
+    }
+
     /// Whether every keeper lacks that message, and would not take it.
     pub fn is_stored_nowhere(&self) -> bool {
         let refuses = |it: &Keeper| it.out && it.cause.is_some_and(|it| it.1 == Refusal::BadClock);
@@ -118,18 +140,29 @@ impl Quorum {
     }
 
     pub fn lacking(&self) -> usize {
-        self.need.saturating_sub(self.copies(GROUP).count())
+        self.need().saturating_sub(self.copies(GROUP).count())
     }
 
-    /// Whether these are three of five, and not the three homes. A write may then have reached only
-    /// one of them, so a read of them would go by that one's word.
-    pub fn is_thin(&self, slots: &[u8]) -> bool {
-        let has_spare = slots.iter().any(|&slot| usize::from(slot) >= COPIES);
-        self.keepers.len() == GROUP && slots.len() == COPIES && has_spare
+    fn need(&self) -> usize {
+        match self.insists && !self.is_sure() {
+            true => self.need.max(self.keepers.len() - 1).max(self.findings.len() + 1),
+            false => self.need,
+        }
     }
 
-    pub fn proven_slots(&self) -> ArrayVec<u8, GROUP> {
-        (0..).zip(&self.keepers).filter(|it| it.1.proven.is_some()).map(|it| it.0).collect()
+    pub fn is_sure(&self) -> bool {
+        let group: ArrayVec<_, GROUP> = self.keepers.iter().map(|it| it.id).collect();
+        is_sure(&group, &self.findings)
+    }
+
+    /// Whether so many are too few for a read to be sure, unless some keeper is excused.
+    pub fn is_thin(&self, count: usize) -> bool {
+        count + 1 < self.keepers.len()
+    }
+
+    /// Whether a read has what it would need if no keeper lied.
+    pub fn has_majority(&self) -> bool {
+        self.findings.len() >= self.need
     }
 
     /// Those of the first `ranks` keepers whose proofs count.
@@ -193,16 +226,21 @@ impl Quorum {
         (keeper.proven, keeper.waiting, keeper.cause) =
             (keeper.proven.max(Some(asked)), false, None);
         self.keepers.iter_mut().for_each(|it| _ = it.proven.take_if(|asked| *asked < self.floor));
+        self.drop_unproven();
         if self.lacking() == 0 {
             self.compare_terms();
         }
         if self.lacking() == 0 && !work.is_read() {
             self.compare_dates();
         }
+        self.drop_unproven();
+        Ok(())
+    }
+
+    fn drop_unproven(&mut self) {
         let keepers = &self.keepers;
         self.findings
             .retain(|(id, _)| keepers.iter().any(|it| it.id == *id && it.proven.is_some()));
-        Ok(())
     }
 
     fn take_finding(
@@ -287,19 +325,19 @@ impl Quorum {
         let gone = |it: &&Keeper| {
             it.proven.is_none() && links.keepers().contains(&it.id) && links.to(&it.id).is_none()
         };
-        self.keepers.iter().filter(gone).count() + self.need > self.keepers.len()
+        self.keepers.iter().filter(gone).count() + self.need() > self.keepers.len()
     }
 
     /// Whether there are keepers enough beside those whose refusals are `such`.
     pub fn could_do_without(&self, such: fn(Refusal) -> bool) -> bool {
         let refused = |cause: (_, _, _)| such(cause.1) && !is_unasked(cause);
         let other = |it: &&Keeper| !it.out && !it.cause.is_some_and(refused);
-        self.keepers.iter().filter(other).count() >= self.need
+        self.keepers.iter().filter(other).count() >= self.need()
     }
 
     pub fn is_hopeless(&self) -> bool {
         let unheard = |it: &Keeper| !it.out && it.proven.is_none();
-        self.keepers.iter().filter(|it| !it.out || it.proven.is_some()).count() < self.need
+        self.keepers.iter().filter(|it| !it.out || it.proven.is_some()).count() < self.need()
             && !(self.thorough && self.keepers.iter().any(unheard))
     }
 
@@ -309,8 +347,19 @@ impl Quorum {
         self.cause_if_silence_is(Refusal::Unreachable)
     }
 
-    /// The same, with what to make of a keeper that keeps us waiting.
+    /// The debt for which most of the group refuses it. That leaves no quorum, whatever the rest say.
+    pub fn debt(&self) -> Option<Refusal> {
+        let causes = self.keepers.iter().filter_map(|it| Some(it.cause?.1));
+        let debts = causes.filter(|cause| cause.is_for_debt());
+        let is_fatal = debts.clone().count() >= read_quorum(self.keepers.len());
+        debts.max_by_key(|debt| debt.is_over_quota()).filter(|_| is_fatal)
+    }
+
+    /// The same as [`Self::cause`], with what to make of a keeper that keeps us waiting.
     pub fn cause_if_silence_is(&self, silence: Refusal) -> Option<Refusal> {
+        if let debt @ Some(_) = self.debt() {
+            return debt;
+        }
         let unproven =
             self.keepers.iter().filter(|it| it.proven.is_none() && (!it.out || it.cause.is_some()));
         let mut causes: ArrayVec<_, GROUP> = unproven
@@ -369,6 +418,7 @@ mod tests {
 
     use super::*;
     use crate::transfer::Leg;
+    use crate::wire::frame::Found;
     use crate::wire::proof::Proof;
 
     const KEY: SharedKey = SharedKey([1; 32]);
@@ -392,6 +442,27 @@ mod tests {
 
     fn refuse(quorum: &mut Quorum, slots: u8, reason: Refusal, word: Word, via: u64) {
         quorum.take_failure(Failed { slots, reason, word, via: LinkId(via) });
+    }
+
+    #[test]
+    fn a_read_is_sure_with_all_keepers_but_one_or_with_three_that_all_excuse_a_fourth() {
+        let group = [0, 1, 2, 3, 4].map(|it| NodeId([it; 32]));
+        let sure = |size: usize, answers: &[(u8, bool)]| {
+            let finding = |&(excused, incomplete)| Finding {
+                excused,
+                incomplete,
+                ..Finding::of(Found::Fetched(Vec::new()))
+            };
+            let findings: Vec<_> = group.into_iter().zip(answers.iter().map(finding)).collect();
+            is_sure(&group[..size], &findings)
+        };
+        let (plain, excusing, full) = ((0, false), (0b10000, false), (0b10000, true));
+        assert!(sure(5, &[plain; 4]) && sure(4, &[plain; 3]) && sure(3, &[plain; 2]));
+        assert!(!sure(5, &[plain; 3]) && !sure(4, &[(0b1000, false); 2]));
+        assert!(sure(5, &[excusing; 3]) && !sure(5, &[(0b11000, false); 2]));
+        assert!(!sure(5, &[excusing, excusing, plain]) && !sure(5, &[(0b1, false); 3]));
+        assert!(!sure(5, &[excusing, excusing, (0b1000, false)]));
+        assert!(!sure(5, &[plain, plain, plain, full]) && sure(5, &[full; 5]));
     }
 
     #[test]

@@ -300,12 +300,11 @@ impl Marks {
     }
 
     /// How far they cover what was acknowledged even if one keeper lies: as far as all keepers but
-    /// one have been read, or all three homes. Other quorums can meet a write in the liar alone.
+    /// one have been read. Fewer can meet a write in the liar alone.
     pub(crate) fn checked(&self, panel: &Panel) -> Option<Stamp> {
-        let homes = panel.homes.iter().map(|home| self.get(*home)).min().flatten();
         let mut all: ArrayVec<_, GROUP> = self.each.iter().map(|mark| mark.at).collect();
         all.sort_unstable();
-        homes.max(all.iter().nth_back(usize::from(panel.size).saturating_sub(2)).copied())
+        all.iter().nth_back(usize::from(panel.size).saturating_sub(2)).copied()
     }
 
     /// Lets them cover more than `before` only as far as they are [checked](Self::checked).

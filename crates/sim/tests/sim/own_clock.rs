@@ -1,8 +1,13 @@
 //! A node whose clock is far off publishes nothing, not even to its own store, and a message that
 //! left all the same is either acknowledged in the end or stored nowhere.
 
-use base::{Record, Refusal};
-use mesh::{Command, Reply};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+
+use base::{Now, Record, Refusal};
+use lab::adversary::{Filter, Pass, filter};
+use mesh::frame::Work;
+use mesh::{Command, Core, Frame, Input, Output, Reply};
 use sim::{Node, Settings, World};
 
 use crate::{SECOND, ids, lossy, topic};
@@ -115,6 +120,48 @@ fn a_retry_with_a_wild_time_is_acknowledged_if_any_keeper_took_it_and_void_if_no
             let shown = Vec::from_iter(taker.map(|_| record.id()));
             assert_eq!(ids(&world.history(origin, &topic(0)).unwrap()), shown, "seed {seed}");
         }
+    }
+}
+
+/// While it is told to, says of each write that it is to relay that all keepers refuse its time.
+struct Voiding(Arc<AtomicBool>);
+
+impl Filter for Voiding {
+    fn on_input(&mut self, _: Now, input: Input, pass: &mut Pass) {
+        match input {
+            Input::Frame { link, frame: Frame::Request(it) }
+                if matches!(it.work, Work::Store(_)) && self.0.load(Relaxed) =>
+            {
+                let frame = Frame::Refused { id: it.id, slots: u8::MAX, reason: Refusal::BadClock };
+                pass.outward(Output::Send { link, frame });
+            }
+            input => pass.inward(input),
+        }
+    }
+}
+
+/// The first try was acknowledged, so a new stamp would double the message.
+#[test]
+fn no_relay_can_void_a_wild_try_that_keepers_took() {
+    let mut world = World::new(Settings { cells: Some(4), ..lossy(1, 24, 4) });
+    let (origin, lying) = (world.relays()[0], Arc::<AtomicBool>::default());
+    for node in world.nodes().collect::<Vec<_>>() {
+        let lying = lying.clone();
+        let build = move |it, now| filter(Box::new(Core::new(it, now)), Voiding(lying.clone()));
+        world.set_build(node, Arc::new(build));
+        world.start(node);
+    }
+    world.settle(60 * SECOND).unwrap();
+    world.nodes().for_each(|node| world.set_clock(node, 3_600_000));
+    world.run_for(5 * SECOND);
+    let records: Vec<_> =
+        (0..8).map(|n| world.seal(origin, world.now(), &topic(n), b"wild")).collect();
+    records.iter().for_each(|record| try_once(&mut world, origin, record).unwrap());
+    world.nodes().for_each(|node| world.set_clock(node, 0));
+    world.run_for(5 * SECOND);
+    lying.store(true, Relaxed);
+    for record in &records {
+        assert_ne!(try_once(&mut world, origin, record), Err(Refusal::NeverStored));
     }
 }
 

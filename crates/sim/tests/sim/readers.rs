@@ -1,10 +1,13 @@
 //! Pages, cursors and streams miss nothing and come to an end, whatever they meet.
 
+mod hiding;
+mod minorities;
 mod partial;
 mod progress;
+mod unsure;
 
 use base::{MessageId, Refusal, Set};
-use mesh::{Command, Cursor, Page, Reply, Start};
+use mesh::{Command, Cursor, MAX_PAGE, Page, Reply, Start};
 use sim::{Lie, Node, Settings, World};
 
 use crate::{SECOND, ids, topic};
@@ -35,7 +38,16 @@ fn publish(world: &mut World, node: Node, count: usize) -> Vec<MessageId> {
     (0..count).map(|_| world.publish(node, &topic(0), b"chat").unwrap().0).collect()
 }
 
-fn partial_page(
+/// Publishes one that the liar hides, or one that it does not.
+fn publish_one(world: &mut World, writer: Node, is_hidden: bool) -> MessageId {
+    let mut sealed = std::iter::repeat_with(|| world.seal(writer, world.now(), &topic(0), b"m"));
+    let record = sealed.find(|it| Lie::hides(it.id()) == is_hidden).unwrap();
+    let call = world.command(writer, Command::Publish(record.clone()));
+    assert!(matches!(world.wait(call), Reply::Published(Ok(_))));
+    record.id()
+}
+
+pub fn partial_page(
     world: &mut World,
     node: Node,
     start: Start,
@@ -46,6 +58,23 @@ fn partial_page(
         world.command(node, Command::History { topic, start, limit, max_bytes, partial: true });
     let Reply::Page(page) = world.wait(call) else { panic!("it has asked for a page") };
     page.map(|page| *page)
+}
+
+/// The next page while only three of five keepers answer: it is refused, and read as a partial one.
+pub fn unsure_page(world: &mut World, node: Node, start: Start, limit: usize) -> Page {
+    assert_eq!(world.page(node, &topic(0), start.clone(), limit).err(), Some(Refusal::Unconfirmed));
+    partial_page(world, node, start, limit).unwrap()
+}
+
+/// The first topic's history likewise, oldest first.
+pub fn unsure_history(world: &mut World, node: Node) -> Vec<MessageId> {
+    let mut page = unsure_page(world, node, Start::Latest, MAX_PAGE);
+    let mut history = ids(&page.messages);
+    while let Some(older) = page.older {
+        page = partial_page(world, node, Start::Before(older), MAX_PAGE).unwrap();
+        history.splice(..0, ids(&page.messages));
+    }
+    history
 }
 
 /// What follows `cursor`, in at most `pages` of 50, and whether they came to an end.

@@ -175,6 +175,48 @@ fn a_real_debt_is_not_the_cause_when_too_few_keepers_are_up() {
 }
 
 #[test]
+fn a_debt_that_most_keepers_name_is_told_at_once_though_another_is_silent() {
+    for is_paused in [false, true] {
+        let ledger = ledger::Config { gift: 0, ..Default::default() };
+        let mut world = World::new(Settings { ledger, ..lossy(1, 3, 1) });
+        let (stores, user) = (world.stores(), world.relays()[0]);
+        let switch = start_lapsing(&mut world, stores[0], Lapse::Silent);
+        [stores[1], stores[2], user].into_iter().for_each(|node| world.start(node));
+        world.settle(60 * SECOND).unwrap();
+        offer(&mut world, &[user; 10], 100, 40 * SECOND);
+        world.run_for(10 * SECOND);
+        if is_paused {
+            world.pause(stores[0])
+        } else {
+            switch.set(true)
+        }
+        for _ in 0..10 {
+            let asked = world.now();
+            assert_eq!(world.publish(user, &topic(0), b"").err(), Some(Refusal::OverQuota));
+            assert!(world.now() - asked < 3 * SECOND, "{is_paused}: {:?}", world.now() - asked);
+            world.run_for(SECOND);
+        }
+    }
+}
+
+/// Each of these tells users what is wrong with their own node.
+#[test]
+#[should_panic(expected = "is shown as")]
+fn a_peers_word_is_not_shown_as_this_nodes_own_trouble() {
+    use Refusal::*;
+    for lie in [Backlogged, OwnBudget, StandingBy, TooFewStores, Isolated, OwnClock, TooLate] {
+        let mut world = World::new(lossy(1, 3, 1));
+        let (stores, user) = (world.stores(), world.relays()[0]);
+        let switch = start_lapsing(&mut world, stores[0], Lapse::Refuses(lie));
+        [stores[1], stores[2], user].into_iter().for_each(|node| world.start(node));
+        world.settle(60 * SECOND).unwrap();
+        switch.set(true);
+        let told = world.publish(user, &topic(0), b"").unwrap_err();
+        assert_ne!(told.party(), base::Party::Origin, "{lie:?} is shown as {told:?}");
+    }
+}
+
+#[test]
 fn a_relay_that_lies_about_the_keepers_fails_no_publish() {
     for (liar, lie) in (0..6).map(Node).zip([Refusal::Full, Refusal::BadClock].repeat(3)) {
         let mut world = World::new(Settings { cells: Some(4), ..lossy(1, 24, 8) });

@@ -11,7 +11,7 @@ use std::time::Duration;
 use base::{Key, Map, NodeId, Set, Stamp};
 
 use crate::wire::arrival::{ARRIVAL_SPREAD, Came, original};
-use crate::wire::cursor::{LOOK_BACK, Marks};
+use crate::wire::cursor::{Cursor, LOOK_BACK, Marks};
 use crate::wire::digest::Digest;
 use crate::wire::frame::{Finding, Print};
 
@@ -49,12 +49,12 @@ impl Late {
         Self { listed, vouched: Map::default(), sound, doubted, awaited: Vec::new() }
     }
 
-    /// The messages that a reader with `marks` may have had, and the keepers to ask next.
-    pub fn question(&mut self, marks: &Marks) -> Option<(Vec<Key>, Vec<NodeId>)> {
+    /// The messages that a reader at `cursor` may have had, and the keepers to ask next.
+    pub fn question(&mut self, cursor: &Cursor) -> Option<(Vec<Key>, Vec<NodeId>)> {
         let sound = take(&mut self.sound);
-        self.doubts(marks, sound, FAR).or_else(|| {
+        self.doubts(cursor, sound, FAR).or_else(|| {
             let doubted = take(&mut self.doubted);
-            let (keys, keepers) = self.doubts(marks, doubted, Duration::ZERO)?;
+            let (keys, keepers) = self.doubts(cursor, doubted, Duration::ZERO)?;
             self.awaited.clone_from(&keepers);
             Some((keys, keepers))
         })
@@ -62,13 +62,16 @@ impl Late {
 
     fn doubts(
         &self,
-        marks: &Marks,
+        Cursor { marks, lone, .. }: &Cursor,
         mut keepers: Vec<NodeId>,
         reach: Duration,
     ) -> Option<(Vec<Key>, Vec<NodeId>)> {
         let can_tell = |keeper: &NodeId, (key, listed): (&Key, &Vec<(NodeId, Stamp)>)| {
             let reach = if self.vouched.contains_key(key) { FAR } else { reach };
-            listed.iter().all(|it| it.0 != *keeper)
+            // One keeper's word is of use only beside a digest.
+            let listing = listed.iter().filter(|it| marks.get(it.0).is_some()).count();
+            (listing + 1 < marks.len() || !lone.is_empty())
+                && listed.iter().all(|it| it.0 != *keeper)
                 && marks.get(keeper).is_some_and(|mark| is_within(reach, mark, listed))
         };
         keepers.retain(|keeper| self.listed.iter().any(|it| can_tell(keeper, it)));

@@ -20,7 +20,7 @@ pub use self::paging::Paging;
 use self::paging::{MAX_ROUNDS, Step, Waiting};
 use self::wide::Wide;
 pub use self::wide::{Answer, Cut};
-use super::quorum::Whom;
+use super::quorum::{Whom, is_sure};
 use super::read_quorum;
 use crate::api::{Call, DEADLINE, Start};
 use crate::slots::Slots;
@@ -266,7 +266,9 @@ impl History {
                     paging.cast_out(keeper);
                     return self.take_step(at, paging, Step::Scan);
                 } else if barren && merged.entries.iter().all(|it| it.1.is_err()) {
-                    return self.give_up(*paging, Refusal::Invalid);
+                    let reason =
+                        if paging.insists() { Refusal::Unconfirmed } else { Refusal::Invalid };
+                    return self.give_up(*paging, reason);
                 }
             }
         }
@@ -293,16 +295,46 @@ impl History {
                 || reason.is_for_load() && reason.party() != Party::Origin
                 || waited >= BRIEF_PATIENCE
         };
+        let has_majority = findings.len() >= read_quorum(group.len());
+        let (is_sure, is_partial) = (
+            is_sure(group, &findings),
+            matches!(paging.reader, Reader::User { partial: true, .. }),
+        );
+        let cause = |reason: Refusal| {
+            let is_ours = reason.is_for_load() || reason.is_for_debt() || reason.is_own();
+            if has_majority && !is_sure && !is_ours { Refusal::Unconfirmed } else { reason }
+        };
         let step = match (paging.waiting.take().map(|it| *it), result) {
             (Some(Waiting::Located(round, late)), _) => paging.take_located(round, late, &findings),
             (Some(Waiting::Missing(round)), _) => paging.take_missing(round, &findings),
-            (Some(Waiting::Anchor), Ok(())) => {
+            (Some(Waiting::Anchor), Err(reason)) if !(is_partial && has_page) => {
+                return self.give_up(*paging, cause(reason));
+            }
+            (Some(Waiting::Anchor), result) => {
+                paging.complete &= result.is_ok() && is_sure;
                 paging.from.marks = anchor::marks(paging.from.through, group, &findings);
                 Step::Scan
             }
             // The group has grown since the keepers were chosen.
-            (None, Ok(())) if findings.len() < read_quorum(group.len()) => Step::Scan,
-            (None, Ok(())) => paging.take_scanned(keepers(), &findings, merged, given),
+            (None, Ok(())) if !has_majority => Step::Scan,
+            // The keepers of its lap are too few.
+            (None, Ok(())) if !is_sure && paging.insists() => {
+                if paging.is_brief() {
+                    return self.give_up(*paging, Refusal::Unconfirmed);
+                }
+                paging.failed = true;
+                Step::Scan
+            }
+            // One that is left out may be all that it lacks.
+            (None, Ok(()))
+                if !is_sure && paging.outcast.take_if(|_| paging.spoilers.len() == 1).is_some() =>
+            {
+                Step::Scan
+            }
+            (None, Ok(())) => {
+                paging.complete &= is_sure;
+                paging.take_scanned(keepers(), &findings, merged, given)
+            }
             (None, Err(_)) if paging.outcast.take().is_some() => Step::Scan,
             (None, Err(reason))
                 if paging.keeps_keepers()
@@ -312,13 +344,17 @@ impl History {
                 paging.failed = true;
                 Step::Scan
             }
-            (None, Err(_))
-                if has_page && matches!(paging.reader, Reader::User { partial: true, .. }) =>
-            {
+            (None, Err(_)) if is_partial && has_page => {
                 paging.complete = false;
                 paging.take_scanned(keepers(), &findings, merged, given)
             }
-            (_, Err(reason)) => return self.give_up(*paging, reason),
+            // It has had no answer in the time that it gives a quorum, as while the keepers change.
+            (_, Err(reason))
+                if is_partial && is_passing(reason) && at.now.instant < paging.deadline =>
+            {
+                Step::Scan
+            }
+            (None, Err(reason)) => return self.give_up(*paging, cause(reason)),
         };
         self.take_step(at, paging, step);
     }
@@ -340,6 +376,11 @@ impl History {
             _ => self.actions.push_back(Action::Answer(reader, Box::new(page))),
         }
     }
+}
+
+/// Whether keepers that fail for this reason may answer within seconds.
+fn is_passing(reason: Refusal) -> bool {
+    matches!(reason, Refusal::CatchingUp | Refusal::StaleView | Refusal::Unreachable)
 }
 
 /// Those of a cursor's keepers that a new lap should read again: as few as can check each other.

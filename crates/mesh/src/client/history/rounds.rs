@@ -23,6 +23,14 @@ impl Paging {
         self.rounds == 1
     }
 
+    /// Whether it is refused where it cannot be sure. A stream goes on, with a cursor that leads back.
+    pub fn insists(&self) -> bool {
+        matches!(
+            self.reader,
+            Reader::User { partial: false, ticket: None, .. } | Reader::Stretch { .. }
+        )
+    }
+
     pub fn call(&self) -> Option<Call> {
         if let Reader::User { call, .. } = self.reader { Some(call) } else { None }
     }
@@ -202,7 +210,7 @@ impl Paging {
         }
         let is_had = |key: Key| had.contains(&key) || round.recalled.binary_search(&key).is_ok();
         round.merged.entries.retain(|entry| !is_had(entry.0));
-        let Some((mut keys, keepers)) = late.question(&self.from.marks) else {
+        let Some((mut keys, keepers)) = late.question(&self.from) else {
             // A digest shows nothing until all its messages are listed in one round.
             let longer = Some(round.longer_listing()).filter(|it| self.listing < Some(*it));
             let is_cut = round.merged.more && round.through < self.from.through;

@@ -239,10 +239,7 @@ impl Channel {
         // A resumed stream repeats what no second keeper has listed, if that is thousands.
         let is_busy = root.unpolled >= POLL_MESSAGES;
         (root.polled, root.unpolled) = (cx.now, 0);
-        // Each further report would cost every subscriber, and three homes are enough.
-        let started = || self.sources.iter().filter(|it| it.link != LOCAL && it.started);
-        let has_homes = started().filter(|it| is_lazy(it)).count() == COPIES - 1;
-        for source in started().filter(|it| !has_homes || is_lazy(it)) {
+        for source in self.sources.iter().filter(|it| it.link != LOCAL && it.started) {
             let witness = &mut root.witnesses[&source.link];
             witness.asked.get_or_insert(cx.now);
             let (stream, prompt) = (source.stream, witness.is_prompt);

@@ -147,6 +147,7 @@ impl Follower {
         }
         self.answer(cx, cursor);
         self.watch.on_start();
+        self.watch.on_live(cx.now);
         match gap {
             Some((cause, urgent)) => self.sweep(queue, cause, urgent),
             None => self.tell(cx, None),
@@ -224,8 +225,12 @@ impl Follower {
         };
         let cause = sweep.cause;
         let is_behind = cause == Cause::Absence || sweep.is_large();
-        // History can repeat what is long forgotten, which is no reason to end a sound stream.
-        let is_clear = |page: &Page| !page.messages.iter().any(|message| tally.is_unsure(message));
+        // History can repeat what is long forgotten, which is no reason to end a sound stream. But
+        // the first whole page after unsure ones may bring what a liar hid.
+        let is_clear = |page: &Page| {
+            self.watch.is_unsure && page.complete
+                || !page.messages.iter().any(|message| tally.is_unsure(message))
+        };
         if page.as_ref().map_or(sweep.failures > 0, |(page, _)| !is_clear(page))
             && let Some(cursor) = sweep.give_up()
         {
@@ -299,6 +304,7 @@ impl Follower {
         if page.expired && was_held_up {
             cx.out.reply(self.call, Reply::Notice(Notice::Expired));
         }
+        self.watch.is_unsure = !page.complete || self.watch.is_unsure && page.more;
         let lately = if page.more { Key::first_at(cx.host.now().wall - LATELY) } else { Key::MIN };
         let read = page.messages.into_iter().zip(page.cursors);
         self.tally.as_mut().expect("it has read").take_page(cx.now, read, (page.newer, lately));
@@ -311,6 +317,7 @@ impl Follower {
         {
             self.sweep(queue, Cause::Skip, true);
         }
+        self.watch.on_live(cx.now);
         self.tell(cx, self.outage.map(|(reason, _)| reason));
         self.give(cx)
     }

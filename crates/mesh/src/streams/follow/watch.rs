@@ -16,6 +16,8 @@ use crate::wire::frame::Print;
 const CHECK_SPACING: Duration = Duration::from_secs(60);
 const SLOWEST_CHECK: Duration = Duration::from_secs(20 * 60);
 const QUICKEST_CHECK: Duration = Duration::from_secs(1);
+/// The first check after a read of too few keepers to be sure.
+const UNSURE_CHECK: Duration = Duration::from_secs(4);
 /// A message that history has shown should come through the stream within this time.
 const GRACE: Duration = Duration::from_secs(2);
 /// Honest witnesses have reported on a message by then.
@@ -31,6 +33,8 @@ pub struct Watch {
     is_waiting: bool,
     /// A mark of the root's that the witnesses have yet to reach, and when it came.
     unwitnessed: Option<(Stamp, Instant)>,
+    /// History was last read from too few keepers to be sure, so it may yet show something older.
+    pub is_unsure: bool,
 }
 
 #[derive(Debug, PartialEq, Eq)]
@@ -47,7 +51,8 @@ pub fn usual_interval(followers: usize) -> Duration {
 
 impl Watch {
     pub fn new(due: Instant) -> Self {
-        Self { due, interval: None, awaited: None, is_waiting: false, unwitnessed: None }
+        let (interval, awaited, is_waiting, unwitnessed, is_unsure) = Default::default();
+        Self { due, interval, awaited, is_waiting, unwitnessed, is_unsure }
     }
 
     pub fn on_start(&mut self) {
@@ -65,6 +70,13 @@ impl Watch {
         self.unwitnessed.take_if(|_| now - since > WITNESS_PATIENCE).is_some()
     }
 
+    /// Its follower has stopped reading. If that was unsure, it reads again soon.
+    pub fn on_live(&mut self, now: Instant) {
+        if self.is_unsure && !self.is_waiting {
+            self.due = self.due.min(now + *self.interval.get_or_insert(UNSURE_CHECK));
+        }
+    }
+
     /// History has shown a message first.
     pub fn await_message(&mut self, now: Instant, print: Print) {
         if self.awaited.is_none() {
@@ -80,6 +92,7 @@ impl Watch {
         };
         self.interval = match verdict {
             Verdict::Withheld => Some(QUICKEST_CHECK),
+            _ if self.is_unsure => self.interval.map(|interval| (interval * 9 / 8).min(usual)),
             _ => {
                 self.interval.map(|interval| interval * 9 / 8).filter(|&interval| interval < usual)
             }

@@ -10,6 +10,7 @@ use mesh::{Command, Core, Frame, Input, Output, Reply};
 use sim::{Node, Settings, World};
 
 use super::{Busy, small_chapters};
+use crate::readers::unsure_history;
 use crate::{SECOND, topic};
 
 /// Passes each frame that a node sends through a function, which may change or drop it.
@@ -107,7 +108,7 @@ fn a_home_that_denies_all_chapters_hides_none_though_the_other_homes_are_down() 
     busy.run_for(10 * SECOND);
     keepers[1..3].iter().for_each(|&home| busy.world.kill(home));
     assert!(busy.share_at_home() < 0.6);
-    assert_eq!(busy.history(newcomer), busy.expected());
+    assert_eq!(unsure_history(&mut busy.world, newcomer), busy.expected());
 }
 
 #[test]

@@ -6,6 +6,7 @@ use base::{MessageId, Set};
 use mesh::{Command, Cursor, MAX_PAGE, MAX_WIDE_PAGE, Reply, Start};
 use sim::{Blocks, Disk, Node, Settings, World};
 
+use crate::readers::partial_page;
 use crate::{SECOND, ids, lossy, topic};
 
 /// A reader with a backlog, which takes each step through another node.
@@ -156,7 +157,7 @@ fn a_lap_that_loses_a_keeper_passes_nothing_over_for_good() {
             (0..10).map(|_| world.publish(relay, &topic, b"late").unwrap().0).collect();
         let mut read_without = |world: &mut World, away: &[Node], limit| {
             let cut = world.partition(away, Blocks::Both);
-            let page = world.page(relay, &topic, Start::After(cursor.clone()), limit).unwrap();
+            let page = partial_page(world, relay, Start::After(cursor.clone()), limit).unwrap();
             world.heal(cut);
             unread.retain(|id| !ids(&page.messages).contains(id));
             cursor = page.newer;

@@ -1,6 +1,6 @@
 //! Groups that have lost keepers or room, and stores that leave without handing over.
 
-use base::{MessageId, Refusal, Topic};
+use base::{Map, MessageId, Refusal, Topic};
 use mesh::{Command, Reply, Start};
 use sim::{Disk, Heard, Node, Settings, World};
 
@@ -136,17 +136,29 @@ fn a_far_group_serves_through_its_spares_while_two_homes_are_dead() {
         world.run_for(10 * SECOND);
         let group = world.setup(Node(0)).directory.group(topic.id().prefix()).keepers.clone();
         group[..2].iter().for_each(|&id| world.kill(world.node(id).unwrap()));
+        let mut asked = Map::default();
         for &relay in &relays {
             world.send(relay, &topic, b"m");
-            let (topic, start) = (topic.clone(), Start::Latest);
-            world.command(
-                relay,
-                Command::History { topic, start, limit: 10, max_bytes: usize::MAX, partial: false },
-            );
+            for partial in [false, true] {
+                let (topic, start, max_bytes) = (topic.clone(), Start::Latest, usize::MAX);
+                let read = Command::History { topic, start, limit: 50, max_bytes, partial };
+                asked.insert(world.command(relay, read), (partial, world.now()));
+            }
             world.run_for(SECOND / 4);
         }
         world.run_for(10 * SECOND);
-        let served = |it: &Heard| matches!(it.reply, Reply::Published(Ok(_)) | Reply::Page(Ok(_)));
-        assert_eq!(world.replies().into_iter().filter(served).count(), 2 * relays.len());
+        let replies = world.replies();
+        let acknowledged =
+            || replies.iter().filter(|it| matches!(it.reply, Reply::Published(Ok(_))));
+        assert_eq!((acknowledged().count(), replies.len()), (relays.len(), 3 * relays.len()));
+        for Heard { call, reply, .. } in &replies {
+            match (asked.get(call), reply) {
+                (Some((true, at)), Reply::Page(Ok(page))) => {
+                    assert!(page.messages.len() >= acknowledged().filter(|it| it.at < *at).count());
+                }
+                (Some((false, _)), Reply::Page(Err(Refusal::Unconfirmed))) | (None, _) => {}
+                other => panic!("seed {seed}: {other:?}"),
+            }
+        }
     }
 }

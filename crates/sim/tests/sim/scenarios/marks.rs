@@ -10,6 +10,7 @@ use mesh::frame::Upstream;
 use mesh::{Command, Core, Frame, Input, Output, Reply, Start};
 use sim::{Blocks, Disk, Node, Settings, World};
 
+use crate::readers::partial_page;
 use crate::{SECOND, ids, topic};
 
 /// The late message is on the stream's keeper alone, and the sweep for it ends up at another.
@@ -79,7 +80,7 @@ fn a_reader_part_of_the_way_through_late_copies_survives_their_refill() {
         };
         let mut read_from_one = |world: &mut World, cursor, limit| {
             let cut = world.partition(&[a, c], Blocks::Both);
-            let page = world.page(b, &topic, Start::After(cursor), limit).unwrap();
+            let page = partial_page(world, b, Start::After(cursor), limit).unwrap();
             world.heal(cut);
             world.settle(30 * SECOND).unwrap();
             unread.retain(|id| !ids(&page.messages).contains(id));

@@ -8,6 +8,7 @@ use lab::adversary::{Filter, Pass, filter};
 use mesh::{Core, Frame, Input, Output};
 use sim::{Blocks, Node, World};
 
+use crate::readers::unsure_history;
 use crate::{SECOND, ids, lossy, topic};
 
 const TOPICS: usize = 30;
@@ -78,7 +79,12 @@ fn a_store_that_crashed_makes_a_majority_again_at_once() {
             publish_to_all(&mut world, &mut sent);
             assert!(world.now() - started < 2 * SECOND, "seed {seed}: {:?}", world.now() - started);
         }
-        assert_whole(&mut world, &sent);
+        if stores == 5 {
+            let reader = world.relays()[0];
+            assert_eq!([unsure_history(&mut world, reader)], sent);
+        } else {
+            assert_whole(&mut world, &sent);
+        }
     }
 }
 
@@ -94,7 +100,8 @@ fn a_store_that_was_excused_and_crashed_writes_only_once_three_fellows_know() {
         for _ in 0..2 {
             world.start(Node(0));
             world.run_for(5 * SECOND);
-            assert_whole(&mut world, &sent);
+            let reader = world.relays()[0];
+            assert_eq!([unsure_history(&mut world, reader)], sent);
             assert!(world.publish(world.relays()[0], &topic(1), b"m").is_err(), "seed {seed}");
             world.kill(Node(0));
         }

@@ -10,6 +10,7 @@ use mesh::{Command, Core, Frame, Input, Reply, Start};
 use sim::{Blocks, Node, Settings, World};
 use store::{Append, Store};
 
+use crate::readers::unsure_page;
 use crate::{SECOND, ids, topic};
 
 /// Keeps a store from hearing its fellows, once it is told to.
@@ -78,7 +79,7 @@ fn a_cursor_that_changes_keepers_misses_no_publish_that_the_clock_stepped_across
         assert!(matches!(world.wait(call), Reply::Published(Ok(_))), "seed {seed}");
 
         homes.into_iter().for_each(|home| world.kill(home));
-        let page = world.page(relay, &topic(0), Start::After(cursor), 10).unwrap();
+        let page = unsure_page(&mut world, relay, Start::After(cursor), 10);
         assert!(ids(&page.messages).contains(&late.id()), "seed {seed}");
     }
 }

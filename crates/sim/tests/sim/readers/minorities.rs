@@ -1,0 +1,131 @@
+//! Cursors of partial pages from one keeper of three, or two of four, whose disks are then replaced.
+
+use base::Set;
+use mesh::{Command, Reply, Start};
+use sim::{Blocks, Disk, Node, Settings, World};
+
+use super::partial_page;
+use crate::{SECOND, ids, lossy, topic};
+
+/// The last store takes a cursor far ahead of the others' disks, and then loses its own.
+#[test]
+fn a_cursor_outlives_the_only_disk_that_it_has_read() {
+    for (alone_s, set_back_ms) in [(60, 0), (20, 300_000), (40, 300_000), (200, 300_000)] {
+        let mut world = World::running(lossy(1, 3, 1));
+        let (relay, topic) = (world.relays()[0], topic(0));
+        world.publish(relay, &topic, b"first").unwrap();
+        [Node(1), Node(2)].into_iter().for_each(|store| world.kill(store));
+        world.run_for(alone_s * SECOND);
+        let late = world.seal(relay, world.now(), &topic, b"late");
+        world.run_for(SECOND);
+        assert!(world.publish(relay, &topic, b"on one disk").is_err());
+        let cursor = partial_page(&mut world, relay, Start::Latest, 10).unwrap().newer;
+
+        world.kill(Node(0));
+        world.swap_disk(Node(0), Disk::default());
+        for store in world.stores() {
+            world.set_clock(store, -set_back_ms);
+            world.start(store);
+        }
+        world.settle(30 * SECOND).unwrap();
+        let call = world.command(relay, Command::Publish(late.clone()));
+        assert!(matches!(world.wait(call), Reply::Published(Ok(_))));
+        let page = world.page(relay, &topic, Start::After(cursor), 10).unwrap();
+        assert!(ids(&page.messages).contains(&late.id()), "alone for {alone_s} s");
+    }
+}
+
+/// A store is refilled from one fellow, and the reader stops among its copies. It is then refilled
+/// from the other, which had them earlier.
+#[test]
+fn a_reader_part_of_the_way_through_one_keepers_late_copies_survives_their_refill() {
+    for seed in 0..6 {
+        let mut world =
+            World::running(Settings { seed, stores: 3, relays: 2, ..Settings::default() });
+        let ([reader, fast], topic) = (world.relays().try_into().unwrap(), topic(0));
+        world.set_clock(fast, 60_000);
+        world.publish(fast, &topic, b"first").unwrap();
+        let cursor = world.page(reader, &topic, Start::Latest, 1).unwrap().newer;
+        // The last store has each message well before the others.
+        world.set_loss(Node(0), 0.3);
+        let late: Vec<_> = (0..20).map(|_| world.send(Node(2), &topic, b"late")).collect();
+        let mut unread = Vec::new();
+        for (call, id) in late {
+            unread.extend(matches!(world.wait(call), Reply::Published(Ok(_))).then_some(id));
+        }
+        world.set_loss(Node(0), 0.0);
+        world.run_for(30 * SECOND);
+
+        let refill = |world: &mut World, store: Node, away: Node| {
+            let cut = world.partition(&[away], Blocks::Both);
+            world.kill(store);
+            world.swap_disk(store, Disk::default());
+            world.start(store);
+            world.run_for(10 * SECOND);
+            world.heal(cut);
+            world.settle(30 * SECOND).unwrap();
+        };
+        let mut read_from_one = |world: &mut World, cursor, limit| {
+            let cut = world.partition(&[Node(1)], Blocks::Both);
+            let page = partial_page(world, Node(1), Start::After(cursor), limit).unwrap();
+            world.heal(cut);
+            world.settle(30 * SECOND).unwrap();
+            unread.retain(|id| !ids(&page.messages).contains(id));
+            page.newer
+        };
+        refill(&mut world, Node(1), Node(2));
+        let cursor = read_from_one(&mut world, cursor, 5);
+        refill(&mut world, Node(1), Node(0));
+        read_from_one(&mut world, cursor, 50);
+        assert_eq!(unread, [], "seed {seed}");
+    }
+}
+
+/// The lap goes on at a refilled home, whose copies are dated beyond it. The spare keeps a later
+/// mark, is then given copies dated behind that, and is the only holder that the next lap reads.
+#[test]
+fn a_lap_of_two_among_four_that_loses_a_keeper_passes_nothing_over_for_good() {
+    for seed in 0..4 {
+        let mut world =
+            World::running(Settings { seed, stores: 4, relays: 2, ..Settings::default() });
+        let ([relay, fast], topic) = (world.relays().try_into().unwrap(), topic(0));
+        world.set_clock(fast, 600_000);
+        let (_, published) = world.publish(fast, &topic, b"first").unwrap();
+        let [a, b, c] = [0, 1, 2].map(|rank| world.node(published.copies[rank]).unwrap());
+        let mut cursor = world.page(relay, &topic, Start::Latest, 1).unwrap().newer;
+        let mut unread: Set<_> =
+            (0..10).map(|_| world.publish(relay, &topic, b"late").unwrap().0).collect();
+        let mut read_without = |world: &mut World, away: &[Node], limit| {
+            let cut = world.partition(away, Blocks::Both);
+            let page = partial_page(world, relay, Start::After(cursor.clone()), limit).unwrap();
+            world.heal(cut);
+            unread.retain(|id| !ids(&page.messages).contains(id));
+            cursor = page.newer;
+        };
+        world.run_for(20 * SECOND);
+        let cut = world.partition(&[a, b, c], Blocks::Both);
+        world.send(relay, &topic, b"moves the spare's mark");
+        world.run_for(SECOND * 3 / 2);
+        world.partition(&[fast], Blocks::Both);
+        world.kill(relay);
+        world.heal(cut);
+        world.start(relay);
+        world.run_for(SECOND / 2);
+        read_without(&mut world, &[b, c], 5);
+
+        world.kill(b);
+        world.swap_disk(b, Disk::default());
+        world.start(b);
+        world.run_for(15 * SECOND);
+        read_without(&mut world, &[a, c], 50);
+
+        world.kill(a);
+        world.run_for(30 * SECOND);
+        world.swap_disk(a, Disk::default());
+        world.disk(a).log.set_capacity(Some(0));
+        world.start(a);
+        world.run_for(15 * SECOND);
+        (0..3).for_each(|_| read_without(&mut world, &[b, c], 50));
+        assert_eq!(unread.len(), 0, "seed {seed}");
+    }
+}

@@ -1,0 +1,191 @@
+//! With two of five keepers down, no read can be sure. That costs as little as it can.
+
+use base::{MessageId, Refusal, Set};
+use mesh::{Call, Cursor, Reply, Start};
+use sim::{Lie, Node, Settings, World};
+
+use super::{five, keepers, partial_page, publish, publish_one, read_on, start_all};
+use crate::{SECOND, ids, topic};
+
+fn latest(world: &mut World, reader: Node) -> Result<Vec<MessageId>, Refusal> {
+    world.page(reader, &topic(0), Start::Latest, 50).map(|page| ids(&page.messages))
+}
+
+fn pairs() -> impl Iterator<Item = [usize; 2]> {
+    (0..5).flat_map(|first| (0..first).map(move |second| [first, second]))
+}
+
+#[test]
+fn a_page_is_refused_with_its_cause_and_the_partial_one_is_whole() {
+    for down in pairs() {
+        let (mut world, keepers, [reader, writer]) = five(1, None);
+        let mut sent = publish(&mut world, writer, 5);
+        down.into_iter().for_each(|rank| world.kill(keepers[rank]));
+        sent.extend(publish(&mut world, writer, 5));
+        assert_eq!(latest(&mut world, reader), Err(Refusal::Unconfirmed), "{down:?}");
+        for _ in 0..3 {
+            let asked = world.now();
+            assert_eq!(latest(&mut world, reader), Err(Refusal::Unconfirmed), "{down:?}");
+            let page = partial_page(&mut world, reader, Start::Latest, 50).unwrap();
+            assert_eq!((ids(&page.messages), page.complete), (sent.clone(), false), "{down:?}");
+            assert!(world.now() - asked < SECOND, "{down:?}: {:?}", world.now() - asked);
+        }
+        world.start(keepers[down[0]]);
+        assert_eq!(
+            latest(&mut world, reader).or_else(|_| {
+                world.settle(10 * SECOND).unwrap();
+                latest(&mut world, reader)
+            }),
+            Ok(sent),
+            "{down:?}"
+        );
+    }
+}
+
+/// The first home lies, and the first keeper to die has been excused when the second does.
+#[test]
+fn three_keepers_are_enough_once_a_fourth_is_excused() {
+    let both_ways = pairs().flat_map(|[a, b]| [[a, b], [b, a]]);
+    for down in both_ways.filter(|down| !down.contains(&0)) {
+        let (mut world, keepers, [reader, writer]) = five(2, Some(Lie::Hides));
+        let mut cursor = world.page(reader, &topic(0), Start::Latest, 1).unwrap().newer;
+        let mut sent = publish(&mut world, writer, 10);
+        world.kill(keepers[down[0]]);
+        world.run_for(20 * SECOND);
+        sent.extend(publish(&mut world, writer, 10));
+        world.kill(keepers[down[1]]);
+        assert_eq!(latest(&mut world, reader), Ok(sent.clone()), "{down:?}");
+        let (read, ended) = read_on(&mut world, reader, &mut cursor, 10);
+        assert!(ended && sent.iter().all(|id| read.contains(id)), "{down:?}");
+    }
+}
+
+/// What it takes after its return is on itself, the liar and the other that dies.
+#[test]
+fn a_keeper_that_has_returned_is_excused_no_more() {
+    let (mut world, [_, back, other, ..], [reader, writer]) = five(3, Some(Lie::Hides));
+    publish(&mut world, writer, 1);
+    world.kill(back);
+    world.run_for(20 * SECOND);
+    world.start(back);
+    world.run_for(20 * SECOND);
+    publish(&mut world, writer, 20);
+    [back, other].into_iter().for_each(|home| world.kill(home));
+    assert_eq!(latest(&mut world, reader), Err(Refusal::Unconfirmed));
+}
+
+#[test]
+fn a_vote_or_giving_one_up_ends_the_wait() {
+    for (stores, is_given_up) in [(5, false), (5, true), (8, false), (8, true)] {
+        let mut settings = Settings { stores, ..Settings::default() };
+        if !is_given_up {
+            settings.replica.vote_out_after = 60 * SECOND;
+        }
+        let mut world = World::running(settings);
+        let ([home, dead @ .., _, _], reader) = (keepers(&world), world.relays()[0]);
+        let sent = publish(&mut world, reader, 10);
+        dead.into_iter().for_each(|store| world.kill(store));
+        world.run_for(30 * SECOND);
+        assert_eq!(latest(&mut world, reader), Err(Refusal::Unconfirmed));
+        assert!(!is_given_up || world.give_up(home, dead[0]));
+        world.run_for(60 * SECOND);
+        assert_eq!(latest(&mut world, reader), Ok(sent), "{stores}, {is_given_up}");
+    }
+}
+
+/// A subscriber that resumes whenever its stream ends, and drops repeats.
+struct Listener {
+    node: Node,
+    call: Call,
+    cursor: Cursor,
+    heard: Set<MessageId>,
+}
+
+impl Listener {
+    fn new(world: &mut World, node: Node, cursor: Cursor) -> Self {
+        let call = world.subscribe(node, &topic(0), Some(cursor.clone())).unwrap();
+        Self { node, call, cursor, heard: Set::default() }
+    }
+
+    fn listen(&mut self, world: &mut World, seconds: u32) {
+        for _ in 0..seconds {
+            world.run_for(SECOND);
+            for heard in world.replies().into_iter().filter(|it| it.node == self.node) {
+                match heard.reply {
+                    Reply::Event(event) => {
+                        self.heard.insert(event.message.key.id);
+                        self.cursor =
+                            Cursor::decode(&event.cursor.encode(), topic(0).id()).unwrap();
+                    }
+                    Reply::Subscribed(Err(Refusal::TooLate)) => {
+                        let after = Some(self.cursor.clone());
+                        self.call = world.subscribe(self.node, &topic(0), after).unwrap();
+                    }
+                    other => assert!(matches!(other, Reply::Notice(_)), "{other:?}"),
+                }
+            }
+        }
+    }
+
+    fn lacks(&self, sent: &[MessageId]) -> usize {
+        sent.iter().filter(|id| !self.heard.contains(*id)).count()
+    }
+}
+
+/// It resumes from the end of history or from within a backlog, and the outage is short, or outlasts
+/// the stream's memory of what it gave.
+#[test]
+fn a_stream_gives_new_messages_meanwhile_and_what_a_liar_hid_soon_after() {
+    for (in_backlog, messages) in [(false, 10), (true, 10), (false, 150), (true, 150)] {
+        let (mut world, [_, down @ .., _, _], [reader, writer]) = five(4, Some(Lie::Hides));
+        let mut cursor = world.page(reader, &topic(0), Start::Latest, 1).unwrap().newer;
+        let mut old = publish(&mut world, writer, 30);
+        world.run_for(30 * SECOND);
+        if in_backlog {
+            cursor = world.page(reader, &topic(0), Start::After(cursor), 1).unwrap().newer;
+            old.remove(0);
+        }
+        down.into_iter().for_each(|home| world.kill(home));
+        let mut listener = Listener::new(&mut world, reader, cursor);
+        listener.listen(&mut world, 5);
+        for _ in 0..messages {
+            let new = [publish_one(&mut world, writer, false)];
+            listener.listen(&mut world, 3);
+            assert_eq!(listener.lacks(&new), 0, "{in_backlog}, {messages}");
+        }
+        assert_ne!(listener.lacks(&old), 0, "the liar hides some");
+        down.into_iter().for_each(|home| world.start(home));
+        listener.listen(&mut world, 70);
+        assert_eq!(listener.lacks(&old), 0, "{in_backlog}, {messages}");
+    }
+}
+
+#[test]
+fn a_topic_with_chapters_takes_publishes_and_gives_them_to_streams_and_partial_pages() {
+    let settings = Settings { stores: 12, relays: 2, largest_chapter: 4000, ..Settings::default() };
+    let mut world = World::new(settings);
+    start_all(&mut world);
+    let ([_, down @ .., _, _], [reader, writer]) =
+        (keepers(&world), world.relays().try_into().unwrap());
+    let cursor = world.page(reader, &topic(0), Start::Latest, 1).unwrap().newer;
+    let mut listener = Listener::new(&mut world, reader, cursor);
+    let mut sent = Vec::new();
+    for second in 0..90 {
+        if second == 30 {
+            assert!(listener.cursor.encode().contains('.'), "it has chapters");
+            down.into_iter().for_each(|home| world.kill(home));
+        }
+        sent.extend(publish(&mut world, writer, 4));
+        listener.listen(&mut world, 1);
+    }
+    listener.listen(&mut world, 5);
+    assert_eq!(listener.lacks(&sent), 0);
+    assert_eq!(latest(&mut world, reader), Err(Refusal::Unconfirmed));
+    let page = partial_page(&mut world, reader, Start::Latest, 50).unwrap();
+    assert_eq!(ids(&page.messages), sent[sent.len() - 50..]);
+
+    let mut resumed = Listener::new(&mut world, reader, page.newer);
+    let new = publish(&mut world, writer, 4);
+    resumed.listen(&mut world, 5);
+    assert_eq!(resumed.lacks(&new), 0);
+}
