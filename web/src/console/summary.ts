@@ -16,7 +16,12 @@ export function totals(node: string, peers: Peer[]): Element {
       "div",
       "card",
       h("h2", {}, name),
-      h("p", { class: "big", title: count(units) }, brief(units), h("small", {}, " signed\u00a0units")),
+      h(
+        "p",
+        { class: "big", title: count(units) },
+        brief(units),
+        h("small", {}, " signed\u00a0units"),
+      ),
       h("p", "muted", note),
     );
   const work = (name: string, work: Work) => {
