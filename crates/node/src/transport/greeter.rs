@@ -9,7 +9,7 @@ use base::{Bucket, Identity, Instant, Map, NetworkId, NodeId, Rate};
 
 use super::admission::{Admission, Verdict};
 use super::noise::{self, Handshake, Introduction, Keys, Noise};
-use super::packet::{self, Body, Call, ETHERNET_SIZE, Route, SAFE_SIZE, Token};
+use super::packet::{self, Body, Call, ETHERNET_SIZE, LOOPBACK_SIZE, Route, SAFE_SIZE, Token};
 use crate::files::random;
 
 /// How long each attempt of a dial waits, so that it ends within three seconds.
@@ -21,6 +21,10 @@ const ATTEMPTS: [Duration; 4] = [
 ];
 /// How long an answered call may take to finish.
 const CALL_LIFE: Duration = Duration::from_secs(4);
+/// More calls of the loopback's size at once could fill a socket's buffer.
+const LARGE_CALLS: usize = 32;
+/// Twice what a dial sends.
+const ANSWERS_A_CALL: u8 = 10;
 /// A cookie is good for between one and two of these.
 const COOKIE_EPOCH_US: u64 = 60_000_000;
 const WARNINGS: Rate = Rate::new(0.1, 10.0);
@@ -44,8 +48,8 @@ pub struct Greeter {
     cookie_key: [u8; 32],
     admission: Admission,
     dials: Map<Route, Dial>,
-    /// With the message that answered each.
-    calls: HashMap<Route, (Handshake, Vec<u8>)>,
+    /// With the message that answered each, and how often it may still be sent.
+    calls: HashMap<Route, (Handshake, Vec<u8>, u8)>,
     /// When each of those ends, in order.
     ends: VecDeque<(Instant, Route)>,
     warnings: Bucket,
@@ -57,6 +61,8 @@ struct Dial {
     message: Vec<u8>,
     expected: Option<NodeId>,
     cookie: Option<Token>,
+    /// It tries the loopback's size too.
+    local: bool,
     /// When each attempt was made.
     attempts: Vec<Instant>,
 }
@@ -109,25 +115,34 @@ impl Greeter {
         self.dials.len()
     }
 
-    pub fn dial(&mut self, now: Instant, address: SocketAddr, expected: Option<NodeId>) {
+    pub fn dial(
+        &mut self,
+        now: Instant,
+        address: SocketAddr,
+        expected: Option<NodeId>,
+        local: bool,
+    ) {
         let route = Route { address, number: random(), dialed: true };
+        let local = local && self.dials.len() < LARGE_CALLS;
         let mut handshake = self.noise.begin(true);
         let message = handshake.write(None);
         self.dials.insert(
             route,
-            Dial { handshake, message, expected, cookie: None, attempts: vec![now] },
+            Dial { handshake, message, expected, cookie: None, local, attempts: vec![now] },
         );
         self.call(route);
     }
 
-    /// The first attempt also tries whether the path carries a full packet.
+    /// The first attempt also tries whether the path carries a full packet. The largest goes
+    /// first, and the first answer decides.
     fn call(&mut self, route: Route) {
-        let Dial { message, cookie, attempts, .. } = &self.dials[&route];
+        let Dial { message, cookie, local, attempts, .. } = &self.dials[&route];
         let attempt = attempts.len() as u8 - 1;
         let call = Call { network: self.network, attempt, cookie: *cookie, noise: message };
         let size = if attempt == 0 { ETHERNET_SIZE } else { SAFE_SIZE };
-        self.actions
-            .push_back(Action::Send(route.address, packet::call(route.number, &call, size)));
+        let sizes = (attempt == 0 && *local).then_some(LOOPBACK_SIZE).into_iter().chain([size]);
+        let calls = sizes.map(|size| packet::call(route.number, &call, size));
+        self.actions.extend(calls.map(|packet| Action::Send(route.address, packet)));
     }
 
     pub fn timer(&self) -> Option<Instant> {
@@ -186,14 +201,15 @@ impl Greeter {
             }
             let mut handshake = self.noise.begin(false);
             handshake.read_call(call.noise).then_some(())?;
-            let message = handshake.write(Some(self.noise.introduce(route, Duration::ZERO, false)));
-            self.calls.insert(route, (handshake, message));
+            let message = handshake.write(Some(self.noise.introduce(route, Duration::ZERO, 0)));
+            self.calls.insert(route, (handshake, message, ANSWERS_A_CALL));
             self.ends.push_back((now + CALL_LIFE, route));
         }
-        let body = Body::Answer { attempt: call.attempt, noise: &self.calls[&route].1 };
-        let mut answer = packet::short(route, body);
+        let (_, noise, left) = self.calls.get_mut(&route)?;
+        *left = left.checked_sub(1)?;
+        let mut answer = packet::short(route, Body::Answer { attempt: call.attempt, noise });
         if size >= ETHERNET_SIZE {
-            answer.resize(ETHERNET_SIZE, 0);
+            answer.resize(packet::size_within(size), 0);
         }
         Some(answer)
     }
@@ -242,14 +258,13 @@ impl Greeter {
     ) -> Option<Greeted> {
         let dial = self.dials.get_mut(&route)?;
         let trip = now - *dial.attempts.get(usize::from(attempt))?;
-        let peer =
-            Introduction { trip, wide: size >= ETHERNET_SIZE, ..dial.handshake.read(noise)? };
+        let peer = Introduction { trip, carried: size, ..dial.handshake.read(noise)? };
         if dial.expected.is_some_and(|key| key != peer.id) {
             self.fail(route);
             return None;
         }
         let mut handshake = self.dials.swap_remove(&route)?.handshake;
-        let finish = handshake.write(Some(self.noise.introduce(route, trip, peer.wide)));
+        let finish = handshake.write(Some(self.noise.introduce(route, trip, peer.carried)));
         self.admission.remember(route.address);
         Some(Greeted { keys: handshake.finish(), peer, finish: Some(finish) })
     }

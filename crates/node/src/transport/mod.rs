@@ -38,7 +38,7 @@ pub use self::handling::{Answer, Handling, UsualAge};
 use self::lateness::Lateness;
 use self::link::{Link, Phase};
 use self::links::Links;
-use self::packet::{Body, ETHERNET_SIZE, Head, Packet, Route, SAFE_SIZE};
+use self::packet::{Body, ETHERNET_SIZE, Head, Packet, Route};
 use self::rest::Rest;
 pub use self::socket::KERNEL_BUFFER;
 use self::socket::{Datagram, Socket};
@@ -53,8 +53,6 @@ const MAX_LINK_BACKLOG: usize = 32 << 20;
 const MAX_BACKLOG: usize = 256 << 20;
 /// The most links and dials together at which another dial is begun.
 const MAX_LINKS: usize = 1 << 15;
-/// Two of these fill one segmented send.
-const LOOPBACK_SIZE: usize = 32_000;
 /// From behind NAT. Nobody can dial such a node, so it must also find a dead link by itself.
 const KEEP_ALIVE: Duration = Duration::from_secs(5);
 /// A node that is this far behind answers no callers. Their handshakes would finish too late, while
@@ -143,8 +141,9 @@ impl Transport {
 
     /// Answered by one [`Event::Up`] or [`Event::DialFailed`] within three seconds.
     pub fn dial(&mut self, now: Instant, address: SocketAddr, peer: Option<NodeId>) {
+        let to = socket::canonical(address);
         match self.links.len() + self.greeter.dials() < MAX_LINKS {
-            true => self.greeter.dial(now, socket::canonical(address), peer),
+            true => self.greeter.dial(now, to, peer, self.socket.is_local(to)),
             false => self.events.push_back(Event::DialFailed { address }),
         }
     }
@@ -234,6 +233,7 @@ impl Transport {
             }
             Some(Packet::Call(number, call)) => {
                 let route = route(number, false);
+                let size = size.min(self.widest(from));
                 let behind =
                     self.socket_wait > TOO_BEHIND_TO_GREET && !self.greeter.is_dialing(from);
                 if !behind
@@ -287,6 +287,11 @@ impl Transport {
         }
     }
 
+    /// The largest packet that is worth trying on the way to `peer`.
+    fn widest(&self, peer: SocketAddr) -> usize {
+        if self.socket.is_local(peer) { packet::LOOPBACK_SIZE } else { ETHERNET_SIZE }
+    }
+
     fn open(
         &mut self,
         now: Instant,
@@ -294,11 +299,7 @@ impl Transport {
         local_ip: Option<IpAddr>,
         greeted: Greeted,
     ) -> LinkId {
-        let size = match greeted.peer.wide {
-            _ if self.socket.is_local(route.address) => LOOPBACK_SIZE,
-            true => ETHERNET_SIZE,
-            false => SAFE_SIZE,
-        };
+        let size = packet::size_within(greeted.peer.carried.min(self.widest(route.address)));
         let link =
             self.links.insert(|id| Link::new(now, (id, route), greeted, size, self.keep_alive));
         link.local_ip = local_ip;

@@ -20,9 +20,9 @@ pub struct Introduction {
     pub id: NodeId,
     /// Ends the link, even once the sender has forgotten it.
     pub reset: Token,
-    /// From the dialer: how long its call took, and whether the path carried a full packet.
+    /// From the dialer: how long its call took, and the bytes of the packet that answered it.
     pub trip: Duration,
-    pub wide: bool,
+    pub carried: usize,
 }
 
 /// What a finished handshake yields.
@@ -49,8 +49,8 @@ impl Noise {
         token(&self.reset_key, &route)
     }
 
-    pub fn introduce(&self, route: Route, trip: Duration, wide: bool) -> Introduction {
-        Introduction { id: self.identity.id(), reset: self.reset_token(route), trip, wide }
+    pub fn introduce(&self, route: Route, trip: Duration, carried: usize) -> Introduction {
+        Introduction { id: self.identity.id(), reset: self.reset_token(route), trip, carried }
     }
 
     pub fn begin(&self, dialed: bool) -> Handshake {
@@ -116,7 +116,7 @@ mod tests {
         let heard = |claimed: u8| {
             let (mut dialer, mut host) = (node(1).begin(true), node(2).begin(false));
             assert!(host.read_call(&dialer.write(None)));
-            let answer = host.write(Some(node(claimed).introduce(route, Duration::ZERO, false)));
+            let answer = host.write(Some(node(claimed).introduce(route, Duration::ZERO, 0)));
             dialer.read(&answer).map(|introduction| introduction.id)
         };
         assert_eq!([heard(2), heard(3)], [Some(Identity::from_seed([2; 32]).id()), None]);

@@ -14,6 +14,8 @@ pub const VERSION: u32 = 0x4c50_0003;
 /// The UDP payload that every path carries, and the largest in a packet of 1,500 bytes.
 pub const SAFE_SIZE: usize = 1232;
 pub const ETHERNET_SIZE: usize = 1452;
+/// Two of these fill one segmented send.
+pub const LOOPBACK_SIZE: usize = 32_000;
 /// The length of a [`Head`] with [`Body::Sealed`].
 pub const SEALED_HEAD: usize = 12;
 const LONG_HEADER: u8 = 0xc0;
@@ -118,6 +120,11 @@ impl<'a> Packet<'a> {
             _ => Some(Self::ForeignCall { version, ids }),
         }
     }
+}
+
+/// The size for a link whose path has carried a packet of `bytes`.
+pub fn size_within(bytes: usize) -> usize {
+    [LOOPBACK_SIZE, ETHERNET_SIZE].into_iter().find(|&size| size <= bytes).unwrap_or(SAFE_SIZE)
 }
 
 pub fn short(route: Route, body: Body) -> Vec<u8> {
