@@ -109,6 +109,14 @@ impl Book {
         (self.unsigned, self.reserved, self.passed_over.0) = (0, 0, 0);
     }
 
+    /// No checkpoint that either side has kept shows more than `theirs`. What the peer had signed
+    /// beyond that, it may since have lost, and would seem to leave out of all that it signs next.
+    pub fn fall_back_to(&mut self, theirs: Tally) {
+        let kept = self.theirs.owed.zip(theirs.owed, u64::min);
+        self.stale = capped_sum(self.stale, self.theirs.owed.total() - kept.total());
+        self.theirs.owed = kept;
+    }
+
     /// Takes in a valid checkpoint's totals. Returns how much more the peer has signed for.
     pub fn on_checkpoint(&mut self, now: Instant, ours: Tally, theirs: Tally) -> u64 {
         let before = (self.ours_signed.owed.total(), self.theirs.owed.total());

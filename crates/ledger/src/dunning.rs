@@ -77,10 +77,11 @@ impl Dunning {
         if !open || now < self.next_reminder || self.ignored >= MAX_IGNORED || self.defaulted() {
             return false;
         }
-        if self.awaited {
-            self.ignored += 1;
-        } else {
-            self.evaded += 1;
+        match self.awaited {
+            // We have restarted since the demand, which may have cut its answer off.
+            _ if self.next_reminder == Instant::default() => {}
+            true => self.ignored += 1,
+            false => self.evaded += 1,
         }
         self.demand(now);
         (self.next_reminder, self.awaited) = (now + REMINDER_GAP, true);

@@ -264,7 +264,7 @@ impl Exchange {
     }
 
     /// The most that the peer has said of its own totals.
-    fn known(&self) -> Tally {
+    pub fn known(&self) -> Tally {
         let offered = self.offer.as_deref().filter(|_| self.lower).copied().unwrap_or_default();
         self.shown.join(self.theirs(self.newest())).join(offered)
     }

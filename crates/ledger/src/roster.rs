@@ -9,9 +9,12 @@ use crate::AccountId;
 use crate::account::Account;
 
 /// Disconnected peers that are remembered. Forgetting one loses only its debt and its record:
-/// it brings its own checkpoint back to claim any credit.
+/// it brings its own checkpoint back to claim any credit. Keys are free, so a stranger can shed those anyway.
 const MAX_REMEMBERED_STRANGERS: usize = 256;
-const MAX_REMEMBERED_MEMBERS: usize = 4096;
+/// Past this, members are forgotten if they have signed nothing and are trusted.
+const MANY_MEMBERS: usize = 4096;
+/// Three times the nodes of the largest network. Only a family that mints keys gets there.
+const MAX_REMEMBERED_MEMBERS: usize = 1 << 17;
 
 const IN_USE: &str = "an account is not used after it is closed";
 
@@ -52,14 +55,25 @@ impl Roster {
     }
 
     /// The account to forget, if too many strangers (or else members) are remembered: the longest
-    /// gone of those that never served, or failing that of all.
+    /// gone of those that never served, or failing that of all that may go.
     pub fn surplus(&self, strangers: bool) -> Option<AccountId> {
-        let most = if strangers { MAX_REMEMBERED_STRANGERS } else { MAX_REMEMBERED_MEMBERS };
+        let many = if strangers { MAX_REMEMBERED_STRANGERS } else { MANY_MEMBERS };
         let remembered = || self.iter().filter(|it| !it.connected && it.is_stranger() == strangers);
-        if self.by_peer.len() <= most || remembered().count() <= most {
-            return None;
-        }
-        self.find(&remembered().min_by_key(|it| (it.state.check.served, it.since))?.peer)
+        let count =
+            (self.by_peer.len() > many).then(|| remembered().count()).filter(|&it| it > many)?;
+        let largest = (count > MAX_REMEMBERED_MEMBERS).then(|| {
+            let mut families = Map::<_, usize>::default();
+            remembered().for_each(|it| *families.entry(it.lineage().family).or_default() += 1);
+            families.into_iter().max_by_key(|it| it.1).map(|it| it.0)
+        });
+        let may_go = |it: &&Account| {
+            strangers
+                || it.trusted() && !it.exchange.has_checkpoint()
+                || largest.flatten() == Some(it.lineage().family)
+        };
+        self.find(
+            &remembered().filter(may_go).min_by_key(|it| (it.state.check.served, it.since))?.peer,
+        )
     }
 
     /// Has the account returned by [`Roster::due`] no later than `at`.

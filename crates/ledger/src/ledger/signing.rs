@@ -52,6 +52,8 @@ impl Ledger {
         shown: Option<Checkpoint>,
     ) {
         let adopted = self.accounts[id].exchange.on_open(shown);
+        let Account { exchange, state, .. } = &mut self.accounts[id];
+        state.book.fall_back_to(exchange.known());
         if let Some(checkpoint) = shown {
             self.apply(now, id, &checkpoint, adopted);
         }
