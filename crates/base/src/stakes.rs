@@ -33,12 +33,10 @@ impl Stakes {
     /// same load, so it counts for no more than the median store's, whatever size is claimed.
     pub fn new(stores: impl IntoIterator<Item = (Lineage, u64, u8)>) -> Self {
         let stores: Vec<_> = stores.into_iter().collect();
-        let median = |size: fn(&(Lineage, u64, u8)) -> u64| {
-            let mut sizes: Vec<u64> = stores.iter().map(size).collect();
-            sizes.sort_unstable();
-            sizes.get(sizes.len() / 2).copied().unwrap_or(0)
-        };
-        let (typical_bytes, each) = (median(|it| it.1), median(|it| it.1 / u64::from(it.2)));
+        let mut sizes: Vec<u64> = stores.iter().map(|it| it.1 / u64::from(it.2)).collect();
+        let each = middle(&mut sizes).unwrap_or(0);
+        let typical_bytes =
+            middle_of_families(stores.iter().map(|it| (it.0.family, it.1))).unwrap_or(0);
         let counted =
             |bytes: u64, places: u8| bytes.min(each.saturating_mul(places.into())).max(1) as f64;
         let total: f64 = stores.iter().map(|it| counted(it.1, it.2)).sum();
@@ -57,7 +55,12 @@ impl Stakes {
         self.stores
     }
 
-    /// The size of the median store.
+    /// How many families run them.
+    pub fn families(&self) -> usize {
+        self.families.len()
+    }
+
+    /// The size of the middle family's stores.
     pub fn typical_bytes(&self) -> u64 {
         self.typical_bytes
     }
@@ -70,6 +73,19 @@ impl Stakes {
     pub fn of_family(&self, head: &OperatorId) -> Stake {
         self.families.get(head).copied().unwrap_or_default()
     }
+}
+
+/// The middle of what each family's nodes say, so that none counts for more by running more.
+pub fn middle_of_families(said: impl IntoIterator<Item = (OperatorId, u64)>) -> Option<u64> {
+    let mut families = Map::<_, Vec<_>>::default();
+    said.into_iter().for_each(|(family, value)| families.entry(family).or_default().push(value));
+    middle(&mut families.values_mut().filter_map(|values| middle(values)).collect::<Vec<_>>())
+}
+
+/// Of two, the higher.
+fn middle(values: &mut [u64]) -> Option<u64> {
+    values.sort_unstable();
+    values.get(values.len() / 2).copied()
 }
 
 #[cfg(test)]

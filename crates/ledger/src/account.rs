@@ -53,6 +53,8 @@ pub(crate) struct Account {
     pub suspect: bool,
     /// The link is a shortcut, which only brings it live messages.
     pub listens_only: bool,
+    /// What it last asked for without paying was for others.
+    pub asked_for_others: bool,
     pub state: State,
     pub exchange: Exchange,
     /// When it is next served whatever the overload.
@@ -88,6 +90,7 @@ impl Account {
             probation: Probation::Pending,
             suspect: false,
             listens_only: false,
+            asked_for_others: false,
             state: State::default(),
             exchange: Exchange::new(own, peer, None),
             next_token: Instant::default(),

@@ -23,8 +23,6 @@ const UNTESTED: i8 = 8;
 const PROVEN: i8 = 12;
 /// Rounds of prompt refusals in a row, on an unbroken link, for which a failing peer is blamed.
 const FLAT_REFUSALS: u8 = 4;
-/// Rounds that it may fail in any other way, and still ask for work.
-const EXCUSES: u8 = 60;
 
 /// A failed audit takes this many passed rounds to live down, or four passed audits.
 const AUDIT_PENALTY: u16 = 128;
@@ -40,8 +38,10 @@ const SERVED_PROBE_UNITS: u64 = 4096;
 const FIRST_WEIGHT: u64 = 5;
 /// Probes that a peer leaves undone come up to this many rounds apart.
 const MAX_PROBE_GAP: u8 = 16;
-/// After this many in vain, about four minutes, it is probed only when it asks or links again.
+/// After this many in vain, about four minutes, it is probed only when it asks or links again; or
+/// rarely, while it is failing. It may have stopped asking because it was told to.
 const MAX_FOLLOW_UPS: u8 = 32;
+const RARELY: Duration = Duration::from_secs(45);
 
 /// Convictions per judged round of a proven peer whose rounds fail independently with chance `p`.
 pub fn false_conviction_rate(p: f64) -> f64 {
@@ -80,7 +80,8 @@ pub(crate) struct Check {
     blamed: bool,
     proven: bool,
     failed_last: bool,
-    excuses: u8,
+    /// It only keeps the saved layout.
+    unused: u8,
     audit_penalty: u16,
     #[serde(skip)]
     flat_refusals: u8,
@@ -112,7 +113,7 @@ impl Default for Check {
             blamed: false,
             proven: false,
             failed_last: false,
-            excuses: 0,
+            unused: 0,
             audit_penalty: 0,
             flat_refusals: 0,
             round: None,
@@ -244,9 +245,7 @@ impl Check {
             self.set_score((self.score - fall).max(FAILING.min(self.score)));
             self.flat_refusals =
                 if round.flatly_refused() { self.flat_refusals.saturating_add(1) } else { 0 };
-            self.excuses = self.excuses.saturating_add((took && self.failing).into());
-            let inexcusable = self.flat_refusals >= FLAT_REFUSALS || self.excuses >= EXCUSES;
-            self.blamed |= self.failing && inexcusable;
+            self.blamed |= self.failing && self.flat_refusals >= FLAT_REFUSALS;
         }
     }
 
@@ -254,9 +253,7 @@ impl Check {
         self.score = score;
         self.failing = score <= FAILING || (self.failing && score < ACQUITTED);
         self.proven = score == PROVEN || (self.proven && !self.failing);
-        if !self.failing {
-            (self.blamed, self.excuses) = (false, 0);
-        }
+        self.blamed &= self.failing;
     }
 
     /// It has never served, and has taken enough to be probed. It is then judged to the end, or
@@ -274,13 +271,16 @@ impl Check {
     }
 
     /// When to probe a peer whether or not it asks for work: to end its trial, or to find that one
-    /// that failed without blame has recovered. In a `large` network a trial ends with a hold, and so
+    /// that failed has recovered. In a `large` network a trial ends with a hold, and so
     /// with the second probe.
     pub fn follow_up(&self, large: bool) -> Instant {
         let open = if large { self.probes == 1 } else { !self.is_untested() };
         let undecided = self.failing || self.is_on_trial() && open;
-        if undecided && !self.blamed && self.probes < MAX_FOLLOW_UPS {
+        let is_recovering = self.served && !self.failed_last;
+        if undecided && (!self.blamed || is_recovering) && self.probes < MAX_FOLLOW_UPS {
             self.probe_allowed()
+        } else if self.failing {
+            self.probe_allowed() + RARELY
         } else {
             Instant::MAX
         }
@@ -342,11 +342,17 @@ mod tests {
     }
 
     #[test]
-    fn slowness_and_overload_end_credit_as_soon_but_bring_blame_only_after_a_minute() {
+    fn slowness_and_overload_end_credit_as_soon_but_bring_blame_only_after_a_minute_of_refusals() {
         for evidence in [Evidence::Dropped, Evidence::Busy] {
             let check = &mut Check::default();
             assert_eq!(rounds(check, || evidence, Check::failing), 4);
-            assert_eq!(rounds(check, || evidence, Check::blamed), 59);
+            // However long it lasts, until the peer has been told.
+            for _ in 0..1000 {
+                check.on_taken(1);
+                check.observe(Instant(0), evidence);
+                check.judge(Instant(0) + ROUND);
+            }
+            assert_eq!((0..).find(|&it| check.on_refused(Instant(0) + ROUND * it)), Some(60));
         }
     }
 

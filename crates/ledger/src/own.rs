@@ -6,6 +6,7 @@ use base::{Instant, Refusal};
 use serde::{Deserialize, Serialize};
 
 use crate::Limited;
+use crate::allowance::NOTICE;
 
 /// A node that is throttled is also served in between, so only a success after this long ends that.
 pub(crate) const SERVED_AGAIN: Duration = Duration::from_secs(10);
@@ -35,20 +36,41 @@ impl Default for OwnStanding {
 }
 
 #[derive(Default)]
-pub(crate) struct Treatment([Option<(Service, Refusal, Instant)>; 3]);
+pub(crate) struct Treatment {
+    /// By service: its last refusal for debt,
+    refused: [Option<(Service, Refusal, Instant)>; 3],
+    /// and until when its users are on notice. That is open while they are served.
+    notice: [Instant; 3],
+}
 
 impl Treatment {
-    pub fn observe(&mut self, now: Instant, service: Service, refusal: Option<Refusal>) {
-        let last = &mut self.0[service as usize];
+    /// While other keepers stand in for one, its notice reaches no user. So the notice counts from
+    /// the first refusal that does, and a `refusal` within it becomes a throttle.
+    pub fn observe(&mut self, now: Instant, service: Service, refusal: Option<&mut Refusal>) {
+        let (last, notice) =
+            (&mut self.refused[service as usize], &mut self.notice[service as usize]);
         match refusal {
-            Some(refusal) if refusal.is_for_debt() => *last = Some((service, refusal, now)),
+            Some(refusal) if refusal.is_for_debt() => {
+                if refusal.is_for_allowance() && !matches!(service, Service::Streams) {
+                    *notice = (*notice).min(now + NOTICE);
+                    if now < *notice {
+                        *refusal = Refusal::NearAllowance;
+                    }
+                }
+                *last = Some((service, *refusal, now))
+            }
             Some(_) => {}
-            None => drop(last.take_if(|it| now - it.2 > SERVED_AGAIN)),
+            None => {
+                last.take_if(|it| now - it.2 > SERVED_AGAIN);
+                if last.is_none() {
+                    *notice = Instant::MAX;
+                }
+            }
         }
     }
 
     pub fn standing(&self, now: Instant) -> OwnStanding {
-        let recent = self.0.iter().flatten().filter(|it| now - it.2 < STALE);
+        let recent = self.refused.iter().flatten().filter(|it| now - it.2 < STALE);
         let Some(&(service, refusal, _)) = recent.max_by_key(|it| Limited::from(it.1)) else {
             return OwnStanding::default();
         };

@@ -79,6 +79,10 @@ pub enum Input {
     Sent {
         bytes: u64,
     },
+    /// This much of the next [`Input::Sent`] was second copies of publishes.
+    Copied {
+        bytes: u64,
+    },
     /// The work that comes next from this link, or from local users, waited this long for the CPU or
     /// would wait so long for the uplink. Sent while that queue stands, and as zero when it ends.
     Delay {

@@ -67,8 +67,8 @@ pub struct Shell {
     commands: VecDeque<(Instant, Call, Command)>,
     outputs: Vec<Output>,
     replies: Replies,
-    /// The bytes sent that the core has been told of.
-    reported: u64,
+    /// The bytes copied, and sent in all, that the core has been told of.
+    reported: (u64, u64),
 }
 
 impl Shell {
@@ -95,7 +95,7 @@ impl Shell {
             commands: VecDeque::new(),
             outputs: Vec::new(),
             replies: Replies::default(),
-            reported: 0,
+            reported: (0, 0),
         }
     }
 
@@ -139,9 +139,13 @@ impl Shell {
         // After the peers, so that what the disk has finished meanwhile leaves in this turn.
         self.serve_disk();
         self.serve_users();
-        let bytes = self.transport.traffic().wire_bytes_sent - self.reported;
-        if bytes > 0 {
-            self.reported += bytes;
+        let &Traffic { repeated_bytes, wire_bytes_sent, .. } = self.transport.traffic();
+        let (copied, sent) =
+            std::mem::replace(&mut self.reported, (repeated_bytes, wire_bytes_sent));
+        if let bytes @ 1.. = repeated_bytes - copied {
+            self.handle(Input::Copied { bytes });
+        }
+        if let bytes @ 1.. = wire_bytes_sent - sent {
             self.handle(Input::Sent { bytes });
         }
         // Last, so that nothing times out while its answer is at hand.

@@ -55,15 +55,6 @@ impl Meter {
         self.unsaved = self.unsaved.saturating_add(bytes);
     }
 
-    /// Takes back bytes that were added a moment ago.
-    pub fn refund(&mut self, mut bytes: u64) {
-        self.unsaved = self.unsaved.saturating_sub(bytes);
-        for slot in &mut self.slots {
-            let taken = bytes.min(*slot);
-            (*slot, bytes) = (*slot - taken, bytes - taken);
-        }
-    }
-
     pub fn newest(&self) -> Stamp {
         self.newest
     }
@@ -101,8 +92,7 @@ mod tests {
             let (slot, bytes) = (Slot::new(Stamp(now), window), rng.u64(..100));
             let within = |span| added.iter().filter(move |(at, _)| now - at <= span).map(|it| it.1);
             assert!((within(1000).sum()..=within(1100).sum()).contains(&meter.used(slot)));
-            meter.add(slot, bytes + 7);
-            meter.refund(7);
+            meter.add(slot, bytes);
             added.push((now, bytes));
             meter = Meter::decode(&meter.encode()).unwrap();
         }

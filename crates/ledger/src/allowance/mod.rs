@@ -7,6 +7,8 @@ mod focus;
 mod meter;
 mod report;
 mod rule;
+mod timeline;
+mod unpaid;
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -19,12 +21,14 @@ use self::focus::Focus;
 use self::meter::{Meter, Slot};
 pub use self::report::{Allowance, Budgets, Limited, OperatorReport, Operators, Spent, Use};
 use self::rule::{Kind, Room};
+use self::timeline::Timeline;
+use self::unpaid::Unpaid;
 use crate::Config;
 
 /// A month's traffic is given out in fifths, so that no few days can spend it.
 const WINDOWS_A_MONTH: u64 = 5;
 /// An operator at its limit is throttled for this long, to one request in each gap, and then cut off.
-const NOTICE: Duration = Duration::from_secs(8);
+pub(crate) const NOTICE: Duration = Duration::from_secs(8);
 const NOTICE_GAP: Duration = Duration::from_millis(250);
 /// It may pass its limit by one part in this many meanwhile, and is served again as far below it.
 const SLACK: u64 = 16;
@@ -37,7 +41,7 @@ const MAX_METERS: usize = 1 << 16;
 const SWEEP: Duration = Duration::from_secs(3600);
 
 /// Whom work is charged to.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum Payer {
     /// The operator that it started from.
     Operator(Lineage),
@@ -88,9 +92,11 @@ enum Holder {
     Through(OperatorId),
     /// The gifts to all whom this operator has invited.
     Guests(OperatorId),
-    /// All gifts, and all traffic.
+    /// All gifts, and all traffic for work.
     Pool,
     Node,
+    /// The rest of the traffic, which others can cause at will. So it closes no budget.
+    Upkeep,
 }
 
 /// The two kinds of traffic share a budget.
@@ -123,9 +129,10 @@ pub struct Allowances {
     disk: (u64, u64),
     /// Traffic that was charged, and that the transport has yet to report.
     unreported: u64,
-    /// Meters follow the monotonic clock from the wall clock's first reading, which only serves to
-    /// tell how long the node was down.
-    started: Now,
+    /// Traffic that was charged, and whose second copies would be work too.
+    uncopied: u64,
+    unpaid: Unpaid,
+    timeline: Timeline,
     swept: Instant,
     meters: Map<(Holder, Kind), Meter>,
     notices: Map<(Holder, Kind), Notice>,
@@ -143,7 +150,9 @@ impl Allowances {
             retention: config.month,
             disk: (0, 0),
             unreported: 0,
-            started: Now { instant: now, wall: Stamp(0) },
+            uncopied: 0,
+            unpaid: Unpaid::default(),
+            timeline: Timeline::resume(Now { instant: now, wall: Stamp(0) }, None, Stamp(0)),
             swept: now,
             meters: Map::default(),
             notices: Map::default(),
@@ -154,16 +163,27 @@ impl Allowances {
 
     /// Goes on from the `saved` meters.
     pub fn resume(&mut self, now: Now, saved: Vec<(Vec<u8>, Vec<u8>)>) {
-        self.started = now;
+        let (mut lead, mut newest) = (None, Stamp(0));
         for (key, value) in saved {
+            if key == timeline::KEY {
+                lead = Some(value);
+                continue;
+            }
             let Some((key, meter)) = codec::decode(&key).ok().zip(Meter::decode(&value)) else {
                 tracing::warn!("a saved meter is damaged, so some use of this node is forgotten");
                 self.saves.push_back((key, None));
                 continue;
             };
-            self.started.wall = self.started.wall.max(meter.newest());
+            newest = newest.max(meter.newest());
             self.meters.insert(key, meter);
         }
+        self.timeline = Timeline::resume(now, lead.as_deref(), newest);
+        self.on_clock(now);
+    }
+
+    /// Call about twice a second.
+    pub fn on_clock(&mut self, now: Now) {
+        self.saves.extend(self.timeline.compare(now).map(|it| (timeline::KEY.into(), Some(it))));
     }
 
     pub fn set_stakes(&mut self, stakes: Arc<Stakes>) {
@@ -178,11 +198,25 @@ impl Allowances {
         self.retention = retention;
     }
 
-    /// The transport has sent `bytes` more. What nobody was charged for is spent all the same.
+    /// The transport has sent `bytes` more. What nobody was charged for is upkeep.
     pub fn on_sent(&mut self, now: Instant, bytes: u64) {
         let uncharged = bytes.saturating_sub(self.unreported);
         self.unreported = self.unreported.saturating_sub(bytes).min(self.traffic / QUEUED);
-        self.add(now, Holder::Node, Kind::Links, uncharged, self.traffic / SLACK);
+        self.add(now, Holder::Upkeep, Kind::Links, uncharged, self.traffic / SLACK);
+    }
+
+    /// Of the bytes that it reports next, these were second copies. They are spent with their work.
+    pub fn on_copied(&mut self, now: Instant, bytes: u64) {
+        let (bytes, uncopied) = (bytes.min(self.uncopied), self.uncopied);
+        self.spend(now, bytes);
+        self.uncopied = uncopied - bytes;
+    }
+
+    /// Counts traffic for work. Only that of this node's own users has no payer.
+    pub fn spend(&mut self, now: Instant, bytes: u64) {
+        self.unreported = self.unreported.saturating_add(bytes);
+        self.uncopied = self.uncopied.min(self.traffic / QUEUED).saturating_add(bytes);
+        self.add(now, Holder::Node, Kind::Links, bytes, self.traffic / SLACK);
     }
 
     /// Whether the traffic budget is used up, so that even this node's own users must wait.
@@ -208,23 +242,9 @@ impl Allowances {
             if kind == Kind::Disk {
                 self.disk.1 = self.disk.1.saturating_add(bytes);
             } else {
-                self.unreported = self.unreported.saturating_add(bytes);
-                self.add(now, Holder::Node, Kind::Links, bytes, self.traffic / SLACK);
+                self.spend(now, bytes);
             }
         }
-    }
-
-    /// Takes back the charge for `bytes` that were not stored after all.
-    pub fn refund_disk(&mut self, now: Instant, payer: Payer, bytes: u64) {
-        let earned = self.room(now, Kind::Disk).earned(self.share(payer, Kind::Disk));
-        let given = bytes.min(self.used(now, payer.holder(), Kind::Disk).saturating_sub(earned));
-        let guests = payer.host().map(|host| (Holder::Guests(host), given));
-        for (holder, bytes) in
-            [(payer.holder(), bytes), (Holder::Pool, given)].into_iter().chain(guests)
-        {
-            self.meters.entry((holder, Kind::Disk)).and_modify(|meter| meter.refund(bytes));
-        }
-        self.disk.1 = self.disk.1.saturating_sub(bytes);
     }
 
     pub fn tick(&mut self, now: Instant) {
@@ -328,7 +348,7 @@ impl Allowances {
     }
 
     fn slot(&self, now: Instant, kind: Kind) -> Slot {
-        Slot::new(self.started.wall + (now - self.started.instant), self.window(kind))
+        Slot::new(self.timeline.at(now), self.window(kind))
     }
 
     fn used(&self, now: Instant, holder: Holder, kind: Kind) -> u64 {

@@ -42,8 +42,11 @@ impl From<Standing> for Limited {
 pub struct Budgets {
     /// `None` on a node that does not store.
     pub disk: Option<Spent>,
-    /// Of the last six days, which have a fifth of the month's.
+    /// For work in the last six days, which have a fifth of the month's.
     pub traffic: Spent,
+    /// All else that was sent in those days: repair, the directory, handshakes and acknowledgements.
+    #[serde(default)]
+    pub upkeep_bytes: u64,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -90,6 +93,9 @@ pub struct Operators {
 pub struct Allowance {
     pub store_bytes: u64,
     pub read_bytes: u64,
+    /// Each of them grants only its own part of that.
+    #[serde(default)]
+    pub stores: u32,
 }
 
 impl Allowances {
@@ -99,6 +105,7 @@ impl Allowances {
         Budgets {
             disk: (budget > 0).then_some(Spent { budget, used }),
             traffic: Spent { budget: self.traffic, used: traffic },
+            upkeep_bytes: self.used(now, Holder::Upkeep, Kind::Links),
         }
     }
 
@@ -114,7 +121,13 @@ impl Allowances {
         (self.enforced && stores > 0).then(|| Allowance {
             store_bytes: reach(Kind::Disk, self.stakes.typical_bytes()) / stores.min(COPIES) as u64,
             read_bytes: reach(Kind::Answers, monthly_traffic),
+            stores: stores as u32,
         })
+    }
+
+    /// How many families of operators run stores.
+    pub(crate) fn families(&self) -> usize {
+        self.stakes.families()
     }
 
     /// How `who` stands with this node, and how often it has been refused.

@@ -1,6 +1,6 @@
 //! Where accounts and allowances meet: whose node a peer is, and what its operator has used.
 
-use base::{Instant, Lineage, OperatorId, Refusal};
+use base::{Instant, Lineage, NodeId, OperatorId, Refusal};
 
 use super::Ledger;
 use crate::config::is_name;
@@ -30,13 +30,34 @@ impl Ledger {
         (account.family, account.monthly_traffic) = (Some(family), said.monthly_traffic);
     }
 
-    /// What `own` can expect of a network whose nodes are like the median neighbour.
-    pub fn estimate(&self, own: Lineage) -> Option<Allowance> {
-        let members = self.accounts.iter().filter(|it| it.family.is_some() && it.trusted());
-        let mut budgets: Vec<_> = members.map(|it| it.monthly_traffic).collect();
-        budgets.sort_unstable();
-        let usual = budgets.get(budgets.len() / 2).unwrap_or(&self.config.monthly_traffic.0);
-        self.allowances.estimate(own, *usual)
+    /// What `own` can expect of a network whose stores are like the middle family's. A relay serves
+    /// no history, so its word does not count.
+    pub fn estimate(&self, own: Lineage, is_store: impl Fn(&NodeId) -> bool) -> Option<Allowance> {
+        let stores = self.accounts.iter().filter(|it| it.trusted() && is_store(&it.peer));
+        let said: Vec<_> = stores.filter_map(|it| Some((it.family?, it.monthly_traffic))).collect();
+        // One family's word stands alone only if it runs all the stores.
+        let is_borne_out =
+            self.allowances.families() == 1 || said.iter().any(|it| it.0 != said[0].0);
+        let usual = base::middle_of_families(said);
+        let least = if is_borne_out { 0 } else { self.config.monthly_traffic.0 };
+        self.allowances.estimate(own, usual.unwrap_or(self.config.monthly_traffic.0).max(least))
+    }
+
+    /// Whether to answer what the neighbour asks without paying, for itself or `for_others`.
+    pub fn grants_unpaid(&mut self, now: Instant, id: AccountId, for_others: bool) -> bool {
+        self.accounts[id].asked_for_others = for_others;
+        self.allowances.affords_unpaid(now, self.unpaid_payer(id))
+    }
+
+    /// Such an answer has been sent.
+    pub fn on_unpaid(&mut self, now: Instant, id: AccountId, bytes: u64) {
+        self.allowances.on_unpaid(now, self.unpaid_payer(id), bytes);
+    }
+
+    fn unpaid_payer(&self, id: AccountId) -> Payer {
+        let payer =
+            if self.accounts[id].asked_for_others { Payer::Through } else { Payer::Operator };
+        payer(self.lineage(id))
     }
 
     pub fn lineage(&self, id: AccountId) -> Lineage {
@@ -108,8 +129,13 @@ impl Ledger {
         }
     }
 
-    /// This node's users have had a `service`, or this refusal.
-    pub fn on_own_outcome(&mut self, now: Instant, service: Service, refusal: Option<Refusal>) {
+    /// This node's users are about to have a `service`, or this refusal.
+    pub fn on_own_outcome(
+        &mut self,
+        now: Instant,
+        service: Service,
+        refusal: Option<&mut Refusal>,
+    ) {
         self.treatment.observe(now, service, refusal);
     }
 

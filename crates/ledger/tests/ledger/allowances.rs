@@ -35,6 +35,8 @@ struct Store {
     allowances: Allowances,
     stores: u32,
     now: Instant,
+    /// Of its wall clock.
+    days_ahead: i64,
     saved: BTreeMap<Vec<u8>, Vec<u8>>,
     /// What is on its disk, and since when.
     held: Vec<(Instant, u64)>,
@@ -43,7 +45,14 @@ struct Store {
 impl Store {
     fn among(stores: u32) -> Self {
         let (allowances, now) = (Allowances::new(&Config::default(), Instant(0)), Instant(0));
-        let mut store = Self { allowances, stores, now, saved: BTreeMap::new(), held: Vec::new() };
+        let mut store = Self {
+            allowances,
+            stores,
+            now,
+            days_ahead: 0,
+            saved: BTreeMap::new(),
+            held: Vec::new(),
+        };
         store.restart();
         store
     }
@@ -57,10 +66,14 @@ impl Store {
         }
         let config = Config { monthly_traffic: Size(BUDGET), ..Config::default() };
         self.allowances = Allowances::new(&config, self.now);
-        let now = Now { instant: self.now, wall: Stamp(1_800_000_000_000_000 + self.now.0) };
-        self.allowances.resume(now, self.saved.clone().into_iter().collect());
+        self.allowances.resume(self.clock(), self.saved.clone().into_iter().collect());
         self.list(self.stores);
         self.wait(Duration::ZERO);
+    }
+
+    fn clock(&self) -> Now {
+        let wall = 1_800_000_000_000_000 + self.days_ahead * DAY.as_micros() as i64;
+        Now { instant: self.now, wall: Stamp(wall as u64 + self.now.0) }
     }
 
     fn list(&mut self, stores: u32) {
@@ -193,16 +206,51 @@ fn traffic_is_neither_overrun_nor_spent_in_the_first_days() {
 }
 
 #[test]
-fn traffic_that_nobody_asked_for_counts_too() {
+fn the_traffic_of_a_nodes_own_users_counts_too() {
     let mut store = Store::among(3);
     store.ask(operator(0), LINKS).unwrap();
-    store.allowances.on_sent(store.now, BUDGET / 5 - 1);
+    store.allowances.spend(store.now, BUDGET / 5 - CHUNK - 1);
     assert!(!store.allowances.is_spent(store.now));
-    store.allowances.on_sent(store.now, 1);
+    store.allowances.on_copied(store.now, 1);
     store.restart();
     assert_eq!(store.ask(operator(0), ANSWERS), Err(Refusal::OverBudget));
     store.wait(7 * DAY);
     assert_eq!(store.ask(operator(0), ANSWERS), Ok(()));
+}
+
+#[test]
+fn traffic_that_nobody_paid_for_is_counted_and_closes_no_budget() {
+    let mut store = Store::among(3);
+    store.allowances.on_copied(store.now, BUDGET);
+    store.allowances.on_sent(store.now, BUDGET);
+    store.restart();
+    let budgets = store.allowances.budgets(store.now);
+    assert_eq!((budgets.traffic.used, budgets.upkeep_bytes), (0, BUDGET));
+    assert_eq!(store.ask(operator(0), ANSWERS), Ok(()));
+}
+
+#[test]
+fn use_lapses_on_time_after_a_start_with_a_wrong_clock() {
+    for (wrong_by, is_mended_while_running) in
+        [400, -400].into_iter().flat_map(|it| [(it, false), (it, true)])
+    {
+        let mut store = Store::among(3);
+        store.days_ahead = wrong_by;
+        store.restart();
+        store.allowances.spend(store.now, BUDGET);
+        store.days_ahead = 0;
+        match is_mended_while_running {
+            true => store.allowances.on_clock(store.clock()),
+            // A clock that is set forward while the node is down looks like time that has passed.
+            false if wrong_by < 0 => continue,
+            false => store.restart(),
+        }
+        for day in 1..10 {
+            store.now = store.now + DAY;
+            store.restart();
+            assert!(day == 6 || store.allowances.is_spent(store.now) == (day < 6), "day {day}");
+        }
+    }
 }
 
 #[test]
@@ -232,16 +280,6 @@ fn a_taker_recovers_by_listing_a_store_or_by_waiting() {
 }
 
 #[test]
-fn what_was_not_stored_costs_nothing() {
-    let (mut store, payer) = (Store::among(3), Payer::Operator(guest(101, 100)));
-    for _ in 0..10_000 {
-        store.ask(payer, DISK).unwrap();
-        store.allowances.refund_disk(store.now, payer, CHUNK);
-    }
-    assert_eq!(store.flood(payer, DISK), Store::among(3).flood(payer, DISK));
-}
-
-#[test]
 fn a_light_member_is_not_blamed_for_a_disk_that_others_have_filled() {
     let mut store = Store::among(3);
     store.ask(operator(100), DISK).unwrap();
@@ -256,7 +294,7 @@ fn a_light_member_is_not_blamed_for_a_disk_that_others_have_filled() {
 fn the_estimate_is_near_what_the_stores_would_give() {
     for (stores, number) in [3, 5, 64, 150].into_iter().flat_map(|it| [(it, 0), (it, 9_999)]) {
         let estimate = Store::among(stores).allowances.estimate(guest(number, number), BUDGET);
-        let Allowance { store_bytes, read_bytes } = estimate.unwrap();
+        let Allowance { store_bytes, read_bytes, .. } = estimate.unwrap();
         let month = |usage| {
             let part = Store::among(stores).siege(&[operator(number)], &[usage], 30)[0];
             part * BUDGET as f64 * f64::from(stores)
@@ -274,5 +312,6 @@ fn what_is_charged_and_then_sent_bit_by_bit_counts_once() {
     let mut store = Store::among(3);
     store.ask(operator(0), ANSWERS).unwrap();
     (0..20).for_each(|_| store.allowances.on_sent(store.now, CHUNK / 10));
-    assert_eq!(store.allowances.budgets(store.now).traffic.used, 2 * CHUNK);
+    let budgets = store.allowances.budgets(store.now);
+    assert_eq!((budgets.traffic.used, budgets.upkeep_bytes), (CHUNK, CHUNK));
 }

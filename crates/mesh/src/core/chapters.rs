@@ -57,9 +57,9 @@ impl Core {
         }
     }
 
-    fn reply_to_user(&mut self, call: Call, reply: Reply) {
+    fn reply_to_user(&mut self, call: Call, mut reply: Reply) {
         if self.calls.on_reply(call, &reply) {
-            self.ledger_on_reply(&reply);
+            self.ledger_on_reply(&mut reply);
             self.out.push(Output::Reply { call, reply });
         }
     }

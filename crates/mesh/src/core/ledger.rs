@@ -17,16 +17,16 @@ impl Core {
                 .is_some()
     }
 
-    pub(super) fn ledger_on_reply(&mut self, reply: &Reply) {
+    pub(super) fn ledger_on_reply(&mut self, reply: &mut Reply) {
         let (service, refusal) = match reply {
-            Reply::Published(result) => (Service::Publishing, result.as_ref().err()),
-            Reply::Page(result) => (Service::History, result.as_ref().err()),
-            Reply::Subscribed(result) => (Service::Streams, result.as_ref().err()),
+            Reply::Published(result) => (Service::Publishing, result.as_mut().err()),
+            Reply::Page(result) => (Service::History, result.as_mut().err()),
+            Reply::Subscribed(result) => (Service::Streams, result.as_mut().err()),
             Reply::Notice(Notice::Interrupted(refusal)) => (Service::Streams, Some(refusal)),
             Reply::Event(_) => (Service::Streams, None),
             _ => return,
         };
-        self.ledger.on_own_outcome(self.now.instant, service, refusal.copied());
+        self.ledger.on_own_outcome(self.now.instant, service, refusal);
     }
 
     pub(super) fn operators(&self) -> ledger::Operators {
@@ -34,7 +34,8 @@ impl Core {
     }
 
     pub(super) fn allowance(&self) -> Option<ledger::Allowance> {
-        self.ledger.estimate(self.credential.as_ref()?.lineage())
+        let is_store = |id: &_| self.gossip.directory().live_store(id).is_some();
+        self.ledger.estimate(self.credential.as_ref()?.lineage(), is_store)
     }
 
     fn for_ledger(&mut self, action: ledger::Action) {

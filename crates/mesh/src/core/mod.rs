@@ -7,6 +7,7 @@ mod auditor;
 mod chapters;
 mod client;
 mod clock;
+mod frames;
 mod gossip;
 mod keeper;
 mod ledger;
@@ -137,7 +138,9 @@ impl Core {
         });
         let twin = Twin::new(now, id, setup.address.filter(|_| keeper.is_some()), setup.seed);
         let mut rng = fastrand::Rng::with_seed(setup.seed);
-        let transfer = Transfer::new(id, setup.credential.is_some(), charter.clone(), rng.fork());
+        let mut transfer =
+            Transfer::new(id, setup.credential.is_some(), charter.clone(), rng.fork());
+        transfer.resume(saved.take(Shelf::Replays));
         let client = Client::new(rng.fork());
         let auditor = Auditor::new(rng.fork());
         let config = crate::overlay::Config {
@@ -195,7 +198,7 @@ impl Core {
     fn send(&mut self, link: LinkId, frame: Frame) {
         if self.links.get(link).is_some() {
             let riders = self.streams.riders(self.now.instant, link, &frame).into_iter();
-            self.out.extend(riders.chain([frame]).map(|frame| Output::Send { link, frame }));
+            riders.chain([frame]).for_each(|frame| self.dispatch(link, frame));
         }
     }
 
@@ -223,6 +226,7 @@ impl Core {
             Input::Saved { count } => self.on_saved(count),
             Input::SaveFault(fault) => self.on_save_fault(fault),
             Input::Condition(condition) => self.on_condition(condition),
+            Input::Copied { bytes } => self.ledger.allowances_mut().on_copied(now, bytes),
             Input::Sent { bytes } => self.ledger.allowances_mut().on_sent(now, bytes),
             Input::Lateness { delay } => self.transfer.handle_lateness(delay),
             Input::Delay { link, lane, delay } => self.on_delay(link, lane, delay),
@@ -232,6 +236,9 @@ impl Core {
     fn on_frame(&mut self, id: LinkId, frame: Frame) {
         if !self.links.on_heard(self.now.instant, id) {
             return self.overlay(|overlay, cx| overlay.on_early_frame(cx, id, frame));
+        }
+        if !self.admits(id, &frame) {
+            return;
         }
         match frame {
             Frame::Request(_) | Frame::Done { .. } | Frame::Refused { .. } => {
@@ -311,6 +318,7 @@ impl Core {
             self.transfer_tick();
             self.client_tick();
             self.ledger.tick(self.now.instant);
+            self.ledger.allowances_mut().on_clock(self.now);
             self.gossip.tick(self.now.instant);
             self.auditor(Auditor::tick);
             self.keeper_tick();

@@ -20,6 +20,7 @@ pub enum Shelf {
     /// The rest of the key is the owner's id.
     Deposits = b'p',
     Retention = b't',
+    Replays = b'y',
 }
 
 /// The saves that are not yet on disk, oldest first.

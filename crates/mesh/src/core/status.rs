@@ -1,5 +1,7 @@
 //! Gathers each part's word on itself.
 
+use base::Refusal;
+
 use super::Core;
 use crate::api::Status;
 use crate::health::Health;
@@ -20,9 +22,12 @@ impl Core {
             keeper: self.keeper.as_deref(),
             save_fault: self.save_fault,
         };
+        let spent = self.ledger.allowances().is_spent(self.now.instant);
         Status {
             id: self.id,
-            not_ready: health.not_ready(store.as_ref()),
+            not_ready: health
+                .not_ready(store.as_ref())
+                .or(spent.then(|| Refusal::OwnBudget.to_string())),
             warning: health.warning(),
             twin: self.twin.other(),
             member: health.is_member(),

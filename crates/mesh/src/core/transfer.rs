@@ -7,6 +7,7 @@ use base::Instant;
 use ledger::Lane;
 
 use super::Core;
+use super::saved::Shelf;
 use crate::link::Link;
 use crate::machine::LinkId;
 use crate::transfer::{Action, Net, Served, Transfer};
@@ -25,6 +26,7 @@ impl Core {
             Action::Serve(service) => self.serve(service),
             Action::Outcome(ticket, outcome) => self.client_on_outcome(ticket, outcome),
             Action::Dead(link) => self.streams_on_stall(link),
+            Action::Save(key, value) => self.save(Shelf::Replays, &key, value),
             Action::Outgrown { topic, size } => {
                 self.keeper.iter_mut().for_each(|keeper| keeper.narrow(topic, size))
             }

@@ -6,16 +6,19 @@ use base::{Instant, Party, Refusal};
 use ledger::{Evidence, Lane};
 
 use super::credit::{Kind, grant_of};
+use super::tab::wire_bytes;
 use super::tariff::Tariff;
 use super::{Failed, Leg, Legs, Net, Proven, Timer, Transfer, Word, blames_keeper};
 use crate::link::LOCAL;
 use crate::machine::LinkId;
-use crate::wire::frame::{Frame, Grant, MAX_RELAYS, Path, Queued, Reading, Request};
+use crate::wire::frame::{Frame, Grant, MAX_FRAME, MAX_RELAYS, Path, Queued, Reading, Request};
 use crate::wire::frame::{ShortId, Target};
 use crate::wire::proof::Proof;
 
 /// How long a proof can still earn. An honest neighbour has answered or refused long before.
 const ASK_LIFE: Duration = Duration::from_secs(15);
+/// A longer answer might not fit the frame that passes it on.
+const MAX_BODY: usize = MAX_FRAME - 1024;
 /// Streams are dear to move, so they leave a stalled link only after this long.
 pub const DEAD: Duration = Duration::from_millis(400);
 
@@ -97,7 +100,11 @@ impl Transfer {
             work: order.work.clone(),
             credential: None,
         };
-        self.origins.introduce(net.now, id, &mut request);
+        self.origins.introduce(net.now, (from, id), &mut request);
+        // Others can cause probes at will.
+        if from == LOCAL && order.ways.through.is_none() {
+            net.ledger.allowances_mut().spend(net.now, wire_bytes(&order.work));
+        }
         let (own, open, legs) =
             (from == LOCAL, (1 << legs.len()) - 1, legs.iter().copied().collect());
         let ask =
@@ -122,7 +129,9 @@ impl Transfer {
         let leg = ask.legs.get(usize::from(place)).filter(|_| ask.open >> place & 1 == 1);
         let Some(&leg) = leg else { return };
         let (peer, from_keeper) = (&mut self.peers[&id], leg.keeper == ShortId::from(&link.peer));
-        let payable = |it: &Reading| it.is_payable(leg.lock, leg.keeper, ask.own && from_keeper);
+        let payable = |it: &Reading| {
+            it.body.len() <= MAX_BODY && it.is_payable(leg.lock, leg.keeper, ask.own && from_keeper)
+        };
         if proof.lock() != leg.lock
             || reading.is_some() != ask.kind.is_read
             || !reading.as_deref().is_none_or(payable)

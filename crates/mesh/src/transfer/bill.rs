@@ -3,22 +3,24 @@
 //! It never pays for more proofs than it said it needs. A relay that gets more bears their cost.
 
 use arrayvec::ArrayVec;
-use base::{GROUP, Refusal};
-use ledger::{AccountId, Lane, Payer};
+use base::{GROUP, Refusal, codec};
+use ledger::{AccountId, Lane, Payer, Standing};
 
 use super::credit::grant;
 use super::job::{Asker, Job};
 use super::origins::Serial;
-use super::tab::Tab;
+use super::tab::{Tab, Write};
 use super::tariff::Tariff;
 use super::{Action, Leg, Legs, Net, Order, Proven, Transfer, Ways, slots_of};
 use crate::link::Link;
 use crate::machine::LinkId;
-use crate::wire::frame::{Frame, Queued, Request, ShortId, Target, Work};
+use crate::wire::frame::{Frame, MAX_FRAME, Queued, Request, ShortId, Target, Work};
 
 /// What an admitted request that proves nothing counts against the asker's limit.
 const FAILED_ATTEMPT: u64 = 1;
 const MAX_JOBS: usize = 1 << 20;
+/// It leaves room for all that a relay adds, which is mostly the longest credential.
+const MAX_WORK: usize = MAX_FRAME - (16 << 10);
 
 /// The asker's side of a job.
 pub struct Bill {
@@ -40,6 +42,12 @@ pub struct Bill {
     /// Answers wait here until the job is over, so that they leave in one packet.
     pub proofs: Vec<Proven>,
     refusals: ArrayVec<(Refusal, u8), GROUP>,
+}
+
+/// A leg of a neighbour's request that our own store has been given. It outlives its job.
+pub struct Chore {
+    serial: Option<Serial>,
+    write: Option<Write>,
 }
 
 impl Bill {
@@ -81,7 +89,7 @@ impl Transfer {
         let others = legs.iter().filter(|leg| leg.keeper != me).count();
         let payer = origin.map_or(Payer::Through(neighbour), Payer::Operator);
         let kept = others < legs.len();
-        let tab = Tab::new(payer, first_hand, &work, kept, others.min(need.into()));
+        let tab = Tab::new((payer, neighbour), first_hand, &work, (kept, others.min(need.into())));
         let serial = origin.filter(|_| kept && !first_hand);
         let serial = serial.map(|_| Serial::new(&work.origin(), attempt));
         let (proofs, refusals) = Default::default();
@@ -99,16 +107,30 @@ impl Transfer {
             proofs,
             refusals,
         };
-        let order = Order { attempt, work, legs, need, ways };
+        let mut order = Order { attempt, work, legs, need, ways };
         if let Err(reason) = self.admit(net, link, &mut bill, &order) {
             net.counters.refusals_sent += 1;
             self.peer(from).arrears.on_turned_down(reason);
             return self.send(from, Frame::Refused { id, slots: slots_of(&order.legs), reason });
         }
-        bill.tab.open(net.now, net.ledger);
+        if net.ledger.standing(link.account).rank() > Standing::Contributor.rank()
+            && self.meets_a_queue(net, &order)
+        {
+            // A keeper sees only our standing. So this work keeps out of the way of our creditors'.
+            order.ways.lane = Lane::Hot;
+        }
         self.peer(from).reserved += bill.reserved;
         net.counters.requests_relayed += u64::from(path.paid() > 0);
         self.start(net, Asker::Neighbour(bill), order);
+    }
+
+    /// Whether a link to one of its keepers has a standing queue, at either end.
+    fn meets_a_queue(&self, net: &Net, order: &Order) -> bool {
+        let mut links = order.legs.iter().filter_map(|leg| Some(net.links.to(leg.keeper)?.0));
+        links.any(|id| {
+            !self.longest_delay(id).is_zero()
+                || self.peers.get(&id).is_some_and(|it| it.credit.is_pressed(order.work.is_read()))
+        })
     }
 
     /// Reserves the most that the order can cost.
@@ -122,7 +144,9 @@ impl Transfer {
         let Order { work, legs, need, ways, .. } = order;
         let for_us = legs.iter().all(|leg| leg.keeper == ShortId::from(&self.id));
         let busy = if for_us { Refusal::Overloaded } else { Refusal::RelayBusy };
-        if !(1..=legs.len()).contains(&usize::from(*need)) || (bill.tariff.relays() == 0 && !for_us)
+        if !(1..=legs.len()).contains(&usize::from(*need))
+            || (bill.tariff.relays() == 0 && !for_us)
+            || codec::encoded_len(work) > MAX_WORK
         {
             return Err(Refusal::Invalid);
         }
@@ -149,7 +173,7 @@ impl Transfer {
             peer.returns_probe = false;
             net.ledger.admit_own(link.account, ceiling);
         } else {
-            net.ledger.allows(net.now, link.account, bill.tab.payer, bill.tab.expected)?;
+            bill.tab.check(net.now, net.ledger, link.account, &self.writes)?;
             // Hot work is shed early only if it came among the ordinary, where it holds up others.
             let haste = if bill.lane == Lane::Hot { Lane::Ordinary } else { ways.lane };
             let borne = net.ledger.bears(net.now, Some(link.account), haste, peer.delay(bill.lane));
@@ -161,9 +185,67 @@ impl Transfer {
         Ok(())
     }
 
+    /// Our own store is about to get `leg` of a job. A `late` one has waited since its admission.
+    pub(super) fn begin_chore(
+        &mut self,
+        net: &mut Net,
+        number: u64,
+        leg: Leg,
+        late: bool,
+    ) -> Result<(), Refusal> {
+        let job = &self.jobs[&number];
+        let Some(bill) = job.bill() else { return Ok(()) };
+        if late {
+            bill.tab.check_disk(net.now, net.ledger, &self.writes)?;
+        }
+        let chore = Chore { serial: bill.serial, write: bill.tab.write(&job.order.work) };
+        chore.write.iter().for_each(|write| self.writes.begin(write));
+        self.chores.insert((number, leg.slot), chore);
+        Ok(())
+    }
+
+    /// The store has refused it, or has `proven` it.
+    pub(super) fn end_chore(&mut self, net: &mut Net, key: (u64, u8), proven: Option<Leg>) {
+        let Some(Chore { serial, write }) = self.chores.swap_remove(&key) else { return };
+        write.iter().for_each(|write| self.writes.end(write));
+        let Some(leg) = proven else { return };
+        serial.inspect(|&it| self.origins.replays.on_opened(it, leg.lock));
+        let outgrown = write.and_then(|write| write.charge(net.now, net.ledger));
+        self.actions.extend(outgrown.map(|(topic, size)| Action::Outgrown { topic, size }));
+        if let Some(Job { asker: Asker::Neighbour(bill), .. }) = self.jobs.get_mut(&key.0) {
+            bill.tab.on_opened();
+        }
+    }
+
+    /// The slots of a neighbour's job that name no store. Paying one would buy a copy that nobody keeps.
+    pub(super) fn unlisted(&self, net: &Net, job: &Job) -> u8 {
+        let Some(asker) = net.links.get(job.link()).filter(|_| !net.directory.is_empty()) else {
+            return 0;
+        };
+        let Order { work, legs, .. } = &job.order;
+        // A probe names its own sender, which we may not know for a store yet.
+        let prober = (work.origin() == asker.peer).then_some(&asker.peer);
+        let group = &net.directory.group(work.topic().prefix()).keepers;
+        let is_store = |keeper: ShortId| {
+            group.iter().chain([&self.id]).chain(prober).any(|id| ShortId::from(id) == keeper)
+                || net
+                    .links
+                    .to(keeper)
+                    .is_some_and(|it| net.directory.live_store(&it.1.peer).is_some())
+        };
+        slots_of(&legs.iter().copied().filter(|leg| !is_store(leg.keeper)).collect::<Legs>())
+    }
+
+    /// The asker's link has ended, and with it what was reserved there.
+    pub(super) fn drop_jobs(&mut self, net: &mut Net, link: LinkId) {
+        for (_, job) in self.jobs.extract_if(.., |_, job| job.link() == link) {
+            job.bill().inspect(|bill| bill.tab.close(net.now, net.ledger, bill.account, false));
+        }
+    }
+
     /// Sends a neighbour the answers that its job holds.
     pub(super) fn send_answers(&mut self, net: &mut Net, number: u64) {
-        let Job { asker: Asker::Neighbour(bill), order, .. } = &mut self.jobs[&number] else {
+        let Job { asker: Asker::Neighbour(bill), .. } = &mut self.jobs[&number] else {
             return;
         };
         let (link, id, peer) = (bill.link, bill.id, &mut self.peers[&bill.link]);
@@ -174,11 +256,6 @@ impl Transfer {
             let price = bill.tariff.price(leg.keeper, bill.paid == 0, body);
             net.ledger.earn(net.now, account, price);
             bill.tab.on_proof(net.now, net.ledger, hops == 0, body);
-            if hops == 0 {
-                bill.serial.inspect(|&it| self.origins.replays.on_opened(it, leg.lock));
-                let outgrown = bill.tab.outgrown(net.now, net.ledger, &order.work);
-                self.actions.extend(outgrown.map(|(topic, size)| Action::Outgrown { topic, size }));
-            }
             bill.paid += 1;
             bill.reserved -= price.total();
             peer.reserved -= price.total();

@@ -68,6 +68,11 @@ impl Credit {
         self.0.iter().find(|it| it.kind == kind && it.left < REQUEST.into()).map(|it| it.reason)
     }
 
+    /// Whether the receiver has lately had a queue for such work, in either lane.
+    pub fn is_pressed(&self, is_read: bool) -> bool {
+        self.0.iter().any(|it| it.kind.is_read == is_read && it.reason.is_for_load())
+    }
+
     pub fn spend(&mut self, kind: Kind) {
         self.0.iter_mut().filter(|it| it.kind == kind).for_each(|it| it.left -= u32::from(REQUEST));
     }

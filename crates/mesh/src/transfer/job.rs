@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use arrayvec::ArrayVec;
 use base::{GROUP, Instant, Refusal};
+use ledger::Standing;
 
 use super::bill::Bill;
 use super::credit::Kind;
@@ -45,6 +46,7 @@ pub struct Job {
     pub wake: Instant,
 }
 
+#[expect(clippy::large_enum_variant, reason = "most jobs are neighbours'")]
 pub enum Asker {
     Own(Ticket),
     Neighbour(Bill),
@@ -94,12 +96,32 @@ impl Transfer {
             timed: since,
             wake,
         };
+        let slots = self.unlisted(net, &job);
         self.jobs.insert(number, job);
+        // Our directory may be what is behind, so another way may do.
+        self.close_legs(
+            number,
+            Failed { slots, reason: Refusal::RelayBusy, word: Word::Doubtful, via: LOCAL },
+        );
         self.advance(net, number);
     }
 
     /// Takes what this node's own store has made of an [`Action::Serve`].
-    pub fn handle_served(&mut self, net: &mut Net, Served { owner, slot, result }: Served) {
+    pub fn handle_served(&mut self, net: &mut Net, served: Served) {
+        self.reads.on_served(served.owner.job, served.slot);
+        self.on_served(net, served);
+        self.actions.extend(self.reads.pop().map(Action::Serve));
+    }
+
+    /// Refuses the reads that have waited too long for our store.
+    pub(super) fn expire_reads(&mut self, net: &mut Net) {
+        for Service { owner, leg, .. } in self.reads.expire(net.now) {
+            self.on_served(net, Served { owner, slot: leg.slot, result: Err(Refusal::Overloaded) });
+        }
+    }
+
+    fn on_served(&mut self, net: &mut Net, Served { owner, slot, result }: Served) {
+        self.end_chore(net, (owner.job, slot), result.as_ref().ok().map(|proven| proven.leg));
         match result {
             Ok(proven) => self.on_proven(net, owner.job, proven),
             Err(reason) => {
@@ -259,7 +281,7 @@ impl Transfer {
                 .filter(|leg| own.is_none_or(|it| it.slot != leg.slot))
                 .collect();
             let need = chosen.len() - usize::from(own.is_some());
-            own.into_iter().for_each(|&leg| self.serve(number, leg));
+            own.into_iter().for_each(|&leg| self.serve(net, number, leg));
             self.jobs[&number].relay = Some(relay);
             return self.open(net, number, relay, &legs, need as u8);
         }
@@ -284,7 +306,7 @@ impl Transfer {
         for &leg in chosen {
             match link_to(&leg) {
                 Some(link) => self.open(net, number, (link, 0), &[leg], 1),
-                None => self.serve(number, leg),
+                None => self.serve(net, number, leg),
             }
         }
     }
@@ -305,12 +327,30 @@ impl Transfer {
         slots_of(&late[usize::from(unfit.is_empty()).min(late.len())..])
     }
 
-    fn serve(&mut self, number: u64, leg: Leg) {
+    fn serve(&mut self, net: &mut Net, number: u64, leg: Leg) {
+        if let Err(reason) = self.hand_to_store(net, number, leg) {
+            self.end_chore(net, (number, leg.slot), None);
+            let failed = Failed { slots: 1 << leg.slot, reason, word: Word::FirstHand, via: LOCAL };
+            return self.refuse(net, number, failed);
+        }
         let job = &mut self.jobs[&number];
         (job.idle, job.open) = (job.idle & !(1 << leg.slot), job.open | 1 << leg.slot);
+    }
+
+    fn hand_to_store(&mut self, net: &mut Net, number: u64, leg: Leg) -> Result<(), Refusal> {
+        self.begin_chore(net, number, leg, net.now > self.jobs[&number].since)?;
+        let job = &self.jobs[&number];
         let owner = Owner { job: number, link: job.link(), lane: job.bill().map(|it| it.lane) };
-        let (attempt, work) = (job.order.attempt, job.order.work.clone());
-        self.actions.push_back(Action::Serve(Service { owner, attempt, work, leg }));
+        let service =
+            Service { owner, attempt: job.order.attempt, work: job.order.work.clone(), leg };
+        if !service.work.is_read() {
+            self.actions.push_back(Action::Serve(service));
+            return Ok(());
+        }
+        let standing = net.links.get(owner.link).map(|link| net.ledger.standing(link.account));
+        self.reads.push(net.now, standing.unwrap_or(Standing::Contributor).rank(), service)?;
+        self.actions.extend(self.reads.pop().map(Action::Serve));
+        Ok(())
     }
 
     /// Asks a neighbour for `need` of `legs`, across so many relays.
@@ -329,12 +369,13 @@ impl Transfer {
         let job = &self.jobs[&number];
         failed.slots &= job.idle | job.open;
         // The asker would take "unreachable" for a refusal to serve, if it reached them itself.
-        if failed.reason == Refusal::Unreachable && job.link() != LOCAL && self.is_relinking(net) {
+        if failed.reason == Refusal::Unreachable && job.link() != LOCAL {
             failed.reason = Refusal::Relinking;
         }
         let link = net.links.get(failed.via).map(|_| failed.via);
-        let unheard = matches!(failed.reason, Refusal::Unreachable | Refusal::Isolated)
-            && link.is_none_or(|link| failed.word < Word::FirstHand && self.is_excuse(link));
+        let unheard =
+            matches!(failed.reason, Refusal::Unreachable | Refusal::Relinking | Refusal::Isolated)
+                && link.is_none_or(|link| failed.word < Word::FirstHand && self.is_excuse(link));
         if unheard
             && job.link() == LOCAL
             && let Some((reason, slots)) = self.explain_silence(net, &job.order.legs.clone())

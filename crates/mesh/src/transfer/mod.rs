@@ -20,6 +20,7 @@ mod tab;
 mod tariff;
 #[cfg(test)]
 mod tests;
+mod turnstile;
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -30,6 +31,7 @@ use ledger::{Lane, Ledger};
 use membership::{Charter, Credential, Directory};
 
 use self::ask::{Ask, DEAD};
+use self::bill::Chore;
 pub use self::credit::Kind;
 use self::heat::Heat;
 use self::hedge::{Budget, Pace};
@@ -38,6 +40,8 @@ pub use self::order::*;
 use self::origins::Origins;
 use self::peer::Peer;
 use self::repute::Repute;
+use self::tab::Writes;
+use self::turnstile::Turnstile;
 use crate::api::Counters;
 use crate::link::{Link, Links};
 use crate::machine::LinkId;
@@ -64,6 +68,8 @@ pub enum Action {
     Outcome(Ticket, Outcome),
     /// The link has stalled for so long that streams should leave it too.
     Dead(LinkId),
+    /// A value for [`Transfer::resume`], or with `None` its removal. Nothing waits for it.
+    Save(Vec<u8>, Option<Vec<u8>>),
     /// A topic is using up one operator's allowance here, and needs chapters of this size.
     Outgrown {
         topic: base::TopicId,
@@ -85,6 +91,10 @@ pub struct Transfer {
     peers: Map<LinkId, Peer>,
     jobs: Map<u64, Job>,
     asks: Map<u64, Ask>,
+    /// By job and slot.
+    chores: Map<(u64, u8), Chore>,
+    writes: Writes,
+    reads: Turnstile,
     /// Jobs and asks so far. No number is used twice.
     numbers: u64,
     heat: Heat,
@@ -95,8 +105,6 @@ pub struct Transfer {
     pace: Pace,
     budget: Budget,
     timers: Timers<Timer>,
-    /// When a neighbour's link last ended.
-    lost_link: Option<Instant>,
     actions: VecDeque<Action>,
 }
 
@@ -110,6 +118,9 @@ impl Transfer {
             peers: Map::default(),
             jobs: Map::default(),
             asks: Map::default(),
+            chores: Map::default(),
+            writes: Writes::default(),
+            reads: Turnstile::new(),
             numbers: 0,
             heat: Heat::default(),
             origins: Origins::new(charter),
@@ -118,9 +129,13 @@ impl Transfer {
             pace: Pace::default(),
             budget: Budget::default(),
             timers: Timers::default(),
-            lost_link: None,
             actions: VecDeque::new(),
         }
+    }
+
+    /// Goes on from the values that an earlier run saved.
+    pub fn resume(&mut self, saved: Vec<(Vec<u8>, Vec<u8>)>) {
+        self.origins.replays.resume(saved);
     }
 
     /// After any other call, poll until there is nothing more to do.
@@ -151,12 +166,16 @@ impl Transfer {
     pub fn tick(&mut self, net: &mut Net) {
         self.peers.values_mut().for_each(|peer| peer.tick(net.now));
         self.origins.tick(net.now);
+        let saves = self.origins.replays.saves(net.now);
+        self.actions.extend(saves.into_iter().map(|(key, value)| Action::Save(key, value)));
         self.doubted.retain(|_, (until, _)| *until > net.now);
         self.budget.tick();
+        self.expire_reads(net);
         self.expire_jobs(net);
         self.abandon_asks(net, None);
         self.jobs.shrink_to(2 * self.jobs.len() + 8);
         self.asks.shrink_to(2 * self.asks.len() + 8);
+        self.chores.shrink_to(2 * self.chores.len() + 8);
         if cfg!(debug_assertions) {
             self.check(net);
         }
@@ -186,11 +205,8 @@ impl Transfer {
     /// The link has left the table. Its account closes after this.
     pub fn handle_link_down(&mut self, net: &mut Net, id: LinkId, link: &Link) {
         self.origins.handle_link_down(&link.peer);
-        if link.is_neighbour() {
-            self.lost_link = Some(net.now);
-        }
         let Some(peer) = self.peers.swap_remove(&id) else { return };
-        self.jobs.retain(|_, job| job.link() != id);
+        self.drop_jobs(net, id);
         net.ledger.release(net.now, link.account, peer.reserved, 0);
         self.abandon_asks(net, Some(id));
     }

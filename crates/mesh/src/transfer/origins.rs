@@ -54,12 +54,13 @@ pub struct Origins {
     charter: Arc<Charter>,
     /// The credentials of members that we have a link to, from their greetings.
     neighbours: Map<NodeId, Box<Credential>>,
-    /// Those of origins further off, whose work we pass on.
-    distant: Fading<NodeId, Box<Credential>>,
+    /// Those of origins further off, whose work we pass on, by the link that it comes over.
+    distant: Fading<(LinkId, NodeId), Box<Credential>>,
     /// By link and the start of an origin's id: what it has told us.
     heard: Fading<(LinkId, u64), Lineage>,
-    /// When we first told it, as a keeper or as a relay. Only a relay keeps the credential.
-    told: Map<(LinkId, u64, bool), Instant>,
+    /// When we first told it, as a keeper or as a relay. Only a relay keeps the credential. Once we have
+    /// named two operators for one origin, each request must say which.
+    told: Map<(LinkId, u64, bool), (Instant, Option<Lineage>)>,
     pub replays: Replays,
     periods: u64,
     next_period: Instant,
@@ -114,7 +115,7 @@ impl Origins {
         let Some(credential) = request.credential.take() else { return known };
         let (lineage, relaying) = (credential.lineage(), request.path.paid() > 0);
         let seen = known == Some(lineage)
-            && (!relaying || self.distant.get(&origin).is_some_and(|it| *it == credential));
+            && (!relaying || self.distant.get(&(link, origin)).is_some_and(|it| *it == credential));
         if directory.is_revoked(&credential)
             || !seen && directory.verify(&self.charter, &credential, &origin).is_err()
         {
@@ -122,15 +123,21 @@ impl Origins {
         }
         self.heard.insert(key, lineage);
         if relaying {
-            self.distant.insert(origin, credential);
+            self.distant.insert((link, origin), credential);
         }
         Some(lineage)
     }
 
-    /// Adds the origin's credential to a request that we pass on, if `link` may lack it.
-    pub fn introduce(&mut self, now: Instant, link: LinkId, request: &mut Request) {
+    /// Adds the origin's credential to a request that we pass on `from` a link, if `link` may lack it.
+    pub fn introduce(
+        &mut self,
+        now: Instant,
+        (from, link): (LinkId, LinkId),
+        request: &mut Request,
+    ) {
         let origin = request.work.origin();
-        let Some(credential) = self.neighbours.get(&origin).or_else(|| self.distant.get(&origin))
+        let Some(credential) =
+            self.neighbours.get(&origin).or_else(|| self.distant.get(&(from, origin)))
         else {
             return;
         };
@@ -138,8 +145,46 @@ impl Origins {
             self.told.clear();
         }
         let key = (link, origin.prefix(), request.path.paid() > 0);
-        if now - *self.told.entry(key).or_insert(now) < OVERLAP {
+        let (since, named) = self.told.entry(key).or_insert((now, Some(credential.lineage())));
+        named.take_if(|it| *it != credential.lineage());
+        if named.is_none() || now - *since < OVERLAP {
             request.credential = Some(credential.clone());
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use base::{Record, Stamp, TopicId};
+    use membership::View;
+    use membership::mint::Mint;
+
+    use super::*;
+    use crate::wire::frame::{Attempt, Path, Work};
+
+    #[test]
+    fn one_neighbour_cannot_have_an_origins_work_charged_to_another_operator() {
+        let (mint, origin) = (Mint::new("test", 1, 2), NodeId([9; 32]));
+        let [real, other] = [0, 1].map(|it| mint.founder(it).clone().admit(&origin).unwrap());
+        let [mut relay, mut keeper] = [(); 2].map(|()| Origins::new(mint.charter().clone().into()));
+        let (honest, meddler, onward) = (LinkId(1), LinkId(2), LinkId(3));
+        let mut pass = |seconds: u64, from, credential: Option<&Credential>| {
+            let record = Record::decoy(TopicId([1; 16]), origin, Stamp(1), 0, &[0; 20]);
+            let mut request = Request {
+                id: 1,
+                attempt: Attempt { view: View(0), nonce: [0; 8] },
+                path: Path::new(1, 1),
+                need: 1,
+                targets: Default::default(),
+                work: Work::Store(record.into()),
+                credential: credential.cloned().map(Box::new),
+            };
+            relay.identify(from, &mut request, &Directory::default());
+            relay.introduce(Instant(seconds * 1_000_000), (from, onward), &mut request);
+            keeper.identify(onward, &mut request, &Directory::default())
+        };
+        assert_eq!(pass(0, honest, Some(&real)), Some(real.lineage()));
+        assert_eq!(pass(1, meddler, Some(&other)), Some(other.lineage()));
+        assert_eq!(pass(10, honest, None), Some(real.lineage()));
     }
 }

@@ -14,8 +14,6 @@ use crate::wire::frame::{ShortId, Work};
 
 /// A new neighbour takes little from us until we have signed and served, which takes about this long.
 const INTRODUCTION: Duration = Duration::from_millis(500);
-/// Links that broke together are all back within this time of the first.
-const RELINKING: Duration = Duration::from_secs(5);
 /// How long a keeper that failed is asked last.
 const DOUBT: Duration = Duration::from_secs(2);
 const MAX_DOUBTED: usize = 256;
@@ -128,14 +126,6 @@ impl Transfer {
 
     pub fn has_served(&self, link: LinkId) -> bool {
         self.peers.get(&link).is_some_and(Peer::has_served)
-    }
-
-    /// Whether a neighbour has just come, gone or stalled, so that a missing link may soon be there.
-    pub(super) fn is_relinking(&self, net: &Net) -> bool {
-        let recent = |at: Instant| net.now - at < RELINKING;
-        self.lost_link.is_some_and(recent)
-            || self.peers.values().any(|peer| peer.stalled.is_some())
-            || recent(net.links.changed_at())
     }
 
     /// How much worse a relay the neighbour is than its place suggests, in hops.

@@ -1,9 +1,10 @@
 //! What a neighbour's request uses of this node's disk and traffic, and whose allowance pays.
 //!
-//! Only a proof shows that a relayed request came from the origin that it names. So work that proves
-//! nothing is charged to the neighbour.
+//! Anybody can name an origin, and another keeper's proof may be of a lock that its asker made. So an
+//! origin pays only if it is the neighbour, or if our own store has opened its lock. Else the
+//! neighbour does.
 
-use base::{Instant, TopicId};
+use base::{Instant, Lineage, Map, Refusal, TopicId};
 use ledger::{AccountId, Ledger, Payer, Usage};
 
 use crate::wire::frame::Work;
@@ -12,69 +13,138 @@ use crate::wire::frame::Work;
 const RECORD_OVERHEAD: u64 = 64;
 const FRAME_OVERHEAD: u64 = 160;
 
+/// About what one request for `work` takes on the wire.
+pub fn wire_bytes(work: &Work) -> u64 {
+    FRAME_OVERHEAD + if let Work::Store(bundle) = work { bundle.bytes() as u64 } else { 0 }
+}
+
 pub struct Tab {
+    /// Whose work it is said to be.
     pub payer: Payer,
+    neighbour: Lineage,
     first_hand: bool,
-    /// The disk is charged in advance, and what is passed on at the end.
-    pub expected: Usage,
+    opened: bool,
+    /// What is passed on is charged at the end. The disk is charged by its [`Write`].
+    expected: Usage,
 }
 
 impl Tab {
     /// `kept`: this node is one of the keepers asked. `others` are the rest.
-    pub fn new(payer: Payer, first_hand: bool, work: &Work, kept: bool, others: usize) -> Self {
-        let (disk, answers, bytes) = match work {
+    pub fn new(
+        (payer, neighbour): (Payer, Lineage),
+        first_hand: bool,
+        work: &Work,
+        (kept, others): (bool, usize),
+    ) -> Self {
+        let (disk, answers) = match work {
+            _ if !kept => (0, 0),
+            // Only fellows may write pointers, and a full store needs them most.
+            Work::Store(bundle) if bundle.iter().all(|it| it.topic().is_contents()) => (0, 0),
             Work::Store(bundle) => {
-                let bytes = bundle.bytes() as u64;
-                // Only fellows may write pointers, and a full store needs them most.
-                let is_free = bundle.iter().all(|it| it.topic().is_contents());
-                (if is_free { 0 } else { bytes + RECORD_OVERHEAD * bundle.len() as u64 }, 0, bytes)
+                (bundle.bytes() as u64 + RECORD_OVERHEAD * bundle.len() as u64, 0)
             }
-            Work::Read(_) => (0, FRAME_OVERHEAD, 0),
+            Work::Read(_) => (0, FRAME_OVERHEAD),
         };
-        let (disk, answers) = if kept { (disk, answers) } else { (0, 0) };
-        let links = others as u64 * (bytes + FRAME_OVERHEAD);
-        Self { payer, first_hand, expected: Usage { disk, answers, links } }
+        let expected = Usage { disk, answers, links: others as u64 * wire_bytes(work) };
+        Self { payer, neighbour, first_hand, opened: false, expected }
     }
 
-    pub fn open(&self, now: Instant, ledger: &mut Ledger) {
-        let usage = Usage { disk: self.expected.disk, ..Usage::default() };
-        ledger.allowances_mut().charge(now, self.payer, usage);
+    /// Whether all who may have to pay can.
+    pub fn check(
+        &self,
+        now: Instant,
+        ledger: &mut Ledger,
+        account: AccountId,
+        writes: &Writes,
+    ) -> Result<(), Refusal> {
+        let disk = writes.with_those_under_way(self.payer, self.expected.disk);
+        ledger.allows(now, account, self.payer, Usage { disk, ..self.expected })?;
+        let links = Usage { links: self.expected.links, ..Usage::default() };
+        match self.first_hand {
+            true => Ok(()),
+            false => ledger.allowances_mut().check(now, Payer::Through(self.neighbour), links),
+        }
+    }
+
+    /// The same for the disk alone, once our store is asked as a spare.
+    pub fn check_disk(
+        &self,
+        now: Instant,
+        ledger: &mut Ledger,
+        writes: &Writes,
+    ) -> Result<(), Refusal> {
+        let disk = writes.with_those_under_way(self.payer, self.expected.disk);
+        ledger.allowances_mut().check(now, self.payer, Usage { disk, ..Usage::default() })
+    }
+
+    pub fn write(&self, work: &Work) -> Option<Write> {
+        let (payer, bytes) = (self.payer, self.expected.disk);
+        (bytes > 0).then(|| Write { payer, bytes, work: work.clone() })
+    }
+
+    pub fn on_opened(&mut self) {
+        self.opened = true;
     }
 
     /// A keeper, which may be our `own` store, has done its part and answers with `body` bytes.
-    pub fn on_proof(&mut self, now: Instant, ledger: &mut Ledger, own: bool, body: usize) {
+    pub fn on_proof(&self, now: Instant, ledger: &mut Ledger, own: bool, body: usize) {
         let usage = if own {
-            self.expected.disk = 0;
             Usage { answers: self.expected.answers + body as u64, ..Usage::default() }
         } else {
             Usage { links: body as u64, ..Usage::default() }
         };
-        ledger.allowances_mut().charge(now, self.payer, usage);
-    }
-
-    /// A topic of `work`, which our own store has kept, that should go on in chapters of some size.
-    pub fn outgrown(
-        &self,
-        now: Instant,
-        ledger: &mut Ledger,
-        work: &Work,
-    ) -> Option<(TopicId, u64)> {
-        let Work::Store(bundle) = work else { return None };
-        let records =
-            bundle.iter().map(|it| (it.topic(), it.bytes().len() as u64 + RECORD_OVERHEAD));
-        ledger.allowances_mut().on_stored(now, self.payer, records)
+        ledger.allowances_mut().charge(now, self.liable(), usage);
     }
 
     pub fn close(&self, now: Instant, ledger: &mut Ledger, account: AccountId, proven: bool) {
-        let neighbour = ledger.lineage(account);
         if proven && !self.first_hand {
             ledger.on_passed_on(now, account, self.payer);
         }
-        let Usage { disk, links, .. } = self.expected;
-        if disk > 0 {
-            ledger.allowances_mut().refund_disk(now, self.payer, disk);
+        let usage = Usage { links: self.expected.links, ..Usage::default() };
+        ledger.allowances_mut().charge(now, self.liable(), usage);
+    }
+
+    fn liable(&self) -> Payer {
+        if self.first_hand || self.opened { self.payer } else { Payer::Through(self.neighbour) }
+    }
+}
+
+/// A neighbour's records on their way to our disk. They get there whatever becomes of its link.
+pub struct Write {
+    payer: Payer,
+    bytes: u64,
+    work: Work,
+}
+
+impl Write {
+    /// The store has kept them. Returns a topic that should go on in chapters of some size.
+    pub fn charge(&self, now: Instant, ledger: &mut Ledger) -> Option<(TopicId, u64)> {
+        let Work::Store(bundle) = &self.work else { return None };
+        let allowances = ledger.allowances_mut();
+        allowances.charge(now, self.payer, Usage { disk: self.bytes, ..Usage::default() });
+        let records =
+            bundle.iter().map(|it| (it.topic(), it.bytes().len() as u64 + RECORD_OVERHEAD));
+        allowances.on_stored(now, self.payer, records)
+    }
+}
+
+/// The bytes of each payer's writes that are under way.
+#[derive(Default)]
+pub struct Writes(Map<Payer, u64>);
+
+impl Writes {
+    pub fn begin(&mut self, write: &Write) {
+        *self.0.entry(write.payer).or_default() += write.bytes;
+    }
+
+    pub fn end(&mut self, write: &Write) {
+        self.0[&write.payer] -= write.bytes;
+        if self.0[&write.payer] == 0 {
+            self.0.swap_remove(&write.payer);
         }
-        let payer = if proven || self.first_hand { self.payer } else { Payer::Through(neighbour) };
-        ledger.allowances_mut().charge(now, payer, Usage { links, ..Usage::default() });
+    }
+
+    fn with_those_under_way(&self, payer: Payer, bytes: u64) -> u64 {
+        bytes + self.0.get(&payer).filter(|_| bytes > 0).unwrap_or(&0)
     }
 }

@@ -6,7 +6,7 @@ use membership::View;
 use membership::mint::Mint;
 
 use super::*;
-use crate::wire::frame::{Attempt, Grant, Path, Request, Target, Work};
+use crate::wire::frame::{Attempt, Grant, Path, Question, Read, Request, Target, Work};
 use crate::wire::grid::Cell;
 use crate::wire::proof::Proof;
 
@@ -90,6 +90,10 @@ impl Relay {
     }
 
     fn request(&mut self) -> Vec<Sent> {
+        self.request_in(0)
+    }
+
+    fn request_in(&mut self, topic: u8) -> Vec<Sent> {
         let target = |it| Target { keeper: Some((&node(it)).into()), lock: proof(it).lock() };
         let request = Request {
             id: 0,
@@ -99,7 +103,7 @@ impl Relay {
             credential: None,
             targets: (0..5).map(target).collect(),
             work: Work::Store(
-                Record::decoy(TopicId([0; 16]), node(8), Stamp(1), 0, &[0; 99]).into(),
+                Record::decoy(TopicId([topic; 16]), node(8), Stamp(1), 0, &[0; 99]).into(),
             ),
         };
         self.run(|transfer, net| transfer.handle_request(net, ORIGIN, request))
@@ -264,4 +268,58 @@ fn spares_that_a_relay_did_not_need_are_not_taken_for_refused() {
     });
     assert_eq!(reasons.filter(|it| it.is_for_load()).count(), 0);
     assert!(transfer.jobs.is_empty());
+}
+
+impl Relay {
+    fn owe(&mut self, link: LinkId) {
+        let account = self.links[link].account;
+        self.ledger.owe(self.now, account, ledger::Price::store(1 << 20));
+        assert_eq!(self.ledger.standing(account), ledger::Standing::InCredit);
+    }
+}
+
+#[test]
+fn a_newcomers_flood_does_not_use_up_the_way_to_the_keepers_for_a_creditor() {
+    let mut relay = Relay::new();
+    let mut is_passed_on = |topic| {
+        let asked = relay.request_in(topic).iter().any(|sent| matches!(sent, Ask(_)));
+        (0..5).for_each(|keeper| _ = relay.refuse(keeper, Refusal::Overloaded));
+        asked
+    };
+    assert!((1..100).any(|topic| !is_passed_on(topic)));
+    relay.owe(ORIGIN);
+    assert_eq!(relay.request(), [Ask(0), Ask(1), Ask(2)]);
+}
+
+#[test]
+fn a_creditors_read_passes_those_that_wait_for_the_disk() {
+    let (mut relay, creditor) = (Relay::new(), LinkId(1));
+    relay.owe(creditor);
+    relay.run(|transfer, net| {
+        for (id, link) in (0..500).map(|id| (id, ORIGIN)).chain([(0, creditor)]) {
+            let (origin, topic, question) =
+                (net.links[link].peer, TopicId([0; 16]), Question::Load);
+            let read = Read { origin, topic, question, max_bytes: 0, only: None, have: Vec::new() };
+            let request = Request {
+                id,
+                attempt: Attempt { view: View(0), nonce: [0; 8] },
+                path: Path::new(0, 0),
+                need: 1,
+                credential: None,
+                targets: [Target { keeper: None, lock: proof(0).lock() }].into_iter().collect(),
+                work: Work::Read(Box::new(read)),
+            };
+            transfer.handle_request(net, link, request);
+        }
+        let mut order = Vec::new();
+        while let Some(action) = transfer.poll() {
+            if let Action::Serve(Service { owner, leg, .. }) = action {
+                order.push(owner.link);
+                let result = Err(Refusal::CatchingUp);
+                transfer.handle_served(net, Served { owner, slot: leg.slot, result });
+            }
+        }
+        assert_eq!(order.len(), 501);
+        assert!(order[..40].contains(&creditor));
+    });
 }

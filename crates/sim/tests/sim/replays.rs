@@ -8,7 +8,7 @@ use lab::adversary::{Filter, Pass, claim, filter};
 use ledger::Note;
 use mesh::frame::{Batch, Item, Request};
 use mesh::proof::Proof;
-use mesh::{Command, Core, Frame, LinkId, Output, Reply};
+use mesh::{Command, Core, Frame, Input, LinkId, Output, Reply};
 use sim::{Node, Settings, World};
 
 use crate::{SECOND, account, lossy, offer, outcomes, topic};
@@ -171,4 +171,89 @@ fn a_relay_cannot_spend_an_origins_allowance_by_replaying_its_requests() {
         10 * echoed.0 < 11 * honest.0 && 10 * echoed.1 < 11 * honest.1,
         "{echoed:?}, {honest:?}"
     );
+}
+
+/// Keeps the reads that it has carried, and sends them again to a keeper that has just linked anew.
+#[derive(Clone)]
+struct Hoarder {
+    victim: (NodeId, membership::Credential),
+    peers: Map<LinkId, NodeId>,
+    carried: Vec<(NodeId, Request)>,
+    due: Vec<(Instant, LinkId)>,
+    /// The requests that it has sent again, and those that were served.
+    counts: Arc<[AtomicU64; 2]>,
+}
+
+const HOARDED: u64 = 1 << 60;
+
+impl Filter for Hoarder {
+    fn on_input(&mut self, now: Now, input: Input, pass: &mut Pass) {
+        match input {
+            Input::LinkUp { link, peer, .. } => {
+                self.peers.insert(link, peer);
+                self.due.push((now.instant + 10 * SECOND, link));
+            }
+            Input::Frame { frame: Frame::Done { id: HOARDED.., .. }, .. } => {
+                self.counts[1].fetch_add(1, Relaxed);
+            }
+            _ => {}
+        }
+        for (_, link) in self.due.extract_if(.., |it| it.0 <= now.instant) {
+            for (_, old) in self.carried.iter().filter(|it| it.0 == self.peers[&link]) {
+                let id = HOARDED + self.counts[0].fetch_add(1, Relaxed);
+                let credential = Some(Box::new(self.victim.1.clone()));
+                let frame = Frame::Request(Request { id, credential, ..old.clone() });
+                pass.outward(Output::Send { link, frame });
+            }
+        }
+        pass.inward(input);
+    }
+
+    fn on_output(&mut self, _: Now, output: Output, pass: &mut Pass) {
+        if let Output::Send { link, frame: Frame::Request(request) } = &output
+            && request.work.origin() == self.victim.0
+            && request.work.is_read()
+        {
+            self.carried.push((self.peers[link], request.clone()));
+        }
+        pass.outward(output);
+    }
+}
+
+/// How many old reads are served again, by keepers that restart this many `seconds` after them.
+fn replayed_after_restarts(seconds: u32) -> u64 {
+    let settings = Settings { cells: Some(4), stores: 12, relays: 1, ..Settings::default() };
+    let (mut world, counts) = (World::new(settings), Arc::<[AtomicU64; 2]>::default());
+    let user = world.relays()[0];
+    let victim = (world.id(user), world.setup(user).credential.clone().unwrap());
+    for store in world.stores() {
+        let (peers, carried, due) = Default::default();
+        let hoarder =
+            Hoarder { victim: victim.clone(), peers, carried, due, counts: counts.clone() };
+        let build = move |setup, now| filter(Box::new(Core::new(setup, now)), hoarder.clone());
+        world.set_build(store, Arc::new(build));
+    }
+    world.nodes().for_each(|node| world.start(node));
+    world.settle(60 * SECOND).unwrap();
+    world.run_for(30 * SECOND);
+    (0..60).for_each(|number| _ = world.history(user, &topic(number)).unwrap());
+    world.run_for(seconds * SECOND);
+    for store in world.stores() {
+        world.kill(store);
+        world.start(store);
+        world.run_for(15 * SECOND);
+    }
+    assert!(counts[0].load(Relaxed) > 5);
+    counts[1].load(Relaxed)
+}
+
+#[test]
+fn a_relay_cannot_replay_old_requests_after_their_keeper_restarts() {
+    assert_eq!(replayed_after_restarts(40), 0);
+}
+
+#[test]
+#[should_panic(expected = "served again")]
+fn a_relay_cannot_replay_the_last_requests_before_their_keeper_crashed() {
+    assert_eq!(replayed_after_restarts(0), 0, "served again");
 }

@@ -2,10 +2,11 @@
 
 use std::sync::Arc;
 
-use base::{Refusal, Size};
+use base::{Map, NodeId, Now, Refusal, Size};
+use lab::adversary::{Filter, Pass, filter};
 use ledger::{Limited, Standing};
 use membership::mint::{self, Mint};
-use mesh::{Command, Reply, Start};
+use mesh::{Command, Core, Frame, Input, LinkId, Output, Reply, Start};
 use sim::{Node, Settings, World};
 
 use crate::{SECOND, ids, lossy, topic};
@@ -227,4 +228,70 @@ fn a_small_operators_busy_channel_takes_four_times_its_allowance_at_one_store() 
         .collect();
     assert_eq!(ids(&world.history(Node(0), &topic(0)).unwrap()), sent);
     assert!(fullest(&mut world) < DISK / 20);
+}
+
+#[test]
+fn a_reader_is_throttled_before_it_is_cut_off_however_slowly_it_reads() {
+    for (stores, pause) in [(3, 1), (5, 1), (5, 10)] {
+        let mut world = network(stores, None, &[60]);
+        let reader = world.relays()[0];
+        world.publish(Node(0), &topic(0), PAYLOAD).unwrap();
+        let mut next_refusal = || {
+            (0..10_000).find_map(|number| {
+                world.run_for(pause * SECOND);
+                // Each is new to the reader.
+                world.publish(Node(number % 3), &topic(0), &[7; 2_000]).unwrap();
+                world.page(reader, &topic(0), Start::Latest, 500).err()
+            })
+        };
+        assert_eq!(next_refusal(), Some(Refusal::NearAllowance), "{stores}, {pause}");
+        assert!((0..50).any(|_| next_refusal() == Some(Refusal::OverAllowance)));
+    }
+}
+
+/// Hands each message to one keeper, by its topic, and leaves the other copies to repair.
+struct Sparing {
+    stores: Vec<NodeId>,
+    peers: Map<LinkId, NodeId>,
+}
+
+impl Filter for Sparing {
+    fn on_input(&mut self, _: Now, input: Input, pass: &mut Pass) {
+        if let Input::LinkUp { link, peer, .. } = input {
+            self.peers.insert(link, peer);
+        }
+        pass.inward(input);
+    }
+
+    fn on_output(&mut self, _: Now, output: Output, pass: &mut Pass) {
+        if let Output::Send { link, frame: Frame::Request(request) } = &output {
+            let chosen = self.stores[usize::from(request.work.topic().0[15]) % self.stores.len()];
+            if self.peers[link] != chosen || request.path.paid() > 0 {
+                return;
+            }
+        }
+        pass.outward(output);
+    }
+}
+
+#[test]
+#[should_panic(expected = "repair has copied more than its allowance")]
+fn a_taker_that_leaves_its_copies_to_repair_gets_under_five_percent_of_any_disk() {
+    let mut world = network(3, None, &[60]);
+    let (taker, stores) = (world.relays()[0], world.stores());
+    let stores: Vec<_> = stores.into_iter().map(|store| world.id(store)).collect();
+    let build = move |setup, now| {
+        let sparing = Sparing { stores: stores.clone(), peers: Map::default() };
+        filter(Box::new(Core::new(setup, now)), sparing)
+    };
+    world.kill(taker);
+    world.set_build(taker, Arc::new(build));
+    world.start(taker);
+    for number in 0..400 {
+        world.run_for(SECOND);
+        publish(&mut world, taker, number);
+    }
+    world.run_for(1800 * SECOND);
+    let used = fullest(&mut world);
+    assert!(used < DISK / 20, "repair has copied more than its allowance: {used}");
 }

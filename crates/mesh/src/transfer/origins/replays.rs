@@ -1,12 +1,13 @@
 //! A keeper serves each relayed request once, so that no relay can spend its origin's allowance.
 //!
 //! Recent locks are remembered one by one. An origin numbers its requests within each of its lives, so
-//! all that is kept of older ones is the highest number. No clock has to be right.
+//! all that is kept of older ones is the highest number. No clock has to be right. Those numbers are saved,
+//! so a restart forgets only the last half minute.
 
 use std::time::Duration;
 
 use arrayvec::ArrayVec;
-use base::{Instant, NodeId};
+use base::{Instant, NodeId, Set, codec};
 use hashlink::{LinkedHashMap, LruCache};
 
 use crate::wire::frame::Attempt;
@@ -39,15 +40,37 @@ pub struct Replays {
     recent: LinkedHashMap<[u8; 16], (Instant, Option<Serial>)>,
     /// By origin: its lives, each with the highest number that has left `recent`.
     floors: LruCache<u64, ArrayVec<(u32, u32), LIVES>>,
+    /// The origins whose floors have changed since they were saved, and when that was.
+    unsaved: Set<u64>,
+    saved: Instant,
 }
 
 impl Default for Replays {
     fn default() -> Self {
-        Self { recent: LinkedHashMap::new(), floors: LruCache::new(MAX_ORIGINS) }
+        let (recent, unsaved, saved) = Default::default();
+        Self { recent, floors: LruCache::new_unbounded(), unsaved, saved }
     }
 }
 
 impl Replays {
+    pub fn resume(&mut self, saved: Vec<(Vec<u8>, Vec<u8>)>) {
+        for (key, value) in saved {
+            if let (Ok(origin), Ok(lives)) = (codec::decode(&key), codec::decode(&value)) {
+                self.floors.insert(origin, lives);
+            }
+        }
+    }
+
+    /// The values to write or remove now. They come seldom and together, so that they share a sync.
+    pub fn saves(&mut self, now: Instant) -> Vec<(Vec<u8>, Option<Vec<u8>>)> {
+        if now - self.saved < RECENT {
+            return Vec::new();
+        }
+        self.saved = now;
+        let unsaved = std::mem::take(&mut self.unsaved).into_iter();
+        unsaved.map(|it| (codec::encode(&it), self.floors.peek(&it).map(codec::encode))).collect()
+    }
+
     /// Whether the request is new. From now on it is not.
     pub fn admit(&mut self, now: Instant, serial: Serial, lock: Lock) -> bool {
         let mut lives = self.floors.peek(&serial.origin).into_iter().flatten();
@@ -85,6 +108,10 @@ impl Replays {
         }
         lives.push((life, known.map_or(number, |floor| floor.max(number))));
         self.floors.insert(origin, lives);
+        self.unsaved.insert(origin);
+        if self.floors.len() > MAX_ORIGINS {
+            self.unsaved.extend(self.floors.remove_lru().map(|it| it.0));
+        }
     }
 }
 

@@ -1,0 +1,82 @@
+//! What holds for every frame, whichever part it is of: its length, and a budget for unpaid answers.
+
+use base::{Refusal, codec};
+use membership::Note;
+
+use super::Core;
+use crate::machine::{LinkId, Output};
+use crate::wire::frame::{Frame, Item, MAX_FRAME};
+
+/// The most that a relay adds to an item by numbering it anew, and to each of its deliveries.
+const ITEM_GROWTH: usize = 32;
+const DELIVERY_GROWTH: usize = 10;
+
+impl Core {
+    /// The only way out for a frame on an open link.
+    pub(super) fn dispatch(&mut self, link: LinkId, frame: Frame) {
+        let Some(account) = self.links.get(link).map(|it| it.account) else { return };
+        let length = codec::encoded_len(&frame);
+        if length > MAX_FRAME {
+            return self.withhold(link, frame);
+        }
+        if let Frame::Gossip(_) | Frame::Item { item: Item::Started(_), .. } = frame {
+            self.ledger.on_unpaid(self.now.instant, account, length as u64);
+        }
+        self.out.push(Output::Send { link, frame });
+    }
+
+    /// The receiver would end the link for this frame. So only the work that it is for is refused.
+    fn withhold(&mut self, link: LinkId, frame: Frame) {
+        let reason = Refusal::Invalid;
+        match frame {
+            Frame::Request(it) => {
+                self.transfer_on_frame(link, Frame::Refused { id: it.id, slots: u8::MAX, reason })
+            }
+            Frame::Done { id, slot, .. } => {
+                self.dispatch(link, Frame::Refused { id, slots: 1 << slot, reason })
+            }
+            Frame::Item { stream, item, .. } => {
+                let topic = item.topic();
+                self.on_stream_frame(link, Frame::Unsubscribe { topic, stream });
+                self.dispatch(link, Frame::Ended { topic, stream, reason });
+            }
+            _ => self.close(link, "a frame for it is too long"),
+        }
+    }
+
+    /// Whether a neighbour's frame goes on to its part. If not, it has been refused.
+    pub(super) fn admits(&mut self, link: LinkId, frame: &Frame) -> bool {
+        let (now, account) = (self.now.instant, self.links[link].account);
+        let (for_others, refusal) = match *frame {
+            Frame::Subscribe { topic, stream, relayed, .. } => {
+                (relayed, Frame::Ended { topic, stream, reason: Refusal::RelayBusy })
+            }
+            Frame::Gossip(ref note) => match **note {
+                Note::Compare { pull, .. } | Note::Want { pull, .. } => {
+                    (false, Frame::Gossip(Box::new(Note::Busy { pull })))
+                }
+                _ => return true,
+            },
+            Frame::Item { item: Item::Batch(_), .. } if longest_form(frame) > MAX_FRAME => {
+                self.close(link, "a batch is too long to pass on");
+                return false;
+            }
+            _ => return true,
+        };
+        let granted = self.ledger.grants_unpaid(now, account, for_others);
+        if !granted {
+            self.counters.refusals_sent += 1;
+            // It is not counted, or asking in vain would put the end of the wait off.
+            self.out.push(Output::Send { link, frame: refusal });
+        }
+        granted
+    }
+}
+
+/// The length that a batch may reach on its way. Passing it on does not change that.
+fn longest_form(frame: &Frame) -> usize {
+    let Frame::Item { item: Item::Batch(it), .. } = frame else { return 0 };
+    let records =
+        it.deliveries.iter().map(|it| codec::encoded_len(&it.record) + 1 + DELIVERY_GROWTH);
+    ITEM_GROWTH + codec::encoded_len(&(it.topic, &it.reports, &it.retired)) + records.sum::<usize>()
+}

@@ -1,0 +1,58 @@
+//! Honest nodes that reach some of their neighbours, and not others.
+
+use base::Refusal;
+use sim::{Settings, World};
+
+use crate::SECOND;
+
+/// A relay reaches its fellow relay, and none of the stores. Nobody cheats.
+#[test]
+fn a_relay_that_cannot_reach_the_stores_is_not_blamed() {
+    let blamed = |seed: &u64, is_severed: bool| {
+        let settings = Settings { seed: *seed, stores: 3, relays: 5, ..Settings::default() };
+        let mut world = World::running(Settings { cells: Some(2), ..settings });
+        let (stores, relays) = (world.stores(), world.relays());
+        crate::offer(&mut world, &relays, 5, 10 * SECOND);
+        let cut = world.sever(&relays[..1], if is_severed { &stores } else { &[] });
+        crate::offer(&mut world, &relays, 5, 120 * SECOND);
+        world.heal(cut);
+        let (id, all) = (world.id(relays[0]), world.nodes().collect::<Vec<_>>());
+        let accounts = world.ledgers(&all).into_iter().flatten();
+        let punished = accounts
+            .filter(|it| it.id == id && (it.blamed || it.throttled_total + it.refused_total > 0))
+            .count();
+        let told = crate::outcomes(&mut world, relays[0]).into_iter();
+        let told = told.filter(|it| it.is_err_and(Refusal::is_for_debt)).count();
+        println!(
+            "seed {seed}: {punished} neighbours punish it; its users hear of debt {told} times"
+        );
+        punished > 0
+    };
+    assert_eq!((0..8).filter(|seed| blamed(seed, false)).count(), 0, "with no fault");
+    assert_eq!((0..8).filter(|seed| blamed(seed, true)).count(), 0, "of 8 runs");
+}
+
+#[test]
+fn a_relay_is_not_blamed_in_an_hour_without_the_stores_and_is_trusted_after_it() {
+    for seed in 0..3 {
+        let settings = Settings { seed, stores: 3, relays: 5, ..Settings::default() };
+        let mut world = World::running(Settings { cells: Some(2), ..settings });
+        let (stores, relays) = (world.stores(), world.relays());
+        crate::offer(&mut world, &relays, 5, 10 * SECOND);
+        let cut = world.sever(&relays[..1], &stores);
+        for _ in 0..60 {
+            crate::offer(&mut world, &relays, 1, 60 * SECOND);
+            world.replies();
+        }
+        let (id, all) = (world.id(relays[0]), world.nodes().collect::<Vec<_>>());
+        let accounts = |world: &mut World| {
+            world.ledgers(&all).into_iter().flatten().filter(move |it| it.id == id)
+        };
+        let blaming = accounts(&mut world).find(|it| it.blamed || it.refused_total > 0);
+        assert!(blaming.is_none(), "seed {seed}: {blaming:?}");
+        world.heal(cut);
+        world.run_for(120 * SECOND);
+        let doubting = accounts(&mut world).find(|it| it.connected && !it.trusted);
+        assert!(doubting.is_none(), "seed {seed}: {doubting:?}");
+    }
+}
