@@ -174,6 +174,7 @@ impl Transfer {
         (number, places): (u64, u8),
         reason: Refusal,
     ) {
+        let reason = reason.as_heard();
         let Some(link) = net.links.get(id) else { return };
         let Some(ask) = self.asks.get(&number).filter(|ask| ask.link == id) else { return };
         let (peer, direct) = (&mut self.peers[&id], ask.is_direct());

@@ -201,7 +201,6 @@ fn a_debt_that_most_keepers_name_is_told_at_once_though_another_is_silent() {
 
 /// Each of these tells users what is wrong with their own node.
 #[test]
-#[should_panic(expected = "is shown as")]
 fn a_peers_word_is_not_shown_as_this_nodes_own_trouble() {
     use Refusal::*;
     for lie in [Backlogged, OwnBudget, StandingBy, TooFewStores, Isolated, OwnClock, TooLate] {
