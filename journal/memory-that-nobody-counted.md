@@ -6,11 +6,13 @@ One user within every limit took 1.9 GB, in three ways. The tests are in `crates
 |---|---|---|
 | malformed bodies, answers unread | the parser's error quotes its input, six times as long | every `invalid` keeps only 250 B of each end of its cause |
 | 10,000 subscriptions to one topic, unread | a shared message counted once, and its places in queues not at all | each place counts. Messages that come together take one place, so a burst to a large audience does not drop prompt readers |
-| 3,000 resumed subscriptions, all read | each has its own memory of what it gave, in the core | the gateway charges 48 B a message for two generations, and ends the subscription that finds no room |
+| 3,000 resumed subscriptions, all read | each has its own memory of what it gave, in the core | the gateway charges for each message while the core keeps it, and ends the subscription that finds no room |
 
 A client that had been dropped also kept its resumed streams in the core for as long as it read slowly. An event for a closed mailbox now ends its stream.
 
-**Cost.** The 48 B are an estimate that follows the core's generations from outside. A user whose resumed subscriptions get over about 3,000 messages a second together has some ended, and must resume them.
+**Wrong guess: that a message's key is all.** With 48 B a message the node still grew by 308 MiB. A stream keeps several times that for each live message until the keepers have reported it.
+
+**Cost.** The charge is an estimate that follows the core's generations from outside. A user whose many resumed subscriptions get over about 2,000 messages a second together has some ended, and must resume them.
 
 ## Who is dropped
 

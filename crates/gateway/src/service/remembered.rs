@@ -1,37 +1,74 @@
 //! Counts against its user what the core remembers for a stream that is theirs alone.
-//!
-//! To give nothing twice, a stream keeps the keys of two generations of its messages.
 
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use super::limits::Lease;
+use super::limits::{Lease, Share};
 
-/// A generation ends at this size, or once it has lasted `LIFE`.
-const MANY: usize = 1 << 18;
-const LIFE: Duration = Duration::from_secs(120);
-const BYTES_A_MESSAGE: usize = 48;
+/// To give nothing twice, a stream keeps the keys of its messages.
+const GIVEN: Kind = Kind { many: 1 << 18, life: Duration::from_secs(120), bytes: 48 };
+/// It keeps more of each live one, until the keepers have reported it. The size of a generation lets
+/// one stream at any rate fit in a user's usual share.
+const RECENT: Kind = Kind { many: 1 << 14, life: Duration::from_secs(15), bytes: 200 };
 /// Memory is taken for so many messages at a time. The first are part of any subscription's cost.
-const STEP: usize = 32;
+const STEP: usize = 16;
+
+/// Two generations are kept, and each ends at `many` messages or after its `life`.
+struct Kind {
+    many: usize,
+    life: Duration,
+    /// For each message.
+    bytes: usize,
+}
 
 pub struct Remembered {
-    began: Instant,
-    newer: usize,
-    older: usize,
-    memory: Lease,
+    given: Generations,
+    recent: Generations,
 }
 
 impl Remembered {
-    pub fn new(now: Instant, memory: Lease) -> Self {
-        Self { began: now, newer: 0, older: 0, memory }
+    pub fn new(now: Instant, share: &Arc<Share>) -> Self {
+        let empty = || Generations { began: now, newer: 0, memory: share.lease() };
+        Self { given: empty(), recent: empty() }
     }
 
     /// Counts one more message. False if the user has no room for it.
-    pub fn add(&mut self, now: Instant) -> bool {
-        if self.newer >= MANY || now - self.began >= LIFE {
-            (self.began, self.older, self.newer) = (now, self.newer, 0);
-            self.memory.settle(self.older / STEP * STEP * BYTES_A_MESSAGE);
+    pub fn add(&mut self, now: Instant, is_live: bool) -> bool {
+        self.given.add(now, &GIVEN) && (!is_live || self.recent.add(now, &RECENT))
+    }
+}
+
+struct Generations {
+    began: Instant,
+    newer: usize,
+    memory: Lease,
+}
+
+impl Generations {
+    fn add(&mut self, now: Instant, kind: &Kind) -> bool {
+        if self.newer >= kind.many || now - self.began >= kind.life {
+            self.memory.settle(self.newer / STEP * STEP * kind.bytes);
+            (self.began, self.newer) = (now, 0);
         }
         self.newer += 1;
-        !self.newer.is_multiple_of(STEP) || self.memory.take(STEP * BYTES_A_MESSAGE)
+        !self.newer.is_multiple_of(STEP) || self.memory.take(STEP * kind.bytes)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::super::limits::Pools;
+    use super::*;
+
+    #[test]
+    fn one_stream_fits_at_any_rate_and_a_quiet_one_for_any_time() {
+        let pool = Pools::new(&crate::Config::default(), 1).buffers;
+        for (pause, most) in [(Duration::ZERO, pool.quarter()), (Duration::from_secs(1), 20_000)] {
+            let start = Instant::now();
+            let mut stream = Remembered::new(start, &pool.share(pool.quarter()));
+            assert!(
+                (0..2_000_000).all(|n| stream.add(start + n * pause, true) && pool.used() < most)
+            );
+        }
     }
 }

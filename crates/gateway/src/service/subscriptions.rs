@@ -111,7 +111,7 @@ impl Session {
             }
         };
         let share = self.user.streams.as_ref().filter(|_| !matches!(stage, Stage::Shared));
-        let remembered = share.map(|share| Box::new(Remembered::new(now, share.lease())));
+        let remembered = share.map(|share| Box::new(Remembered::new(now, share)));
         let subscription = Subscription { tag, topic, stage, pages: 0, remembered };
         self.subscriptions.all.insert(call.number, subscription);
         self.subscriptions.numbers.insert(tag, call.number);
@@ -183,7 +183,7 @@ impl Session {
         self.subscriptions.end_read(number);
         self.subscriptions.waiting.extend(page.more.then_some(number));
         for (message, cursor) in page.messages.into_iter().zip(&page.cursors) {
-            self.on_event(number, message, cursor);
+            self.give(number, message, cursor, false);
         }
     }
 
@@ -197,9 +197,13 @@ impl Session {
     }
 
     pub(super) fn on_event(&mut self, number: u64, message: Message, cursor: &Cursor) {
+        self.give(number, message, cursor, true);
+    }
+
+    fn give(&mut self, number: u64, message: Message, cursor: &Cursor, is_live: bool) {
         let Some(subscription) = self.subscriptions.all.get_mut(&number) else { return };
         let Subscription { tag, topic, remembered, .. } = subscription;
-        if remembered.as_mut().is_some_and(|it| !it.add(Instant::now())) {
+        if remembered.as_mut().is_some_and(|it| !it.add(Instant::now(), is_live)) {
             let message = "this user's resumed streams hold too much memory; resume fewer at once";
             return self.fail(number, self.service.shed(Code::Overloaded, message));
         }

@@ -75,7 +75,7 @@ async fn each_place_in_a_queue_counts_though_its_message_is_shared() {
 
 #[tokio::test]
 async fn what_resumed_streams_remember_is_counted_and_limited() {
-    let node = Node::with(|config, _| config.max_buffers = ByteSize::kib(400));
+    let node = Node::with(|config, _| config.max_buffers = ByteSize::kib(800));
     let ada = node.user("ada", 100_000).await;
     let mut socket = subscribed(&node, &ada, &["a"; 100], Some(&newer(&node, "a").await)).await;
     let mut open = 100;
@@ -90,7 +90,7 @@ async fn what_resumed_streams_remember_is_counted_and_limited() {
             }
         }
     }
-    assert!((1..20).contains(&open), "{open} streams are open");
+    assert!((1..25).contains(&open), "{open} streams are open");
     eventually(async || node.core().subscriptions() == open).await;
     assert!(node.held("buffer_bytes").await > 0);
     drop(socket);
