@@ -5,7 +5,7 @@ use std::net::SocketAddr;
 use std::sync::{Arc, Mutex, Weak};
 
 use arrayvec::ArrayVec;
-use base::{Identity, Map, NodeId, OperatorId, Span, Stakes};
+use base::{COPIES, Identity, Map, NodeId, OperatorId, Span, Stakes};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use crate::credential::Seat;
@@ -13,7 +13,7 @@ use crate::record::{Founding, Key, Listing, USUAL_BYTES};
 use crate::revoked::Revoked;
 use crate::signing::{Remembered, Verifier};
 use crate::sizing::Scale;
-use crate::table::Table;
+use crate::table::{Digest, Table};
 use crate::{
     Charter, Credential, Error, Group, Member, Pedigree, Record, View, eviction, placement, ring,
     seating,
@@ -98,7 +98,7 @@ pub struct Directory(Arc<Snapshot>);
 #[derive(Default)]
 struct Snapshot {
     table: Table,
-    version: u64,
+    digest: Digest,
     founded: bool,
     /// In ring order, with the departed.
     places: Vec<Store>,
@@ -127,7 +127,7 @@ struct Entry {
 /// the same directory, check each signature once and hold each version once.
 #[derive(Default)]
 struct Lineage {
-    snapshots: Mutex<BTreeMap<u64, Weak<Snapshot>>>,
+    snapshots: Mutex<BTreeMap<Digest, Weak<Snapshot>>>,
     signatures: Remembered,
 }
 
@@ -187,7 +187,7 @@ impl Directory {
 
     /// A digest of every record. It has no order; zero is the empty directory's.
     pub fn version(&self) -> u64 {
-        self.0.version
+        u64::from_le_bytes(*self.0.digest.first_chunk().expect("it is longer"))
     }
 
     /// The store at its first place, while it is in the ring. Only such a store's word has weight.
@@ -327,6 +327,15 @@ impl Directory {
         self.live_store(&listing.id)
     }
 
+    /// Whether a successor may take the serial of `holder`, which one of its fellows has given up in a
+    /// network too small to vote it out.
+    pub(crate) fn may_succeed(&self, holder: &Store) -> bool {
+        let mut ballots = self.0.table.records().filter_map(Record::as_ballot);
+        let vote = (holder.id, holder.incarnation);
+        self.len() <= COPIES
+            && ballots.any(|it| it.against.contains(&vote) && self.live_store(&it.voter).is_some())
+    }
+
     /// Like [`Credential::verify`], but skips the signatures that it has checked before.
     pub fn verify(
         &self,
@@ -347,17 +356,17 @@ impl Directory {
 
     /// The directory of `table`, in the same lineage as this one.
     pub(crate) fn successor(&self, table: Table) -> Self {
-        let version = table.version();
-        if version == self.version() {
+        let digest = table.digest();
+        if digest == self.0.digest {
             return self.clone();
         }
         let mut snapshots = self.0.lineage.snapshots.lock().expect("no holder panics");
-        if let Some(snapshot) = snapshots.get(&version).and_then(Weak::upgrade) {
+        if let Some(snapshot) = snapshots.get(&digest).and_then(Weak::upgrade) {
             return Self(snapshot);
         }
-        let snapshot = Arc::new(Snapshot::build(table, version, self.0.lineage.clone()));
+        let snapshot = Arc::new(Snapshot::build(table, digest, self.0.lineage.clone()));
         snapshots.retain(|_, snapshot| snapshot.strong_count() > 0);
-        snapshots.insert(version, Arc::downgrade(&snapshot));
+        snapshots.insert(digest, Arc::downgrade(&snapshot));
         Self(snapshot)
     }
 
@@ -368,7 +377,7 @@ impl Directory {
 }
 
 impl Snapshot {
-    fn build(table: Table, version: u64, lineage: Arc<Lineage>) -> Self {
+    fn build(table: Table, digest: Digest, lineage: Arc<Lineage>) -> Self {
         let revoked = Revoked::new(table.records());
         let (places, room) = seating::places(&table, &revoked);
         let mut stores = Map::default();
@@ -392,7 +401,7 @@ impl Snapshot {
         Self {
             founded,
             table,
-            version,
+            digest,
             live: sized.clone().count(),
             revoked,
             stakes: Arc::new(Stakes::new(sized.clone().map(stake))),

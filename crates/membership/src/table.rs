@@ -8,15 +8,28 @@ use crate::signing::digest;
 
 pub const BUCKETS: usize = 256;
 
+/// Zero for no records. It is long, since whoever signs records could find two that agree in 64 bits.
+pub type Digest = [u8; 32];
+
 #[derive(Clone, Default)]
 pub struct Bucket {
-    /// Zero while the bucket is empty.
-    pub digest: u64,
+    digest: Digest,
     /// In the order of their keys.
     pub records: Vec<Record>,
 }
 
 impl Bucket {
+    /// A short digest for one pull. Two buckets that pass for equal in one do not in the next.
+    pub fn digest(&self, pull: u32) -> u64 {
+        if self.records.is_empty() {
+            return 0;
+        }
+        let mut salted = [0; 36];
+        salted[..32].copy_from_slice(&self.digest);
+        salted[32..].copy_from_slice(&pull.to_le_bytes());
+        u64::from_le_bytes(digest(&salted))
+    }
+
     fn search(&self, key: &Key) -> Result<usize, usize> {
         self.records.binary_search_by_key(key, Record::key)
     }
@@ -37,16 +50,15 @@ impl Table {
         &self.0[usize::from(index)]
     }
 
-    pub fn digests(&self) -> impl Iterator<Item = u64> {
-        self.0.iter().map(|bucket| bucket.digest)
+    pub fn digests(&self, pull: u32) -> impl Iterator<Item = u64> {
+        self.0.iter().map(move |bucket| bucket.digest(pull))
     }
 
-    /// A digest of every record; zero for none.
-    pub fn version(&self) -> u64 {
+    pub fn digest(&self) -> Digest {
         if self.records().next().is_none() {
-            return 0;
+            return Digest::default();
         }
-        u64::from_le_bytes(digest(&self.digests().flat_map(u64::to_le_bytes).collect::<Vec<_>>()))
+        digest(self.0.each_ref().map(|bucket| bucket.digest).as_flattened())
     }
 
     pub fn records(&self) -> impl Iterator<Item = &Record> {
@@ -84,7 +96,7 @@ impl Table {
             Err(at) => bucket.records.insert(at, record),
         }
         let ids: Vec<_> = bucket.records.iter().map(Record::id).collect();
-        bucket.digest = u64::from_le_bytes(digest(ids.as_flattened()));
+        bucket.digest = digest(ids.as_flattened());
         true
     }
 }

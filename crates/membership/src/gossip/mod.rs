@@ -32,6 +32,8 @@ const ROUNDS: Rate = Rate::new(2.5, 3.0);
 const RECONCILING: Rate = Rate::new(0.5, 1.0);
 /// Stores a second in the whole directories that go to newcomers: about 3.5 MB/s.
 const NEWCOMERS: Rate = Rate::new(10_000.0, 20_000.0);
+/// Directories that have seemed to differ for this long are compared, whatever their versions say.
+const SUSPICIOUS: Duration = Duration::from_secs(10);
 /// Own versions remembered. A neighbour that announces one of them has nothing new.
 const PAST_VERSIONS: usize = 16;
 
@@ -63,6 +65,8 @@ struct Peer {
     strikes: u8,
     rests_until: Instant,
     reconciled: Bucket,
+    /// Our version when something last began to suggest a difference, and the time.
+    suspected: (u64, Instant),
     served: Bucket,
 }
 
@@ -230,9 +234,16 @@ impl Gossip {
     pub fn reconcile(&mut self, now: Instant, peer: NodeId) {
         let Some(state) = self.peers.get_mut(&peer) else { return };
         if state.reconciled.take(now, RECONCILING, 1.0) {
-            let (sequence, version) = (state.sequence, state.version);
+            let (sequence, version, own) =
+                (state.sequence, state.version, self.directory.version());
+            let lasts = state.suspected.0 == own && now - state.suspected.1 >= SUSPICIOUS;
+            if lasts || state.suspected.0 != own {
+                state.suspected = (own, now);
+            }
             self.announce(peer);
             self.on_version(peer, sequence, version);
+            self.peers[&peer].ahead |= lasts;
+            self.behind |= lasts;
             self.tick(now);
         }
     }

@@ -21,8 +21,9 @@ impl Gossip {
     /// or if the address does not [suit](crate::Directory::suits) the network.
     pub fn join(&mut self, now: Instant, credential: Credential, address: SocketAddr) {
         let id = self.identity.id();
+        let is_in_the_way = |holder: &Store| holder.id != id && !self.directory.may_succeed(holder);
         if self.left
-            || self.directory.holder(&credential).is_some_and(|holder| holder.id != id)
+            || self.directory.holder(&credential).is_some_and(is_in_the_way)
             || self.directory.is_revoked(&credential)
             || self.directory.is_barred(&id)
             || !self.directory.suits(&id, address)
@@ -112,6 +113,14 @@ impl Gossip {
         if store != id && self.directory.groups_of(&id).any(|group| group.keepers.contains(&store))
         {
             self.vote(now, store, true);
+        }
+    }
+
+    /// Notes that `store` will never run again. Among three stores no vote could remove it, so this
+    /// one lets a successor take its serial.
+    pub fn give_up(&mut self, now: Instant, store: NodeId) {
+        if self.directory.len() <= COPIES {
+            self.vote_out(now, store);
         }
     }
 

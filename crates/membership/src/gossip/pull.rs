@@ -140,7 +140,7 @@ impl Gossip {
         if pull.in_flight == 0 {
             let Some(first) = pull.rest.take() else { return self.finish_pull(now, pull.peer) };
             pull.comparing = Some(first);
-            let digests = self.table.digests().skip(first.into()).collect();
+            let digests = self.table.digests(self.pulls).skip(first.into()).collect();
             self.send(pull.peer, Note::Compare { pull: self.pulls, first, digests });
         }
         self.pull = Some(pull);
@@ -178,7 +178,7 @@ impl Gossip {
         let (mut ids, mut rest) = (Vec::new(), None);
         for (index, &theirs) in (first..=u8::MAX).zip(digests) {
             let bucket = self.table.bucket(index);
-            if bucket.digest == theirs {
+            if bucket.digest(pull) == theirs {
                 continue;
             }
             if !ids.is_empty() && ids.len() + bucket.records.len() > MAX_OFFER {

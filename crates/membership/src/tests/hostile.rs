@@ -143,3 +143,22 @@ fn mangled_notes_add_nothing_that_was_not_signed() {
         assert!(gossip.directory().records().all(|record: Record| signed.contains(&record.id())));
     }
 }
+
+#[test]
+fn directories_that_were_made_to_have_one_version_are_still_compared() {
+    let world = World::new(5, 1);
+    let mut gossip = gossip(&world, world.directory(5));
+    gossip.link_up(Instant(0), LIAR, gossip.directory().version());
+    let mut asked = Vec::new();
+    for now in (0..30).map(|second| Instant(second * 1_000_000)) {
+        gossip.reconcile(now, LIAR);
+        for note in sent(&mut gossip) {
+            if let Note::Compare { pull, digests, .. } = note {
+                gossip.on_note(now, LIAR, Note::Offer { pull, ids: Vec::new(), rest: None });
+                asked.push(digests);
+            }
+        }
+    }
+    assert_eq!(asked.len(), 2);
+    assert!(asked[0].iter().zip(&asked[1]).all(|(first, second)| *first == 0 || first != second));
+}
