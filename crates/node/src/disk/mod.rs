@@ -2,6 +2,7 @@
 
 mod label;
 mod marker;
+mod reserved;
 mod state;
 mod workers;
 

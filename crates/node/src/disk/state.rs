@@ -5,11 +5,11 @@ use std::io::ErrorKind;
 use std::path::PathBuf;
 
 use anyhow::{Context, Result, bail};
-use redb::backends::FileBackend;
 use redb::{BackendError, Database, ReadableDatabase, ReadableTable, StorageBackend};
 use redb::{TableDefinition, TableError};
-use rustix::fs::{FallocateFlags, fallocate};
 use rustix::io::Errno;
+
+use super::reserved::Reserved;
 
 /// Raise it whenever an earlier release would misread anything in the data folder, since this is the
 /// first thing that each of them checks. The tables are the same in format 1.
@@ -19,8 +19,6 @@ const VALUES: TableDefinition<&[u8], &[u8]> = TableDefinition::new("values");
 /// The core holds all values in memory, so this serves only the writes.
 const CACHE: usize = 512 << 10;
 const PAGE: usize = 4096;
-/// Room that the file keeps beyond twice its length, which is how far redb grows it at a time.
-const RESERVE: u64 = 256 << 10;
 
 pub type Saved = Vec<(Vec<u8>, Vec<u8>)>;
 /// A key, and its new value or `None` to remove it.
@@ -44,8 +42,6 @@ pub struct State {
     /// Nothing has been read from the file or saved in it. Whatever is there was left by a try at
     /// making it, which redb cannot go on from.
     unmade: bool,
-    /// The file's length when room was last set aside for it.
-    reserved_at: Option<u64>,
 }
 
 impl State {
@@ -54,14 +50,7 @@ impl State {
     pub fn open(path: PathBuf) -> Result<(Self, Saved)> {
         let version = Version { writer: u32::from_le_bytes(crate::files::random()), writes: 0 };
         let unmade = !path.exists() || path.metadata()?.len() == 0;
-        let mut state = Self {
-            path,
-            found: Version::default(),
-            version,
-            database: None,
-            unmade,
-            reserved_at: None,
-        };
+        let mut state = Self { path, found: Version::default(), version, database: None, unmade };
         if unmade {
             return Ok((state, Saved::new()));
         }
@@ -104,20 +93,7 @@ impl State {
         drop(values);
         transaction.commit()?;
         (self.database, self.unmade) = (Some(database), false);
-        self.reserve();
         Ok(())
-    }
-
-    /// Has the file system set room aside for the next saves, if it can. A store answers nothing
-    /// after a start until it has saved its new life, however full its disk has become.
-    fn reserve(&mut self) {
-        let length = self.path.metadata().map(|it| it.len()).ok();
-        if let Some(length) = length.filter(|it| Some(*it) != self.reserved_at)
-            && let Ok(file) = File::options().write(true).open(&self.path)
-        {
-            let done = fallocate(file, FallocateFlags::KEEP_SIZE, 0, 2 * length + RESERVE);
-            self.reserved_at = (done != Err(Errno::NOSPC)).then_some(length);
-        }
     }
 
     fn read(&mut self) -> Result<(u32, Saved), redb::Error> {
@@ -147,7 +123,7 @@ impl State {
         let mut options = File::options();
         let options = options.read(true).write(true).create(true).truncate(self.unmade);
         let file = options.open(&self.path)?;
-        let database = open_database(FileBackend::new(file))?;
+        let database = open_database(Reserved::new(file)?)?;
         durable::sync_name(&self.path)?;
         Ok(database)
     }
@@ -260,7 +236,6 @@ mod tests {
             version: Version::default(),
             database: Some(open_database(file.clone())?),
             unmade: false,
-            reserved_at: None,
         })
     }
 
