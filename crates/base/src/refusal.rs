@@ -72,7 +72,9 @@ pub enum Refusal {
     CatchingUp,
     #[error("the topic's keepers are changing; retry shortly")]
     StaleView,
-    #[error("the topic's keepers have no room; retry once older messages expire")]
+    #[error(
+        "the topic's keepers have no room; retry, since a busy topic moves on to other stores; if this lasts, their operators must make room"
+    )]
     Full,
     #[error("the disk of one of the topic's keepers is failing; its operator must mend it")]
     DiskFailing,
