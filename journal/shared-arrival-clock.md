@@ -67,6 +67,7 @@ just stepped overstated its records' ages, so a reply now says which reading the
 A fellow's word could move the clock at most a day past the listener's own wall clock. A network founded with one clock two days ahead therefore ran at the cap, and each
 restart jumped beyond it, where nobody could follow. Every publish was refused for good. Any cap that differs between stores splits them so. It is now one date, the year 2500, which no
 wall clock can show, and two fellows can lead a store past it. A budget of steps would have bounded a liar better, but must allow decades at once all the same. Nothing but cursors uses this clock.
+Two fellows could then [use it up](using-the-clock-up.md).
 
 ## The rules
 

@@ -289,12 +289,12 @@ impl CatchUp {
             *id == cx.me || self.probes.get(id).is_some_and(|probe| probe.standing.is_some())
         };
         // Just after a start, a keeper with no link may be about to have one.
-        let absent = |id: &NodeId| now >= cx.hold_until && !cx.fellows.linked.contains(id);
+        let absent = |id: &NodeId| now >= cx.hold_until && !cx.is_in_reach(id);
         let gathered = now >= cx.hold_until.max(self.since + GRACE)
             || memory.keepers.iter().all(|id| answered(id) || absent(id));
         // A merge puts our own clock to use, and all others would step up to it.
-        let timed = cx.clock_in_use
-            || (now >= cx.hold_until && self.probes.keys().all(|id| cx.fellows.beat(id).is_some()));
+        let is_heard = |id: &NodeId| cx.fellows.beat(id).is_some() || cx.is_silent(id);
+        let timed = cx.clock_in_use || (now >= cx.hold_until && self.probes.keys().all(is_heard));
         let for_reads = !self.readable && now >= self.since + GRACE;
         let access = if for_reads { Access::Read } else { Access::Write };
         now >= self.next_merge

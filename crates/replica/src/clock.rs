@@ -14,10 +14,17 @@ use std::time::Duration;
 
 use base::{Instant, Now, Stamp};
 use serde::{Deserialize, Serialize};
+use store::{RENEWED, in_range};
 
-/// The year 2500, which no wall clock can show. It takes two fellows to lead us beyond it, so that
-/// a liar cannot use the clock up. A limit that went by our own wall clock would split the keepers.
-pub(crate) const CEILING: Stamp = Stamp(16_725_225_600_000_000);
+/// The year 2500: the latest that a wall clock or one fellow can put the clock to at once. A limit
+/// that went by our own wall clock would split the keepers.
+const CEILING: Stamp = Stamp(16_725_225_600_000_000);
+/// Beyond that, one fellow can lead us by this much, which covers a start after an outage...
+const MAX_LEAD: Duration = Duration::from_secs(24 * 3600);
+/// ...and this many times as fast as time passes. Liars would take centuries to use the clock up.
+const MAX_PACE: u32 = 1000;
+/// The latest that any number of fellows can put it to. It then has 73,000 years to run.
+const LAST: Stamp = Stamp(RENEWED.0 / 2 * 3);
 /// A larger step is passed on at once.
 const NEWS: Duration = Duration::from_secs(1);
 /// The most that a wall clock is believed about an outage.
@@ -76,22 +83,33 @@ pub(crate) struct Clock {
     pub horizon: Stamp,
     /// What the machine's memory was last told, and when.
     noted: Option<(Stamp, Instant)>,
+    /// How far one fellow could lead it beyond the ceiling, and when that was.
+    leeway: (Stamp, Instant),
 }
 
 impl Clock {
     pub fn new(now: Now, last_arrival: Stamp, anchor: Option<Anchor>) -> Self {
+        let anchor = anchor.map(|anchor| Anchor { time: in_range(anchor.time), ..anchor });
         let resumed = anchor.map(|anchor| anchor.project(now.wall).max(anchor.horizon()));
         let reading = match last_arrival.max(resumed.unwrap_or_default()) {
-            Stamp(0) => Reading { basis: Basis::Wall, time: now.wall },
+            Stamp(0) => Reading { basis: Basis::Wall, time: now.wall.min(CEILING) },
             time => Reading { basis: Basis::LastArrival, time },
         };
         let (saving, horizon, noted) = Default::default();
-        Self { reading, at: now.instant, anchor, saving, horizon, noted }
+        Self {
+            reading,
+            at: now.instant,
+            anchor,
+            saving,
+            horizon,
+            noted,
+            leeway: (Stamp::MAX, now.instant),
+        }
     }
 
     /// Goes on from where the last process's clock would be by now.
     pub fn carry_on(&mut self, time: Stamp) {
-        self.reading = Reading { basis: Basis::InUse, time };
+        self.reading = Reading { basis: Basis::InUse, time: in_range(time) };
         self.noted = Some((Stamp(0), self.at));
     }
 
@@ -143,6 +161,14 @@ impl Clock {
         self.reading.basis = Basis::InUse;
     }
 
+    /// The latest time that a fellow's word can put the clock to, if enough others have `confirmed` one.
+    pub fn credible(&mut self, now: Instant, confirmed: Stamp) -> Stamp {
+        let (own, (leeway, at)) = (self.read(now).time, self.leeway);
+        let leeway = (leeway + (now - at).saturating_mul(MAX_PACE)).clamp(own, own + MAX_LEAD);
+        self.leeway = (leeway, now);
+        leeway.max(confirmed.min(LAST)).max(CEILING)
+    }
+
     /// Restates `ages` that were measured at `theirs`, by a clock whose last step we may not have
     /// heard of. They would otherwise date copies that much too early.
     pub fn adapt_ages(
@@ -170,6 +196,18 @@ impl Clock {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_year_of_lies_leaves_the_clock_room_to_run() {
+        let start = Now { instant: Instant(0), wall: Stamp::MAX };
+        let mut clock = Clock::new(start, Stamp(0), None);
+        for second in (0..365 * 86_400).step_by(10) {
+            let now = start.instant + Duration::from_secs(second);
+            let time = clock.credible(now, Stamp(0));
+            clock.follow(now, Reading { basis: Basis::InUse, time });
+        }
+        assert!(clock.reading.time < Stamp(CEILING.0 * 3));
+    }
 
     #[test]
     fn a_copy_is_never_dated_before_its_arrival_at_the_source() {

@@ -68,9 +68,13 @@ impl Context {
             && self.lives.of(id).fenced().is_none()
     }
 
-    /// Whether we want a link to `id`, and have none.
+    pub fn is_in_reach(&self, id: &NodeId) -> bool {
+        self.fellows.is_in_reach(self.now.instant, id, self.config.repair_after)
+    }
+
+    /// Whether we want to hear from `id`, and cannot.
     pub fn is_missing(&self, id: &NodeId) -> bool {
-        self.fellows.is_wanted(id) && !self.fellows.linked.contains(id)
+        self.fellows.is_wanted(id) && !self.is_in_reach(id)
     }
 
     /// Whether `id` is or was a store. A successor on its serial takes its listing away, so the
@@ -93,8 +97,7 @@ impl Context {
 
     /// Whether the operator has given `id` up for good. It then stands for an empty disk.
     pub fn is_dead(&self, id: &NodeId) -> bool {
-        (self.config.dead.contains(id) || self.absent.is_given_up(id))
-            && !self.fellows.linked.contains(id)
+        (self.config.dead.contains(id) || self.absent.is_given_up(id)) && !self.is_in_reach(id)
     }
 
     /// Takes what somebody knows of another store. See [`Saves::pledges`].

@@ -2,10 +2,11 @@
 
 use std::time::Duration;
 
-use base::{Instant, Map, NodeId, Set, Stamp};
+use base::{COPIES, Instant, Map, NodeId, Set, Stamp};
+use membership::Directory;
 use serde::{Deserialize, Serialize};
 
-use crate::clock::{Basis, CEILING};
+use crate::clock::Basis;
 use crate::lives::Known;
 use crate::memory::Epoch;
 use crate::note::{Beat, Health, Role, Status};
@@ -28,6 +29,8 @@ pub(crate) struct Fellow {
     pub wanted: bool,
     /// The latest on the current link.
     pub beat: Option<Beat>,
+    /// The highest number of any beat on that link.
+    number: u64,
     heard_at: Instant,
     /// Since when its silence counts: it has no link, or was asked for a beat.
     pub owes_since: Option<Instant>,
@@ -68,6 +71,7 @@ impl Fellows {
         self.table.entry(id).or_insert(Fellow {
             wanted: false,
             beat: None,
+            number: 0,
             heard_at: now,
             owes_since: None,
             doubted_at: None,
@@ -120,7 +124,7 @@ impl Fellows {
             fellow.doubted_at.filter(lately).or(fellow.told_at.filter(lately).and(Some(now)));
         let since = tried.map_or(now - TIMEOUT, |at| at - unseen).max(fellow.heard_at);
         fellow.owes_since = Some(fellow.owes_since.map_or(since, |owed| owed.min(since)));
-        fellow.told_at = None;
+        (fellow.told_at, fellow.number) = (None, 0);
         if fellow.beat.take().is_some() && fellow.wanted {
             self.tell_all();
         }
@@ -145,14 +149,18 @@ impl Fellows {
         let life = beat.own.life.process;
         let caught_up = beat.news.caught_up();
         let fellow = self.entry(now, peer);
+        if fellow.beat.is_none() && fellow.number > number {
+            return false;
+        }
         (fellow.heard_at, fellow.owes_since) = (now, None);
         // Before its first beat it may have missed ours, which could not say what we saw of it.
         if beat.asks || fellow.beat.is_none() {
             fellow.told_at = None;
         }
-        if fellow.beat.as_ref().is_some_and(|last| last.number >= number) {
+        if fellow.beat.is_some() && fellow.number >= number {
             return false;
         }
+        fellow.number = number;
         if saved && ours.life == own.life {
             fellow.recorded = ours.term().min(own.term());
         }
@@ -169,16 +177,41 @@ impl Fellows {
         old.is_none_or(|old| old.life != life)
     }
 
+    /// Takes a beat that says [`Health::Failed`]. Its sender counts as silent `since` then.
+    pub fn on_failed(&mut self, since: Instant, peer: &NodeId, beat: &Beat) {
+        let Some(fellow) = self.table.get_mut(peer).filter(|it| it.number < beat.number) else {
+            return;
+        };
+        (fellow.number, fellow.beat) = (beat.number, None);
+        fellow.owes_since = Some(fellow.owes_since.map_or(since, |owed| owed.min(since)));
+        fellow.told_at.take_if(|_| beat.asks);
+    }
+
+    /// Whether `id` is linked, and has not been silent for `limit` all the same. Its disk may have
+    /// failed, or it may run on as a relay.
+    pub fn is_in_reach(&self, now: Instant, id: &NodeId, limit: Duration) -> bool {
+        self.linked.contains(id) && self.silence(now, id) < limit
+    }
+
     /// What `peer` should be told of its earlier lives. `None` if we knew none.
     pub fn earlier(&self, peer: &NodeId) -> Option<Stamp> {
         // Before its first beat on this link, we cannot tell which life it is in.
         self.beat(peer).and(self.seen.get(peer)?.earlier)
     }
 
-    /// The latest time that `peer`'s word can put our arrival clock to.
-    pub fn credible(&self, now: Instant, peer: &NodeId) -> Stamp {
-        let others = self.table.iter().filter(|(id, _)| *id != peer);
-        others.map(|(_, fellow)| fellow.clock(now)).fold(CEILING, Stamp::max)
+    /// The time that the arrival clocks of three operators' live fellows have reached. In a network of
+    /// three stores, that of both.
+    pub fn confirmed_time(&self, now: Instant, directory: &Directory) -> Stamp {
+        let mut times = Map::<_, Stamp>::default();
+        for (id, fellow) in self.table.iter().filter(|(_, fellow)| fellow.wanted) {
+            if let Some(store) = directory.live_store(id) {
+                let time = times.entry(store.operator).or_default();
+                *time = fellow.clock(now).max(*time);
+            }
+        }
+        let needed = if directory.len() > COPIES { COPIES } else { COPIES - 1 };
+        times.sort_unstable_by(|_, a, _, b| b.cmp(a));
+        times.get_index(needed - 1).map_or(Stamp(0), |(_, time)| *time)
     }
 
     pub fn life(&self, id: &NodeId) -> Option<u64> {

@@ -13,7 +13,7 @@ use crate::clock::Clock;
 use crate::context::Context;
 use crate::fellows::Fellow;
 use crate::lives::Known;
-use crate::note::{Beat, Body, MAX_RELIEVED, MAX_STATUSES, News};
+use crate::note::{Beat, Body, Health, MAX_RELIEVED, MAX_STATUSES, News};
 use crate::share::Share;
 
 /// A watcher beats this many times in `repair_after`.
@@ -26,11 +26,13 @@ const LAG: Duration = Duration::from_secs(1);
 pub(crate) struct Heart {
     arrival: Stamp,
     news: News,
+    /// Our disk saves nothing.
+    pub failed: bool,
 }
 
 impl Heart {
     pub fn new(arrival: Stamp) -> Self {
-        Self { arrival, news: News::default() }
+        Self { arrival, news: News::default(), failed: false }
     }
 
     pub fn reached(&mut self, arrival: Stamp) {
@@ -39,9 +41,11 @@ impl Heart {
 
     pub fn advance(&mut self, cx: &mut Context, shares: &[Share], clock: &Clock, witness: bool) {
         let silent = cx.fellows.wanted().filter(|id| cx.is_silent(id));
+        // One that has left has only its messages to give.
+        let has_left = cx.health == Health::Retiring && !shares.iter().any(Share::is_kept);
         let news = News {
             witness,
-            health: cx.health,
+            health: if self.failed && !has_left { Health::Failed } else { cx.health },
             statuses: shares.iter().filter_map(|it| it.status(cx)).take(MAX_STATUSES).collect(),
             silent: silent.map(|id| (id, cx.lives.of(&id))).take(MAX_ABSENT).collect(),
             given_up: cx.absent.given_up().to_vec(),

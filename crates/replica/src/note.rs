@@ -130,6 +130,8 @@ pub(crate) enum Health {
     Unable,
     /// Its copies should no longer be counted.
     Retiring,
+    /// It can save nothing, so it can promise nothing. It counts as silent.
+    Failed,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -206,6 +208,8 @@ pub(crate) enum Reply {
     },
     /// The source's directory gives another epoch.
     Stale,
+    /// A fetch has waited long for the source's `repair_rate`, and is dropped.
+    Busy,
     Failed,
 }
 

@@ -43,7 +43,9 @@ struct Home {
     basis: Vec<Footing>,
     /// A keeper that all the others have fenced.
     fenced: Option<Absence>,
-    /// The basis or that has changed since everything was last compared.
+    /// We copy only what three others do not hold.
+    sparing: bool,
+    /// The basis or one of those has changed since everything was last compared.
     behind: bool,
     /// With whether it compares everything, on today's basis.
     pass: Option<(Merge, bool)>,
@@ -76,6 +78,11 @@ impl Repair {
             Some(Home { behind: true, .. }) => Role::Repairing,
             Some(_) => Role::Home,
         }
+    }
+
+    /// Whether we have copied all that any fellow held at the last comparison.
+    pub fn holds_all(&self) -> bool {
+        self.home.as_ref().is_some_and(|home| !home.behind && !home.sparing)
     }
 
     /// The fenced keeper, once we have compared everything without it.
@@ -115,7 +122,9 @@ impl Home {
         let now = cx.now.instant;
         let live = memory.keepers.iter().filter(|id| !cx.is_silent(id));
         let basis = live.map(|id| (*id, cx.fellows.life(id), cx.vouches(id)));
-        let moved = !basis.clone().eq(self.basis.iter().copied());
+        let sparing = is_sparing(cx, memory);
+        let moved = !basis.clone().eq(self.basis.iter().copied()) || sparing != self.sparing;
+        self.sparing = sparing;
         if moved || fenced != self.fenced {
             self.earliest = if moved { now + STEADY } else { self.earliest.min(now + STEADY) };
             (self.basis, self.fenced, self.behind, self.due) = (basis.collect(), fenced, true, now);
@@ -139,21 +148,26 @@ impl Home {
     }
 
     fn compare(&mut self, cx: &Context, memory: &Memory) {
-        // The homes hold everything, so that they agree and comparing them is cheap. A spare
-        // stands in only for what three others do not hold, which may change at any time.
-        let standing_in = !memory.keepers[..COPIES].contains(&cx.me);
-        if standing_in {
+        // What three others hold may change at any time.
+        if self.sparing {
             self.memo = Memo::default();
         }
         let sources = (memory.keepers.iter())
             .filter(|id| cx.fellows.role(id, &memory.epoch).is_some() && !cx.is_silent(id))
-            .map(|&id| Source { id, vouches: standing_in && cx.vouches(&id), losses: None });
+            .map(|&id| Source { id, vouches: self.sparing && cx.vouches(&id), losses: None });
         self.pass = Some((Merge::new(cx, memory.epoch, sources), true));
         // A keeper that we distrust takes itself for a home, and names no strays.
         let unnamed = self.basis.iter().any(|(id, ..)| cx.fellows.distrusted.contains(id));
         let now = cx.now.instant;
         (self.due, self.earliest) = (now + if unnamed { SOON } else { PERIOD }, now + RETRY);
     }
+}
+
+/// The homes hold everything, so that they agree and comparing them is cheap. A spare that stands in
+/// makes no fourth copy, and nor does a home while a keeper is full: new stores would fill at once.
+fn is_sparing(cx: &Context, memory: &Memory) -> bool {
+    !memory.keepers[..COPIES].contains(&cx.me)
+        || memory.keepers.iter().any(|id| cx.fellows.health(id) == Health::Unable)
 }
 
 /// Whether `id` is among the first three keepers that are fit to hold everything, but for our own
@@ -171,7 +185,7 @@ pub(crate) fn is_acting_home(cx: &Context, memory: &Memory, id: &NodeId) -> bool
         match own.or_else(|| answers().then(|| cx.fellows.health(keeper)))? {
             Health::Able => Some(false),
             Health::Crowded(position) => Some(memory.epoch.span.contains(position)),
-            Health::Unable | Health::Retiring => None,
+            Health::Unable | Health::Retiring | Health::Failed => None,
         }
     };
     let fit = |last| memory.keepers.iter().filter(move |it| crowded(it) == Some(last));

@@ -9,6 +9,7 @@ use crate::Report;
 use crate::context::Context;
 use crate::note::Health;
 use crate::share::{Share, State};
+use crate::terms::recorded_round;
 
 /// A store counts as full once less than one part in this many of its room is left. Repair
 /// then stops, and what the log reserves for copies is there for catching up.
@@ -25,7 +26,7 @@ pub(crate) fn of(cx: &Context, shares: &[Share]) -> Report {
         Some(store) if store.live && cx.directory.len() < COPIES => {
             Some(format!("the network has fewer than {COPIES} stores"))
         }
-        Some(_) => catching_up,
+        Some(_) => catching_up.or_else(|| kept().find_map(|share| unrecorded(cx, share))),
     };
     let excused = |id: &NodeId| {
         let spans =
@@ -49,6 +50,18 @@ pub(crate) fn of(cx: &Context, shares: &[Share]) -> Report {
         drained: cx.health == Health::Retiring && kept().all(|share| share.is_drained(cx)),
         handed_over: was_listed && cx.directory.live_store(&cx.me).is_none() && shares.is_empty(),
     }
+}
+
+/// Why our writes do not count, if we were fenced and too few fellows are left to save our return.
+fn unrecorded(cx: &Context, share: &Share) -> Option<String> {
+    let keepers = &share.memory.keepers;
+    let gone: Vec<_> = keepers.iter().filter(|id| cx.is_silent(id) && !cx.is_dead(id)).collect();
+    (recorded_round(cx, keepers) < cx.lives.own().round && !gone.is_empty()).then(|| {
+        format!(
+            "refusing writes until one of the stores {gone:?} knows that this one is back; start \
+             it or mend the link; if one will never run again, run `ledgerpost give-up`"
+        )
+    })
 }
 
 pub(crate) fn health(cx: &Context, condition: &Condition, unable_until: Instant) -> Health {

@@ -1,8 +1,9 @@
 //! Answering other keepers' questions, fairly and at a capped rate.
 
 use std::collections::VecDeque;
+use std::time::Duration;
 
-use base::{Map, NodeId, Span, Stamp};
+use base::{Instant, Map, NodeId, Span, Stamp};
 use store::{Answer, Query, StoreError};
 
 use crate::context::Context;
@@ -15,6 +16,10 @@ const MAX_WAITING: usize = 512;
 /// Queries that the log has from us at once. Publishes and reads queue behind them.
 const MAX_RUNNING: usize = 8;
 
+/// A fetch that waits this long is sent back, so that its asker neither takes us for hung nor waits
+/// for us when another has the records.
+const MAX_WAIT: Duration = Duration::from_secs(5);
+
 /// Who asked, and the id that they gave the question.
 type Asker = (NodeId, u64);
 
@@ -26,7 +31,7 @@ pub(crate) struct Server {
     held: VecDeque<(u64, Asker, Standing, u64)>,
     /// Comparisons go first and are not capped, so that a long copy keeps no one from being ready.
     comparisons: VecDeque<(Asker, Query)>,
-    fetches: VecDeque<(Asker, Query)>,
+    fetches: VecDeque<(Asker, Query, Instant)>,
     /// By ticket. `None` once the asker has gone.
     running: Map<u64, Option<Asker>>,
     throttle: Throttle,
@@ -49,7 +54,8 @@ impl Server {
     }
 
     pub fn is_busy_with(&self, peer: &NodeId) -> bool {
-        let queued = self.comparisons.iter().chain(&self.fetches).map(|(asker, _)| asker);
+        let queued =
+            self.comparisons.iter().map(|it| &it.0).chain(self.fetches.iter().map(|it| &it.0));
         let askers = self.held.iter().map(|(_, asker, ..)| asker).chain(queued);
         askers.filter(|(asker, _)| asker == peer).count() >= MAX_WAITING
     }
@@ -61,7 +67,9 @@ impl Server {
 
     pub fn enqueue(&mut self, cx: &mut Context, asker: Asker, span: Span, question: Question) {
         match query(span, question) {
-            Some(query @ Query::Fetch { .. }) => self.fetches.push_back((asker, query)),
+            Some(query @ Query::Fetch { .. }) => {
+                self.fetches.push_back((asker, query, cx.now.instant))
+            }
             Some(query) => self.comparisons.push_back((asker, query)),
             None => self.reply(cx, asker, Reply::Failed),
         }
@@ -70,7 +78,7 @@ impl Server {
     pub fn link_down(&mut self, peer: &NodeId) {
         self.held.retain(|(_, (asker, _), ..)| asker != peer);
         self.comparisons.retain(|((asker, _), _)| asker != peer);
-        self.fetches.retain(|((asker, _), _)| asker != peer);
+        self.fetches.retain(|((asker, _), ..)| asker != peer);
         for asker in self.running.values_mut() {
             asker.take_if(|(asker, _)| asker == peer);
         }
@@ -118,10 +126,17 @@ impl Server {
         }
         let open = self.throttle.is_open(cx.now.instant);
         while self.running.len() < MAX_RUNNING
-            && let Some((asker, query)) =
-                self.comparisons.pop_front().or_else(|| self.fetches.pop_front_if(|_| open))
+            && let Some((asker, query)) = self
+                .comparisons
+                .pop_front()
+                .or_else(|| self.fetches.pop_front_if(|_| open).map(|it| (it.0, it.1)))
         {
             self.running.insert(cx.port.query(query), Some(asker));
+        }
+        while let Some((asker, ..)) =
+            self.fetches.pop_front_if(|it| cx.now.instant - it.2 >= MAX_WAIT)
+        {
+            self.reply(cx, asker, Reply::Busy);
         }
     }
 }

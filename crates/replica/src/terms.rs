@@ -63,7 +63,8 @@ impl Terms {
 }
 
 /// Our latest round that so many fellows have saved that two lost disks cannot hide it. A group of
-/// three does without no keeper, so it need not be as sure.
+/// three does without no keeper, so it need not be as sure. Nor need one whose operators have given a
+/// keeper up, which is one of the two.
 pub(crate) fn recorded_round(cx: &Context, keepers: &[NodeId]) -> u32 {
     let (life, mut rounds) = (cx.lives.own().life.number, [0; GROUP]);
     for (round, id) in rounds.iter_mut().zip(keepers) {
@@ -71,7 +72,8 @@ pub(crate) fn recorded_round(cx: &Context, keepers: &[NodeId]) -> u32 {
         *round = recorded.filter(|term| term.life == life).map_or(0, |term| term.round);
     }
     rounds.sort_unstable();
-    let savers = if keepers.len() > COPIES { COPIES } else { COPIES - 1 };
+    let is_whole = keepers.len() > COPIES && !keepers.iter().any(|id| cx.is_dead(id));
+    let savers = if is_whole { COPIES } else { COPIES - 1 };
     rounds[GROUP - savers].max(cx.lives.sure_round)
 }
 

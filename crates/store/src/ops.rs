@@ -197,6 +197,8 @@ pub enum DiskFault {
     ReadOnly,
     #[error("the data folder's disk fails to write; see the node's log and the kernel's")]
     Failing,
+    #[error("the data folder's disk has not finished a write for 10 s; see the kernel's log")]
+    Hung,
 }
 
 impl DiskFault {

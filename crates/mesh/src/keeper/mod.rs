@@ -11,6 +11,7 @@ mod backlog;
 mod inspection;
 mod retention;
 mod serve;
+mod stall;
 mod untimely;
 mod weights;
 mod writes;
@@ -29,6 +30,7 @@ use self::inspection::Inspections;
 use self::retention::Retention;
 use self::serve::Duty;
 pub use self::serve::Host;
+use self::stall::Stall;
 use self::weights::Weights;
 pub use self::weights::{Alarm, chapter_limit};
 use self::writes::Writes;
@@ -98,6 +100,8 @@ pub struct Keeper {
     lookups: Slots<Lookup>,
     condition: Condition,
     save_fault: Option<DiskFault>,
+    /// How long that has lasted.
+    unsaved: Stall,
     /// It has left the directory on purpose, so it does not join again.
     leaving: bool,
     /// No span has become ready since this time.
@@ -151,6 +155,7 @@ impl Keeper {
             lookups: Slots::default(),
             condition,
             save_fault: None,
+            unsaved: Stall::default(),
             leaving: false,
             changed: now.instant,
             actions: VecDeque::new(),
@@ -190,7 +195,9 @@ impl Keeper {
             self.refuse(duty.owner, duty.leg, Refusal::Overloaded);
         }
         let asked = self.retention.tick(now, self.replica.wanted());
-        self.writes.admit_copies(now, &self.retention);
+        self.writes.tick(now, &self.retention);
+        self.unsaved.tick(self.save_fault.is_some());
+        self.replica.set_failed(self.has_failed());
         self.actions.push_back(Action::Expire(self.retention.expiry()));
         self.weights.expire(now.instant, self.retention.expiry());
         self.actions.extend(self.retention.take_save(now.instant).map(Action::SaveCount));
@@ -319,7 +326,7 @@ impl Keeper {
             if self.replica.report().drained {
                 gossip.leave(now);
             }
-        } else if let Some((credential, address)) = listing {
+        } else if let Some((credential, address)) = listing.filter(|_| !self.has_failed()) {
             if gossip.directory().ever_listed(&gossip.id()).is_none() {
                 self.replica.found_unlisted();
             }
@@ -347,6 +354,7 @@ impl Keeper {
     /// Why the log takes no writes, if somebody must act.
     pub fn trouble(&self) -> Option<String> {
         let Condition { bytes, max_bytes, fault, .. } = self.condition;
+        let fault = fault.or(self.save_fault).or(self.writes.is_hung().then_some(DiskFault::Hung));
         fault.map(|fault| fault.to_string()).or_else(|| {
             (bytes > max_bytes).then(|| {
                 format!("store.max_bytes is {max_bytes}, below the {bytes} bytes that are stored, so this store takes no more; raise it")
@@ -383,6 +391,11 @@ impl Keeper {
             log: self.condition,
             replica: self.replica.report(),
         }
+    }
+
+    /// Its fellows then take it for silent, so it must not answer their vote by listing itself again.
+    fn has_failed(&self) -> bool {
+        self.unsaved.is_long() || self.writes.is_hung() || self.save_fault == Some(DiskFault::Hung)
     }
 
     /// Our own clock will do for `reached` while the fellows share it.

@@ -14,6 +14,7 @@ use super::Duty;
 use super::arrival::ArrivalClock;
 use super::backlog::{Backlog, Depth, Line, Party};
 use super::retention::Retention;
+use super::stall::Stall;
 use crate::wire::arrival::{ARRIVAL_SPREAD, Came};
 use crate::wire::bundle::Bundle;
 
@@ -28,6 +29,7 @@ pub struct Writes {
     /// Copies that wait until the first of them can be dated.
     undated: VecDeque<Task>,
     depth: Depth,
+    stall: Stall,
     /// Begun, and not yet handed to the shell.
     appends: VecDeque<Append>,
     /// Begun, and not yet taken by [`Self::take_finished`].
@@ -86,6 +88,7 @@ impl Writes {
             backlog: Backlog::new(),
             undated: VecDeque::new(),
             depth: Depth::default(),
+            stall: Stall::default(),
             appends: VecDeque::new(),
             writes: VecDeque::new(),
             unsynced_bytes: 0,
@@ -162,8 +165,17 @@ impl Writes {
         self.admit_copies(now, retention);
     }
 
-    /// Call at each tick.
-    pub fn admit_copies(&mut self, now: Now, retention: &Retention) {
+    pub fn tick(&mut self, now: Now, retention: &Retention) {
+        self.stall.tick(!self.writes.is_empty());
+        self.admit_copies(now, retention);
+    }
+
+    /// Whether the disk has long left an append unfinished.
+    pub fn is_hung(&self) -> bool {
+        self.stall.is_long()
+    }
+
+    fn admit_copies(&mut self, now: Now, retention: &Retention) {
         let line = Line { class: Standing::Contributor.rank(), party: Party::Repair };
         while let Some(Task::Copy { record, stored_at, .. }) = self.undated.front() {
             let date = record.sent_at().max(*stored_at - retention.head_start(record.topic()));
@@ -208,6 +220,7 @@ impl Writes {
         let Some(last) = count.checked_sub(1).map(|at| &self.writes[before + at]) else { return };
         self.depth.on_synced(last.ahead, last.record.bytes().len(), now - last.since);
         self.backlog.on_synced();
+        self.stall.on_progress();
         self.ended.push_back((count, result));
     }
 

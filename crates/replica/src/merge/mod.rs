@@ -23,6 +23,8 @@ use plan::{Planner, Sources, Step};
 const WINDOW: usize = 8;
 /// How long a linked source may leave all our questions unanswered.
 const PATIENCE: Duration = Duration::from_secs(20);
+/// How long it may answer every fetch by saying that it is busy.
+const MAX_BUSY: Duration = Duration::from_secs(600);
 
 #[derive(Debug)]
 pub(crate) struct Source {
@@ -39,6 +41,8 @@ pub(crate) struct Merge {
     sources: Vec<Source>,
     /// When each source last replied, or was last found idle.
     active_at: Vec<Instant>,
+    /// The sources that have been too busy for every fetch since some time.
+    busy: Map<usize, Instant>,
     alive: Sources,
     /// By [`Step::rank`], then by age.
     queue: BTreeMap<(u8, u32, u64), Step>,
@@ -86,6 +90,7 @@ impl Merge {
             epoch,
             active_at: vec![cx.now.instant; sources.len()],
             sources,
+            busy: Map::default(),
             alive,
             queue: BTreeMap::new(),
             queued: 0,
@@ -150,6 +155,11 @@ impl Merge {
         }
         if let Reply::Records { records, .. } = &reply {
             cx.intake.charge(cx.now.instant, weigh(records));
+            self.busy.swap_remove(&at);
+        } else if reply == Reply::Busy
+            && cx.now.instant - *self.busy.entry(at).or_insert(cx.now.instant) >= MAX_BUSY
+        {
+            return self.drop_source(at);
         }
         self.active_at[at] = cx.now.instant;
         running.calls.swap_remove(&id);
@@ -230,8 +240,11 @@ impl Merge {
                 }
             }
             Step::Fetch { entries, from } => {
-                // The holders take turns.
-                let holders: Vec<_> = from.and(self.alive).iter().collect();
+                // The holders take turns, the busy ones only if all are.
+                let mut holders: Vec<_> = from.and(self.alive).iter().collect();
+                if holders.iter().any(|at| !self.busy.contains_key(at)) {
+                    holders.retain(|at| !self.busy.contains_key(at));
+                }
                 let turn = entries[0].key.id.prefix() as usize % holders.len().max(1);
                 ask(
                     holders.get(turn).copied().into_iter().collect(),
@@ -348,6 +361,7 @@ fn is_fitting(step: &Step, epoch: &Epoch, reply: &Reply) -> bool {
             records.len() <= MAX_FETCH
                 && records.iter().all(|aged| entries.binary_search(&entry(aged)).is_ok())
         }
+        (Step::Fetch { .. }, Reply::Busy) => true,
         _ => false,
     }
 }

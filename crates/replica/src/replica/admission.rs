@@ -2,6 +2,7 @@
 
 use base::{COPIES, Instant, NodeId, Refusal, Stamp};
 use membership::View;
+use store::in_range;
 
 use super::Replica;
 use crate::clock::{Basis, COPY_MARGIN, MAX_LAG};
@@ -60,12 +61,12 @@ impl Replica {
     pub fn arrival_floor(&self) -> Stamp {
         let clock = self.clock.read(self.cx.now.instant);
         let shared = (clock.basis == Basis::InUse).then_some(clock.time);
-        self.cx.earlier.max(self.cx.left_off).max(shared).unwrap_or_default()
+        self.cx.earlier.max(self.cx.left_off.map(in_range)).max(shared).unwrap_or_default()
     }
 
     /// A cursor's mark for this store says nothing of our arrivals unless it is later than this.
     pub fn foreign_marks(&self) -> Stamp {
-        self.recovery.fork.marks_until
+        in_range(self.recovery.fork.marks_until)
     }
 
     fn share_at(&self, position: u64) -> Option<&Share> {

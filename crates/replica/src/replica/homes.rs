@@ -33,7 +33,7 @@ impl Replica {
     /// Whether this store has all that its fellows held at `position` when it last compared.
     pub fn holds_all(&self, position: u64) -> bool {
         let state = self.served(position).map(|share| &share.state);
-        matches!(state, Some(State::Ready(repair)) if repair.role() == Role::Home)
+        matches!(state, Some(State::Ready(repair)) if repair.holds_all())
     }
 
     /// Copies one message from a fellow that is short of copies, unless we hold it. That waits for

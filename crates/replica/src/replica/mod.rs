@@ -89,6 +89,11 @@ impl Replica {
         self.advance();
     }
 
+    /// While the disk has `failed` to finish any write, fellows do without us as if we were dead.
+    pub fn set_failed(&mut self, failed: bool) {
+        self.heart.failed = failed;
+    }
+
     /// The log has lost a record. Everything is refused until we have caught up again.
     pub fn damaged(&mut self, now: Now) {
         self.cx.now = now;

@@ -1,15 +1,19 @@
 //! What fellows tell us, ask us and answer.
 
-use base::{COPIES, NodeId, Now};
+use base::{COPIES, NodeId, Now, Stamp};
+use store::in_range;
 
 use super::Replica;
 use crate::Action;
 use crate::absent::{Absence, MAX_ABSENT};
 use crate::clock::Reading;
+use crate::context::Context;
 use crate::generation::Generation;
 use crate::lives::Known;
-use crate::memory::{Disk, Epoch};
-use crate::note::{Beat, Body, Integrity, MAX_LIVES, Note, Question, Reply, Role, Standing};
+use crate::memory::{Disk, Epoch, Memory};
+use crate::note::{
+    Beat, Body, Health, Integrity, MAX_LIVES, Note, Question, Reply, Role, Standing,
+};
 use crate::share::{Share, State};
 
 impl Replica {
@@ -40,7 +44,14 @@ impl Replica {
             }
             beat = beat.for_handover();
         }
-        self.hear_of_us(beat.yours.0);
+        if beat.news.health == Health::Failed {
+            let Context { fellows, now, config, .. } = &mut self.cx;
+            return fellows.on_failed(now.instant - config.repair_after, &peer, &beat);
+        }
+        // Anybody may show us a life, which is signed. Rounds are a matter for fellows.
+        let (ours, is_fellow) = (beat.yours.0, self.cx.fellows.is_wanted(&peer));
+        self.hear_of_us(if is_fellow { ours } else { Known { round: 0, floor: 0, ..ours } });
+        let cap = self.credible(&peer);
         beat.news.given_up.iter().take(MAX_ABSENT).for_each(|it| self.hear_of_death(&peer, *it));
         let cx = &mut self.cx;
         cx.learn(peer, beat.own);
@@ -49,14 +60,14 @@ impl Replica {
         }
         for &(id, known) in beat.news.silent.iter().take(MAX_ABSENT) {
             // To fence a store, we must find it silent ourselves.
-            if cx.fellows.table.contains_key(&id) {
+            let mut groups = self.shares.iter().flat_map(|share| groups_of(&share.memory));
+            if groups.any(|group| group.contains(&id) && group.contains(&peer)) {
                 cx.learn(id, Known { floor: 0, ..known });
             }
         }
         // This may be the first input after a long pause.
         cx.check_company();
-        let cap = cx.fellows.credible(cx.now.instant, &peer);
-        let earlier = beat.earlier.map(|earlier| earlier.min(cap));
+        let earlier = beat.earlier.zip(cap).map(|(earlier, cap)| in_range(earlier).min(cap));
         cx.earlier = cx.earlier.max(earlier);
         if self.recovery.finds_loss(cx) {
             // After another start, the disk may have come as far as anyone saw.
@@ -64,8 +75,8 @@ impl Replica {
             unproven.for_each(|share| share.memory.disk = Disk::Damaged);
             cx.saves.doubts = cx.saves.request();
         }
-        let time = beat.clock.time.min(cap);
-        if self.clock.follow(cx.now.instant, Reading { time, ..beat.clock }) {
+        let reading = cap.map(|cap| Reading { time: beat.clock.time.min(cap), ..beat.clock });
+        if reading.is_some_and(|reading| self.clock.follow(cx.now.instant, reading)) {
             cx.fellows.tell_all();
         }
         if cx.fellows.beat(&peer).is_none() {
@@ -75,6 +86,15 @@ impl Replica {
             cx.saves.request();
         }
         self.shares.iter_mut().for_each(|share| share.on_beat(cx, &peer));
+    }
+
+    /// The latest time that `peer` can put our arrival clock to. A store that has departed has a say
+    /// only while we need it.
+    fn credible(&mut self, peer: &NodeId) -> Option<Stamp> {
+        let Context { fellows, directory, now, .. } = &self.cx;
+        (directory.live_store(peer).is_some() || fellows.is_wanted(peer)).then(|| {
+            self.clock.credible(now.instant, fellows.confirmed_time(now.instant, directory))
+        })
     }
 
     fn hear_of_us(&mut self, known: Known) {
@@ -155,14 +175,13 @@ impl Replica {
         {
             self.hear_of_lives(peer, standing);
         }
-        let cx = &mut self.cx;
         if let Reply::Records { records, clock, .. } = &mut reply
-            && cx.directory.ever_listed(&peer).is_some()
+            && let Some(cap) = self.credible(&peer)
         {
             let ages = records.iter_mut().map(|it| &mut it.age).collect();
-            let cap = cx.fellows.credible(cx.now.instant, &peer);
-            self.clock.adapt_ages(cx.now.instant, *clock, cap, ages);
+            self.clock.adapt_ages(self.cx.now.instant, *clock, cap, ages);
         }
+        let cx = &mut self.cx;
         if reply == Reply::Stale {
             cx.port.actions.push_back(Action::Reconcile(peer));
         }
@@ -181,4 +200,9 @@ impl Replica {
             }
         }
     }
+}
+
+/// Today's keepers, and those of each earlier group.
+fn groups_of(memory: &Memory) -> impl Iterator<Item = &Vec<NodeId>> {
+    memory.history.iter().map(|past| &past.keepers).chain([&memory.keepers])
 }

@@ -1,7 +1,7 @@
 //! Catch-up and repair copy all that they should, and end.
 
-use mesh::{Command, Reply};
-use sim::{Settings, World};
+use mesh::{Command, Reply, Start};
+use sim::{Disk, Node, Role, Settings, Wires, World};
 
 use crate::{SECOND, keepers, topic};
 
@@ -23,4 +23,96 @@ fn a_message_that_is_held_in_one_chapter_is_copied_in_another() {
     world.start(home);
     world.run_for(60 * SECOND);
     assert_eq!(world.disk(home).messages().iter().filter(|id| **id == record.id()).count(), 2);
+}
+
+/// The fellows of an emptied store hand out 50 kB/s each.
+#[test]
+fn a_store_catches_up_from_slow_fellows() {
+    let wires = Wires { loss: 0.02, ..Wires::default() };
+    let mut settings = Settings { seed: 1, relays: 1, wires, encode: false, ..Settings::default() };
+    settings.replica.repair_rate = 50_000;
+    let (mut world, emptied) = (World::running(settings), Node(0));
+    for n in 0..2000 {
+        world.send(Node(n as u32 % 5), &topic(n % 500), &[7; 40_000]);
+        world.run_for(SECOND / 50);
+    }
+    world.run_for(20 * SECOND);
+    let had = world.status(emptied).store.unwrap().log.bytes;
+    world.kill(emptied);
+    world.swap_disk(emptied, Disk::default());
+    world.setup_mut(emptied).store.as_mut().unwrap().replica = <_>::default();
+    world.start(emptied);
+    // Twice what one fellow would take alone.
+    world.run_for(2 * SECOND * (had / 50_000) as u32);
+    let status = world.status(emptied);
+    assert_eq!(status.not_ready, None, "it has {} of {had} bytes", status.store.unwrap().log.bytes);
+}
+
+#[test]
+fn one_slow_fellow_does_not_set_the_pace() {
+    let mut world = World::new(Settings { relays: 1, ..Settings::default() });
+    let (group, relay) = (keepers(&world), world.relays()[0]);
+    world.setup_mut(group[1]).store.as_mut().unwrap().replica.repair_rate = 5_000;
+    world.nodes().for_each(|node| world.start(node));
+    world.settle(60 * SECOND).unwrap();
+    (0..1500).for_each(|_| _ = world.publish(relay, &topic(0), &[7; 20_000]).unwrap());
+    world.kill(group[0]);
+    world.swap_disk(group[0], Disk::default());
+    world.start(group[0]);
+    world.settle(60 * SECOND).unwrap();
+}
+
+/// Offers `count` messages of `bytes` over 128 topics. Returns how many are refused.
+fn refused(world: &mut World, count: usize, bytes: usize) -> usize {
+    let stores = world.stores();
+    let mut refuses = |n: &usize| {
+        world.publish(stores[n % stores.len()], &topic(n % 128), &vec![0; bytes]).is_err()
+    };
+    (0..count).filter(|n| refuses(n)).count()
+}
+
+fn add_stores(world: &mut World, count: usize, max_bytes: u64) {
+    for _ in 0..count {
+        let store = world.add(Role::Store);
+        world.log_mut(store).max_bytes = max_bytes;
+        world.start(store);
+        world.run_for(20 * SECOND);
+    }
+}
+
+fn three_full_stores() -> World {
+    let mut settings = Settings { stores: 3, relays: 0, ..Settings::default() };
+    settings.log.max_bytes = 20_000_000;
+    let mut world = World::running(settings);
+    assert!(refused(&mut world, 1280, 20_000) > 0);
+    world
+}
+
+#[test]
+fn stores_that_are_added_to_full_ones_make_no_fourth_copy() {
+    let mut world = three_full_stores();
+    add_stores(&mut world, 2, 20_000_000);
+    let used = [Node(3), Node(4)].map(|it| world.status(it).store.unwrap().log.bytes);
+    assert!(used.iter().all(|bytes| *bytes < 1_000_000), "{used:?}");
+}
+
+/// A full store frees nothing of the spans that it has handed over.
+#[test]
+#[should_panic(expected = "topics that refuse publishes")]
+fn doubling_the_stores_cures_full_ones() {
+    let mut world = three_full_stores();
+    add_stores(&mut world, 3, 20_000_000);
+    assert_eq!(refused(&mut world, 128, 100), 0, "topics that refuse publishes");
+}
+
+#[test]
+#[should_panic(expected = "topics that refuse publishes")]
+fn three_tiny_stores_stop_no_topic() {
+    let mut world = World::running(Settings { stores: 3, relays: 0, ..Settings::default() });
+    assert_eq!(refused(&mut world, 1200, 50_000), 0);
+    add_stores(&mut world, 3, 10_000_000);
+    assert_eq!(refused(&mut world, 128, 100), 0, "topics that refuse publishes");
+    world.stop(Node(2));
+    world.run_for(12 * SECOND);
+    assert!((0..128).all(|n| world.page(Node(0), &topic(n), Start::Latest, 1).is_ok()));
 }

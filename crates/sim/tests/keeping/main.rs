@@ -1,5 +1,7 @@
 //! What a group's keepers do about their shared clock, their copies and their disks.
 
+mod absence;
+mod arrival_clock;
 mod copies;
 
 use std::time::Duration;
@@ -17,4 +19,9 @@ fn topic(number: usize) -> Topic {
 fn keepers(world: &World) -> Vec<Node> {
     let group = world.setup(Node(0)).directory.group(topic(0).id().prefix());
     group.keepers.iter().map(|&id| world.node(id).unwrap()).collect()
+}
+
+/// Whether ten publishes through `node` are all acknowledged.
+fn serves(world: &mut World, node: Node) -> bool {
+    (0..10).all(|number| world.publish(node, &topic(number), b"hi").is_ok())
 }

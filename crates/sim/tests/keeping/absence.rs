@@ -1,0 +1,258 @@
+//! Keepers that are linked and of no use, and one that returns to too few fellows.
+
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::{Arc, OnceLock};
+
+use base::{Now, Set};
+use lab::adversary::{Filter, Pass, filter};
+use mesh::{Command, Core, Frame, Input, Output};
+use serde_json::{Value, json};
+use sim::{Blocks, Build, Node, Settings, World};
+use store::DiskFault;
+
+use crate::{SECOND, serves, topic};
+
+/// While it is `sick`, the disk finishes no write, and may report a `fault`.
+struct SickDisk {
+    sick: Arc<AtomicBool>,
+    fault: Option<DiskFault>,
+    held: Vec<Output>,
+}
+
+impl Filter for SickDisk {
+    fn on_input(&mut self, _: Now, input: Input, pass: &mut Pass) {
+        if !self.sick.load(Relaxed) && !self.held.is_empty() {
+            self.held.drain(..).for_each(|output| pass.outward(output));
+            self.fault.inspect(|_| pass.inward(Input::SaveFault(None)));
+        }
+        pass.inward(input);
+    }
+
+    fn on_output(&mut self, _: Now, output: Output, pass: &mut Pass) {
+        if !self.sick.load(Relaxed) || !matches!(output, Output::Save { .. } | Output::Append(_)) {
+            return pass.outward(output);
+        }
+        if self.held.is_empty() && self.fault.is_some() {
+            pass.inward(Input::SaveFault(self.fault));
+        }
+        self.held.push(output);
+    }
+}
+
+const SICK: Node = Node(0);
+const FAULTS: [Option<DiskFault>; 3] = [None, Some(DiskFault::Failing), Some(DiskFault::Full)];
+
+/// A network in use, 30 s after one store's disk fell sick, and the switch that says so.
+fn with_sick_disk(stores: usize, fault: Option<DiskFault>) -> (World, Arc<AtomicBool>) {
+    let mut world = World::new(Settings { stores, relays: 1, ..Settings::default() });
+    let (switch, relay) = (Arc::new(AtomicBool::new(false)), world.relays()[0]);
+    let sick = switch.clone();
+    let disk = move || SickDisk { sick: sick.clone(), fault, held: Vec::new() };
+    world.set_build(SICK, Arc::new(move |it, now| filter(Box::new(Core::new(it, now)), disk())));
+    world.nodes().for_each(|node| world.start(node));
+    world.settle(60 * SECOND).unwrap();
+    assert!(serves(&mut world, relay));
+    switch.store(true, Relaxed);
+    for number in 0..30 {
+        world.send(relay, &topic(number % 10), b"meanwhile");
+        world.run_for(SECOND);
+    }
+    (world, switch)
+}
+
+/// Ends all stores but the first, and checks that they serve again.
+fn assert_that_the_others_restart(world: &mut World, stores: u32, end: fn(&mut World, Node)) {
+    let (others, relay) = ((1..stores).map(Node).collect::<Vec<_>>(), Node(stores));
+    others.iter().for_each(|&store| end(world, store));
+    others.iter().for_each(|&store| world.start(store));
+    world.run_for(20 * SECOND);
+    world.statuses(&others).into_iter().for_each(|it| assert_eq!(it.not_ready, None));
+    assert!(serves(world, relay) && (0..10).all(|n| world.history(relay, &topic(n)).is_ok()));
+}
+
+#[test]
+fn a_store_with_a_sick_disk_holds_up_no_restart() {
+    for (fault, stores) in FAULTS.into_iter().flat_map(|fault| [(fault, 4), (fault, 5)]) {
+        for end in [World::power_cut, World::stop] {
+            assert_that_the_others_restart(
+                &mut with_sick_disk(stores, fault).0,
+                stores as u32,
+                end,
+            );
+        }
+    }
+}
+
+#[test]
+fn a_store_with_a_sick_disk_holds_up_no_leave() {
+    for fault in FAULTS {
+        let (mut world, _) = with_sick_disk(5, fault);
+        world.command(Node(4), Command::Leave);
+        world.run_for(60 * SECOND);
+        assert!(world.status(Node(4)).store.unwrap().replica.handed_over);
+    }
+}
+
+#[test]
+fn a_store_with_a_sick_disk_says_so_is_voted_out_and_returns_once_it_is_mended() {
+    for fault in FAULTS {
+        let (mut world, sick) = with_sick_disk(5, fault);
+        assert_eq!(
+            world.status(SICK).not_ready,
+            Some(fault.unwrap_or(DiskFault::Hung).to_string())
+        );
+        world.run_for(3700 * SECOND);
+        assert_eq!(world.status(Node(5)).stores, 4);
+        sick.store(false, Relaxed);
+        world.run_for(20 * SECOND);
+        world.settle(60 * SECOND).unwrap();
+        assert_eq!(world.status(Node(5)).stores, 5);
+    }
+}
+
+#[test]
+fn a_store_with_a_sick_disk_can_be_given_up() {
+    assert!(with_sick_disk(5, None).0.give_up(Node(1), SICK));
+}
+
+#[test]
+fn a_listed_store_that_runs_on_as_a_relay_holds_up_no_restart() {
+    for stores in [4, 5] {
+        for end in [World::power_cut, World::stop] {
+            let mut world = World::running(Settings { stores, relays: 1, ..Settings::default() });
+            world.stop(Node(0));
+            world.setup_mut(Node(0)).store = None;
+            world.start(Node(0));
+            world.run_for(20 * SECOND);
+            assert_that_the_others_restart(&mut world, stores as u32, end);
+            assert!(world.give_up(Node(1), Node(0)));
+        }
+    }
+}
+
+/// The first store is away for so many seconds. All after the third die before it is back.
+fn with_three_left(stores: usize, seed: u64, away: u32) -> (World, Node) {
+    let mut world = World::running(Settings { seed, stores, relays: 1, ..Settings::default() });
+    let (all, relay) = (world.stores(), world.relays()[0]);
+    assert!(serves(&mut world, relay));
+    world.kill(all[0]);
+    world.run_for(away * SECOND);
+    all[3..].iter().for_each(|&store| world.kill(store));
+    world.start(all[0]);
+    world.run_for(30 * SECOND);
+    (world, relay)
+}
+
+const SMALL_NETWORKS: [(usize, u64); 4] = [(4, 0), (4, 1), (5, 0), (5, 1)];
+
+#[test]
+fn three_ready_keepers_take_publishes_if_none_of_them_was_fenced() {
+    for (stores, seed) in SMALL_NETWORKS {
+        let (mut world, relay) = with_three_left(stores, seed, 2);
+        assert!(serves(&mut world, relay));
+    }
+}
+
+/// It is not ready while its writes do not count, and says for whom it waits.
+#[test]
+fn three_ready_keepers_take_publishes_though_one_of_them_was_fenced() {
+    let remedies: [fn(&mut World); 2] =
+        [|world| assert!(world.give_up(Node(1), Node(3))), |world| world.start(Node(3))];
+    for (stores, seed) in SMALL_NETWORKS {
+        for remedy in remedies {
+            let (mut world, relay) = with_three_left(stores, seed, 20);
+            let reason = world.status(Node(0)).not_ready.unwrap();
+            let missing = format!("{:?}", world.id(Node(3)));
+            assert!(reason.contains(&missing) && reason.contains("give-up"), "{reason}");
+            assert!(!serves(&mut world, relay));
+            remedy(&mut world);
+            world.run_for(10 * SECOND);
+            assert_eq!(world.status(Node(0)).not_ready, None);
+            assert!(serves(&mut world, relay));
+        }
+    }
+}
+
+#[test]
+fn three_keepers_take_publishes_once_one_of_three_that_crashed_is_back() {
+    for (seed, back) in (0..3).zip(0..) {
+        let mut world = World::running(Settings { seed, relays: 1, ..Settings::default() });
+        assert!(serves(&mut world, Node(5)));
+        (0..3).for_each(|store| world.kill(Node(store)));
+        world.run_for(30 * SECOND);
+        world.start(Node(back));
+        world.run_for(20 * SECOND);
+        assert!(serves(&mut world, Node(5)), "{:?}", world.status(Node(back)).not_ready);
+    }
+}
+
+/// Changes the news in each beat that its store sends.
+struct Slanderer<F>(F);
+
+impl<F: FnMut(&mut Value) + Send + 'static> Filter for Slanderer<F> {
+    fn on_output(&mut self, _: Now, mut output: Output, pass: &mut Pass) {
+        if let Output::Send { frame: Frame::Replica(note), .. } = &mut output
+            && note.is_beat()
+        {
+            let mut beat = serde_json::to_value(&note).unwrap();
+            self.0(&mut beat["Beat"]);
+            *note = serde_json::from_value(beat).unwrap();
+        }
+        pass.outward(output);
+    }
+}
+
+fn slandering(change: impl FnMut(&mut Value) + Clone + Send + Sync + 'static) -> Build {
+    Arc::new(move |it, now| filter(Box::new(Core::new(it, now)), Slanderer(change.clone())))
+}
+
+/// The liar shares a group with some of the victim's fellows, and none with the victim.
+#[test]
+fn a_store_of_another_group_cannot_keep_a_keeper_from_being_fenced() {
+    let mut world = World::new(Settings { stores: 20, relays: 0, ..Settings::default() });
+    let (victim, directory) = (Node(0), world.setup(Node(0)).directory.clone());
+    let fellows_of = |node: Node| -> Set<Node> {
+        let id = world.id(node);
+        let keepers = directory.groups_of(&id).flat_map(|group| &group.keepers);
+        keepers.map(|id| world.node(*id).unwrap()).collect()
+    };
+    let fellows = fellows_of(victim);
+    let is_near = |it: &Node| !fellows.contains(it) && !fellows_of(*it).is_disjoint(&fellows);
+    let (liar, id) = (world.nodes().find(is_near).unwrap(), world.id(victim));
+    let life = Arc::new(OnceLock::new());
+    let seen = Arc::clone(&life);
+    world.set_build(victim, slandering(move |beat| _ = seen.set(beat["own"]["life"].clone())));
+    let lie = move |beat: &mut Value| {
+        if let Some(life) = life.get() {
+            let known = json!({ "life": life, "round": u32::MAX, "floor": 0 });
+            beat["news"]["silent"] = json!([[id, known]]);
+        }
+    };
+    world.set_build(liar, slandering(lie));
+    world.nodes().for_each(|node| world.start(node));
+    world.settle(60 * SECOND).unwrap();
+    world.run_for(300 * SECOND);
+    world.kill(victim);
+    world.run_for(60 * SECOND);
+    for fellow in fellows.into_iter().filter(|it| *it != victim) {
+        assert_eq!(world.status(fellow).store.unwrap().replica.excused, [id], "{fellow}");
+    }
+}
+
+/// Nothing tells this from an honest store whose operator has run `give-up`.
+#[test]
+#[should_panic(expected = "it went on without them")]
+fn one_fellows_word_does_not_give_keepers_up() {
+    let mut world = World::new(Settings { relays: 1, ..Settings::default() });
+    let cut_off = [Node(3), Node(4)];
+    let given_up = json!(cut_off.map(|it| (world.id(it), json!({ "life": 99, "round": 0 }))));
+    world.set_build(Node(0), slandering(move |beat| beat["news"]["given_up"] = given_up.clone()));
+    world.nodes().for_each(|node| world.start(node));
+    world.settle(60 * SECOND).unwrap();
+    world.partition(&cut_off, Blocks::Both);
+    world.power_cut(Node(1));
+    world.start(Node(1));
+    world.run_for(60 * SECOND);
+    assert!(world.status(Node(1)).not_ready.is_some(), "it went on without them");
+}

@@ -1,0 +1,244 @@
+//! Nobody can use the arrival clock up, and a network whose clock was used up goes on.
+
+use std::sync::{Arc, OnceLock};
+
+use base::{Now, Stamp, codec};
+use lab::adversary::{Filter, Pass, filter};
+use membership::mint::{self, Mint};
+use membership::{Allowance, Invitation};
+use mesh::{Command, Core, Frame, Input, Output, Reply, Start};
+use sim::{Build, Disk, EPOCH, Node, Role, Settings, World};
+
+use crate::{SECOND, serves, topic};
+
+fn filtered<F: Filter>(make: impl Fn() -> F + Send + Sync + 'static) -> Build {
+    Arc::new(move |setup, now| filter(Box::new(Core::new(setup, now)), make()))
+}
+
+/// A founder of the world with this seed, and one whom it has invited to run so many `nodes`.
+fn invite(seed: u64, nodes: u32) -> (Invitation, Invitation) {
+    let mint = Mint::new("simulated", fastrand::Rng::with_seed(seed).u64(..), 5);
+    let mut founder = mint.founder(0).clone();
+    let mut invite = |role, allowance| {
+        founder.invite(mint::identity(seed, role, 0), allowance, Vec::new()).unwrap()
+    };
+    // The world's own operators have the first serials.
+    invite("skipped", Allowance { operators: 1000, nodes: 10_000 });
+    let invitee = invite("eve", Allowance { operators: 1, nodes });
+    (founder, invitee)
+}
+
+/// Starts `count` stores of one operator.
+fn add_stores(world: &mut World, operator: &mut Invitation, count: usize) -> Vec<Node> {
+    let add = |_| {
+        let node = world.add(Role::Store);
+        world.setup_mut(node).credential = Some(operator.admit(&world.id(node)).unwrap());
+        world.start(node);
+        world.run_for(5 * SECOND);
+        node
+    };
+    let stores = (0..count).map(add).collect();
+    world.settle(60 * SECOND).unwrap();
+    stores
+}
+
+fn revoke(world: &mut World, founder: &Invitation, operator: &Invitation) {
+    let revocation = founder.revoke(operator.chain()).unwrap();
+    let call = world.command(Node(0), Command::Revoke(Box::new(revocation)));
+    assert!(matches!(world.wait(call), Reply::Revoked(Ok(()))));
+    world.run_for(60 * SECOND);
+}
+
+/// A network of five stores and a relay, and `count` more stores that have been revoked and stopped.
+fn with_revoked(seed: u64, count: usize) -> (World, Node, Vec<Node>) {
+    let mut world = World::running(Settings { seed, relays: 1, ..Settings::default() });
+    let (relay, (founder, mut eve)) = (world.relays()[0], invite(seed, 8));
+    let revoked = add_stores(&mut world, &mut eve, count);
+    revoke(&mut world, &founder, &eve);
+    revoked.iter().for_each(|&node| world.stop(node));
+    world.run_for(10 * SECOND);
+    assert_eq!(world.status(relay).stores, 5);
+    assert!(serves(&mut world, relay));
+    (world, relay, revoked)
+}
+
+/// Sends a beat with this arrival clock on each link, and nothing else of a keeper's.
+struct Late(Frame);
+
+impl Filter for Late {
+    fn on_input(&mut self, _: Now, input: Input, pass: &mut Pass) {
+        if let Input::Frame { link, frame: Frame::Place(_) } = input {
+            pass.outward(Output::Send { link, frame: self.0.clone() });
+        }
+        pass.inward(input);
+    }
+
+    fn on_output(&mut self, _: Now, output: Output, pass: &mut Pass) {
+        if !matches!(output, Output::Send { frame: Frame::Replica(_), .. }) {
+            pass.outward(output);
+        }
+    }
+}
+
+/// Keeps the first beat that its store sends.
+struct Spy(Arc<OnceLock<replica::Note>>);
+
+impl Filter for Spy {
+    fn on_output(&mut self, _: Now, output: Output, pass: &mut Pass) {
+        if let Output::Send { frame: Frame::Replica(note), .. } = &output
+            && note.is_beat()
+        {
+            self.0.get_or_init(|| *note.clone());
+        }
+        pass.outward(output);
+    }
+}
+
+/// A beat from another network, with this arrival clock.
+fn beat(time: u64) -> Frame {
+    let (mut world, seen) = (World::new(Settings { seed: 99, ..<_>::default() }), Arc::default());
+    let shared = Arc::clone(&seen);
+    world.set_build(Node(0), filtered(move || Spy(Arc::clone(&shared))));
+    world.nodes().for_each(|node| world.start(node));
+    world.run_for(5 * SECOND);
+    let mut note = serde_json::to_value(seen.get().unwrap()).unwrap();
+    note["Beat"]["clock"] = serde_json::json!({ "basis": "InUse", "time": time });
+    Frame::Replica(serde_json::from_value(note).unwrap())
+}
+
+fn send_late_beats(world: &mut World, nodes: &[Node], time: u64) {
+    for &node in nodes {
+        let beat = beat(time);
+        world.set_build(node, filtered(move || Late(beat.clone())));
+        world.start(node);
+    }
+    world.run_for(5 * SECOND);
+    nodes.iter().for_each(|&node| world.kill(node));
+    world.run_for(60 * SECOND);
+}
+
+/// How many messages a stream gives within 5 s, and how many a cursor gives that it had passed.
+fn read(world: &mut World, relay: Node) -> (usize, usize) {
+    let stream = world.subscribe(relay, &topic(0), None).unwrap();
+    assert!(serves(world, relay));
+    world.run_for(5 * SECOND);
+    let cursor = world.page(relay, &topic(1), Start::Latest, 10).unwrap().newer;
+    let late = world.seal(relay, world.now() - 10 * SECOND, &topic(1), b"late");
+    let call = world.command(relay, Command::Publish(late));
+    assert!(matches!(world.wait(call), Reply::Published(Ok(_))));
+    let page = world.page(relay, &topic(1), Start::After(cursor), 10).unwrap();
+    assert!(page.complete && !page.expired);
+    (world.events(stream).len(), page.messages.len())
+}
+
+/// Checks readers now, and an hour after a restart of five stores and their relay.
+fn assert_that_readers_go_on(world: &mut World, relay: Node) {
+    let soon = read(world, relay);
+    (0..6).for_each(|node| world.stop(Node(node)));
+    (0..6).for_each(|node| world.start(Node(node)));
+    world.run_for(3600 * SECOND);
+    assert_eq!([soon, read(world, relay)], [(1, 1); 2]);
+}
+
+fn after_two_revoked_keys_say(time: u64) {
+    for seed in 0..3 {
+        let (mut world, relay, revoked) = with_revoked(seed, 2);
+        send_late_beats(&mut world, &revoked, time);
+        assert_that_readers_go_on(&mut world, relay);
+    }
+}
+
+#[test]
+fn two_revoked_keys_cannot_use_the_arrival_clock_up() {
+    after_two_revoked_keys_say(u64::MAX);
+}
+
+#[test]
+fn two_revoked_keys_with_an_early_clock_change_nothing() {
+    after_two_revoked_keys_say(1);
+}
+
+fn after_one_revoked_key_says(time: u64) {
+    for seed in 0..3 {
+        let (mut world, relay, revoked) = with_revoked(seed, 1);
+        let cursor = world.page(relay, &topic(0), Start::Latest, 10).unwrap().newer;
+        send_late_beats(&mut world, &revoked, time);
+        assert!(serves(&mut world, relay));
+        assert!(!world.page(relay, &topic(0), Start::After(cursor), 10).unwrap().expired);
+    }
+}
+
+#[test]
+fn a_revoked_key_cannot_make_cursors_expire() {
+    after_one_revoked_key_says(u64::MAX);
+}
+
+#[test]
+fn a_revoked_key_with_an_early_clock_makes_no_cursor_expire() {
+    after_one_revoked_key_says(1);
+}
+
+/// They lead it past the ceiling, where a restart and an emptied store must still find it.
+#[test]
+fn two_keepers_cannot_use_the_arrival_clock_up() {
+    let mut world = World::running(Settings { relays: 1, ..Settings::default() });
+    let (relay, liars) = (world.relays()[0], [Node(0), Node(1)]);
+    for _ in 0..5 {
+        liars.iter().for_each(|&liar| world.kill(liar));
+        send_late_beats(&mut world, &liars, u64::MAX);
+        for liar in liars {
+            world.set_build(liar, sim::honest());
+            world.start(liar);
+        }
+        world.run_for(60 * SECOND);
+    }
+    assert_that_readers_go_on(&mut world, relay);
+    world.kill(Node(2));
+    world.swap_disk(Node(2), Disk::default());
+    world.start(Node(2));
+    world.run_for(20 * SECOND);
+    liars.iter().for_each(|&liar| world.kill(liar));
+    world.run_for(20 * SECOND);
+    assert!(serves(&mut world, relay));
+}
+
+/// Writes its disk as a store did whose clock had run out.
+struct Spent;
+
+impl Filter for Spent {
+    fn on_output(&mut self, _: Now, mut output: Output, pass: &mut Pass) {
+        match &mut output {
+            Output::Append(append) => append.arrived = Stamp::MAX,
+            Output::NoteClock(clock) => *clock = Stamp::MAX,
+            Output::Save { key, value: Some(value) } if key == b"r" => {
+                let (len, today) = (codec::encoded_len(&EPOCH), EPOCH..EPOCH + 86_400 * SECOND);
+                let is_time = |it: &[u8]| codec::decode(it).is_ok_and(|it| today.contains(&it));
+                while let Some(at) = value.windows(len).position(is_time) {
+                    value.splice(at..at + len, codec::encode(&Stamp::MAX));
+                }
+            }
+            _ => {}
+        }
+        pass.outward(output);
+    }
+}
+
+#[test]
+fn a_network_whose_arrival_clock_was_used_up_goes_on() {
+    for end in [World::stop, World::kill, World::power_cut] {
+        let mut world = World::new(Settings { relays: 1, ..Settings::default() });
+        let (stores, relay) = (world.stores(), world.relays()[0]);
+        stores.iter().for_each(|&store| world.set_build(store, filtered(|| Spent)));
+        world.nodes().for_each(|node| world.start(node));
+        world.settle(60 * SECOND).unwrap();
+        let old = world.publish(relay, &topic(20), b"old").unwrap().0;
+        for &store in &stores {
+            end(&mut world, store);
+            world.set_build(store, sim::honest());
+        }
+        stores.iter().for_each(|&store| world.start(store));
+        world.run_for(30 * SECOND);
+        assert_that_readers_go_on(&mut world, relay);
+        assert_eq!(world.history(relay, &topic(20)).unwrap()[0].key.id, old);
+    }
+}

@@ -1,0 +1,19 @@
+# Nobody can use the arrival clock up
+
+**How it showed.** Two keys, even revoked ones, sent a beat with the largest time there is. Arrivals then overflowed, cursors skipped, and no restart helped.
+One revoked key made every cursor say `expired`. And if a wall clock had been past 2112 at the founding, streams missed messages of topics with chapters.
+
+**Causes.** Any id that was ever listed could move the clock. Two such words had no limit. A proof's date had 32 bits.
+
+| rule | why |
+|---|---|
+| A departed store has a say only while it is wanted as a source. | It may hold the clock that its old group used. |
+| One word leads to the year 2500, and beyond it by a day at most, renewed at 1,000 times the pace of time. | A hard ceiling would split the keepers, since each cold start jumps a little past it. |
+| The clocks of three operators' live fellows lead further. | A new store must find a network that is already beyond. |
+| A date holds the whole clock. | A lower ceiling would have set running networks back behind their cursors. It costs a byte in each proof. |
+| Readings from 2^63 on, on a disk or in a cursor, count as 2^62. | A network that was used up goes on from there, after all else that it ever stamped. |
+
+Publishes that were stamped after the overflow wrapped to zero. They are in pages, but a cursor that had passed their keys does not get them.
+One live liar can still step the clock again and again, and each step holds writes up.
+
+**Tests.** `sim/tests/keeping/arrival_clock.rs`, `store/tests/log/arrivals.rs`, and the fuzz test `no_frame_makes_any_part_panic`.
