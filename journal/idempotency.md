@@ -60,4 +60,9 @@ that covers the time. A closed one cannot acknowledge, so the home also takes a 
 
 A restart used to judge keys' ages by the wall clock, so a step across it forgot them. A gap that would outdate every key now counts as no time.
 
-What is left: while a keeper is away, such a retry gets `503`. Refusals are not signed, so a lying relay could void a try that a wild keeper did take.
+What is left: while a keeper is away, such a retry gets `503`.
+
+## A relay could void a try
+
+Refusals are not signed, so relays that said "all five refuse its time" gave a stored message a new stamp, and so doubled it. Now the origin also fetches the message from
+all five, whose answers no relay can forge, and calls the try void only if each lacks it. That costs one round trip on this rare path. The test is `no_relay_can_void_a_wild_try_that_keepers_took`.

@@ -33,12 +33,10 @@ they repeated none.
 one spare and a hedged read the other. Any four keepers are safe, but cost each page a third more. The three homes are safe unless two of them missed the write. So a read takes the
 homes, or else tries twice for a fourth keeper. That left 3 of 200, and 1 of 300 once pages of the first 5 s after such a write were excused.
 
-What remains is a write whose only home is the liar. Making such a write wait for a second home would close it, and cost every topic with two dead homes a timeout on each publish. It is a known miss.
-
-It is less rare than that. Since large stores take new places, which leaves homes catching up, 11 of 10,000 trials show it despite the excuse. Asking four keepers for every page was then tried, as one line in
+That left a write whose only home is the liar, which was less rare than that. Since large stores take new places, which leaves homes catching up, 11 of 10,000 trials show it despite the excuse. Asking four keepers for every page was then tried, as one line in
 `is_thin`. It failed four simulator tests: a resume repeated a message, late messages were read in 3.7 s instead of 2, a listener heard of its limit too late, and a full home's test miscounted.
 Asking four only for pages that go backwards failed three, two of them of chapters, and one of the eleven seeds still failed. The others may have passed only because their draws had shifted.
-Neither was kept, and the failures were not traced. Four keepers is still the likely cure, and the excuse should go with it.
+Neither was kept, and the failures were not traced. Four keepers was the cure in the end: see `reading-four-keepers.md`.
 
 A stream had the same hole with no loss at all: a root could pass on the spares' reports, which are true and empty, and keep back the home's. Its cursor now covers only what
 the three homes or four keepers have reported. So all four fellows are witnesses. The polls are as many as before, and a root's death leaves two marked homes.

@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 
 use anyhow::Result;
-use client::{Client, Page, Start};
+use client::{Client, Code, Page, Start};
 
 use super::print::{self, Format, safe};
 use super::target::Target;
@@ -26,7 +26,7 @@ pub struct Args {
     /// Starts at this cursor, which an earlier call printed, and reads forwards.
     #[arg(long, value_name = "CURSOR", allow_hyphen_values = true, conflicts_with = "before")]
     after: Option<String>,
-    /// Settles for what one keeper has, if too few answer.
+    /// Settles for what the keepers that answer have, if they are too few to be sure.
     #[arg(long)]
     partial: bool,
     #[command(flatten)]
@@ -43,7 +43,12 @@ pub async fn run(args: Args) -> Result<()> {
         (_, Some(cursor)) => Start::After(cursor),
         _ => Start::Latest,
     };
-    let pages = read(&client, &args.topic, start, limit, args.partial).await?;
+    let pages = read(&client, &args.topic, start, limit, args.partial).await;
+    let pages = pages.inspect_err(|error| {
+        if !args.partial && is_unavailable(error) {
+            eprintln!("To read what the keepers that do answer have, add --partial");
+        }
+    })?;
     if pages.iter().any(|page| page.expired) {
         eprintln!("{EXPIRED}");
     }
@@ -60,6 +65,10 @@ pub async fn run(args: Args) -> Result<()> {
         eprintln!("For older messages, add --before {}", safe(cursor));
     }
     Ok(())
+}
+
+fn is_unavailable(error: &anyhow::Error) -> bool {
+    matches!(error.downcast_ref(), Some(client::Error::Refused(it)) if it.code == Code::Unavailable)
 }
 
 /// The pages that hold the `limit` messages next to `start`, oldest first. There is at least one.

@@ -29,6 +29,7 @@ fn an_emptied_first_store_and_two_newcomers_are_no_network() {
         network.await_output(&at(n, "status"), |it| it.contains("has met the network"));
     }
     network.refused(&at(3, "history t"), "no link to the rest of the network");
+    network.refused(&at(3, "history t"), "add --partial");
 
     (1..3).for_each(|n| network.start(n));
     (0..5).for_each(|n| network.await_stores(n, 5));

@@ -107,7 +107,9 @@ impl<P> Errands<P> {
                 }
                 let next = errand.on_over(cx, over, strained);
                 // A known outage gets a try and a detour, and its users then hear of it at once.
-                let known = self.outages.contains_key(&need(ticket.view, &errand.task))
+                // So does a read that leaves a keeper out, since it can go back to that one.
+                let known = matches!(errand.task.whom, Whom::Without(_))
+                    || self.outages.contains_key(&need(ticket.view, &errand.task))
                     || cx.net.now - cx.net.links.changed_at() >= DEADLINE
                         && errand.quorum.lacks_links(cx.net.links);
                 let lost =

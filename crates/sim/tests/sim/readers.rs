@@ -1,5 +1,6 @@
 //! Pages, cursors and streams miss nothing and come to an end, whatever they meet.
 
+mod anchors;
 mod hiding;
 mod minorities;
 mod partial;

@@ -278,13 +278,26 @@ impl History {
             return self.take_step(at, paging, Step::Scan);
         }
         let group = &at.directory.group(paging.topic.id().prefix()).keepers;
-        let has_other = || group.iter().filter(|id| !(at.doubts)(id)).count() > findings.len();
-        if let Some(keeper) = paging.renewed(&findings).filter(|_| result.is_ok() && has_other()) {
+        let is_scan = paging.waiting.is_none() && result.is_ok() && paging.call().is_some();
+        if let Some(keeper) = paging.renewed(&findings).filter(|_| is_scan) {
+            paging.cast_out(keeper);
+            return self.take_step(at, paging, Step::Scan);
+        }
+        // It was left out and proved needed, but would have the lap begin again without end.
+        let breaks_lap = |it: &&(NodeId, Finding)| it.1.renewed && paging.spoilers == [it.0];
+        if let Some(&(keeper, _)) = findings.iter().find(breaks_lap).filter(|_| is_scan) {
+            if paging.insists() {
+                return self.give_up(*paging, Refusal::Unconfirmed);
+            }
             paging.cast_out(keeper);
             return self.take_step(at, paging, Step::Scan);
         }
         let stream = paging.reader.stream();
-        let given = |key| stream.is_some_and(|call| given(call, key));
+        let copies = paging.from.is_wary.then(|| anchor::copies(&paging.from.marks, &findings));
+        let given = |key| {
+            stream.is_some_and(|call| given(call, key))
+                || copies.as_ref().is_some_and(|copies| copies.contains(&key))
+        };
         let sound = |id: &NodeId| findings.iter().any(|it| it.0 == *id) || !(at.doubts)(id);
         let keepers = || group.iter().copied().partition(sound);
         let has_page =
