@@ -6,6 +6,7 @@
 mod activity;
 mod brake;
 pub mod clock;
+mod focus;
 mod hub;
 mod key_log;
 mod key_table;
@@ -60,6 +61,8 @@ use tries::Tries;
 const DEADLINE: Duration = mesh::DEADLINE.saturating_add(Duration::from_secs(1));
 /// A crash forgets about this much of what users have used.
 const USAGE_INTERVAL: Duration = Duration::from_secs(60);
+/// A clock that is this near its neighbours' is right enough to date use by.
+const AGREEING_SECONDS: f64 = 3600.0;
 /// Health checks need no token, so they must not be able to flood the core.
 const MAX_REPORTS: usize = 8;
 const KEYS_FOLDER: &str = "idempotency";
@@ -182,7 +185,11 @@ impl Service {
         match self.ask(Command::Status).await? {
             Reply::Status(status) => {
                 let amounts = status.allowance.map(|it| [it.store_bytes, it.read_bytes]);
-                self.users.commons.set_allowance(amounts.unwrap_or([u64::MAX; 2]));
+                let stores = status.allowance.map_or(0, |it| it.stores);
+                self.users.commons.set_allowance(amounts.unwrap_or([u64::MAX; 2]), stores);
+                if status.clock_ahead_seconds.is_some_and(|it| it.abs() < AGREEING_SECONDS) {
+                    self.users.commons.confirm_time(clock::wall_clock());
+                }
                 Ok(status)
             }
             other => unreachable!("the core answered Status with {other:?}"),

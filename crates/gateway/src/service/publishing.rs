@@ -9,6 +9,7 @@ use client::wire::{self, Receipt, Tag};
 use client::{Code, Id, Refusal};
 use mesh::Call;
 
+use super::focus::Place;
 use super::key_log::Outgoing;
 use super::key_table::KeyId;
 use super::mailbox::MESSAGE_OVERHEAD;
@@ -44,9 +45,10 @@ impl Session {
     ) -> Result<(), Refusal> {
         let (topic, now) = self.admit_publish(name, payload)?;
         let (sent_at, salt) = self.new_stamp();
-        let wait = Wait::Publish { tag, message: Key::MIN, key: None };
+        let place = topic.id().into();
+        let wait = Wait::Publish { tag, place, message: Key::MIN, key: None };
         let call = self.begin(now, REQUEST_COST + payload.len(), wait)?;
-        self.charge(None, payload.len());
+        self.charge(place, None, payload.len());
         let mut unsigned = self.publishes.unsigned.take().unwrap_or_default();
         let added = unsigned.batch.add(topic, self.draft(sent_at, salt, payload));
         match added {
@@ -103,10 +105,10 @@ impl Session {
             None => self.new_stamp(),
         };
         let record = self.service.topics.seal_alone(topic, self.draft(sent_at, salt, payload))?;
-        let message = record.key();
-        let wait = Wait::Publish { tag, message, key: None };
+        let (message, place) = (record.key(), record.topic().into());
+        let wait = Wait::Publish { tag, place, message, key: None };
         let call = self.begin(now, REQUEST_COST + payload.len(), wait)?;
-        self.charge(stamp.map(|_| message), payload.len());
+        self.charge(place, stamp.map(|_| message), payload.len());
         self.publishes.signed.push(Outgoing { call, record, key: None });
         Ok(message)
     }
@@ -150,23 +152,28 @@ impl Session {
             self.ready.push_back((tag, published(record.key(), copies)));
             return Ok(());
         }
-        let wait = Wait::Publish { tag, message: record.key(), key: Some(key) };
+        let place = record.topic().into();
+        let wait = Wait::Publish { tag, place, message: record.key(), key: Some(key) };
         let call = self.begin(now, REQUEST_COST + payload.len(), wait)?;
-        self.charge(Some(record.key()), payload.len());
+        self.charge(place, Some(record.key()), payload.len());
         self.publishes.signed.push(Outgoing { call, record, key: Some((key, known.digest)) });
         Ok(())
     }
 
     /// Counts a try in the user's quota, unless it only repeats one of this `message`.
-    fn charge(&self, message: Option<Key>, payload: usize) {
+    fn charge(&self, place: Place, message: Option<Key>, payload: usize) {
         if message.is_none_or(|it| self.service.tries.lock().add(clock::now().instant, it.id)) {
-            self.user.usage.add(Kind::Publish, MESSAGE_OVERHEAD + payload);
+            let bytes = MESSAGE_OVERHEAD + payload;
+            self.user.usage.add(Kind::Publish, bytes);
+            self.user.usage.add_at(clock::wall_clock(), Kind::Publish, place, bytes as i64);
         }
     }
 
-    pub(super) fn refund(&self, message: Key, payload: usize) {
+    pub(super) fn refund(&self, place: Place, message: Key, payload: usize) {
         if self.service.tries.lock().take_back(message.id) {
-            self.user.usage.refund(MESSAGE_OVERHEAD + payload);
+            let bytes = MESSAGE_OVERHEAD + payload;
+            self.user.usage.refund(bytes);
+            self.user.usage.add_at(clock::wall_clock(), Kind::Publish, place, -(bytes as i64));
         }
     }
 
@@ -180,7 +187,9 @@ impl Session {
             self.service.totals.api_requests_shed.fetch_add(1, Relaxed);
             return Err(refused(base::Refusal::Backlogged));
         }
-        Ok((self.topic(name)?, now))
+        let topic = self.topic(name)?;
+        self.user.usage.check_at(clock::wall_clock(), Kind::Publish, topic.id().into())?;
+        Ok((topic, now))
     }
 
     pub fn topic(&self, name: &str) -> Result<Topic, Refusal> {

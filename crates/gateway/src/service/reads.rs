@@ -14,10 +14,11 @@ use client::{Code, Refusal};
 use foldhash::HashMap;
 use mesh::{Call, Command, Page};
 
+use super::focus::Place;
 use super::limits::Lease;
 use super::mailbox::{MESSAGE_OVERHEAD, size, weight};
 use super::usage::Kind;
-use super::{DEADLINE, User, too_late};
+use super::{DEADLINE, User, clock, too_late};
 
 /// A user has as many pages under way as would fill this, going by their last ones.
 const WINDOW: usize = 512 << 10;
@@ -43,13 +44,14 @@ struct Turn {
     deadline: Instant,
     memory: Lease,
     place: Arc<()>,
+    topic: Place,
 }
 
 #[derive(Default)]
 struct Queue {
     /// Each of the user's turns has a clone.
     places: Arc<()>,
-    waiting: VecDeque<(Instant, Call, Command)>,
+    waiting: VecDeque<(Instant, Call, (Place, Command))>,
 }
 
 impl Queue {
@@ -66,24 +68,26 @@ pub struct Turns {
 }
 
 impl Reads {
-    /// `command` is a [`Command::History`] or a [`Command::More`].
-    pub fn ask(&mut self, user: &Arc<User>, call: Call, command: Command, turns: &mut Turns) {
+    /// `read` is a [`Command::History`] or a [`Command::More`], with its topic's place.
+    pub fn ask(&mut self, user: &Arc<User>, call: Call, read: (Place, Command), turns: &mut Turns) {
         let queue = self.queues.entry(user.number).or_default();
         let is_slow = queue.waiting.front().is_some_and(|(asked, ..)| asked.elapsed() > MAX_WAIT);
         if is_slow || queue.waiting.len() >= MAX_WAITING {
             return turns.refused.push((call, too_many()));
         }
-        queue.waiting.push_back((Instant::now(), call, command));
+        queue.waiting.push_back((Instant::now(), call, read));
         self.advance(user, turns);
     }
 
     /// Takes the core's answer to `call`. Returns the memory for it, unless it is too late.
     pub fn finish(&mut self, call: Call, page: Option<&Page>, turns: &mut Turns) -> Option<Lease> {
-        let Turn { user, mut memory, place, .. } = self.running.remove(&call)?;
+        let Turn { user, mut memory, place, topic, .. } = self.running.remove(&call)?;
         drop(place);
         let messages = page.map_or(&[][..], |page| &page.messages);
         let size: usize = messages.iter().map(size).sum();
-        user.usage.add(Kind::Read, page.map_or(0, |_| MESSAGE_OVERHEAD + size));
+        let bytes = page.map_or(0, |_| MESSAGE_OVERHEAD + size);
+        user.usage.add(Kind::Read, bytes);
+        user.usage.add_at(clock::wall_clock(), Kind::Read, topic, bytes as i64);
         // A page is encoded a few messages at a time.
         let longest = messages.iter().max_by_key(|it| it.payload.len());
         memory.settle(2 * size + longest.map_or(0, weight));
@@ -109,9 +113,11 @@ impl Reads {
             false => (WINDOW / user.recent_page.load(Relaxed).max(1)).clamp(1, MAX_RUNNING),
         };
         while queue.running() < most
-            && let Some((asked, call, mut command)) = queue.waiting.pop_front()
+            && let Some((asked, call, (topic, mut command))) = queue.waiting.pop_front()
         {
-            if let Err(refusal) = user.check().and_then(|()| user.usage.check(Kind::Read)) {
+            let allowed = user.check().and_then(|()| user.usage.check(Kind::Read));
+            let here = |()| user.usage.check_at(clock::wall_clock(), Kind::Read, topic);
+            if let Err(refusal) = allowed.and_then(here) {
                 turns.refused.push((call, refusal));
                 continue;
             }
@@ -125,7 +131,8 @@ impl Reads {
             match user.in_flight.take(*max_bytes).filter(|_| asked.elapsed() < mesh::DEADLINE) {
                 Some(memory) => {
                     let (deadline, place) = (Instant::now() + DEADLINE, queue.places.clone());
-                    self.running.insert(call, Turn { user: user.clone(), deadline, memory, place });
+                    self.running
+                        .insert(call, Turn { user: user.clone(), deadline, memory, place, topic });
                     turns.started.push((call, command));
                 }
                 None => turns.refused.push((call, too_many())),

@@ -16,6 +16,7 @@ use mesh::{Call, Command, Cursor, MAX_PAGE, Reply, Start};
 use tokio::time::Sleep;
 
 use super::brake::{self, Brake};
+use super::focus::Place;
 use super::key_table::KeyId;
 use super::limits::Lease;
 use super::mailbox::{BITE, Delivery, Item, Letter, Mail, fell_behind};
@@ -78,6 +79,7 @@ struct Pending {
 /// What a call is waiting for.
 pub(super) enum Wait {
     Publish {
+        place: Place,
         tag: Tag,
         message: Key,
         key: Option<KeyId>,
@@ -175,7 +177,14 @@ impl Session {
         if !self.outbox.is_empty() {
             self.service.switch.submit(self.outbox.drain(..));
         }
-        reads.into_iter().for_each(|(call, read)| self.service.switch.read(&self.user, call, read));
+        for (call, read) in reads {
+            let topic = match &read {
+                Command::History { topic, .. } => Some(topic),
+                _ => self.subscriptions.topic_of(call.number),
+            };
+            let place = topic.map_or(Place::default(), |topic| topic.id().into());
+            self.service.switch.read(&self.user, call, (place, read));
+        }
     }
 
     /// Flushes, and waits for an outcome. An error ends the session. Safe to cancel.
@@ -361,10 +370,10 @@ impl Session {
 
     /// Gives back what the try was charged.
     pub(super) fn fail_publish(&mut self, number: u64, refusal: Refusal) {
-        if let Some(Pending { wait: Wait::Publish { message, .. }, cost, .. }) =
+        if let Some(Pending { wait: Wait::Publish { place, message, .. }, cost, .. }) =
             self.pending.get(&number)
         {
-            self.refund(*message, cost - REQUEST_COST);
+            self.refund(*place, *message, cost - REQUEST_COST);
         }
         self.fail(number, refusal);
     }
@@ -387,7 +396,7 @@ impl Session {
         // A call that was given up on is no longer pending.
         let Some(wait) = self.finish(number) else { return };
         match (wait, reply) {
-            (Wait::Publish { tag, message, key }, Reply::Published(Ok(receipt))) => {
+            (Wait::Publish { tag, message, key, .. }, Reply::Published(Ok(receipt))) => {
                 if let Some(key) = key {
                     self.service.keys.acknowledge(key, message.sent_at, &receipt.copies);
                 }

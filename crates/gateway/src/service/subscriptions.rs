@@ -56,6 +56,10 @@ enum Stage {
 }
 
 impl Subscriptions {
+    pub(super) fn topic_of(&self, number: u64) -> Option<&Topic> {
+        self.all.get(&number).map(|it| &it.topic)
+    }
+
     pub fn new(lease: Lease) -> Self {
         let (all, numbers, waiting) = Default::default();
         let listener = Listener::WithCursor;

@@ -14,6 +14,7 @@ use foldhash::HashMap;
 use mesh::{Call, Command, Reply};
 use parking_lot::{Mutex, RwLock};
 
+use super::focus::Place;
 use super::limits::Pool;
 use super::mailbox::{Accounts, Item, Mailbox, fell_behind};
 use super::reads::{Reads, Turns};
@@ -79,9 +80,9 @@ impl Switch {
     }
 
     /// Submits a [`Command::History`] when it has its turn.
-    pub(super) fn read(&self, user: &Arc<User>, call: Call, command: Command) {
+    pub(super) fn read(&self, user: &Arc<User>, call: Call, read: (Place, Command)) {
         let mut turns = Turns::default();
-        self.reads.lock().ask(user, call, command, &mut turns);
+        self.reads.lock().ask(user, call, read, &mut turns);
         self.take_turns(turns);
     }
 

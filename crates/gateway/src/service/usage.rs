@@ -1,7 +1,8 @@
 //! The bytes that each user has published and read lately, and their quotas.
 //!
 //! All of a node's users draw on the one allowance that the network gives its operator. Unless the
-//! admin has set their quota, a user may go on only while they have used less than is left of that.
+//! admin has set their quota, a user may go on only while they have used less than is left of that,
+//! in all and at [each place](super::focus).
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -13,14 +14,17 @@ use client::{Code, Refusal};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
-const MONTH: u64 = 30;
+use super::focus::{Focus, Place, Rule, hour_of};
+
+pub const MONTH: u64 = 30;
 /// The network spreads a month's reads out, so that a fifth is all there is for this many days.
-const READ_DAYS: u64 = MONTH / 5;
+pub const READ_DAYS: u64 = MONTH / 5;
 /// Whatever others have used, a user may use this part of the allowance.
 const LEAST_PART: u64 = 100;
 const NONE: u64 = u64::MAX;
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
 pub enum Kind {
     Publish,
     Read,
@@ -36,6 +40,12 @@ pub type Days = BTreeMap<u64, Day>;
 #[derive(Clone, Copy, Default, Serialize, Deserialize)]
 pub struct Day(u64, u64, #[serde(default)] u64);
 
+impl Day {
+    fn add(&mut self, more: [u64; 3]) {
+        *self = Self(self.0 + more[0], self.1 + more[1], self.2 + more[2]);
+    }
+}
+
 /// Bytes in 30 days. What is left out is the node's default.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -46,7 +56,13 @@ pub struct Quota {
 
 /// What all users but the admin share.
 #[derive(Default)]
-pub struct Commons([Common; 2]);
+pub struct Commons {
+    kinds: [Common; 2],
+    /// By [`Kind`], and where all users together have used it.
+    places: Mutex<([Option<Rule>; 2], Focus)>,
+    /// The last time that this node's neighbours agreed with.
+    confirmed: Mutex<Option<Stamp>>,
+}
 
 struct Common {
     default_quota: AtomicU64,
@@ -63,13 +79,29 @@ impl Default for Common {
 
 impl Commons {
     pub fn set_default_quota(&self, amounts: Amounts) {
-        self.0.iter().zip(amounts).for_each(|(it, bytes)| it.default_quota.store(bytes, Relaxed));
+        self.kinds
+            .iter()
+            .zip(amounts)
+            .for_each(|(it, bytes)| it.default_quota.store(bytes, Relaxed));
     }
 
-    /// What the node may publish and read in 30 days.
-    pub fn set_allowance(&self, [publish, read]: Amounts) {
+    /// What was entered under a later day than `now` came from a wrong clock.
+    pub fn confirm_time(&self, now: Stamp) {
+        *self.confirmed.lock() = Some(now);
+    }
+
+    /// Adds up anew where these users' use has fallen, without what has lapsed.
+    pub fn gather<'a>(&self, users: impl Iterator<Item = &'a Usage>) {
+        let mut all = Focus::default();
+        users.for_each(|user| all.join(&user.focus.lock()));
+        self.places.lock().1 = all;
+    }
+
+    /// What the node may publish and read in 30 days, of so many `stores`.
+    pub fn set_allowance(&self, [publish, read]: Amounts, stores: u32) {
         let amounts = [publish, read / MONTH * READ_DAYS];
-        self.0.iter().zip(amounts).for_each(|(it, bytes)| it.allowance.store(bytes, Relaxed));
+        self.places.lock().0 = [Kind::Publish, Kind::Read].map(|it| Rule::new(it, stores, amounts));
+        self.kinds.iter().zip(amounts).for_each(|(it, bytes)| it.allowance.store(bytes, Relaxed));
     }
 }
 
@@ -79,6 +111,7 @@ pub struct Usage {
     /// By [`Kind`], and then for reads that cost the node nothing.
     meters: [Meter; 3],
     days: Mutex<Days>,
+    pub(super) focus: Mutex<Focus>,
 }
 
 #[derive(Default)]
@@ -93,7 +126,8 @@ struct Meter {
 
 impl Usage {
     pub fn new(commons: Option<Arc<Commons>>, quota: Quota, days: Days) -> Arc<Self> {
-        let usage = Self { commons, meters: Default::default(), days: Mutex::new(days) };
+        let (meters, focus) = Default::default();
+        let usage = Self { commons, meters, days: Mutex::new(days), focus };
         usage.set_quota(quota);
         Arc::new(usage)
     }
@@ -106,8 +140,34 @@ impl Usage {
     pub fn add(&self, kind: Kind, bytes: usize) {
         self.meters[kind as usize].fresh.fetch_add(bytes as u64, Relaxed);
         if let Some(commons) = &self.commons {
-            commons.0[kind as usize].used.fetch_add(bytes as u64, Relaxed);
+            commons.kinds[kind as usize].used.fetch_add(bytes as u64, Relaxed);
         }
+    }
+
+    /// Notes that `bytes` of what was added fell on the keepers of `place`, or if negative did not.
+    pub fn add_at(&self, now: Stamp, kind: Kind, place: Place, bytes: i64) {
+        let Some(commons) = &self.commons else { return };
+        let (rules, all) = &mut *commons.places.lock();
+        let Some(rule) = &rules[kind as usize] else { return };
+        all.add(rule, place, hour_of(now), bytes);
+        self.focus.lock().add(rule, place, hour_of(now), bytes);
+    }
+
+    /// Whether the user may go on at the keepers of `place`.
+    pub fn check_at(&self, now: Stamp, kind: Kind, place: Place) -> Result<(), Refusal> {
+        let has_no_quota = self.meters[kind as usize].quota.load(Relaxed) == NONE;
+        let Some(commons) = self.commons.as_ref().filter(|_| has_no_quota) else { return Ok(()) };
+        let (rules, all) = &*commons.places.lock();
+        let Some(rule) = &rules[kind as usize] else { return Ok(()) };
+        let (own, hour) = (self.focus.lock(), hour_of(now));
+        let is_within = |start| {
+            let used = own.used(rule, start, hour);
+            used == 0 || used < left_of(rule.allowance, all.used(rule, start, hour))
+        };
+        let message = "this user has had their part of what this topic's keepers allow this node; \
+                       wait for older use to lapse, or ask the operator for a quota";
+        let within = rule.stretches(place).into_iter().all(is_within);
+        within.then_some(()).ok_or_else(|| Refusal::new(Code::OverQuota, message))
     }
 
     /// A live message counts whole in the quota of each of its `listeners`, and once in the allowance.
@@ -131,7 +191,7 @@ impl Usage {
         less(&meter.lately, entered);
         self.commons
             .iter()
-            .for_each(|it| _ = less(&it.0[Kind::Publish as usize].used, bytes as u64));
+            .for_each(|it| _ = less(&it.kinds[Kind::Publish as usize].used, bytes as u64));
     }
 
     /// In the last 30 days.
@@ -145,21 +205,20 @@ impl Usage {
     pub fn quota(&self) -> Option<Amounts> {
         let commons = self.commons.as_ref()?;
         Some([0, 1].map(|kind| match self.meters[kind].quota.load(Relaxed) {
-            NONE => commons.0[kind].default_quota.load(Relaxed),
+            NONE => commons.kinds[kind].default_quota.load(Relaxed),
             quota => quota,
         }))
     }
 
     pub fn check(&self, kind: Kind) -> Result<(), Refusal> {
         let (Some(commons), Some(quota)) = (&self.commons, self.quota()) else { return Ok(()) };
-        let (common, meter) = (&commons.0[kind as usize], &self.meters[kind as usize]);
-        let allowance = common.allowance.load(Relaxed);
-        let left = allowance.saturating_sub(common.used.load(Relaxed)).max(allowance / LEAST_PART);
+        let (common, meter) = (&commons.kinds[kind as usize], &self.meters[kind as usize]);
+        let left = left_of(common.allowance.load(Relaxed), common.used.load(Relaxed));
         let lately = meter.lately.load(Relaxed) + meter.fresh.load(Relaxed);
         let used = self.used()[kind as usize];
         let limit = if used >= quota[kind as usize] {
             "their quota"
-        } else if meter.quota.load(Relaxed) == NONE && lately >= left.max(1) {
+        } else if meter.quota.load(Relaxed) == NONE && lately >= left {
             "their part of what the network allows this node"
         } else {
             return Ok(());
@@ -173,15 +232,24 @@ impl Usage {
         Err(Refusal::new(Code::OverQuota, message))
     }
 
-    /// Enters fresh use under today, and lets old use lapse. Returns whether there was any fresh.
+    /// Enters fresh use under today, and lets old use lapse. Returns whether there is news to save.
     ///
     /// A day is dropped only for a newer one, so a clock that is wrong for a moment forgets nothing.
     pub fn roll(&self, now: Stamp) -> bool {
-        let (today, mut days) = (now.0 / (24 * 3600 * 1_000_000), self.days.lock());
+        let confirmed = self.commons.as_ref().and_then(|it| *it.confirmed.lock());
+        let latest = confirmed.map_or(u64::MAX, |at| hour_of(at.max(now)));
+        let rules = self.commons.as_ref().map_or([None; 2], |it| it.places.lock().0);
+        let mut focus = self.focus.lock();
+        focus.roll(hour_of(confirmed.map_or(Stamp(0), |at| at.min(now))), latest, rules);
+        drop(focus);
+        let (today, mut days) = (hour_of(now) / 24, self.days.lock());
+        let ahead = days.split_off(&(latest / 24 + 1));
+        for &Day(published, read, shared) in ahead.values() {
+            days.entry(latest / 24).or_default().add([published, read, shared]);
+        }
         let fresh = self.meters.each_ref().map(|meter| meter.fresh.swap(0, Relaxed));
         if fresh != [0; 3] {
-            let day = days.entry(today).or_default();
-            *day = Day(day.0 + fresh[0], day.1 + fresh[1], day.2 + fresh[2]);
+            days.entry(today).or_default().add(fresh);
         }
         while days.len() > MONTH as usize + 1 {
             days.pop_first();
@@ -194,11 +262,11 @@ impl Usage {
             };
             self.meters[kind].month.store(sum(MONTH), Relaxed);
             let counted = self.meters[kind].lately.swap(sum(span), Relaxed) + fresh[kind];
-            if let Some(common) = self.commons.as_ref().and_then(|it| it.0.get(kind)) {
+            if let Some(common) = self.commons.as_ref().and_then(|it| it.kinds.get(kind)) {
                 common.used.fetch_add(sum(span).wrapping_sub(counted), Relaxed);
             }
         }
-        fresh != [0; 3]
+        fresh != [0; 3] || !ahead.is_empty()
     }
 
     pub fn days(&self) -> Days {
@@ -206,10 +274,15 @@ impl Usage {
     }
 }
 
+fn left_of(allowance: u64, used: u64) -> u64 {
+    allowance.saturating_sub(used).max(allowance / LEAST_PART).max(1)
+}
+
 /// A revoked user no longer narrows the others' parts.
 impl Drop for Usage {
     fn drop(&mut self) {
-        for (common, meter) in self.commons.iter().flat_map(|it| it.0.iter().zip(&self.meters)) {
+        for (common, meter) in self.commons.iter().flat_map(|it| it.kinds.iter().zip(&self.meters))
+        {
             common.used.fetch_sub(meter.lately.load(Relaxed) + meter.fresh.load(Relaxed), Relaxed);
         }
     }
@@ -238,13 +311,53 @@ mod tests {
             let saved = serde_json::to_string(&user.days()).unwrap();
             assert_eq!((user.used(), &*saved), ([1, 1010], r#"{"20000":[1,260,750]}"#));
         }
-        assert_eq!(commons.0[Kind::Read as usize].used.load(Relaxed), 1040);
+        assert_eq!(commons.kinds[Kind::Read as usize].used.load(Relaxed), 1040);
+    }
+
+    #[test]
+    fn use_from_a_clock_that_was_ahead_lapses_once_the_neighbours_agree_on_the_time() {
+        let commons = Arc::new(Commons::default());
+        let user = Usage::new(Some(commons.clone()), Quota::default(), Days::new());
+        user.add(Kind::Publish, 100);
+        user.roll(day(4000));
+        // It may be this clock that is behind.
+        user.roll(day(0));
+        user.roll(day(31));
+        assert_eq!(user.used(), [100, 0]);
+        commons.confirm_time(day(31));
+        assert!(user.roll(day(31)));
+        for (today, used) in [(61, 100), (62, 0)] {
+            user.roll(day(today));
+            assert_eq!(user.used(), [used, 0]);
+        }
+    }
+
+    #[test]
+    fn no_choice_of_topics_gets_one_user_all_that_a_store_grants() {
+        for (kind, stores, copies) in
+            [(Kind::Read, 9, 1), (Kind::Publish, 9, 3), (Kind::Publish, 600, 3)]
+        {
+            let (commons, mut rng) = (Arc::new(Commons::default()), fastrand::Rng::with_seed(1));
+            commons.set_allowance([u64::from(stores) * 1000 / 3, u64::from(stores) * 5000], stores);
+            let user = Usage::new(Some(commons), Quota::default(), Days::new());
+            let (span, mut taken) = (u64::MAX / u64::from(stores) * copies, 0);
+            // The store's span lies across the ring's end.
+            for _ in 0..50 {
+                let position = rng.u64(..span).wrapping_sub(span / 3);
+                let place = base::TopicId((u128::from(position) << 64).to_be_bytes()).into();
+                while user.check_at(day(0), kind, place).is_ok() {
+                    user.add_at(day(0), kind, place, 1);
+                    taken += 1;
+                }
+            }
+            assert!((490..1000).contains(&taken), "{taken} of 1000");
+        }
     }
 
     #[test]
     fn each_greedy_user_leaves_as_much_as_they_took_until_their_use_lapses() {
         let commons = Arc::new(Commons::default());
-        commons.set_allowance([1600, 6000]);
+        commons.set_allowance([1600, 6000], 0);
         let user = |quota| Usage::new(Some(commons.clone()), quota, Days::new());
         let users = [(); 2].map(|()| user(Quota::default()));
         let round = |today| {
@@ -265,6 +378,6 @@ mod tests {
         assert_eq!(gorge(&users[1], Kind::Publish), 100);
         assert_eq!(gorge(&user(Quota { publish: Some(5000), read: None }), Kind::Publish), 5000);
         drop(users);
-        assert_eq!(commons.0.each_ref().map(|it| it.used.load(Relaxed)), [0, 0]);
+        assert_eq!(commons.kinds.each_ref().map(|it| it.used.load(Relaxed)), [0, 0]);
     }
 }

@@ -22,6 +22,7 @@ use super::{User, clock, invalid};
 use crate::{Config, Token, json};
 
 const USAGE_FILE: &str = "usage.json";
+const FOCUS_FILE: &str = "usage-by-place.json";
 /// Usage is saved no faster than this many bytes a second, and when the node stops.
 const USAGE_PACE: u64 = 1000;
 const MAX_USERS: usize = 100_000;
@@ -59,6 +60,7 @@ struct State {
     admin_hash: String,
     usage_changed: bool,
     next_usage_save: Instant,
+    next_focus_save: Instant,
 }
 
 impl Users {
@@ -77,7 +79,7 @@ impl Users {
         ensure!(is_free, "api.admin_name is also a user's name; choose another");
         let (usage_path, commons) = (data.join(USAGE_FILE), Arc::new(Commons::default()));
         commons.set_default_quota(config.user_quota.amounts());
-        let mut days = load_usage(&usage_path);
+        let (mut days, mut places) = (load_usage(&usage_path), load_usage(&data.join(FOCUS_FILE)));
         let admin_hash = adopt_admin_token(config, home, node, &mut file)?;
         let profile = Profile { name: config.admin_name.clone(), ..Profile::default() };
         let admin = Account { profile, token_hash: admin_hash.clone() };
@@ -85,10 +87,13 @@ impl Users {
             let commons = (*token_hash != admin_hash).then(|| commons.clone());
             let days = days.remove(&profile.name).unwrap_or_default();
             let usage = Usage::new(commons, profile.quota.unwrap_or_default(), days);
+            *usage.focus.lock() = places.remove(&profile.name).unwrap_or_default();
             usage.roll(clock::wall_clock());
             (token_hash.clone(), User::new(profile, usage, config, &pools))
         };
-        let by_token_hash = RwLock::new(file.accounts().chain([&admin]).map(user).collect());
+        let users: Vec<_> = file.accounts().chain([&admin]).map(user).collect();
+        commons.gather(users.iter().map(|(_, user)| &*user.usage));
+        let by_token_hash = RwLock::new(users.into_iter().collect());
         let (config, restored, next_usage_save) =
             (config.clone(), file.is_restored().into(), Instant::now());
         let suspended = file.is_suspended().into();
@@ -99,6 +104,7 @@ impl Users {
             admin_hash,
             usage_changed: false,
             next_usage_save,
+            next_focus_save: next_usage_save,
         });
         Ok(Self { commons, pools, usage_path, restored, suspended, state, by_token_hash })
     }
@@ -233,15 +239,26 @@ impl Users {
         let (users, now): (Vec<_>, _) =
             (self.by_token_hash.read().values().cloned().collect(), clock::wall_clock());
         users.iter().for_each(|user| state.usage_changed |= user.usage.roll(now));
-        if !state.usage_changed || (!last && Instant::now() < state.next_usage_save) {
+        self.commons.gather(users.iter().map(|user| &*user.usage));
+        if !last && (!state.usage_changed || Instant::now() < state.next_usage_save) {
             return;
         }
         let days = users.iter().map(|user| (&user.name, user.usage.days()));
         let text =
             json::encode(&days.filter(|(_, days)| !days.is_empty()).collect::<BTreeMap<_, _>>());
+        let places = users.iter().map(|user| (&user.name, user.usage.focus.lock().clone()));
+        let places =
+            json::encode(&places.filter(|(_, it)| !it.is_empty()).collect::<BTreeMap<_, _>>());
         state.next_usage_save =
             Instant::now() + Duration::from_secs(text.len() as u64 / USAGE_PACE);
-        match durable::write_private(&self.usage_path, text.as_bytes()) {
+        let mut written = durable::write_private(&self.usage_path, text.as_bytes());
+        if last || Instant::now() >= state.next_focus_save {
+            state.next_focus_save =
+                Instant::now() + Duration::from_secs(places.len() as u64 / USAGE_PACE);
+            let path = self.usage_path.with_file_name(FOCUS_FILE);
+            written = written.and(durable::write_private(&path, places.as_bytes()));
+        }
+        match written {
             Ok(()) => state.usage_changed = false,
             Err(error) => tracing::warn!(%error, "cannot write {USAGE_FILE}"),
         }
@@ -295,9 +312,10 @@ fn read_or_create(path: &Path) -> io::Result<Token> {
 }
 
 /// By name. Without the file, everyone starts from nothing.
-fn load_usage(path: &Path) -> HashMap<String, Days> {
+fn load_usage<T: serde::de::DeserializeOwned>(path: &Path) -> HashMap<String, T> {
     let Ok(bytes) = fs::read(path) else { return HashMap::new() };
-    let warn = |error: &_| tracing::warn!(%error, "{USAGE_FILE} is damaged; counting from nothing");
+    let warn =
+        |error: &_| tracing::warn!(%error, "{} is damaged; counting from nothing", path.display());
     serde_json::from_slice(&bytes).inspect_err(warn).unwrap_or_default()
 }
 

@@ -28,6 +28,7 @@ pub struct Core {
     pub notice: Option<mesh::Notice>,
     /// Too few keepers answer for a whole page.
     pub is_thin: bool,
+    pub allowance: Option<ledger::Allowance>,
     pub publishes: usize,
     pub pages: usize,
     subscribers: HashMap<TopicId, (Topic, Vec<Call>)>,
@@ -142,7 +143,7 @@ impl Core {
                 subscriptions: self.subscriptions(),
                 store: None,
                 standing: <_>::default(),
-                allowance: None,
+                allowance: self.allowance,
                 budgets: <_>::default(),
                 counters: mesh::Counters::default(),
             })),

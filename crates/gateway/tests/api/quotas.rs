@@ -95,3 +95,29 @@ async fn a_read_quota_caps_what_is_sent_however_many_subscriptions_share_it() {
     }
     assert_eq!((events, used(&node).await[0].read), (100, 100_000));
 }
+
+#[tokio::test]
+async fn one_user_gets_half_of_what_a_topics_keepers_allow_the_node_even_across_a_restart() {
+    let mut node = Node::with(|_, _| {});
+    let (heavy, light) = (node.user("heavy", 1000).await, node.user("light", 1000).await);
+    // Each store grants 30,000 bytes of its disk, and 200,000 of reads in six days.
+    let allowance = ledger::Allowance { store_bytes: 90_000, read_bytes: 9_000_000, stores: 9 };
+    let ask = |node: &Node, method: &Method, token| {
+        let body = if method == Method::POST { &PAYLOAD[..] } else { &[] };
+        node.anonymous(method.clone(), MESSAGES).bearer_auth(token).body(body)
+    };
+    for (method, served) in [(Method::POST, 15), (Method::GET, 6)] {
+        let mut count = 0;
+        for _ in 0..2 {
+            node.core().allowance = Some(allowance);
+            send(node.anonymous(Method::GET, "/v1/status").bearer_auth(TOKEN)).await;
+            while send(ask(&node, &method, &heavy)).await.0 < 300 {
+                count += 1;
+            }
+            assert_eq!(failure(ask(&node, &method, &heavy)).await, "429 over_quota");
+            assert!(send(ask(&node, &method, &light)).await.0 < 300);
+            node.restart();
+        }
+        assert_eq!(count, served, "{method}");
+    }
+}

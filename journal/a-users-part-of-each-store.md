@@ -1,0 +1,14 @@
+# Users were refused by a wrong estimate, and by each other
+
+**How it showed.** Three relays that stated 1 kB of traffic made every store tell its users `over_quota`. And one user, within quota, read or wrote
+one topic until its keepers refused the node, which locked the other users out of a quarter of all topics.
+
+**Causes.** The estimate was the median over neighbours and stores, which one member can outnumber. It was also a sum over all stores, while each enforces its own part.
+
+**Fix.** Only listed stores count, with one voice for each family. And the users' rule, to use less than is left, now holds in each store's stretch of the ring too.
+Fixed arcs would let a user take two halves at a boundary, so three overlapping stretches are checked.
+
+**Tests.** `one_family_cannot_lower_what_others_expect_of_the_network`, `one_user_gets_half_of_what_a_topics_keepers_allow…` and `no_choice_of_topics_gets_one_user_all…`.
+
+**Cost.** A user of one topic gets half of one store's allowance, where before they got several stores' and the others nothing. A quota set by the admin lifts that.
+Among ten stores or more, publishes count for only an hour or two, or no channel could outgrow its home. A patient user with chosen topics gets round that.
