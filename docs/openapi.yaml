@@ -507,7 +507,7 @@ components:
         allowance:
           description: An estimate of the bytes that its operator can publish and read in 30 days.
           type: [object, "null"]
-          required: [store_bytes, read_bytes]
+          required: [store_bytes, read_bytes, stores]
         budgets: { $ref: "#/components/schemas/Budgets" }
         counters: { $ref: "#/components/schemas/Counts", description: Totals since the node started. }
         users_restored: { type: boolean, description: "The users may be from a backup, with tokens that were revoked since." }
@@ -541,7 +541,9 @@ components:
     Budgets:
       description: Bytes. Traffic is for the last fifth of a month. The disk is null on a node that only relays.
       type: object
-      required: [disk, traffic]
+      required: [disk, traffic, upkeep_bytes]
+      properties:
+        upkeep_bytes: { type: integer, description: What was sent in that time beside the work. It closes no budget. }
       additionalProperties: { type: [object, "null"], required: [budget, used] }
 
     Operator:

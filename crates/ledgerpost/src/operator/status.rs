@@ -128,10 +128,15 @@ pub async fn run(args: Args) -> Result<()> {
         ("traffic", format!("{sent} sent, {received} received")),
     ];
     let budgets = status.other.get("budgets").and_then(|it| Budgets::deserialize(it).ok());
-    let budget = budgets.map(|Budgets { traffic, .. }| {
+    let budget = budgets.map(|Budgets { traffic, upkeep_bytes, .. }| {
         (
             "traffic budget",
-            format!("{} of {} for six days", bytes(traffic.used), bytes(traffic.budget)),
+            format!(
+                "{} of {} for six days, and {} of upkeep",
+                bytes(traffic.used),
+                bytes(traffic.budget),
+                bytes(upkeep_bytes)
+            ),
         )
     });
     let refused = limited(&status).map(|it| [("limited", it.reason), ("remedy", it.remedy)]);
