@@ -1,7 +1,7 @@
 //! Where stores sit on the ring, and which of them keep each part of it.
 
 use arrayvec::ArrayVec;
-use base::{GROUP, NodeId, Span, codec};
+use base::{COPIES, GROUP, NodeId, Span, codec};
 use serde::{Deserialize, Serialize};
 
 use crate::signing::digest;
@@ -21,7 +21,7 @@ pub struct View(#[serde(with = "postcard::fixint::le")] pub u32);
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Group {
     pub span: Span,
-    /// In ring order. The first three are the homes, and the rest are spares.
+    /// In ring order, but for a home that breaks a run of one founder. The first three are the homes, and the rest are spares.
     pub keepers: ArrayVec<NodeId, GROUP>,
     pub view: View,
     /// How far past the span's start the place of its farthest keeper lies.
@@ -98,5 +98,10 @@ fn keepers(ring: &[&Store], ahead: &[usize]) -> ArrayVec<usize, GROUP> {
     }
     // Operators stay distinct among the homes for as long as there are enough of them.
     chosen.sort_by_key(|at| (!ahead.contains(at), (at + ring.len() - start) % ring.len()));
+    // Nor are the homes all under one founder, if a keeper is under another.
+    let other = chosen.iter().position(|&at| ring[at].founder != ring[start].founder);
+    if let Some(spare) = other.filter(|&rank| rank >= COPIES) {
+        chosen[COPIES - 1..=spare].rotate_right(1);
+    }
     chosen
 }

@@ -57,7 +57,7 @@ pub fn further_places(directory: &Directory, store: &Store, places: usize) -> Ve
     let reach = (2.0 * (2.0 / directory.len() as f64).sqrt()).min(0.5);
     let strain = |id: &NodeId, share: f64| {
         let bytes = directory.ever_listed(id).map_or(1, |it| it.bytes.max(1)) as f64;
-        (share / bytes).powi(4) * bytes
+        (share / bytes).powi(6) * bytes
     };
     let usual =
         shares.iter().map(|(id, &share)| strain(id, share)).sum::<f64>() / ring.len() as f64;
