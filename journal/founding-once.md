@@ -17,6 +17,8 @@
 | the right to found inside the founder's invitation | A restored backup has it again, and the first node may be an invitee's. |
 | only a count of listings beside the key | A listing that only this node had seen would make it wait for ever. |
 
+**Wrong at first.** A newcomer waited on a silent link to its bootstrap node, which had restarted and met the network meanwhile. Random churn found that. A node that knows under three stores now pings the links that it dialled.
+
 **Tests.** `newcomers` in the simulator, and `operator/founding.rs` on real processes.
 
 **Cost.** One more file and thread for each node. The file is rewritten after a change, with a pause of 50 ms for each store. A first node on another machine needs the ticket moved, or `--first`.

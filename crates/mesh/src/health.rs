@@ -81,7 +81,10 @@ impl Health<'_> {
         } else if self.keeper.is_some() && directory.live_store(&self.id).is_none() {
             match self.credential.and_then(|it| directory.holder(it)) {
                 Some(holder) if holder.id != self.id => {
-                    "another store uses this node's serial; admit nodes from one copy of the invitation"
+                    return Some(format!(
+                        "another store uses this node's serial; admit nodes from one copy of the invitation or, if that store is lost for good, run `ledgerpost give-up {:?}` on one of its fellows",
+                        holder.id
+                    ));
                 }
                 _ if self.keeper.is_some_and(|it| it.is_leaving()) => "this store has left",
                 _ if self.is_barred() => {

@@ -25,7 +25,10 @@ pub fn due(cx: &Context, remembered: bool, signers: &Signers) -> Vec<LinkId> {
     let awaited = signers.all().filter(|peer| cx.ledger.may_be_behind(peer));
     let mut due: Vec<_> = awaited.filter_map(|peer| cx.links.to(&peer)).collect();
     due.retain(|(_, it)| silence(it) > UNANSWERED);
-    if remembered {
+    if cx.gossip.directory().len() < COPIES {
+        // It waits to be told of the network, and would not dial a peer that had restarted.
+        due.extend(cx.links.iter().filter(|(_, it)| silence(it) > STRANGERS_SILENCE && it.dialed));
+    } else if remembered {
         due.extend(cx.links.iter().find(|(_, it)| silence(it) > LONG_SILENCE));
     } else {
         let signed = |link: &Link| cx.ledger.last_checkpoint(&link.peer).is_some();

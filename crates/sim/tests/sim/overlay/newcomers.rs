@@ -117,3 +117,16 @@ fn an_emptied_first_node_founds_nothing_and_is_called_by_the_stores() {
         assert_eq!(ids(&world.history(new[0], &topic(0)).unwrap()), [sent]);
     }
 }
+
+#[test]
+fn newcomers_find_the_network_though_the_one_that_they_joined_through_has_restarted() {
+    for seed in SEEDS {
+        let (mut world, new) = newcomers(seed, true);
+        world.run_for(seed as u32 * 5 * SECOND);
+        world.kill(new[0]);
+        world.start(Node(0));
+        world.start(new[0]);
+        world.run_for(60 * SECOND);
+        assert_eq!(new.map(|it| world.status(it).stores), [15; 3], "seed {seed}");
+    }
+}

@@ -81,3 +81,29 @@ fn one_serial_makes_few_keys_members() {
     world.run_for(10 * SECOND);
     assert_eq!(world.status(Node(0)).neighbours, 4 + 4);
 }
+
+#[test]
+fn among_three_stores_a_replacement_takes_the_serial_of_one_that_is_given_up() {
+    for_each_seed(|seed| {
+        let mut world =
+            World::running(Settings { seed, stores: 3, relays: 1, ..Settings::default() });
+        let (relay, lost) = (Node(3), world.id(Node(0)));
+        let sent = world.publish(relay, &topic(20), b"m").unwrap().0;
+        world.kill(Node(0));
+        let mut mint = Mint::new("simulated", fastrand::Rng::with_seed(seed).u64(..), 5);
+        let mut operator = mint.operator_with(Allowance { operators: 1, nodes: 8 });
+        let store = world.add(Role::Store);
+        world.setup_mut(store).credential = operator.admit_nth(&world.id(store), 0).ok();
+        world.start(store);
+        world.run_for(60 * SECOND);
+        let waiting = world.status(store).not_ready.unwrap();
+        assert!(waiting.contains(&format!("give-up {lost:?}")), "{waiting}");
+
+        let call = world.command(Node(1), Command::GiveUp(lost));
+        assert!(matches!(world.wait(call), Reply::GivenUp(true)));
+        world.run_for(30 * SECOND);
+        assert_eq!(world.status(store).not_ready, None);
+        assert_eq!(crate::ids(&world.history(relay, &topic(20)).unwrap()), [sent]);
+        serves(&mut world, relay)
+    });
+}
