@@ -129,7 +129,8 @@ impl Turnover {
         running.retain(|&store| self.world.is_running(store));
         let store = *self.rng.choice(&running)?;
         let has_room = self.world.stores().len() + COPIES <= MOST_STORES;
-        let can_spare = self.staying.len() > COPIES + 1;
+        let statuses = self.world.statuses(&running).into_iter().filter_map(|it| it.store);
+        let can_spare = statuses.filter(|it| it.replica.spans > 0).count() > COPIES + 1;
         match self.rng.u8(..12) {
             0 if has_room => {
                 let seat = self.draw_seat();
@@ -331,7 +332,7 @@ impl Turnover {
     fn switch_off(&mut self) {
         for store in self.going() {
             if self.world.status(store).store.is_some_and(|it| it.replica.handed_over) {
-                self.tell(format!("{store} has handed over"));
+                self.tell(format!("{store} ({:?}) has handed over", self.world.id(store)));
                 self.world.kill(store);
                 self.world.swap_disk(store, Disk::default());
             }
@@ -343,6 +344,7 @@ impl Turnover {
         let deadline = self.world.now() + CONVERGENCE;
         loop {
             (0..20).for_each(|_| self.step());
+            self.redirect();
             let outstanding = self.outstanding();
             if outstanding.is_empty() || self.world.now() >= deadline {
                 for (breach, detail) in outstanding {
@@ -350,6 +352,24 @@ impl Turnover {
                     self.breach(breach, detail);
                 }
                 return;
+            }
+        }
+    }
+
+    /// Gives another address to each store that has yet to meet the network, if its own is gone.
+    fn redirect(&mut self) {
+        let running = self.running();
+        let addresses: Vec<_> = running.iter().map(|node| node.address()).collect();
+        for (&node, status) in running.iter().zip(self.world.statuses(&running)) {
+            let bootstrap = &self.world.setup(node).bootstrap;
+            if status.stores == 0 && bootstrap.iter().any(|it| !addresses.contains(it)) {
+                self.tell(format!("{node} is given the relay's address"));
+                self.world.stop(node);
+                self.world.setup_mut(node).bootstrap = vec![self.relay().address()];
+                self.world.start(node);
+                if self.leaving.contains(&node) {
+                    self.world.command(node, Command::Leave);
+                }
             }
         }
     }
