@@ -5,16 +5,24 @@
 
 use std::cmp::Reverse;
 
-use base::{Identity, NetworkId, OperatorId, Set, Signature, codec};
+use base::{Identity, NetworkId, NodeId, OperatorId, Set, Signature, codec};
 use serde::{Deserialize, Serialize};
 
 use crate::credential::{Seat, Serials};
 use crate::record::Body;
 use crate::signing::{Purpose, Verifier, sign};
-use crate::{Chain, Credential, Error, Record};
+use crate::{Chain, Credential, Directory, Error, Record};
 
 /// Once so many invitations at one serial are revoked, all are. So serials bound the records.
 const MAX_KEYS: usize = 4;
+
+impl Directory {
+    /// Whether `id` is listed as a store, under an invitation that has been revoked.
+    pub fn is_revoked_store(&self, id: &NodeId) -> bool {
+        let listing = self.ever_listed(id).and_then(|store| self.table().listing(store.seat()));
+        listing.is_some_and(|listing| self.is_revoked(&listing.credential))
+    }
+}
 
 /// An operator's word that an invitation below it, and all that hangs from it, is void.
 #[derive(Clone, Debug, Serialize, Deserialize)]

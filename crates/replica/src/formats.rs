@@ -1,6 +1,6 @@
 //! The layouts in which earlier releases saved a store's memory.
 
-use base::{NodeId, Span, codec};
+use base::{COPIES, NodeId, Span, codec};
 use membership::Directory;
 use serde::Deserialize;
 
@@ -24,6 +24,17 @@ struct Unnumbered {
 }
 
 impl Unnumbered {
+    /// The first release kept revoked stores in their groups, and nobody can make them upgrade. They
+    /// count as lost disks wherever three other keepers remain, who then hold every message.
+    fn drop_revoked(&mut self, me: &NodeId, directory: &Directory) {
+        for group in self.history.iter_mut().map(|it| &mut it.1).chain([&mut self.keepers]) {
+            let stays = |id: &NodeId| !directory.is_revoked_store(id);
+            if group.iter().filter(|id| stays(id)).count() >= COPIES {
+                group.retain(|id| id == me || stays(id));
+            }
+        }
+    }
+
     /// Numbers it as if the store had entered its epoch under `directory`.
     fn number(self, directory: &Directory, age: Generation) -> Memory {
         let Self { epoch, keepers, history, stage, disk, .. } = self;
@@ -52,7 +63,7 @@ impl Saved {
 
     /// `directory` is the one that was saved beside it. `None` for bytes of an unknown format: the
     /// store then starts as if its disk were empty.
-    pub fn decode(bytes: &[u8], directory: &Directory) -> Option<Self> {
+    pub fn decode(bytes: &[u8], me: &NodeId, directory: &Directory) -> Option<Self> {
         let (&format, body) = bytes.split_first()?;
         let roll = match format {
             FORMAT => return codec::decode(body).ok(),
@@ -60,8 +71,11 @@ impl Saved {
             FIRST_FORMAT => codec::encode(&Roll::default()),
             _ => return None,
         };
-        let (memories, rest) = codec::decode_prefix::<Vec<Unnumbered>>(body).ok()?;
+        let (mut memories, rest) = codec::decode_prefix::<Vec<Unnumbered>>(body).ok()?;
         let (seen, witness, mended, anchor, roll) = codec::decode(&[rest, &roll].concat()).ok()?;
+        if format == FIRST_FORMAT {
+            memories.iter_mut().for_each(|memory| memory.drop_revoked(me, directory));
+        }
         let generation = Generation::age_of(directory);
         let memories = memories.into_iter().map(|it| it.number(directory, generation)).collect();
         Some(Self { memories, seen, witness, mended, anchor, roll, generation })
@@ -83,8 +97,8 @@ mod tests {
         let roll = Roll { sure_round: 2, ..Roll::default() };
         let (first, second) = (codec::encode(&(1u8, &body)), codec::encode(&(2u8, &body, roll)));
         for (bytes, round) in [(first, 0), (second, 2)] {
-            let saved = Saved::decode(&bytes, &Directory::default()).unwrap();
-            let saved = Saved::decode(&saved.encode(), &Directory::default()).unwrap();
+            let saved = Saved::decode(&bytes, &keepers[0], &Directory::default()).unwrap();
+            let saved = Saved::decode(&saved.encode(), &keepers[0], &Directory::default()).unwrap();
             let [memory] = &saved.memories[..] else { panic!("one memory was saved") };
             assert_eq!(codec::encode(&memory.epoch), codec::encode(&epoch));
             assert_eq!((&memory.keepers, &memory.history[0].keepers), (&keepers, &history[0].1));

@@ -55,7 +55,10 @@ impl Relief {
         let now = cx.now.instant;
         if self.pass.is_none() {
             let waiting = formers(cx, memory).filter(|(id, it)| self.merged.get(id) != Some(it));
-            let waiting: Vec<_> = waiting.collect();
+            // The catch-up took what was due from a revoked store. It gets no more say in what we hold.
+            let (revoked, waiting): (Vec<_>, Vec<_>) =
+                waiting.partition(|(id, _)| cx.directory.is_revoked_store(id));
+            self.merged.extend(revoked);
             let delay = if role == Role::Spare { RETRY } else { Duration::ZERO };
             self.due = (!waiting.is_empty()).then(|| self.due.unwrap_or(now + delay));
             if self.due.is_some_and(|due| now >= due) {
