@@ -16,7 +16,7 @@
 
 [An earlier note](when-a-store-may-answer.md#which-earlier-keepers-to-ask) turned a counter down for its second round. Starting it from the directory's age spares that round where stores have the same directory.
 
-A group is skipped only if a store that has not lost data was ready at a higher number, all over their common span. The old shortcut remains where a majority has stayed in the epoch since. The list of departures is gone.
+A group is skipped only if a store that has not lost data was ready at a higher number, all over their common span. A departed store is believed only if a live one remembers that group: believing none left a turnover trial stuck. The old shortcut remains where a majority has stayed in the epoch since. The list of departures is gone.
 
 **Tests.** `a_group_that_comes_back…`, `a_store_that_joins_and_leaves_again…` and `a_store_that_returns…` in the simulator's `regrouping.rs`.
 

@@ -9,6 +9,7 @@
 - A standing that names an unlisted store counts. A catch-up does without it where it can, so a liar that makes up a group holds up no more than before.
 - An unlisted member is heard if we wait for it, or if it has spans to hand over. Its clock and its word on others are dropped.
 - It can say that it has handed over, and can be given up.
+- Reading an earlier release's state, a store takes it for a lost disk wherever three other keepers remain. So a group that is stuck recovers with the upgrade, even if it was restarted meanwhile.
 
 Keeping replaced listings in the directory was only reasoned about. It would not have freed the groups that were stuck already, and needs a bound that brings the fault back.
 

@@ -57,6 +57,8 @@ pub enum Intact {
     Unknown,
     /// A marker in the folder says so, and may be in a copy of the folder too.
     ByMarker,
+    /// So does this machine's memory: no later process has run here, so the folder is no backup.
+    ByMarkerAndMemory,
     /// This machine's memory says so, and that the process has ended. `clock` is its last
     /// [`Action::NoteClock`], with the time since.
     ByMemory { clock: Option<Stamp> },
@@ -148,6 +150,6 @@ pub struct Report {
     pub excused: Vec<NodeId>,
     /// This store is retiring, and three other keepers hold everything of each of its spans.
     pub drained: bool,
-    /// This store has left, and every span that it kept is served without it.
+    /// This store is not in the ring, and every span that it kept is served without it.
     pub handed_over: bool,
 }

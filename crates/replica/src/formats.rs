@@ -24,11 +24,11 @@ struct Unnumbered {
 }
 
 impl Unnumbered {
-    /// The first release kept revoked stores in their groups, and nobody can make them upgrade. They
-    /// count as lost disks wherever three other keepers remain, who then hold every message.
-    fn drop_revoked(&mut self, me: &NodeId, directory: &Directory) {
+    /// Takes the stores that are `gone` for lost disks, wherever three other keepers remain, who then
+    /// hold every message.
+    fn do_without(&mut self, me: &NodeId, gone: impl Fn(&NodeId) -> bool) {
         for group in self.history.iter_mut().map(|it| &mut it.1).chain([&mut self.keepers]) {
-            let stays = |id: &NodeId| !directory.is_revoked_store(id);
+            let stays = |id: &NodeId| !gone(id);
             if group.iter().filter(|id| stays(id)).count() >= COPIES {
                 group.retain(|id| id == me || stays(id));
             }
@@ -73,9 +73,13 @@ impl Saved {
         };
         let (mut memories, rest) = codec::decode_prefix::<Vec<Unnumbered>>(body).ok()?;
         let (seen, witness, mended, anchor, roll) = codec::decode(&[rest, &roll].concat()).ok()?;
-        if format == FIRST_FORMAT {
-            memories.iter_mut().for_each(|memory| memory.drop_revoked(me, directory));
-        }
+        // The first release kept revoked stores in their groups, and nobody can make them upgrade.
+        // Under both, a store could not hand over once a successor had its serial.
+        let gone = |id: &NodeId| {
+            directory.ever_listed(id).is_none()
+                || (format == FIRST_FORMAT && directory.is_revoked_store(id))
+        };
+        memories.iter_mut().for_each(|memory| memory.do_without(me, gone));
         let generation = Generation::age_of(directory);
         let memories = memories.into_iter().map(|it| it.number(directory, generation)).collect();
         Some(Self { memories, seen, witness, mended, anchor, roll, generation })

@@ -34,9 +34,8 @@ pub(crate) fn of(cx: &Context, shares: &[Share]) -> Report {
         let mut cleared = spans.map(|span| cx.absent.is_cleared(&cx.lives, id, [span; 2]));
         cx.is_dead(id) || (cx.is_silent(id) && cleared.all(|is| is))
     };
-    // A successor on our serial takes our listing away.
-    let was_listed =
-        cx.directory.ever_listed(&cx.me).is_some() || cx.caught_up || cx.health == Health::Retiring;
+    // We may never have been listed, or a successor on our serial may have taken the listing away.
+    let is_out = !cx.directory.is_empty() && cx.directory.live_store(&cx.me).is_none();
     Report {
         not_ready,
         spans: kept().count(),
@@ -48,7 +47,7 @@ pub(crate) fn of(cx: &Context, shares: &[Share]) -> Report {
         silent: cx.fellows.wanted().filter(|id| cx.is_silent(id)).collect(),
         excused: cx.fellows.wanted().filter(excused).collect(),
         drained: cx.health == Health::Retiring && kept().all(|share| share.is_drained(cx)),
-        handed_over: was_listed && cx.directory.live_store(&cx.me).is_none() && shares.is_empty(),
+        handed_over: is_out && shares.is_empty(),
     }
 }
 

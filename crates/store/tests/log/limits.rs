@@ -81,6 +81,15 @@ fn a_full_store_refuses_publishes_then_copies_and_evicts_nothing() {
 }
 
 #[test]
+fn copies_leave_room_for_a_pointer() {
+    let store = capped(&MemoryDisk::new());
+    let mut copies = publishes(START, 5000).into_iter().map(|it| Append { copy: true, ..it });
+    assert!(copies.any(|copy| store.append(&[copy]) == Err(StoreError::Full)));
+    let pointer = publish(&Topic::contents(topic(0).id()), START + seconds(1));
+    assert_eq!(store.append(&[pointer]), Ok(()));
+}
+
+#[test]
 fn expiry_frees_a_disk_that_is_really_full() {
     let disk = MemoryDisk::new();
     disk.set_capacity(Some(CAP / 5));
