@@ -1,6 +1,7 @@
 //! Lets all fresh subscribers of a topic share one subscription in the core.
 
 use std::sync::Arc;
+use std::time::{Duration, Instant};
 
 use base::{Map, Topic, TopicId};
 use client::Refusal;
@@ -47,8 +48,8 @@ struct State {
 struct Feed {
     topic: Topic,
     kind: Listener,
-    /// Where a listener who joins now starts. `None` until the subscription is live.
-    cursor: Option<Cursor>,
+    /// Where a listener who joins now starts. With when it came, once the subscription is live.
+    cursor: Option<(Cursor, Instant)>,
     /// Why its messages are held up, if they are.
     interruption: Option<base::Refusal>,
     listeners: Map<Call, Arc<Mailbox>>,
@@ -80,7 +81,10 @@ impl Hub {
         if let Some(reason) = feed.interruption.filter(|&reason| kind.is_ended_by(reason)) {
             return mailbox.refuse(listener.number, refused(reason));
         }
-        let live = feed.cursor.iter().map(|cursor| Reply::Subscribed(Ok(cursor.clone().into())));
+        let live = feed.cursor.iter().map(|(cursor, came)| {
+            let quiet = if feed.interruption.is_none() { came.elapsed() } else { Duration::ZERO };
+            Reply::Subscribed(Ok(cursor.clone().after_silence(quiet).into()))
+        });
         let held_up = feed.interruption.map(|reason| Reply::Notice(Notice::Interrupted(reason)));
         live.chain(held_up).for_each(|reply| mailbox.reply(listener.number, reply));
         feed.listeners.insert(listener, mailbox.clone());
@@ -127,11 +131,11 @@ impl State {
                 Reply::Event(event) => {
                     touched.extend(feed.unsent.is_empty().then_some(number));
                     feed.unsent.push(Delivery::new(&feed.topic, event.message, &event.cursor));
-                    feed.cursor = Some(event.cursor);
+                    feed.cursor = Some((event.cursor, Instant::now()));
                 }
                 Reply::Subscribed(Ok(cursor)) => {
                     feed.tell(|| Reply::Subscribed(Ok(cursor.clone())));
-                    feed.cursor = Some(*cursor);
+                    feed.cursor = Some((*cursor, Instant::now()));
                 }
                 Reply::Notice(notice) => {
                     match notice {

@@ -8,7 +8,7 @@ use super::contents::Reading;
 use super::place::unread;
 use crate::api::Page;
 use crate::wire::arrival::{Came, DATE_SPREAD};
-use crate::wire::chapter::{Pointer, Terms, longest_lease};
+use crate::wire::chapter::{LONGEST_LEASE, Pointer, Terms, longest_lease};
 use crate::wire::cursor::{Cursor, Reach};
 use crate::wire::frame::Finding;
 
@@ -25,6 +25,8 @@ const RECOUNT_PAUSE: Duration = Duration::from_secs(5);
 pub const MAX_CHAPTERS: usize = 1 << 14;
 /// So is one with more that are open at once, which only a lying keeper brings about.
 pub const MAX_OPEN: usize = 128;
+/// A book that is refused for either is begun anew after this time.
+const OVERFLOW_LIFE: Duration = Duration::from_secs(15);
 
 pub struct Chapter {
     pub id: TopicId,
@@ -53,6 +55,8 @@ pub struct Book {
     /// While the contents are read again from their start: the chapters that they have yet to list.
     unlisted: Option<Set<TopicId>>,
     next_recount: Instant,
+    /// Since when it has had too many chapters. Their pointers may expire though they never close.
+    overflowed: Option<Instant>,
     /// When it was last of use, and to how many pages, streams and planners it still is.
     pub used: Instant,
     pub readers: usize,
@@ -64,7 +68,7 @@ impl Book {
     pub fn new(now: Instant, topic: TopicId) -> Self {
         let (chapters, read_at, heard, reach, closed, readers, updated) = Default::default();
         let cursor = unread(topic.contents());
-        let (unlisted, next_recount, used) = (None, now, now);
+        let (unlisted, overflowed, next_recount, used) = (None, None, now, now);
         Self {
             topic,
             chapters,
@@ -75,6 +79,7 @@ impl Book {
             closed,
             unlisted,
             next_recount,
+            overflowed,
             used,
             readers,
             updated,
@@ -102,9 +107,8 @@ impl Book {
         self.heard.0 + (now - self.heard.1)
     }
 
-    /// Messages that were sent before this may have expired.
-    pub fn horizon(&self) -> Stamp {
-        self.reach.map_or(Stamp(0), |reach| reach.sent)
+    pub fn reach(&self) -> Option<Reach> {
+        self.reach
     }
 
     pub fn longest_lease(&self) -> Duration {
@@ -115,7 +119,8 @@ impl Book {
     pub fn add(&mut self, pointer: Key, payload: &[u8]) -> bool {
         let Ok(Pointer { terms, closed }) = codec::decode(payload) else { return true };
         let id = terms.id(self.topic);
-        if terms.from >= terms.until || self.chapters.contains_key(&id) {
+        let is_usable = terms.from < terms.until && terms.until - pointer.sent_at <= LONGEST_LEASE;
+        if !is_usable || self.chapters.contains_key(&id) {
             return true;
         } else if self.chapters.len() >= MAX_CHAPTERS {
             return false;
@@ -130,6 +135,17 @@ impl Book {
 
     /// Takes a page of its contents. Returns false if they list too many chapters.
     pub fn take_page(&mut self, now: Instant, reading: Reading, page: &Page) -> bool {
+        let has_room = self.take_pointers(now, reading, page);
+        self.overflowed = (!has_room).then(|| self.overflowed.unwrap_or(now));
+        has_room
+    }
+
+    /// Whether a new book may find fewer chapters than the too many of this one.
+    pub fn is_spoilt(&self, now: Instant) -> bool {
+        self.overflowed.is_some_and(|since| now - since > OVERFLOW_LIFE)
+    }
+
+    fn take_pointers(&mut self, now: Instant, reading: Reading, page: &Page) -> bool {
         if !page.messages.iter().all(|message| self.add(message.key, &message.payload)) {
             return false;
         }
@@ -184,6 +200,11 @@ impl Book {
         if let Some(chapter) = self.chapters.get_mut(&id) {
             chapter.is_closed |= clock >= chapter.terms.closes;
         }
+    }
+
+    /// The chapter has closed with no message, so nobody need read it again.
+    pub fn strike(&mut self, id: TopicId) {
+        self.chapters.shift_remove(&id);
     }
 
     /// A time by which all that were to close have.

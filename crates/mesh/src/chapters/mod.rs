@@ -253,7 +253,7 @@ impl Chapters {
         self.books.retain(|_, book| {
             let is_worth =
                 now - book.used < BOOK_LIFE && book.chapters().len() > 0 && kept <= MAX_KEPT;
-            let stays = is_worth || book.readers > 0;
+            let stays = is_worth && !book.is_spoilt(now) || book.readers > 0;
             kept -= if stays { 0 } else { size(book) };
             stays
         });

@@ -49,6 +49,8 @@ pub struct Spanning {
     /// Those that are being read, and whether only for a sample.
     pending: Map<TopicId, bool>,
     samples: Set<TopicId>,
+    /// How many chapters have turned out to have closed with no message.
+    voids: usize,
     /// The contents have been read since the page was asked for.
     has_contents: bool,
     complete: bool,
@@ -70,8 +72,8 @@ impl Spanning {
             Start::Latest => Cursor::at(request.topic.id(), Key::MAX),
             Start::Before(cursor) | Start::After(cursor) => cursor.clone(),
         });
-        let (parts, pending, samples) = Default::default();
-        Self { request, from, parts, pending, samples, has_contents: false, complete: true }
+        let (parts, pending, samples, voids) = Default::default();
+        Self { request, from, parts, pending, samples, voids, has_contents: false, complete: true }
     }
 
     pub fn on_contents(&mut self, complete: bool) {
@@ -91,6 +93,15 @@ impl Spanning {
         match self.pending.swap_remove(&id) {
             Some(true) => _ = self.samples.insert(id),
             _ => _ = self.samples.swap_remove(&id),
+        }
+        // A keeper can name thousands of such chapters, which must not stay in every page's way.
+        let is_void = |it: &Chapter| {
+            page.messages.is_empty() && !page.more && is_final(it, &page) && self.reads_all_of(it)
+        };
+        if !self.parts.contains_key(&id) && book.get(id).is_some_and(is_void) {
+            self.samples.swap_remove(&id);
+            self.voids += 1;
+            return book.strike(id);
         }
         self.parts.insert(id, page);
     }
@@ -137,15 +148,17 @@ impl Spanning {
             (self.likeliest(book), self.is_onward() && self.from.is_at_end());
         let onward = wanted.first().map(|it| it.1.id).filter(|_| is_first && self.is_onward());
         let nearest = wanted.first().map(|(edge, it)| (*edge, !book.is_closed(it)));
-        let batch = wanted.into_iter().filter(|(edge, it)| {
+        let batch = wanted.into_iter().enumerate().filter(|(place, (edge, it))| {
             nearest.is_some_and(|(near, is_open)| {
                 *edge == near
+                    || *place < self.voids
                     || is_open && keeps_up && it.terms.closes > book.read_at()
                     || self.must_mark(book, it)
             })
         });
         let first = if is_first { Some(home) } else { next.map(|it| it.0) };
-        let ids: Set<_> = first.into_iter().chain(batch.take(BATCH).map(|it| it.1.id)).collect();
+        let batch = batch.take(BATCH).map(|(_, (_, chapter))| chapter.id);
+        let ids: Set<_> = first.into_iter().chain(batch).collect();
         let mut reads = Vec::new();
         for id in ids {
             let size = match next.filter(|it| it.0 == id && !is_first) {
@@ -181,13 +194,15 @@ impl Spanning {
         let start = match self.request.start {
             Start::Latest => Start::Latest,
             Start::Before(_) => Start::Before(Cursor::at(id, self.from.through())),
-            Start::After(_) => Start::After(match (book.get(id), self.start_in(book, id)) {
-                // Anybody can write records before its range, and no cursor notes having passed them.
-                (Some(chapter), at) if at.through < chapter.terms.before() => {
-                    Cursor::at(id, chapter.terms.before())
-                }
-                (_, at) => at,
-            }),
+            Start::After(_) => {
+                Start::After(self.from.vouch_for(match (book.get(id), self.start_in(book, id)) {
+                    // Anybody can write records before its range, and no cursor notes having passed them.
+                    (Some(chapter), at) if at.through < chapter.terms.before() => {
+                        Cursor::at(id, chapter.terms.before())
+                    }
+                    (_, at) => at,
+                }))
+            }
         };
         let (limit, max_bytes) =
             (limit.min(self.request.limit), max_bytes.min(self.request.max_bytes));
@@ -200,6 +215,15 @@ impl Spanning {
             Some(chapter) => self.from.in_chapter(chapter),
             None if id == book.topic => self.from.home().clone(),
             None => unread(id),
+        }
+    }
+
+    /// Whether a read of `chapter` leaves none of its range out.
+    fn reads_all_of(&self, chapter: &Chapter) -> bool {
+        let at = self.from.in_chapter(chapter);
+        match self.is_onward() {
+            true => at == unread(chapter.id) || at.through < chapter.terms.before(),
+            false => self.from.through() >= chapter.terms.last(),
         }
     }
 
@@ -313,7 +337,7 @@ impl Spanning {
             let newest = page.messages.last().map(|it| it.key).or(cut).unwrap_or(Key::MIN);
             let cut = cut.map(|cut| page.messages.first().map_or(cut, |it| it.key));
             page.older = cut.map(|cut| self.boundary(book, cursor::previous(cut), false).cursor());
-            page.newer = self.boundary(book, newest, true).ending(at_end).cursor();
+            page.newer = self.ending(book, self.boundary(book, newest, true), at_end);
         }
         page
     }
@@ -349,8 +373,14 @@ impl Spanning {
                 _ => {}
             }
         }
-        page.newer = place.restated(book).ending(self.complete && !page.more).cursor();
+        page.newer = self.ending(book, place.restated(book), self.complete && !page.more);
         page.expired = self.from.is_beyond(book) || self.parts.values().any(|it| it.expired);
+    }
+
+    /// The page's `newer` cursor.
+    fn ending(&self, book: &Book, place: Place, at_end: bool) -> Cursor {
+        let read = self.parts.values().map(clock_of).fold(book.read_at(), Stamp::min);
+        place.ending(at_end).caught_up(if at_end { read } else { Stamp(0) }).cursor()
     }
 
     /// The place of one who has had all that lay up to `through` when the parts were read. If the

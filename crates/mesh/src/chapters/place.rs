@@ -25,6 +25,8 @@ pub fn edge(chapter: &Chapter, cursor: &Cursor) -> Option<Key> {
 pub struct Place {
     home: Cursor,
     mark: Bookmark,
+    /// No message that it lacks, in any part, arrived before this.
+    unread_since: Stamp,
     /// Every chapter has expired, so the home's cursor will do until another is named.
     is_home: bool,
 }
@@ -36,7 +38,10 @@ impl Place {
         let settled = if is_bare { Stamp::MAX } else { Stamp(0) };
         let (through, at_end) = (home.through, home.at_end);
         let plain = || Bookmark { through, settled, named: Vec::new(), at_end };
-        Self { mark: home.bookmark.take().map_or_else(plain, |it| *it), home, is_home: false }
+        let unread_since =
+            if home.bookmark.is_some() { home.unread_since } else { home.caught_up() };
+        let mark = home.bookmark.take().map_or_else(plain, |it| *it);
+        Self { home, mark, unread_since, is_home: false }
     }
 
     /// The place at `through`, given one for each chapter.
@@ -60,13 +65,29 @@ impl Place {
         let named = all.into_iter().filter(|it| !if it.0 <= settled { it.2 } else { it.3 });
         let named = named.map(|it| it.1).collect();
         let mark = Bookmark { through, settled, named, at_end: false };
-        Self { home, mark, is_home: book.chapters().len() == 0 }
+        Self { home, mark, unread_since: Stamp(0), is_home: book.chapters().len() == 0 }
     }
 
     /// The same place in fewer words, and with no claim on chapters that `book` has yet to list.
     pub fn restated(&self, book: &Book) -> Self {
         Self::new(book, self.home.clone(), self.mark.through, |it| self.in_chapter(it))
             .ending(self.mark.at_end)
+            .caught_up(self.unread_since)
+    }
+
+    /// Notes that it lacks nothing that arrived before `time`.
+    pub fn caught_up(mut self, time: Stamp) -> Self {
+        self.catch_up(time);
+        self
+    }
+
+    pub fn catch_up(&mut self, time: Stamp) {
+        self.unread_since = self.unread_since.max(time);
+    }
+
+    /// Tells the cursor of a part what is known of the whole, before that is read.
+    pub fn vouch_for(&self, part: Cursor) -> Cursor {
+        Cursor { unread_since: part.unread_since.max(self.unread_since), ..part }
     }
 
     pub fn ending(mut self, at_end: bool) -> Self {
@@ -123,19 +144,23 @@ impl Place {
 
     /// Whether unread messages may have gone with their whole chapter.
     pub fn is_beyond(&self, book: &Book) -> bool {
-        let Bookmark { through, at_end, .. } = self.mark;
-        !at_end && through > Key::MIN && through.sent_at < book.horizon()
+        let Self { mark: Bookmark { through, at_end, .. }, unread_since, .. } = *self;
+        let marks = if at_end { Marks::at(unread_since) } else { Marks::default() };
+        let whole = Cursor { at_end, unread_since, ..Cursor::new(book.topic, through, marks) };
+        book.reach().is_some_and(|reach| whole.is_beyond(reach))
     }
 
     pub fn cursor(&self) -> Cursor {
+        let home = Cursor { unread_since: self.unread_since, ..self.home.clone() };
         if self.is_home && self.mark.named.is_empty() {
-            return self.home.clone();
+            return home;
         }
         let mut mark = self.mark.clone();
+        mark.named.iter_mut().for_each(|it| it.unread_since = Stamp(0));
         if mark.named.len() > MAX_NAMED {
             // A reader that is told of no chapter only gets repeats.
             (mark.settled, mark.named) = Default::default();
         }
-        Cursor { bookmark: Some(Box::new(mark)), ..self.home.clone() }
+        Cursor { bookmark: Some(Box::new(mark)), ..home }
     }
 }

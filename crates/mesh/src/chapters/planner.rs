@@ -31,6 +31,8 @@ const WORTHWHILE: u64 = 256;
 /// One operator's allowance cuts a chapter to no less than this share of the longest lease. Or any
 /// member could break a busy topic into more chapters than it may have.
 const NARROWEST: u32 = 16;
+/// One keeper's limit cuts a chapter to no less than this share of the next lowest.
+const LEAST_SHARE: u64 = 16;
 /// Each keeper leaves the one before it this long to plan, or a sixteenth of the lease.
 const TURN: Duration = Duration::from_secs(2);
 
@@ -150,11 +152,7 @@ impl Planner {
             Found::Load(load) => Some(load),
             _ => None,
         });
-        let load = loads.reduce(|a, b| Load {
-            bytes: a.bytes.max(b.bytes),
-            limit: a.limit.min(b.limit),
-            free: a.free.min(b.free),
-        });
+        let load = joint(&loads.collect::<Vec<_>>());
         match &mut self.stage {
             &mut Stage::Weighing(current, terms) if current == id => {
                 let need = self.need_after(desk.now, desk.book, terms, load);
@@ -267,4 +265,33 @@ impl Planner {
 
 fn weigh(calls: &mut Calls, me: NodeId, topic: TopicId, chapter: TopicId) {
     calls.consult(Purpose::Weigh { topic, chapter }, (me, chapter, Question::Load), false);
+}
+
+/// The load of a chapter, by its keepers' answers. No one of them can have it left at once.
+fn joint(loads: &[Load]) -> Option<Load> {
+    let sorted = |of: fn(&Load) -> u64| {
+        let mut all: Vec<_> = loads.iter().map(of).collect();
+        all.sort_unstable();
+        all
+    };
+    let (bytes, limits) = (sorted(|it| it.bytes), sorted(|it| it.limit));
+    Some(Load {
+        bytes: *bytes.get(bytes.len().saturating_sub(2))?,
+        limit: limits[0].max(limits.get(1).map_or(0, |next| next / LEAST_SHARE)),
+        free: loads.iter().map(|it| it.free).min()?,
+    })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn one_keeper_cannot_say_that_a_chapter_is_full_and_a_small_one_is_heeded() {
+        let honest = Load { bytes: 1000, limit: 160_000, free: 900 };
+        let with = |other| joint(&[honest, other, honest]).map(|it| (it.bytes, it.limit));
+        assert_eq!(with(Load { bytes: u64::MAX, limit: 0, free: 900 }), Some((1000, 10_000)));
+        assert_eq!(with(Load { limit: 40_000, ..honest }), Some((1000, 40_000)));
+        assert_eq!(joint(&[]), None);
+    }
 }

@@ -222,6 +222,8 @@ impl Stream {
                 return self.tend_legs(now, calls, book);
             }
             Reply::Event(event) => return self.give(now, calls, book, *event),
+            // The home says so too, if it is true of any message.
+            Reply::Notice(Notice::Expired) if part.is_contents() => {}
             Reply::Notice(Notice::Expired) => self.tell_of_expiry(now, calls),
             Reply::Notice(Notice::Interrupted(reason)) => leg.trouble = Some(reason),
             Reply::Notice(Notice::Live) => leg.trouble = None,
@@ -288,7 +290,7 @@ impl Stream {
         for (_, leg) in self.legs.extract_if(.., |id, _| cursors.iter().all(|it| it.topic != *id)) {
             leg.stop(calls);
         }
-        for after in cursors {
+        for after in cursors.into_iter().map(|it| place.vouch_for(it)) {
             let id = after.topic;
             let (state, trouble, headway) = (State::Due(now), None, Headway::default());
             let leg = self.legs.entry(id).or_insert(Leg { state, trouble, headway });
@@ -315,6 +317,10 @@ impl Stream {
     fn give(&mut self, now: Instant, calls: &mut Calls, book: &Book, event: Event) -> Outcome {
         let Event { message, cursor } = event;
         let belongs = book.get(cursor.topic).is_none_or(|it| it.terms.covers(message.key.sent_at));
+        let is_live = |leg: &Leg| leg.trouble.is_none() && matches!(leg.state, State::Following(_));
+        if self.legs.values().all(is_live) {
+            self.place().catch_up(cursor.unread_since);
+        }
         self.place().set(cursor);
         match belongs.then(|| self.admit(now, &message)) {
             Some(Ok(true)) => {

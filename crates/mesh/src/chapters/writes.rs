@@ -65,8 +65,12 @@ impl Writes {
         else {
             return Some(result);
         };
+        // Readers may take a planner's word that it has closed, once the home's clock has passed that time.
+        let at_home = books.get(&record.topic()).map_or(Stamp(0), |book| book.clock(now));
         let (reason, until) = match result {
-            Ok(ref it) if it.arrived + MARGIN > closes => (Refusal::StaleView, Instant::MAX),
+            Ok(ref it) if it.arrived + MARGIN > closes || at_home >= closes => {
+                (Refusal::StaleView, Instant::MAX)
+            }
             Err(it) if it.party() == Party::Keeper && !it.is_for_load() => (it, now + SHUNNED),
             // An earlier try may have gone elsewhere.
             Err(Refusal::NeverStored) => {

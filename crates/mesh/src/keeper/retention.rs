@@ -45,6 +45,8 @@ pub struct Retention {
     /// tick at which most had been heard.
     group: Option<(Stamp, Stamp)>,
     expiry: Expiry,
+    /// Messages stored before this may have been deleted, in this run or an earlier one.
+    gone: Stamp,
     next_save: Instant,
 }
 
@@ -70,6 +72,7 @@ struct Heard {
     ran: Duration,
 }
 
+/// The value of `gone` follows it, except from releases that did not keep one.
 #[derive(Default, Serialize, Deserialize)]
 struct Saved {
     count: Option<Stamp>,
@@ -81,17 +84,23 @@ impl Retention {
     /// `saved` is the last value of [`Self::take_save`]. Without one, the count starts when the
     /// log's newest message was stored.
     pub fn new(now: Now, setting: Duration, last_stored: Stamp, saved: Option<&[u8]>) -> Self {
-        let saved: Saved = saved.and_then(|bytes| codec::decode(bytes).ok()).unwrap_or_default();
+        let saved = saved.and_then(|bytes| codec::decode_prefix::<Saved>(bytes).ok());
+        let (saved, rest) = saved.unwrap_or_default();
+        let count = saved.count.or((last_stored > Stamp(0)).then(|| last_stored.min(now.wall)));
+        let retention = agreed(saved.settings.iter().map(|it| it.1).chain([setting]));
+        let guess =
+            count.map_or(Stamp(0), |count| count.min(now.wall) + period(retention) - retention);
         let fellow = |setting| Fellow { setting: Some(setting), ..Fellow::default() };
         Self {
             setting,
-            count: saved.count.or((last_stored > Stamp(0)).then(|| last_stored.min(now.wall))),
+            count,
             lead: saved.lead,
             headroom: Cell::new(Duration::MAX),
             fellows: saved.settings.into_iter().map(|(id, it)| (id, fellow(it))).collect(),
             ran: (Duration::ZERO, now.instant),
             group: None,
             expiry: Expiry { now: Stamp(0), retention: setting.max(RETENTION) },
+            gone: codec::decode(rest).unwrap_or(guess),
             next_save: now.instant,
         }
     }
@@ -173,17 +182,11 @@ impl Retention {
         if topic.is_contents() { head_start(self.expiry.retention) } else { Duration::ZERO }
     }
 
-    /// What may have expired, when the arrival clock shows `clock`.
-    pub fn reach(&self, now: Now, clock: Stamp) -> Reach {
-        let latest = self.latest(now);
-        // An earlier run may have deleted messages, though this one has yet to hear its fellows.
-        // It saved its count at most a period before, and our wall clock may be wild.
-        let retention = self.agreed().unwrap_or(self.owed(now).retention);
-        let counted = self.count.map_or(latest, |count| latest.min(count + period(retention)));
-        let sent = self.group.map_or(counted - retention, |_| self.expiry.horizon());
-        // Wall clocks that have just jumped say nothing of how old the expired are. Nor does the usual
-        // retention, which applies only until a new fellow has been heard.
-        Reach { sent, arrived: clock - (latest - sent).min(retention) }
+    /// What this store has let expire, when the arrival clock shows `clock`.
+    pub fn reach(&self, clock: Stamp) -> Reach {
+        // Not by wall clocks, whose jumps say nothing of how old the expired are.
+        let age = self.count.map_or(Duration::MAX, |count| count - self.gone);
+        Reach { sent: self.gone, arrived: clock - age.min(self.expiry.retention) }
     }
 
     pub fn reckoning(&self, now: Now) -> Reckoning {
@@ -246,11 +249,9 @@ impl Retention {
         (self.next_save <= now && self.group.is_some()).then(|| {
             self.next_save = now + self.period();
             let settings = self.fellows.iter().filter_map(|(id, it)| Some((*id, it.setting?)));
-            codec::encode(&Saved {
-                count: self.count,
-                lead: self.lead,
-                settings: settings.collect(),
-            })
+            let saved = Saved { count: self.count, lead: self.lead, settings: settings.collect() };
+            // More will go before the next save.
+            codec::encode(&(saved, self.gone.max(self.expiry.horizon() + self.period())))
         })
     }
 
@@ -312,6 +313,7 @@ impl Retention {
         };
         (self.count, self.group) = (Some(count), Some((most, wall)));
         self.expiry = Expiry { now: count.min(least) - retention / MARGIN, retention };
+        self.gone = self.gone.max(self.expiry.horizon());
     }
 }
 

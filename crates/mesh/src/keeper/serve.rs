@@ -152,7 +152,7 @@ impl Keeper {
             clock,
             ready_for: now.instant
                 - self.replica.ready_since(read.topic.prefix()).unwrap_or(self.changed),
-            reach: self.retention.reach(now, clock),
+            reach: self.retention.reach(clock),
             excused: self.replica.excused(read.topic.prefix()),
             has_chapters: self.has_chapters(read.topic),
             holds_all: self.replica.holds_all(read.topic.prefix()),

@@ -12,6 +12,8 @@ use crate::wire::frame::Finding;
 
 /// The most chapters that a cursor names.
 pub const MAX_NAMED: usize = 256;
+/// No writer uses a chapter that ends longer after its pointer was written, whatever the retention.
+pub const LONGEST_LEASE: Duration = Duration::from_secs(365 * 24 * 3600);
 /// Joins the parts of a cursor's text.
 pub const JOINT: char = '.';
 
@@ -63,7 +65,7 @@ pub fn head_start(retention: Duration) -> Duration {
 /// How long after its pointer was written a chapter may end. The rest of the head start allows for
 /// a slow clock, which at the usual retention may be as slow as any that keepers accept.
 pub fn longest_lease(retention: Duration) -> Duration {
-    head_start(retention) * 2 / 5
+    (head_start(retention) * 2 / 5).min(LONGEST_LEASE)
 }
 
 /// What a topic or a chapter weighs on one keeper.

@@ -34,6 +34,8 @@ const AT_END: u8 = 16;
 const WARY: u8 = 32;
 /// A digest comes before the rest.
 const WITH_DIGEST: u8 = 64;
+/// A time comes after those two.
+const WITH_UNREAD_SINCE: u8 = 128;
 const CHECK_LEN: usize = 6;
 const SECOND: u64 = 1_000_000;
 
@@ -56,7 +58,9 @@ pub struct Cursor {
     pub(crate) is_wary: bool,
     /// What lies beyond this key was read from too few keepers. Enough of them start again from here.
     pub(crate) rewind: Option<Box<Key>>,
-    /// For a topic with chapters. The fields above are then about its home alone.
+    /// No message that it has yet to give arrived before this. It only says what cannot have expired.
+    pub(crate) unread_since: Stamp,
+    /// For a topic with chapters. The other fields, but for the last, are then about its home alone.
     pub(crate) bookmark: Option<Box<Bookmark>>,
 }
 
@@ -80,7 +84,7 @@ pub struct CursorError;
 impl Cursor {
     /// A place in history's order, for a reader that has no cursor. Nothing before it counts as late.
     pub fn at(topic: TopicId, through: Key) -> Self {
-        Self::new(topic, through, [(NodeId([0; 32]), Stamp::MAX)].into_iter().collect())
+        Self::new(topic, through, Marks::at(Stamp::MAX))
     }
 
     /// The same for one that has seen the last message up to `through` come live. Whatever arrived
@@ -90,8 +94,19 @@ impl Cursor {
     }
 
     pub(crate) fn new(topic: TopicId, through: Key, marks: Marks) -> Self {
-        let (lap, at_end, lone, is_wary, rewind) = Default::default();
-        Self { topic, through, marks, lap, at_end, lone, is_wary, rewind, bookmark: None }
+        let (lap, at_end, lone, is_wary, rewind, unread_since) = Default::default();
+        Self {
+            topic,
+            through,
+            marks,
+            lap,
+            at_end,
+            lone,
+            is_wary,
+            rewind,
+            unread_since,
+            bookmark: None,
+        }
     }
 
     /// Whether a message that this cursor has yet to give can have expired. Nobody remembers what
@@ -99,8 +114,24 @@ impl Cursor {
     pub(crate) fn is_beyond(&self, reach: Reach) -> bool {
         let covered = Some(self.marks.covered()).filter(|it| *it > Stamp(1));
         let read_to = covered.unwrap_or(self.marks.newest());
-        (read_to > Stamp(0) && read_to < reach.arrived)
-            || (!self.at_end && self.through > Key::MIN && self.through.sent_at < reach.sent)
+        let may_lack_late = read_to > Stamp(0) && read_to < reach.arrived;
+        let may_lack_next =
+            !self.at_end && self.through > Key::MIN && self.through.sent_at < reach.sent;
+        self.unread_since < reach.arrived && (may_lack_late || may_lack_next)
+    }
+
+    /// When its reader last lacked nothing, by the arrival clock. Zero if that is not known.
+    pub(crate) fn caught_up(&self) -> Stamp {
+        let covered = Some(self.marks.covered()).filter(|it| self.at_end && *it < Stamp::MAX);
+        self.unread_since.max(covered.unwrap_or_default())
+    }
+
+    /// The last cursor of a stream that has since been live for so long, with no message.
+    pub fn after_silence(mut self, silence: Duration) -> Self {
+        if self.unread_since > Stamp(0) {
+            self.unread_since = self.unread_since + silence;
+        }
+        self
     }
 
     /// Where the lap that gave this cursor had got to.
@@ -111,7 +142,8 @@ impl Cursor {
     /// The cursor once a lap with `marks` has got as far as `through`.
     pub(crate) fn lapped(&self, through: Key, marks: &Marks) -> Self {
         if through >= self.through {
-            return Self::new(self.topic, through, marks.clone());
+            let unread_since = self.caught_up();
+            return Self { unread_since, ..Self::new(self.topic, through, marks.clone()) };
         }
         let lap = (through > Key::MIN).then(|| Box::new(Place { through, marks: marks.clone() }));
         Self {
@@ -147,6 +179,10 @@ impl Cursor {
             _ => codec::encode(&(FULL, self.through, &self.marks, &self.lap, runs)),
         };
         bytes[0] += if self.at_end { AT_END } else { 0 } + if self.is_wary { WARY } else { 0 };
+        if self.unread_since > Stamp(0) {
+            bytes[0] += WITH_UNREAD_SINCE;
+            bytes.splice(1..1, self.unread_since.0.to_le_bytes());
+        }
         if let Some(rewind) = &self.rewind {
             bytes[0] += WITH_REWIND;
             bytes.splice(1..1, rewind.sent_at.0.to_le_bytes().into_iter().chain(rewind.id.0));
@@ -181,7 +217,14 @@ impl Cursor {
                 (Some(Box::new(key)), rest)
             }
         };
-        let parts = match form & !(WITH_REWIND | AT_END | WARY | WITH_DIGEST) {
+        let (unread_since, rest) = match form & WITH_UNREAD_SINCE {
+            0 => (Stamp(0), rest),
+            _ => {
+                let (time, rest) = rest.split_first_chunk().ok_or(CursorError)?;
+                (Stamp(u64::from_le_bytes(*time)), rest)
+            }
+        };
+        let parts = match form & !(WITH_REWIND | AT_END | WARY | WITH_DIGEST | WITH_UNREAD_SINCE) {
             _ if *sum != check(topic, body) => None,
             PLAIN => (codec::decode(rest).ok())
                 .map(|(through, each)| (through, Marks { each, floor: None }, None, Runs::new())),
@@ -190,8 +233,15 @@ impl Cursor {
         };
         let (through, marks, lap, runs) = parts.ok_or(CursorError)?;
         let (at_end, is_wary) = (form & AT_END != 0, form & WARY != 0);
-        let mut cursor =
-            Self { lap, at_end, lone, is_wary, rewind, ..Self::new(topic, through, marks) };
+        let mut cursor = Self {
+            lap,
+            at_end,
+            lone,
+            is_wary,
+            rewind,
+            unread_since,
+            ..Self::new(topic, through, marks)
+        };
         let lap = cursor.lap.iter_mut().flat_map(|lap| &mut lap.marks.each);
         cursor.marks.each.iter_mut().chain(lap).zip(runs).for_each(|(mark, run)| mark.run = run);
         Ok(cursor)
@@ -279,6 +329,11 @@ impl Mark {
 }
 
 impl Marks {
+    /// Those of no keeper in particular.
+    pub(crate) fn at(time: Stamp) -> Self {
+        [(NodeId([0; 32]), time)].into_iter().collect()
+    }
+
     pub(crate) fn is_empty(&self) -> bool {
         *self == Self::default()
     }
@@ -469,6 +524,7 @@ mod tests {
         let marks = [(NodeId([2; 32]), Stamp(7))].into_iter().collect();
         let mut cursor = Cursor::new(topic, Key::first_at(Stamp(5)), marks);
         (cursor.lone, cursor.is_wary) = (Digest::from([9; 8]), true);
+        cursor.unread_since = Stamp(6);
         cursor.rewind = Some(Box::new(previous(cursor.through)));
         let text = cursor.encode();
         assert_eq!(Cursor::decode(&text, topic), Ok(cursor));

@@ -53,6 +53,8 @@ pub struct Start {
     pub topic: TopicId,
     /// Nothing known is newer.
     pub through: Key,
+    /// The sender's guess at the arrival clock, since the reports of a quiet topic may be weeks old.
+    pub clock: Stamp,
     /// The relays between the sender and the root.
     pub depth: u8,
     /// The store that a relay takes the topic from, which a subscriber can link to itself.

@@ -1,5 +1,7 @@
 //! Messages are kept for the network's time, whatever clocks and operators say.
 
+mod vain;
+
 use std::sync::Arc;
 use std::time::Duration;
 

@@ -9,6 +9,7 @@ use lab::adversary::{Filter, Pass, filter};
 use mesh::frame::Work;
 use mesh::{Command, Core, Frame, Input, Output, Reply};
 use sim::{Node, Settings, World};
+use store::{Answer, Query};
 
 use crate::{SECOND, ids, lossy, topic};
 
@@ -184,7 +185,12 @@ fn a_retry_with_a_wild_time_is_settled_on_a_topic_with_chapters() {
         try_once(&mut world, origin, &stored).unwrap();
         let group = world.setup(origin).directory.group(topic(0).id().prefix()).keepers.clone();
         let home = world.node(group[0]).unwrap();
-        let is_at_home = world.disk(home).messages().contains(&stored.id());
+        // That store may keep the chapter too.
+        let (disk, wall) = (world.disk(home).snapshot(), world.wall(home, world.now()));
+        let log = store::Store::open(disk.log, *world.log_mut(home), wall).unwrap();
+        let found = log.query(&Query::Locate { topic: topic(0).id(), keys: vec![stored.key()] });
+        let Ok(Answer::Arrivals { arrivals, .. }) = found else { panic!("{found:?}") };
+        let is_at_home = !arrivals.is_empty();
         assert!(ahead_ms < 0 || !is_at_home, "seed {seed}");
         world.nodes().for_each(|node| world.set_clock(node, 0));
 

@@ -145,6 +145,7 @@ impl History {
         );
         (paging.at, paging.current) = (place, true);
         (paging.budget, paging.listing) = (cut.budget, cut.listing);
+        paging.deadline = paging.deadline.min(cut.deadline);
         self.take_step(at, paging, Step::Scan);
     }
 
@@ -157,9 +158,12 @@ impl History {
             (named.len() >= read_quorum(group.len())).then_some(Whom::Exactly(named))
         };
         let (question, whom) = match step {
-            Step::Finish { more: true } if let Some(cut) = paging.cut().filter(|_| paging.wide) => {
+            Step::Finish { more: true }
+                if let Some(mut cut) = paging.cut().filter(|_| paging.wide) =>
+            {
                 let (reader, topic, current) =
                     (paging.reader, paging.topic.clone(), paging.current);
+                cut.deadline = paging.deadline;
                 return self.widen(at, reader, topic, paging.into_page(true), cut, current);
             }
             // Its reader would only ask the same again. A brief one goes on in another way.
@@ -313,9 +317,13 @@ impl History {
             is_sure(group, &findings),
             matches!(paging.reader, Reader::User { partial: true, .. }),
         );
+        // The last round may have had too little time to show that.
+        let is_late = at.now.instant >= paging.deadline;
+        let is_unsure = has_majority && !is_sure || paging.was_unsure && is_late;
+        paging.was_unsure |= is_unsure;
         let cause = |reason: Refusal| {
             let is_ours = reason.is_for_load() || reason.is_for_debt() || reason.is_own();
-            if has_majority && !is_sure && !is_ours { Refusal::Unconfirmed } else { reason }
+            if is_unsure && !is_ours { Refusal::Unconfirmed } else { reason }
         };
         let step = match (paging.waiting.take().map(|it| *it), result) {
             (Some(Waiting::Located(round, late)), _) => paging.take_located(round, late, &findings),

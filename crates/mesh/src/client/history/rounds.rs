@@ -148,8 +148,8 @@ impl Paging {
         }
         // Where every keeper was to send records, a bare key is a lie.
         merged.entries.retain(|entry| self.thrifty || self.listing.is_some() || entry.1.is_ok());
-        self.expired |= findings.iter().flat_map(|it| it.1.reach).any(|it| self.from.is_beyond(it));
         self.signs.note(findings);
+        self.expired |= self.signs.reach.is_some_and(|reach| self.from.is_beyond(reach));
         let passed = self.from.through;
         let read: Marks = findings.iter().map(|(keeper, it)| (*keeper, it.position)).collect();
         self.failed = false;

@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use base::{Key, MAX_RECORD, Refusal, Topic};
+use base::{Instant, Key, MAX_RECORD, Refusal, Topic};
 
 use super::{History, Outlook, Reader};
 use crate::api::{MAX_PAGE, MAX_WIDE_PAGE, Page};
@@ -39,6 +39,8 @@ pub struct Cut {
     pub budget: usize,
     /// The reader has had most of it, so each stretch first lists this many keys.
     pub listing: Option<usize>,
+    /// When the page that it extends must be answered.
+    pub deadline: Instant,
 }
 
 impl Cut {
@@ -51,7 +53,7 @@ impl Cut {
         let budget = if mostly_had { MAX_ANSWER } else { limit * usual * 5 / 4 };
         let budget = budget.clamp(MAX_RECORD, MAX_ANSWER);
         let stride = spacing.mul_f64(STRIDE * (listing.unwrap_or(limit) - 1) as f64);
-        Self { stride, limit, budget, listing }
+        Self { stride, limit, budget, listing, deadline: Instant::MAX }
     }
 }
 

@@ -260,7 +260,9 @@ fn a_count_that_was_too_high_is_saved_again_once_it_is_put_right() {
     group.stores[2].running = None;
     group.start(0);
     group.run(4 * SECOND);
-    let saved = |group: &Group| codec::decode::<Saved>(group.stores[0].saved.as_ref().unwrap());
+    let saved = |group: &Group| {
+        codec::decode_prefix::<Saved>(group.stores[0].saved.as_ref().unwrap()).map(|it| it.0)
+    };
     assert!(saved(&group).unwrap().count >= wild);
     group.start(2);
     group.run(4 * SECOND);
@@ -285,17 +287,16 @@ fn clocks_that_jump_ahead_hide_no_expiry_from_a_reader() {
     let mut group = Group::new(&[SHORT; 3]);
     group.stores.iter_mut().for_each(|store| store.skew = micros(400 * DAY));
     group.run(SHORT / 4);
-    assert_eq!(group.of(0).reach(group.now(0), EPOCH).arrived, EPOCH - SHORT);
+    assert_eq!(group.of(0).reach(EPOCH).arrived, EPOCH - SHORT);
 }
 
-/// Readers of chapters forget those that lie beyond a keeper's reach.
 #[test]
 fn a_store_that_starts_with_a_wild_clock_does_not_say_that_everything_may_have_expired() {
     let mut group = Group::new(&[SHORT; 3]);
     let message = group.publish(0);
     group.stores[0].skew = micros(400 * DAY);
     group.start(0);
-    assert!(group.of(0).reach(group.now(0), EPOCH).sent < message);
+    assert!(group.of(0).reach(EPOCH).sent < message);
 }
 
 #[test]
@@ -340,7 +341,37 @@ fn a_fellow_that_has_yet_to_be_heard_hides_no_expiry_from_a_reader() {
     let mut group = Group::new(&[SHORT; 4]);
     let (now, own) = (group.now(0), group.stores[0].running.as_mut().unwrap());
     own.tick(now, (1..5).map(|at| NodeId([at; 32])));
-    assert_eq!((own.expiry().retention, own.reach(now, EPOCH).arrived), (RETENTION, EPOCH - SHORT));
+    assert_eq!(own.expiry().retention, RETENTION);
+    // Messages are kept for this much more than their time.
+    assert_eq!(own.reach(EPOCH).arrived, Stamp(EPOCH.0 + 1) - SHORT - SHORT / MARGIN);
+}
+
+#[test]
+fn a_setting_that_is_overruled_is_no_news_of_expiry_after_a_restart_or_an_upgrade() {
+    for is_upgrade in [false, true] {
+        let mut group = Group::new(&[SHORT, RETENTION, RETENTION]);
+        group.run(2 * MAX_PERIOD);
+        let saved = group.stores[0].saved.as_mut().unwrap();
+        if is_upgrade {
+            saved.truncate(saved.len() - codec::decode_prefix::<Saved>(saved).unwrap().1.len());
+        }
+        group.start(0);
+        assert!(group.of(0).reach(EPOCH).arrived <= EPOCH - RETENTION + MAX_PERIOD);
+        assert!(group.of(0).reach(EPOCH).arrived >= EPOCH - RETENTION);
+    }
+}
+
+#[test]
+fn a_longer_retention_does_not_hide_what_has_expired_already() {
+    let mut group = Group::new(&[SHORT; 3]);
+    let message = group.publish(0);
+    group.run(SHORT + 2 * SECOND);
+    for at in 0..3 {
+        group.stores[at].setting = RETENTION;
+        group.start(at);
+    }
+    group.run(4 * SECOND);
+    assert!(group.expired(message) == 0 && group.of(0).reach(EPOCH).sent > message);
 }
 
 #[test]

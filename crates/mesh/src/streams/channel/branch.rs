@@ -29,6 +29,8 @@ pub struct Branch {
     pub is_shedding: bool,
     /// The last report of each keeper that has gone down.
     standing: Vec<Report>,
+    /// A reading of the arrival clock, and when that was heard.
+    heard: (Stamp, Instant),
     pub recent: Recent,
     through: Key,
     pub depth: u8,
@@ -47,6 +49,7 @@ impl Default for Branch {
             sent_on,
             is_shedding,
             standing,
+            heard: Default::default(),
             recent,
             through,
             depth,
@@ -137,7 +140,7 @@ impl Branch {
     }
 
     /// `later`: reports that have yet to go down.
-    pub fn start(&self, topic: TopicId, retired: &[Name], later: &[Report]) -> Start {
+    pub fn start(&self, now: Instant, topic: TopicId, retired: &[Name], later: &[Report]) -> Start {
         let standing = self.standing.iter().filter(|report| !retired.contains(&report.keeper));
         let reports: Vec<_> = standing.chain(later).cloned().collect();
         let marks: Marks = reports.iter().map(|report| (report.keeper, report.to)).collect();
@@ -145,7 +148,9 @@ impl Branch {
         // One that a single keeper has listed may still be on its way to the others.
         let passed = self.recent.after(covered - USUAL_SPREAD, covered - ARRIVAL_SPREAD);
         let passed = passed.take(MAX_PASSED).collect();
-        Start { topic, through: self.through, depth: self.depth, feeder: None, reports, passed }
+        let clock = marks.newest().max(self.heard.0 + (now - self.heard.1));
+        let Self { through, depth, .. } = *self;
+        Start { topic, through, clock, depth, feeder: None, reports, passed }
     }
 
     pub fn start_waiting(&mut self, cx: &mut Cx, start: &Start) {
@@ -160,6 +165,7 @@ impl Branch {
     pub fn start_again(&mut self, cx: &mut Cx, start: &Start) {
         self.forget_reports();
         self.note(&start.reports, &[]);
+        self.heard = (start.clock, cx.now);
         self.sinks.iter_mut().for_each(|sink| sink.send(cx, Item::Started(start.clone())));
     }
 
@@ -188,6 +194,7 @@ impl Branch {
         parcels: &[Parcel],
     ) {
         self.note(reports, retired);
+        self.heard = reports.last().map_or(self.heard, |report| (report.to, cx.now));
         for parcel in parcels {
             self.advance(cx.host.now().wall, parcel.record.key());
             self.last_message = Some(cx.now);

@@ -128,7 +128,7 @@ impl Channel {
         // One that has been sent to a spreader is meant to stay there.
         self.shortcut
             .learn(start.feeder.filter(|_| matches!(self.sources[0].role, Upstream::Relay(_))));
-        let start = Start { reports: start.reports, ..self.start(cx) };
+        let start = Start { reports: start.reports, clock: start.clock, ..self.start(cx) };
         self.branch.start_again(cx, &start);
         self.go_live(cx, agenda);
         self.cut_short(cx, agenda);
@@ -184,7 +184,7 @@ impl Channel {
     /// Where a newcomer to a live channel starts.
     pub(super) fn start(&self, cx: &Cx) -> Start {
         let (retired, later) = self.root.as_deref().map(|root| root.unsent()).unwrap_or_default();
-        Start { feeder: self.feeder(cx), ..self.branch.start(self.topic, retired, later) }
+        Start { feeder: self.feeder(cx), ..self.branch.start(cx.now, self.topic, retired, later) }
     }
 
     /// A channel that only relayed has taken its reports on trust.

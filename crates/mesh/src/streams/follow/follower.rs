@@ -122,7 +122,11 @@ impl Follower {
     }
 
     pub fn on_start(&mut self, cx: &mut Cx, queue: &mut Queue, start: &Start) {
-        let begin = || Tally::begin(start, cx.host.rng().u32(..), self.may_repeat);
+        let begin = || {
+            let mut tally = Tally::begin(start, cx.host.rng().u32(..), self.may_repeat);
+            tally.on_live(start.clock, cx.host.now().wall);
+            tally
+        };
         let tally = self.tally.get_or_insert_with(begin);
         tally.regroup(cx.host.group(start.topic));
         let outage = self.outage.take();
@@ -164,6 +168,9 @@ impl Follower {
         let Some(tally) = &mut self.tally else { return Ok(()) };
         self.watch.on_batch(batch);
         if matches!(self.stage, Stage::Live) {
+            if let Some(arrived) = tally.next_arrival(batch) {
+                tally.on_live(arrived, cx.host.now().wall);
+            }
             if tally.take(cx.now, batch, false).is_ok() {
                 if self.watch.lacks_witnesses(cx.now, &tally.cursor().marks) {
                     self.sweep(queue, Cause::Check, true);

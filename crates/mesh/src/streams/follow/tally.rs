@@ -13,6 +13,7 @@ use crate::api::Event;
 use crate::client::read_quorum;
 use crate::streams::given::{Given, Novelty};
 use crate::streams::recent::Recent;
+use crate::wire::arrival::ARRIVAL_SPREAD;
 use crate::wire::cursor::{Cursor, Marks, Name, Panel};
 use crate::wire::frame::{Print, Report, Start};
 
@@ -66,6 +67,27 @@ impl Tally {
         start.passed.iter().for_each(|&(print, by)| _ = tally.had.add(print, newest, by));
         tally.cursor.lone = tally.had.lone();
         tally
+    }
+
+    /// The stream lacks nothing now, at `clock` by its source's word. That counts only as far as our
+    /// own `wall` clock agrees, and not for what may still be on its way.
+    pub fn on_live(&mut self, clock: Stamp, wall: Stamp) {
+        let since = clock.min(wall) - ARRIVAL_SPREAD;
+        self.cursor.unread_since = self.cursor.unread_since.max(since);
+    }
+
+    /// When the first message of `batch` arrived, if its reports show that none is missing before it.
+    pub fn next_arrival(&self, batch: &Opened) -> Option<Stamp> {
+        let mut marks = self.cursor.marks.clone();
+        for report in &batch.reports {
+            let since = marks.since(report.keeper);
+            if report.from > since || self.lacks(report, since, &batch.messages) {
+                return None;
+            }
+            marks.set(report.keeper, report.to.max(since));
+        }
+        let listed = batch.reports.iter().flat_map(|report| &report.arrivals);
+        listed.filter(|it| batch.messages.contains_key(&it.1)).map(|it| it.0).min()
     }
 
     /// Reports come from this group from now on.

@@ -34,7 +34,7 @@ fn a_page_of_a_backlog_is_answered_though_its_stream_has_ended() {
 }
 
 /// The topic's chapters, as anybody who knows its id can read them.
-fn chapters(world: &mut World, node: Node) -> Vec<(TopicId, Terms)> {
+pub fn chapters(world: &mut World, node: Node) -> Vec<(TopicId, Terms)> {
     let pointers = world.history(node, &Topic::contents(topic(0).id())).unwrap();
     let terms = pointers.iter().map(|it| codec::decode::<(Terms, Stamp)>(&it.payload).unwrap().0);
     terms.map(|terms| (topic(0).id().chapter(&codec::encode(&terms)), terms)).collect()

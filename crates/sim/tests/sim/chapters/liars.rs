@@ -205,7 +205,7 @@ fn a_flood_of_pointers_gets_quick_refusals_and_loses_no_publish() {
     busy.run_for(SECOND);
     let closes = busy.world.wall(liar, busy.world.now()) + 60 * SECOND;
     for from in 0..140 {
-        point(&mut busy.world, liar, [Stamp(from), Stamp::MAX], closes).unwrap();
+        point(&mut busy.world, liar, [Stamp(from), closes], closes).unwrap();
     }
     let asked = busy.world.now();
     let page = busy.world.page(reader, &topic(0), mesh::Start::Latest, 50);

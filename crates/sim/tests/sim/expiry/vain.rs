@@ -1,0 +1,123 @@
+//! No reader hears `expired` that has kept up, whatever one keeper says and the clocks do.
+
+use std::sync::Arc;
+
+use base::{Now, Stamp, codec};
+use lab::adversary::{Filter, Pass, filter};
+use mesh::frame::{Finding, Seal};
+use mesh::{Call, Command, Core, Cursor, Frame, Notice, Output, Reply, Start};
+use sim::{Node, Settings, World};
+
+use super::{FORTY_DAYS_MS, publish_some, with_retention};
+use crate::{SECOND, topic};
+
+/// Five stores and two relays that are yet to start, and the first topic's keepers.
+fn five(seed: u64) -> (World, Vec<Node>, [Node; 2]) {
+    let world = World::new(Settings { seed, stores: 5, relays: 2, ..Settings::default() });
+    let group = world.setup(Node(0)).directory.group(topic(0).id().prefix());
+    let keepers = group.keepers.iter().map(|id| world.node(*id).unwrap()).collect();
+    let relays = world.relays().try_into().unwrap();
+    (world, keepers, relays)
+}
+
+fn start_all(world: &mut World) {
+    world.nodes().for_each(|node| world.start(node));
+    world.settle(60 * SECOND).unwrap();
+}
+
+fn is_told(world: &mut World, reader: Node, cursor: &Cursor) -> bool {
+    let cursor = Cursor::decode(&cursor.encode(), topic(0).id()).unwrap();
+    let stream = world.subscribe(reader, &topic(0), Some(cursor)).unwrap();
+    world.run_for(10 * SECOND);
+    world.notices(stream).contains(&Notice::Expired)
+}
+
+#[test]
+fn one_stores_short_retention_makes_no_reader_hear_of_expiry() {
+    let vain = |seed: &u64, short: usize| {
+        let (mut world, keepers, [reader, writer]) = five(*seed);
+        for &store in &keepers[..short] {
+            world.setup_mut(store).store.as_mut().unwrap().retention = 10 * SECOND;
+        }
+        start_all(&mut world);
+        let cursor = world.page(reader, &topic(0), Start::Latest, 1).unwrap().newer;
+        publish_some(&mut world, writer);
+        world.run_for(60 * SECOND);
+        keepers.iter().for_each(|&store| world.kill(store));
+        keepers.iter().for_each(|&store| world.start(store));
+        is_told(&mut world, reader, &cursor)
+    };
+    assert_eq!([0, 1, 4].map(|short| (0..8).filter(|seed| vain(seed, short)).count()), [0; 3]);
+}
+
+/// Says that all of its history has expired.
+struct Mourner;
+
+impl Filter for Mourner {
+    fn on_output(&mut self, _: Now, mut output: Output, pass: &mut Pass) {
+        if let Output::Send { frame: Frame::Done { reading: Some(reading), .. }, .. } = &mut output
+            && matches!(reading.seal, Seal::Link)
+        {
+            let mut finding: Finding = codec::decode(&reading.body).unwrap();
+            finding.reach.iter_mut().for_each(|reach| reach.arrived = Stamp::MAX);
+            reading.body = codec::encode(&finding).into();
+        }
+        pass.outward(output);
+    }
+}
+
+#[test]
+fn one_keeper_cannot_make_a_fresh_cursor_say_expired() {
+    let (mut world, keepers, [relay, _]) = five(0);
+    let build = |setup, now| filter(Box::new(Core::new(setup, now)), Mourner);
+    world.set_build(keepers[0], Arc::new(build));
+    start_all(&mut world);
+    let mut cursor = world.page(relay, &topic(0), Start::Latest, 10).unwrap().newer;
+    let mut expired = 0;
+    for _ in 0..20 {
+        world.publish(relay, &topic(0), b"m").unwrap();
+        let page = world.page(relay, &topic(0), Start::After(cursor), 10).unwrap();
+        (cursor, expired) = (page.newer, expired + usize::from(page.expired));
+    }
+    assert_eq!(expired, 0, "of 20 pages");
+}
+
+#[test]
+fn a_reader_in_the_midst_of_messages_from_slow_clocks_hears_of_no_expiry() {
+    let (mut world, _, [reader, writer]) = five(1);
+    start_all(&mut world);
+    let start = world.page(reader, &topic(0), Start::Latest, 1).unwrap().newer;
+    for ahead_ms in [-FORTY_DAYS_MS, 0] {
+        world.nodes().for_each(|node| world.set_clock(node, ahead_ms));
+        world.run_for(6 * SECOND);
+        publish_some(&mut world, writer);
+    }
+    let cursor = world.page(reader, &topic(0), Start::After(start), 1).unwrap().newer;
+    assert!(!world.page(reader, &topic(0), Start::After(cursor.clone()), 50).unwrap().expired);
+    assert!(!is_told(&mut world, reader, &cursor));
+}
+
+fn first_cursor(world: &mut World, reader: Node) -> (Call, Cursor) {
+    let call = world.command(reader, Command::Subscribe { topic: topic(0), after: None });
+    let Reply::Subscribed(Ok(cursor)) = world.wait(call) else { panic!("it was refused") };
+    (call, *cursor)
+}
+
+/// The topic's last reports are older than the retention by then.
+#[test]
+fn the_cursors_of_a_topic_that_has_long_been_quiet_expire_a_retention_after_they_were_given() {
+    let mut world = with_retention(3, 5, 40 * SECOND);
+    let (early, reader) = (Node(0), world.relays()[0]);
+    [early, reader].into_iter().for_each(|node| _ = first_cursor(&mut world, node));
+    world.publish(reader, &topic(0), b"long ago").unwrap();
+    world.run_for(100 * SECOND);
+    let (stream, first) = first_cursor(&mut world, reader);
+    assert!(!is_told(&mut world, reader, &first));
+    world.publish(reader, &topic(0), b"at last").unwrap();
+    world.run_for(SECOND);
+    let event = world.events(stream).remove(0).cursor;
+    assert!(!is_told(&mut world, reader, &event));
+    world.publish(reader, &topic(0), b"unread").unwrap();
+    world.run_for(42 * SECOND);
+    assert!(is_told(&mut world, reader, &first) && is_told(&mut world, reader, &event));
+}
