@@ -1,4 +1,4 @@
-# Five ways to go unreached
+# Ways to go unreached
 
 | how it showed | cause | fix | test |
 |---|---|---|---|
@@ -6,6 +6,8 @@
 | A new key at an old address was not dialled. | An address takes one dial at a time, and the dead key was always more pressing. | The keys at one address take turns. | `a_store_with_a_new_key…` |
 | Checkpoints took 30 s, or for ever, to agree after a long partition. | Partners recalled after a lost disk were not pressing, and all were forgotten after a day. | One that two custodians name is pressing. None in doubt is forgotten. | `checkpoints_agree_within…`, `ledgers_agree_within…` |
 | One serial made any number of members, and could flush all deposits. | Links never counted serials, and the oldest deposit went first. | Four keys for each serial. The family with the most deposits loses first. | `one_serial_makes_few_keys_members`, `one_familys_many_keys…` |
+| One serial's keys, one after another, could fill the list of partners to dial. | The list never counted serials. | It keeps the last four of each. | `one_serials_many_keys…` |
+| One machine could hold all 32 places for strangers. | A stranger that had served was never displaced. | Beyond eight, its strangers give way to other machines'. | `one_machines_strangers…` |
 | A relay with 16 neighbours said that it could reach none. | After four clean goodbyes it pinged nobody, since it had heard from them just then. | From the fourth loss on it always pings. | `a_relay_is_not_cut_off…` |
 
 Two false reports went with them. A restored store that learned of its own earlier move took that for a twin: only the loss of its own listing counts now. And a revoked store now says when it has handed over.

@@ -4,8 +4,10 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use base::{Instant, Map, NodeId};
+use membership::Seat;
 
 use super::dialer::Dial;
+use super::room::MAX_ON_SERIAL;
 use crate::wire::meeting::Contact;
 
 /// The oldest is forgotten first, but a pressing one last.
@@ -42,6 +44,8 @@ pub struct Absent {
     missed: Map<NodeId, Missed>,
     /// No longer neighbours, but they hold a checkpoint with us. Dialed after our next start.
     parted: Map<NodeId, SocketAddr>,
+    /// Of those whose links have ended in this run, the latest last.
+    serials: Map<NodeId, Seat>,
 }
 
 impl Absent {
@@ -70,6 +74,19 @@ impl Absent {
         }
     }
 
+    /// Keeps only the latest few keys of one serial. Its holder can make any number, and would push
+    /// out every other partner, and have us dial wherever it likes.
+    pub fn count_against(&mut self, seat: Seat, peer: NodeId) {
+        let Self { missed, parted, serials } = self;
+        serials.shift_remove(&peer);
+        serials.insert(peer, seat);
+        serials.retain(|id, _| missed.contains_key(id) || parted.contains_key(id));
+        let oldest = serials.iter().rev().filter(|it| *it.1 == seat).nth(MAX_ON_SERIAL);
+        if let Some((&oldest, _)) = oldest {
+            self.on_met(&oldest);
+        }
+    }
+
     /// Takes another node's word that `contact` was our partner. Returns whether that is news.
     /// If it is, our disk has forgotten it, and any checkpoint too. It takes a second custodian's
     /// word to make it pressing, or one could have us dial whomever it likes without limit.
@@ -91,7 +108,9 @@ impl Absent {
     pub fn on_met(&mut self, peer: &NodeId) {
         self.missed.shift_remove(peer);
         self.parted.shift_remove(peer);
+        self.serials.shift_remove(peer);
         if self.missed.is_empty() {
+            self.serials.shrink_to_fit();
             self.missed.shrink_to_fit();
         }
     }

@@ -1,11 +1,11 @@
 //! Connections whose peer has not said hello yet.
 
-use std::net::{IpAddr, SocketAddr};
+use std::net::SocketAddr;
 use std::time::Duration;
 
 use base::{Instant, Map, NodeId, codec};
 
-use super::room::Room;
+use super::room::{Room, site};
 use crate::machine::LinkId;
 use crate::wire::frame::Frame;
 
@@ -38,14 +38,6 @@ impl Greeting {
         shortcut: bool,
     ) -> Self {
         Self { peer, reached_at, dialed, since: now, shortcut, early: Vec::new() }
-    }
-
-    /// The machine that it comes from, as far as can be told. With IPv6, one has a whole /64.
-    fn site(&self) -> u128 {
-        match self.reached_at.ip().to_canonical() {
-            IpAddr::V4(ip) => ip.to_ipv6_mapped().to_bits(),
-            IpAddr::V6(ip) => ip.to_bits() >> 64 << 64,
-        }
     }
 
     /// Keeps `frame` until the hello has come, if there is room.
@@ -82,8 +74,8 @@ impl Greetings {
             return Room::Free;
         }
         let (callers, mut counts) = (self.0.iter().filter(|it| !it.1.dialed), Map::default());
-        callers.clone().for_each(|(_, it)| *counts.entry(it.site()).or_insert(0) += 1);
-        let count = |it: &Greeting| counts.get(&it.site()).copied().unwrap_or(0);
+        callers.clone().for_each(|(_, it)| *counts.entry(site(it.reached_at)).or_insert(0) += 1);
+        let count = |it: &Greeting| counts.get(&site(it.reached_at)).copied().unwrap_or(0);
         let worst = callers.max_by_key(|(_, it)| (count(it), new.since - it.since));
         let gives_way =
             |it: &Greeting| new.dialed || count(it) > count(new) || new.since - it.since >= PROMPT;

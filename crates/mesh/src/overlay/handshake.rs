@@ -111,7 +111,8 @@ impl Overlay {
         let role = if member { room::granted(cx, place, seat) } else { place };
         if !member || role == Role::Visitor {
             // A revoked store is a stranger, but still hands its copies over.
-            match room::for_guest(cx, member, wanted || member && !agreed, &self.wanted) {
+            let needed = wanted || member && !agreed;
+            match room::for_guest(cx, greeting.reached_at, member, needed, &self.wanted) {
                 Room::Free => {}
                 Room::InPlaceOf(other) => self.close(cx, other, "its place is needed"),
                 Room::None if newcomer => {
@@ -286,6 +287,7 @@ impl Overlay {
         } else if cx.ledger.last_checkpoint(&peer).is_some() {
             self.absent.part(contact);
         }
+        link.pedigree.iter().for_each(|it| self.absent.count_against(it.seat(), peer));
         if !link.is_ready() {
             cx.ledger.forget_if_blank(&peer);
         }

@@ -2,9 +2,10 @@
 //!
 //! Each kind has places of its own, so no flood of one can displace another.
 
+use std::net::{IpAddr, SocketAddr};
 use std::time::Duration;
 
-use base::{Instant, NodeId, Set};
+use base::{Instant, Map, NodeId, Set};
 use membership::Credential;
 
 use super::{Context, entries};
@@ -20,8 +21,10 @@ const SPARE_ENTRIES: (usize, usize) = (4, 32);
 const MAX_SHORTCUTS: usize = 2048;
 const MAX_VISITORS: usize = 64;
 const MAX_STRANGERS: usize = 32;
+/// The strangers of one machine that keep their places against those of others.
+const MAX_OF_A_SITE: usize = MAX_STRANGERS / 4;
 /// Keys that are taken for members on one serial: a node, its successor, and copies made by mistake.
-const MAX_ON_SERIAL: usize = 4;
+pub const MAX_ON_SERIAL: usize = 4;
 /// A guest keeps its link against other guests at least this long, and a busy visitor longer.
 const MIN_STAY: Duration = Duration::from_secs(1);
 const BUSY_STAY: Duration = Duration::from_secs(10);
@@ -34,6 +37,14 @@ pub enum Room {
     /// If this link is closed.
     InPlaceOf(LinkId),
     None,
+}
+
+/// The machine at `address`, as far as can be told. With IPv6, one has a whole /64.
+pub fn site(address: SocketAddr) -> u128 {
+    match address.ip().to_canonical() {
+        IpAddr::V4(ip) => ip.to_ipv6_mapped().to_bits(),
+        IpAddr::V6(ip) => ip.to_bits() >> 64 << 64,
+    }
 }
 
 fn is_visitor(link: &Link) -> bool {
@@ -63,7 +74,13 @@ pub fn granted(cx: &Context, role: Role, seat: Cell) -> Role {
 
 /// A place for a visiting member, or else for a stranger. One that is `needed` has a checkpoint to
 /// settle or a copy to make, and does not wait for another's stay to end.
-pub fn for_guest(cx: &Context, member: bool, needed: bool, wanted: &Set<NodeId>) -> Room {
+pub fn for_guest(
+    cx: &Context,
+    from: SocketAddr,
+    member: bool,
+    needed: bool,
+    wanted: &Set<NodeId>,
+) -> Room {
     let now = cx.now.instant;
     let alike =
         || cx.links.iter().filter(|(_, it)| if member { is_visitor(it) } else { !it.member });
@@ -79,7 +96,16 @@ pub fn for_guest(cx: &Context, member: bool, needed: bool, wanted: &Set<NodeId>)
     let worth = |it: &Link| (proven(it), cx.ledger.has_served(it.account), it.last_heard);
     let least = alike().filter(|(_, it)| !wanted.contains(&it.peer)).min_by_key(|it| worth(it.1));
     let leaving = least.filter(|(_, it)| needed || may_go(it));
-    leaving.map_or(Room::None, |(id, _)| Room::InPlaceOf(id))
+    // Keys cost nothing, so one machine could be all the strangers, and useful enough to stay.
+    let crowding = || {
+        let mut counts = Map::<_, usize>::default();
+        alike().for_each(|(_, it)| *counts.entry(site(it.reached_at)).or_default() += 1);
+        let is_due = !member && counts.get(&site(from)).is_none_or(|&it| it < MAX_OF_A_SITE);
+        let spare =
+            |it: &Link| counts[&site(it.reached_at)] > MAX_OF_A_SITE && !wanted.contains(&it.peer);
+        alike().filter(|(_, it)| is_due && spare(it)).min_by_key(|it| worth(it.1))
+    };
+    leaving.or_else(crowding).map_or(Room::None, |(id, _)| Room::InPlaceOf(id))
 }
 
 /// Whether we have so many entries in `seat` that a partner we dial there need not become one.

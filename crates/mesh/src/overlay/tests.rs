@@ -82,21 +82,25 @@ impl Rig {
         self.links.cell().distance(self.directory.position_of(&self.id(node))) == 0
     }
 
-    /// A link to `node` comes up. Its welcome overtakes its hello.
-    fn meet(&mut self, id: u64, node: usize, dialed: bool, seeks: Option<Seeks>) -> Vec<Output> {
-        let (id, peer) = (LinkId(id), self.id(node));
-        let cell = self.links.cell().at(self.directory.position_of(&peer));
-        let place =
-            Place { revision: 1, cell, welcome: Welcome::Neighbour, contacts: <_>::default() };
-        let hello = Hello {
+    fn hello(&self, node: usize) -> Hello {
+        Hello {
             credential: Some(self.nodes[node].1.clone()),
             introduction: <_>::default(),
             address: Some(address(node)),
             directory: self.directory.version(),
             clock: self.now.wall,
             checkpoint: None,
-            seeks,
-        };
+            seeks: None,
+        }
+    }
+
+    /// A link to `node` comes up. Its welcome overtakes its hello.
+    fn meet(&mut self, id: u64, node: usize, dialed: bool, seeks: Option<Seeks>) -> Vec<Output> {
+        let (id, peer) = (LinkId(id), self.id(node));
+        let cell = self.links.cell().at(self.directory.position_of(&peer));
+        let place =
+            Place { revision: 1, cell, welcome: Welcome::Neighbour, contacts: <_>::default() };
+        let hello = Hello { seeks, ..self.hello(node) };
         self.call(|overlay, cx| {
             overlay.on_link_up(cx, id, peer, address(node), dialed);
             overlay.on_early_frame(cx, id, Frame::Place(Box::new(place)));
@@ -246,4 +250,37 @@ fn a_node_with_a_shortcut_to_every_store_of_a_cell_still_finds_an_entry_there() 
             .iter()
             .any(|it| matches!(it, Output::Dial { peer, .. } if *peer == Some(contact.id)))
     );
+}
+
+#[test]
+fn one_machines_strangers_leave_places_for_those_of_others() {
+    let mut rig = Rig::new(0);
+    let mut is_let_in = |node: usize, host: u8| {
+        let (id, peer) = (LinkId(node as u64), rig.id(node));
+        let hello = Hello { credential: None, ..rig.hello(node) };
+        let outputs = rig.call(|overlay, cx| {
+            overlay.on_link_up(cx, id, peer, ([127, 9, 9, host], node as u16).into(), false);
+            overlay.on_early_frame(cx, id, Frame::Hello(Box::new(hello)));
+        });
+        place(&outputs).welcome != Welcome::NoRoom
+    };
+    assert_eq!((100..150).filter(|&node| is_let_in(node, 1)).count(), 32);
+    assert_eq!((150..200).filter(|&node| is_let_in(node, 2)).count(), 8);
+    assert_eq!((200..250).filter(|&node| is_let_in(node, node as u8)).count(), 16);
+}
+
+#[test]
+fn one_serials_many_keys_leave_few_partners_to_dial() {
+    let mut rig = Rig::new(0);
+    let mut operator = rig.mint.operator();
+    let near: Vec<_> = (STORES..400).filter(|&node| rig.is_near(node)).take(20).collect();
+    for (turn, &node) in near.iter().enumerate() {
+        if turn > 0 {
+            rig.nodes[node].1 = operator.admit_nth(&rig.id(node), 0).unwrap();
+        }
+        rig.meet(node as u64, node, false, None);
+        rig.call(|overlay, cx| overlay.on_link_down(cx, LinkId(node as u64)));
+    }
+    let kept = [&near[..1], &near[16..]].concat().into_iter().map(|node| rig.id(node));
+    assert!(rig.overlay.absent.all().map(|it| it.id).eq(kept));
 }
