@@ -111,6 +111,8 @@ pub enum Action {
         record: Record,
         age: Duration,
         stored_at: Stamp,
+        /// It is from a publish that failed, so readers may have passed its date without it.
+        is_news: bool,
     },
     /// Replaces the value to pass at the next start. Answered by
     /// [`Replica::saved`](crate::Replica::saved).

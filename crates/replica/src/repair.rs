@@ -110,7 +110,7 @@ impl Repair {
         self.taken.advance(cx, memory);
         self.pickups.advance(cx);
         if is_acting_home(cx, memory, &cx.me) {
-            self.home.get_or_insert_default().advance(cx, memory, fenced);
+            self.home.get_or_insert_default().advance(cx, memory, fenced, self.since);
         } else {
             self.home = None;
         }
@@ -118,7 +118,13 @@ impl Repair {
 }
 
 impl Home {
-    fn advance(&mut self, cx: &mut Context, memory: &Memory, fenced: Option<Absence>) {
+    fn advance(
+        &mut self,
+        cx: &mut Context,
+        memory: &Memory,
+        fenced: Option<Absence>,
+        since: Instant,
+    ) {
         let now = cx.now.instant;
         let live = memory.keepers.iter().filter(|id| !cx.is_silent(id));
         let basis = live.map(|id| (*id, cx.fellows.life(id), cx.vouches(id)));
@@ -131,7 +137,7 @@ impl Home {
             self.pass.iter_mut().for_each(|(_, whole)| *whole = false);
         }
         if self.pass.is_none() && now >= self.due.max(self.earliest) {
-            self.compare(cx, memory);
+            self.compare(cx, memory, since);
         } else if self.pass.is_none() && !self.offered.0.is_empty() {
             let mut entries = std::mem::take(&mut self.offered.0);
             entries.retain(|_, holder| cx.fellows.linked.contains(holder));
@@ -147,7 +153,7 @@ impl Home {
         }
     }
 
-    fn compare(&mut self, cx: &Context, memory: &Memory) {
+    fn compare(&mut self, cx: &Context, memory: &Memory, since: Instant) {
         // What three others hold may change at any time.
         if self.sparing {
             self.memo = Memo::default();
@@ -155,7 +161,9 @@ impl Home {
         let sources = (memory.keepers.iter())
             .filter(|id| cx.fellows.role(id, &memory.epoch).is_some() && !cx.is_silent(id))
             .map(|&id| Source { id, vouches: self.sparing && cx.vouches(&id), losses: None });
-        self.pass = Some((Merge::new(cx, memory.epoch, sources), true));
+        let merge = Merge::new(cx, memory.epoch, sources);
+        let merge = if self.sparing { merge } else { merge.by_home(since, memory.keepers.len()) };
+        self.pass = Some((merge, true));
         // A keeper that we distrust takes itself for a home, and names no strays.
         let unnamed = self.basis.iter().any(|(id, ..)| cx.fellows.distrusted.contains(id));
         let now = cx.now.instant;

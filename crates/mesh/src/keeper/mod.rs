@@ -419,8 +419,10 @@ impl Keeper {
             replica::Action::Query { ticket, query } => {
                 self.look_up(Lookup::Replica(ticket), query)
             }
-            replica::Action::Copy { record, age, stored_at } => {
-                self.writes.copy(now, &self.retention, record, age, stored_at)
+            replica::Action::Copy { record, age, stored_at, is_news } => {
+                // Near the end of its time, most keepers may lack it because it has expired there.
+                let is_news = is_news && age < self.retention.expiry().retention / 2;
+                self.writes.copy(now, &self.retention, record, (age, is_news), stored_at)
             }
             other => {
                 if matches!(other, replica::Action::Changed) {

@@ -49,6 +49,7 @@ enum Task {
         age: Duration,
         seen: Instant,
         stored_at: Stamp,
+        is_news: bool,
     },
 }
 
@@ -152,16 +153,16 @@ impl Writes {
         Ok(())
     }
 
-    /// Stores a record from a fellow keeper, where it arrived `age` ago.
+    /// Stores a record from a fellow keeper, where it arrived `age` ago. News is not dated back.
     pub fn copy(
         &mut self,
         now: Now,
         retention: &Retention,
         record: Record,
-        age: Duration,
+        (age, is_news): (Duration, bool),
         stored_at: Stamp,
     ) {
-        self.undated.push_back(Task::Copy { record, age, seen: now.instant, stored_at });
+        self.undated.push_back(Task::Copy { record, age, seen: now.instant, stored_at, is_news });
         self.admit_copies(now, retention);
     }
 
@@ -252,9 +253,11 @@ impl Writes {
         {
             match task {
                 Task::Publish(duty, bundle) => self.begin_publish(now, retention, duty, &bundle),
-                Task::Copy { record, age, seen, stored_at } => {
+                Task::Copy { record, age, seen, stored_at, is_news } => {
                     let age = age.saturating_add(now.instant - seen);
-                    let arrived = self.clock.for_copy(now.instant, age);
+                    let arrived = self
+                        .clock
+                        .for_copy(now.instant, if is_news { Duration::ZERO } else { age });
                     let clock = self.clock.read(now.instant);
                     let ahead = retention.head_start(record.topic());
                     let stored_at = stored_at.max(retention.earliest(age) + ahead);

@@ -9,7 +9,7 @@ mod plan;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use base::{Instant, Map, NodeId, Set, Stamp};
+use base::{COPIES, Instant, Map, NodeId, Set, Stamp};
 use store::{Answer, Bucket, Entry, Query, StoreError};
 
 use crate::context::Context;
@@ -51,6 +51,9 @@ pub(crate) struct Merge {
     /// Buckets that will have been merged once the whole merge has.
     learned: Memo,
     error: Option<StoreError>,
+    /// Since when we have been ready, and how many sources must also lack a message of that time to
+    /// show that it was never acknowledged.
+    witness: Option<(Instant, u32)>,
 }
 
 #[derive(Debug)]
@@ -97,7 +100,15 @@ impl Merge {
             running: Vec::new(),
             learned: Memo::default(),
             error: None,
+            witness: None,
         }
+    }
+
+    /// For a home that has been ready `since` then, in a group of so many `keepers`. What it finds on
+    /// fewer than three is from a publish that failed, and its copy counts as new: readers have
+    /// passed its date without it.
+    pub fn by_home(self, since: Instant, keepers: usize) -> Self {
+        Self { witness: Some((since, keepers.saturating_sub(COPIES) as u32)), ..self }
     }
 
     pub fn is_over(&self) -> bool {
@@ -190,7 +201,7 @@ impl Merge {
         while self.error.is_none() {
             if let Some(at) = self.running.iter().position(|running| running.calls.is_empty()) {
                 let running = self.running.swap_remove(at);
-                self.complete(memo, running);
+                self.complete(cx.now.instant, memo, running);
             } else if self.running.len() < WINDOW
                 && let Some(next) = self.queue.first_entry()
                 && may_start(cx, next.get())
@@ -251,14 +262,15 @@ impl Merge {
                     Question::Fetch(entries.clone()),
                 );
             }
-            Step::Store { records, .. } => {
-                calls.insert(cx.port.copy(cx.now.instant, std::mem::take(records)), None);
+            Step::Store { records, news_within, .. } => {
+                let records = std::mem::take(records);
+                calls.insert(cx.port.copy(cx.now.instant, records, *news_within), None);
             }
         }
         self.running.push(Running { step, calls, replies: Vec::new(), answers: BTreeMap::new() });
     }
 
-    fn complete(&mut self, memo: &Memo, running: Running) {
+    fn complete(&mut self, now: Instant, memo: &Memo, running: Running) {
         let Running { step, replies, mut answers, .. } = running;
         let planner = Planner { sources: &self.sources, memo, learned: &mut self.learned };
         let next = match step {
@@ -293,7 +305,10 @@ impl Merge {
                 plan::fetches(entries)
             }
             Step::Fetch { entries, from } => {
-                after_fetch(entries, from.and(self.alive), replies.into_iter().next())
+                let holders = from.and(self.alive);
+                let witness = self.witness.filter(|it| self.alive.len() - holders.len() >= it.1);
+                let news_within = witness.map_or(Duration::ZERO, |(since, _)| now - since);
+                after_fetch(entries, holders, replies.into_iter().next(), news_within)
             }
             Step::Store { .. } => Vec::new(),
         };
@@ -319,6 +334,7 @@ fn after_fetch(
     mut entries: Vec<Entry>,
     mut from: Sources,
     reply: Option<(usize, Reply)>,
+    news_within: Duration,
 ) -> Vec<Step> {
     let mut next = Vec::new();
     if let Some((at, Reply::Records { records, more, .. })) = reply {
@@ -328,7 +344,7 @@ fn after_fetch(
             from = from.without(at);
         }
         if !records.is_empty() {
-            next.push(Step::Store { count: records.len(), records });
+            next.push(Step::Store { count: records.len(), records, news_within });
         }
     }
     if !entries.is_empty() && !from.is_empty() {

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::ops::Range;
+use std::time::Duration;
 
 use base::{COPIES, NodeId, Stamp};
 use store::{Bucket, Entry};
@@ -89,6 +90,8 @@ pub(super) enum Step {
     Store {
         records: Vec<Aged>,
         count: usize,
+        /// Those that are younger than this were never acknowledged.
+        news_within: Duration,
     },
 }
 

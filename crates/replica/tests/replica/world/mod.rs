@@ -306,7 +306,7 @@ impl World {
                 let delay = Duration::from_micros(self.rng.u64(100..5000));
                 self.post(delay, host, Input::Query(ticket, query));
             }
-            Action::Copy { record, age, stored_at } => {
+            Action::Copy { record, age, stored_at, .. } => {
                 let arrived = self.now().wall - age;
                 self.enqueue(
                     host,

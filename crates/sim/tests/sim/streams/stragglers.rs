@@ -6,7 +6,7 @@ use base::{Instant, Now};
 use lab::adversary::{Filter, Pass, filter};
 use mesh::frame::{Request, Work};
 use mesh::{Core, Frame, Input, Start};
-use sim::{Settings, World};
+use sim::{Blocks, Settings, World};
 
 use super::callbacks::keepers;
 use crate::{SECOND, topic};
@@ -54,4 +54,28 @@ fn a_stream_that_starts_while_one_keeper_alone_has_a_message_gets_it_within_seco
     };
     let cases = (0..5).flat_map(|quick| [5, 10, 15].map(|wait| (quick, wait)));
     assert_eq!(cases.filter(misses).collect::<Vec<_>>(), []);
+}
+
+/// The publish fails, but its store keeps a copy, which repair spreads once the store is back.
+#[test]
+fn a_failed_publish_that_appears_in_history_reaches_the_streams_and_cursors_that_were_open() {
+    let lacks = |&(lone, away): &(usize, u32)| {
+        let mut world = World::running(Settings::default());
+        let (lone, reader) = (keepers(&world)[lone], world.relays()[0]);
+        let stream = world.subscribe(reader, &topic(0), None).unwrap();
+        world.run_for(20 * SECOND);
+        let cut = world.partition(&[lone], Blocks::Both);
+        assert!(world.publish(lone, &topic(0), b"typed while cut off").is_err());
+        world.run_for(away * SECOND);
+        world.publish(reader, &topic(0), b"meanwhile").unwrap();
+        let cursor = world.page(reader, &topic(0), Start::Latest, 1).unwrap().newer;
+        world.heal(cut);
+        world.run_for(45 * SECOND);
+        let stored = world.history(reader, &topic(0)).unwrap().len();
+        let paged = world.page(reader, &topic(0), Start::After(cursor), 9).unwrap().messages;
+        assert!(stored == 2 || !keepers(&world)[..3].contains(&lone), "it kept no copy");
+        world.events(stream).len() < stored || paged.len() + 1 < stored
+    };
+    let cases = (0..5).flat_map(|lone| [5, 12, 20, 40, 300].map(|away| (lone, away)));
+    assert_eq!(cases.filter(lacks).collect::<Vec<_>>(), []);
 }
