@@ -1,0 +1,20 @@
+# `expired` when nothing had, and silence when more did
+
+| how it showed | cause | fix |
+|---|---|---|
+| after a restart beside a short retention | Until it had heard its fellows, a keeper reported its own setting. | It saves how far it has expired, and reports that. This also keeps the notice after a retention is lengthened. |
+| on one keeper's word | Any answer was enough. | The middle one counts. Of two it is the later, since a vain notice is the lesser harm. |
+| after wrong clocks | A cursor in the midst of history went by its message's stamp. | A cursor notes when its reader last lacked nothing, by the arrival clock. Nothing has expired for it while that is recent. |
+| on a topic with chapters | A silent home, or a finished chapter, has an old key. | Each part is read with that time of the whole. |
+| on a resume one second old | The last reports of a quiet topic are old. | A live stream moves that time on, by its source's clock but never past its own. The gateway adds the silence since. |
+| a stream was told only once | a flag | Each page that says so is passed on. |
+
+`Cursor::is_beyond` is now the only judge.
+
+**Rejected: asking what a keeper's own log has lost.** A store with a new disk has lost nothing, and lacks the expired all the same. Only a memory for each topic would be exact, so the notice still means *may*.
+
+**Tests.** Those in `expiry/vain.rs` and `chapters/expiry.rs`, and `a_stream_is_told_again_when_more_expires_while_it_catches_up`.
+
+**Cost.** A cursor is 11 characters longer. The saved count has one more value at its end, and one without it is read as before.
+
+**What is left.** A step of the arrival clock by more than a retention makes older cursors say it once. Where only two keepers are read, one can.
