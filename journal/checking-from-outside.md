@@ -6,7 +6,7 @@ real power cuts or a real network. `tools/check` was written from the documents,
 | choice | instead of (reasoned about, not tried) | why |
 |---|---|---|
 | record first, judge afterwards | judging as answers come | A wrong check can be mended and run again on the same record. Two were. |
-| outages read from the polls of `/v1/peers` | a log of every fault | Any tool can cause the faults. Only what the API cannot show needs a note. |
+| outages read from the polls of `/v1/peers` | a log of every fault | Any tool can cause the faults. Only what the API cannot show needs a note. [Since undone](a-hang-excused-itself.md). |
 | agreement as "the other side has this checkpoint or a later one within 10 s", for every poll | equality after each heal | Under load equality is luck, and this form also covers restarts and lost disks. |
 | Ed25519 in 60 lines | a library | Nothing to install on a test machine, and no library in common with the nodes. |
 

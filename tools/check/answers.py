@@ -3,7 +3,7 @@
 import math
 from collections.abc import Iterator
 
-from .faults import calm, outages, overlaps
+from .faults import calm, longest_outside, outages, overlaps
 from .messages import live_delays
 from .record import NO_ANSWER, Call, Health, Mistake, Page, Publish, Record
 
@@ -21,8 +21,7 @@ P99 = {"publishes": 0.3, "pages": 1.0, "live deliveries": 0.6}
 def requests_are_answered(record: Record) -> Iterator[str]:
     down = {node: outages(record, node) for node in record.nodes}
     for call in record.all(Call):
-        took = call.end - call.start
-        if took > ANSWER_WITHIN and not overlaps(call, down[call.node]):
+        if (took := longest_outside(call, down[call.node])) > ANSWER_WITHIN:
             yield f"{call.node} was up, yet left a {type(call).__name__} of {call.start:.1f} waiting for {took:.1f} s"
 
 

@@ -3,25 +3,19 @@
 import math
 from collections.abc import Callable
 
-from .record import NO_ANSWER, REVOKED, Call, Record
+from .record import REVOKED, Call, Record
 
 # The 10 s before repair starts, and as long again.
 RECOVERY = 20.0
-# A node that takes longer than this to list its peers is taken to be frozen, or out of the recorder's reach.
-RESPONSIVE = 2.0
+# For a process that was started to open its ports.
+STARTS_WITHIN = 1.0
 
 
 def outages(record: Record, node: str) -> list[tuple[float, float]]:
-    """When the node may have been down or frozen: from the last good poll before bad ones to the next."""
-    spans, since, down = [], 0.0, False
-    for poll in record.polls[node]:
-        if poll.status == NO_ANSWER or poll.end - poll.start > RESPONSIVE:
-            down = True
-            continue
-        if down:
-            spans.append((since, poll.end))
-        since, down = poll.start, False
-    return [*spans, (since, float("inf"))] if down else spans
+    """When the node was stopped or frozen on purpose. Its own silence excuses nothing, since that may be a hang."""
+    began = min((polls[0].start for polls in record.polls.values() if polls), default=0.0)
+    spans = {end: start for start, end in reversed(record.spans("down", "up", node))}
+    return sorted((start, end + STARTS_WITHIN) for end, start in spans.items() if end > began)
 
 
 def hindrances(record: Record, node: str) -> list[tuple[float, float]]:
@@ -42,7 +36,7 @@ def calm(record: Record) -> Callable[[Call], bool]:
         for own in spans.values()
         for start, end in own
     }
-    troubles |= {(note.at, note.at + RECOVERY) for note in record.notes}
+    troubles |= {(note.at, note.at + RECOVERY) for note in record.notes if note.kind not in ("down", "up")}
     troubles |= {(start, end + RECOVERY) for start, end in record.spans("wild", "tame")}
     avoided = {node: [*troubles, *own] for node, own in spans.items() if record.nodes[node].honest}
     return lambda call: call.node in avoided and not overlaps(call, avoided[call.node])
@@ -50,3 +44,11 @@ def calm(record: Record) -> Callable[[Call], bool]:
 
 def overlaps(call: Call, spans: list[tuple[float, float]]) -> bool:
     return any(start < call.end and call.start < end for start, end in spans)
+
+
+def longest_outside(call: Call, spans: list[tuple[float, float]]) -> float:
+    """The longest stretch of the call that is in none of the spans, which are in order."""
+    longest, since = 0.0, call.start
+    for start, end in spans:
+        longest, since = max(longest, min(start, call.end) - since), max(since, end)
+    return max(longest, call.end - since)

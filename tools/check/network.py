@@ -75,6 +75,7 @@ class Network:
         for node in self.nodes:
             self.config(node).write_text(self.config(node).read_text() + IMPAIRMENT)
             self.clock(node).write_bytes(bytes(8))
+            self.journal.add(Note(0, "down", node.name))
 
     def preload(self, name: str) -> None:
         """Builds the C file of that name, for the nodes that start from now on."""
@@ -95,6 +96,7 @@ class Network:
         """Lists it, so that clients try it. It has no folder yet."""
         api, irc = f"http://127.0.0.1:{self.spare_port}", f"127.0.0.1:{self.spare_port + 1}"
         self.nodes.append(replace(store, name=TWIN, roles=[TWIN], api=api, irc=irc))
+        self.journal.add(Note(0, "down", TWIN))
         (self.out / "cluster.json").write_text(json.dumps({"nodes": [vars(node) for node in self.nodes]}, indent=1))
 
     def copy_to_twin(self) -> tuple[Node, Node]:
@@ -166,10 +168,15 @@ class Network:
                 self.running[node.name] = subprocess.Popen(
                     command, stdout=log, stderr=log, env=clock, restore_signals=False
                 )
+            self.note("up", node)
 
     def send(self, nodes: Iterable[Node], number: int) -> None:
         for node in nodes:
+            if number in (signal.SIGKILL, signal.SIGTERM, signal.SIGSTOP):
+                self.note("down", node)
             self.running[node.name].send_signal(number)
+            if number == signal.SIGCONT:
+                self.note("up", node)
 
     def kill(self, nodes: list[Node], number: int = signal.SIGKILL) -> None:
         self.send(nodes, number)

@@ -131,7 +131,7 @@ class Notice:
 
 @dataclass(kw_only=True)
 class Peers(Call):
-    """Each node is polled all the time, so these also show when it was down or frozen."""
+    """Each node is polled all the time."""
 
     peers: list[dict[str, Any]] = field(default_factory=list)
     """The accounts that differ from the node's last answer."""
@@ -154,6 +154,8 @@ class Note:
 
 
 NOTES = {
+    "down": "this node is about to be stopped, killed or frozen, or has yet to start",
+    "up": "this node has just been started or thawed",
     "cut": "a partition is about to begin",
     "heal": "every partition has just ended",
     "disk": "this stopped node's data was emptied, swapped or damaged",

@@ -7,8 +7,10 @@ from contextlib import redirect_stdout
 from dataclasses import replace
 from pathlib import Path
 from typing import Any
+from unittest.mock import patch
 
 from . import ed25519, ledgers, overload, silence
+from .cases import chapters
 from .record import (
     Delivery,
     Event,
@@ -95,6 +97,9 @@ class Checks(unittest.TestCase):
     def b_lacks_the_checkpoint(self, start: int, end: int) -> None:
         for poll in self.b[start:end]:
             poll.peers, poll.forgotten = [], [LOW]
+
+    def down(self, node: str, start: float, end: float) -> None:
+        self.more += [Note(start, "down", node), Note(end, "up", node)]
 
     def adversary(self, kind: str) -> Publish:
         """Adds one, and returns the refusal that it got."""
@@ -331,14 +336,38 @@ class Checks(unittest.TestCase):
     def test_a_deferral_is_excused_only_near_a_fault(self) -> None:
         self.b[3].peers[0]["deferred_total"] = 1
         self.expect("honest_nodes_wait_only_near_faults")
-        self.a[2].status = 0
+        self.down("a", 1, 2)
         self.expect()
 
     def test_silence_is_excused_only_while_the_node_is_down(self) -> None:
         self.more.append(replace(self.publishes[0], start=5, end=22, status=0, message=None))
         self.expect("requests_are_answered", "service_recovers")
-        self.a[8].status = 0
+        self.down("a", 7, 12)
         self.expect()
+
+    def test_a_hang_does_not_excuse_itself(self) -> None:
+        self.a[5:22] = [Peers("a", 5, 22, 0)]
+        self.expect("requests_are_answered")
+        self.down("a", 5, 21)
+        self.expect()
+
+    def test_a_short_outage_excuses_no_long_hang(self) -> None:
+        self.a[5:22] = [Peers("a", 5, 22, 0)]
+        self.down("a", 6, 7)
+        self.expect("requests_are_answered")
+
+    def test_a_slow_or_failed_poll_makes_no_time_rough(self) -> None:
+        self.more.append(Publish("a", 30, 31, 503, "unavailable", "why", True, topic="t", writer=9, fingerprint="f"))
+        self.b[25].end += 3
+        self.b[29].status = 0
+        self.expect("service_recovers")
+
+    def test_neither_the_first_start_nor_an_adversarys_outage_makes_a_time_rough(self) -> None:
+        self.publishes[2].end += 1
+        self.adversary("freeloader")
+        self.down("f", 1, 2)
+        self.down("b", -2, -1)
+        self.expect("calm_times_are_fast")
 
     def test_refusals(self) -> None:
         refusal = replace(self.publishes[0], status=503, error="unavailable", reason="why", message=None)
@@ -368,15 +397,16 @@ class Checks(unittest.TestCase):
 
     def test_refusals_are_excused_only_near_a_fault(self) -> None:
         self.more.append(Publish("a", 30, 31, 503, "unavailable", "why", True, topic="t", writer=9, fingerprint="f"))
-        self.b[5].status = 0
+        self.down("b", 4, 5)
         self.expect("service_recovers")
-        self.b[15].status = 0
+        self.down("b", 14, 15)
         self.expect()
 
     def test_a_node_that_is_gone_for_good_excuses_nothing_for_long(self) -> None:
         self.more.append(Publish("a", 30, 31, 503, "unavailable", "why", True, topic="t", writer=9, fingerprint="f"))
         for poll in self.b[5:]:
             poll.status = 0
+        self.more.append(Note(4, "down", "b"))
         self.expect("service_recovers")
 
     def test_a_store_that_never_catches_up(self) -> None:
@@ -468,6 +498,31 @@ class Checks(unittest.TestCase):
     def test_a_node_that_serves_nothing(self) -> None:
         self.nodes.append(Node("d", "dd" * 32, ["relay"], "", ""))
         self.expect("every_node_serves")
+
+
+class IrcPaging(unittest.TestCase):
+    def read(self, *answers: list[str]) -> tuple[set[str], list[str]]:
+        """Pages forwards through a node that gives only these answers. Returns what was read, and what was asked."""
+        with patch.object(chapters, "Irc") as irc:
+            irc().ask.side_effect = answers
+            seen = chapters.by_irc(Node("a", LOW, [], "", ""), True)
+            return seen, [call.args[0] for call in irc().ask.call_args_list]
+
+    def lines(self, numbers: range, tags: str = "") -> list[str]:
+        return [f"@{tags}msgid={number:x}-{number} :ada PRIVMSG #topic0 :text" for number in numbers]
+
+    def test_context_is_read_but_fills_no_page(self) -> None:
+        late = self.lines(range(300), "draft/chathistory-context;")
+        seen, asked = self.read(self.lines(range(300, 500)), late)
+        self.assertEqual((len(seen), len(asked)), (500, 2))
+
+    def test_the_next_page_begins_at_the_last_message_that_is_not_context(self) -> None:
+        _, asked = self.read(self.lines(range(200)) + self.lines(range(200, 203), "draft/chathistory-context;"), [])
+        self.assertEqual(asked[1], "CHATHISTORY AFTER #topic0 msgid=c7-199 200")
+
+    def test_pages_that_never_move_on_are_a_fault(self) -> None:
+        with self.assertRaisesRegex(RuntimeError, "circle"):
+            self.read(*[self.lines(range(200))] * 2)
 
 
 class Signatures(unittest.TestCase):

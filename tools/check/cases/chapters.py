@@ -4,24 +4,30 @@ import re
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 
-from ..irc import Irc
+from ..irc import Irc, message
 from ..record import Node
 from .listeners import PROTOCOLS, Listener
 from .stage import Stage, launch, page, publish, too_few_copies, until, walk
 
 STORES, ROOM, SIZE, COUNT = 14, 40_000_000, 20_000, 5000
 TOPIC = "topic0"
+IRC_PAGE = 200
 
 
 def by_irc(node: Node, forwards: bool) -> set[str]:
-    irc, seen = Irc(node), set[str]()
+    """Lines of context, such as late messages, are read, but neither fill a page nor say where the next begins."""
+    irc, seen, asked = Irc(node), set[str](), set[str]()
     command = f"AFTER #{TOPIC} timestamp=2020-01-01T00:00:00.000Z" if forwards else f"LATEST #{TOPIC} *"
-    while True:
-        found = re.findall(r"msgid=([0-9a-f]+)(-\d+)", "\n".join(irc.ask(f"CHATHISTORY {command} 200")))
-        seen.update(id for id, _ in found)
-        if len(found) < 200:
+    while command not in asked:
+        asked.add(command)
+        lines = [(it, line) for line in irc.ask(f"CHATHISTORY {command} {IRC_PAGE}") if (it := message(line))]
+        seen.update(it.id for it, _ in lines)
+        listed = [it for it, line in lines if "draft/chathistory-context" not in line.partition(" ")[0]]
+        if len(listed) < IRC_PAGE:
             return seen
-        command = f"{'AFTER' if forwards else 'BEFORE'} #{TOPIC} msgid={''.join(found[-forwards])}"
+        edge = listed[-1 if forwards else 0]
+        command = f"{'AFTER' if forwards else 'BEFORE'} #{TOPIC} msgid={edge.id}-{edge.sent_at}"
+    raise RuntimeError(f"{node.name}'s history by IRC goes in a circle after {len(seen)} messages")
 
 
 def a_topic_outgrows_its_stores(stage: Stage) -> Iterator[str]:
