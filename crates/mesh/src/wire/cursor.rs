@@ -244,6 +244,8 @@ impl Cursor {
         };
         let lap = cursor.lap.iter_mut().flat_map(|lap| &mut lap.marks.each);
         cursor.marks.each.iter_mut().chain(lap).zip(runs).for_each(|(mark, run)| mark.run = run);
+        cursor.lap.iter_mut().for_each(|lap| lap.marks.renew());
+        cursor.marks.renew();
         Ok(cursor)
     }
 }
@@ -336,6 +338,16 @@ impl Marks {
 
     pub(crate) fn is_empty(&self) -> bool {
         *self == Self::default()
+    }
+
+    /// Puts marks from a clock that was used up just before [all that it stamped](store::in_range).
+    fn renew(&mut self) {
+        let before = store::RENEWED - LOOK_BACK;
+        let keepers = self.each.iter_mut().filter(|mark| mark.name != Name::default());
+        for mark in keepers.filter(|mark| store::in_range(mark.at) != mark.at) {
+            (mark.at, mark.run) = (before, 0);
+            self.floor = self.floor.min(NonZeroU64::new(before.0));
+        }
     }
 
     fn find(&self, keeper: Name) -> Option<&Mark> {
@@ -533,6 +545,16 @@ mod tests {
             assert_eq!(Cursor::decode(&text[..at], topic), Err(CursorError));
             assert_eq!(Cursor::decode(&text[at + 1..], topic), Err(CursorError));
         }
+    }
+
+    #[test]
+    fn a_cursor_from_a_clock_that_was_used_up_takes_new_arrivals_for_late() {
+        let (topic, keeper) = (TopicId([1; 16]), NodeId([2; 32]));
+        let marks = [(keeper, Stamp::MAX)].into_iter().collect();
+        let cursor = Cursor::decode(&Cursor::new(topic, Key::MAX, marks).encode(), topic).unwrap();
+        assert!(!cursor.marks.had(keeper, Key::MAX).covers(store::RENEWED));
+        let unmarked = Cursor::at(topic, Key::MAX);
+        assert_eq!(Cursor::decode(&unmarked.encode(), topic), Ok(unmarked));
     }
 
     #[test]

@@ -6,9 +6,10 @@ use std::time::Duration;
 use base::{Draft, Key, Map, MessageId, Now, Refusal, Stamp, Topic, TopicId, codec};
 use lab::adversary::{Filter, Pass, filter};
 use mesh::frame::{Finding, Found, Item, Request, Work};
-use mesh::{Command, Core, Frame, Input, Output, Reply};
+use mesh::{Command, Core, Frame, Input, Output, Reply, Start};
 use sim::{Node, Settings, World};
 
+use super::readers::{DAY_MS, lacking, read_on, set_clocks};
 use super::{Busy, small_chapters};
 use crate::readers::unsure_history;
 use crate::{SECOND, topic};
@@ -215,4 +216,38 @@ fn a_flood_of_pointers_gets_quick_refusals_and_loses_no_publish() {
     busy.publish(70, 20, 300);
     busy.run_for(SECOND);
     assert_eq!((busy.history(reader), busy.refused), (busy.expected(), 0));
+}
+
+/// A date of 32 bits would end in the year 2112.
+#[test]
+fn a_publish_that_reaches_its_chapter_too_late_goes_home_whatever_the_arrival_clock_shows() {
+    let lacks = |years: i64| {
+        let mut world = World::new(small_chapters(5));
+        world.stores().into_iter().for_each(|it| world.set_clock(it, years * 365 * DAY_MS));
+        let mut busy = started(world);
+        set_clocks(&mut busy.world, 0);
+        busy.run_for(10 * SECOND);
+        let [writer, reader, ..] = busy.world.relays()[..] else { unreachable!() };
+        let mut cursor = busy.world.page(reader, &topic(0), Start::Latest, 1).unwrap().newer;
+        let stream = busy.world.subscribe(reader, &topic(0), None).unwrap();
+        let slow = hold_up(&mut busy.world, writer, 4 * SECOND);
+        busy.publish(20, 20, 300);
+        let (now, mut paged) = (busy.world.now(), Vec::new());
+        let records: Vec<_> =
+            (0..30).map(|_| busy.world.seal(writer, now, &topic(0), b"slow")).collect();
+        slow.lock().unwrap().extend(records.iter().map(base::Record::id));
+        busy.publish(1, 20, 300);
+        for record in records {
+            busy.send(writer, record);
+            busy.run_for(SECOND / 2);
+        }
+        for _ in 0..20 {
+            paged.extend(read_on(&mut busy.world, reader, &mut cursor).0);
+            busy.run_for(SECOND);
+        }
+        busy.run_for(120 * SECOND);
+        assert!(busy.share_at_home() < 0.7, "{}", busy.share_at_home());
+        [lacking(&busy, &busy.streamed(stream)), lacking(&busy, &paged)]
+    };
+    assert_eq!([lacks(50), lacks(200)], [[0; 2]; 2]);
 }
