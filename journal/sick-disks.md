@@ -11,7 +11,8 @@ And stores that restarted on full file systems refused all history.
 | Some rules went by the link, and others by silence. | A fellow is in reach only if it is linked and not silent. |
 | A new life must be saved before it answers. | `state.redb` keeps twice its length, and 512 KiB, set aside. |
 
-**A wrong guess.** Setting the room aside after each save did nothing for a restart: redb cuts the file as it closes, which frees it. It is now taken again at each cut.
+**Wrong guesses.** A store whose log failed at once might have nothing to save for a minute, and was not excused in time. It now tries a save as soon as the log fails.
+Setting the room aside after each save did nothing for a restart: redb cuts the file as it closes, which frees it. It is now taken again at each cut.
 
 **Cost.** A store that can read but not save is no longer a source for repair, and its messages are copied as if it were dead.
 On a file system that copies on write the room is not kept, and a store that starts there when it is full still waits for room.

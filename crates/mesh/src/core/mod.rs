@@ -166,7 +166,7 @@ impl Core {
             counters: Counters::default(),
             ledger,
             gossip,
-            saving: Saving::new(),
+            saving: Saving::default(),
             save_fault: None,
             next_tick: now.instant,
 
@@ -321,6 +321,7 @@ impl Core {
             self.ledger.allowances_mut().on_clock(self.now);
             self.gossip.tick(self.now.instant);
             self.auditor(Auditor::tick);
+            self.saves_tick();
             self.keeper_tick();
             self.streams_tick();
             self.chapters.tick(self.now.instant);

@@ -3,8 +3,10 @@
 use std::collections::VecDeque;
 
 use base::NodeId;
+use store::DiskFault;
 
 use crate::core::Core;
+use crate::keeper::stall::Stall;
 use crate::machine::Output;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -23,8 +25,13 @@ pub enum Shelf {
     Replays = b'y',
 }
 
-/// The saves that are not yet on disk, oldest first.
-pub type Saving = VecDeque<Shelf>;
+/// The saves that are not yet on disk.
+#[derive(Default)]
+pub struct Saving {
+    /// Oldest first.
+    shelves: VecDeque<Shelf>,
+    stall: Stall,
+}
 
 /// Whether the directory among these `saved` values is that of another network.
 pub fn is_foreign(charter: &membership::Charter, saved: &[(Vec<u8>, Vec<u8>)]) -> bool {
@@ -61,13 +68,23 @@ impl Saved {
 
 impl Core {
     pub(super) fn save(&mut self, shelf: Shelf, key: &[u8], value: Option<Vec<u8>>) {
-        self.saving.push_back(shelf);
+        self.saving.shelves.push_back(shelf);
         self.out.push(Output::Save { key: [&[shelf as u8], key].concat(), value });
     }
 
+    /// Takes a save that has long neither ended nor failed for a fault.
+    pub(super) fn saves_tick(&mut self) {
+        self.saving.stall.tick(!self.saving.shelves.is_empty());
+        let is_stalled = self.saving.stall.is_long();
+        if self.save_fault.is_none_or(|fault| fault == DiskFault::Hung) {
+            self.on_save_fault(is_stalled.then_some(DiskFault::Hung));
+        }
+    }
+
     pub(super) fn on_saved(&mut self, count: usize) {
+        self.saving.stall.on_progress();
         for _ in 0..count {
-            let Some(shelf) = self.saving.pop_front() else { return };
+            let Some(shelf) = self.saving.shelves.pop_front() else { return };
             match shelf {
                 Shelf::Ledger => self.ledger.saved(1),
                 Shelf::Replica => self.keeper_on_saved(1),

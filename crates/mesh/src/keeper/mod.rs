@@ -11,7 +11,7 @@ mod backlog;
 mod inspection;
 mod retention;
 mod serve;
-mod stall;
+pub mod stall;
 mod untimely;
 mod weights;
 mod writes;

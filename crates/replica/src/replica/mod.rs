@@ -83,6 +83,10 @@ impl Replica {
     /// A rise in damage is taken as [`Replica::damaged`].
     pub fn set_condition(&mut self, now: Now, condition: Condition) {
         self.cx.now = now;
+        // Fellows must soon learn whether we can still save.
+        if condition.fault.is_some() && self.condition.fault.is_none() {
+            self.cx.saves.request();
+        }
         if std::mem::replace(&mut self.condition, condition).damage < condition.damage {
             self.doubt();
         }

@@ -4,12 +4,12 @@ use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, OnceLock};
 
-use base::{Now, Set};
+use base::{Instant, Now, Set};
 use lab::adversary::{Filter, Pass, filter};
 use mesh::{Command, Core, Frame, Input, Output};
 use serde_json::{Value, json};
 use sim::{Blocks, Build, Node, Settings, World};
-use store::DiskFault;
+use store::{Condition, DiskFault};
 
 use crate::{SECOND, serves, topic};
 
@@ -43,16 +43,23 @@ impl Filter for SickDisk {
 const SICK: Node = Node(0);
 const FAULTS: [Option<DiskFault>; 3] = [None, Some(DiskFault::Failing), Some(DiskFault::Full)];
 
-/// A network in use, 30 s after one store's disk fell sick, and the switch that says so.
-fn with_sick_disk(stores: usize, fault: Option<DiskFault>) -> (World, Arc<AtomicBool>) {
+/// A network with one relay, and the switch that makes one node's disk sick.
+fn with_switch(stores: usize, node: Node, fault: Option<DiskFault>) -> (World, Arc<AtomicBool>) {
     let mut world = World::new(Settings { stores, relays: 1, ..Settings::default() });
     let (switch, relay) = (Arc::new(AtomicBool::new(false)), world.relays()[0]);
     let sick = switch.clone();
     let disk = move || SickDisk { sick: sick.clone(), fault, held: Vec::new() };
-    world.set_build(SICK, Arc::new(move |it, now| filter(Box::new(Core::new(it, now)), disk())));
+    world.set_build(node, Arc::new(move |it, now| filter(Box::new(Core::new(it, now)), disk())));
     world.nodes().for_each(|node| world.start(node));
     world.settle(60 * SECOND).unwrap();
     assert!(serves(&mut world, relay));
+    (world, switch)
+}
+
+/// A network in use, 30 s after one store's disk fell sick.
+fn with_sick_disk(stores: usize, fault: Option<DiskFault>) -> (World, Arc<AtomicBool>) {
+    let (mut world, switch) = with_switch(stores, SICK, fault);
+    let relay = world.relays()[0];
     switch.store(true, Relaxed);
     for number in 0..30 {
         world.send(relay, &topic(number % 10), b"meanwhile");
@@ -109,6 +116,32 @@ fn a_store_with_a_sick_disk_says_so_is_voted_out_and_returns_once_it_is_mended()
         world.settle(60 * SECOND).unwrap();
         assert_eq!(world.status(Node(5)).stores, 5);
     }
+}
+
+#[test]
+fn a_relay_whose_disk_hangs_is_not_ready() {
+    let relay = Node(5);
+    let (mut world, sick) = with_switch(5, relay, None);
+    sick.store(true, Relaxed);
+    assert!(serves(&mut world, relay));
+    world.run_for(120 * SECOND);
+    assert_eq!(world.status(relay).not_ready, Some(DiskFault::Hung.to_string()));
+    sick.store(false, Relaxed);
+    world.run_for(2 * SECOND);
+    assert_eq!(world.status(relay).not_ready, None);
+}
+
+/// Nothing else is due to be saved for most of a minute.
+#[test]
+fn an_idle_store_whose_log_fails_is_soon_excused() {
+    let (mut world, sick) = with_switch(5, SICK, Some(DiskFault::Failing));
+    world.run_until(Instant(0) + 680 * SECOND);
+    let log = world.status(SICK).store.unwrap().log;
+    sick.store(true, Relaxed);
+    let condition = Condition { fault: Some(DiskFault::Failing), ..log };
+    world.inject(SICK, world.now(), Input::Condition(condition));
+    world.run_for(20 * SECOND);
+    assert_eq!(world.status(Node(1)).store.unwrap().replica.excused, [world.id(SICK)]);
 }
 
 #[test]
