@@ -7,8 +7,8 @@ its own users and all reads for six days, and its health check passed.
 
 **Fix.** That meter now takes only what is charged, own users' requests and their second copies. Probes are left out, since a stranger can cause them. The rest has a meter that closes nothing.
 The directory and the starts of streams have a budget for each family, kept where every frame leaves the core. Handshakes have one for each machine, and a call is answered ten times at most.
-A spent budget fails the health check.
+Repair has one for each fellow, past which it is slow. A spent budget fails the health check.
 
-**Tests.** `sim/tests/sim/unpaid.rs`, `traffic_that_nobody_paid_for_is_counted_and_closes_no_budget`, `a_call_that_is_repeated…` and `one_machine_gets_a_few_handshakes…`.
+**Tests.** `sim/tests/sim/unpaid.rs`, `traffic_that_nobody_paid_for_is_counted_and_closes_no_budget`, `a_store_that_keeps_emptying_its_disk…`, `a_call_that_is_repeated…` and `one_machine_gets_a_few_handshakes…`.
 
-**Cost.** The budget no longer caps the whole line: upkeep comes on top. Repair has no budget for each peer. One stranger can use up what all strangers may ask unpaid at a node.
+**Cost.** The budget no longer caps the whole line: upkeep comes on top. A fellow that loses its disk more than twice in a month may wait long for its copies. One stranger can use up what all strangers may ask unpaid at a node.

@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use base::{Instant, Map, NodeId, Span, Stamp};
+use base::{Bucket, Instant, Map, NodeId, Rate, Span, Stamp};
 use store::{Answer, Query, StoreError};
 
 use crate::context::Context;
@@ -20,6 +20,12 @@ const MAX_RUNNING: usize = 8;
 /// for us when another has the records.
 const MAX_WAIT: Duration = Duration::from_secs(5);
 
+/// One peer may fetch this many times our disk, and as much again in each month or at the least rate.
+/// So a store that keeps emptying its disk is repaired slowly, but always.
+const REFILLS: f64 = 2.0;
+const MONTH: Duration = Duration::from_secs(30 * 24 * 3600);
+const LEAST_RATE: f64 = (128 << 10) as f64;
+
 /// Who asked, and the id that they gave the question.
 type Asker = (NodeId, u64);
 
@@ -35,6 +41,9 @@ pub(crate) struct Server {
     /// By ticket. `None` once the asker has gone.
     running: Map<u64, Option<Asker>>,
     throttle: Throttle,
+    /// What each peer has fetched lately, and may.
+    fetched: Map<NodeId, Bucket>,
+    for_each: Rate,
 }
 
 impl Server {
@@ -46,6 +55,8 @@ impl Server {
             fetches: VecDeque::new(),
             running: Map::default(),
             throttle: Throttle::new(rate),
+            fetched: Map::default(),
+            for_each: Rate::new(LEAST_RATE, 0.0),
         }
     }
 
@@ -63,6 +74,11 @@ impl Server {
     /// Sends `standing` once our pledges are on disk.
     pub fn postpone(&mut self, cx: &Context, asker: Asker, standing: Standing) {
         self.held.push_back((cx.saves.pledges, asker, standing, self.losses));
+    }
+
+    pub fn set_disk(&mut self, max_bytes: u64) {
+        let burst = REFILLS * max_bytes as f64;
+        self.for_each = Rate::new((burst / MONTH.as_secs_f64()).max(LEAST_RATE), burst);
     }
 
     pub fn enqueue(&mut self, cx: &mut Context, asker: Asker, span: Span, question: Question) {
@@ -111,6 +127,9 @@ impl Server {
                 });
                 let records: Vec<_> = aged.collect();
                 self.throttle.charge(cx.now.instant, weigh(&records));
+                let (now, rate) = (cx.now.instant, self.for_each);
+                self.fetched.retain(|_, bucket| !bucket.is_full(now, rate));
+                self.fetched.entry(asker.0).or_default().spend(now, rate, weigh(&records) as f64);
                 Reply::Records { records, more, clock }
             }
             _ => Reply::Failed,
@@ -129,7 +148,7 @@ impl Server {
             && let Some((asker, query)) = self
                 .comparisons
                 .pop_front()
-                .or_else(|| self.fetches.pop_front_if(|_| open).map(|it| (it.0, it.1)))
+                .or_else(|| open.then(|| self.next_fetch(cx.now.instant)).flatten())
         {
             self.running.insert(cx.port.query(query), Some(asker));
         }
@@ -138,6 +157,14 @@ impl Server {
         {
             self.reply(cx, asker, Reply::Busy);
         }
+    }
+
+    /// The oldest of a peer that is within its budget.
+    fn next_fetch(&mut self, now: Instant) -> Option<(Asker, Query)> {
+        let may_fetch =
+            |peer| self.fetched.get(peer).is_none_or(|it| it.left(now, self.for_each) > 0.0);
+        let at = self.fetches.iter().position(|((peer, _), ..)| may_fetch(peer))?;
+        self.fetches.remove(at).map(|it| (it.0, it.1))
     }
 }
 

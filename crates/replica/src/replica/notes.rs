@@ -154,6 +154,7 @@ impl Replica {
             });
             self.server.postpone(cx, asker, standing);
         } else {
+            self.server.set_disk(self.condition.max_bytes);
             self.server.enqueue(cx, asker, epoch.span, question);
         }
     }

@@ -145,3 +145,22 @@ fn two_dead_keepers_are_replaced() {
     }
     assert!(world.is_repaired());
 }
+
+#[test]
+fn a_store_that_keeps_emptying_its_disk_is_repaired_slowly_but_always() {
+    let mut world = World::stopped(1, 3);
+    (world.log.max_bytes, world.payload) = (40_000_000, 10_000);
+    let mut world = world.started();
+    world.load(300.0, secs(10.0));
+    world.run(secs(30.0));
+    let held = world.held(0).len();
+    let mut refill = |_| {
+        world.wipe(0);
+        world.start(0);
+        let took = world.until(secs(600.0), |world| world.held(0).len() == held);
+        world.until_ready(secs(20.0));
+        took
+    };
+    let took: Vec<_> = (0..9).map(&mut refill).collect();
+    assert!(took[1] < secs(10.0) && took[8] > secs(60.0), "{took:?}");
+}
