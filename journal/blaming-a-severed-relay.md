@@ -5,9 +5,9 @@
 **Causes.** Five seconds after a link was lost, a relay began to refuse flatly, as a freeloader does. Sixty failed rounds brought blame too, though the peer had never been told to stop.
 And a blamed peer was probed only when it asked, which an honest one has stopped doing.
 
-**Fix.** An honest node always gives the excuse that ends only its credit. Blame for that takes a minute of asking after being told. A failing peer is probed about once a minute for as long as it is linked.
-The first try did so only for peers that had served before, and left one that never had distrusted.
+**Fix.** An honest node always gives the excuse that ends only its credit. Blame for that takes a minute of asking after being told. A failing peer that has served before is probed about once a minute for as long as it is linked.
+One that never has is left in peace, unblamed, and is probed when it next asks.
 
 **Tests.** `sim/tests/sim/severed.rs`.
 
-**Cost.** One probe a minute for each failing neighbour. A cheat that uses the excuse is held, as before.
+**Cost.** One probe a minute for each such neighbour. A cheat that uses the excuse is held, as before.

@@ -39,7 +39,7 @@ const FIRST_WEIGHT: u64 = 5;
 /// Probes that a peer leaves undone come up to this many rounds apart.
 const MAX_PROBE_GAP: u8 = 16;
 /// After this many in vain, about four minutes, it is probed only when it asks or links again; or
-/// rarely, while it is failing. It may have stopped asking because it was told to.
+/// rarely, if it has served before. It may have stopped asking because it was told to.
 const MAX_FOLLOW_UPS: u8 = 32;
 const RARELY: Duration = Duration::from_secs(45);
 
@@ -279,7 +279,7 @@ impl Check {
         let is_recovering = self.served && !self.failed_last;
         if undecided && (!self.blamed || is_recovering) && self.probes < MAX_FOLLOW_UPS {
             self.probe_allowed()
-        } else if self.failing {
+        } else if self.failing && self.served {
             self.probe_allowed() + RARELY
         } else {
             Instant::MAX

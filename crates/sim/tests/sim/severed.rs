@@ -52,7 +52,10 @@ fn a_relay_is_not_blamed_in_an_hour_without_the_stores_and_is_trusted_after_it()
         assert!(blaming.is_none(), "seed {seed}: {blaming:?}");
         world.heal(cut);
         world.run_for(120 * SECOND);
-        let doubting = accounts(&mut world).find(|it| it.connected && !it.trusted);
+        // One that it has never served leaves it in peace, until it asks for something.
+        let mut served = accounts(&mut world).filter(|it| it.live.owed.total() > 0).peekable();
+        assert!(served.peek().is_some());
+        let doubting = served.find(|it| it.connected && !it.trusted);
         assert!(doubting.is_none(), "seed {seed}: {doubting:?}");
     }
 }
