@@ -8,6 +8,7 @@ use lab::adversary::{Filter, Pass, filter};
 use mesh::frame::{Request, Work};
 use mesh::{Core, Frame, Input, Start};
 use sim::{Disk, Lie, Node, Settings, World};
+use store::Answer;
 
 use super::{assert_none, five, keepers, publish, publish_one, read_on, start_all};
 use crate::{SECOND, ids, topic};
@@ -157,20 +158,49 @@ fn a_stream_that_resumes_beside_a_liar_gets_the_rest_once_the_other_homes_are_ba
     });
 }
 
+/// Tells its fellows that it holds nothing.
+struct Bare;
+
+impl Filter for Bare {
+    fn on_input(&mut self, _: Now, mut input: Input, pass: &mut Pass) {
+        if let Input::Answered { result: Ok(Answer::Buckets(buckets)), .. } = &mut input {
+            buckets.clear();
+        }
+        pass.inward(input);
+    }
+}
+
+/// The most messages that a complete page lacks, after the second home has lost its disk while the
+/// third is down.
+fn lacks_beside_a_lost_disk(world: &mut World) -> usize {
+    let ([_, emptied, down, ..], relays) = (keepers(world), world.relays());
+    let sent = publish(world, relays[0], 30);
+    [emptied, down].into_iter().for_each(|home| world.kill(home));
+    world.swap_disk(emptied, Disk::default());
+    world.start(emptied);
+    let mut lacks = |_| {
+        world.run_for(SECOND / 2);
+        let page = world.page(relays[1], &topic(0), Start::Latest, 50);
+        page.ok().map(|it| sent.len() - it.messages.len())
+    };
+    (0..40).filter_map(&mut lacks).max().expect("some page is served")
+}
+
 /// A store on an empty disk answers no read until it has its messages again.
 #[test]
 fn a_liar_beside_a_lost_disk_hides_nothing_while_the_third_home_is_down() {
     assert_none("messages that some complete page lacks", Lie::Hides, |seed, lie| {
-        let (mut world, [_, emptied, down, ..], [reader, writer]) = five(seed, lie);
-        let sent = publish(&mut world, writer, 30);
-        [emptied, down].into_iter().for_each(|home| world.kill(home));
-        world.swap_disk(emptied, Disk::default());
-        world.start(emptied);
-        let mut lacks = |_| {
-            world.run_for(SECOND / 2);
-            let page = world.page(reader, &topic(0), Start::Latest, 50);
-            page.ok().map(|it| sent.len() - it.messages.len())
-        };
-        (0..40).filter_map(&mut lacks).max().expect("some page is served")
+        lacks_beside_a_lost_disk(&mut five(seed, lie).0)
     });
+}
+
+/// The emptied home catches up from a majority, which is the liar and the two spares.
+#[test]
+#[should_panic(expected = "messages that some complete page lacks")]
+fn one_that_lies_to_its_fellows_too_hides_nothing_beside_a_lost_disk() {
+    let mut world = World::new(Settings::default());
+    let liar = Lie::Hides.build();
+    world.set_build(keepers(&world)[0], Arc::new(move |it, now| filter(liar(it, now), Bare)));
+    start_all(&mut world);
+    assert_eq!(lacks_beside_a_lost_disk(&mut world), 0, "messages that some complete page lacks");
 }

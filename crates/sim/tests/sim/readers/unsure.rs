@@ -5,7 +5,7 @@ use mesh::{Call, Cursor, Reply, Start};
 use sim::{Lie, Node, Settings, World};
 
 use super::{five, keepers, partial_page, publish, publish_one, read_on, start_all};
-use crate::{SECOND, ids, topic};
+use crate::{SECOND, ids, lossy, topic};
 
 fn latest(world: &mut World, reader: Node) -> Result<Vec<MessageId>, Refusal> {
     world.page(reader, &topic(0), Start::Latest, 50).map(|page| ids(&page.messages))
@@ -188,4 +188,41 @@ fn a_topic_with_chapters_takes_publishes_and_gives_them_to_streams_and_partial_p
     let new = publish(&mut world, writer, 4);
     resumed.listen(&mut world, 5);
     assert_eq!(resumed.lacks(&new), 0);
+}
+
+/// Each keeper of the home, and of some chapters, is the liar in turn. A poller and a stream that
+/// resumes read through the outage, and must have had everything soon after it.
+#[test]
+fn cursors_lead_to_what_a_liar_hid_with_and_without_chapters() {
+    for (rank, largest_chapter) in (0..5).flat_map(|rank| [(rank, 2000), (rank, u64::MAX)]) {
+        let settings = Settings { largest_chapter, ..lossy(rank as u64, 7, 2) };
+        let mut world = World::new(settings);
+        let (keepers, [reader, writer]) = (keepers(&world), world.relays().try_into().unwrap());
+        world.set_build(keepers[rank], Lie::Hides.build());
+        start_all(&mut world);
+        let mut cursor = world.page(reader, &topic(0), Start::Latest, 1).unwrap().newer;
+        let mut sent = Vec::new();
+        for _ in 0..30 {
+            sent.extend(publish(&mut world, writer, 4));
+            world.run_for(SECOND);
+        }
+        world.run_for(20 * SECOND);
+        let down = [1, 2].map(|after| keepers[(rank + after) % 5]);
+        down.into_iter().for_each(|store| world.kill(store));
+        let (from, mut read) = (cursor.clone(), Set::default());
+        for _ in 0..30 {
+            sent.extend(publish(&mut world, writer, 1));
+            let page = partial_page(&mut world, reader, Start::After(cursor), 20).unwrap();
+            read.extend(ids(&page.messages));
+            cursor = Cursor::decode(&page.newer.encode(), topic(0).id()).unwrap();
+        }
+        assert!(read.len() > sent.len() / 2, "{rank}, {largest_chapter}: {}", read.len());
+        let mut listener = Listener::new(&mut world, reader, from);
+        listener.listen(&mut world, 10);
+        down.into_iter().for_each(|store| world.start(store));
+        listener.listen(&mut world, 90);
+        read.extend(read_on(&mut world, reader, &mut cursor, 50).0);
+        let missed = [sent.iter().filter(|id| !read.contains(*id)).count(), listener.lacks(&sent)];
+        assert_eq!(missed, [0, 0], "{rank}, {largest_chapter}");
+    }
 }
