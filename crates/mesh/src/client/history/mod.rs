@@ -365,6 +365,12 @@ impl History {
                 paging.failed = true;
                 Step::Scan
             }
+            // Keepers that regroup are ready within seconds, and a majority's page is worth that.
+            (None, Err(Refusal::CatchingUp | Refusal::StaleView))
+                if is_partial && waited < 2 * PARTIAL_PATIENCE =>
+            {
+                Step::Scan
+            }
             (None, Err(_)) if is_partial && has_page => {
                 paging.complete = false;
                 paging.take_scanned(keepers(), &findings, merged, given)

@@ -77,3 +77,19 @@ fn incomplete_pages_lead_through_a_backlog_and_then_back_to_what_they_lacked() {
         assert_eq!(sent.iter().filter(|id| !read.contains(*id)).count(), 0, "from {backlog:?}");
     }
 }
+
+/// The homes, or all five, need over 3 s to catch up after a power cut.
+#[test]
+fn a_partial_page_waits_for_keepers_that_are_about_to_be_ready() {
+    for (seed, cut) in (0..4).zip([3, 5].repeat(2)) {
+        let (mut world, keepers, [reader, writer]) = five(seed, None);
+        let sent = publish(&mut world, writer, 5);
+        keepers[..cut].iter().for_each(|&store| world.power_cut(store));
+        keepers[..cut].iter().for_each(|&store| world.start(store));
+        world.kill(reader);
+        world.start(reader);
+        world.run_for(SECOND / 2);
+        let page = partial_page(&mut world, reader, Start::Latest, 50);
+        assert_eq!(page.map(|it| ids(&it.messages)), Ok(sent), "seed {seed}");
+    }
+}
