@@ -1,4 +1,4 @@
-# Two faults of the outside check
+# Faults of the outside check
 
 **A hang excused itself.** `tools/check` took a node to be down whenever a poll of it failed or took over 2 s. A node that hung, or stopped by itself, so excused
 its own unanswered requests, and made the next 20 s a rough time for all. This was found by reading.
@@ -11,3 +11,5 @@ The cost: whoever causes faults by hand must note kills and pauses too, and a st
 200 messages, every answer looked full, and the last line led back to the same request. That may be why the case of a topic that outgrows its stores once did not end.
 
 Now context neither fills a page nor names the next, and a request that comes round again fails the case. The tests of `IrcPaging` show it.
+
+**A false alarm.** The first run afterwards blamed a twin for 18% of publishes. All were sent to two nodes that had left or were yet to start. That verdict now leaves out nodes that are noted as down.

@@ -75,13 +75,16 @@ def service_recovers(record: Record) -> Iterator[str]:
 
 
 def a_twin_stops_only_its_own_store(record: Record) -> Iterator[str]:
-    """Where a group has keepers to spare, most of what is sent through other nodes must still be served."""
+    """Where a group has keepers to spare, most of what is sent through other running nodes must still be served."""
     if sum("store" in node.roles for node in record.nodes.values()) < GROUP:
         return
     for note in (note for note in record.notes if note.kind == "twin"):
-        others = {node.name for node in record.nodes.values() if node.honest} - {note.node}
+        others = {
+            it.name: outages(record, it.name) for it in record.nodes.values() if it.honest and it.name != note.node
+        }
         spans = record.spans("twin", "single", note.node)
         calls = [call for call in record.all(Publish) if call.node in others and overlaps(call, spans)]
+        calls = [call for call in calls if not overlaps(call, others[call.node])]
         if (failed := sum(call.status != 201 for call in calls)) > len(calls) / 10:
             yield f"{failed} of {len(calls)} publishes through other nodes failed while {note.node} ran twice"
 

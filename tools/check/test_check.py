@@ -200,6 +200,8 @@ class Checks(unittest.TestCase):
         self.nodes += [Node(name, name * 64, ["store"], "", "") for name in "de"]
         self.more += [replace(self.publishes[0], node=name, start=9, end=9.1) for name in "de"]
         self.expect("a_twin_stops_only_its_own_store")
+        self.down("a", 3.5, 5)
+        self.expect()
 
     def test_no_wild_clock_spends_a_key(self) -> None:
         self.more += [Note(0, "cut"), Note(6, "heal")]
