@@ -28,6 +28,7 @@ fn an_emptied_first_store_and_two_newcomers_are_no_network() {
     for n in [0, 3, 4] {
         network.await_output(&at(n, "status"), |it| it.contains("has met the network"));
     }
+    network.refused(&at(0, "doctor"), "add a running node");
     network.refused(&at(3, "history t"), "no link to the rest of the network");
     network.refused(&at(3, "history t"), "add --partial");
 

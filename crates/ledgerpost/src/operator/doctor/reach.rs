@@ -27,7 +27,18 @@ pub fn check(report: &mut Report, config: &Config, network: NetworkId, status: O
         Err(error) => return report.add("bootstrap", Err(error)),
     };
     let linked = status.is_some_and(|status| status.links > 0);
-    report.add("bootstrap", Ok(bootstrap(&config.bootstrap, &answers, linked)));
+    let is_lost = config.bootstrap.is_empty()
+        && config.directory.is_none()
+        && !config.home.join(node::known::FILE).exists()
+        && status.is_some_and(|status| status.stores == 0);
+    let finding = match is_lost {
+        true => (
+            Verdict::Fail,
+            "none, and this node has not met the network; add a running node".into(),
+        ),
+        false => bootstrap(&config.bootstrap, &answers, linked),
+    };
+    report.add("bootstrap", Ok(finding));
     let finding = match (status, config.address) {
         (None, _) => can_listen(config.listen),
         (Some(status), Some(address)) => own_address(address, &answers, status),
