@@ -108,6 +108,7 @@ impl Spanning {
 
     pub fn step(&mut self, now: Instant, book: &Book) -> Step {
         let (home, left) = (self.request.topic.id(), self.request.deadline - now);
+        self.share_anchor();
         let is_first = self.parts.is_empty() && self.pending.is_empty();
         let could_end = self.has_contents && self.parts.contains_key(&home);
         if !(is_first || could_end && (self.pending.is_empty() || left < LAST_MOMENT)) {
@@ -170,6 +171,20 @@ impl Spanning {
             reads.push((id, self.read(book, id, size.unwrap_or(SAMPLE))));
         }
         Step::Read(reads)
+    }
+
+    /// A reader has named its last message, which lies in one part. Once that has shown when it
+    /// arrived, the page begins again, and all parts give what has come since.
+    fn share_anchor(&mut self) {
+        let home = self.from.home();
+        if let Some(arrived) = self.parts.values().filter_map(|it| it.signs.anchor).min()
+            && self.pending.is_empty()
+            && home.lacks_anchor()
+            && home.anchor().is_none()
+        {
+            self.from = Place::of(Cursor::since_arrival(home.topic, home.through, arrived));
+            (self.parts, self.samples) = Default::default();
+        }
     }
 
     /// The part that writers chose at the time where the page starts.

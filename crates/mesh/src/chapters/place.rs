@@ -34,7 +34,8 @@ pub struct Place {
 impl Place {
     /// A cursor from before the first chapter has begun none, unless it is only a place in history's order.
     pub fn of(mut home: Cursor) -> Self {
-        let is_bare = home.marks.is_empty() || home.marks.covered() == Stamp::MAX;
+        let is_bare =
+            home.marks.is_empty() || home.lacks_anchor() || home.marks.covered() == Stamp::MAX;
         let settled = if is_bare { Stamp::MAX } else { Stamp(0) };
         let (through, at_end) = (home.through, home.at_end);
         let plain = || Bookmark { through, settled, named: Vec::new(), at_end };
@@ -111,6 +112,11 @@ impl Place {
         match self.mark.named.iter().find(|it| it.topic == chapter.id) {
             Some(named) => named.clone(),
             None if chapter.terms.closes > self.mark.settled => unread(chapter.id),
+            None if self.mark.settled == Stamp::MAX
+                && let Some(at) = self.home.anchor().filter(|at| *at < chapter.terms.closes) =>
+            {
+                Cursor::since_arrival(chapter.id, self.mark.through, at)
+            }
             None if self.mark.settled == Stamp::MAX
                 && self.home.is_wary
                 && chapter.terms.covers(self.mark.through.sent_at) =>

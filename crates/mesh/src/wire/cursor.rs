@@ -93,6 +93,22 @@ impl Cursor {
         Self { is_wary: true, ..Self::new(topic, through, Marks::default()) }
     }
 
+    /// The same in one part of a topic, when another part has shown when that message `arrived`.
+    pub(crate) fn since_arrival(topic: TopicId, through: Key, arrived: Stamp) -> Self {
+        let marks = Marks { floor: NonZeroU64::new(arrived.0), ..Marks::default() };
+        Self { marks, ..Self::since(topic, through) }
+    }
+
+    /// Whether it has yet to ask its keepers when its message arrived.
+    pub(crate) fn lacks_anchor(&self) -> bool {
+        self.is_wary && self.marks.each.is_empty()
+    }
+
+    /// When another part of the topic has said that it did.
+    pub(crate) fn anchor(&self) -> Option<Stamp> {
+        self.marks.floor.filter(|_| self.lacks_anchor()).map(|floor| Stamp(floor.get()))
+    }
+
     pub(crate) fn new(topic: TopicId, through: Key, marks: Marks) -> Self {
         let (lap, at_end, lone, is_wary, rewind, unread_since) = Default::default();
         Self {

@@ -4,7 +4,7 @@ use base::{Key, NodeId, Set, Stamp};
 use store::Direction;
 
 use crate::wire::arrival::{Came, original};
-use crate::wire::cursor::{self, Marks, Place};
+use crate::wire::cursor::{self, Cursor, Marks, Place};
 use crate::wire::frame::{Finding, Question};
 
 /// Asks for the last message up to `through`, with its arrival.
@@ -16,13 +16,13 @@ pub fn question(through: Key) -> Question {
 
 /// A keeper that lacks the message, or had it from a fellow, gets the earliest arrival, marked as a
 /// copy's.
-pub fn marks(through: Key, group: &[NodeId], findings: &[(NodeId, Finding)]) -> Marks {
+pub fn marks(cursor: &Cursor, group: &[NodeId], findings: &[(NodeId, Finding)]) -> Marks {
     let arrival = |finding: &Finding| {
         let &(key, arrived) = finding.late.first()?;
-        (key.sent_at.0 / 1000 == through.sent_at.0 / 1000).then_some(arrived)
+        (key.sent_at.0 / 1000 == cursor.through.sent_at.0 / 1000).then_some(arrived)
     };
     let earliest = findings.iter().filter_map(|it| arrival(&it.1)).map(original).min();
-    let earliest = earliest.map_or(Stamp::MAX, |it| Stamp(it.0 | 7));
+    let earliest = earliest.or(cursor.anchor()).map_or(Stamp::MAX, |it| Stamp(it.0 | 7));
     let own = |keeper: &NodeId| {
         let arrived = arrival(&findings.iter().find(|it| it.0 == *keeper)?.1)?;
         (Came::of(arrived) == Came::Published).then_some(arrived)

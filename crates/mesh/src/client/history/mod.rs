@@ -11,7 +11,7 @@ mod wide;
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use base::{Instant, Key, MAX_RECORD, Message, NodeId, Now, Party, Refusal, Topic, TopicId};
+use base::{Instant, Key, MAX_RECORD, Message, NodeId, Now, Party, Refusal, Stamp, Topic, TopicId};
 use membership::Directory;
 use store::Direction;
 
@@ -179,7 +179,7 @@ impl History {
             _ if paging.rounds > MAX_ROUNDS => return self.give_up(*paging, Refusal::Overloaded),
             Step::Fetch(keys, keepers) => (Question::Fetch(keys), Whom::Exactly(keepers)),
             Step::Locate(keys, keepers) => (Question::Locate(keys), Whom::Exactly(keepers)),
-            Step::Scan if paging.from.is_wary && paging.from.marks.is_empty() => {
+            Step::Scan if paging.from.lacks_anchor() => {
                 paging.waiting = Some(Box::new(Waiting::Anchor));
                 (anchor::question(paging.from.through), Whom::Any)
             }
@@ -333,7 +333,9 @@ impl History {
             }
             (Some(Waiting::Anchor), result) => {
                 paging.complete &= result.is_ok() && is_sure;
-                paging.from.marks = anchor::marks(paging.from.through, group, &findings);
+                paging.from.marks = anchor::marks(&paging.from, group, &findings);
+                paging.signs.anchor =
+                    Some(paging.from.marks.oldest()).filter(|it| *it < Stamp::MAX);
                 Step::Scan
             }
             // The group has grown since the keepers were chosen.

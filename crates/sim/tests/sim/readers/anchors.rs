@@ -1,9 +1,11 @@
 //! A reader that has no cursor, and names the last message that it saw.
 
-use mesh::Cursor;
+use base::Set;
+use mesh::{Cursor, Start};
+use sim::{Settings, World};
 
 use super::{five, publish, read_on};
-use crate::{SECOND, topic};
+use crate::{SECOND, ids, lossy, topic};
 
 /// A home is away for a moment, or for long enough that its copies are dated back, and twice over.
 #[test]
@@ -23,5 +25,37 @@ fn copies_that_a_home_has_made_since_the_named_message_are_not_late() {
         world.set_clock(writer, -300_000);
         let late = publish(&mut world, writer, 3).into_iter().collect();
         assert_eq!(read_on(&mut world, reader, &mut since(), 10), (late, true), "{away_s} s");
+    }
+}
+
+/// The late message goes to the home, or to a chapter that is still open but has been succeeded.
+#[test]
+fn a_reader_that_names_its_last_message_gets_the_late_ones() {
+    let is_given = |largest_chapter, behind_ms: i64, limit| {
+        let mut world = World::running(Settings { largest_chapter, ..lossy(23, 12, 4) });
+        let relays = world.relays();
+        for &writer in relays.iter().cycle().take(600) {
+            world.send(writer, &topic(0), &[7; 300]);
+            world.run_for(SECOND / 20);
+        }
+        world.run_for(SECOND);
+        let [reader, slow, ..] = relays[..] else { unreachable!() };
+        let last = world.history(reader, &topic(0)).unwrap().pop().unwrap().key;
+        world.set_clock(slow, -behind_ms);
+        let late: Set<_> = publish(&mut world, slow, 3).into_iter().collect();
+        let (mut cursor, mut read) = (Cursor::since(topic(0).id(), last), Set::default());
+        for _ in 0..20 {
+            let page = world.page(reader, &topic(0), Start::After(cursor), limit).unwrap();
+            read.extend(ids(&page.messages));
+            cursor = Cursor::decode(&page.newer.encode(), topic(0).id()).unwrap();
+            if !page.more {
+                return read.is_superset(&late) && read.len() < 10;
+            }
+        }
+        false
+    };
+    for (behind_ms, limit) in [(60_000, 50), (60_000, 1), (4000, 50), (10_000, 1)] {
+        let given = [u64::MAX, 40_000].map(|size| is_given(size, behind_ms, limit));
+        assert_eq!(given, [true, true], "{behind_ms} ms behind, in pages of {limit}");
     }
 }

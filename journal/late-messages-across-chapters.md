@@ -1,0 +1,11 @@
+# `CHATHISTORY AFTER` missed late messages on a topic with chapters
+
+**How it showed.** A reader named its last message, which lay in a chapter. A message from a slow clock then went to the home, and the reader never got it.
+
+**Cause.** Such a reader's marks are the named message's arrivals. Each part looked for that message by itself, and in a part that lacked it nothing counted as late.
+
+**Fix.** The part that has the message says when it arrived. The page then begins again with that time, for the home and for each chapter that closed after it.
+
+**Test.** `a_reader_that_names_its_last_message_gets_the_late_ones`.
+
+**Cost.** The first page of such a reader reads its parts twice.
