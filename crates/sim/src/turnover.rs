@@ -166,7 +166,8 @@ impl Turnover {
                 self.join_three_through(store);
             }
             11 if has_room && self.emptied.len() < COPIES - 1 => {
-                let first = running[0];
+                let first =
+                    *running.first().filter(|it| it.index() < self.world.settings.stores)?;
                 self.tell(format!("{first} starts on an empty disk, with no address to dial"));
                 self.world.kill(first);
                 self.world.swap_disk(first, Disk::default());
@@ -270,8 +271,11 @@ impl Turnover {
                         (0..mint.charter().founders.len()).map(|it| mint.founder(it));
                     let revocation = founders.find_map(|it| it.revoke(partner.chain()).ok());
                     let revocation = Box::new(revocation.expect("a founder invited it"));
-                    self.world.command(self.relay(), Command::Revoke(revocation));
-                    self.revoked.extend(guests);
+                    let call = self.world.command(self.relay(), Command::Revoke(revocation));
+                    // It is refused if it would leave too few stores, and the guests then stay.
+                    if let Reply::Revoked(Ok(())) = self.world.wait(call) {
+                        self.revoked.extend(guests);
+                    }
                 }
             }
         }
@@ -384,7 +388,7 @@ impl Turnover {
             // Of two stores with one serial, one rightly stays unlisted.
             let is_rival = |it: &String| it.contains("uses this node's serial");
             let reason = match going.contains(node) {
-                true => Some("handing over".to_owned()),
+                true => Some(format!("handing over: {}", status.not_ready.unwrap_or_default())),
                 false => status.not_ready.filter(|it| !is_rival(it)),
             };
             outstanding.extend(reason.map(|reason| (Breach::Stuck, format!("{node}: {reason}"))));
