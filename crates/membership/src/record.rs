@@ -104,6 +104,14 @@ pub(crate) struct Founding {
     pub credential: Credential,
 }
 
+/// A store's word that it has handed over all that it kept in this incarnation.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Farewell {
+    pub id: NodeId,
+    pub credential: Credential,
+    pub incarnation: u32,
+}
+
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum Body {
     Listing(Listing, Signature),
@@ -118,6 +126,7 @@ pub(crate) enum Body {
     /// One page of the stores that the voter has seen voted out.
     Witness(u8, Ballot, Signature),
     Exhibit(Box<Exhibit>, Signature),
+    Farewell(Farewell, Signature),
 }
 
 /// A place in the set, which holds one record.
@@ -134,6 +143,7 @@ pub(crate) enum Key {
     Revocations(Seat),
     Witness(Seat, u8),
     Exhibit(Seat, u8),
+    Farewell(Seat),
 }
 
 impl Key {
@@ -166,6 +176,7 @@ impl Record {
             Body::Offer(offer, _) => Key::Offer(offer.credential.seat()),
             Body::Complaint(complaint, _) => Key::Complaint(complaint.credential.seat()),
             Body::Founding(founding, _) => Key::Founding(founding.credential.seat()),
+            Body::Farewell(farewell, _) => Key::Farewell(farewell.credential.seat()),
             Body::SerialsRevoked(revocation) => Key::SerialsRevoked(revocation.seat()),
             Body::Revocations(seat, _) => Key::Revocations(*seat),
             Body::Witness(page, ballot, _) => Key::Witness(ballot.credential.seat(), *page),
@@ -211,6 +222,11 @@ impl Record {
         Self::new(Body::Exhibit(Box::new(exhibit), signature))
     }
 
+    pub(crate) fn farewell(network: &NetworkId, key: &Identity, farewell: Farewell) -> Self {
+        let signature = sign(key, network, Purpose::Farewell, &farewell);
+        Self::new(Body::Farewell(farewell, signature))
+    }
+
     pub(crate) fn id(&self) -> RecordId {
         self.0.id
     }
@@ -246,6 +262,10 @@ impl Record {
         if let Body::Exhibit(exhibit, _) = self.body() { Some(exhibit) } else { None }
     }
 
+    pub(crate) fn as_farewell(&self) -> Option<&Farewell> {
+        if let Body::Farewell(farewell, _) = self.body() { Some(farewell) } else { None }
+    }
+
     /// That of the node which signed it. Operators sign the revocations.
     pub(crate) fn credential(&self) -> Option<&Credential> {
         Some(match self.body() {
@@ -255,6 +275,7 @@ impl Record {
             Body::Complaint(complaint, _) => &complaint.credential,
             Body::Founding(founding, _) => &founding.credential,
             Body::Exhibit(exhibit, _) => &exhibit.credential,
+            Body::Farewell(farewell, _) => &farewell.credential,
             Body::SerialsRevoked(_) | Body::Revocations(..) => return None,
         })
     }
@@ -281,6 +302,7 @@ impl Record {
             Body::Offer(offer, _) => (offer.sequence, false, self.id()),
             Body::Complaint(complaint, _) => (complaint.sequence, false, self.id()),
             Body::Exhibit(exhibit, _) => (exhibit.sequence, false, self.id()),
+            Body::Farewell(farewell, _) => (farewell.incarnation, false, self.id()),
             Body::SerialsRevoked(_) | Body::Revocations(..) | Body::Founding(..) => {
                 (0, false, self.id())
             }
@@ -337,6 +359,10 @@ impl Record {
                 exhibit.listing.check(verifier, &exhibit.signature)?;
                 exhibit.credential.check(verifier, &exhibit.voter)?;
                 verifier.check(exhibit.voter.0, Purpose::Exhibit, exhibit, signature)
+            }
+            Body::Farewell(farewell, signature) => {
+                farewell.credential.check(verifier, &farewell.id)?;
+                verifier.check(farewell.id.0, Purpose::Farewell, farewell, signature)
             }
             Body::SerialsRevoked(revocation) => revocation.check(verifier, Purpose::RevokeSerials),
             Body::Revocations(seat, all) if !revoked::is_union(*seat, all) => Err(Error::Malformed),

@@ -29,6 +29,7 @@ pub enum Purpose {
     Revoke,
     Witness,
     Exhibit,
+    Farewell,
 }
 
 pub fn sign(

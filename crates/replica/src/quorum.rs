@@ -117,7 +117,9 @@ impl<'a> Quorum<'a> {
             return Some(self.cx.integrity(self.memory));
         }
         let Some((_, standing)) = self.sources.iter().find(|(source, _)| source == id) else {
-            return self.cx.is_dead(id).then_some(Integrity::Lossy);
+            // One that has handed over would have nothing to say.
+            let is_done = !self.cx.is_in_reach(id) && self.cx.directory.has_handed_over(id);
+            return (is_done || self.cx.is_dead(id)).then_some(Integrity::Lossy);
         };
         let distrusted = self.cx.fellows.distrusted.contains(id);
         Some(if distrusted { Integrity::Lossy } else { standing.integrity })

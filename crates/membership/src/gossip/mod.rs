@@ -4,6 +4,7 @@
 //! never held pulls from one such neighbour at a time (see `pull`), so a record reaches each node
 //! once, however many links it has. `own` holds what a node signs itself.
 
+mod farewell;
 mod note;
 mod own;
 mod pull;
@@ -84,6 +85,8 @@ pub struct Gossip {
     originated: bool,
     /// The last version that was searched for evictions to witness.
     reviewed: u64,
+    /// Until when this store stays for its farewell to be fetched.
+    spreading_until: Instant,
     past_versions: VecDeque<u64>,
     /// Numbers this run's announcements.
     sequence: u64,
@@ -139,6 +142,7 @@ impl Gossip {
             partial: false,
             originated: false,
             reviewed: 0,
+            spreading_until: Instant(0),
             past_versions: VecDeque::new(),
             sequence: 1,
             peers: Map::default(),

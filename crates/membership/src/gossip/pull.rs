@@ -128,6 +128,7 @@ impl Gossip {
     fn is_barred(&self, peer: NodeId, record: &Record) -> bool {
         record.credential().is_some_and(|it| self.directory.is_revoked(it))
             && self.directory.live_store(&peer).is_none()
+            && !self.is_first_farewell(record)
     }
 
     fn continue_pull(&mut self, now: Instant) {

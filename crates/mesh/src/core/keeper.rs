@@ -117,6 +117,12 @@ impl Core {
             .filter(|_| informed && !self.twin.stands_by());
         let disk = self.ledger.allowances().budgets(now).disk.map(|disk| disk.budget);
         keeper.announce(now, &mut self.gossip, listing, disk);
+        if let Some(credential) = &self.credential
+            && self.gossip.owes_farewell(now, credential)
+            && keeper.replica().report().handed_over
+        {
+            self.gossip.bid_farewell(now, credential);
+        }
     }
 
     pub(super) fn serve(&mut self, service: Service) {

@@ -8,7 +8,10 @@ use crate::health::Health;
 
 impl Core {
     pub(super) fn status(&self) -> Status {
-        let store = self.keeper.as_ref().map(|it| it.status());
+        let mut store = self.keeper.as_ref().map(|it| it.status());
+        if let (Some(store), Some(credential)) = (&mut store, &self.credential) {
+            store.replica.handed_over &= !self.gossip.owes_farewell(self.now.instant, credential);
+        }
         let health = Health {
             id: self.id,
             now: self.now,

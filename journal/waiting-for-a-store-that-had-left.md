@@ -1,0 +1,11 @@
+# Groups waited for a store that had handed over
+
+**How it showed.** Three of 600 turnover trials ended with stores waiting for one that had left, said that it had handed over, and been destroyed.
+
+**Cause.** Some keeper remembered a passing group with that store. Nobody had been ready in it, so no generation stood for it, and the leaver had kept nothing of it. With two other keepers restarted, every keeper of that group had to answer. That the leaver had nothing to say was known only to the leaver.
+
+**Fix.** It signs a *farewell* into the directory once it keeps nothing, and then counts as a keeper that has answered with an empty disk. A revoked store may sign one too, once. Leaving alone is still [no such word](when-a-store-may-answer.md#departed-is-not-dead).
+
+**Tests.** `nobody_waits_for_a_store_that…` in the simulator's `regrouping.rs`.
+
+**Cost.** One record for each serial whose store has gone, and 2 s more before a store says that it has handed over. If no neighbour fetches the record in that time, the wait remains, and `give-up` ends it.
