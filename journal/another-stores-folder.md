@@ -12,3 +12,10 @@ Going on as if the folder were empty would have spared the operator a step. But 
 **Tests.** `the_data_of_another_store_is_refused_with_or_without_its_label`, `a_store_does_not_resume_from_the_folder_of_another`. In the first case the store now refuses to start.
 
 **Cost.** A node that takes a new key must empty its folder. An unlabelled folder of a relay, or of 0.1.0, has no life to know it by. Neither lets a store resume.
+
+## Only `log/` from another store
+
+A store's own state beside a fellow's newer log was ready in 0.07 s, and lacked messages: the note asks only that the log has come at least as far. The log's folder now has the
+node's label too. A log without one, in a data folder that has it, may be anybody's from an earlier release, so the store catches up as after a power cut. At the upgrade itself neither has a label, and such a mix is not seen.
+
+Tests: `the_log_of_another_store_is_refused_beside_a_stores_own_state`, `a_log_without_a_label_is_resumed_only_at_the_upgrade`.

@@ -97,7 +97,7 @@ impl Launch {
         let Impairment { request_time, disk: disk_rate, largest_chapter, .. } =
             config.impairment.clone().unwrap_or_default();
         let store = config.store.as_ref().map(|store| {
-            let (condition, holdings) = disk.open_log(&data, store.log(), disk_rate)?;
+            let (condition, holdings) = disk.open_log(&data, id, store.log(), disk_rate)?;
             anyhow::Ok(StoreSetup {
                 condition,
                 holdings,

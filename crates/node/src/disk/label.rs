@@ -11,14 +11,12 @@ use crate::files;
 
 pub const NODE: &str = "node";
 
-/// Refuses the folder of another network or node, and labels one that has no labels yet.
-pub fn claim(data: &Path, charter: &Charter, me: NodeId, saved: &Saved) -> Result<()> {
+/// Refuses the folder of another network or node, and labels one that has no labels yet. Returns
+/// whether it had the node's.
+pub fn claim(data: &Path, charter: &Charter, me: NodeId, saved: &Saved) -> Result<bool> {
     let labels = [("network", charter.network().to_string()), (NODE, me.to_string())];
-    let read = |(name, ours): &(&str, String)| {
-        let path = data.join(name);
-        path.exists().then(|| files::read_text(&path).map(|text| text.trim() == ours)).transpose()
-    };
-    let [network, node] = [read(&labels[0])?, read(&labels[1])?];
+    let [network, node] = labels.each_ref().map(|(name, ours)| says(&data.join(name), ours));
+    let (network, node) = (network?, node?);
     ensure!(
         network.unwrap_or_else(|| !mesh::is_foreign(charter, saved)),
         "{} holds the data of another network than {:?}; set `data` to an empty folder, or \
@@ -32,10 +30,33 @@ pub fn claim(data: &Path, charter: &Charter, me: NodeId, saved: &Saved) -> Resul
         data.display(),
     );
     for ((name, ours), _) in labels.iter().zip([network, node]).filter(|it| it.1.is_none()) {
-        // A node must start on a full disk. It is then labelled at a later start.
-        if let Err(error) = files::write_private(&data.join(name), format!("{ours}\n").as_bytes()) {
-            tracing::warn!("{error:#}");
-        }
+        write(&data.join(name), ours);
     }
-    Ok(())
+    Ok(node.is_some())
+}
+
+/// The same for the log's folder, which may have been restored apart from the rest.
+pub fn claim_log(log: &Path, me: NodeId) -> Result<bool> {
+    let (path, ours) = (log.join(NODE), me.to_string());
+    let node = says(&path, &ours)?;
+    ensure!(
+        node != Some(false),
+        "it holds the messages of another store; move it away, and this one will catch up"
+    );
+    if node.is_none() {
+        write(&path, &ours);
+    }
+    Ok(node.is_some())
+}
+
+/// `None` if there is no such label.
+fn says(path: &Path, ours: &str) -> Result<Option<bool>> {
+    path.exists().then(|| files::read_text(path).map(|text| text.trim() == ours)).transpose()
+}
+
+/// A node must start on a full disk. It is then labelled at a later start.
+fn write(path: &Path, ours: &str) {
+    if let Err(error) = files::write_private(path, format!("{ours}\n").as_bytes()) {
+        tracing::warn!("{error:#}");
+    }
 }

@@ -55,6 +55,8 @@ pub struct Disk {
     lock: Option<File>,
     /// The state file as it was found, and before this process's first write.
     versions: Option<[Version; 2]>,
+    /// The data folder had this node's label before this start.
+    was_labelled: bool,
     pub intact: replica::Intact,
 }
 
@@ -120,6 +122,7 @@ impl Disk {
             marker,
             versions: None,
             lock: None,
+            was_labelled: false,
             intact: replica::Intact::Unknown,
         }
     }
@@ -128,7 +131,7 @@ impl Disk {
     pub fn open_state(&mut self, data: &Path, charter: &Charter, me: NodeId) -> Result<Saved> {
         self.lock = Some(lock(data)?);
         let (state, saved) = State::open(data.join(STATE_FILE))?;
-        label::claim(data, charter, me, &saved)?;
+        self.was_labelled = label::claim(data, charter, me, &saved)?;
         self.versions = Some([state.found, state.version]);
         let ((saver, queue), reporter) = (mpsc::channel(), self.reporter.clone());
         self.threads.spawn("save", || workers::save(state, queue, reporter))?;
@@ -140,19 +143,28 @@ impl Disk {
     pub fn open_log(
         &mut self,
         data: &Path,
+        me: NodeId,
         config: store::Config,
         rate: Option<Rate>,
     ) -> Result<(Condition, Holdings)> {
         let folder = data.join(LOG_FOLDER);
-        let open = || anyhow::Ok(Store::open(FileDisk::open(&folder)?, config, clock::wall())?);
-        let store = Arc::new(open().with_context(|| format!("cannot open {}", folder.display()))?);
+        let open = || {
+            let disk = FileDisk::open(&folder)?;
+            let was_labelled = label::claim_log(&folder, me)?;
+            anyhow::Ok((was_labelled, Arc::new(Store::open(disk, config, clock::wall())?)))
+        };
+        let (log_was_labelled, store) =
+            open().with_context(|| format!("cannot open {}", folder.display()))?;
         let (condition, holdings) = (store.condition(), store.holdings());
         if let Some([found, own]) =
             self.versions.map(|it| it.map(|it| Position::of(it, &condition)))
         {
             let (marker, intact) = Marker::open(data, found, own);
             self.marker.get_or_init(|| marker);
-            self.intact = intact;
+            // Both are labelled at one start, so a log that lacks its label has come from elsewhere.
+            if log_was_labelled || !self.was_labelled {
+                self.intact = intact;
+            }
         }
         let share = || (Arc::clone(&store), self.reporter.clone());
 
@@ -271,12 +283,32 @@ mod tests {
 
     use super::*;
 
+    /// Such a log may be any store's from an earlier release, and reach further than our own did.
+    #[test]
+    fn a_log_without_a_label_is_resumed_only_at_the_upgrade() {
+        let (folder, poll) = (tempfile::tempdir().unwrap(), mio::Poll::new().unwrap());
+        let bell = Arc::new(Bell::new(poll.registry(), mio::Token(0)).unwrap());
+        let (data, me, mint) =
+            (folder.path(), NodeId([1; 32]), membership::mint::Mint::new("a", 1, 1));
+        let resumes_without = |labels: &[&str]| {
+            labels.iter().for_each(|it| std::fs::remove_file(data.join(it)).unwrap());
+            let mut disk = Disk::new(bell.clone());
+            disk.open_state(data, mint.charter(), me).unwrap();
+            disk.open_log(data, me, store::Config::default(), None).unwrap();
+            disk.save(vec![0], None);
+            disk.submit();
+            disk.intact != replica::Intact::Unknown
+        };
+        let lost: [&[&str]; 5] = [&[], &[], &["node", "log/node"], &["log/node"], &[]];
+        assert_eq!(lost.map(resumes_without), [false, true, true, false, true]);
+    }
+
     #[test]
     fn no_answer_overtakes_the_news_of_damage() {
         let (folder, poll) = (tempfile::tempdir().unwrap(), mio::Poll::new().unwrap());
         let mut disk = Disk::new(Arc::new(Bell::new(poll.registry(), mio::Token(0)).unwrap()));
         let config = store::Config { scrub_bytes: 0, ..<_>::default() };
-        disk.open_log(folder.path(), config, None).unwrap();
+        disk.open_log(folder.path(), NodeId([1; 32]), config, None).unwrap();
         let store = disk.log().store.clone();
         let record = Record::decoy(TopicId([1; 16]), NodeId([2; 32]), Stamp(3), 0, &[0; 20]);
         let entries = vec![Entry { topic: record.topic(), key: record.key() }];

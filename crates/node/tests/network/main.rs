@@ -107,6 +107,23 @@ async fn the_data_of_another_network_is_refused_with_or_without_its_label() {
 }
 
 #[tokio::test]
+async fn the_log_of_another_store_is_refused_beside_a_stores_own_state() {
+    let folder = tempfile::tempdir().unwrap();
+    let configs = provision(folder.path());
+    let nodes: Vec<_> = configs.iter().map(|config| start(config).unwrap()).collect();
+    client(&nodes[0], TOKEN).await.publish("news", "hello").await.unwrap();
+    drop(nodes);
+
+    let [own, other] = [0, 1].map(|it| configs[it].home.join("data/log"));
+    std::fs::remove_dir_all(&own).unwrap();
+    std::fs::rename(other, &own).unwrap();
+    let refusal = start(&configs[0]).err().expect("it started on another's log");
+    assert!(format!("{refusal:#}").contains("messages of another store"));
+    std::fs::remove_dir_all(&own).unwrap();
+    start(&configs[0]).unwrap();
+}
+
+#[tokio::test]
 async fn the_data_of_another_store_is_refused_with_or_without_its_label() {
     let folder = tempfile::tempdir().unwrap();
     let configs = provision(folder.path());
