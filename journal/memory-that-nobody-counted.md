@@ -18,3 +18,8 @@ A client that had been dropped also kept its resumed streams in the core for as 
 
 With the node's 64 MiB nearly full of one user's 510 small backlogs, another's prompt reader was dropped ten times of ten: its one message made it the fullest mailbox.
 The node now weighs users, with what their connections share counted once, and closes the fullest mailboxes of the heaviest.
+
+## Behind a hung disk
+
+Keyed publishes that waited for a sync stayed in its queue after their requests had lapsed, and only their number was bounded. With that sync hung, 9,000 of 65 kB grew a node by 545 MiB.
+The queue now holds at most `api.max_in_flight` bytes, and the same case grew it by 291 MiB. Test: `a_hung_disk_holds_no_more_publishes_than_may_be_in_flight`.

@@ -31,8 +31,10 @@ use parking_lot::Mutex;
 
 use super::clock::{self, RETRY_WINDOW};
 use super::key_table::{Digest, KeyId, KeyTable, Known, digest};
+use super::limits::{self, Lease, Pool, Share};
 use super::switch::Switch;
 use super::{invalid, refused};
+use crate::Config;
 
 const EXTENSION: &str = "v1";
 const RECORD: usize = 24;
@@ -52,6 +54,8 @@ pub struct Keys {
     /// When the core last refused this node's clock.
     doubted: Mutex<Option<Now>>,
     queue: mpsc::SyncSender<Box<Queued>>,
+    /// For the payloads that wait for the disk. If it hangs, they outlast their requests' leases.
+    room: Arc<Share>,
 }
 
 /// A publish on its way to the core.
@@ -69,18 +73,27 @@ impl Outgoing {
 
 struct Queued {
     entry: Option<[u8; RECORD]>,
-    publish: Option<(Outgoing, Arc<()>)>,
+    publish: Option<(Outgoing, (Arc<()>, Lease))>,
 }
 
 impl Keys {
-    pub fn open(folder: PathBuf, max_keys: usize, switch: Arc<Switch>) -> anyhow::Result<Self> {
+    pub fn open(folder: PathBuf, config: &Config, switch: Arc<Switch>) -> anyhow::Result<Self> {
         let (table, written) = load(&folder, clock::now())
             .with_context(|| format!("cannot read the idempotency keys in {}", folder.display()))?;
         let table = Arc::new(Mutex::new(table));
         let (queue, queued) = mpsc::sync_channel(MAX_QUEUED);
         let writer = Writer { folder, file: None, written, table: table.clone(), switch };
         thread::Builder::new().name("gateway-keys".into()).spawn(move || writer.run(&queued))?;
-        Ok(Self { table, max_keys, doubted: Mutex::default(), queue })
+        Ok(Self::new(table, config, queue))
+    }
+
+    fn new(
+        table: Arc<Mutex<KeyTable>>,
+        config: &Config,
+        queue: mpsc::SyncSender<Box<Queued>>,
+    ) -> Self {
+        let room = Pool::new(usize::MAX).share(limits::bytes(config.max_in_flight));
+        Self { table, max_keys: config.max_keys, doubted: Mutex::default(), queue, room }
     }
 
     pub fn count(&self) -> usize {
@@ -124,7 +137,10 @@ impl Keys {
     pub fn publish(&self, publish: Outgoing, place: Arc<()>) -> bool {
         let sent_at = publish.record.key().sent_at;
         let entry = publish.key.map(|(key, digest)| encode(key, sent_at, digest));
-        self.queue.try_send(Box::new(Queued { entry, publish: Some((publish, place)) })).is_ok()
+        self.room.take(publish.record.bytes().len()).is_some_and(|memory| {
+            let publish = Some((publish, (place, memory)));
+            self.queue.try_send(Box::new(Queued { entry, publish })).is_ok()
+        })
     }
 
     pub fn acknowledge(&self, key: KeyId, sent_at: Stamp, copies: &[NodeId]) {
@@ -313,6 +329,23 @@ fn decode(record: &[u8; RECORD]) -> Option<(KeyId, Stamp, Digest)> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_hung_disk_holds_no_more_publishes_than_may_be_in_flight() {
+        let (config, (queue, unwritten)) = (Config::default(), mpsc::sync_channel(MAX_QUEUED));
+        let keys = Keys::new(Arc::default(), &config, queue);
+        let (topic, payload) = (base::TopicId([1; 16]), [0; base::MAX_PAYLOAD]);
+        let record = Record::decoy(topic, NodeId([2; 32]), Stamp(3), 0, &payload);
+        let publish = |number| {
+            let (call, key) = (Call { session: 1, number }, Some((KeyId([4; 8]), [5; 4])));
+            keys.publish(Outgoing { call, record: record.clone(), key }, Arc::default())
+        };
+        let fitting = limits::bytes(config.max_in_flight).div_ceil(record.bytes().len());
+        for _ in 0..2 {
+            assert_eq!((0..).take_while(|&number| publish(number)).count(), fitting);
+            unwritten.try_iter().for_each(drop);
+        }
+    }
 
     #[test]
     fn the_keys_of_every_release_are_read() {

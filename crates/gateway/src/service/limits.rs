@@ -17,7 +17,7 @@ pub struct Pool {
 }
 
 impl Pool {
-    fn new(capacity: usize) -> Arc<Self> {
+    pub fn new(capacity: usize) -> Arc<Self> {
         Arc::new(Self { capacity, used: AtomicUsize::new(0) })
     }
 

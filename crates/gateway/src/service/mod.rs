@@ -118,7 +118,7 @@ impl Service {
             users: Users::open(config, &host.home, &host.data, host.identity.id(), pools.clone())?,
             blocked: ArcSwap::from_pointee(config.blocked.clone()),
             hub: Hub::new(switch.clone()),
-            keys: Keys::open(host.data.join(KEYS_FOLDER), config.max_keys, switch.clone())?,
+            keys: Keys::open(host.data.join(KEYS_FOLDER), config, switch.clone())?,
             switch,
             activity: Mutex::default(),
             tries: Mutex::default(),
