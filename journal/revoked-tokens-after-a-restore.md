@@ -6,16 +6,19 @@ files were overwritten in place, and from a backup of 0.1.0. An old `admin.token
 **Cause.** The node took its own note in the data folder as proof that the list of revocations was whole, though the list only began with that folder. And it knew a copy by
 times, which an overwrite in place does not change.
 
-**Fix.** `users.json` and the note each name their own inode and time of birth, and are made anew at each revocation. So an older version names another file, however it
-is put back, while a `chown` changes nothing. Both also name an *era*, which begins anew whenever the list may have missed something. A `users.json` is trusted if it is the
+**Fix.** `users.json` and the note each name their own inode and time of birth, so a copy is known, while a `chown` changes nothing. An empty file beside `users.json`, the *mark*, is renamed at each
+revocation, and its name says how far both must have come. A backup can be written over any file, but leaves a name that it never had. Both also name an *era*, which begins anew whenever the list may have missed something. A `users.json` is trusted if it is the
 node's own, or if the note is the node's own and of the same era. Otherwise users wait for `user confirm`. A replaced admin token goes on the list too.
 
 **Tests.** `crates/gateway/tests/api/backups.rs`.
 
-**Cost.** A revocation rewrites `users.json`, at about 130 B a user. Its format is 2. A backup from before the upgrade needs a confirmation.
+**Wrong guess: that making both files anew at each revocation is enough.** That wrote about 130 B for every user each time. And a hard link to an older `users.json`, or a data folder that had been
+moved aside and was put back, still named itself truly, and revived a token. The first start also sealed the data folder when it could not write `users.json`, so with a read-only config folder the second start kept all users out.
 
-**What has no fix on one machine.** A disk that is rolled back whole is, bit for bit, a disk that the node must trust after a stop. The same goes for a plain copy of both folders of
-0.1.0, which is what an upgrade sees. With the data folder lost, nothing knows that an admin token was replaced.
+**Cost.** A revocation takes a rename and a new note. The format of `users.json` is 2. A backup from before the upgrade needs a confirmation.
+
+**What has no fix on one machine.** A disk that is rolled back whole is, bit for bit, a disk that the node must trust after a stop: `a_disk_that_is_rolled_back_whole_revives_no_token` is expected to fail. Only a count that other nodes keep could tell.
+The same goes for a plain copy of both folders of 0.1.0 in a new place, which is what an upgrade sees. With the data folder lost, nothing knows that an admin token was replaced.
 
 ## A kill, and a full disk
 

@@ -12,6 +12,7 @@ mod key_log;
 mod key_table;
 mod limits;
 mod mailbox;
+mod mark;
 mod publishing;
 mod reads;
 mod remembered;

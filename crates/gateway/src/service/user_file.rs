@@ -1,11 +1,11 @@
 //! Keeps the users on disk, and notices a backup that was put in their place.
 //!
 //! `users.json` is one JSON object with every user, and then a line for each change since. It is
-//! written anew when the node starts or stops, at a revocation, and when the changes outnumber the users.
+//! written anew when the node starts or stops, and when the changes outnumber the users.
 //!
-//! The file that this node wrote last has no revoked token. Any other may, and is safe only if the
-//! data folder's [`Witness`] knows of every revocation since. If not, no user's token works until the
-//! operator confirms the users.
+//! The file that this node wrote last has no revoked token, if it reaches as far as the [`Mark`] beside
+//! it. Any other may, and is safe only if the data folder's [`Witness`] knows of every revocation since.
+//! If not, no user's token works until the operator confirms the users.
 
 use std::collections::BTreeMap;
 use std::fs::{self, Metadata};
@@ -18,6 +18,7 @@ use anyhow::{Context, Result, ensure};
 use serde::{Deserialize, Serialize};
 
 use super::KEYS_FOLDER;
+use super::mark::{Mark, Reached};
 use super::users::Profile;
 use super::witness::{self, Admin, Birth, Witness};
 use crate::{Token, json};
@@ -43,6 +44,9 @@ struct Snapshot {
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     suspended: bool,
     birth: Option<Birth>,
+    mark: Option<Birth>,
+    #[serde(default)]
+    revocations: u64,
     era: Option<String>,
     /// In format 1, but for its first release: seconds since 1970. A file that was made later is a copy.
     #[serde(skip_serializing)]
@@ -59,6 +63,10 @@ enum Change {
 pub struct UserFile {
     path: PathBuf,
     witness: Witness,
+    mark: Mark,
+    revocations: u64,
+    /// The file is an earlier release's own, and could not be written anew yet. A seal would disown it.
+    is_inherited: bool,
     /// A new one begins whenever the witness may have missed a revocation.
     era: String,
     /// By name, in lower case.
@@ -73,11 +81,22 @@ pub struct UserFile {
 
 impl UserFile {
     pub fn open(home: &Path, data: &Path) -> Result<Self> {
-        let witness = Witness::open(data).context("cannot read the list of revoked tokens")?;
+        let mark = Mark::find(home);
+        let witness =
+            Witness::open(data, &mark).context("cannot read the list of revoked tokens")?;
         let era = witness.era().map_or_else(|| Token::generate().0, str::to_owned);
-        let (accounts, changes, restored, suspended) = Default::default();
-        let path = home.join(FILE);
-        let mut file = Self { path, witness, era, accounts, changes, restored, suspended };
+        let mut file = Self {
+            path: home.join(FILE),
+            witness,
+            revocations: mark.reached().map(|it| it.revocations).max().unwrap_or(0),
+            mark,
+            is_inherited: false,
+            era,
+            accounts: BTreeMap::new(),
+            changes: None,
+            restored: false,
+            suspended: false,
+        };
         if !file.path.try_exists()? {
             return Ok(file);
         }
@@ -105,7 +124,7 @@ impl UserFile {
             // Most ways to copy a file keep the time of its contents.
             false => file.ctime() - file.mtime() <= SLACK,
         };
-        let is_own = match (snapshot.birth, snapshot.written) {
+        let is_original = match (snapshot.birth, snapshot.written) {
             (Some(birth), _) => birth == Birth::of(file),
             // The start that sealed the data folder replaced the file of format 1.
             _ if self.witness.is_sealed() => false,
@@ -117,6 +136,11 @@ impl UserFile {
                     && is_born_by(file.mtime())
             }
         };
+        let is_own = is_original
+            && snapshot.revocations >= self.revocations
+            && snapshot.mark.is_none_or(|birth| self.mark.has(birth));
+        self.revocations = self.revocations.max(snapshot.revocations);
+        self.is_inherited = is_own && snapshot.birth.is_none();
         let is_witnessed = self.witness.era().is_some_and(|it| snapshot.era.as_deref() == Some(it));
         if !is_witnessed {
             self.era = Token::generate().0;
@@ -165,16 +189,16 @@ impl UserFile {
 
     /// Revokes the admin token that this one replaces.
     pub fn set_admin(&mut self, admin: Admin) {
-        if let Err(error) = self.witness.set_admin(admin, &self.era) {
+        if !self.is_inherited
+            && let Err(error) = self.witness.set_admin(admin, &self.era)
+        {
             tracing::warn!(%error, "cannot record the admin token; a backup could revive the last");
         }
     }
 
     /// Adds or changes a user, once that is on disk.
     pub fn put(&mut self, account: Account) -> io::Result<()> {
-        if self.changes.is_none_or(|changes| changes > self.accounts.len().max(64)) {
-            self.rewrite()?;
-        }
+        self.tidy()?;
         let change = Change::Put(account);
         self.append(&change)?;
         self.apply(change);
@@ -184,13 +208,37 @@ impl UserFile {
     /// Revokes a user, once that is on disk. A full disk has room set aside for it.
     pub fn remove(&mut self, account: Account) -> io::Result<()> {
         self.witness.revoke(&account.token_hash)?;
-        let name = &account.profile.name;
-        self.apply(Change::Remove(name.clone()));
-        let saved = self.rewrite().or_else(|error| match fs::read(&self.path)?.ends_with(b"\n") {
-            true => self.append(&Change::Remove(name.clone())),
-            false => Err(error),
-        });
-        saved.inspect_err(|_| self.apply(Change::Put(account)))
+        if let Err(error) = self.tidy()
+            && !fs::read(&self.path)?.ends_with(b"\n")
+        {
+            return Err(error);
+        }
+        let change = Change::Remove(account.profile.name);
+        self.append(&change)?;
+        self.revocations += 1;
+        self.set_mark()?;
+        self.apply(change);
+        self.seal();
+        Ok(())
+    }
+
+    fn tidy(&mut self) -> io::Result<()> {
+        let is_due = self.changes.is_none_or(|changes| changes > self.accounts.len().max(64));
+        if is_due { self.rewrite() } else { Ok(()) }
+    }
+
+    fn set_mark(&mut self) -> io::Result<Birth> {
+        let (listed_bytes, era) = (self.witness.listed_bytes(), self.era.clone());
+        self.mark.set(Reached { revocations: self.revocations, listed_bytes, era })
+    }
+
+    /// The file has no revoked token, so the next start will trust it even if this fails.
+    fn seal(&mut self) {
+        if !self.is_inherited
+            && let Err(error) = self.witness.seal(&self.era)
+        {
+            tracing::warn!(%error, "cannot note in the data folder that {FILE} has changed");
+        }
     }
 
     fn append(&mut self, change: &Change) -> io::Result<()> {
@@ -212,7 +260,7 @@ impl UserFile {
         };
     }
 
-    /// Returns the snapshot, less its users.
+    /// Returns the snapshot, less its users, and with the revocations since counted in.
     fn load(&mut self) -> Result<Snapshot> {
         let text = durable::read_text(&self.path)?;
         let mut values = serde_json::Deserializer::from_str(&text).into_iter();
@@ -224,7 +272,10 @@ impl UserFile {
             text[values.byte_offset()..].split_inclusive('\n').filter(|it| !it.trim().is_empty())
         {
             match serde_json::from_str(line) {
-                Ok(change) => self.apply(change),
+                Ok(change) => {
+                    snapshot.revocations += u64::from(matches!(change, Change::Remove(_)));
+                    self.apply(change);
+                }
                 // A crash tore it, so it was never confirmed.
                 Err(_) if !line.ends_with('\n') => {}
                 Err(error) => {
@@ -236,22 +287,26 @@ impl UserFile {
     }
 
     fn rewrite(&mut self) -> io::Result<()> {
-        let (restored, suspended, era) = (self.restored, self.suspended, Some(self.era.clone()));
-        let users = self.accounts.values().cloned().collect();
+        let mut snapshot = Snapshot {
+            format: FORMAT,
+            users: self.accounts.values().cloned().collect(),
+            restored: self.restored,
+            suspended: self.suspended,
+            birth: None,
+            mark: Some(self.set_mark()?),
+            revocations: self.revocations,
+            era: Some(self.era.clone()),
+            written: None,
+        };
         let fill = |file: &mut fs::File| {
-            let (birth, written) = (Some(Birth::of(&file.metadata()?)), None);
-            let snapshot =
-                Snapshot { format: FORMAT, users, restored, suspended, birth, era, written };
+            snapshot.birth = Some(Birth::of(&file.metadata()?));
             file.write_all((json::encode(&snapshot) + "\n").as_bytes())?;
             witness::reserve(file, 0)
         };
         self.changes = None;
         self.witness.watch(&self.path, || durable::replace(&self.path, fill))?;
-        self.changes = Some(0);
-        // The new file has no revoked token, so the next start will trust it all the same.
-        if let Err(error) = self.witness.seal(&self.era) {
-            tracing::warn!(%error, "cannot note in the data folder that {FILE} has changed");
-        }
+        (self.changes, self.is_inherited) = (Some(0), false);
+        self.seal();
         Ok(())
     }
 }
@@ -276,16 +331,11 @@ mod tests {
         let (mut file, mut rewrites) = (open(), 0);
         for round in 1..=400 {
             let name = format!("u{}", rng.u8(..50));
-            match file.get(&name).cloned().filter(|_| round % 100 > 90) {
+            match file.get(&name).cloned() {
                 Some(account) => file.remove(account).unwrap(),
-                None => {
-                    let birth =
-                        |file: &UserFile| file.path.metadata().ok().map(|it| Birth::of(&it));
-                    let before = birth(&file);
-                    file.put(account(&name)).unwrap();
-                    rewrites += usize::from(birth(&file) != before);
-                }
+                None => file.put(account(&name)).unwrap(),
             }
+            rewrites += usize::from(file.changes.unwrap() <= 1);
             if round % 100 == 0 {
                 let tear = || witness::append(&file.path, r#"{"put":{"prof"#);
                 file.witness.watch(&file.path, tear).unwrap();
@@ -294,7 +344,23 @@ mod tests {
                 file = reopened;
             }
         }
-        assert_eq!(rewrites, 5);
+        assert_eq!(rewrites, 8);
+    }
+
+    #[test]
+    fn an_upgrade_that_cannot_write_beside_the_config_keeps_nobody_out() {
+        let home = tempfile::tempdir().unwrap();
+        fs::create_dir(home.path().join(KEYS_FOLDER)).unwrap();
+        let old = serde_json::json!({"format": 1, "users": [account("ada")]}).to_string();
+        fs::write(home.path().join(FILE), &old).unwrap();
+        // Even root can make no mark there, as the path would be too long.
+        let cramped = home.path().join("./".repeat((4060 - home.path().as_os_str().len()) / 2));
+        for _ in 0..2 {
+            let mut file = UserFile::open(&cramped, home.path()).unwrap();
+            file.set_admin(Admin { node: base::NodeId([1; 32]), token_hash: "0".into() });
+            assert_eq!(fs::read_to_string(&file.path).unwrap(), old);
+            assert_eq!((file.accounts().len(), file.suspended), (1, false));
+        }
     }
 
     #[test]

@@ -16,6 +16,7 @@ use rustix::fs::{FallocateFlags, fallocate};
 use rustix::io::Errno;
 use serde::{Deserialize, Serialize};
 
+use super::mark::Mark;
 use crate::json;
 
 const REVOKED: &str = "revoked-tokens";
@@ -29,8 +30,8 @@ const RESERVE: u64 = 64 << 10;
 
 /// What tells a file from its copies. It outlasts a rename, an append and a change of owner.
 ///
-/// A file that names its own is made anew at each revocation. So an older version names another,
-/// even if it is written over the current one.
+/// A file names its own. So a version from before it was last made anew names another, even if it is
+/// written over the current one.
 #[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
 pub struct Birth {
     inode: u64,
@@ -70,7 +71,7 @@ pub struct Witness {
 }
 
 impl Witness {
-    pub fn open(data: &Path) -> io::Result<Self> {
+    pub fn open(data: &Path, mark: &Mark) -> io::Result<Self> {
         let (list, note) = (data.join(REVOKED), data.join(NOTE));
         let listed = if list.try_exists()? { fs::read(&list)? } else { Vec::new() };
         let text = String::from_utf8_lossy(&listed);
@@ -86,6 +87,9 @@ impl Witness {
         let is_whole = |seal: &&Seal| {
             !is_cut
                 && listed.len() as u64 >= seal.listed_bytes
+                && mark
+                    .reached()
+                    .all(|it| it.era == seal.era && listed.len() as u64 >= it.listed_bytes)
                 && note.metadata().is_ok_and(|file| Birth::of(&file) == seal.birth)
         };
         Ok(Self {
@@ -101,6 +105,10 @@ impl Witness {
     /// The era for which it knows every revocation.
     pub fn era(&self) -> Option<&str> {
         self.era.as_deref()
+    }
+
+    pub fn listed_bytes(&self) -> u64 {
+        self.data.join(REVOKED).metadata().map_or(0, |list| list.len())
     }
 
     pub fn is_sealed(&self) -> bool {

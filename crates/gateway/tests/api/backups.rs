@@ -2,7 +2,7 @@
 
 use std::fs::{self, Permissions};
 use std::os::unix::fs::{MetadataExt, PermissionsExt};
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 use gateway::Token;
 use reqwest::Method;
@@ -85,6 +85,100 @@ async fn files_that_are_overwritten_in_place_revive_no_token() {
     empty_data(&mut node);
     backup.write_in_place(&mut node);
     assert_eq!(read(&node, &eve).await, 503);
+}
+
+#[tokio::test]
+async fn a_data_folder_that_was_set_aside_does_not_vouch_for_a_backup_of_its_time() {
+    let mut node = Node::start();
+    let eve = node.user("eve", 1000).await;
+    let backup = Backup::of(&node, &["users.json"]);
+    let [data, aside] = ["data", "aside"].map(|name| node.home.path().join(name));
+    node.stop();
+    fs::rename(&data, &aside).unwrap();
+    node.restart();
+    node.endpoint(TOKEN).revoke_user("eve").await.unwrap();
+    empty_data(&mut node);
+    fs::rename(&aside, &data).unwrap();
+    for _ in 0..2 {
+        backup.copy_back(&mut node);
+        assert_eq!(read(&node, &eve).await, 503);
+    }
+}
+
+#[tokio::test]
+async fn a_hard_link_to_older_users_does_not_pass_for_the_latest() {
+    let mut node = Node::start();
+    let eve = node.user("eve", 1000).await;
+    let [users, link] = ["users.json", "link"].map(|name| node.home.path().join(name));
+    fs::hard_link(&users, &link).unwrap();
+    node.restart();
+    node.endpoint(TOKEN).revoke_user("eve").await.unwrap();
+    empty_data(&mut node);
+    fs::rename(&link, &users).unwrap();
+    node.restart();
+    assert_eq!(read(&node, &eve).await, 503);
+}
+
+/// The node as it was before a revocation, with every file beside its config.
+async fn restored_whole(restore: impl FnOnce(&Backup, &mut Node)) -> [u16; 2] {
+    let mut node = Node::start();
+    let (ada, eve) = (node.user("ada", 1000).await, node.user("eve", 1000).await);
+    let backup = Backup(files_in(node.home.path()));
+    node.endpoint(TOKEN).revoke_user("eve").await.unwrap();
+    node.stop();
+    restore(&backup, &mut node);
+    [read(&node, &ada).await, read(&node, &eve).await]
+}
+
+fn files_in(folder: &Path) -> Vec<(PathBuf, Vec<u8>)> {
+    let paths = folder.read_dir().unwrap().map(|entry| entry.unwrap().path());
+    paths.filter_map(|path| Some((path.clone(), fs::read(path).ok()?))).collect()
+}
+
+fn remove_files_but_users(folder: &Path) {
+    let others = files_in(folder).into_iter().filter(|(path, _)| !path.ends_with("users.json"));
+    others.for_each(|(path, _)| fs::remove_file(path).unwrap());
+}
+
+#[tokio::test]
+async fn a_backup_of_all_beside_the_config_needs_confirming_only_if_the_data_is_lost() {
+    for (removes_newer, in_place) in [(false, false), (false, true), (true, false), (true, true)] {
+        for (loses_data, expected) in [(false, [200, 401]), (true, [503, 503])] {
+            let found = restored_whole(|backup, node| {
+                if loses_data {
+                    empty_data(node);
+                }
+                if removes_newer {
+                    remove_files_but_users(node.home.path());
+                }
+                if in_place { backup.write_in_place(node) } else { backup.copy_back(node) }
+            });
+            assert_eq!(found.await, expected, "{removes_newer} {in_place} {loses_data}");
+        }
+    }
+}
+
+/// Each file has its old name, inode and contents again, just as if the node had stopped then.
+#[tokio::test]
+#[should_panic(expected = "the revoked token works again")]
+async fn a_disk_that_is_rolled_back_whole_revives_no_token() {
+    let mut node = Node::start();
+    let eve = node.user("eve", 1000).await;
+    let folders = [node.home.path().to_owned(), node.home.path().join("data")];
+    let links = tempfile::tempdir_in(node.home.path()).unwrap();
+    let link = |number: usize| links.path().join(number.to_string());
+    node.stop();
+    let backup = Backup(folders.iter().flat_map(|folder| files_in(folder)).collect());
+    let paths = || backup.0.iter().map(|(path, _)| path).enumerate();
+    paths().for_each(|(number, path)| fs::hard_link(path, link(number)).unwrap());
+    node.restart();
+    node.endpoint(TOKEN).revoke_user("eve").await.unwrap();
+    node.stop();
+    let newer = folders.iter().flat_map(|folder| files_in(folder));
+    newer.for_each(|(path, _)| fs::remove_file(path).unwrap());
+    paths().for_each(|(number, path)| fs::rename(link(number), path).unwrap());
+    backup.write_in_place(&mut node);
+    assert_ne!(read(&node, &eve).await, 200, "the revoked token works again");
 }
 
 #[tokio::test]
