@@ -9,3 +9,8 @@ admin token was replaced, and its body after, created a user.
 can reach the service only through a call that asks, and ask once a body has come.
 
 **Tests.** `crates/gateway/tests/api/revocation.rs`. **Cost.** One atomic load for each request.
+
+## Called refused, though stored
+
+A publish that was on its way at the revocation got `401`, which says that nothing was stored. It now gets `503` before the session ends. The TypeScript client and the page also passed on
+`unauthorized` after a try that may have been stored, and now say `unconfirmed`. Tests: `a_publish_that_a_revocation_overtakes_is_not_called_refused`, and "…when its token is revoked" in `web/test/unsent.test.ts`.

@@ -12,4 +12,4 @@ So two tabs can hold one message. Each looks at the entry just before its first 
 
 **Tests.** `web/test/unsent.test.ts`.
 
-**Cost.** The key costs the node a sync for each message from the page. If the browser's storage is full, a message lives only in its tab, which warns before it closes.
+**Cost.** The key costs the node a sync for each message from the page. If the browser's storage is full, a message lives only in its tab, which warns before it closes or signs out. A sign-out in another tab cannot know of it.

@@ -114,6 +114,37 @@ test("a sign-out asks before it discards messages, in whichever tab", async (t) 
   assert.deepEqual(await history("asked"), ["kept", "later"]);
 });
 
+test("a sign-out asks too about messages that found no room in the browser", async (t) => {
+  const page = await openChat(t, "no room", bob);
+  await outage(page);
+  await page.evaluate(`for (let size = 1 << 22, count = 0; size >= 1; ) {
+    try { localStorage.setItem("filler " + count++, "x".repeat(size)); } catch { size >>= 1; }
+  }`);
+  await say(page, "only in memory");
+  await page.getByText("Retrying.").waitFor();
+  await page.evaluate(`localStorage.removeItem("filler 0")`);
+  const asked = page.waitForEvent("dialog").then(async (it) => (await it.dismiss(), it.message()));
+  await page.getByRole("button", { name: "Sign out" }).click();
+  const left = page.getByLabel("Token").waitFor();
+  assert.match(await Promise.race([asked, left.then(() => "signed out")]), /not stored yet/);
+});
+
+test("a message that may be stored is not called refused when its token is revoked", async (t) => {
+  const page = await openChat(t, "revoked", await cluster.addUser(relay, { name: "eve" }));
+  await intercept(page, {
+    answer(frame) {
+      if (frame.type === "published") Object.assign(frame, UNAVAILABLE);
+    },
+  });
+  await page.reload();
+  await reaches(page, "Live");
+  await say(page, "stored");
+  await page.getByText("Retrying.").waitFor();
+  await cluster.revokeUser(relay, "eve");
+  const verdict = await page.getByText(/^(Unconfirmed|Refused)\.\s*$/).textContent();
+  assert.deepEqual([verdict, await history("revoked")], ["Unconfirmed. ", ["stored"]]);
+});
+
 test("a message whose stamp has lapsed is unconfirmed, and goes again only when asked", async (t) => {
   const page = await openChat(t, "lapsed", ada);
   // Once it is set, the node seems to be this much later, and to have forgotten the keys.

@@ -71,7 +71,7 @@ const page = h(
       "footer",
       {},
       h("div", {}, h("strong", {}, user), h("small", "muted", "on node ", nodeId(node))),
-      signOutButton(() => channels.savePlaces()),
+      signOutButton(() => channels.savePlaces(), hasUnsent),
     ),
   ),
   h(
@@ -93,9 +93,13 @@ document.body.replaceChildren(page);
 composer.focus();
 addEventListener("keydown", shortcut);
 addEventListener("beforeunload", (event) => {
-  if (isSignedIn() && channels.all.some(({ unsent }) => unsent.length > 0)) event.preventDefault();
+  if (isSignedIn() && hasUnsent()) event.preventDefault();
 });
 draw();
+
+function hasUnsent(): boolean {
+  return channels.all.some(({ unsent }) => unsent.length > 0);
+}
 
 /** Redraws once a frame, however many messages arrive. */
 function changed(): void {

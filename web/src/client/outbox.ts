@@ -104,7 +104,7 @@ export class Outbox {
   }
 
   private onFailure(item: Item, error: unknown): void {
-    if (item.mayBeStored && (hasCode(error, "invalid") || hasCode(error, "forbidden"))) {
+    if (item.mayBeStored && error instanceof LedgerpostError && !error.temporary) {
       return item.reject(unconfirmed(error));
     }
     if (isTemporary(error)) {

@@ -60,9 +60,9 @@ function followSignOut(): void {
 }
 
 /** `save` is the page's last chance to write to its vault. */
-export function signOutButton(save?: () => void): Element {
+export function signOutButton(save?: () => void, hasUnsent = () => false): Element {
   const signOut = async () => {
-    const question = lossAtSignOut();
+    const question = lossAtSignOut(hasUnsent());
     if (question && !confirm(question)) return;
     save?.();
     await whenSealed();

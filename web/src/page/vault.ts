@@ -18,10 +18,10 @@ const keysUnder = (prefix: string) =>
   Object.keys(localStorage).filter((it) => it.startsWith(prefix));
 let sealing: Promise<unknown> = Promise.resolve();
 
-/** The question to ask before a sign-out, if that would lose something. */
-export function lossAtSignOut(): string | undefined {
+/** The question to ask before a sign-out, if that would lose something. A full storage lacks some. */
+export function lossAtSignOut(hasUnsent: boolean): string | undefined {
   const names = keysUnder(PLAIN).map((key) => key.slice(key.indexOf(" ", PLAIN.length) + 1));
-  if (names.some((name) => name.startsWith(UNSENT))) {
+  if (hasUnsent || names.some((name) => name.startsWith(UNSENT))) {
     return "Some messages are not stored yet, and signing out discards them. Sign out all the same?";
   }
   if (CAN_SEAL || names.length === 0) return;

@@ -68,6 +68,8 @@ pub struct Session {
     /// The protocol leaves blocked origins out of pages itself.
     pub(super) gives_whole_pages: bool,
     max_page_bytes: usize,
+    /// Why the session ends, once the outcomes that are ready have been taken.
+    ending: Option<Refusal>,
 }
 
 struct Pending {
@@ -109,6 +111,7 @@ impl Session {
             unwritten: Vec::new(),
             gives_whole_pages: false,
             max_page_bytes: usize::MAX,
+            ending: None,
             service,
             user,
             line,
@@ -196,6 +199,7 @@ impl Session {
             if let Some(outcome) = self.ready.pop_front() {
                 return Ok(outcome);
             }
+            self.ending.take().map_or(Ok(()), Err)?;
             self.ready.shrink_to(IDLE_CAPACITY);
             self.unwritten.clear();
             if self.read_backlogs() {
@@ -204,7 +208,10 @@ impl Session {
             tokio::select! {
                 biased;
                 () = &mut self.sweep, if !self.pending.is_empty() => self.expire(Instant::now()),
-                mail = self.line.mailbox.take() => self.read(mail)?,
+                mail = self.line.mailbox.take() => match mail {
+                    Err(reason) if !reason.code.is_temporary() => self.end_after_publishes(reason),
+                    mail => self.read(mail)?,
+                },
             }
         }
     }
@@ -314,6 +321,16 @@ impl Session {
         let pending = self.pending.remove(&number)?;
         self.in_flight.give_back(pending.cost);
         Some(pending.wait)
+    }
+
+    /// A lasting refusal says that nothing was stored, which is not true of publishes on their way.
+    fn end_after_publishes(&mut self, reason: Refusal) {
+        let message = format!("it may have been stored, but {}", reason.message);
+        let publishes = self.pending.iter().filter(|it| matches!(it.1.wait, Wait::Publish { .. }));
+        for number in publishes.map(|(number, _)| *number).collect::<Vec<_>>() {
+            self.fail(number, Refusal::new(Code::Unavailable, message.clone()));
+        }
+        self.ending = Some(reason);
     }
 
     fn read(&mut self, mail: Result<Mail, Refusal>) -> Result<(), Refusal> {

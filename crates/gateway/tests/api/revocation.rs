@@ -1,5 +1,6 @@
 //! A token does nothing once it is revoked, whatever it had begun.
 
+use client::Client;
 use client::wire::{self, Request};
 use futures_util::{SinkExt, StreamExt};
 use gateway::Token;
@@ -8,7 +9,7 @@ use tokio::net::TcpStream;
 use tokio_tungstenite::tungstenite::Message;
 
 use crate::fake::{Node, TOKEN};
-use crate::support::Socket;
+use crate::support::{Socket, eventually};
 
 /// A request whose token has been checked, and whose body is still to come.
 struct Begun(TcpStream, &'static str);
@@ -84,4 +85,21 @@ async fn a_socket_that_is_behind_with_its_answers_publishes_nothing_after_a_revo
     }
     node.held("sessions").await;
     assert_eq!(node.core().publishes, 0);
+}
+
+#[tokio::test]
+async fn a_publish_that_a_revocation_overtakes_is_not_called_refused() {
+    let node = Node::start();
+    let ada = node.user("ada", 1000).await;
+    node.core().black_hole = Some(base::Topic::new("a").unwrap().id());
+    let client = Client::connect(node.endpoint(&ada)).await.unwrap();
+    let over_http = Begun::new(&node, &ada, "POST /v1/topics/a/messages", "on its way").await;
+    let revoke = async {
+        eventually(async || node.core().publishes == 2).await;
+        node.endpoint(TOKEN).revoke_user("ada").await.unwrap();
+    };
+    let (status, published, ()) =
+        tokio::join!(over_http.finish(), client.publish("a", "on its way"), revoke);
+    assert_eq!((&*status, published.unwrap_err().is_temporary()), ("503", true));
+    assert!(!client.publish("a", "refused at once").await.unwrap_err().is_temporary());
 }
