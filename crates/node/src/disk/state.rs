@@ -310,16 +310,21 @@ mod tests {
         saved
     }
 
+    /// redb cuts a file whose end is free, which also frees what was set aside beyond it.
     #[test]
     fn saves_after_a_restart_need_no_more_room_than_the_file_had() {
         use std::os::unix::fs::MetadataExt;
         let folder = tempfile::tempdir().unwrap();
         let path = folder.path().join("state.redb");
-        filled(&path);
+        let (mut state, _) = State::open(path.clone()).unwrap();
+        for value in [Some(vec![1; 200_000]), None, Some(vec![1]), None] {
+            state.write(&[(vec![0], value)]).unwrap();
+        }
+        drop(state);
         let room = path.metadata().unwrap().blocks() * 512;
         let (mut state, _) = State::open(path.clone()).unwrap();
         for _ in 0..20 {
-            state.write(&set(0..40)).unwrap();
+            state.write(&set(0..200)).unwrap();
             let length = path.metadata().unwrap().len();
             assert!(length <= room, "{length} of {room}");
         }
