@@ -354,6 +354,23 @@ mod tests {
         }
     }
 
+    /// None of the topics takes enough to be moved to other keepers.
+    #[test]
+    #[should_panic(expected = "has filled the store")]
+    fn a_patient_user_with_many_small_topics_gets_less_than_a_store_grants() {
+        let commons = Arc::new(Commons::default());
+        commons.set_allowance([200_000, 0], 600);
+        let user = Usage::new(Some(commons), Quota::default(), Days::new());
+        for today in 0..10 {
+            let place = base::TopicId((u128::from(today) << 96).to_be_bytes()).into();
+            if user.check_at(day(today), Kind::Publish, place).is_err() {
+                return;
+            }
+            user.add_at(day(today), Kind::Publish, place, 100);
+        }
+        panic!("the user has filled the store");
+    }
+
     #[test]
     fn each_greedy_user_leaves_as_much_as_they_took_until_their_use_lapses() {
         let commons = Arc::new(Commons::default());
