@@ -10,4 +10,4 @@ Three faults held a forward reader in one place, and nothing checked that a page
 
 **Wrong guess.** Leaving such a keeper out at its first word made a resume of 3,000 messages take 7.4 s, where 6 are allowed: its replacement first lists 13 s of the topic.
 
-**What is left.** If no other keeper can take the liar's place, and more than a page of repaired copies lies behind the cursor, those copies keep coming until one can.
+If no other keeper can take the liar's place, the page is refused until one can, and a partial page goes on without it.

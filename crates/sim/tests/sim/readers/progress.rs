@@ -2,9 +2,9 @@
 
 use mesh::{Command, Cursor, Reply, Start};
 use rayon::prelude::*;
-use sim::{Disk, Lie, Node, World};
+use sim::{Disk, Lie, Node, Settings, World};
 
-use super::{assert_none, five, publish, read_on};
+use super::{assert_none, five, publish, read_on, start_all};
 use crate::{SECOND, lossy, topic};
 
 /// Nobody lies and nothing fails. The reader polls while small messages are in flight.
@@ -82,4 +82,32 @@ fn a_cursor_comes_to_an_end_beside_a_keeper_that_always_says_it_is_renewed() {
         let (read, ended) = read_on(&mut world, reader, &mut cursor, 300);
         usize::from(!(ended && read.contains(&new)))
     });
+}
+
+/// Among four, with a third keeper down, nobody can take the liar's place.
+#[test]
+fn a_reader_that_needs_such_a_keeper_is_refused_and_not_held_in_a_circle() {
+    let mut world = World::new(Settings { stores: 4, relays: 2, ..Settings::default() });
+    let group = world.setup(Node(0)).directory.group(topic(0).id().prefix()).keepers.clone();
+    let [liar, emptied, down] = [0, 1, 3].map(|rank| world.node(group[rank]).unwrap());
+    world.set_build(liar, Lie::Renewed.build());
+    start_all(&mut world);
+    let [reader, writer] = world.relays().try_into().unwrap();
+    publish(&mut world, writer, 200);
+    let mut cursor = world.page(reader, &topic(0), Start::Latest, 1).unwrap().newer;
+    world.run_for(20 * SECOND);
+    world.kill(emptied);
+    world.swap_disk(emptied, Disk::default());
+    world.start(emptied);
+    world.run_for(60 * SECOND);
+    let new = publish(&mut world, writer, 1)[0];
+    world.kill(down);
+    let (mut read, is_over) = read_on(&mut world, reader, &mut cursor, 30);
+    let next = world.page(reader, &topic(0), Start::After(cursor.clone()), 50);
+    assert!(is_over || next.is_err(), "30 pages bring no end");
+    world.start(down);
+    world.settle(30 * SECOND).unwrap();
+    let (rest, is_over) = read_on(&mut world, reader, &mut cursor, 30);
+    read.extend(rest);
+    assert!(is_over && read.contains(&new));
 }
