@@ -21,3 +21,5 @@ Both come from reading the code. Neither was reproduced on a network.
 - **A pointer's `closed`** lets readers skip a chapter once the home's clock has passed its closing time. If the chapter's own clock lagged by seconds, a publish could still be acknowledged there.
   A writer now also goes home once its own reading of the home's clock has passed that time. That has no test, and does not cover a step of the clock that the writer has yet to hear of.
 - **A keeper's load** could have each of its chapters left after 4 s. Bytes now take two keepers' word, and one limit counts down to a sixteenth of the next (`one_keeper_cannot_say_that_a_chapter_is_full_and_a_small_one_is_heeded`).
+
+Once reads took four keepers, the planner also counted a spare's room in choosing a place. On a network that was four fifths full, up to 2% of publishes then met a full home. It counts the first three again.

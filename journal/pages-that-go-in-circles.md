@@ -6,4 +6,4 @@ the chapter had not begun, and the newest messages never came. A chapter is now 
 **Four loops had no bound.** The two that read a topic's contents now stop at a deadline. A stream counts the pages that bring no new message and reach no further key (`headway.rs`). After eight it says that it is
 interrupted, and reads one page a tick. It does not end, since the cause may pass. A backlog that the user paces cannot pause, so it goes on unasked from there.
 
-Only the count has a test of its own. Once pages that leave a cursor unmoved were refused, no scripted fault was left that reaches it.
+Only the count has a test of its own.

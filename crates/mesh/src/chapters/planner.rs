@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use base::{Draft, Instant, Map, NodeId, Now, Stamp, Topic, TopicId, codec};
+use base::{COPIES, Draft, Instant, Map, NodeId, Now, Stamp, Topic, TopicId, codec};
 use membership::Directory;
 
 use super::book::{Book, MARGIN, MAX_CHAPTERS};
@@ -148,7 +148,10 @@ impl Planner {
     /// Takes the answers of a chapter's keepers. There are none unless a quorum has answered.
     pub fn on_weighed(&mut self, desk: &mut Desk, id: TopicId, findings: &[(NodeId, Finding)]) {
         desk.book.on_clock(id, findings.iter().map(|it| it.1.position).min().unwrap_or_default());
-        let loads = findings.iter().filter_map(|(_, finding)| match finding.found {
+        // Only these would take its messages. How full a spare is says nothing of the place.
+        let keepers = desk.directory.group(id.prefix()).keepers.iter();
+        let takers = keepers.filter_map(|id| findings.iter().find(|it| it.0 == *id)).take(COPIES);
+        let loads = takers.filter_map(|(_, finding)| match finding.found {
             Found::Load(load) => Some(load),
             _ => None,
         });

@@ -1,6 +1,7 @@
 //! Whole nodes in this process, started from their files and used through their API.
 
 mod first_release;
+mod quiet_topics;
 mod releases;
 
 use std::net::{Ipv4Addr, SocketAddr, UdpSocket};

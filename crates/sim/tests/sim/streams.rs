@@ -2,6 +2,7 @@
 
 mod callbacks;
 mod feeds;
+mod spoilers;
 mod stragglers;
 
 use std::sync::{Arc, Mutex};
