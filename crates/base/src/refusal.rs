@@ -86,6 +86,11 @@ pub enum Refusal {
          for a partial page"
     )]
     Unconfirmed,
+    #[error(
+        "the topic's keepers wait for a store that is down, which their health checks name; its \
+         operator must start it, or theirs must run `ledgerpost give-up`"
+    )]
+    Stranded,
 }
 
 /// Whose trouble a refusal is, which says what may get round it.
@@ -109,7 +114,7 @@ impl Refusal {
             Backlogged | TooHot => Party::Origin,
             Isolated | BadClock | OwnClock | TooFewStores | TooLate => Party::Origin,
             NearAllowance | OverAllowance | OwnBudget | NeverStored | StandingBy => Party::Origin,
-            OverBudget | Unconfirmed => Party::Keeper,
+            OverBudget | Unconfirmed | Stranded => Party::Keeper,
             RelayBusy | Invalid => Party::Relay,
             Overloaded | Unreachable | Relinking | CatchingUp | StaleView | Full | DiskFailing => {
                 Party::Keeper
@@ -119,7 +124,13 @@ impl Refusal {
 
     /// How long a user should wait before trying again.
     pub fn retry_after(self) -> Duration {
-        Duration::from_secs(if self.is_lasting() || self == Self::OverQuota { 10 } else { 1 })
+        let is_long = self.is_lasting() || matches!(self, Self::OverQuota | Self::Stranded);
+        Duration::from_secs(if is_long { 10 } else { 1 })
+    }
+
+    /// Whether a keeper says that it is not ready.
+    pub fn is_unready(self) -> bool {
+        matches!(self, Self::CatchingUp | Self::Stranded)
     }
 
     /// Whether the same keeper would say it again, however it is asked, until somebody acts.

@@ -5,7 +5,7 @@
 //!
 //! - Its three or four fellows found it silent and *fenced* it, so that its proofs no longer count. Three of
 //!   them then compared everything, which left each message on three disks besides its own.
-//! - An operator gave it up.
+//! - An operator gave it up. One fellow's word for that does for only one keeper of a group.
 
 use base::{COPIES, NodeId, Span};
 use serde::{Deserialize, Serialize};
@@ -26,6 +26,9 @@ pub(crate) struct Absent {
     /// Spans in which three other keepers hold whatever a fenced store does.
     cleared: Vec<(Span, Absence)>,
     given_up: Vec<Absence>,
+    /// Those of them that our own operator gave up. It is saved apart from the rest.
+    #[serde(skip)]
+    pub here: Vec<NodeId>,
 }
 
 impl Absent {
@@ -60,11 +63,18 @@ impl Absent {
         news && push(&mut self.given_up, (id, term))
     }
 
+    /// The same, on our own operator's word.
+    pub fn give_up_here(&mut self, lives: &Lives, id: NodeId) -> bool {
+        self.give_up(lives, (id, lives.of(&id).term()));
+        self.is_given_up(&id) && !self.here.contains(&id) && push(&mut self.here, id)
+    }
+
     /// Forgets the stores that are back, or that `matter` no more. Returns whether any was given up.
     pub fn prune(&mut self, lives: &Lives, matter: impl Fn(&NodeId) -> bool) -> bool {
         self.cleared.retain(|(_, (id, term))| lives.of(id).fenced() == Some(*term) && matter(id));
         let before = self.given_up.len();
         self.given_up.retain(|(id, term)| term.life >= lives.of(id).life.number && matter(id));
+        self.here.retain(|id| self.given_up.iter().any(|it| it.0 == *id));
         self.given_up.len() < before
     }
 }

@@ -17,6 +17,8 @@ use crate::{Access, Action};
 /// How long a merge waits for keepers that it could do without. With three fellows that agree, a
 /// spare has nothing to copy; with two, it must copy everything.
 const GRACE: Duration = Duration::from_secs(1);
+/// How long a store that was stopped listens for a running clock, before it puts its own to use.
+const LISTENING: Duration = Duration::from_millis(500);
 const RETRY: Duration = Duration::from_secs(1);
 /// How often to look again at who is missing, when nothing has prompted it.
 const REVIEW: Duration = Duration::from_millis(250);
@@ -40,6 +42,8 @@ pub(crate) struct CatchUp {
     readable: bool,
     /// We have no room for what we lack, all of which is on today's keepers.
     cramped: bool,
+    /// All the stores that we wait for are gone.
+    stranded: bool,
     /// The highest that we or a source entered the epoch with. We become ready at this one.
     generation: Generation,
 }
@@ -70,6 +74,7 @@ impl CatchUp {
             trouble: None,
             readable: false,
             cramped: false,
+            stranded: false,
             generation: memory.entered,
         }
     }
@@ -95,7 +100,9 @@ impl CatchUp {
             !group.contains(&cx.me) || group.iter().filter(heard).count() >= needed
         };
         // Our last life may have given marks that the fellows' clocks take a moment to pass.
-        let timed = cx.clock_in_use && cx.left_off.is_some();
+        let has_listened = cx.now.instant >= self.since + LISTENING
+            || cx.fellows.wanted().all(|id| cx.fellows.beat(&id).is_some());
+        let timed = cx.left_off.is_some() && (cx.clock_in_use || has_listened);
         (timed || cx.now.instant >= cx.hold_until)
             && confirms(&memory.keepers)
             && memory.history.iter().all(|past| confirms(&past.keepers))
@@ -121,6 +128,7 @@ impl CatchUp {
             Access::Read | Access::Incomplete if self.readable => Ok(()),
             Access::Incomplete if self.cramped => Ok(()),
             Access::Write if self.trouble == Some(StoreError::Full) => Err(Refusal::Full),
+            _ if self.stranded => Err(Refusal::Stranded),
             _ => Err(Refusal::CatchingUp),
         }
     }
@@ -143,8 +151,7 @@ impl CatchUp {
         let reason = match (&self.trouble, self.quorum(cx, memory).awaited(Access::Write)) {
             (Some(error), _) => format!("cannot catch up: {error}"),
             (None, Some(awaited)) => {
-                let gone = |id: &&NodeId| cx.is_missing(id) && cx.is_silent(id);
-                let gone: Vec<_> = awaited.iter().filter(gone).collect();
+                let gone: Vec<_> = awaited.iter().filter(|id| is_gone(cx, id)).collect();
                 let refusing = if self.readable { "refusing writes while " } else { "" };
                 match gone.is_empty() {
                     true => format!("{refusing}waiting for the stores {awaited:?} to answer"),
@@ -235,6 +242,9 @@ impl CatchUp {
         self.review_at =
             (cx.now.instant + REVIEW).min(if waits { self.next_merge } else { Instant::MAX });
         self.probe(cx, memory);
+        self.stranded = self.candidates.iter().any(|id| is_gone(cx, id))
+            && (self.quorum(cx, memory).awaited(Access::Write))
+                .is_some_and(|awaited| awaited.iter().all(|id| is_gone(cx, id)));
         if self.may_merge(cx, memory) {
             let sources = self.probes.iter().filter_map(|(&id, probe)| {
                 let vouches = memory.keepers.contains(&id) && cx.vouches(&id);
@@ -340,6 +350,10 @@ impl CatchUp {
             }
         }
     }
+}
+
+fn is_gone(cx: &Context, id: &NodeId) -> bool {
+    cx.is_missing(id) && cx.is_silent(id)
 }
 
 fn names_only_listed(cx: &Context, standing: &Standing) -> bool {

@@ -97,9 +97,24 @@ impl Context {
         self.silence(id).min(self.now.instant - self.alone_at) >= self.config.vote_out_after
     }
 
-    /// Whether the operator has given `id` up for good. It then stands for an empty disk.
+    /// Whether an operator is said to have given `id` up for good. It then stands for an empty disk.
     pub fn is_dead(&self, id: &NodeId) -> bool {
         (self.config.dead.contains(id) || self.absent.is_given_up(id)) && !self.is_in_reach(id)
+    }
+
+    /// Whether our own operator has, or those of two fellows say so themselves.
+    pub fn is_surely_dead(&self, id: &NodeId) -> bool {
+        let says_so = |fellow: &NodeId| {
+            self.fellows.beat(fellow).is_some_and(|it| it.news.given_up_here.contains(id))
+        };
+        let operators = || {
+            let stores = self.fellows.wanted().filter(says_so);
+            stores.filter_map(|it| Some(self.directory.live_store(&it)?.operator))
+        };
+        self.is_dead(id)
+            && (self.config.dead.contains(id)
+                || self.absent.here.contains(id)
+                || operators().min() != operators().max())
     }
 
     /// Takes what somebody knows of another store. See [`Saves::pledges`].

@@ -58,7 +58,7 @@ impl Unnumbered {
 
 impl Saved {
     pub fn encode(&self) -> Vec<u8> {
-        codec::encode(&(FORMAT, self))
+        codec::encode(&(FORMAT, self, &self.roll.absent.here))
     }
 
     /// `directory` is the one that was saved beside it. `None` for bytes of an unknown format: the
@@ -66,7 +66,11 @@ impl Saved {
     pub fn decode(bytes: &[u8], me: &NodeId, directory: &Directory) -> Option<Self> {
         let (&format, body) = bytes.split_first()?;
         let roll = match format {
-            FORMAT => return codec::decode(body).ok(),
+            FORMAT => {
+                let (mut saved, here): (Self, _) = codec::decode(body).ok()?;
+                saved.roll.absent.here = here;
+                return Some(saved);
+            }
             SECOND_FORMAT => Vec::new(),
             FIRST_FORMAT => codec::encode(&Roll::default()),
             _ => return None,

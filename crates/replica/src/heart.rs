@@ -49,6 +49,7 @@ impl Heart {
             statuses: shares.iter().filter_map(|it| it.status(cx)).take(MAX_STATUSES).collect(),
             silent: silent.map(|id| (id, cx.lives.of(&id))).take(MAX_ABSENT).collect(),
             given_up: cx.absent.given_up().to_vec(),
+            given_up_here: cx.absent.here.clone(),
             relieved: shares.iter().flat_map(|it| it.relieved(cx)).take(MAX_RELIEVED).collect(),
         };
         if news != self.news {

@@ -109,6 +109,8 @@ pub(crate) struct News {
     pub statuses: Vec<Status>,
     pub silent: Vec<(NodeId, Known)>,
     pub given_up: Vec<Absence>,
+    /// Those that its own operator gave up. The others it has only heard of.
+    pub given_up_here: Vec<NodeId>,
     /// The former keepers that it has merged from.
     pub relieved: Vec<(Epoch, NodeId, Stay)>,
 }

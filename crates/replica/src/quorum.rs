@@ -86,8 +86,7 @@ impl<'a> Quorum<'a> {
         let earlier =
             self.earlier_groups().into_iter().map(|past| (&past.keepers, past.span, true));
         [current].into_iter().chain(earlier).find_map(|(group, span, replaced)| {
-            let absent = group.iter().filter(|id| self.integrity(id).is_none());
-            let awaited: Vec<_> = absent.copied().collect();
+            let awaited = self.absent(group);
             let covered =
                 group.iter().filter(|id| self.counts(id)).count() >= majority(group.len());
             // Three fenced keepers leave too few to answer a read under the old view, and meet
@@ -111,16 +110,26 @@ impl<'a> Quorum<'a> {
         })
     }
 
+    /// The keepers of `group` that may yet have something to say.
+    fn absent(&self, group: &[NodeId]) -> Vec<NodeId> {
+        let cx = self.cx;
+        // One that has handed over would have nothing to say.
+        let is_done = |id: &NodeId| !cx.is_in_reach(id) && cx.directory.has_handed_over(id);
+        let mut absent = group.to_vec();
+        absent.retain(|id| self.integrity(id).is_none() && !is_done(id) && !cx.is_surely_dead(id));
+        // A fellow that lies counts as one lost disk, so its word may stand for no more than one.
+        let mut hearsay = cx.absent.given_up().iter().map(|it| it.0);
+        let taken = hearsay.find(|id| absent.contains(id) && cx.is_dead(id));
+        absent.retain(|id| Some(*id) != taken);
+        absent
+    }
+
     /// `None` for a store that has not answered.
     fn integrity(&self, id: &NodeId) -> Option<Integrity> {
         if *id == self.cx.me {
             return Some(self.cx.integrity(self.memory));
         }
-        let Some((_, standing)) = self.sources.iter().find(|(source, _)| source == id) else {
-            // One that has handed over would have nothing to say.
-            let is_done = !self.cx.is_in_reach(id) && self.cx.directory.has_handed_over(id);
-            return (is_done || self.cx.is_dead(id)).then_some(Integrity::Lossy);
-        };
+        let (_, standing) = self.sources.iter().find(|(source, _)| source == id)?;
         let distrusted = self.cx.fellows.distrusted.contains(id);
         Some(if distrusted { Integrity::Lossy } else { standing.integrity })
     }

@@ -9,7 +9,7 @@ use crate::Report;
 use crate::context::Context;
 use crate::note::Health;
 use crate::share::{Share, State};
-use crate::terms::recorded_round;
+use crate::terms::is_stranded;
 
 /// A store counts as full once less than one part in this many of its room is left. Repair
 /// then stops, and what the log reserves for copies is there for catching up.
@@ -55,7 +55,7 @@ pub(crate) fn of(cx: &Context, shares: &[Share]) -> Report {
 fn unrecorded(cx: &Context, share: &Share) -> Option<String> {
     let keepers = &share.memory.keepers;
     let gone: Vec<_> = keepers.iter().filter(|id| cx.is_silent(id) && !cx.is_dead(id)).collect();
-    (recorded_round(cx, keepers) < cx.lives.own().round && !gone.is_empty()).then(|| {
+    (is_stranded(cx, keepers) && !gone.is_empty()).then(|| {
         format!(
             "refusing writes until one of the stores {gone:?} knows that this one is back; start \
              it or mend the link; if one will never run again, run `ledgerpost give-up`"

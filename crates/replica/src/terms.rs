@@ -72,9 +72,24 @@ pub(crate) fn recorded_round(cx: &Context, keepers: &[NodeId]) -> u32 {
         *round = recorded.filter(|term| term.life == life).map_or(0, |term| term.round);
     }
     rounds.sort_unstable();
+    rounds[GROUP - savers(cx, keepers)].max(cx.lives.sure_round)
+}
+
+fn savers(cx: &Context, keepers: &[NodeId]) -> usize {
     let is_whole = keepers.len() > COPIES && !keepers.iter().any(|id| cx.is_dead(id));
-    let savers = if is_whole { COPIES } else { COPIES - 1 };
-    rounds[GROUP - savers].max(cx.lives.sure_round)
+    if is_whole { COPIES } else { COPIES - 1 }
+}
+
+/// Whether a fellow has fenced us, and too few of the `keepers` are left to save our return.
+pub(crate) fn is_stranded(cx: &Context, keepers: &[NodeId]) -> bool {
+    let own = cx.lives.own();
+    if own.round == cx.lives.sure_round {
+        return false;
+    }
+    let recorded = recorded_round(cx, keepers);
+    let mut known = keepers.iter().filter_map(|id| Some(cx.fellows.beat(id)?.yours.0));
+    let left = keepers.iter().filter(|id| **id != cx.me && !cx.is_silent(id) && !cx.is_dead(id));
+    known.any(|it| it.life == own.life && it.floor > recorded) && left.count() < savers(cx, keepers)
 }
 
 #[cfg(test)]

@@ -322,7 +322,7 @@ impl Errand {
         if matches!(failed.reason.party(), Party::Asker | Party::Relay) {
             self.shun(failed.via);
         }
-        if failed.reason == Refusal::CatchingUp && failed.slots.is_power_of_two() {
+        if failed.reason.is_unready() && failed.slots.is_power_of_two() {
             let keeper = self.quorum.id(failed.slots.trailing_zeros() as u8);
             cx.transfer.doubt(cx.net.now, ShortId::from(&keeper), Some(failed.reason));
         }

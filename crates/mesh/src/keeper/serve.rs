@@ -64,7 +64,7 @@ impl Keeper {
                 .condition
                 .fault
                 .or(self.save_fault)
-                .filter(|_| reason == Refusal::CatchingUp && !service.work.is_read());
+                .filter(|_| reason.is_unready() && !service.work.is_read());
             self.refuse(service.owner, service.leg, fault.map_or(reason, refusal_for_fault));
         }
     }

@@ -186,7 +186,7 @@ impl Transfer {
             let grant = if own { grant_of(reason) } else { Grant::OPEN };
             peer.credit.on_grant(net.now, ask.kind, grant, Some(reason), direct);
         }
-        if direct && matches!(reason, Refusal::CatchingUp | Refusal::DiskFailing) {
+        if direct && (reason.is_unready() || reason == Refusal::DiskFailing) {
             self.doubt(net.now, ShortId::from(&link.peer), Some(reason));
         }
         let (own, believed) = (self.asks[&number].own, self.hear_refusal(net, id, reason));

@@ -7,6 +7,7 @@ use store::in_range;
 use super::Replica;
 use crate::clock::{Basis, COPY_MARGIN, MAX_LAG};
 use crate::share::{Share, State};
+use crate::terms::is_stranded;
 use crate::{Access, Terms};
 
 impl Replica {
@@ -16,6 +17,11 @@ impl Replica {
         let share = self.share_at(position).filter(|it| it.memory.epoch.view == view);
         let share = share.ok_or(Refusal::StaleView)?;
         match &share.state {
+            State::Ready(_)
+                if access == Access::Write && is_stranded(&self.cx, &share.memory.keepers) =>
+            {
+                Err(Refusal::Stranded)
+            }
             State::Ready(_) => Ok(()),
             State::CatchingUp(catch_up) => catch_up.admits(access),
             State::Dormant | State::Former => Err(Refusal::StaleView),

@@ -123,9 +123,7 @@ impl Replica {
     pub fn give_up(&mut self, now: Now, store: NodeId) -> bool {
         let cx = &mut self.cx;
         cx.now = now;
-        if cx.is_missing(&store)
-            && cx.absent.give_up(&cx.lives, (store, cx.lives.of(&store).term()))
-        {
+        if cx.is_missing(&store) && cx.absent.give_up_here(&cx.lives, store) {
             cx.saves.request();
             self.advance();
         }

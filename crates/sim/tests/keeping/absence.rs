@@ -4,7 +4,7 @@ use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, OnceLock};
 
-use base::{Instant, Now, Set};
+use base::{Instant, MessageId, Now, Refusal, Set};
 use lab::adversary::{Filter, Pass, filter};
 use mesh::{Command, Core, Frame, Input, Output};
 use serde_json::{Value, json};
@@ -187,9 +187,18 @@ fn three_ready_keepers_take_publishes_if_none_of_them_was_fenced() {
     }
 }
 
-/// It is not ready while its writes do not count, and says for whom it waits.
+/// Any rule that let it write would give a hole after two lost disks.
 #[test]
+#[should_panic(expected = "it refuses publishes")]
 fn three_ready_keepers_take_publishes_though_one_of_them_was_fenced() {
+    for (stores, seed) in SMALL_NETWORKS {
+        let (mut world, relay) = with_three_left(stores, seed, 20);
+        assert!(serves(&mut world, relay), "it refuses publishes");
+    }
+}
+
+#[test]
+fn a_fenced_keeper_that_returns_to_two_says_for_whom_it_waits() {
     let remedies: [fn(&mut World); 2] =
         [|world| assert!(world.give_up(Node(1), Node(3))), |world| world.start(Node(3))];
     for (stores, seed) in SMALL_NETWORKS {
@@ -199,6 +208,9 @@ fn three_ready_keepers_take_publishes_though_one_of_them_was_fenced() {
             let missing = format!("{:?}", world.id(Node(3)));
             assert!(reason.contains(&missing) && reason.contains("give-up"), "{reason}");
             assert!(!serves(&mut world, relay));
+            for node in [relay, Node(0), Node(1)] {
+                assert_eq!(world.publish(node, &topic(0), b"hi").err(), Some(Refusal::Stranded));
+            }
             remedy(&mut world);
             world.run_for(10 * SECOND);
             assert_eq!(world.status(Node(0)).not_ready, None);
@@ -273,14 +285,18 @@ fn a_store_of_another_group_cannot_keep_a_keeper_from_being_fenced() {
     }
 }
 
-/// Nothing tells this from an honest store whose operator has run `give-up`.
+/// Nothing tells this from an honest store whose operator has run `give-up` twice.
 #[test]
-#[should_panic(expected = "it went on without them")]
 fn one_fellows_word_does_not_give_keepers_up() {
     let mut world = World::new(Settings { relays: 1, ..Settings::default() });
     let cut_off = [Node(3), Node(4)];
     let given_up = json!(cut_off.map(|it| (world.id(it), json!({ "life": 99, "round": 0 }))));
-    world.set_build(Node(0), slandering(move |beat| beat["news"]["given_up"] = given_up.clone()));
+    let own = json!(cut_off.map(|it| world.id(it)));
+    let lie = move |beat: &mut Value| {
+        beat["news"]["given_up"] = given_up.clone();
+        beat["news"]["given_up_here"] = own.clone();
+    };
+    world.set_build(Node(0), slandering(lie));
     world.nodes().for_each(|node| world.start(node));
     world.settle(60 * SECOND).unwrap();
     world.partition(&cut_off, Blocks::Both);
@@ -288,4 +304,46 @@ fn one_fellows_word_does_not_give_keepers_up() {
     world.start(Node(1));
     world.run_for(60 * SECOND);
     assert!(world.status(Node(1)).not_ready.is_some(), "it went on without them");
+}
+
+/// Five stores lose power, and the last `dead` of them stay off. Also returns a message from before.
+fn bereaved(dead: u32) -> (World, MessageId) {
+    let mut world = World::running(Settings { relays: 1, ..Settings::default() });
+    let (sent, _) = world.publish(Node(5), &topic(0), b"before").unwrap();
+    (0..5).for_each(|store| world.power_cut(Node(store)));
+    (0..5 - dead).for_each(|store| world.start(Node(store)));
+    world.run_for(20 * SECOND);
+    (world, sent)
+}
+
+fn assert_that_it_serves_at_once(world: &mut World, sent: MessageId) {
+    world.run_for(3 * SECOND);
+    assert!(serves(world, Node(5)));
+    world.run_for(20 * SECOND);
+    assert_eq!(world.history(Node(5), &topic(0)).unwrap()[0].key.id, sent);
+}
+
+#[test]
+fn a_group_that_waits_for_one_store_says_so_and_takes_one_operators_word() {
+    let (mut world, sent) = bereaved(1);
+    assert_eq!(world.publish(Node(5), &topic(0), b"hi").err(), Some(Refusal::Stranded));
+    assert_eq!(world.history(Node(5), &topic(0)).err(), Some(Refusal::Stranded));
+    assert!(world.give_up(Node(0), Node(4)));
+    assert_that_it_serves_at_once(&mut world, sent);
+}
+
+#[test]
+fn a_second_keeper_is_given_up_on_a_second_operators_word() {
+    let (mut world, sent) = bereaved(2);
+    assert!(world.give_up(Node(0), Node(3)) && world.give_up(Node(0), Node(4)));
+    world.run_for(SECOND);
+    world.power_cut(Node(0));
+    world.start(Node(0));
+    world.run_for(20 * SECOND);
+    assert_eq!(world.status(Node(0)).not_ready, None, "it remembers its own operator's word");
+    let reason = world.status(Node(1)).not_ready.unwrap();
+    let named = [Node(3), Node(4)].map(|it| reason.contains(&format!("{:?}", world.id(it))));
+    assert!(named == [false, true] && reason.contains("give-up"), "{reason}");
+    assert!(world.give_up(Node(1), Node(4)));
+    assert_that_it_serves_at_once(&mut world, sent);
 }
