@@ -13,4 +13,5 @@ A record that carries its three votes, and is final, was only reasoned about. A 
 
 **Cost.** About ten more records for each eviction, and three new kinds of record.
 
-**What is left.** An eviction still lapses if its voters are revoked before any others have seen it.
+**What is left.** An eviction still lapses if its voters are revoked before any others have seen it. Those cannot tell the votes from ones signed after the revocation, which must not count.
+`an_eviction_outlasts_voters_that_are_revoked…` is expected to fail.

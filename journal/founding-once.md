@@ -19,8 +19,15 @@
 
 **Wrong at first.** A newcomer waited on a silent link to its bootstrap node, which had restarted and met the network meanwhile. Random churn found that. A node that knows under three stores now pings the links that it dialled.
 
+The founding record was first kept in `known-stores`. A backup made after `join` then began a second network, and so would a first node that could never replace that file.
+It is now in the data folder, which nobody backs up, and is deleted at three stores. It moves along if `data` is changed before the first start.
+
+Two stores on old directories that met each other never found a new key at their bootstrap address, since they had a store listed there. A store that lacks a keeper now calls listed addresses too.
+
 **Tests.** `newcomers` in the simulator, and `operator/founding.rs` on real processes.
 
 **Cost.** One more file and thread for each node. The file is rewritten after a change, with a pause of 50 ms for each store. A first node on another machine needs the ticket moved, or `--first`.
 
 **What is left.** A node whose whole folder is restored, `known-stores` included, knows only what that copy knew until another node reaches it.
+A copy of the first node with its data folder, or of `first-node.json`, from before the network ran can begin it again: no byte tells that from the first start.
+`nor_does_such_a_backup_with_the_data_folder` is expected to fail.

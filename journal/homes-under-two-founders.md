@@ -6,7 +6,7 @@
 
 **Fix.** If the homes are under one founder and a keeper is under another, that keeper becomes the third home. Test: `the_homes_of_a_group_are_under_two_founders_if_its_keepers_are`.
 
-**Cost.** Those groups get a new view at the upgrade, and copy their span once. A store under a rare founder can be home to eight spans in place of three.
+**Cost.** Those groups get a new view at the upgrade, and copy their span once. On nine real stores from either release, readers that came at once got whole pages, from saved cursors too. A store under a rare founder can be home to eight spans in place of three.
 
 Disks of mixed sizes also fill less evenly, which an existing test caught. In eight models of 36 to 60 stores under three founders, the first refusal came at 85% full on average, and with the rule at 81%.
 More candidates for each place, or a lower least gain, did not help. A fourth trim gave 83%, but lowered the stakes of large stores.

@@ -7,7 +7,7 @@ Revocations of earlier releases keep their reach. New ones are signed for anothe
 The two invitees still share node serials, so their stores need different `--index` values.
 
 **Records after the revocation.** They were refused only from their signer, so a stranger could hand them on, and each changed groups. They are now taken only from a listed store, which had them before it knew.
-A store that colludes can still bring them in, until it is revoked itself. Test: `what_a_revoked_operator_signs_changes_nothing`.
+A store that colludes can still bring them in, until it is revoked itself, as the failing test `no_listed_store_can_bring_in…` shows. Test: `what_a_revoked_operator_signs_changes_nothing`.
 
 **A frozen directory.** A peer that fed a pull just enough news kept it open for ever, and nothing is published during a pull. After 6 s a pull now gives way to whatever waits. Tests: `no_peer_can_…` in `entitlement`.
 

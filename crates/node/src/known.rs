@@ -2,6 +2,9 @@
 //!
 //! The data folder may be emptied, or swapped for one from when the network was small. A node that
 //! then knew only of itself and a few others would take those for the whole network.
+//!
+//! That file is backed up, and may be impossible to replace. So it never holds a directory that new
+//! stores could begin from. The first node has such a one in its data folder, until there are three.
 
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -9,29 +12,68 @@ use std::thread::JoinHandle;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use base::{NetworkId, codec};
+use base::{COPIES, NetworkId, codec};
 use membership::Directory;
 use parking_lot::{Condvar, Mutex, MutexGuard};
 
-use crate::files;
+use crate::{Config, files};
 
-pub const FILE: &str = "known-stores";
+const FILE: &str = "known-stores";
+const FOUNDING: &str = "founding";
 const FORMAT: u8 = 1;
 /// The pause after a write, for each store. It keeps the writing under about 10 kB/s.
 const PAUSE: Duration = Duration::from_millis(50);
 /// The wait after a write that failed.
 const RETRY: Duration = Duration::from_secs(10);
 
-pub fn write(home: &Path, network: NetworkId, directory: &Directory) -> Result<()> {
+/// Makes the node the network's first. Returns the file that says so, in a new data folder.
+pub fn begin(config: &Config, network: NetworkId, first: &Directory) -> Result<PathBuf> {
+    let [path, _] = foundings(config);
+    let data = durable::folder_of(&path);
+    durable::create_folder(data).with_context(|| format!("cannot create {}", data.display()))?;
+    write(&path, network, first).map(|()| path)
+}
+
+/// Whether the node has begun the network, or has noted its stores.
+pub fn exists(config: &Config) -> bool {
+    foundings(config).iter().chain([&config.home.join(FILE)]).any(|path| path.exists())
+}
+
+/// Where a founding belongs, and where it is if `data` has been changed since `join`.
+fn foundings(config: &Config) -> [PathBuf; 2] {
+    [&config.data, &Config::default().data].map(|data| config.resolve(data).join(FOUNDING))
+}
+
+/// What the files say, and the scribe that keeps them. The data folder must exist.
+pub(crate) fn open(config: &Config, network: NetworkId) -> Result<(Directory, Scribe)> {
+    let ([founding, stray], file) = (foundings(config), config.home.join(FILE));
+    if stray.canonicalize().is_ok_and(|it| founding.canonicalize().ok() != Some(it)) {
+        let shift = || {
+            files::write_private(&founding, &std::fs::read(&stray)?)?;
+            anyhow::Ok(remove(&stray)?)
+        };
+        shift().with_context(|| {
+            format!("cannot move {} to {}; move it by hand", stray.display(), founding.display())
+        })?;
+    }
+    let known = read(&file, network);
+    let directory = known.and(&read(&founding, network));
+    Ok((directory, Scribe::start(file, founding, network, known.version())?))
+}
+
+fn remove(path: &Path) -> std::io::Result<()> {
+    std::fs::remove_file(path).and_then(|()| durable::sync_name(path))
+}
+
+fn write(path: &Path, network: NetworkId, directory: &Directory) -> Result<()> {
     let body = codec::encode(&(FORMAT, network, directory));
-    files::write_private(&home.join(FILE), &[blake3::hash(&body).as_bytes(), &body[..]].concat())
+    files::write_private(path, &[blake3::hash(&body).as_bytes(), &body[..]].concat())
 }
 
 /// An unusable file counts as none, since other nodes have the directory too.
-pub(crate) fn read(home: &Path, network: NetworkId) -> Directory {
-    let path = home.join(FILE);
+fn read(path: &Path, network: NetworkId) -> Directory {
     let read = || {
-        let bytes = std::fs::read(&path)?;
+        let bytes = std::fs::read(path)?;
         let (hash, body) = bytes.split_first_chunk().context("it is cut short")?;
         ensure!(blake3::hash(body) == *hash, "it is damaged");
         let ((format, of), records) = codec::decode_prefix::<(u8, NetworkId)>(body)?;
@@ -56,8 +98,13 @@ struct Desk {
 }
 
 impl Scribe {
-    /// The file holds the directory whose version is `written`.
-    pub fn start(home: PathBuf, network: NetworkId, mut written: u64) -> Result<Self> {
+    /// `file` holds the directory whose version is `written`.
+    fn start(
+        file: PathBuf,
+        founding: PathBuf,
+        network: NetworkId,
+        mut written: u64,
+    ) -> Result<Self> {
         let desk = Arc::<(Mutex<Desk>, Condvar)>::default();
         let shared = Arc::clone(&desk);
         let work = move || {
@@ -69,7 +116,12 @@ impl Scribe {
                     continue;
                 }
                 let mut pause = PAUSE * directory.len() as u32;
-                match MutexGuard::unlocked(&mut desk, || write(&home, network, &directory)) {
+                let keep = || {
+                    let spent = if founding.exists() { remove(&founding) } else { Ok(()) };
+                    write(&file, network, &directory)?;
+                    spent.with_context(|| format!("cannot remove {}", founding.display()))
+                };
+                match MutexGuard::unlocked(&mut desk, keep) {
                     Ok(()) => (written, warned) = (directory.version(), false),
                     Err(_) if desk.closed => return,
                     Err(error) => {
@@ -88,8 +140,10 @@ impl Scribe {
     }
 
     pub fn note(&self, directory: Directory) {
-        self.desk.0.lock().unwritten = Some(directory);
-        self.desk.1.notify_one();
+        if directory.len() >= COPIES {
+            self.desk.0.lock().unwritten = Some(directory);
+            self.desk.1.notify_one();
+        }
     }
 }
 
@@ -107,21 +161,66 @@ mod tests {
 
     use super::*;
 
+    const NETWORK: NetworkId = NetworkId([1; 32]);
+
+    /// A first node whose folder is `home`, and the directories with none to three stores.
+    fn first_node(home: &Path) -> (Config, [Directory; 4]) {
+        let mut mint = Mint::new("test", 1, 1);
+        let keys = [0, 1, 2].map(|n| mint::identity(1, "node", n));
+        let address = ([127, 0, 0, 1], 1).into();
+        let stores = keys.each_ref().map(|key| (key, mint.credential(&key.id()), address));
+        let first = Directory::found(mint.charter(), &keys[0], stores[0].1.clone());
+        let config = Config { home: home.into(), ..Config::default() };
+        begin(&config, NETWORK, &first).unwrap();
+        let with = |count| mint::provision(mint.charter(), stores[..count].iter().cloned());
+        (config, [0, 1, 2, 3].map(|count| first.and(&with(count))))
+    }
+
+    fn run(config: &Config, directory: &Directory) {
+        open(config, NETWORK).unwrap().1.note(directory.clone());
+    }
+
+    fn is_founded(config: &Config) -> bool {
+        open(config, NETWORK).unwrap().0.is_founded()
+    }
+
     #[test]
     fn only_a_sound_file_of_the_same_network_is_read() {
-        let (home, mut mint) = (tempfile::tempdir().unwrap(), Mint::new("test", 1, 1));
-        let (home, key) = (home.path(), mint::identity(1, "node", 0));
-        let (credential, network) = (mint.credential(&key.id()), mint.charter().network());
-        assert!(!read(home, network).is_founded());
-        let scribe = Scribe::start(home.into(), network, 0).unwrap();
-        scribe.note(Directory::found(mint.charter(), &key, credential));
-        drop(scribe);
-        assert!(read(home, network).is_founded());
-        assert!(!read(home, NetworkId([1; 32])).is_founded());
+        let home = tempfile::tempdir().unwrap();
+        let ((config, [.., three]), file) = (first_node(home.path()), home.path().join(FILE));
+        assert!(!read(&file, NETWORK).is_founded());
+        run(&config, &three);
+        assert_eq!(read(&file, NETWORK).version(), three.version());
+        assert!(!read(&file, NetworkId([2; 32])).is_founded());
 
-        let mut bytes = std::fs::read(home.join(FILE)).unwrap();
+        let mut bytes = std::fs::read(&file).unwrap();
         *bytes.last_mut().unwrap() ^= 1;
-        std::fs::write(home.join(FILE), bytes).unwrap();
-        assert!(!read(home, network).is_founded());
+        std::fs::write(&file, bytes).unwrap();
+        assert!(!read(&file, NETWORK).is_founded());
+    }
+
+    #[test]
+    fn the_founding_lasts_until_there_are_three_stores_though_nothing_can_replace_it() {
+        let home = tempfile::tempdir().unwrap();
+        let ((config, [few @ .., three]), file) = (first_node(home.path()), home.path().join(FILE));
+        for directory in &few {
+            run(&config, directory);
+            assert!(is_founded(&config) && !file.exists());
+        }
+        // No file can be written in its place.
+        std::fs::create_dir(&file).unwrap();
+        run(&config, &three);
+        assert!(!is_founded(&config));
+    }
+
+    #[test]
+    fn the_founding_follows_the_data_folder_and_leaves_no_copy() {
+        let home = tempfile::tempdir().unwrap();
+        let (usual, _) = first_node(home.path());
+        let at = |data: &str| Config { data: data.into(), ..usual.clone() };
+        std::os::unix::fs::symlink("data", home.path().join("link")).unwrap();
+        assert!(is_founded(&at("link")) && is_founded(&usual));
+        std::fs::create_dir(home.path().join("large")).unwrap();
+        assert!(is_founded(&at("large")) && is_founded(&at("large")) && !is_founded(&usual));
     }
 }

@@ -16,10 +16,9 @@ use signal_hook::iterator::Signals;
 use crate::bell::Bell;
 use crate::clock::Clock;
 use crate::disk::Disk;
-use crate::known::{self, Scribe};
 use crate::shell::{self, Api, Shell};
 use crate::transport::{Options, Traffic, Transport};
-use crate::{Config, Impairment, files, handicap, reload};
+use crate::{Config, Impairment, files, handicap, known, reload};
 
 /// Runs a node until SIGINT or SIGTERM, and reloads its config at SIGHUP. For an ordinary node
 /// `wrap` only boxes the core.
@@ -131,17 +130,15 @@ impl Launch {
 
         let reloader = api.as_ref().map(|api| api.port.reloader());
 
-        let (network, home) = (charter.network(), config.home);
-        let known = if keep_state { known::read(&home, network) } else { Directory::default() };
-        let scribe =
-            keep_state.then(|| Scribe::start(home, network, known.version())).transpose()?;
+        let known = keep_state.then(|| known::open(&config, charter.network()));
+        let (known, scribe) = known.transpose()?.unzip();
         let setup = Setup {
             identity,
             charter,
             credential,
             address: config.address,
             bootstrap: config.bootstrap,
-            directory: directory.and(&known),
+            directory: directory.and(&known.unwrap_or_default()),
             cells: config.cells,
             ledger: config.ledger,
             store,

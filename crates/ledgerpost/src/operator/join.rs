@@ -9,7 +9,7 @@ use membership::{Charter, Credential, Directory};
 use node::files::{random, read_json, write_json, write_key, write_private};
 use node::{Config, Rate, Size, StoreConfig, known};
 
-use super::first_node::{self, Ticket};
+use super::first_node::Ticket;
 use super::invitation_file::{InvitationFile, ensure_absent, give_to};
 use super::print::{safe, say};
 use super::target::SERVICE_CONFIG;
@@ -89,9 +89,8 @@ pub fn run(args: Args) -> Result<()> {
     if config.bootstrap.is_empty() && !is_first {
         eprintln!(
             "warning: it has no other node to join through, so it waits to be called. Add a running \
-             node to `bootstrap` in its config. Only if this network has never run, set it up again \
-             with {} beside the invitation",
-            first_node::FILE
+             node to `bootstrap` in its config. Only if this network has never run, delete its files and \
+             repeat this command with --first"
         );
     }
 
@@ -103,6 +102,7 @@ pub fn run(args: Args) -> Result<()> {
     say!("Set up node {} as {role} in {}.", identity.id(), safe(&charter.name))?;
     if is_first {
         say!("It is the network's first node: the others wait until it runs.")?;
+        say!("If you move it before then, move its data folder too.")?;
     }
     match config.address {
         Some(address) => say!("Others must be able to reach it at {address}, over UDP.")?,
@@ -204,7 +204,7 @@ fn write(
     credential: Option<Credential>,
     is_first: bool,
 ) -> Result<()> {
-    let known_stores = PathBuf::from(known::FILE);
+    let owner = config.home.metadata()?;
     let mut files = vec![&config.key, &config.charter, &config.api.token_file];
     write_key(&config.resolve(&config.key), identity)?;
     write_json(&config.resolve(&config.charter), charter)?;
@@ -214,12 +214,12 @@ fn write(
         files.push(file);
         if is_first {
             let directory = Directory::found(charter, identity, credential);
-            known::write(&config.home, charter.network(), &directory)?;
-            files.push(&known_stores);
+            let founding = known::begin(config, charter.network(), &directory)?;
+            give_to(&founding, &owner)?;
+            files.push(&config.data);
         }
     }
     write_private(path, template::render(config).as_bytes())?;
-    let owner = config.home.metadata()?;
     files.into_iter().try_for_each(|file| give_to(&config.resolve(file), &owner))?;
     give_to(path, &owner)
 }

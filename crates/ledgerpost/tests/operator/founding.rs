@@ -22,7 +22,8 @@ fn an_emptied_first_store_and_two_newcomers_are_no_network() {
     network.ok(&at(1, "publish t first"));
     network.running.clear();
     network.empty(0);
-    fs::remove_file(network.path("n0/known-stores")).unwrap();
+    // It may have been killed before it wrote the file.
+    _ = fs::remove_file(network.path("n0/known-stores"));
     network.start(0);
     (3..5).for_each(|n| network.add_store(n));
     for n in [0, 3, 4] {
@@ -35,6 +36,44 @@ fn an_emptied_first_store_and_two_newcomers_are_no_network() {
     (1..3).for_each(|n| network.start(n));
     (0..5).for_each(|n| network.await_stores(n, 5));
     network.await_output(&at(3, "history t"), |it| it.contains("first"));
+}
+
+/// The first node is lost, and restored from a copy that `options` made before it ran.
+fn restore_the_first_node(options: &str) {
+    let mut network = Network::found();
+    network.join(0, &format!("founder.json --address {} --store 50MB", network.address(0)));
+    let copy = format!("cf backup {options} n0");
+    succeed(Command::new("tar").args(copy.split(' ')).current_dir(&network.folder));
+    network.start(0);
+    (1..3).for_each(|n| network.add_store(n));
+    (0..3).for_each(|n| network.await_ready(n));
+    network.ok(&at(1, "publish t first"));
+
+    network.running.clear();
+    fs::remove_dir_all(network.path("n0")).unwrap();
+    succeed(Command::new("tar").args(["xf", "backup"]).current_dir(&network.folder));
+    network.start(0);
+    (3..5).for_each(|n| network.add_store(n));
+    let (waits, serves) = ("has met the network", r#""not_ready":null"#);
+    for n in [0, 3, 4] {
+        let is_settled = |it: &str| it.contains(waits) || it.contains(serves);
+        let status = network.await_output(&at(n, "status --json"), is_settled);
+        assert!(status.contains(waits), "it has begun a second network");
+    }
+    (1..3).for_each(|n| network.start(n));
+    network.await_output(&at(3, "history t"), |it| it.contains("first"));
+}
+
+#[test]
+fn a_backup_from_before_the_first_node_ran_begins_no_second_network() {
+    restore_the_first_node("--exclude=n0/data");
+}
+
+/// Such a node cannot be told from one that starts for the first time.
+#[test]
+#[should_panic(expected = "it has begun a second network")]
+fn nor_does_such_a_backup_with_the_data_folder() {
+    restore_the_first_node("--sparse");
 }
 
 #[test]
@@ -70,7 +109,7 @@ fn only_one_node_is_ever_set_up_as_the_first() {
         let (config, address) = (config(n), network.address(address));
         let said =
             network.ok(&format!("join founder.json --config {config} --address {address}{more}"));
-        let has_directory = network.path(&format!("n{n}/known-stores")).exists();
+        let has_directory = network.path(&format!("n{n}/data/founding")).exists();
         assert_eq!(said.contains("first node"), has_directory);
         has_directory
     };

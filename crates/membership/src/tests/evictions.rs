@@ -129,3 +129,31 @@ fn a_store_that_was_seen_voted_out_can_still_return() {
     network.act(3, |gossip, now| gossip.join(now, credential, address(3)));
     network.settle(6);
 }
+
+/// The others learn of the votes and of the revocation together. To them, the votes may have been
+/// signed after it.
+#[test]
+#[should_panic(expected = "the dead store is listed again")]
+fn an_eviction_outlasts_voters_that_are_revoked_before_others_see_it() {
+    let mut network = running(World::new(7, 1), 7);
+    (0..3).for_each(|near| (3..7).for_each(|far| network.unlink(near, far)));
+    network.evict(3, 0..3);
+    network.revoke(2).unwrap();
+    (4..7).for_each(|far| network.link(0, far));
+    network.run(4 * WHILE);
+    assert!(!network.lists(3), "the dead store is listed again");
+}
+
+/// Nothing shows when a record was signed, and one from before the revocation must reach every node.
+#[test]
+#[should_panic(expected = "it has added a listing")]
+fn no_listed_store_can_bring_in_what_a_revoked_operator_signs() {
+    let mut network = running(World::new(6, 1), 5);
+    network.revoke(5).unwrap();
+    let listing = network.world.listing(5, 0, 1, true);
+    network.act(1, |gossip, now| gossip.originate(now, listing));
+    network.run(WHILE);
+    let added = network.directory(0).ever_listed(&network.world.id(5));
+    assert!(added.is_none_or(|it| !it.live), "it is a store");
+    assert!(added.is_none(), "it has added a listing");
+}

@@ -39,15 +39,23 @@ impl Joining {
     }
 
     /// The bootstrap addresses that it is time to call, of those at which `directory` lists no store.
-    pub fn calls(&mut self, now: Instant, directory: &Directory, turn: u64) -> Vec<SocketAddr> {
+    /// While a keeper is missing the directory may be old, and another key may be at a listed address.
+    pub fn calls(
+        &mut self,
+        now: Instant,
+        directory: &Directory,
+        turn: u64,
+        lacks_keeper: impl FnOnce() -> bool,
+    ) -> Vec<SocketAddr> {
         let pause = CALL_EVERY + Duration::from_secs(directory.len() as u64);
         let first = now + CALL_EVERY + Duration::from_secs(turn % pause.as_secs());
         if now < *self.next_call.get_or_insert(first) {
             return Vec::new();
         }
         self.next_call = Some(now + pause);
-        let unlisted = |address: &_| directory.stores().all(|store| store.address != *address);
-        self.bootstrap.iter().copied().filter(unlisted).collect()
+        let in_doubt = lacks_keeper();
+        let is_due = |address: &_| in_doubt || directory.stores().all(|it| it.address != *address);
+        self.bootstrap.iter().copied().filter(is_due).collect()
     }
 
     /// A node that has a directory tries that first, and so spares the address that all share.

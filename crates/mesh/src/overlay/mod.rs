@@ -439,7 +439,9 @@ impl Overlay {
         if directory.live_store(&self.id).is_none() {
             return;
         }
-        for address in self.joining.calls(cx.now.instant, directory, self.id.prefix()) {
+        let lacks_keeper = || self.plan.keepers().iter().any(|id| cx.links.to(id).is_none());
+        for address in self.joining.calls(cx.now.instant, directory, self.id.prefix(), lacks_keeper)
+        {
             match cx.links.iter().find(|(_, it)| it.reached_at == address) {
                 // A silent link outlives its peer.
                 Some((id, _)) => self.send(id, Note::Ping),

@@ -27,10 +27,6 @@ fn provision(folder: &Path) -> Vec<Config> {
         files::write_json(&home.join("charter.json"), mint.charter()).unwrap();
         let credential = mint.credential(&identity.id());
         files::write_json(&home.join("credential.json"), &credential).unwrap();
-        if index == 0 {
-            let first = membership::Directory::found(mint.charter(), &identity, credential);
-            node::known::write(&home, mint.charter().network(), &first).unwrap();
-        }
         let mut config = Config {
             home,
             credential: Some("credential.json".into()),
@@ -40,6 +36,10 @@ fn provision(folder: &Path) -> Vec<Config> {
             store: Some(StoreConfig::default()),
             ..Config::default()
         };
+        if index == 0 {
+            let first = membership::Directory::found(mint.charter(), &identity, credential);
+            node::known::begin(&config, mint.charter().network(), &first).unwrap();
+        }
         config.api.listen.set_port(0);
         config.api.token = Some(gateway::Token(TOKEN.into()));
         config

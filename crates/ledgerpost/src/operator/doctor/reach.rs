@@ -29,7 +29,7 @@ pub fn check(report: &mut Report, config: &Config, network: NetworkId, status: O
     let linked = status.is_some_and(|status| status.links > 0);
     let is_lost = config.bootstrap.is_empty()
         && config.directory.is_none()
-        && !config.home.join(node::known::FILE).exists()
+        && !node::known::exists(config)
         && status.is_some_and(|status| status.stores == 0);
     let finding = match is_lost {
         true => (

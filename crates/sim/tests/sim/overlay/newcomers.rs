@@ -130,3 +130,59 @@ fn newcomers_find_the_network_though_the_one_that_they_joined_through_has_restar
         assert_eq!(new.map(|it| world.status(it).stores), [15; 3], "seed {seed}");
     }
 }
+
+/// Two relays come back with a directory whose stores have all gone, and meet each other at once.
+#[test]
+fn relays_that_know_only_stores_which_have_gone_ask_their_bootstrap_address() {
+    for seed in SEEDS {
+        let mut world = World::running(lossy(seed, 3, 2));
+        let (old, relays) = (world.stores(), world.relays());
+        let sent = world.publish(relays[0], &topic(0), b"m").unwrap().0;
+        relays.iter().for_each(|&relay| world.stop(relay));
+        let new = add_three(&mut world, old[0]);
+        for store in old {
+            world.command(store, mesh::Command::Leave);
+            world.run_for(30 * SECOND);
+            world.stop(store);
+        }
+        let addresses = [relays[1], relays[0]].map(|it| vec![it.address(), new[0].address()]);
+        world.stop(new[0]);
+        for (&relay, bootstrap) in relays.iter().zip(addresses) {
+            world.setup_mut(relay).bootstrap = bootstrap;
+            world.start(relay);
+        }
+        world.run_for(20 * SECOND);
+        world.start(new[0]);
+        world.run_for(120 * SECOND);
+        assert_eq!(world.history(relays[0], &topic(0)).map(|it| ids(&it)), Ok(vec![sent]));
+    }
+}
+
+/// Two stores left long ago, and return from backups that know only them and the first store.
+/// That one has since been replaced, at its address.
+#[test]
+fn old_stores_that_meet_each_other_find_a_new_key_at_their_bootstrap_address() {
+    for seed in SEEDS {
+        let mut world = World::running(lossy(seed, 3, 0));
+        let sent = world.publish(Node(0), &topic(0), b"m").unwrap().0;
+        add_three(&mut world, Node(0));
+        for store in [0, 1, 2].map(Node) {
+            world.command(store, mesh::Command::Leave);
+            world.run_for(30 * SECOND);
+            world.stop(store);
+            world.swap_disk(store, Disk::default());
+        }
+        let fresh = world.add(Role::Store);
+        let setup = world.setup(fresh).clone();
+        *world.setup_mut(Node(0)) = mesh::Setup { address: Some(Node(0).address()), ..setup };
+        start_through(&mut world, Node(0), &[Node(3)]);
+        world.run_for(25 * 3600 * SECOND);
+        for store in [1, 2].map(Node) {
+            world.setup_mut(store).bootstrap = vec![Node(0).address()];
+            world.start(store);
+        }
+        world.run_for(120 * SECOND);
+        let history = world.history(Node(1), &topic(0));
+        assert_eq!(history.map(|it| ids(&it)), Ok(vec![sent]), "seed {seed}");
+    }
+}
