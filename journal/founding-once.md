@@ -21,13 +21,15 @@
 
 The founding record was first kept in `known-stores`. A backup made after `join` then began a second network, and so would a first node that could never replace that file.
 It is now in the data folder, which nobody backs up, and is deleted at three stores. It moves along if `data` is changed before the first start.
+A backup of the whole folder still did it, and so did one of the ticket. Both files now name their own inode and time of birth, so a copy is known.
+A backup from when there were two stores had their listings in its state, which counted as founded. Only the first node now starts from such a directory.
 
 Two stores on old directories that met each other never found a new key at their bootstrap address, since they had a store listed there. A store that lacks a keeper now calls listed addresses too.
 
 **Tests.** `newcomers` in the simulator, and `operator/founding.rs` on real processes.
 
-**Cost.** One more file and thread for each node. The file is rewritten after a change, with a pause of 50 ms for each store. A first node on another machine needs the ticket moved, or `--first`.
+**Cost.** One more file and thread for each node. The file is rewritten after a change, with a pause of 50 ms for each store. A first node on another machine needs `--first`, and cannot be copied elsewhere before there are three stores.
 
 **What is left.** A node whose whole folder is restored, `known-stores` included, knows only what that copy knew until another node reaches it.
-A copy of the first node with its data folder, or of `first-node.json`, from before the network ran can begin it again: no byte tells that from the first start.
-`nor_does_such_a_backup_with_the_data_folder` is expected to fail.
+A disk that is rolled back whole, to before there were three stores, can begin the network again: no byte tells that from the first start.
+`nor_does_a_disk_that_is_rolled_back…` is expected to fail.

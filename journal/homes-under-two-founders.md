@@ -13,4 +13,5 @@ More candidates for each place, or a lower least gain, did not help. A fourth tr
 Weighing each store's pace by its sixth power, in place of the fourth, gives 83% too, and was kept.
 
 **What cannot be had.** A group looks among eight operators. Without that bound, two stores under rare founders would have to hold a copy of everything that a thousand others hold, so the manual now gives the condition.
+`the_homes_of_every_group_are_under_two_founders…` is expected to fail.
 While a home is down, a spare of any founder stands in.

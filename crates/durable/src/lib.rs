@@ -3,10 +3,34 @@
 //! Syncing a file keeps its bytes, but not its name: that is part of its folder, whose own name is
 //! part of the folder above.
 
-use std::fs::{DirBuilder, File};
+use std::fs::{DirBuilder, File, Metadata};
 use std::io::{self, Write};
-use std::os::unix::fs::DirBuilderExt;
+use std::os::unix::fs::{DirBuilderExt, MetadataExt};
 use std::path::Path;
+use std::time::SystemTime;
+
+use serde::{Deserialize, Serialize};
+
+/// What tells a file from its copies. It outlasts a rename, an append and a change of owner.
+///
+/// A file names its own. So a version from before it was last made anew names another, even if it is
+/// written over the current one.
+#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
+pub struct Birth {
+    inode: u64,
+    time: Option<SystemTime>,
+}
+
+impl Birth {
+    pub fn of(file: &Metadata) -> Self {
+        Self { inode: file.ino(), time: file.created().ok() }
+    }
+
+    /// Whether that very file is at `path`.
+    pub fn is_at(self, path: &Path) -> bool {
+        path.metadata().is_ok_and(|file| Self::of(&file) == self)
+    }
+}
 
 /// Creates a folder that only its owner can enter, and any that are missing above it.
 pub fn create_folder(path: &Path) -> io::Result<()> {

@@ -81,10 +81,14 @@ impl Store {
         Seat { founder: self.founder, serial: self.serial }
     }
 
+    /// What to count operators by. One of them can make any number of keys, but no serials.
+    pub fn operator_seat(&self) -> Seat {
+        Seat { founder: self.founder, serial: self.operator_serial }
+    }
+
     /// Two keys on one serial are one operator, so that overdrawing an allowance gains nothing.
     pub(crate) fn shares_operator(&self, other: &Self) -> bool {
-        self.operator == other.operator
-            || (self.operator_serial, self.founder) == (other.operator_serial, other.founder)
+        self.operator == other.operator || self.operator_seat() == other.operator_seat()
     }
 }
 

@@ -22,6 +22,12 @@ impl Directory {
         let listing = self.ever_listed(id).and_then(|store| self.table().listing(store.seat()));
         listing.is_some_and(|listing| self.is_revoked(&listing.credential))
     }
+
+    /// Then all that really hangs from that signer is void already. Only somebody else who was given
+    /// the same serials could be hit.
+    pub(crate) fn has_revoked_signer_of(&self, revocation: &Revocation) -> bool {
+        self.has_revoked(&Pedigree::new(revocation.seat(), &revocation.chain, revocation.by))
+    }
 }
 
 /// An operator's word that an invitation below it, and all that hangs from it, is void.
@@ -88,13 +94,20 @@ pub struct Pedigree {
 
 impl Credential {
     pub fn pedigree(&self) -> Pedigree {
-        let invitations =
-            self.chain().grants().skip(1).map(|it| (it.operators.start, it.operator.prefix()));
-        Pedigree { seat: self.seat(), invitations: invitations.collect() }
+        Pedigree::new(self.seat(), self.chain(), self.chain().depth())
     }
 }
 
 impl Pedigree {
+    /// That of the operator at `depth` in `chain`.
+    fn new(seat: Seat, chain: &Chain, depth: usize) -> Self {
+        let grants = chain.grants().skip(1).take(depth);
+        Self {
+            seat,
+            invitations: grants.map(|it| (it.operators.start, it.operator.prefix())).collect(),
+        }
+    }
+
     pub fn seat(&self) -> Seat {
         self.seat
     }

@@ -85,7 +85,7 @@ impl Clocks {
             for (id, link) in links.iter() {
                 if let Some(store) = directory.live_store(&link.peer) {
                     let agrees = is_timely(now.wall, self.read(now.instant, id, link));
-                    *votes.entry(store.operator).or_default() += if agrees { 1 } else { -1 };
+                    *votes.entry(store.operator_seat()).or_default() += if agrees { 1 } else { -1 };
                 }
             }
             votes.values().map(|it| it.signum()).sum::<i32>() >= 0
@@ -122,6 +122,7 @@ mod tests {
 
     use base::NodeId;
     use ledger::{Admission, Ledger};
+    use membership::Allowance;
     use membership::mint::{self, Mint};
 
     use super::*;
@@ -129,6 +130,33 @@ mod tests {
 
     const HOUR: Duration = Duration::from_secs(3600);
     const LINK: LinkId = LinkId(1);
+
+    #[test]
+    fn the_clocks_of_one_operators_many_keys_count_once() {
+        let (mut links, mut ours) = (Links::default(), Clocks::new(Now::default()));
+        let (mut mint, own) = (Mint::new("test", 1, 1), Arc::new(mint::identity(1, "own", 0)));
+        let network = mint.charter().network();
+        let mut ledger = Ledger::new(<_>::default(), own, network, Vec::new(), Instant(0));
+        let keys: Vec<_> = (0..9).map(|n| mint::identity(1, "node", n)).collect();
+        let (eve, mut stores) = (mint.operator_with(Allowance { operators: 2, nodes: 8 }), vec![]);
+        for (n, key) in keys.iter().enumerate() {
+            let (id, link) = (key.id(), LinkId(n as _));
+            let account = ledger.open(Instant(0), id, Admission::Stranger, None).unwrap();
+            links.add_neighbour(link, id, account, Cell::default());
+            let credential = if n < 6 {
+                let step = Step { wall: Stamp(0) + 48 * HOUR, at: Instant(0), asks: false };
+                ours.handle_step(Now::default(), link, step);
+                let (key, all) = (mint::identity(1, "eve", n), eve.remaining());
+                eve.clone().invite(key, all, Vec::new()).unwrap().admit_nth(&id, n as u32).unwrap()
+            } else {
+                mint.credential(&id)
+            };
+            stores.push((key, credential, ([127, 0, 0, 1], 1).into()));
+        }
+        let directory = mint::provision(mint.charter(), stores);
+        assert_eq!(directory.len(), 9);
+        assert_eq!(ours.check(Now::default(), &links, &directory), Ok(()));
+    }
 
     #[test]
     fn a_step_is_told_once_and_the_latest_word_counts_in_any_order() {

@@ -6,6 +6,8 @@
 //! That file is backed up, and may be impossible to replace. So it never holds a directory that new
 //! stores could begin from. The first node has such a one in its data folder, until there are three.
 
+use std::fs::File;
+use std::io::Write;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::thread::JoinHandle;
@@ -13,8 +15,11 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use base::{COPIES, NetworkId, codec};
+use durable::Birth;
 use membership::Directory;
 use parking_lot::{Condvar, Mutex, MutexGuard};
+use serde::Serialize;
+use serde::de::DeserializeOwned;
 
 use crate::{Config, files};
 
@@ -31,12 +36,18 @@ pub fn begin(config: &Config, network: NetworkId, first: &Directory) -> Result<P
     let [path, _] = foundings(config);
     let data = durable::folder_of(&path);
     durable::create_folder(data).with_context(|| format!("cannot create {}", data.display()))?;
-    write(&path, network, first).map(|()| path)
+    let fill = |file: &mut File| {
+        let birth = Birth::of(&file.metadata()?);
+        file.write_all(&encode(network, &(birth, first)))
+    };
+    durable::replace(&path, fill).with_context(|| format!("cannot write {}", path.display()))?;
+    Ok(path)
 }
 
-/// Whether the node has begun the network, or has noted its stores.
-pub fn exists(config: &Config) -> bool {
-    foundings(config).iter().chain([&config.home.join(FILE)]).any(|path| path.exists())
+/// Whether the node can begin the network, or has noted its stores.
+pub fn exists(config: &Config, network: NetworkId) -> bool {
+    foundings(config).iter().any(|path| read_founding(path, network).is_some())
+        || config.home.join(FILE).exists()
 }
 
 /// Where a founding belongs, and where it is if `data` has been changed since `join`.
@@ -47,42 +58,52 @@ fn foundings(config: &Config) -> [PathBuf; 2] {
 /// What the files say, and the scribe that keeps them. The data folder must exist.
 pub(crate) fn open(config: &Config, network: NetworkId) -> Result<(Directory, Scribe)> {
     let ([founding, stray], file) = (foundings(config), config.home.join(FILE));
-    if stray.canonicalize().is_ok_and(|it| founding.canonicalize().ok() != Some(it)) {
-        let shift = || {
-            files::write_private(&founding, &std::fs::read(&stray)?)?;
-            anyhow::Ok(remove(&stray)?)
-        };
-        shift().with_context(|| {
-            format!("cannot move {} to {}; move it by hand", stray.display(), founding.display())
-        })?;
+    if stray.canonicalize().is_ok_and(|it| founding.canonicalize().ok() != Some(it))
+        && let Some(first) = read_founding(&stray, network)
+    {
+        begin(config, network, &first)?;
+        remove(&stray).with_context(|| format!("cannot remove {}", stray.display()))?;
     }
-    let known = read(&file, network);
-    let directory = known.and(&read(&founding, network));
+    let known: Directory = read(&file, network).unwrap_or_default();
+    let directory = known.and(&read_founding(&founding, network).unwrap_or_default());
     Ok((directory, Scribe::start(file, founding, network, known.version())?))
+}
+
+/// Only the file that [`begin`] wrote counts. The network may have run since a copy was made.
+fn read_founding(path: &Path, network: NetworkId) -> Option<Directory> {
+    let (birth, first): (Birth, _) = read(path, network)?;
+    let is_original = birth.is_at(path);
+    if !is_original {
+        tracing::warn!(
+            "{} is a copy, so this node waits for the network. Only if that has never run, set the \
+             node up again with `join --first`",
+            path.display()
+        );
+    }
+    is_original.then_some(first)
 }
 
 fn remove(path: &Path) -> std::io::Result<()> {
     std::fs::remove_file(path).and_then(|()| durable::sync_name(path))
 }
 
-fn write(path: &Path, network: NetworkId, directory: &Directory) -> Result<()> {
-    let body = codec::encode(&(FORMAT, network, directory));
-    files::write_private(path, &[blake3::hash(&body).as_bytes(), &body[..]].concat())
+fn encode(network: NetworkId, contents: &impl Serialize) -> Vec<u8> {
+    let body = codec::encode(&(FORMAT, network, contents));
+    [blake3::hash(&body).as_bytes(), &body[..]].concat()
 }
 
 /// An unusable file counts as none, since other nodes have the directory too.
-fn read(path: &Path, network: NetworkId) -> Directory {
+fn read<T: DeserializeOwned>(path: &Path, network: NetworkId) -> Option<T> {
     let read = || {
         let bytes = std::fs::read(path)?;
         let (hash, body) = bytes.split_first_chunk().context("it is cut short")?;
         ensure!(blake3::hash(body) == *hash, "it is damaged");
-        let ((format, of), records) = codec::decode_prefix::<(u8, NetworkId)>(body)?;
+        let ((format, of), contents) = codec::decode_prefix::<(u8, NetworkId)>(body)?;
         ensure!((format, of) == (FORMAT, network), "it is of another network or release");
-        Ok(codec::decode(records)?)
+        Ok(codec::decode(contents)?)
     };
-    let directory = path.exists().then(read).transpose();
     let ignore = |error: anyhow::Error| tracing::warn!("ignoring {}: {error:#}", path.display());
-    directory.map_err(ignore).ok().flatten().unwrap_or_default()
+    path.exists().then(read)?.map_err(ignore).ok()
 }
 
 /// Keeps the file current, on a thread of its own. Dropping it writes what is left.
@@ -118,7 +139,7 @@ impl Scribe {
                 let mut pause = PAUSE * directory.len() as u32;
                 let keep = || {
                     let spent = if founding.exists() { remove(&founding) } else { Ok(()) };
-                    write(&file, network, &directory)?;
+                    files::write_private(&file, &encode(network, &directory))?;
                     spent.with_context(|| format!("cannot remove {}", founding.display()))
                 };
                 match MutexGuard::unlocked(&mut desk, keep) {
@@ -188,15 +209,16 @@ mod tests {
     fn only_a_sound_file_of_the_same_network_is_read() {
         let home = tempfile::tempdir().unwrap();
         let ((config, [.., three]), file) = (first_node(home.path()), home.path().join(FILE));
-        assert!(!read(&file, NETWORK).is_founded());
+        let version = |network| read::<Directory>(&file, network).map(|it| it.version());
+        assert_eq!(version(NETWORK), None);
         run(&config, &three);
-        assert_eq!(read(&file, NETWORK).version(), three.version());
-        assert!(!read(&file, NetworkId([2; 32])).is_founded());
+        assert_eq!(version(NETWORK), Some(three.version()));
+        assert_eq!(version(NetworkId([2; 32])), None);
 
         let mut bytes = std::fs::read(&file).unwrap();
         *bytes.last_mut().unwrap() ^= 1;
         std::fs::write(&file, bytes).unwrap();
-        assert!(!read(&file, NETWORK).is_founded());
+        assert_eq!(version(NETWORK), None);
     }
 
     #[test]

@@ -205,7 +205,7 @@ impl Fellows {
         let mut times = Map::<_, Stamp>::default();
         for (id, fellow) in self.table.iter().filter(|(_, fellow)| fellow.wanted) {
             if let Some(store) = directory.live_store(id) {
-                let time = times.entry(store.operator).or_default();
+                let time = times.entry(store.operator_seat()).or_default();
                 *time = fellow.clock(now).max(*time);
             }
         }

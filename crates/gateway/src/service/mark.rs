@@ -8,7 +8,7 @@ use std::io;
 use std::os::unix::fs::OpenOptionsExt;
 use std::path::{Path, PathBuf};
 
-use super::witness::Birth;
+use durable::Birth;
 
 const PREFIX: &str = "users.mark-";
 
@@ -53,7 +53,7 @@ impl Mark {
 
     /// Whether that very file is still there, and not just a copy.
     pub fn has(&self, birth: Birth) -> bool {
-        self.names.iter().any(|(_, path)| path.metadata().is_ok_and(|it| Birth::of(&it) == birth))
+        self.names.iter().any(|(_, path)| birth.is_at(path))
     }
 
     pub fn set(&mut self, reached: Reached) -> io::Result<Birth> {

@@ -15,12 +15,13 @@ use std::path::{Path, PathBuf};
 use std::time::UNIX_EPOCH;
 
 use anyhow::{Context, Result, ensure};
+use durable::Birth;
 use serde::{Deserialize, Serialize};
 
 use super::KEYS_FOLDER;
 use super::mark::{Mark, Reached};
 use super::users::Profile;
-use super::witness::{self, Admin, Birth, Witness};
+use super::witness::{self, Admin, Witness};
 use crate::{Token, json};
 
 pub const FILE: &str = "users.json";

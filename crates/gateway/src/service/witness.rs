@@ -9,9 +9,9 @@ use std::fs::{self, File, Metadata};
 use std::io::{self, Write};
 use std::os::unix::fs::{MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
-use std::time::SystemTime;
 
 use base::NodeId;
+use durable::Birth;
 use rustix::fs::{FallocateFlags, fallocate};
 use rustix::io::Errno;
 use serde::{Deserialize, Serialize};
@@ -27,22 +27,6 @@ const CHANGING: &str = "00000000000000000000.000000000";
 const MAX_REVOKED: usize = 100_000;
 /// Room for about a thousand revocations on a full disk.
 const RESERVE: u64 = 64 << 10;
-
-/// What tells a file from its copies. It outlasts a rename, an append and a change of owner.
-///
-/// A file names its own. So a version from before it was last made anew names another, even if it is
-/// written over the current one.
-#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
-pub struct Birth {
-    inode: u64,
-    time: Option<SystemTime>,
-}
-
-impl Birth {
-    pub fn of(file: &Metadata) -> Self {
-        Self { inode: file.ino(), time: file.created().ok() }
-    }
-}
 
 #[derive(Serialize, Deserialize)]
 struct Seal {
@@ -90,7 +74,7 @@ impl Witness {
                 && mark
                     .reached()
                     .all(|it| it.era == seal.era && listed.len() as u64 >= it.listed_bytes)
-                && note.metadata().is_ok_and(|file| Birth::of(&file) == seal.birth)
+                && seal.birth.is_at(&note)
         };
         Ok(Self {
             data: data.to_owned(),

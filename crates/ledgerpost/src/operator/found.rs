@@ -8,7 +8,7 @@ use membership::{Charter, Invitation, Topics};
 use node::files::{random, write_json};
 
 use super::address;
-use super::first_node::{self, Ticket};
+use super::first_node;
 use super::invitation_file::{InvitationFile, ensure_absent};
 use super::print::{safe, say};
 
@@ -52,9 +52,9 @@ pub fn run(args: Args) -> Result<()> {
         InvitationFile::create(path, invitation)?;
         say!("  {}: secret; a founder's invitation. Back it up", path.display())?;
     }
-    Ticket { network: charter.network(), addresses: args.bootstrap.clone() }.write(&out)?;
+    first_node::write(&ticket_path, charter.network(), args.bootstrap.clone())?;
     say!(
-        "  {}: the first node's `join` uses it up. Move it with that invitation, and keep no copy",
+        "  {}: the first node's `join` uses it up. On another machine, delete it and give `join --first`",
         ticket_path.display()
     )?;
     let (founder, first) = (paths[0].display(), &args.bootstrap[0]);

@@ -9,7 +9,7 @@ use membership::{Charter, Credential, Directory};
 use node::files::{random, read_json, write_json, write_key, write_private};
 use node::{Config, Rate, Size, StoreConfig, known};
 
-use super::first_node::Ticket;
+use super::first_node::{self, Found};
 use super::invitation_file::{InvitationFile, ensure_absent, give_to};
 use super::print::{safe, say};
 use super::target::SERVICE_CONFIG;
@@ -79,12 +79,14 @@ pub fn run(args: Args) -> Result<()> {
     };
     let config =
         args.to_config(if args.bootstrap.is_empty() { &addresses } else { &args.bootstrap })?;
+    let ticket = args.ticket(&config, &charter);
+    ticket.iter().filter(|_| !args.first).try_for_each(Found::ensure_original)?;
     make_room(&args.config, &config, &charter)?;
 
     let identity = Identity::from_seed(random());
     let credential = args.invitation.as_ref().map(|path| args.admit(path, &identity.id()));
     let credential = credential.transpose()?;
-    let is_first = args.takes_ticket(&config, &charter)? || args.first;
+    let is_first = ticket.map_or(Ok(false), Found::take)? || args.first;
     write(&args.config, &config, &charter, &identity, credential, is_first)?;
     if config.bootstrap.is_empty() && !is_first {
         eprintln!(
@@ -102,7 +104,7 @@ pub fn run(args: Args) -> Result<()> {
     say!("Set up node {} as {role} in {}.", identity.id(), safe(&charter.name))?;
     if is_first {
         say!("It is the network's first node: the others wait until it runs.")?;
-        say!("If you move it before then, move its data folder too.")?;
+        say!("Start it from this very folder: a copy of it begins nothing.")?;
     }
     match config.address {
         Some(address) => say!("Others must be able to reach it at {address}, over UDP.")?,
@@ -158,12 +160,10 @@ impl Args {
         Ok(config)
     }
 
-    fn takes_ticket(&self, config: &Config, charter: &Charter) -> Result<bool> {
-        let Some((invitation, own)) = self.invitation.as_ref().zip(config.address) else {
-            return Ok(false);
-        };
-        let take = |it| Ticket::take(it, charter.network(), own, config.bootstrap.is_empty());
-        Ok(take(durable::folder_of(invitation))? || take(Path::new("."))?)
+    fn ticket(&self, config: &Config, charter: &Charter) -> Option<Found> {
+        let (invitation, own) = self.invitation.as_ref().zip(config.address)?;
+        let find = |it| first_node::find(it, charter.network(), own, config.bootstrap.is_empty());
+        find(durable::folder_of(invitation)).or_else(|| find(Path::new(".")))
     }
 
     fn admit(&self, path: &Path, node: &NodeId) -> Result<Credential> {

@@ -11,6 +11,12 @@ impl Network {
         self.await_output(&at(n, "status --json"), |it| it.contains(&known));
     }
 
+    fn stop(&mut self, n: usize) {
+        let mut node = self.running.remove(&n).unwrap();
+        succeed(Command::new("kill").arg(node.0.id().to_string()));
+        node.0.wait().unwrap();
+    }
+
     fn empty(&self, n: usize) {
         fs::remove_dir_all(self.path(&format!("n{n}/data"))).unwrap();
     }
@@ -38,20 +44,25 @@ fn an_emptied_first_store_and_two_newcomers_are_no_network() {
     network.await_output(&at(3, "history t"), |it| it.contains("first"));
 }
 
-/// The first node is lost, and restored from a copy that `options` made before it ran.
-fn restore_the_first_node(options: &str) {
+/// The first node is lost, and restored from what `copy` made of it once `early` stores had run.
+fn restore_the_first_node(early: usize, copy: &str) {
     let mut network = Network::found();
     network.join(0, &format!("founder.json --address {} --store 50MB", network.address(0)));
-    let copy = format!("cf backup {options} n0");
-    succeed(Command::new("tar").args(copy.split(' ')).current_dir(&network.folder));
+    if early > 0 {
+        network.start(0);
+        (1..early).for_each(|n| network.add_store(n));
+        (0..early).for_each(|n| network.await_stores(n, early));
+        network.stop(0);
+    }
+    succeed(Command::new("cp").args([copy, "n0", "backup"]).current_dir(&network.folder));
     network.start(0);
-    (1..3).for_each(|n| network.add_store(n));
+    (early.max(1)..3).for_each(|n| network.add_store(n));
     (0..3).for_each(|n| network.await_ready(n));
     network.ok(&at(1, "publish t first"));
 
     network.running.clear();
     fs::remove_dir_all(network.path("n0")).unwrap();
-    succeed(Command::new("tar").args(["xf", "backup"]).current_dir(&network.folder));
+    fs::rename(network.path("backup"), network.path("n0")).unwrap();
     network.start(0);
     (3..5).for_each(|n| network.add_store(n));
     let (waits, serves) = ("has met the network", r#""not_ready":null"#);
@@ -66,14 +77,30 @@ fn restore_the_first_node(options: &str) {
 
 #[test]
 fn a_backup_from_before_the_first_node_ran_begins_no_second_network() {
-    restore_the_first_node("--exclude=n0/data");
+    restore_the_first_node(0, "-a");
 }
 
-/// Such a node cannot be told from one that starts for the first time.
+#[test]
+fn nor_does_one_from_when_there_were_two_stores() {
+    restore_the_first_node(2, "-a");
+}
+
+/// Links stand for a snapshot of the disk: the files are the very ones that `join` wrote.
 #[test]
 #[should_panic(expected = "it has begun a second network")]
-fn nor_does_such_a_backup_with_the_data_folder() {
-    restore_the_first_node("--sparse");
+fn nor_does_a_disk_that_is_rolled_back_to_before_the_first_start() {
+    restore_the_first_node(0, "-al");
+}
+
+#[test]
+fn a_backup_of_the_founders_files_sets_up_no_second_first_node() {
+    let network = Network::found();
+    let join = |n| at(n, &format!("join founder.json --address {}", network.address(0)));
+    fs::copy(network.path("first-node.json"), network.path("backup")).unwrap();
+    assert!(network.ok(&join(0)).contains("first node"));
+    fs::rename(network.path("backup"), network.path("first-node.json")).unwrap();
+    network.refused(&join(1), "first-node.json is a copy");
+    assert!(network.ok(&(join(1) + " --first")).contains("first node"));
 }
 
 #[test]
@@ -87,11 +114,7 @@ fn stores_on_folders_from_when_they_were_all_know_of_the_others() {
     }
     (3..6).for_each(|n| network.add_store(n));
     (0..6).for_each(|n| network.await_stores(n, 6));
-    for n in 0..3 {
-        let mut node = network.running.remove(&n).unwrap();
-        succeed(Command::new("kill").arg(node.0.id().to_string()));
-        node.0.wait().unwrap();
-    }
+    (0..3).for_each(|n| network.stop(n));
     network.running.clear();
 
     for n in 0..3 {

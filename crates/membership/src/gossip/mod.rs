@@ -15,13 +15,14 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
-use base::{Bucket, Identity, Instant, Map, NodeId, Rate, codec};
+use base::{Bucket, COPIES, Identity, Instant, Map, NodeId, Rate, codec};
 
 pub use note::Note;
 use pull::Pull;
 use unrest::Unrest;
 
 use crate::credential::Seat;
+use crate::record::Key;
 use crate::table::Table;
 use crate::{Charter, Directory, Record};
 
@@ -131,6 +132,11 @@ impl Gossip {
                 // The neighbours have another copy.
                 _ => actions.push_back(Action::Save { key, value: None }),
             }
+        }
+        // Only the first node may start from a beginning. To any other it may be an old copy, from
+        // which it would make a second network with two newcomers.
+        if is_beginning(&table) && !seed_directory.is_founded() {
+            table = seed_directory.table().clone();
         }
         let directory = seed_directory.successor(table);
         Self {
@@ -336,4 +342,10 @@ impl Gossip {
     fn send(&mut self, peer: NodeId, note: Note) {
         self.actions.push_back(Action::Send { peer, note });
     }
+}
+
+/// Whether it is of a new network, which has yet to list three stores.
+fn is_beginning(table: &Table) -> bool {
+    table.records().any(|it| matches!(it.key(), Key::Founding(_)))
+        && table.records().filter_map(Record::as_listing).count() < COPIES
 }

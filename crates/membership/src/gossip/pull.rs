@@ -10,7 +10,7 @@ use base::{Instant, NodeId, Rate};
 use super::note::{BATCH, MAX_OFFER};
 use super::{Gossip, Note, Peer, ROUND, ROUNDS};
 use crate::Record;
-use crate::record::RecordId;
+use crate::record::{Body, RecordId};
 
 /// `Want` notes in flight.
 const WINDOW: usize = 16;
@@ -95,7 +95,7 @@ impl Gossip {
         self.continue_pull(now);
     }
 
-    pub(super) fn on_records(&mut self, now: Instant, mut records: Vec<Record>) {
+    pub(super) fn on_records(&mut self, now: Instant, records: Vec<Record>) {
         let Some(pull) = &self.pull else { return };
         if pull.in_flight == 0 || records.len() > BATCH {
             return self.fail_pull(now);
@@ -103,7 +103,8 @@ impl Gossip {
         let (peer, charter, directory) = (pull.peer, self.charter.clone(), self.directory.clone());
         let verifier = directory.verifier(&charter);
         let mut news = 0;
-        records.retain(|record| self.table.is_news(record) && !self.is_barred(peer, record));
+        let records = records.into_iter().filter_map(|record| self.admissible(peer, record));
+        let records: Vec<_> = records.filter(|record| self.table.is_news(record)).collect();
         Record::prepare(&records, &verifier);
         for record in records {
             if !self.table.is_news(&record) {
@@ -123,12 +124,23 @@ impl Gossip {
         self.continue_pull(now);
     }
 
-    /// What a revoked node has signed is taken only from a store in good standing. That store had it
-    /// before it knew of the revocation, and all nodes must end with the same set.
-    fn is_barred(&self, peer: NodeId, record: &Record) -> bool {
-        record.credential().is_some_and(|it| self.directory.is_revoked(it))
-            && self.directory.live_store(&peer).is_none()
-            && !self.is_first_farewell(record)
+    /// As much of `record` as is taken from `peer`. What the revoked have signed is taken only from a
+    /// store in good standing. That store had it before it knew, and all nodes must end with the same set.
+    fn admissible(&self, peer: NodeId, record: Record) -> Option<Record> {
+        if self.directory.live_store(&peer).is_some() {
+            return Some(record);
+        }
+        if let Body::Revocations(seat, all) = record.body() {
+            let standing = all.iter().filter(|it| !self.directory.has_revoked_signer_of(it));
+            let standing: Vec<_> = standing.cloned().collect();
+            let is_void = standing.is_empty() && !all.is_empty();
+            return (!is_void).then(|| Record::new(Body::Revocations(*seat, standing)));
+        }
+        let is_void = match record.body() {
+            Body::SerialsRevoked(it) => self.directory.has_revoked_signer_of(it),
+            _ => record.credential().is_some_and(|it| self.directory.is_revoked(it)),
+        };
+        (!is_void || self.is_first_farewell(&record)).then_some(record)
     }
 
     fn continue_pull(&mut self, now: Instant) {

@@ -2,28 +2,48 @@
 
 use std::collections::BTreeSet;
 
-use base::COPIES;
+use base::{COPIES, NodeId};
 
 use super::World;
-use crate::{Allowance, mint};
+use crate::{Allowance, Directory, mint};
+
+/// Of `stores` with an operator each, all but the `rare` are under the first of three founders.
+fn lopsided(stores: usize, rare: usize) -> Directory {
+    let mut founders = Vec::new();
+    let world = World::admitting(stores, 3, |mint, n, id| {
+        founders.extend((founders.len()..3).map(|it| mint.founder(it).clone()));
+        let founder = &mut founders[if n < rare { 1 + n % 2 } else { 0 }];
+        let (key, allowance) =
+            (mint::identity(1, "operator", n), Allowance { operators: 1, nodes: 1 });
+        founder.invite(key, allowance, Vec::new()).unwrap().admit(id).unwrap()
+    });
+    world.directory(stores)
+}
+
+fn founders(directory: &Directory, stores: &[NodeId]) -> usize {
+    let founders = stores.iter().map(|id| directory.live_store(id).unwrap().founder);
+    founders.collect::<BTreeSet<_>>().len()
+}
+
+/// The two rare stores would have to hold a copy of all that the other 58 hold.
+#[test]
+#[should_panic(expected = "its homes are under one founder")]
+fn the_homes_of_every_group_are_under_two_founders_however_few_stores_the_others_have() {
+    let directory = lopsided(60, 2);
+    for group in directory.groups() {
+        assert!(
+            founders(&directory, &group.keepers[..COPIES]) > 1,
+            "its homes are under one founder"
+        );
+    }
+}
 
 #[test]
 fn the_homes_of_a_group_are_under_two_founders_if_its_keepers_are() {
     for (stores, rare) in [(8, 2), (60, 12)] {
-        let mut founders = Vec::new();
-        let world = World::admitting(stores, 3, |mint, n, id| {
-            founders.extend((founders.len()..3).map(|it| mint.founder(it).clone()));
-            let founder = &mut founders[if n < rare { 1 + n % 2 } else { 0 }];
-            let (key, allowance) =
-                (mint::identity(1, "operator", n), Allowance { operators: 1, nodes: 1 });
-            founder.invite(key, allowance, Vec::new()).unwrap().admit(id).unwrap()
-        });
-        let directory = world.directory(stores);
+        let directory = lopsided(stores, rare);
         for group in directory.groups() {
-            let count = |keepers: &[_]| {
-                let founders = keepers.iter().map(|id| directory.live_store(id).unwrap().founder);
-                founders.collect::<BTreeSet<_>>().len().min(2)
-            };
+            let count = |keepers| founders(&directory, keepers).min(2);
             assert_eq!(count(&group.keepers[..COPIES]), count(&group.keepers));
             assert!(stores > 8 || count(&group.keepers) == 2);
         }

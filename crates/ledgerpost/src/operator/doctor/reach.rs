@@ -29,7 +29,7 @@ pub fn check(report: &mut Report, config: &Config, network: NetworkId, status: O
     let linked = status.is_some_and(|status| status.links > 0);
     let is_lost = config.bootstrap.is_empty()
         && config.directory.is_none()
-        && !node::known::exists(config)
+        && !node::known::exists(config, network)
         && status.is_some_and(|status| status.stores == 0);
     let finding = match is_lost {
         true => (
