@@ -8,7 +8,7 @@ times, which an overwrite in place does not change.
 
 **Fix.** `users.json` and the note each name their own inode and time of birth, so a copy is known, while a `chown` changes nothing. An empty file beside `users.json`, the *mark*, is renamed at each
 revocation, and its name says how far both must have come. A backup can be written over any file, but leaves a name that it never had. Both also name an *era*, which begins anew whenever the list may have missed something. A `users.json` is trusted if it is the
-node's own, or if the note is the node's own and of the same era. Otherwise users wait for `user confirm`. A replaced admin token goes on the list too.
+node's own, or if the note is the node's own and of the same era. Otherwise users wait for `user confirm`. A replaced admin token goes on the list too. That alone failed once the data folder was lost, so each admin token also leaves a numbered mark beside the config.
 
 **Tests.** `crates/gateway/tests/api/backups.rs`.
 
@@ -18,7 +18,8 @@ moved aside and was put back, still named itself truly, and revived a token. The
 **Cost.** A revocation takes a rename and a new note. The format of `users.json` is 2. A backup from before the upgrade needs a confirmation.
 
 **What has no fix on one machine.** A disk that is rolled back whole is, bit for bit, a disk that the node must trust after a stop: `a_disk_that_is_rolled_back_whole_revives_no_token` is expected to fail. Only a count that other nodes keep could tell.
-The same goes for a plain copy of both folders of 0.1.0 in a new place, which is what an upgrade sees. With the data folder lost, nothing knows that an admin token was replaced.
+The same goes for a plain copy of both folders of 0.1.0 in a new place, which is what an upgrade sees. With both folders lost, nothing knows that an admin token was replaced.
+`a_plain_copy_of_the_first_releases…` and `a_replaced_admin_token_stays_out_on_a_new_machine` are expected to fail. Either could only be had by distrusting every token at each upgrade or move.
 
 ## A kill, and a full disk
 

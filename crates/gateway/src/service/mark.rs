@@ -23,7 +23,7 @@ pub struct Reached {
 
 impl Reached {
     fn parse(name: &str) -> Option<Self> {
-        let mut parts = name.strip_prefix(PREFIX)?.splitn(3, '-');
+        let mut parts = name.splitn(3, '-');
         let (revocations, listed_bytes) =
             (parts.next()?.parse().ok()?, parts.next()?.parse().ok()?);
         Some(Self { revocations, listed_bytes, era: parts.next()?.to_owned() })
@@ -39,10 +39,8 @@ pub struct Mark {
 impl Mark {
     /// A folder that cannot be listed has none, and then only the data folder can vouch for the users.
     pub fn find(home: &Path) -> Self {
-        let entries = home.join(".").read_dir().into_iter().flatten().flatten();
-        let mut names = Vec::from_iter(
-            entries.filter_map(|it| Some((Reached::parse(it.file_name().to_str()?)?, it.path()))),
-        );
+        let parse = |(name, path): (String, _)| Some((Reached::parse(&name)?, path));
+        let mut names = Vec::from_iter(names_after(home, PREFIX).filter_map(parse));
         names.sort();
         Self { home: home.to_owned(), names }
     }
@@ -69,4 +67,12 @@ impl Mark {
         durable::sync_name(&path)?;
         Ok(Birth::of(&path.metadata()?))
     }
+}
+
+/// The files in `home` whose names begin with `prefix`, each with the rest of its name.
+pub fn names_after(home: &Path, prefix: &str) -> impl Iterator<Item = (String, PathBuf)> {
+    let entries = home.join(".").read_dir().into_iter().flatten().flatten();
+    entries.filter_map(move |it| {
+        Some((it.file_name().to_str()?.strip_prefix(prefix)?.to_owned(), it.path()))
+    })
 }

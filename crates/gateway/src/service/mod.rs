@@ -4,6 +4,7 @@
 //! [`Outcome`]s out.
 
 mod activity;
+mod admin_marks;
 mod brake;
 pub mod clock;
 mod focus;

@@ -14,6 +14,7 @@ use client::{Code, Refusal};
 use parking_lot::{Mutex, RwLock};
 use serde::{Deserialize, Serialize};
 
+use super::admin_marks::AdminMarks;
 use super::limits::Pools;
 use super::usage::{Commons, Days, Kind, Quota, Usage};
 use super::user_file::{Account, FILE, UserFile};
@@ -290,7 +291,8 @@ fn adopt_admin_token(
     file: &mut UserFile,
 ) -> anyhow::Result<String> {
     let mut token_hash = hash(&config.admin_token(home)?.0);
-    if file.is_revoked(&token_hash) {
+    let marks = AdminMarks::find(home);
+    if file.is_revoked(&token_hash) || marks.is_replaced(&token_hash) {
         ensure!(
             config.token.is_none(),
             "api.token was replaced once, and stays revoked; set a new one"
@@ -300,6 +302,8 @@ fn adopt_admin_token(
         fs::remove_file(&path).with_context(|| format!("cannot replace {}", path.display()))?;
         token_hash = hash(&config.admin_token(home)?.0);
     }
+    // The config's folder may be read-only, and the data folder keeps a record too.
+    _ = marks.add(&token_hash).inspect_err(|error| tracing::debug!(%error, "no admin mark"));
     file.set_admin(Admin { node, token_hash: token_hash.clone() });
     Ok(token_hash)
 }

@@ -181,18 +181,36 @@ async fn a_disk_that_is_rolled_back_whole_revives_no_token() {
     assert_ne!(read(&node, &eve).await, 200, "the revoked token works again");
 }
 
-#[tokio::test]
-async fn the_first_releases_users_are_trusted_at_an_upgrade_and_not_from_a_backup() {
-    let mut node = Node::start();
+/// Leaves the node nothing but folders as the first release made them, with one user.
+fn start_on_the_first_releases_folders(node: &mut Node) -> Backup {
     let account = json!({
         "profile": {"name": "eve", "rate": 100, "burst": 100},
         "token_hash": blake3::hash(b"eve's").to_hex().as_str(),
     });
     let old = json!({"format": 1, "users": [account]}).to_string();
     let backup = Backup(vec![(node.home.path().join("users.json"), old.into())]);
-    empty_data(&mut node);
+    empty_data(node);
+    remove_files_but_users(node.home.path());
     fs::create_dir_all(node.home.path().join("data/idempotency")).unwrap();
-    backup.copy_back(&mut node);
+    backup.copy_back(node);
+    backup
+}
+
+/// That release noted nothing by which its files differ from a copy that keeps no times.
+#[tokio::test]
+#[should_panic(expected = "the revoked token works again")]
+async fn a_plain_copy_of_the_first_releases_folders_revives_no_token() {
+    let mut node = Node::start();
+    start_on_the_first_releases_folders(&mut node);
+    node.endpoint(TOKEN).revoke_user("eve").await.unwrap();
+    start_on_the_first_releases_folders(&mut node);
+    assert_ne!(read(&node, "eve's").await, 200, "the revoked token works again");
+}
+
+#[tokio::test]
+async fn the_first_releases_users_are_trusted_at_an_upgrade_and_not_from_a_backup() {
+    let mut node = Node::start();
+    let backup = start_on_the_first_releases_folders(&mut node);
     assert_eq!(read(&node, "eve's").await, 200);
 
     node.endpoint(TOKEN).revoke_user("eve").await.unwrap();
@@ -231,6 +249,35 @@ async fn an_admin_token_that_was_replaced_does_not_come_back() {
     node.config.token = Some(Token(old.clone()));
     assert!(node.reload().unwrap_err().to_string().contains("stays revoked"));
     assert_eq!([read(&node, &old).await, read(&node, &current()).await], [401, 200]);
+}
+
+/// The admin token is replaced after a backup. Then the data folder is lost, and whatever `lose` takes.
+async fn restore_an_old_admin_token(lose: impl FnOnce(&Path)) {
+    let mut node = Node::with(|config, _| config.token = None);
+    let path = node.home.path().join("admin.token");
+    let current = || fs::read_to_string(&path).unwrap().trim().to_owned();
+    let (old, backup) = (current(), Backup(files_in(node.home.path())));
+    fs::remove_file(&path).unwrap();
+    node.reload().unwrap();
+    empty_data(&mut node);
+    lose(node.home.path());
+    backup.copy_back(&mut node);
+    assert_eq!(read(&node, &old).await, 401, "the replaced token works again");
+    let new = current();
+    node.restart();
+    assert_eq!(read(&node, &new).await, 200);
+}
+
+#[tokio::test]
+async fn a_replaced_admin_token_stays_out_though_the_data_is_lost() {
+    restore_an_old_admin_token(|_| {}).await;
+}
+
+/// No byte is left that was written after the backup.
+#[tokio::test]
+#[should_panic(expected = "the replaced token works again")]
+async fn a_replaced_admin_token_stays_out_on_a_new_machine() {
+    restore_an_old_admin_token(remove_files_but_users).await;
 }
 
 #[tokio::test]
