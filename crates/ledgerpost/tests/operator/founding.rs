@@ -65,9 +65,9 @@ fn restore_the_first_node(early: usize, copy: &str) {
     fs::rename(network.path("backup"), network.path("n0")).unwrap();
     network.start(0);
     (3..5).for_each(|n| network.add_store(n));
-    let (waits, serves) = ("has met the network", r#""not_ready":null"#);
+    let (waits, knows_none) = ("has met the network", r#""stores":0,"#);
     for n in [0, 3, 4] {
-        let is_settled = |it: &str| it.contains(waits) || it.contains(serves);
+        let is_settled = |it: &str| it.contains(waits) || !it.contains(knows_none);
         let status = network.await_output(&at(n, "status --json"), is_settled);
         assert!(status.contains(waits), "it has begun a second network");
     }

@@ -138,6 +138,10 @@ impl Gossip {
         if is_beginning(&table) && !seed_directory.is_founded() {
             table = seed_directory.table().clone();
         }
+        // What is saved from now on must show that it is a beginning too.
+        if is_beginning(&table) {
+            actions.extend(table.records().filter(is_founding).map(save));
+        }
         let directory = seed_directory.successor(table);
         Self {
             charter,
@@ -308,8 +312,7 @@ impl Gossip {
         if self.table.insert(record)
             && let Some(record) = self.table.get(&key)
         {
-            let (key, value) = (codec::encode(&key), codec::encode(&(FORMAT, record)));
-            self.actions.push_back(Action::Save { key, value: Some(value) });
+            self.actions.push_back(save(record));
             self.unpublished = true;
         }
     }
@@ -346,6 +349,15 @@ impl Gossip {
 
 /// Whether it is of a new network, which has yet to list three stores.
 fn is_beginning(table: &Table) -> bool {
-    table.records().any(|it| matches!(it.key(), Key::Founding(_)))
+    table.records().any(|it| is_founding(&it))
         && table.records().filter_map(Record::as_listing).count() < COPIES
+}
+
+fn is_founding(record: &&Record) -> bool {
+    matches!(record.key(), Key::Founding(_))
+}
+
+fn save(record: &Record) -> Action {
+    let (key, value) = (codec::encode(&record.key()), codec::encode(&(FORMAT, record)));
+    Action::Save { key, value: Some(value) }
 }
