@@ -15,6 +15,9 @@ Honest stores were convicted in three ways: six records with equal sums, a home'
 **Cost.** A spare convicts 40 s later than before. While a home is down, each draw costs a few more challenges.
 
 **Not chosen.** Hashing each id before it is summed: by reasoning, a sum of 128 bits can still be matched with some thousand records, and every index would have to be rebuilt.
-So equal sums can still hide a difference from a comparison until a draw finds it.
+
+**Equal sums** still hid a difference until a draw found it, which in a large log is never. Each ten-minute comparison now takes a stretch of 65,536 rows again, and sums their hashes under a salt that only
+the asker could know. A small span is covered each time, and one of ten million messages in a day. That reads 4 MiB of index at each keeper, and a summary's question has one more field.
+A catch-up still goes by plain sums, since it would have to read every index. The test is `records_with_equal_sums_are_copied_all_the_same`.
 
 **Left open.** A store that fetches each lead and keeps it passes. So does one that says it is full, and lists in comparisons what it no longer holds.

@@ -6,7 +6,7 @@
 
 use std::sync::Arc;
 
-use base::{Identity, Map, NodeId, Signature, codec};
+use base::{Identity, Map, NodeId, Signature, codec, short_hash};
 use serde::{Deserialize, Serialize};
 
 use crate::terms::Term;
@@ -117,6 +117,13 @@ impl Lives {
 
     pub fn own(&self) -> Known {
         self.own
+    }
+
+    /// A number that nobody else can foresee, and that differs for each `occasion`.
+    pub fn secret(&self, occasion: u64) -> u64 {
+        let about = codec::encode(&(self.own.life.process, occasion));
+        let signature = self.identity.sign(&[b"ledgerpost 2 secret", &about[..]].concat());
+        u128::from_le_bytes(short_hash(&codec::encode(&signature))) as u64
     }
 
     pub fn of(&self, id: &NodeId) -> Known {

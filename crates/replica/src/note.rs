@@ -185,6 +185,7 @@ pub(crate) enum Question {
     Summary {
         sent: Range<Stamp>,
         shift: u32,
+        salt: Option<u64>,
     },
     List {
         sent: Range<Stamp>,

@@ -14,7 +14,7 @@ use self::pickups::Pickups;
 use crate::absent::Absence;
 use crate::context::Context;
 use crate::memory::Memory;
-use crate::merge::{Memo, Merge, Source};
+use crate::merge::{Memo, Merge, Recount, Source};
 use crate::note::{Health, Role};
 use crate::strays::{Offered, Taken};
 
@@ -54,6 +54,8 @@ struct Home {
     /// When the next comparison is due, and how soon it may begin.
     due: Instant,
     earliest: Instant,
+    /// When the last [`Recount`] began, and the bucket at which the next will.
+    recounted: (Instant, u64),
 }
 
 /// A keeper that is not silent: its id, its life, and whether its copies count.
@@ -145,6 +147,7 @@ impl Home {
         }
         self.pass.iter_mut().for_each(|(merge, _)| merge.advance(cx, &self.memo));
         let Some((merge, whole)) = self.pass.take_if(|(merge, _)| merge.is_over()) else { return };
+        merge.recount.iter().for_each(|it| self.recounted.1 = it.rest.unwrap_or(0));
         let merged = merge.finish(&mut self.memo).unwrap_or_default();
         if whole && self.basis.iter().all(|(id, ..)| *id == cx.me || merged.contains(id)) {
             self.behind = false;
@@ -161,12 +164,16 @@ impl Home {
         let sources = (memory.keepers.iter())
             .filter(|id| cx.fellows.role(id, &memory.epoch).is_some() && !cx.is_silent(id))
             .map(|&id| Source { id, vouches: self.sparing && cx.vouches(&id), losses: None });
-        let merge = Merge::new(cx, memory.epoch, sources);
+        let (mut merge, now) = (Merge::new(cx, memory.epoch, sources), cx.now.instant);
+        // Copies that are known to be missing come first.
+        if !self.behind && now >= self.recounted.0.max(since) + PERIOD {
+            self.recounted.0 = now;
+            merge.recount = Some(Recount::new(cx.lives.secret(now.0), self.recounted.1));
+        }
         let merge = if self.sparing { merge } else { merge.by_home(since, memory.keepers.len()) };
         self.pass = Some((merge, true));
         // A keeper that we distrust takes itself for a home, and names no strays.
         let unnamed = self.basis.iter().any(|(id, ..)| cx.fellows.distrusted.contains(id));
-        let now = cx.now.instant;
         (self.due, self.earliest) = (now + if unnamed { SOON } else { PERIOD }, now + RETRY);
     }
 }

@@ -172,11 +172,14 @@ impl Server {
 fn query(span: Span, question: Question) -> Option<Query> {
     match question {
         Question::Standing(..) => None,
-        Question::Summary { sent, shift } => {
+        Question::Summary { sent, shift, salt } => {
             let width = sent.end.0.checked_sub(sent.start.0)?;
             let bounded = SHIFTS.contains(&shift)
-                && (shift == SHIFTS[0] || width >> shift <= MAX_BUCKETS as u64);
-            bounded.then_some(Query::Summary { span, sent, shift })
+                && match shift == SHIFTS[0] {
+                    true => salt.is_none() || width <= 1 << shift,
+                    false => width >> shift <= MAX_BUCKETS as u64,
+                };
+            bounded.then_some(Query::Summary { span, sent, shift, salt })
         }
         Question::List { sent, after } => (sent.start <= sent.end).then_some(Query::List {
             span,

@@ -180,7 +180,7 @@ fn read(args: &Args, count: u64) -> Result<()> {
         let (mut timings, mut total) = (Timings::default(), 0);
         for first in (0..5).map(|span| span * SPAN_WIDTH) {
             let span = Span { first, last: first + SPAN_WIDTH - 1 };
-            let query = Query::Summary { span, sent: sent.clone(), shift };
+            let query = Query::Summary { span, sent: sent.clone(), shift, salt: None };
             if let Answer::Buckets(buckets) = timings.time(|| store.query(&query))? {
                 total += buckets.iter().map(|bucket| bucket.count).sum::<u64>();
             }

@@ -94,7 +94,7 @@ pub struct Bucket {
     pub index: u64,
     pub count: u64,
     /// The wrapping sum of their ids, each read as a little-endian number, and XORed with its
-    /// chapter's if it is in one.
+    /// chapter's if it is in one. With a salt, the sum of their hashes.
     pub sum: u128,
 }
 
@@ -146,8 +146,9 @@ pub enum Query {
     /// Those of `entries` that are held, in the order given, stopping before `max_bytes` is
     /// passed. Answered by [`Answer::Records`].
     Fetch { entries: Vec<Entry>, max_bytes: usize },
-    /// The buckets that are not empty, in order. Answered by [`Answer::Buckets`].
-    Summary { span: Span, sent: Range<Stamp>, shift: u32 },
+    /// The buckets that are not empty, in order. Answered by [`Answer::Buckets`]. With a `salt`, no
+    /// sender can have chosen their sums, but every row must be read.
+    Summary { span: Span, sent: Range<Stamp>, shift: u32, salt: Option<u64> },
     /// Up to `limit` entries after `after`, in order. Answered by [`Answer::Entries`].
     List { span: Span, sent: Range<Stamp>, after: Option<Entry>, limit: usize },
     /// The message at the byte that `lot` picks, if it was stored in this time. Answered by

@@ -34,8 +34,8 @@ pub fn answer(
             let more = cut(&mut found, usize::MAX, max_bytes);
             Answer::Records { records: reader.records(&found)?, more }
         }
-        Query::Summary { span, ref sent, shift } => {
-            Answer::Buckets(summaries.buckets(reader, span, Period::of(sent), shift)?)
+        Query::Summary { span, ref sent, shift, salt } => {
+            Answer::Buckets(summaries.buckets(reader, span, Period::of(sent), shift, salt)?)
         }
         Query::List { span, ref sent, after, limit } => {
             list(reader, span, Period::of(sent), after, limit)?

@@ -47,14 +47,15 @@ impl Summaries {
         span: Span,
         sent: Period,
         shift: u32,
+        salt: Option<u64>,
     ) -> Result<Vec<Bucket>, Fault> {
         let live = reader.live;
-        let mut total = Tallies::new(shift);
+        let mut total = Tallies::new(shift).salted(salt);
         for segment in reader.segments {
             if !segment.facts.sent.overlaps(sent) || !segment.facts.stored.overlaps(live) {
                 continue;
             }
-            if let Index::File(index) = &segment.index {
+            if let (Index::File(index), None) = (&segment.index, salt) {
                 let all = self.of_sealed(reader, segment, index, span, shift)?;
                 let met =
                     all.iter().filter(|it| sent.overlaps(it.sent) && live.overlaps(it.stored));

@@ -1,6 +1,6 @@
 //! Counting messages into buckets of time.
 
-use base::Map;
+use base::{Map, short_hash};
 use serde::{Deserialize, Serialize};
 
 use crate::Bucket;
@@ -16,6 +16,7 @@ pub struct Tally {
 
 pub struct Tallies {
     shift: u32,
+    salt: Option<u64>,
     buckets: Map<u64, Tally>,
     /// The place of the bucket that was last added to, as the next row is likely in it too.
     recent: usize,
@@ -23,7 +24,11 @@ pub struct Tallies {
 
 impl Tallies {
     pub fn new(shift: u32) -> Self {
-        Self { shift, buckets: Map::default(), recent: 0 }
+        Self { shift, salt: None, buckets: Map::default(), recent: 0 }
+    }
+
+    pub fn salted(self, salt: Option<u64>) -> Self {
+        Self { salt, ..self }
     }
 
     pub fn shift(&self) -> u32 {
@@ -34,15 +39,23 @@ impl Tallies {
         if row.has_record() {
             let (sent_at, stored_at) = (row.sent_at(), row.stored_at());
             let index = sent_at.0.checked_shr(self.shift).unwrap_or(0);
-            // One message may be in two chapters, and logs that have one each must differ.
-            let place = if row.topic().is_chapter() { row.topic().0 } else { [0; 16] };
-            let sum = u128::from_le_bytes(row.id().0) ^ u128::from_le_bytes(place);
             self.add(&Tally {
-                bucket: Bucket { index, count: 1, sum },
+                bucket: Bucket { index, count: 1, sum: self.worth(row) },
                 sent: Period { first: sent_at, last: sent_at },
                 stored: Period { first: stored_at, last: stored_at },
             });
         }
+    }
+
+    /// What `row` adds to its bucket's sum.
+    fn worth(&self, row: &Row) -> u128 {
+        // One message may be in two chapters, and logs that have one each must differ.
+        let place = if row.topic().is_chapter() { row.topic().0 } else { [0; 16] };
+        let Some(salt) = self.salt else {
+            return u128::from_le_bytes(row.id().0) ^ u128::from_le_bytes(place);
+        };
+        let parts = [u128::from(salt).to_le_bytes(), place, row.id().0];
+        u128::from_le_bytes(short_hash(parts.as_flattened()))
     }
 
     pub fn add(&mut self, new: &Tally) {

@@ -5,6 +5,7 @@
 //! the missing ones and stores them. A source that fails is dropped, and the rest carry on.
 
 mod plan;
+mod recount;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -18,6 +19,7 @@ use crate::note::{Aged, MAX_BUCKETS, MAX_ENTRIES, MAX_FETCH, Question, Reply, SH
 use crate::port::weigh;
 pub(crate) use plan::Memo;
 use plan::{Planner, Sources, Step};
+pub(crate) use recount::Recount;
 
 /// Steps under way at once.
 const WINDOW: usize = 8;
@@ -54,6 +56,7 @@ pub(crate) struct Merge {
     /// Since when we have been ready, and how many sources must also lack a message of that time to
     /// show that it was never acknowledged.
     witness: Option<(Instant, u32)>,
+    pub recount: Option<Recount>,
 }
 
 #[derive(Debug)]
@@ -69,7 +72,13 @@ struct Running {
 impl Merge {
     pub fn new(cx: &Context, epoch: Epoch, sources: impl IntoIterator<Item = Source>) -> Self {
         let (mut merge, sent) = (Self::idle(cx, epoch, sources), Stamp(0)..Stamp::MAX);
-        merge.push(Step::Compare { sent, shift: SHIFTS[0], from: merge.alive, missing: 0 });
+        merge.push(Step::Compare {
+            sent,
+            shift: SHIFTS[0],
+            salt: None,
+            from: merge.alive,
+            missing: 0,
+        });
         merge
     }
 
@@ -101,6 +110,7 @@ impl Merge {
             learned: Memo::default(),
             error: None,
             witness: None,
+            recount: None,
         }
     }
 
@@ -231,11 +241,11 @@ impl Merge {
             }
         };
         match &mut step {
-            Step::Compare { sent, shift, from, .. } => {
-                ask(*from, Question::Summary { sent: sent.clone(), shift: *shift });
+            Step::Compare { sent, shift, salt, from, .. } => {
+                let (span, sent, shift, salt) = (self.epoch.span, sent.clone(), *shift, *salt);
+                ask(*from, Question::Summary { sent: sent.clone(), shift, salt });
                 if !calls.is_empty() {
-                    let (span, sent, shift) = (self.epoch.span, sent.clone(), *shift);
-                    calls.insert(cx.port.query(Query::Summary { span, sent, shift }), None);
+                    calls.insert(cx.port.query(Query::Summary { span, sent, shift, salt }), None);
                 }
             }
             Step::List { sent, after, from, .. } => {
@@ -272,9 +282,10 @@ impl Merge {
 
     fn complete(&mut self, now: Instant, memo: &Memo, running: Running) {
         let Running { step, replies, mut answers, .. } = running;
-        let planner = Planner { sources: &self.sources, memo, learned: &mut self.learned };
+        let (learned, recount) = (&mut self.learned, self.recount.as_mut());
+        let planner = Planner { sources: &self.sources, memo, learned, recount };
         let next = match step {
-            Step::Compare { sent, shift, .. } => {
+            Step::Compare { sent, shift, salt, .. } => {
                 let theirs = replies.into_iter().filter_map(|(at, reply)| match reply {
                     Reply::Buckets(buckets) => Some((at, buckets)),
                     _ => None,
@@ -283,7 +294,7 @@ impl Merge {
                     Some((_, Answer::Buckets(buckets))) => buckets,
                     _ => Vec::new(),
                 };
-                planner.after_compare(sent, shift, &ours, theirs.collect())
+                planner.after_compare(sent, shift, salt, &ours, theirs.collect())
             }
             Step::List { sent, bare, missing, .. } => {
                 let pages = replies.into_iter().filter_map(|(at, reply)| match reply {

@@ -7,7 +7,7 @@ use std::time::Duration;
 use base::{COPIES, NodeId, Stamp};
 use store::{Bucket, Entry};
 
-use super::Source;
+use super::{Recount, Source};
 use crate::note::{Aged, MAX_BUCKETS, MAX_ENTRIES, MAX_FETCH, SHIFTS};
 
 /// A bucket this small is listed: that costs about what a finer summary would.
@@ -69,6 +69,7 @@ pub(super) enum Step {
     Compare {
         sent: Range<Stamp>,
         shift: u32,
+        salt: Option<u64>,
         from: Sources,
         missing: u64,
     },
@@ -152,6 +153,7 @@ pub(super) struct Planner<'a> {
     pub sources: &'a [Source],
     pub memo: &'a Memo,
     pub learned: &'a mut Memo,
+    pub recount: Option<&'a mut Recount>,
 }
 
 impl Planner<'_> {
@@ -160,9 +162,10 @@ impl Planner<'_> {
     }
 
     pub fn after_compare(
-        self,
+        mut self,
         mut sent: Range<Stamp>,
         shift: u32,
+        salt: Option<u64>,
         ours: &[Bucket],
         theirs: Vec<(usize, Vec<Bucket>)>,
     ) -> Vec<Step> {
@@ -174,7 +177,7 @@ impl Planner<'_> {
         if !rest.is_empty() {
             sent.end = rest.start;
             let from = theirs.iter().map(|(at, _)| *at).collect();
-            steps.push(Step::Compare { sent: rest, shift, from, missing: 0 });
+            steps.push(Step::Compare { sent: rest, shift, salt, from, missing: 0 });
         }
 
         let mut by_index = BTreeMap::<u64, Vec<(usize, Bucket)>>::new();
@@ -189,6 +192,17 @@ impl Planner<'_> {
         for (index, buckets) in by_index {
             let own =
                 ours.binary_search_by_key(&index, |bucket| bucket.index).ok().map(|at| ours[at]);
+            let range =
+                start_of(index).max(sent.start)..start_of(index.saturating_add(1)).min(sent.end);
+            if let (Some(own), Some(recount)) = (own, &mut self.recount)
+                && (shift, salt) == (SHIFTS[0], None)
+                && let salt @ Some(_) = recount.take(index, own.count)
+            {
+                let from = buckets.iter().map(|(at, _)| *at).collect();
+                open = None;
+                steps.push(Step::Compare { sent: range, shift, salt, from, missing: 0 });
+                continue;
+            }
             let alike = |bucket: Bucket| {
                 buckets.iter().filter(|(_, other)| *other == bucket).map(|(at, _)| *at).collect()
             };
@@ -200,20 +214,19 @@ impl Planner<'_> {
                 open = None;
                 continue;
             };
-            if let Some(level) = Memo::level(shift) {
+            if let (Some(level), None) = (Memo::level(shift), salt) {
                 for (at, bucket) in &differing {
                     self.learned.insert(level, (index, self.sources[*at].id), bucket.sum as u64);
                 }
             }
 
-            let range = start_of(index).max(sent.start)..start_of(index + 1).min(sent.end);
             let from: Sources = differing.iter().map(|(at, _)| *at).collect();
             let held = own.map_or(0, |own| own.count);
             let (bare, missing) = (held == 0, most.saturating_sub(held));
             let everyone = differing.len() == buckets.len();
             if let Some(shift) = finer(shift, held, most) {
                 open = None;
-                steps.push(Step::Compare { sent: range, shift, from, missing });
+                steps.push(Step::Compare { sent: range, shift, salt, from, missing });
             } else if let Some((size, all)) = open
                 && size.saturating_add(most) <= PAGE
                 && let Some(Step::List { sent, from: listed, bare: all_bare, missing: sum, .. }) =

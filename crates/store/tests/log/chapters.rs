@@ -17,7 +17,7 @@ fn a_message_in_two_chapters_is_two_records_and_pointers_are_known_at_a_start() 
     let logs = [open(0), open(1)];
     logs[0].append(&[message.clone(), one]).unwrap();
     logs[1].append(&[message, two]).unwrap();
-    let summary = Query::Summary { span: Span::ALL, sent: ALWAYS, shift: 32 };
+    let summary = Query::Summary { span: Span::ALL, sent: ALWAYS, shift: 32, salt: None };
     assert_eq!(logs.each_ref().map(summarised), [2, 2]);
     assert_ne!(logs[0].query(&summary), logs[1].query(&summary));
 

@@ -77,7 +77,10 @@ fn listed(store: &Store) -> Vec<Entry> {
 }
 
 fn summarised(store: &Store) -> usize {
-    match store.query(&Query::Summary { span: Span::ALL, sent: ALWAYS, shift: 32 }).unwrap() {
+    match store
+        .query(&Query::Summary { span: Span::ALL, sent: ALWAYS, shift: 32, salt: None })
+        .unwrap()
+    {
         Answer::Buckets(buckets) => buckets.iter().map(|bucket| bucket.count as usize).sum(),
         other => panic!("not a summary: {other:?}"),
     }

@@ -77,7 +77,7 @@ impl Model {
                 Answer::Records { records, more }
             }
             Query::Draw { .. } => unreachable!("what is drawn depends on the layout"),
-            Query::Summary { span, sent, shift } => {
+            Query::Summary { span, sent, shift, .. } => {
                 let mut buckets = BTreeMap::new();
                 for (Entry { topic, key }, _) in all {
                     if span.contains(topic.prefix()) && sent.contains(&key.sent_at) {

@@ -225,7 +225,12 @@ impl Run {
             3 => Query::Locate { topic, keys: entries.iter().map(|entry| entry.key).collect() },
             4 => Query::Fetch { entries, max_bytes },
             5 => Query::List { span, sent, after: entries.first().copied(), limit },
-            _ => Query::Summary { span, sent, shift: [32, 32, 22, 0, 64][self.rng.usize(..5)] },
+            _ => Query::Summary {
+                span,
+                sent,
+                shift: [32, 32, 22, 0, 64][self.rng.usize(..5)],
+                salt: None,
+            },
         }
     }
 
@@ -281,7 +286,12 @@ fn saved_tallies_are_right_wherever_a_span_ends() {
     assert!(run.disk.list().unwrap().iter().any(|(name, _)| *name == FileName::Index(0)));
     for position in run.topics.iter().map(|topic| topic.id().prefix()) {
         for (first, last) in [(0, position), (position, u64::MAX)] {
-            run.check(&Query::Summary { span: Span { first, last }, sent: ALWAYS, shift: 32 });
+            run.check(&Query::Summary {
+                span: Span { first, last },
+                sent: ALWAYS,
+                shift: 32,
+                salt: None,
+            });
         }
     }
 }
