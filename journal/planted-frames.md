@@ -6,6 +6,8 @@ record's header was damaged, the log listed that frame's message, with an id and
 **Cause.** A checksum depends on the segment's number and the offset, and both could be guessed.
 
 **Fix.** A log's numbers jump once to a random one of nearly 32 bits. That changes no format, and the secret is in each file's name, so no damage loses it.
-Segments from before the upgrade keep their numbers until they expire.
 
-**Not chosen.** Stepping over a bad frame by its length fails when the header is what was damaged. Dropping all that follows within a frame's length loses sound messages.
+**Old segments** kept their numbers, so frames still surfaced there, and the last of them even took new records. It is now closed at the first start. After damage in one, every frame
+that could lie inside the damaged record is dropped. That costs up to 65 KiB of sound messages, on a store that counts as damaged anyway and copies them again.
+
+**Not chosen.** Stepping over a bad frame by its length fails when the header is what was damaged. Checking a found frame's id against its record still lets a sender choose its dates.

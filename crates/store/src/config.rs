@@ -37,6 +37,11 @@ impl Default for Config {
 }
 
 impl Config {
+    /// Whether this segment is from before the log moved to [`SECRET_NUMBERS`].
+    pub(crate) fn is_guessable(&self, number: u64) -> bool {
+        number < SECRET_NUMBERS.start.into() && SECRET_NUMBERS.contains(&self.first_segment)
+    }
+
     pub(crate) fn segment_limit(&self) -> u64 {
         self.segment_bytes.min(self.max_bytes / u64::from(MIN_SEGMENTS)).min(MAX_SEGMENT_BYTES)
     }

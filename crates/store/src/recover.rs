@@ -12,7 +12,7 @@ use crate::index::FileIndex;
 use crate::manifest::{History, Saved};
 use crate::row::Row;
 use crate::segment::{Index, Segment};
-use crate::{Disk, FileName, frame};
+use crate::{Config, Disk, FileName, frame};
 
 pub struct Recovered {
     pub segments: Vec<Arc<Segment>>,
@@ -45,7 +45,14 @@ impl Survey {
         Ok(Self { number, len, rows, holes: scanned.holes, last_batch })
     }
 
-    pub fn into_segment(self) -> Segment {
+    pub fn into_segment(mut self, config: &Config) -> Segment {
+        if config.is_guessable(self.number) {
+            // A frame this near to damage may be one that a sender planted in the damaged record.
+            self.rows.retain(|row| {
+                let before = &self.holes[..self.holes.partition_point(|it| it.end <= row.offset())];
+                before.last().is_none_or(|it| (row.offset() - it.end) as usize >= frame::MAX_FRAME)
+            });
+        }
         let mut segment = Segment::empty(self.number);
         segment.extend(&self.rows, self.len);
         segment.facts.holes = self.holes;
@@ -70,7 +77,7 @@ impl Survey {
     }
 }
 
-pub fn recover(disk: &dyn Disk, now: Stamp) -> io::Result<Recovered> {
+pub fn recover(disk: &dyn Disk, config: &Config, now: Stamp) -> io::Result<Recovered> {
     let files: BTreeMap<_, _> = disk.list()?.into_iter().collect();
     let saved = Saved::load(disk, &files)?;
     let mut history = saved.manifest.history;
@@ -99,10 +106,12 @@ pub fn recover(disk: &dyn Disk, now: Stamp) -> io::Result<Recovered> {
                 if is_last {
                     let promised = saved.manifest.segments.get(&number).map_or(0, |it| it.len);
                     survey.settle_tail(disk, promised)?;
-                    resumes = survey.holes.is_empty() && survey.len >= promised;
+                    resumes = survey.holes.is_empty()
+                        && survey.len >= promised
+                        && !config.is_guessable(number);
                 }
                 let lost = survey.holes.len() as u64;
-                let segment = survey.into_segment();
+                let segment = survey.into_segment(config);
                 // Sealed at once, so that memory holds one segment's rows at a time. On a full
                 // disk they stay in memory, and upkeep tries again.
                 (if resumes { segment } else { segment.sealed(disk).unwrap_or(segment) }, lost)

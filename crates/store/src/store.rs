@@ -66,7 +66,7 @@ impl Store {
     /// Recovers whatever `disk` holds. Damage does not stop it: see [`Condition::damage`]. `now`
     /// serves only to date a loss.
     pub fn open(disk: impl Disk, config: Config, now: Stamp) -> Result<Self, StoreError> {
-        let found = recover(&disk, now)?;
+        let found = recover(&disk, &config, now)?;
         let last = found.segments.last().filter(|_| found.resumes);
         let active = last.map(|it| (it.facts.number, it.facts.stored.first.min(now)));
         let (segments, expiry) = (Arc::new(found.segments), Expiry::default());

@@ -122,7 +122,7 @@ impl Store {
         let files = self.disk.list()?;
         let file = files.iter().find(|(name, _)| *name == FileName::Segment(number));
         let len = file.map_or(0, |(_, len)| *len).min(old.facts.len.into());
-        let mut new = Survey::take(&*self.disk, number, len)?.into_segment();
+        let mut new = Survey::take(&*self.disk, number, len)?.into_segment(&self.config);
         new.edition = old.edition + 1;
         let lost = old.facts.rows.saturating_sub(new.facts.rows);
         tracing::warn!(segment = number, lost, "the log rebuilt the index of a damaged segment");

@@ -36,6 +36,50 @@ fn a_planted_frame_surfaces_only_in_a_segment_whose_number_its_sender_knew() {
     assert_eq!([surfacing(0), surfacing(SECRET_NUMBERS.start + 12_345)], [1, 0]);
 }
 
+/// A log from before the secret numbers, whose first record holds that frame. Some 160 KB follow.
+fn old_log() -> MemoryDisk {
+    let disk = MemoryDisk::new();
+    let store = Store::open(disk.clone(), Config::default(), START).unwrap();
+    let bodies = [planted(), vec![1; 60_000], vec![2; 50_000], vec![3; 50_000]];
+    for body in bodies {
+        let record = Record::decoy(topic(0).id(), NodeId([1; 32]), START, 0, &body);
+        store.append(&[Append { record, ..publish(&topic(0), START) }]).unwrap();
+    }
+    store.upkeep();
+    disk
+}
+
+fn upgraded(disk: &MemoryDisk) -> Store {
+    let config = Config { first_segment: SECRET_NUMBERS.start + 7, ..Config::default() };
+    Store::open(disk.clone(), config, START).unwrap()
+}
+
+#[test]
+fn a_planted_frame_does_not_surface_in_a_segment_from_before_the_secret_numbers() {
+    for is_running in [false, true] {
+        let disk = old_log();
+        let running = is_running.then(|| upgraded(&disk));
+        running.iter().for_each(|store| assert_eq!(listed(store).len(), 4));
+        disk.write(FileName::Segment(0), 0, &[0; 8]).unwrap();
+        let store = running.unwrap_or_else(|| upgraded(&disk));
+        assert!(store.upkeep().damage > 0);
+        let left = listed(&store);
+        assert!(left.iter().all(|it| it.topic == topic(0).id()), "the planted one is listed");
+        assert_eq!(left.len(), 1, "what lies beyond the reach of the damaged record is kept");
+    }
+}
+
+#[test]
+fn nothing_is_appended_to_a_segment_from_before_the_secret_numbers() {
+    let disk = old_log();
+    let store = upgraded(&disk);
+    store.append(&[publish(&topic(2), START + seconds(1))]).unwrap();
+    assert!(store.segments_begun() > SECRET_NUMBERS.start.into());
+    drop(store);
+    let store = upgraded(&disk);
+    assert_eq!((listed(&store).len(), store.condition().damage), (5, 0));
+}
+
 #[test]
 fn a_log_moves_to_secret_numbers_once_and_takes_that_for_no_damage() {
     let (disk, secret) = (MemoryDisk::new(), SECRET_NUMBERS.start);
