@@ -7,7 +7,7 @@ mod pickups;
 
 use std::time::Duration;
 
-use base::{COPIES, Instant, NodeId};
+use base::{COPIES, Instant, NodeId, Stamp};
 use store::Entry;
 
 use self::pickups::Pickups;
@@ -54,8 +54,8 @@ struct Home {
     /// When the next comparison is due, and how soon it may begin.
     due: Instant,
     earliest: Instant,
-    /// When the last [`Recount`] began, and the bucket at which the next will.
-    recounted: (Instant, u64),
+    /// When the last [`Recount`] began, and where the next will.
+    recounted: (Instant, Stamp),
 }
 
 /// A keeper that is not silent: its id, its life, and whether its copies count.
@@ -147,7 +147,7 @@ impl Home {
         }
         self.pass.iter_mut().for_each(|(merge, _)| merge.advance(cx, &self.memo));
         let Some((merge, whole)) = self.pass.take_if(|(merge, _)| merge.is_over()) else { return };
-        merge.recount.iter().for_each(|it| self.recounted.1 = it.rest.unwrap_or(0));
+        merge.recount.iter().for_each(|it| self.recounted.1 = it.end.unwrap_or_default());
         let merged = merge.finish(&mut self.memo).unwrap_or_default();
         if whole && self.basis.iter().all(|(id, ..)| *id == cx.me || merged.contains(id)) {
             self.behind = false;

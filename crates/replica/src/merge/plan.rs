@@ -196,12 +196,15 @@ impl Planner<'_> {
                 start_of(index).max(sent.start)..start_of(index.saturating_add(1)).min(sent.end);
             if let (Some(own), Some(recount)) = (own, &mut self.recount)
                 && (shift, salt) == (SHIFTS[0], None)
-                && let salt @ Some(_) = recount.take(index, own.count)
+                && let Some(sent) = recount.take(&range, own.count)
             {
                 let from = buckets.iter().map(|(at, _)| *at).collect();
+                let (is_whole, salt) = (sent == range, Some(recount.salt));
                 open = None;
-                steps.push(Step::Compare { sent: range, shift, salt, from, missing: 0 });
-                continue;
+                steps.push(Step::Compare { sent, shift, salt, from, missing: 0 });
+                if is_whole {
+                    continue;
+                }
             }
             let alike = |bucket: Bucket| {
                 buckets.iter().filter(|(_, other)| *other == bucket).map(|(at, _)| *at).collect()

@@ -3,33 +3,41 @@
 //! Plain sums are cheap, since logs keep them, but a sender can choose records whose sums are equal.
 //! Salted ones read every row, so each comparison takes only a stretch of the history.
 
-/// The rows after which a stretch ends: 4 MiB of an index.
+use std::ops::Range;
+
+use base::Stamp;
+
+/// About how many rows a stretch has: 4 MiB of an index.
 const ROWS: u64 = 1 << 16;
 
 #[derive(Debug)]
 pub(crate) struct Recount {
-    salt: u64,
-    /// The index of the first of the widest buckets that is in the stretch.
-    first: u64,
+    pub salt: u64,
+    /// Where the stretch begins, and where it ends if more lies beyond.
+    start: Stamp,
+    pub end: Option<Stamp>,
     rows: u64,
-    /// That of the first which is beyond it, if any is.
-    pub rest: Option<u64>,
 }
 
 impl Recount {
-    pub fn new(salt: u64, first: u64) -> Self {
-        Self { salt, first, rows: 0, rest: None }
+    pub fn new(salt: u64, start: Stamp) -> Self {
+        Self { salt, start, end: None, rows: 0 }
     }
 
-    /// The salt, if this bucket is in the stretch. Call it for each, in order.
-    pub fn take(&mut self, index: u64, rows: u64) -> Option<u64> {
-        if self.rows >= ROWS {
-            self.rest.get_or_insert(index);
-        } else if index >= self.first {
-            self.rows += rows;
-            return Some(self.salt);
+    /// The part of a bucket of so many `rows` that is in the stretch. Call it for each, in order.
+    pub fn take(&mut self, bucket: &Range<Stamp>, rows: u64) -> Option<Range<Stamp>> {
+        if self.end.is_some() || bucket.end <= self.start {
+            return None;
+        } else if self.rows >= ROWS {
+            self.end = Some(bucket.start);
+            return None;
         }
-        None
+        let parts = rows.div_ceil(ROWS).max(1);
+        let start = self.start.max(bucket.start);
+        let end = Stamp(start.0.saturating_add((bucket.end.0 - bucket.start.0).div_ceil(parts)));
+        self.rows += rows.min(ROWS);
+        self.end = Some(end).filter(|end| *end < bucket.end);
+        Some(start..end.min(bucket.end))
     }
 }
 
@@ -39,13 +47,16 @@ mod tests {
 
     #[test]
     fn stretches_follow_one_another_to_the_end() {
-        let (mut first, mut stretches) = (Some(0), Vec::new());
-        while let Some(mut recount) = first.map(|first| Recount::new(1, first)) {
-            let buckets = (0..).zip([ROWS / 2, ROWS / 2, 3 * ROWS, 1, 1]);
-            let taken = buckets.filter(|&(index, rows)| recount.take(index, rows).is_some());
-            stretches.push(taken.map(|it| it.0).collect::<Vec<_>>());
-            first = recount.rest;
+        let (mut start, mut stretches) = (Some(Stamp(0)), Vec::new());
+        while let Some(mut recount) = start.map(|start| Recount::new(1, start)) {
+            let buckets = (0..).step_by(10).zip([ROWS / 2, ROWS / 2, 2 * ROWS, 1, 1]);
+            let parts =
+                buckets.filter_map(|(at, rows)| recount.take(&(Stamp(at)..Stamp(at + 10)), rows));
+            stretches.push(parts.map(|it| (it.start.0, it.end.0)).collect::<Vec<_>>());
+            start = recount.end;
         }
-        assert_eq!(stretches, [vec![0, 1], vec![2], vec![3, 4]]);
+        let expected =
+            [vec![(0, 10), (10, 20)], vec![(20, 25)], vec![(25, 30)], vec![(30, 40), (40, 50)]];
+        assert_eq!(stretches, expected);
     }
 }
