@@ -7,14 +7,19 @@
 | after wrong clocks | A cursor in the midst of history went by its message's stamp. | A cursor notes when its reader last lacked nothing, by the arrival clock. Nothing has expired for it while that is recent. |
 | on a topic with chapters | A silent home, or a finished chapter, has an old key. | Each part is read with that time of the whole. |
 | on a resume one second old | The last reports of a quiet topic are old. | A live stream moves that time on, by its source's clock but never past its own. The gateway adds the silence since. |
+| silence, where chapters had expired and their home had not | A chapter that a reader had not begun was judged by the home's keepers. | A page also goes by that chapter's keepers, and a book notes how far they have gone, since it strikes a chapter that it finds empty. A stream begins a chapter at the start of its range, as a page does. |
+| silence, after a process had stood still for a retention | It found a new source before it missed the old, and that source's reports joined up. | After 15 s without a tick, each stream sweeps. |
 | a stream was told only once | a flag | Each page that says so is passed on. |
 
 `Cursor::is_beyond` is now the only judge.
 
 **Rejected: asking what a keeper's own log has lost.** A store with a new disk has lost nothing, and lacks the expired all the same. Only a memory for each topic would be exact, so the notice still means *may*.
 
+**Rejected: judging an unread chapter by when its stream last lacked nothing.** That time stands still on a quiet topic, so each new chapter would say it in vain.
+
 **Tests.** Those in `expiry/vain.rs` and `chapters/expiry.rs`, and `a_stream_is_told_again_when_more_expires_while_it_catches_up`.
 
 **Cost.** A cursor is 11 characters longer. The saved count has one more value at its end, and one without it is read as before.
 
 **What is left.** A step of the arrival clock by more than a retention makes older cursors say it once. Where only two keepers are read, one can.
+A machine that sleeps for a retention stops the clock that would show it.

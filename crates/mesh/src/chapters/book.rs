@@ -50,6 +50,8 @@ pub struct Book {
     /// The home's arrival clock at the last whole reading, and when that was. One liar cannot move it.
     heard: (Stamp, Instant),
     reach: Option<Reach>,
+    /// The furthest that the keepers of any chapter have let messages go, which may be beyond the home's.
+    gone: Option<Reach>,
     /// Planners have seen the chapters close that were to by this time.
     closed: Stamp,
     /// While the contents are read again from their start: the chapters that they have yet to list.
@@ -76,6 +78,7 @@ impl Book {
             read_at,
             heard,
             reach,
+            gone: None,
             closed,
             unlisted,
             next_recount,
@@ -107,8 +110,13 @@ impl Book {
         self.heard.0 + (now - self.heard.1)
     }
 
+    /// What may have expired, in any part.
     pub fn reach(&self) -> Option<Reach> {
-        self.reach
+        further(self.reach, self.gone)
+    }
+
+    pub fn on_reach(&mut self, chapter: Option<Reach>) {
+        self.gone = further(self.gone, chapter);
     }
 
     pub fn longest_lease(&self) -> Duration {
@@ -269,6 +277,12 @@ impl Book {
             .take_while(move |it| it.terms.closes > soon)
             .filter(|it| !it.is_closed)
     }
+}
+
+fn further(a: Option<Reach>, b: Option<Reach>) -> Option<Reach> {
+    let both =
+        |a: Reach, b: Reach| Reach { sent: a.sent.max(b.sent), arrived: a.arrived.max(b.arrived) };
+    a.into_iter().chain(b).reduce(both)
 }
 
 #[cfg(test)]

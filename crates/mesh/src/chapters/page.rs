@@ -54,6 +54,7 @@ pub struct Spanning {
     /// The contents have been read since the page was asked for.
     has_contents: bool,
     complete: bool,
+    expired: bool,
 }
 
 #[expect(clippy::large_enum_variant, reason = "it is never kept")]
@@ -72,8 +73,18 @@ impl Spanning {
             Start::Latest => Cursor::at(request.topic.id(), Key::MAX),
             Start::Before(cursor) | Start::After(cursor) => cursor.clone(),
         });
-        let (parts, pending, samples, voids) = Default::default();
-        Self { request, from, parts, pending, samples, voids, has_contents: false, complete: true }
+        let (parts, pending, samples, voids, has_contents, expired) = Default::default();
+        Self {
+            request,
+            from,
+            parts,
+            pending,
+            samples,
+            voids,
+            has_contents,
+            complete: true,
+            expired,
+        }
     }
 
     pub fn on_contents(&mut self, complete: bool) {
@@ -83,9 +94,14 @@ impl Spanning {
     pub fn on_part(&mut self, book: &mut Book, id: TopicId, page: Result<Page, Refusal>) {
         let start = || if self.is_onward() { self.start_in(book, id) } else { unread(id) };
         let lacking = || Page { more: false, complete: false, ..Page::empty(start()) };
-        let mut page = page.unwrap_or_else(|_| lacking());
-        page.expired &= !id.is_chapter() || self.start_in(book, id) != unread(id);
+        let page = page.unwrap_or_else(|_| lacking());
+        // Only the whole can say whether a chapter that it has not begun was owed to it.
+        self.expired |= match id.is_chapter() && self.start_in(book, id) == unread(id) {
+            true => page.signs.reach.is_some_and(|reach| self.from.is_beyond(reach)),
+            false => page.expired,
+        };
         self.complete &= page.complete;
+        book.on_reach(page.signs.reach.filter(|_| page.complete && id.is_chapter()));
         // Other marks may be the reader's own, which say nothing to anybody else.
         if !(self.is_onward() && page.more) {
             book.on_clock(id, clock_of(&page));
@@ -209,15 +225,7 @@ impl Spanning {
         let start = match self.request.start {
             Start::Latest => Start::Latest,
             Start::Before(_) => Start::Before(Cursor::at(id, self.from.through())),
-            Start::After(_) => {
-                Start::After(self.from.vouch_for(match (book.get(id), self.start_in(book, id)) {
-                    // Anybody can write records before its range, and no cursor notes having passed them.
-                    (Some(chapter), at) if at.through < chapter.terms.before() => {
-                        Cursor::at(id, chapter.terms.before())
-                    }
-                    (_, at) => at,
-                }))
-            }
+            Start::After(_) => Start::After(self.from.start(book, self.start_in(book, id))),
         };
         let (limit, max_bytes) =
             (limit.min(self.request.limit), max_bytes.min(self.request.max_bytes));
@@ -389,7 +397,7 @@ impl Spanning {
             }
         }
         page.newer = self.ending(book, place.restated(book), self.complete && !page.more);
-        page.expired = self.from.is_beyond(book) || self.parts.values().any(|it| it.expired);
+        page.expired = self.expired || book.reach().is_some_and(|it| self.from.is_beyond(it));
     }
 
     /// The page's `newer` cursor.

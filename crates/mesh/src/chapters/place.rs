@@ -4,7 +4,7 @@ use base::{Key, Stamp, TopicId};
 
 use super::book::{Book, Chapter};
 use crate::wire::chapter::{Bookmark, MAX_NAMED};
-use crate::wire::cursor::{Cursor, Marks};
+use crate::wire::cursor::{Cursor, Marks, Reach};
 
 /// The place of one who has had nothing.
 pub fn unread(id: TopicId) -> Cursor {
@@ -86,8 +86,14 @@ impl Place {
         self.unread_since = self.unread_since.max(time);
     }
 
-    /// Tells the cursor of a part what is known of the whole, before that is read.
-    pub fn vouch_for(&self, part: Cursor) -> Cursor {
+    /// Where to read a part from, with what is known of the whole.
+    pub fn start(&self, book: &Book, part: Cursor) -> Cursor {
+        // Anybody can write records before a chapter's range, and no cursor notes having passed them.
+        let before = book.get(part.topic).map(|it| it.terms.before());
+        let part = match before.filter(|before| part.through < *before) {
+            Some(before) => Cursor::at(part.topic, before),
+            None => part,
+        };
         Cursor { unread_since: part.unread_since.max(self.unread_since), ..part }
     }
 
@@ -149,11 +155,11 @@ impl Place {
     }
 
     /// Whether unread messages may have gone with their whole chapter.
-    pub fn is_beyond(&self, book: &Book) -> bool {
+    pub fn is_beyond(&self, reach: Reach) -> bool {
         let Self { mark: Bookmark { through, at_end, .. }, unread_since, .. } = *self;
         let marks = if at_end { Marks::at(unread_since) } else { Marks::default() };
-        let whole = Cursor { at_end, unread_since, ..Cursor::new(book.topic, through, marks) };
-        book.reach().is_some_and(|reach| whole.is_beyond(reach))
+        let whole = Cursor { at_end, unread_since, ..Cursor::new(self.home.topic, through, marks) };
+        whole.is_beyond(reach)
     }
 
     pub fn cursor(&self) -> Cursor {

@@ -57,6 +57,8 @@ enum Stage {
 
 struct Leg {
     state: State,
+    /// Where it last began to read.
+    from: Cursor,
     trouble: Option<Refusal>,
     headway: Headway,
 }
@@ -287,13 +289,18 @@ impl Stream {
         }
         cursors.iter().for_each(|cursor| place.set(cursor.clone()));
         cursors.extend([place.home().clone(), book.cursor().clone()]);
+        let mut has_lost = false;
         for (_, leg) in self.legs.extract_if(.., |id, _| cursors.iter().all(|it| it.topic != *id)) {
+            // Another reader may have found its chapter empty since all of that has expired.
+            let from = place.start(book, leg.from.clone());
+            has_lost |= book.reach().is_some_and(|reach| from.is_beyond(reach));
             leg.stop(calls);
         }
-        for after in cursors.into_iter().map(|it| place.vouch_for(it)) {
+        for after in cursors.into_iter().map(|it| place.start(book, it)) {
             let id = after.topic;
             let (state, trouble, headway) = (State::Due(now), None, Headway::default());
-            let leg = self.legs.entry(id).or_insert(Leg { state, trouble, headway });
+            let new = || Leg { state, from: after.clone(), trouble, headway };
+            let leg = self.legs.entry(id).or_insert_with(new);
             let is_past = book.get(id).is_some_and(|it| it.terms.closes <= book.clock(now));
             match leg.state {
                 State::Due(at) if at <= now => {}
@@ -302,6 +309,7 @@ impl Stream {
             }
             let topic = if id.is_contents() { Topic::contents(id) } else { self.topic.part(id) };
             let purpose = Purpose::Leg { stream: self.call, part: id };
+            leg.from.clone_from(&after);
             leg.state = if is_past {
                 let (start, limit, max_bytes) = (Start::After(after), MAX_PAGE, usize::MAX);
                 let read = Command::History { topic, start, limit, max_bytes, partial: true };
@@ -310,6 +318,9 @@ impl Stream {
                 let subscribe = Command::Subscribe { topic, after: Some(after) };
                 State::Following(calls.ask(self.call, purpose, subscribe))
             };
+        }
+        if has_lost {
+            self.tell_of_expiry(now, calls);
         }
         Ok(())
     }

@@ -115,7 +115,7 @@ impl Answering {
             excused: at.excused,
             has_chapters: at.has_chapters,
             renewed: until < at.mark.min(at.clock - at.ready_for),
-            reach: (onward || fetch).then_some(at.reach),
+            reach: (onward || fetch || read.topic.is_chapter()).then_some(at.reach),
             late: Vec::new(),
             found: at
                 .load

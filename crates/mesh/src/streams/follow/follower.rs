@@ -16,7 +16,7 @@ use crate::wire::cursor::Cursor;
 use crate::wire::frame::{Print, Start};
 
 /// After an interruption this long, messages may have come and expired with no report left to say so.
-const LONG_ABSENCE: Duration = Duration::from_secs(15);
+pub const LONG_ABSENCE: Duration = Duration::from_secs(15);
 /// A backlog must get shorter over this many pages. Otherwise live messages come beside it.
 const TRIAL_PAGES: u32 = 8;
 /// A report seldom lists a message that was sent longer ago.

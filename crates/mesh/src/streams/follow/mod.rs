@@ -10,7 +10,7 @@ use std::collections::VecDeque;
 
 use base::{Instant, Key, Map, Refusal, Topic, TopicId};
 
-use self::follower::{Follower, Outcome, Stage};
+use self::follower::{Follower, LONG_ABSENCE, Outcome, Stage};
 pub use self::handover::Handover;
 use self::sweep::{Cause, Turn, Way};
 use self::tally::Opened;
@@ -63,6 +63,7 @@ pub struct Followers {
     /// What each sweep's read counts as, by its ticket.
     reading: Map<u64, usize>,
     tickets: u64,
+    ticked: Option<Instant>,
 }
 
 /// Sweeps that wait for their turn.
@@ -249,6 +250,10 @@ impl Followers {
     }
 
     pub fn tick(&mut self, cx: &mut Cx) {
+        // A process that has stood still may find new sources before it has missed the old.
+        if self.ticked.replace(cx.now).is_some_and(|last| cx.now - last > LONG_ABSENCE) {
+            self.all.values_mut().for_each(|it| it.sweep(&mut self.queue, Cause::Absence, false));
+        }
         for call in std::mem::take(&mut self.queue.failed) {
             if let Some(Stage::Sweeping(sweep)) = self.all.get_mut(&call).map(|it| &mut it.stage)
                 && sweep.turn == Turn::Failed

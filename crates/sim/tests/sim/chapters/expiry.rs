@@ -1,11 +1,13 @@
 //! Readers of a topic with chapters hear `expired` when readers of any topic do.
 
-use mesh::{Notice, Start};
-use sim::Settings;
+use base::codec;
+use mesh::{Call, Notice, Start};
+use sim::{Blocks, Node, Settings, World};
 
-use super::readers::{DAY_MS, read_on, set_clocks};
+use super::liars::{keepers, started};
+use super::readers::{DAY_MS, lacking, point, read_on, set_clocks};
 use super::{Busy, small_chapters};
-use crate::{SECOND, topic};
+use crate::{SECOND, ids, topic};
 
 #[test]
 fn a_reader_that_keeps_up_hears_of_no_expiry_after_clocks_were_weeks_behind() {
@@ -72,4 +74,119 @@ fn a_reader_that_was_at_the_end_is_told_of_chapters_that_have_come_and_gone() {
             assert!(read_on(&mut busy.world, reader, &mut cursor.clone()).1);
         }
     }
+}
+
+/// The home's keepers keep everything, as they do for a while after they have all been down.
+fn with_a_lasting_home(largest_chapter: u64) -> Busy {
+    let mut world = World::new(Settings {
+        stores: 40,
+        retention: 60 * SECOND,
+        largest_chapter,
+        ..small_chapters(33)
+    });
+    for store in keepers(&world) {
+        world.setup_mut(store).store.as_mut().unwrap().retention = mesh::RETENTION;
+    }
+    started(world)
+}
+
+#[test]
+fn a_reader_is_told_of_chapters_that_have_expired_before_their_home() {
+    let is_told = |reads_backwards_first| {
+        let mut busy = with_a_lasting_home(40_000);
+        let reader = busy.world.relays()[0];
+        let cursor = busy.world.page(reader, &topic(0), Start::Latest, 1).unwrap().newer;
+        busy.publish(30, 20, 300);
+        busy.run_for(90 * SECOND);
+        if reads_backwards_first {
+            busy.history(reader);
+        }
+        let page = busy.world.page(reader, &topic(0), Start::After(cursor), 500).unwrap();
+        assert!(!page.more && lacking(&busy, &ids(&page.messages)) > 0, "nothing has expired");
+        page.expired
+    };
+    assert_eq!([false, true].map(is_told), [true; 2]);
+}
+
+/// Names a chapter of 10 s at a place that expires on time. Returns its keepers.
+fn name_a_chapter(busy: &mut Busy) -> Vec<Node> {
+    let (home, directory) = (keepers(&busy.world), busy.world.setup(Node(0)).directory.clone());
+    let now = busy.world.wall(home[0], busy.world.now());
+    let terms = |salt| (now, now + 10 * SECOND, now + 15 * SECOND, salt);
+    let place = |salt| topic(0).id().chapter(&codec::encode(&terms(salt))).prefix();
+    let is_far = |salt: &u32| place(*salt).wrapping_sub(topic(0).id().prefix()) >> 60 == 8;
+    let salt = (0..).find(is_far).unwrap();
+    point(&mut busy.world, home[0], terms(salt));
+    directory.group(place(salt)).keepers.iter().map(|id| busy.world.node(*id).unwrap()).collect()
+}
+
+fn assert_told(busy: &mut Busy, stream: Call) {
+    let heard = busy.events.get(&stream).map_or(0, Vec::len) + busy.world.events(stream).len();
+    assert!(heard < busy.acknowledged.len(), "nothing has expired");
+    assert!(busy.world.notices(stream).contains(&Notice::Expired));
+}
+
+#[test]
+fn a_stream_is_told_of_such_a_chapter_though_it_has_too_few_keepers_to_be_sure() {
+    let mut busy = with_a_lasting_home(u64::MAX);
+    let reader = busy.world.relays()[0];
+    let cursor = busy.world.page(reader, &topic(0), Start::Latest, 1).unwrap().newer;
+    let keepers = name_a_chapter(&mut busy);
+    busy.publish(10, 4, 10);
+    busy.run_for(56 * SECOND);
+    keepers[3..].iter().for_each(|&spare| busy.world.kill(spare));
+    let stream = busy.world.subscribe(reader, &topic(0), Some(cursor)).unwrap();
+    assert_told(&mut busy, stream);
+}
+
+#[test]
+fn a_stream_that_was_cut_off_is_told_of_such_a_chapter() {
+    for (has_pointer, reads_backwards) in [(false, false), (false, true), (true, true)] {
+        let mut busy = with_a_lasting_home(u64::MAX);
+        let reader = busy.world.relays()[0];
+        let stream = busy.world.subscribe(reader, &topic(0), None).unwrap();
+        name_a_chapter(&mut busy);
+        busy.publish(30, 1, 10);
+        if has_pointer {
+            name_a_chapter(&mut busy);
+            busy.run_for(SECOND);
+        }
+        let cut = busy.world.partition(&[reader], Blocks::Both);
+        if !has_pointer {
+            name_a_chapter(&mut busy);
+        }
+        busy.publish(8, 4, 10);
+        busy.run_for(90 * SECOND);
+        busy.world.heal(cut);
+        for _ in 0..300 {
+            if reads_backwards {
+                _ = busy.world.history(reader, &topic(0));
+            }
+            busy.world.run_for(SECOND / 10);
+        }
+        assert_told(&mut busy, stream);
+    }
+}
+
+/// It finds a new source at once, so it never sees that it was without one.
+#[test]
+fn a_stream_is_told_of_what_has_expired_while_its_process_stood_still() {
+    let is_told = |&(largest_chapter, seed): &(u64, u64)| {
+        let settings = Settings { retention: 60 * SECOND, largest_chapter, ..small_chapters(seed) };
+        let mut busy = Busy::new(settings);
+        let [reader, writer, ..] = busy.world.relays()[..] else { unreachable!() };
+        let stream = busy.world.subscribe(reader, &topic(0), None).unwrap();
+        busy.publish(10, 20, 300);
+        busy.run_for(30 * SECOND);
+        busy.world.pause(reader);
+        busy.world.run_for(30 * SECOND);
+        busy.world.publish(writer, &topic(0), b"unread").unwrap();
+        busy.world.run_for(90 * SECOND);
+        busy.world.resume(reader);
+        busy.world.run_for(120 * SECOND);
+        assert!(busy.world.events(stream).is_empty(), "nothing has expired");
+        busy.world.notices(stream).contains(&Notice::Expired)
+    };
+    let cases = [u64::MAX, 40_000].into_iter().flat_map(|it| (0..3).map(move |seed| (it, seed)));
+    assert_eq!(cases.filter(|it| !is_told(it)).collect::<Vec<_>>(), []);
 }
