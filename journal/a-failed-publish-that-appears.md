@@ -11,4 +11,17 @@ The date is now kept, and a message past half its time is never new, since the o
 
 **Test.** `a_failed_publish_that_appears_in_history_reaches_the_streams_and_cursors_that_were_open`.
 
-**What is left.** The miss remains if every other home has restarted or changed its group since, or if too few fellows can be compared. A reader that had read the lone copy may get it again.
+## In a chapter
+
+The miss remained on busy topics, in five of five runs with a partition. The copy lay in a chapter that closed during the cut, and readers never return to one of those.
+
+The publish's own node now looks for it among the chapter's keepers, and publishes it at the home unless two had it in time (`chapters/strays.rs`). One that left no copy stays failed. The tests are in `chapters/outages.rs`.
+
+**Rejected: hiding it from history.** An acknowledged message whose other two disks were lost looks just the same. **Rejected: reading a chapter's end from all five.** One dead store would keep every chapter near it in every cursor.
+
+**Cost.** One small read for a batch of failed publishes, repeated while a keeper is away. Such a message can be late by an eighth of the outage, and a cursor may get it twice.
+
+## What is left
+
+In a chapter, the miss remains if the node restarts first (`such_a_publish_reaches_them_though_its_node_has_restarted`), if the outage lasts a day, or past 16,384 failed publishes or 16 MiB of them.
+Anywhere, it remains if every other home has restarted or changed its group since, or if too few fellows can be compared. A reader that had read the lone copy may get it again.

@@ -6,6 +6,7 @@
 | on one keeper's word | Any answer was enough. | The middle one counts. Of two it is the later, since a vain notice is the lesser harm. |
 | after wrong clocks | A cursor in the midst of history went by its message's stamp. | A cursor notes when its reader last lacked nothing, by the arrival clock. Nothing has expired for it while that is recent. |
 | on a topic with chapters | A silent home, or a finished chapter, has an old key. | Each part is read with that time of the whole. |
+| in a chapter from clocks that were weeks behind, for a cursor from an older or partial page | Such a cursor has no such time, so the chapter's stamps counted. | No message of a chapter came before its pointer, and its terms say when that was by the arrival clock. |
 | on a resume one second old | The last reports of a quiet topic are old. | A live stream moves that time on, by its source's clock but never past its own. The gateway adds the silence since. |
 | silence, where chapters had expired and their home had not | A chapter that a reader had not begun was judged by the home's keepers. | A page also goes by that chapter's keepers, and a book notes how far they have gone, since it strikes a chapter that it finds empty. A stream begins a chapter at the start of its range, as a page does. |
 | silence, after a process had stood still for a retention | It found a new source before it missed the old, and that source's reports joined up. | After 15 s without a tick, each stream sweeps. |

@@ -14,6 +14,8 @@ use crate::wire::frame::Finding;
 
 /// An arrival counts as in time only by this much, since a proof's date is rounded down.
 pub const MARGIN: Duration = Duration::from_secs(2);
+/// A chapter closes this long after its range ends, and a sixteenth of its lease for slow clocks.
+pub const GRACE: Duration = MARGIN.saturating_add(Duration::from_secs(2));
 /// A publish is not begun in a chapter that has less time left.
 const LAST_CALL: Duration = MARGIN.saturating_add(Duration::from_secs(1));
 /// A writer looks for new chapters about eight times in a lease, within these bounds.
@@ -39,6 +41,13 @@ pub struct Chapter {
     shunned_until: Instant,
 }
 
+impl Chapter {
+    /// A time before its pointer was written, by the arrival clock. None of its messages came earlier.
+    pub fn opens(&self) -> Stamp {
+        self.terms.closes - 2 * (self.terms.until - self.pointer.sent_at + GRACE)
+    }
+}
+
 pub struct Book {
     pub topic: TopicId,
     /// In the order of their closing times.
@@ -47,6 +56,8 @@ pub struct Book {
     cursor: Cursor,
     /// Every chapter is here that closes by this time, and can hold an acknowledged message.
     read_at: Stamp,
+    /// Two keepers of the home have reached this time, though they may have been too few to be sure.
+    passed: Stamp,
     /// The home's arrival clock at the last whole reading, and when that was. One liar cannot move it.
     heard: (Stamp, Instant),
     reach: Option<Reach>,
@@ -76,6 +87,7 @@ impl Book {
             chapters,
             cursor,
             read_at,
+            passed: Stamp(0),
             heard,
             reach,
             gone: None,
@@ -103,6 +115,11 @@ impl Book {
 
     pub fn read_at(&self) -> Stamp {
         self.read_at
+    }
+
+    /// A time that the home's arrival clock has surely reached.
+    pub fn passed(&self) -> Stamp {
+        self.passed.max(self.read_at)
     }
 
     /// A guess at the arrival clock.
@@ -157,6 +174,9 @@ impl Book {
         if !page.messages.iter().all(|message| self.add(message.key, &message.payload)) {
             return false;
         }
+        let mut marks: Vec<_> = page.newer.front().1.iter().map(|it| it.1).collect();
+        marks.sort_unstable();
+        self.passed = marks.into_iter().nth_back(1).unwrap_or_default().max(self.passed);
         if reading.is_whole {
             self.cursor.clone_from(&page.newer);
         }
@@ -200,7 +220,7 @@ impl Book {
     }
 
     pub fn is_closed(&self, chapter: &Chapter) -> bool {
-        chapter.is_closed || chapter.terms.closes <= self.closed.min(self.read_at)
+        chapter.is_closed || chapter.terms.closes <= self.closed.min(self.passed())
     }
 
     /// A quorum of a chapter's keepers has just shown an arrival clock of at least `clock`.
@@ -231,12 +251,8 @@ impl Book {
         let (longest, clock) = (self.longest_lease(), self.clock(now));
         for chapter in self.chapters.values_mut().rev().take_while(|it| it.terms.closes > clock) {
             let Chapter { terms, pointer, .. } = *chapter;
-            let arrival = |(_, finding): &(_, Finding)| {
-                finding.late.iter().find(|it| it.0 == pointer).map(|it| it.1)
-            };
-            let timely =
-                |at: &Stamp| Came::of(*at) != Came::Backdated && *at + MARGIN <= terms.closes;
-            let mut arrivals: Vec<_> = findings.iter().filter_map(arrival).filter(timely).collect();
+            let arrivals = findings.iter().filter_map(|it| arrival(&it.1, pointer));
+            let mut arrivals: Vec<_> = arrivals.filter(|at| is_timely(*at, terms.closes)).collect();
             arrivals.sort_unstable();
             let together = arrivals.windows(COPIES).any(|it| it[COPIES - 1] - it[0] <= DATE_SPREAD);
             chapter.is_confirmed |= together && terms.until - pointer.sent_at <= longest;
@@ -277,6 +293,16 @@ impl Book {
             .take_while(move |it| it.terms.closes > soon)
             .filter(|it| !it.is_closed)
     }
+}
+
+/// When a keeper says that a record came, which it was asked to locate.
+pub fn arrival(finding: &Finding, key: Key) -> Option<Stamp> {
+    finding.late.iter().find(|it| it.0 == key).map(|it| it.1)
+}
+
+/// Whether a record was on its keeper's disk well before a chapter `closes`.
+pub fn is_timely(arrived: Stamp, closes: Stamp) -> bool {
+    Came::of(arrived) != Came::Backdated && arrived + MARGIN <= closes
 }
 
 fn further(a: Option<Reach>, b: Option<Reach>) -> Option<Reach> {

@@ -57,6 +57,9 @@ pub enum Purpose {
         chapter: TopicId,
     },
     Post(TopicId),
+    /// Looking for failed publishes in their chapter, and publishing the one of this call again.
+    Seek,
+    BringHome(Call),
 }
 
 #[derive(Default)]

@@ -9,6 +9,7 @@
 //! | [`planner`] | a keeper of the home names the next chapter, in the topic's *contents* |
 //! | [`contents`], [`book`] | what this node has read of the contents, and where it may write |
 //! | [`writes`] | sends a publish to the open chapter, or home |
+//! | [`strays`] | brings home what a failed publish has left in a chapter |
 //! | [`page`], [`stream`], [`place`] | reading the home and the chapters as one topic |
 
 mod book;
@@ -17,6 +18,7 @@ mod contents;
 mod page;
 mod place;
 mod planner;
+mod strays;
 mod stream;
 mod writes;
 
@@ -85,8 +87,15 @@ impl Chapters {
             Command::Publish(record) => Some(Command::Publish(self.place(now, call, record))),
             Command::History { topic, start, limit, max_bytes, partial } => {
                 let deadline = now.instant + DEADLINE;
-                let request =
-                    Request { topic, start, limit, max_bytes, partial, deadline, newest: now.wall };
+                let request = Request {
+                    topic,
+                    start,
+                    limit,
+                    max_bytes,
+                    partial,
+                    deadline,
+                    wall: Some(now.wall),
+                };
                 let cursor = match &request.start {
                     Start::Latest => None,
                     Start::Before(cursor) | Start::After(cursor) => Some(cursor),
@@ -128,7 +137,8 @@ impl Chapters {
     pub fn handle_reply(&mut self, cx: &Context, call: Call, reply: Reply) -> Option<Reply> {
         let now = cx.now.instant;
         if call.number >= Call::INNER {
-            let is_over = matches!(reply, Reply::Page(_) | Reply::Subscribed(Err(_)));
+            let is_over =
+                matches!(reply, Reply::Page(_) | Reply::Published(_) | Reply::Subscribed(Err(_)));
             match (self.calls.purpose(call, is_over)?, reply) {
                 (Purpose::Part { page, part }, Reply::Page(result)) => {
                     self.on_part(now, page, part, result.map(|it| *it))
@@ -148,6 +158,10 @@ impl Chapters {
                     let outcome = it.on_leg(now, &mut self.calls, book, part, reply);
                     outcome.unwrap_or_else(|_| self.end_stream(stream));
                 }
+                (Purpose::BringHome(stray), Reply::Published(result)) => match result {
+                    Ok(_) => self.writes.strays.forget(stray),
+                    Err(_) => self.writes.strays.postpone(now, stray),
+                },
                 (_, reply) => unreachable!("{reply:?} answers no call of this kind"),
             }
             return None;
@@ -186,6 +200,9 @@ impl Chapters {
 
     /// A topic's home has turned a publish away, but its chapters may have something else to say.
     pub fn handle_unplaced(&mut self, now: Instant, unplaced: Unplaced) {
+        if let Some(Purpose::BringHome(stray)) = self.calls.purpose(unplaced.call, true) {
+            return self.writes.strays.postpone(now, stray);
+        }
         let topic = self.book(now, unplaced.record.topic()).topic;
         self.update(now, unplaced.call, topic);
         self.writes.wait(unplaced);
@@ -221,6 +238,9 @@ impl Chapters {
             }
             Some(Purpose::Post(topic)) => {
                 self.plan(cx, topic, |it, _| it.on_posted(cx.now.instant))
+            }
+            Some(Purpose::Seek) => {
+                self.writes.strays.on_sought(cx.now.instant, &mut self.calls, findings, is_whole)
             }
             _ => unreachable!("only these consult the keepers"),
         }
@@ -259,6 +279,7 @@ impl Chapters {
         });
         self.plain.shrink_to(2 * self.plain.len() + 8);
         self.writes.tick(now, &mut self.calls);
+        self.writes.strays.tick(now, &mut self.calls);
     }
 
     pub fn poll(&mut self, now: Instant) -> Option<Action> {

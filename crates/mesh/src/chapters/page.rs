@@ -37,8 +37,8 @@ pub struct Request {
     pub max_bytes: usize,
     pub partial: bool,
     pub deadline: Instant,
-    /// A guess at when the newest message was sent.
-    pub newest: Stamp,
+    /// This node's wall clock. A stream has none, since it is owed nothing from before it began.
+    pub wall: Option<Stamp>,
 }
 
 pub struct Spanning {
@@ -49,7 +49,9 @@ pub struct Spanning {
     /// Those that are being read, and whether only for a sample.
     pending: Map<TopicId, bool>,
     samples: Set<TopicId>,
-    /// How many chapters have turned out to have closed with no message.
+    /// Chapters that have closed, and have nothing beyond where the page starts. No cursor names them.
+    spent: Set<TopicId>,
+    /// How many chapters have turned out to have closed with no message for it.
     voids: usize,
     /// The contents have been read since the page was asked for.
     has_contents: bool,
@@ -73,13 +75,14 @@ impl Spanning {
             Start::Latest => Cursor::at(request.topic.id(), Key::MAX),
             Start::Before(cursor) | Start::After(cursor) => cursor.clone(),
         });
-        let (parts, pending, samples, voids, has_contents, expired) = Default::default();
+        let (parts, pending, samples, spent, voids, has_contents, expired) = Default::default();
         Self {
             request,
             from,
             parts,
             pending,
             samples,
+            spent,
             voids,
             has_contents,
             complete: true,
@@ -111,15 +114,16 @@ impl Spanning {
             _ => _ = self.samples.swap_remove(&id),
         }
         // A keeper can name thousands of such chapters, which must not stay in every page's way.
-        let is_void = |it: &Chapter| {
-            page.messages.is_empty() && !page.more && is_final(it, &page) && self.reads_all_of(it)
-        };
-        if !self.parts.contains_key(&id) && book.get(id).is_some_and(is_void) {
-            self.samples.swap_remove(&id);
-            self.voids += 1;
-            return book.strike(id);
+        let is_empty = |it: &&Chapter| !self.parts.contains_key(&id) && is_drained(it, &page);
+        let is_settled =
+            !self.is_onward() || self.start_in(book, id) == Cursor::at(id, self.from.through());
+        match book.get(id).filter(is_empty).map(|it| self.reads_all_of(it)) {
+            Some(true) => book.strike(id),
+            Some(false) if is_settled => _ = self.spent.insert(id),
+            _ => return drop(self.parts.insert(id, page)),
         }
-        self.parts.insert(id, page);
+        self.samples.swap_remove(&id);
+        self.voids += 1;
     }
 
     pub fn step(&mut self, now: Instant, book: &Book) -> Step {
@@ -199,13 +203,13 @@ impl Spanning {
             && home.anchor().is_none()
         {
             self.from = Place::of(Cursor::since_arrival(home.topic, home.through, arrived));
-            (self.parts, self.samples) = Default::default();
+            (self.parts, self.samples, self.spent) = Default::default();
         }
     }
 
     /// The part that writers chose at the time where the page starts.
     fn likeliest(&self, book: &Book) -> TopicId {
-        let start = self.from.through().sent_at.min(self.request.newest);
+        let start = self.from.through().sent_at.min(self.request.wall.unwrap_or(Stamp::MAX));
         let chosen = book.chapters().filter(|it| it.terms.covers(start));
         chosen.max_by_key(|it| (it.terms.from, it.id)).map_or(book.topic, |it| it.id)
     }
@@ -306,7 +310,9 @@ impl Spanning {
     ) -> Option<(Key, &'a Chapter)> {
         let start = self.from.through();
         let edge = match self.is_onward() {
-            _ if self.parts.contains_key(&chapter.id) => return None,
+            _ if self.parts.contains_key(&chapter.id) || self.spent.contains(&chapter.id) => {
+                return None;
+            }
             true => edge(chapter, &self.from.in_chapter(chapter))?,
             false if chapter.terms.before() >= start => return None,
             false => cursor::next(chapter.terms.last().min(start)),
@@ -323,17 +329,11 @@ impl Spanning {
 
     /// Whether a page that ends at `edge` would bring its reader on.
     fn is_progress(&self, book: &Book, entries: &[Entry], edge: Key) -> bool {
-        let ends = |id: &TopicId| book.get(*id).is_some_and(|it| self.is_drained(it));
+        let ends = |(id, page)| book.get(id).is_some_and(|it| is_drained(it, page));
         let moves = self.order(&self.from.through(), &edge).is_lt()
-            || self.is_onward() && self.parts.keys().any(ends);
+            || self.is_onward() && self.parts.iter().map(|it| (*it.0, it.1)).any(ends);
         entries.first().is_some_and(|first| self.order(&first.0, &edge).is_le())
             || moves && self.parts.len() >= MANY_PARTS
-    }
-
-    /// Whether the chapter has been read, has nothing more, and never will.
-    fn is_drained(&self, chapter: &Chapter) -> bool {
-        let page = self.parts.get(&chapter.id);
-        page.is_some_and(|it| it.messages.is_empty() && !it.more && is_final(chapter, it))
     }
 
     /// A message that lies outside its chapter's range was never acknowledged there.
@@ -352,15 +352,18 @@ impl Spanning {
             self.finish_onward(book, entries, cut, &mut page);
             let first = page.messages.first().map(|it| cursor::previous(it.key));
             let before = first.unwrap_or(self.from.through());
-            page.older = (before > Key::MIN).then(|| self.boundary(book, before, false).cursor());
+            let older = || self.boundary(book, (before, self.past(book, Some(before))), false);
+            page.older = (before > Key::MIN).then(|| older().cursor());
         } else {
             let alike = entries.chunk_by(|a, b| a.0 == b.0).rev();
             let found = alike.filter_map(|it| it.iter().find_map(|it| self.message(book, it)));
             page.messages = found.cloned().collect();
             let newest = page.messages.last().map(|it| it.key).or(cut).unwrap_or(Key::MIN);
             let cut = cut.map(|cut| page.messages.first().map_or(cut, |it| it.key));
-            page.older = cut.map(|cut| self.boundary(book, cursor::previous(cut), false).cursor());
-            page.newer = self.ending(book, self.boundary(book, newest, true), at_end);
+            let past = self.past(book, cut);
+            let older = |cut| self.boundary(book, (cursor::previous(cut), past), false).cursor();
+            page.older = cut.map(older);
+            page.newer = self.ending(book, self.boundary(book, (newest, past), true), at_end);
         }
         page
     }
@@ -406,14 +409,25 @@ impl Spanning {
         place.ending(at_end).caught_up(if at_end { read } else { Stamp(0) }).cursor()
     }
 
+    /// A chapter that closes by this time, and that an unsure reading of the contents has missed,
+    /// holds nothing from `oldest` on. So a cursor need not lead back to it.
+    fn past(&self, book: &Book, oldest: Option<Key>) -> Stamp {
+        match (self.request.wall, oldest) {
+            _ if self.complete => Stamp(0),
+            (None, _) if !self.is_onward() => book.passed(),
+            (Some(wall), Some(oldest)) => book.passed() - (wall - oldest.sent_at),
+            _ => Stamp(0),
+        }
+    }
+
     /// The place of one who has had all that lay up to `through` when the parts were read. If the
     /// page `is_newest` there, so are their own cursors.
-    fn boundary(&self, book: &Book, through: Key, is_newest: bool) -> Place {
+    fn boundary(&self, book: &Book, (through, past): (Key, Stamp), is_newest: bool) -> Place {
         let at = |page: &Page| match is_newest {
             true => page.newer.clone(),
             false => Cursor::new(page.newer.topic, through, page.newer.front().1.clone()),
         };
-        Place::new(book, at(&self.parts[&book.topic]), through, |chapter| {
+        Place::new(book, at(&self.parts[&book.topic]), (through, past), |chapter| {
             match self.parts.get(&chapter.id) {
                 Some(page) if !is_final(chapter, page) => at(page),
                 None if !book.is_closed(chapter) => unread(chapter.id),
@@ -428,6 +442,11 @@ fn clock_of(page: &Page) -> Stamp {
     let marks: &Marks = page.newer.front().1;
     let is_sound = page.complete && !marks.are_broken() && marks.covered() < Stamp::MAX;
     if is_sound { marks.covered() } else { Stamp(0) }
+}
+
+/// Whether the chapter has nothing beyond where `page` starts, and never will.
+fn is_drained(chapter: &Chapter, page: &Page) -> bool {
+    page.messages.is_empty() && !page.more && is_final(chapter, page)
 }
 
 /// Whether `page` was read too late for any message to be acknowledged in the chapter after it.

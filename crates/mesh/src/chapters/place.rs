@@ -38,15 +38,21 @@ impl Place {
             home.marks.is_empty() || home.lacks_anchor() || home.marks.covered() == Stamp::MAX;
         let settled = if is_bare { Stamp::MAX } else { Stamp(0) };
         let (through, at_end) = (home.through, home.at_end);
-        let plain = || Bookmark { through, settled, named: Vec::new(), at_end };
+        let plain = || Bookmark { through, settled, past: Stamp(0), named: Vec::new(), at_end };
         let unread_since =
             if home.bookmark.is_some() { home.unread_since } else { home.caught_up() };
         let mark = home.bookmark.take().map_or_else(plain, |it| *it);
         Self { home, mark, unread_since, is_home: false }
     }
 
-    /// The place at `through`, given one for each chapter.
-    pub fn new(book: &Book, home: Cursor, through: Key, of: impl Fn(&Chapter) -> Cursor) -> Self {
+    /// The place at `through`, given one for each chapter. Its reader needs none that closes by
+    /// `past`, and that `book` may lack.
+    pub fn new(
+        book: &Book,
+        home: Cursor,
+        (through, past): (Key, Stamp),
+        of: impl Fn(&Chapter) -> Cursor,
+    ) -> Self {
         // Each chapter must be named if it lies on the wrong side of `settled`.
         let classify = |chapter: &Chapter| {
             let cursor = of(chapter);
@@ -55,25 +61,32 @@ impl Place {
             (chapter.terms.closes, cursor, is_settled, is_unbegun)
         };
         let all: Vec<_> = book.chapters().map(classify).collect();
-        let known = &all[..all.partition_point(|it| it.0 <= book.read_at())];
-        let (mut names, mut fewest, mut settled) = (0, 0, book.read_at());
+        let sure = book.read_at().max(past);
+        let lacking =
+            book.chapters().zip(&all).find(|(chapter, it)| edge(chapter, &it.1).is_some());
+        let just_before = |closes: Stamp| Stamp(closes.0.saturating_sub(1));
+        let past = lacking.map_or(sure, |(_, it)| just_before(it.0).min(sure));
+        let known = &all[..all.partition_point(|it| it.0 <= sure)];
+        let (mut names, mut fewest, mut settled) = (0, 0, sure);
         for alike in known.chunk_by(|a, b| a.0 == b.0).rev() {
             names += alike.iter().map(|it| i64::from(it.2) - i64::from(it.3)).sum::<i64>();
             if names < fewest {
-                (fewest, settled) = (names, Stamp(alike[0].0.0.saturating_sub(1)));
+                (fewest, settled) = (names, just_before(alike[0].0));
             }
         }
         let named = all.into_iter().filter(|it| !if it.0 <= settled { it.2 } else { it.3 });
         let named = named.map(|it| it.1).collect();
-        let mark = Bookmark { through, settled, named, at_end: false };
+        let mark = Bookmark { through, settled, past, named, at_end: false };
         Self { home, mark, unread_since: Stamp(0), is_home: book.chapters().len() == 0 }
     }
 
     /// The same place in fewer words, and with no claim on chapters that `book` has yet to list.
     pub fn restated(&self, book: &Book) -> Self {
-        Self::new(book, self.home.clone(), self.mark.through, |it| self.in_chapter(it))
-            .ending(self.mark.at_end)
-            .caught_up(self.unread_since)
+        Self::new(book, self.home.clone(), (self.mark.through, self.mark.past), |it| {
+            self.in_chapter(it)
+        })
+        .ending(self.mark.at_end)
+        .caught_up(self.unread_since)
     }
 
     /// Notes that it lacks nothing that arrived before `time`.
@@ -89,12 +102,14 @@ impl Place {
     /// Where to read a part from, with what is known of the whole.
     pub fn start(&self, book: &Book, part: Cursor) -> Cursor {
         // Anybody can write records before a chapter's range, and no cursor notes having passed them.
-        let before = book.get(part.topic).map(|it| it.terms.before());
-        let part = match before.filter(|before| part.through < *before) {
+        let chapter = book.get(part.topic);
+        let part = match chapter.map(|it| it.terms.before()).filter(|it| part.through < *it) {
             Some(before) => Cursor::at(part.topic, before),
             None => part,
         };
-        Cursor { unread_since: part.unread_since.max(self.unread_since), ..part }
+        // Its messages may be stamped long before they came.
+        let opens = chapter.map_or(Stamp(0), |it| it.opens().min(book.passed()));
+        Cursor { unread_since: part.unread_since.max(self.unread_since).max(opens), ..part }
     }
 
     pub fn ending(mut self, at_end: bool) -> Self {
@@ -171,7 +186,7 @@ impl Place {
         mark.named.iter_mut().for_each(|it| it.unread_since = Stamp(0));
         if mark.named.len() > MAX_NAMED {
             // A reader that is told of no chapter only gets repeats.
-            (mark.settled, mark.named) = Default::default();
+            (mark.settled, mark.past, mark.named) = Default::default();
         }
         Cursor { bookmark: Some(Box::new(mark)), ..home }
     }

@@ -8,7 +8,7 @@ use std::time::Duration;
 use base::{COPIES, Draft, Instant, Map, NodeId, Now, Stamp, Topic, TopicId, codec};
 use membership::Directory;
 
-use super::book::{Book, MARGIN, MAX_CHAPTERS};
+use super::book::{Book, GRACE, MAX_CHAPTERS};
 use super::calls::{Calls, Purpose};
 use crate::keeper::Alarm;
 use crate::wire::chapter::{Load, Pointer, Terms};
@@ -22,8 +22,6 @@ const SHORTEST: Duration = Duration::from_secs(4);
 const NOTICE: Duration = Duration::from_secs(3);
 /// The time that writers get, if the topic should have moved already.
 const HASTE: Duration = Duration::from_millis(500);
-/// A chapter closes this long after its range ends, and a sixteenth of its lease for slow clocks.
-const GRACE: Duration = MARGIN.saturating_add(Duration::from_secs(2));
 /// A rate is trusted for this many times as long as it was seen.
 const TRUST: u32 = 4;
 /// A topic that has not brought this share of a chapter's limit by half time goes back home.

@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use base::{Instant, Key, Map, Message, Refusal, Set, Stamp, Topic, TopicId};
+use base::{Instant, Key, Map, Message, Refusal, Set, Topic, TopicId};
 
 use super::book::{Book, MAX_OPEN};
 use super::calls::{Calls, Purpose};
@@ -369,7 +369,7 @@ impl Stream {
         let deadline = if is_waited_for { self.asked } else { now } + DEADLINE;
         let topic = self.topic.clone();
         // A stream goes on where no page can be sure. Its legs come back for what one lacked.
-        Request { topic, start, limit, max_bytes, partial: true, deadline, newest: Stamp::MAX }
+        Request { topic, start, limit, max_bytes, partial: true, deadline, wall: None }
     }
 
     fn refuse(&self, calls: &mut Calls, reason: Refusal) -> Outcome {

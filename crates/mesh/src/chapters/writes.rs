@@ -6,6 +6,7 @@ use base::{Instant, Map, Party, Record, Refusal, Set, Stamp, TopicId};
 
 use super::book::{Book, Chapter, MARGIN};
 use super::calls::{Action, Calls};
+use super::strays::Strays;
 use crate::api::{Call, Published, Reply};
 use crate::client::Unplaced;
 
@@ -20,6 +21,7 @@ pub struct Writes {
     waiting: Map<TopicId, Vec<Unplaced>>,
     /// For those with a wild time: their deadlines, and the chapters that surely lack them.
     searched: Map<Call, (Instant, Set<TopicId>)>,
+    pub strays: Strays,
 }
 
 struct Placed {
@@ -61,16 +63,22 @@ impl Writes {
         call: Call,
         result: Result<Published, Refusal>,
     ) -> Option<Result<Published, Refusal>> {
+        if result.is_ok() {
+            self.strays.forget(call);
+        }
         let Some(Placed { record, chapter, closes, deadline }) = self.placed.swap_remove(&call)
         else {
             return Some(result);
         };
         // Readers may take a planner's word that it has closed, once the home's clock has passed that time.
         let at_home = books.get(&record.topic()).map_or(Stamp(0), |book| book.clock(now));
+        let is_late =
+            result.as_ref().is_ok_and(|it| it.arrived + MARGIN > closes || at_home >= closes);
+        if is_late || result.as_ref().is_err_and(|it| *it != Refusal::NeverStored) {
+            self.strays.add((call, &record), (chapter, closes), deadline);
+        }
         let (reason, until) = match result {
-            Ok(ref it) if it.arrived + MARGIN > closes || at_home >= closes => {
-                (Refusal::StaleView, Instant::MAX)
-            }
+            Ok(_) if is_late => (Refusal::StaleView, Instant::MAX),
             Err(it) if it.party() == Party::Keeper && !it.is_for_load() => (it, now + SHUNNED),
             // An earlier try may have gone elsewhere.
             Err(Refusal::NeverStored) => {

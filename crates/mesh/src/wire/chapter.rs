@@ -117,6 +117,9 @@ pub struct Bookmark {
     pub settled: Stamp,
     /// The exceptions to that.
     pub named: Vec<Cursor>,
+    /// A chapter that closes by this time has nothing unread at all. So a node that cannot be sure of
+    /// the topic's contents need not name it.
+    pub past: Stamp,
     /// Nothing lay beyond `through`.
     pub at_end: bool,
 }
@@ -126,6 +129,7 @@ impl Bookmark {
     pub fn encode(&self, home: &Cursor) -> String {
         let ids: Vec<_> = self.named.iter().map(|it| it.topic).collect();
         let mut head = codec::encode(&(self.through, self.settled, self.at_end, ids));
+        head.extend(codec::encode(&self.past));
         head.extend(cursor::check(home.topic.contents(), &head));
         let mut text = URL_SAFE_NO_PAD.encode(head);
         for place in [home].into_iter().chain(&self.named) {
@@ -140,14 +144,18 @@ impl Bookmark {
         let mut part = || parts.next().ok_or(CursorError);
         let head = URL_SAFE_NO_PAD.decode(part()?).map_err(|_| CursorError)?;
         let (head, sum) = head.split_last_chunk().ok_or(CursorError)?;
-        let (through, settled, at_end, ids): (_, _, _, Vec<TopicId>) =
-            codec::decode(head).map_err(|_| CursorError)?;
+        let ((through, settled, at_end, ids), rest): ((_, _, _, Vec<TopicId>), _) =
+            codec::decode_prefix(head).map_err(|_| CursorError)?;
+        // Earlier releases ended it there.
+        let past = if rest.is_empty() { Ok(Stamp(0)) } else { codec::decode(rest) };
+        let past = past.map_err(|_| CursorError)?;
         if *sum != cursor::check(topic.contents(), head) || ids.len() > MAX_NAMED {
             return Err(CursorError);
         }
         let home = Cursor::decode(part()?, topic)?;
         let named = ids.into_iter().map(|id| Cursor::decode(part()?, id));
-        let bookmark = Self { through, settled, at_end, named: named.collect::<Result<_, _>>()? };
+        let named = named.collect::<Result<_, _>>()?;
+        let bookmark = Self { through, settled, past, named, at_end };
         if part().is_ok() {
             return Err(CursorError);
         }
@@ -164,7 +172,7 @@ mod tests {
     fn a_cursor_with_chapters_round_trips_for_its_own_topic_only_and_whole() {
         let (topic, through) = (TopicId([1; 16]), Key::first_at(Stamp(5)));
         let named = [b"1", b"2"].map(|it| Cursor::at(topic.chapter(it), Key::MAX)).into();
-        let bookmark = Bookmark { through, settled: Stamp(7), named, at_end: true };
+        let bookmark = Bookmark { through, settled: Stamp(7), past: Stamp(6), named, at_end: true };
         let cursor = Cursor { bookmark: Some(Box::new(bookmark)), ..Cursor::at(topic, through) };
         let text = cursor.encode();
         assert_eq!(Cursor::decode(&text, topic), Ok(cursor));
@@ -174,6 +182,16 @@ mod tests {
             assert_eq!(Cursor::decode(&text[..at], topic), Err(CursorError));
             assert_eq!(Cursor::decode(&text[at + 1..], topic), Err(CursorError));
         }
+    }
+
+    #[test]
+    fn a_cursor_whose_head_ends_with_its_names_is_read() {
+        let (topic, through) = (TopicId([1; 16]), Key::first_at(Stamp(5)));
+        let mut head = codec::encode(&(through, Stamp(7), true, Vec::<TopicId>::new()));
+        head.extend(cursor::check(topic.contents(), &head));
+        let text = [URL_SAFE_NO_PAD.encode(head), Cursor::at(topic, through).encode()].join(".");
+        let read = Cursor::decode(&text, topic).unwrap().bookmark.unwrap();
+        assert_eq!((read.settled, read.past), (Stamp(7), Stamp(0)));
     }
 
     #[test]

@@ -24,6 +24,23 @@ fn a_reader_that_keeps_up_hears_of_no_expiry_after_clocks_were_weeks_behind() {
     assert_eq!([is_told(u64::MAX), is_told(40_000)], [false, false]);
 }
 
+/// Such a cursor does not know when its reader last lacked nothing.
+#[test]
+fn a_reader_that_goes_on_from_an_older_page_hears_of_none_either() {
+    let is_told = |largest_chapter| {
+        let mut busy = Busy::new(Settings { largest_chapter, ..small_chapters(1) });
+        let reader = busy.world.relays()[0];
+        busy.publish(10, 20, 300);
+        let older = busy.world.page(reader, &topic(0), Start::Latest, 1).unwrap().older.unwrap();
+        let mut cursor = busy.world.page(reader, &topic(0), Start::Before(older), 1).unwrap().newer;
+        set_clocks(&mut busy.world, -40 * DAY_MS);
+        busy.publish(30, 20, 300);
+        set_clocks(&mut busy.world, 0);
+        read_on(&mut busy.world, reader, &mut cursor).1
+    };
+    assert_eq!([is_told(u64::MAX), is_told(40_000)], [false, false]);
+}
+
 /// "A reader that reads to the end, and comes back within the retention, never hears it."
 #[test]
 fn a_reader_that_keeps_up_with_a_topic_that_falls_silent_never_hears_expired() {

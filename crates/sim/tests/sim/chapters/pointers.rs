@@ -1,12 +1,12 @@
 //! What is left of a topic when one of its keepers writes false pointers.
 
 use base::{Draft, MessageId, Refusal, Stamp, Topic, codec};
-use mesh::{Command, Start};
+use mesh::{Command, Cursor, Start};
 use sim::{Node, Settings, World};
 
 use super::backlogs::chapters;
 use super::liars::keepers;
-use super::readers::{lacking, newcomer, point};
+use super::readers::{lacking, newcomer, point, read_on};
 use super::{Busy, small_chapters};
 use crate::{SECOND, ids, topic};
 
@@ -79,6 +79,27 @@ fn lacks_beside(pointers: u32, open_for: u32) -> Result<usize, Refusal> {
 #[test]
 fn chapters_that_have_closed_with_no_message_leave_a_topic_readable() {
     assert_eq!(lacks_beside(400, 1), Ok(0));
+}
+
+#[test]
+fn empty_chapters_hold_up_no_page_that_begins_in_their_midst() {
+    let mut busy = Busy::new(small_chapters(31));
+    let liar = keepers(&busy.world)[1];
+    let began = busy.world.wall(liar, busy.world.now());
+    busy.publish(10, 20, 300);
+    for salt in 0..400 {
+        let end = busy.world.wall(liar, busy.world.now()) + SECOND;
+        point(&mut busy.world, liar, (began, end, end, salt));
+    }
+    busy.run_for(10 * SECOND);
+    busy.acknowledged.sort_unstable();
+    let middle = Cursor::at(topic(0).id(), busy.acknowledged[99]);
+    let reader = newcomer(&mut busy);
+    let page = busy.world.page(reader, &topic(0), Start::Before(middle.clone()), 1);
+    assert_eq!(page.map(|it| ids(&it.messages)), Ok(vec![busy.expected()[99]]));
+    let reader = newcomer(&mut busy);
+    let read = read_on(&mut busy.world, reader, &mut middle.clone()).0;
+    assert_eq!(read, busy.expected()[100..]);
 }
 
 /// Pointers are not signed, so a reader cannot tell one keeper's many from the others' few.

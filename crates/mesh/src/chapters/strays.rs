@@ -1,0 +1,110 @@
+//! Failed publishes that may have left a copy in a chapter.
+//!
+//! History shows such a copy, but streams and cursors leave a chapter once it has closed. So a node
+//! looks for each of its own. Unless readers must have met it there, it publishes it at the home.
+
+use std::time::Duration;
+
+use base::{Instant, Key, Map, NodeId, Record, Stamp, TopicId};
+
+use super::book::{arrival, is_timely};
+use super::calls::{Calls, Purpose};
+use crate::api::{Call, Command, MAX_BEHIND};
+use crate::wire::frame::{Finding, Question};
+
+/// Any more are not looked for.
+const MAX_STRAYS: usize = 1 << 14;
+const MAX_BYTES: usize = 16 << 20;
+/// The most that are looked for at once.
+const BATCH: usize = 128;
+/// After a failure it waits for an eighth of the stray's age, and at least so long.
+const PAUSE: Duration = Duration::from_secs(1);
+
+#[derive(Default)]
+pub struct Strays {
+    /// By the calls that published them.
+    all: Map<Call, Stray>,
+    bytes: usize,
+    /// Those that their chapter's keepers are being asked about.
+    sought: Vec<Call>,
+}
+
+struct Stray {
+    record: Record,
+    chapter: TopicId,
+    closes: Stamp,
+    /// When its publish was over.
+    since: Instant,
+    /// Never, while it waits for an answer.
+    due: Instant,
+}
+
+impl Strays {
+    /// A chapter has failed a publish, which may go on elsewhere until its `deadline`.
+    pub fn add(
+        &mut self,
+        (call, record): (Call, &Record),
+        (chapter, closes): (TopicId, Stamp),
+        deadline: Instant,
+    ) {
+        if self.all.len() < MAX_STRAYS && self.bytes < MAX_BYTES && !self.all.contains_key(&call) {
+            self.bytes += record.bytes().len();
+            let (record, since, due) = (record.clone(), deadline, deadline + PAUSE);
+            self.all.insert(call, Stray { record, chapter, closes, since, due });
+        }
+    }
+
+    /// It is where readers find it, or nowhere.
+    pub fn forget(&mut self, call: Call) {
+        self.bytes -= self.all.swap_remove(&call).map_or(0, |it| it.record.bytes().len());
+    }
+
+    pub fn postpone(&mut self, now: Instant, call: Call) {
+        match self.all.get_mut(&call) {
+            Some(it) if now - it.since < MAX_BEHIND => {
+                it.due = now + PAUSE.max((now - it.since) / 8)
+            }
+            _ => self.forget(call),
+        }
+    }
+
+    pub fn tick(&mut self, now: Instant, calls: &mut Calls) {
+        self.all.shrink_to(2 * self.all.len());
+        let first = self.all.values().filter(|it| it.due <= now).min_by_key(|it| it.due);
+        let Some(first) = first.filter(|_| self.sought.is_empty()) else { return };
+        let (me, chapter) = (first.record.origin(), first.chapter);
+        let due = self.all.iter_mut().filter(|(_, it)| it.chapter == chapter && it.due <= now);
+        let mut keys: Vec<Key> = Vec::new();
+        for (call, stray) in due.take(BATCH) {
+            stray.due = Instant::MAX;
+            self.sought.push(*call);
+            keys.push(stray.record.key());
+        }
+        calls.consult(Purpose::Seek, (me, chapter, Question::Locate(keys)), true);
+    }
+
+    /// Takes the keepers' answers on where those are, and whether all have answered.
+    pub fn on_sought(
+        &mut self,
+        now: Instant,
+        calls: &mut Calls,
+        findings: &[(NodeId, Finding)],
+        is_whole: bool,
+    ) {
+        for call in std::mem::take(&mut self.sought) {
+            let Some(Stray { record, closes, .. }) = self.all.get(&call) else { continue };
+            let arrivals: Vec<_> =
+                findings.iter().flat_map(|it| arrival(&it.1, record.key())).collect();
+            // A chapter's end is read from all its keepers but one.
+            if arrivals.iter().filter(|at| is_timely(**at, *closes)).count() > 1 {
+                self.forget(call);
+            } else if !arrivals.is_empty() {
+                calls.ask(call, Purpose::BringHome(call), Command::Publish(record.clone()));
+            } else if is_whole {
+                self.forget(call);
+            } else {
+                self.postpone(now, call);
+            }
+        }
+    }
+}

@@ -1,0 +1,126 @@
+//! Streams and cursors of a topic with chapters, when keepers are down or cut off.
+
+use base::codec;
+use mesh::{Cursor, Start};
+use sim::{Blocks, Node, Settings};
+
+use super::backlogs::chapters;
+use super::liars::keepers;
+use super::readers::{newcomer, point, read_on};
+use super::{Busy, small_chapters};
+use crate::readers::partial_page;
+use crate::{SECOND, ids, topic};
+
+/// A topic that has had so many chapters, a cursor at its end, and a node that has read none of it.
+/// Two keepers of its home are down, so that node cannot be sure of its contents.
+fn with_unsure_contents(count: usize) -> (Busy, Cursor, Node) {
+    let mut busy = Busy::new(Settings { stores: 20, largest_chapter: 8000, ..small_chapters(40) });
+    let writer = busy.world.relays()[0];
+    while chapters(&mut busy.world, writer).len() < count {
+        busy.publish(40, 4, 600);
+        busy.run_for(SECOND);
+    }
+    busy.run_for(30 * SECOND);
+    let end = busy.world.page(writer, &topic(0), Start::Latest, 1).unwrap().newer;
+    let reader = newcomer(&mut busy);
+    keepers(&busy.world)[3..].iter().for_each(|&spare| busy.world.kill(spare));
+    busy.run_for(5 * SECOND);
+    (busy, end, reader)
+}
+
+fn assert_gives_only_new_messages(count: usize, resumes: bool) {
+    let (mut busy, end, reader) = with_unsure_contents(count);
+    let stream = busy.world.subscribe(reader, &topic(0), resumes.then_some(end)).unwrap();
+    busy.acknowledged.clear();
+    busy.publish(20, 1, 10);
+    busy.run_for(20 * SECOND);
+    assert_eq!(busy.streamed(stream), busy.expected());
+}
+
+#[test]
+fn a_new_stream_gives_no_old_message_while_two_keepers_of_the_home_are_down() {
+    [40, 300].into_iter().for_each(|count| assert_gives_only_new_messages(count, false));
+}
+
+#[test]
+fn a_resumed_stream_gives_no_old_message_while_two_keepers_of_the_home_are_down() {
+    [40, 300].into_iter().for_each(|count| assert_gives_only_new_messages(count, true));
+}
+
+/// Such a page may lack a chapter, so its cursor is not at the end.
+#[test]
+fn a_partial_page_then_gives_a_short_cursor_that_leads_to_no_old_message() {
+    let (mut busy, _, reader) = with_unsure_contents(300);
+    let page = partial_page(&mut busy.world, reader, Start::Latest, 50).unwrap();
+    assert!(!page.complete && page.newer.encode().len() < 2000, "{}", page.newer.encode().len());
+    assert!(page.older.unwrap().encode().len() < 2000);
+    let next = partial_page(&mut busy.world, reader, Start::After(page.newer), 500).unwrap();
+    assert!(!next.more && ids(&next.messages).iter().all(|id| ids(&page.messages).contains(id)));
+}
+
+/// A store publishes just after it has been cut off from a chapter that it keeps, and holds the only
+/// copy until that has closed. Says whether a stream and a cursor get what history then shows.
+fn is_given_from_a_closed_chapter(rank: usize, restarts: bool) -> [bool; 2] {
+    let mut busy = Busy::new(Settings { stores: 30, ..small_chapters(41) });
+    let reader = busy.world.relays()[0];
+    let stream = busy.world.subscribe(reader, &topic(0), None).unwrap();
+    busy.publish(20, 20, 300);
+    let (author, directory) = (keepers(&busy.world)[0], busy.world.setup(reader).directory.clone());
+    let now = busy.world.wall(author, busy.world.now());
+    let terms = (now + 3 * SECOND, now + 30 * SECOND, now + 35 * SECOND, 0);
+    busy.run_for(SECOND);
+    point(&mut busy.world, author, terms);
+    busy.run_for(20 * SECOND);
+    let chapter = topic(0).id().chapter(&codec::encode(&terms));
+    let lone = busy.world.node(directory.group(chapter.prefix()).keepers[rank]).unwrap();
+    // It hears of the chapter, and then writes there.
+    for _ in 0..2 {
+        busy.world.publish(lone, &topic(0), b"hello").unwrap();
+        busy.run_for(SECOND);
+    }
+    let cut = busy.world.partition(&[lone], Blocks::Both);
+    let record = busy.world.seal(lone, busy.world.now(), &topic(0), b"typed while cut off");
+    busy.send(lone, record.clone());
+    busy.run_for(40 * SECOND);
+    let mut cursor = busy.world.page(reader, &topic(0), Start::Latest, 1).unwrap().newer;
+    busy.world.publish(reader, &topic(0), b"meanwhile").unwrap();
+    read_on(&mut busy.world, reader, &mut cursor);
+    if restarts {
+        busy.world.kill(lone);
+        busy.world.start(lone);
+    }
+    busy.world.heal(cut);
+    busy.run_for(45 * SECOND);
+    let in_chapter = ids(&busy.world.history(reader, &topic(0).part(chapter)).unwrap());
+    assert!(busy.refused == 1 && in_chapter.contains(&record.id()), "it kept no copy");
+    assert!(busy.history(reader).contains(&record.id()));
+    let paged = read_on(&mut busy.world, reader, &mut cursor).0;
+    [busy.streamed(stream), paged].map(|given| given.contains(&record.id()))
+}
+
+#[test]
+fn a_failed_publish_that_appears_in_a_closed_chapter_reaches_streams_and_cursors() {
+    assert_eq!([0, 1, 2].map(|rank| is_given_from_a_closed_chapter(rank, false)), [[true; 2]; 3]);
+}
+
+/// Only its own node looks for it, and keeps no note of that on its disk.
+#[test]
+#[should_panic(expected = "only history has it")]
+fn such_a_publish_reaches_them_though_its_node_has_restarted() {
+    assert_eq!(is_given_from_a_closed_chapter(0, true), [true; 2], "only history has it");
+}
+
+#[test]
+fn a_failed_publish_that_left_no_copy_in_its_chapter_never_appears() {
+    let mut busy = Busy::new(small_chapters(42));
+    let [writer, reader, ..] = busy.world.relays()[..] else { unreachable!() };
+    busy.publish(20, 20, 300);
+    busy.run_for(SECOND);
+    let cut = busy.world.partition(&[writer], Blocks::Both);
+    let record = busy.world.seal(writer, busy.world.now(), &topic(0), b"typed while cut off");
+    busy.send(writer, record);
+    busy.run_for(40 * SECOND);
+    busy.world.heal(cut);
+    busy.run_for(60 * SECOND);
+    assert_eq!((busy.refused, busy.history(reader)), (1, busy.expected()));
+}
