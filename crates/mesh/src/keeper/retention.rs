@@ -285,6 +285,8 @@ impl Retention {
         count = count + (least.min(now.wall) - count).min(headroom);
         count = count.min(most.max(now.wall));
         self.headroom.set(headroom.saturating_add(before - count) - (count - before));
+        // What went by a count that was too high had its time all the same.
+        self.gone = self.gone.min(count - (before - self.gone).min(self.expiry.retention));
         // A restart must not bring back a count that was too high.
         if self.count.is_some_and(|old| old - count > TOLERANCE) {
             self.next_save = now.instant;

@@ -380,3 +380,19 @@ fn a_copy_is_dated_no_earlier_than_its_age_allows() {
     let sent_at = group.now(0).wall - DAY;
     assert!((sent_at - 2 * MAX_AHEAD..=sent_at).contains(&group.of(0).earliest(DAY)));
 }
+
+#[test]
+fn a_count_that_began_too_high_leaves_no_claim_that_new_messages_are_gone() {
+    let mut group = Group::new(&[RETENTION; 3]);
+    group.stores[2].skew = micros(40 * DAY);
+    group.stores.iter_mut().for_each(|store| store.saved = None);
+    (0..3).for_each(|at| group.start(at));
+    group.run(4 * SECOND);
+    group.stores[2].skew = 0;
+    for _ in 0..2 {
+        group.run(2 * MAX_PERIOD);
+        let reach = group.of(2).reach(EPOCH);
+        assert!(reach.sent < EPOCH - 29 * DAY && reach.arrived < EPOCH - 29 * DAY, "{reach:?}");
+        group.start(2);
+    }
+}
