@@ -273,7 +273,7 @@ impl Errand {
         let (slot, asked, hops, queued) =
             (proven.leg.slot, proven.asked, proven.hops, proven.queued);
         let key = cx.keys.get(cx.identity, &self.quorum.id(slot)).expect("it made the lock");
-        let lacked = self.quorum.lacking();
+        let (lacked, had) = (self.quorum.lacking(), self.quorum.copies(GROUP).count());
         if let Err(reason) = self.quorum.take_proof(cx.net.now, &self.task.work, &key, proven) {
             self.quorum.stop_waiting();
             self.on_failed(
@@ -285,6 +285,7 @@ impl Errand {
         }
         let has_outlived = lacked == 1 || lacked == self.quorum.lacking();
         self.trial |= has_outlived && cx.net.now - self.started > PROOF_LIFE;
+        self.trial |= self.task.work.is_read() && self.quorum.copies(GROUP).count() <= had;
         bars.on_served(&self.quorum.id(slot), self.task.work.is_read());
         let [longest, next] = self.queued;
         self.queued = [longest.max(queued), next.max(longest.min(queued))];

@@ -225,7 +225,11 @@ impl Quorum {
         (keeper.date, keeper.terms) = (keeper.date.max(date), terms);
         (keeper.proven, keeper.waiting, keeper.cause) =
             (keeper.proven.max(Some(asked)), false, None);
-        self.keepers.iter_mut().for_each(|it| _ = it.proven.take_if(|asked| *asked < self.floor));
+        for keeper in &mut self.keepers {
+            if keeper.proven.take_if(|asked| *asked < self.floor).is_some() && work.is_read() {
+                keeper.cause = Some((Word::Hearsay, Refusal::CatchingUp, LOCAL));
+            }
+        }
         self.drop_unproven();
         if self.lacking() == 0 {
             self.compare_terms();

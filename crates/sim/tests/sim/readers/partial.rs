@@ -93,3 +93,29 @@ fn a_partial_page_waits_for_keepers_that_are_about_to_be_ready() {
         assert_eq!(page.map(|it| ids(&it.messages)), Ok(sent), "seed {seed}");
     }
 }
+
+/// A spare starts while the page waits for a third keeper. The answers of the two homes are older
+/// than its own readiness, and so count no more.
+#[test]
+fn a_partial_page_asks_again_those_whose_answers_a_newly_ready_keeper_has_outdated() {
+    for tenths in 0..20 {
+        let (mut world, [_, _, home, spare, other], [reader, writer]) = five(1, None);
+        let sent = publish(&mut world, writer, 5);
+        [home, spare, other].into_iter().for_each(|store| world.kill(store));
+        let (limit, max_bytes, partial) = (50, usize::MAX, true);
+        let read = || Command::History {
+            topic: topic(0),
+            start: Start::Latest,
+            limit,
+            max_bytes,
+            partial,
+        };
+        let calls: Vec<_> = (0..20).map(|_| world.command(reader, read())).collect();
+        world.run_for(tenths * SECOND / 10);
+        world.start(spare);
+        for call in calls {
+            let Reply::Page(page) = world.wait(call) else { panic!("it has asked for a page") };
+            assert_eq!(page.map(|it| ids(&it.messages)), Ok(sent.clone()), "{tenths}");
+        }
+    }
+}
