@@ -201,9 +201,9 @@ impl Host {
             }
             Event::Cpu => self.cpu.finish(turn, inputs),
             Event::Input(input) => inputs.push(*input),
-            Event::Appends => inputs.push(self.storage.finish_appends(turn)),
+            Event::Appends => inputs.extend(self.storage.finish_appends(turn)),
             Event::Query => inputs.push(self.storage.finish_query(turn)),
-            Event::Saves => inputs.push(self.storage.finish_saves(turn)),
+            Event::Saves => inputs.extend(self.storage.finish_saves(turn)),
             Event::Upkeep => inputs.extend(self.storage.upkeep(turn)),
         }
     }

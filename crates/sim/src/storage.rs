@@ -17,6 +17,8 @@ const SYNC_MICROS: Range<u64> = 500..4_000;
 const READ_MICROS: Range<u64> = 50..300;
 /// One query in this many takes as long as a sync.
 const SLOW_READS: u8 = 16;
+/// How soon a disk that hangs is looked at again.
+const HANG_MICROS: Range<u64> = 50_000..100_000;
 const UPKEEP: Duration = Duration::from_secs(1);
 /// A power cut stops an append after fewer than this many writes and syncs.
 const STEPS_IN_APPEND: u64 = 4;
@@ -73,6 +75,8 @@ pub(crate) struct Storage {
     pub disk: Disk,
     /// Saves take their time, and are then dropped.
     pub forgets: bool,
+    /// No write ends while this is set.
+    pub hangs: bool,
     /// The process has saved something, and the note of how far it came is still in memory.
     pub noted: bool,
     /// The arrival clock in that note, and when it was read.
@@ -116,6 +120,8 @@ impl Storage {
 
     /// Ends the process. What was being written may have reached the disk, or part of it.
     pub fn crash(&mut self, how: Crash, rng: &mut fastrand::Rng) {
+        // A process that cannot write cannot stop cleanly.
+        let how = if self.hangs && how == Crash::Stop { Crash::Kill } else { how };
         if how == Crash::Stop {
             self.syncing = self.saves.len();
         }
@@ -144,12 +150,16 @@ impl Storage {
         }
     }
 
-    pub fn finish_appends(&mut self, turn: &mut Turn) -> Input {
+    pub fn finish_appends(&mut self, turn: &mut Turn) -> Option<Input> {
+        if self.hangs {
+            after(turn, HANG_MICROS, Event::Appends);
+            return None;
+        }
         let log = self.log();
         let batch: Vec<_> = log.appends.drain(..log.syncing).collect();
         log.begin_appends(turn);
         let result = log.store.append(&batch).map(|()| log.store.last_arrival());
-        Input::Appended { count: batch.len(), result }
+        Some(Input::Appended { count: batch.len(), result })
     }
 
     pub fn query(&mut self, turn: &mut Turn, ticket: u64, query: Query) {
@@ -193,10 +203,14 @@ impl Storage {
         }
     }
 
-    pub fn finish_saves(&mut self, turn: &mut Turn) -> Input {
+    pub fn finish_saves(&mut self, turn: &mut Turn) -> Option<Input> {
+        if self.hangs {
+            after(turn, HANG_MICROS, Event::Saves);
+            return None;
+        }
         let count = self.commit_saves();
         self.begin_saves(turn);
-        Input::Saved { count }
+        Some(Input::Saved { count })
     }
 
     fn begin_saves(&mut self, turn: &mut Turn) {

@@ -1,11 +1,10 @@
-//! What an operator would do: switch off the stores that have left, and give up a destroyed one.
+//! What an operator would do: switch off the stores that have left, and give up destroyed ones.
 
 use base::{COPIES, GROUP};
-use mesh::Status;
 
-use super::Trial;
 use super::findings::{Breach, Case};
 use super::mischief::Mischief;
+use super::{Trial, VOTE_OUT_SOON};
 use crate::storage::Crash;
 use crate::{Node, World};
 
@@ -25,31 +24,52 @@ impl Trial {
     }
 
     /// Does as the operator must, if a store still waits for a destroyed one: gives that up, with
-    /// any leaver that was switched off. Returns whether one was waiting.
+    /// any leaver that was switched off. Returns whether there was anything new to give up.
     pub(super) fn give_up_destroyed(&mut self) -> bool {
-        let Some(destroyed) = self.mischief.destroyed.take() else { return false };
         let running = self.running_stores();
-        let statuses = self.world.statuses(&running);
-        let waiting_for = |world: &World, store: Node| {
-            let name = format!("{:?}", world.id(store));
-            let names =
-                |status: &Status| status.not_ready.as_ref().is_some_and(|it| it.contains(&name));
-            running.iter().zip(&statuses).find(|(_, status)| names(status)).map(|(node, _)| *node)
+        let statuses = running.iter().copied().zip(self.world.statuses(&running));
+        let waiting: Vec<_> =
+            statuses.filter_map(|(it, status)| Some((it, status.not_ready?))).collect();
+        let waiting_for = |world: &World, gone: Node| {
+            let name = format!("{:?}", world.id(gone));
+            waiting.iter().filter(move |it| it.1.contains(&name))
         };
-        if waiting_for(&self.world, destroyed).is_none() {
-            return false;
-        }
-        self.findings.cases.insert(Case::GivenUp);
-        if !(self.duty.may_need_operator() && self.may_have_lost_a_copy(destroyed)) {
-            self.findings.breach(Breach::NeedlessOperator, self.world.now(), destroyed);
-        }
-        for gone in self.mischief.departed.clone() {
-            if let Some(store) = waiting_for(&self.world, gone) {
-                self.tell(format!("{store} gives {gone} up"));
-                self.world.give_up(store, gone);
+        let destroyed = self.mischief.destroyed.clone();
+        let awaited =
+            destroyed.iter().find_map(|&it| Some((it, waiting_for(&self.world, it).next()?)));
+        if let Some((awaited, (_, reason))) = awaited.filter(|_| self.mischief.given_up.is_empty())
+        {
+            self.findings.cases.insert(Case::GivenUp);
+            let is_doubtful = self.may_have_lost_a_copy(awaited) || self.may_stay_fenced(reason);
+            if !(self.duty.may_need_operator() && is_doubtful) {
+                self.findings.breach(Breach::NeedlessOperator, self.world.now(), awaited);
             }
         }
-        true
+        let mut words = Vec::new();
+        for &gone in self.mischief.departed.iter().filter(|_| awaited.is_some()) {
+            words.extend(waiting_for(&self.world, gone).take(1).map(|it| (it.0, gone)));
+        }
+        for &gone in destroyed.iter().filter(|_| self.has_lost_a_pair()) {
+            words.extend(running.iter().map(|&store| (store, gone)));
+        }
+        words.retain(|word| self.mischief.given_up.insert(*word));
+        for &(store, gone) in &words {
+            self.tell(format!("{store} gives {gone} up"));
+            self.world.give_up(store, gone);
+        }
+        !words.is_empty()
+    }
+
+    /// Two stores that died together leave pages unsure until they are voted out, or given up.
+    pub(super) fn has_lost_a_pair(&self) -> bool {
+        self.mischief.destroyed.len() > 1 && !self.duty.has_excused()
+    }
+
+    /// Whether a store waits for this `reason` since too few fellows are left to save its return,
+    /// and no vote will change that within the trial.
+    fn may_stay_fenced(&self, reason: &str) -> bool {
+        let votes_soon = self.world.settings.replica.vote_out_after == VOTE_OUT_SOON;
+        reason.contains("is back") && (!votes_soon || self.mischief.destroyed.len() > 1)
     }
 
     /// Whether so many stores beside the `destroyed` one cannot show that they hold all that they

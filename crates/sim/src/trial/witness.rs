@@ -140,7 +140,7 @@ impl Filter for Witness {
             Input::Appended { count, result } => {
                 let (at, mut testimony) = (self.world_time(now), self.all.testimony());
                 for (id, date) in self.appends.drain(..count).filter(|_| result.is_ok()) {
-                    testimony.lifetimes.on_synced(at, self.node, id, date);
+                    testimony.lifetimes.on_synced(self.node, id, date);
                     testimony.synced.entry((self.setup.identity.id(), id)).or_insert(at);
                 }
             }
@@ -167,10 +167,9 @@ impl Filter for Witness {
             _ if self.is_stopped() => return,
             Output::Append(store::Append { record, stored_at, .. }) => {
                 self.appends.push_back((record.id(), *stored_at));
-                self.all
-                    .testimony()
-                    .in_chapters
-                    .extend(record.topic().is_chapter().then_some(record.id()));
+                let mut testimony = self.all.testimony();
+                testimony.lifetimes.on_append(self.world_time(now), record.id());
+                testimony.in_chapters.extend(record.topic().is_chapter().then_some(record.id()));
             }
             Output::Expire(expiry) => {
                 self.all.testimony().lifetimes.on_expiry(self.world_time(now), self.node, *expiry)

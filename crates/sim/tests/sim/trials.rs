@@ -17,6 +17,17 @@ fn every_promise_holds_through_every_hard_case() {
     }
 }
 
+/// They replay only until the core or the trials change.
+#[test]
+fn the_seeds_that_failed_keep_every_promise() {
+    let seeds = [641323, 641747, 642435, 642995, 643611, 644491, 644603, 646107, 646259, 646923];
+    let seeds = seeds.into_iter().chain([649203, 640634, 644616, 623240]);
+    let seeds: Vec<_> = seeds.chain([910457, 910539, 910795, 910862, 912201, 916513]).collect();
+    let fails = |seed: &u64| !run(*seed, &Options::default()).breaches.is_empty();
+    let failed: Vec<_> = seeds.into_par_iter().filter(fails).collect();
+    assert!(failed.is_empty(), "{failed:?}");
+}
+
 #[test]
 fn a_seed_replays_exactly() {
     for seed in 0..4 {

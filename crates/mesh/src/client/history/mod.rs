@@ -322,7 +322,9 @@ impl History {
         let is_unsure = has_majority && !is_sure || paging.was_unsure && is_late;
         paging.was_unsure |= is_unsure;
         let cause = |reason: Refusal| {
-            let is_ours = reason.is_for_load() || reason.is_for_debt() || reason.is_own();
+            // One busy keeper is as good as silent, unless this node meets queues everywhere.
+            let is_load = reason.is_for_load() && (at.strained || reason.party() != Party::Keeper);
+            let is_ours = is_load || reason.is_for_debt() || reason.is_own();
             if is_unsure && !is_ours { Refusal::Unconfirmed } else { reason }
         };
         let step = match (paging.waiting.take().map(|it| *it), result) {

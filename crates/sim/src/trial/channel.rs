@@ -1,0 +1,114 @@
+//! One topic: what was sent to it, what its readers have had, and whether an answer fits that.
+
+use std::ops::Range;
+
+use base::{Instant, Key, Map, MessageId, Refusal, Set, Topic};
+use mesh::{Cursor, Page};
+
+use super::findings::{Breach, Findings, seconds};
+use crate::Node;
+
+/// The reader that polls with forward cursors. All others stream.
+pub(super) const FOLLOWER: usize = 0;
+
+pub(super) struct Channel {
+    pub topic: Topic,
+    /// Until when each is owed to readers.
+    pub sent: Map<MessageId, Instant>,
+    pub acknowledged: Vec<(Key, Instant)>,
+    /// Those of which their sender was told that no keeper has them, and so may send them anew.
+    pub void: Set<MessageId>,
+    pub readers: Vec<Reader>,
+    /// Why the follower's last page that had to be complete was refused, if it was.
+    pub refusal: Option<Refusal>,
+}
+
+#[derive(Clone)]
+pub(super) struct Reader {
+    pub cursor: Cursor,
+    pub seen: Set<MessageId>,
+    /// When it was last told that messages may have expired unread.
+    pub warned: Instant,
+    /// When it next asks. Never, while a call is open.
+    pub due: Instant,
+}
+
+impl Channel {
+    /// `cursor` must lie before every message.
+    pub fn new(topic: Topic, cursor: Cursor, streams: usize) -> Self {
+        let (sent, acknowledged, void, seen, warned, due) = Default::default();
+        let readers = vec![Reader { cursor, seen, warned, due }; 1 + streams];
+        Self { topic, sent, acknowledged, void, readers, refusal: None }
+    }
+
+    /// The acknowledged messages that cannot have expired by `at`.
+    pub fn owed(&self, at: Instant) -> impl Iterator<Item = &(Key, Instant)> {
+        self.acknowledged.iter().filter(move |(key, _)| self.sent[&key.id] > at)
+    }
+
+    /// The first acknowledged message that `reader` has neither had, nor been warned of.
+    pub fn missed(&self, reader: usize) -> Option<&(Key, Instant)> {
+        let Reader { seen, warned, .. } = &self.readers[reader];
+        self.owed(*warned).find(|(key, _)| !seen.contains(&key.id))
+    }
+
+    /// The reader has come without a cursor, and so is owed only what is sent from now on.
+    pub fn begin_anew(&mut self, reader: usize, cursor: Cursor) {
+        self.readers[reader].seen.extend(self.sent.keys());
+        self.readers[reader].cursor = cursor;
+    }
+
+    /// `given` is what the stream has given before.
+    pub fn stream(
+        &mut self,
+        (reader, given): (usize, &mut Set<MessageId>),
+        id: MessageId,
+        (node, at): (Node, Instant),
+        findings: &mut Findings,
+    ) {
+        if !given.insert(id) {
+            findings.breach(Breach::RepeatInStream, at, format!("{id:?} through {node}"));
+        }
+        self.show(reader, id, at, findings);
+    }
+
+    /// A repeat is only counted: when keepers fail, a reader may get one, and drops it by its id.
+    pub fn show(&mut self, reader: usize, id: MessageId, at: Instant, findings: &mut Findings) {
+        if !self.may_exist(id) {
+            findings.breach(Breach::WrongAnswer, at, format!("{id:?} was never sent, or is void"));
+        }
+        findings.repeats += usize::from(!self.readers[reader].seen.insert(id));
+    }
+
+    /// A page that `is_whole` must hold everything in its range that was acknowledged before it was asked for.
+    pub fn check(
+        &self,
+        page: &Page,
+        asked: Range<Instant>,
+        (before, limit): (Key, usize),
+        is_whole: bool,
+    ) -> Result<(), (Breach, String)> {
+        let keys: Vec<Key> = page.messages.iter().map(|message| message.key).collect();
+        let sound = keys.len() <= limit
+            && keys.iter().chain([&before]).is_sorted_by(|a, b| a < b)
+            && keys.iter().all(|key| self.may_exist(key.id));
+        if !sound {
+            return Err((Breach::WrongAnswer, format!("a page of {}", self.topic.name())));
+        }
+        let from = keys.first().filter(|_| page.older.is_some()).unwrap_or(&Key::MIN);
+        let missed = self.owed(asked.end).find(|(key, at)| {
+            *at < asked.start && (from..&before).contains(&key) && keys.binary_search(key).is_err()
+        });
+        missed
+            .filter(|_| is_whole)
+            .map_or(Ok(()), |missed| Err((Breach::HoleInPage, self.describe(missed))))
+    }
+
+    pub fn describe(&self, (key, at): &(Key, Instant)) -> String {
+        format!("{:?} in {}, acknowledged at {} s", key.id, self.topic.name(), seconds(*at))
+    }
+
+    fn may_exist(&self, id: MessageId) -> bool {
+        self.sent.contains_key(&id) && !self.void.contains(&id)
+    }
+}
