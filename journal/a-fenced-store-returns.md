@@ -8,11 +8,15 @@ and C and D start. The four now hold exactly what they would after a power cut i
 an excuse is for. Here they would serve a page with a hole, and only two disks were lost.
 
 **Fix.** R is not ready meanwhile, and its health check names C and D. Starting either ends the wait. So does giving either up: that is one of the two
-lost disks, so two savers are enough. The test is `three_ready_keepers_take_publishes_though_one_of_them_was_fenced`.
+lost disks, so two savers are enough.
+
+Users still heard "retry shortly", though no retry helps. R now refuses writes with a cause of its own, which names both remedies. So does a keeper whose catch-up waits only for stores that are gone.
+
+**Tests.** `a_fenced_keeper_that_returns_to_two_says_for_whom_it_waits`. The outage itself stays, and `three_ready_keepers_take_publishes_though_one_of_them_was_fenced` is expected to fail.
 
 ## Words about others
 
 Any listed store could say in a beat that another was in its last round, after which no fence could pass it. Rounds in beats are now taken only from a store that shares
 a group with their subject, and which could refuse to fence it anyway. A source in a catch-up is still believed about rounds.
 
-A fellow's word that a store was given up is still taken. It cannot be told from a true one, and `give-up` on one store must be enough.
+The word that a store was given up has [a note of its own](one-word-gives-up-one.md).

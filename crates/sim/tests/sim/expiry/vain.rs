@@ -9,7 +9,7 @@ use mesh::{Call, Command, Core, Cursor, Frame, Notice, Output, Reply, Start};
 use sim::{Node, Settings, World};
 
 use super::{FORTY_DAYS_MS, publish_some, with_retention};
-use crate::{SECOND, topic};
+use crate::{SECOND, lossy, topic};
 
 /// Five stores and two relays that are yet to start, and the first topic's keepers.
 fn five(seed: u64) -> (World, Vec<Node>, [Node; 2]) {
@@ -21,7 +21,8 @@ fn five(seed: u64) -> (World, Vec<Node>, [Node; 2]) {
 }
 
 fn start_all(world: &mut World) {
-    world.nodes().for_each(|node| world.start(node));
+    let stopped: Vec<_> = world.nodes().filter(|&node| !world.is_running(node)).collect();
+    stopped.into_iter().for_each(|node| world.start(node));
     world.settle(60 * SECOND).unwrap();
 }
 
@@ -34,8 +35,12 @@ fn is_told(world: &mut World, reader: Node, cursor: &Cursor) -> bool {
 
 #[test]
 fn one_stores_short_retention_makes_no_reader_hear_of_expiry() {
-    let vain = |seed: &u64, short: usize| {
+    let vain = |seed: &u64, (short, is_shortened_later): (usize, bool)| {
         let (mut world, keepers, [reader, writer]) = five(*seed);
+        if is_shortened_later {
+            start_all(&mut world);
+            keepers[..short].iter().for_each(|&store| world.stop(store));
+        }
         for &store in &keepers[..short] {
             world.setup_mut(store).store.as_mut().unwrap().retention = 10 * SECOND;
         }
@@ -47,7 +52,24 @@ fn one_stores_short_retention_makes_no_reader_hear_of_expiry() {
         keepers.iter().for_each(|&store| world.start(store));
         is_told(&mut world, reader, &cursor)
     };
-    assert_eq!([0, 1, 4].map(|short| (0..8).filter(|seed| vain(seed, short)).count()), [0; 3]);
+    let cases = [(0, false), (1, false), (4, false), (1, true)];
+    assert_eq!(cases.map(|case| (0..8).filter(|seed| vain(seed, case)).count()), [0; 4]);
+}
+
+#[test]
+fn no_page_says_expired_because_the_first_stores_began_with_their_clocks_ahead() {
+    let (mut world, topic) = (World::new(lossy(1, 5, 1)), topic(0));
+    world.nodes().for_each(|node| world.set_clock(node, FORTY_DAYS_MS));
+    world.nodes().for_each(|node| world.start(node));
+    world.run_for(30 * SECOND);
+    world.nodes().for_each(|node| world.set_clock(node, 0));
+    world.run_for(1800 * SECOND);
+    let relay = world.relays()[0];
+    let cursor = world.page(relay, &topic, Start::Latest, 10).unwrap().newer;
+    publish_some(&mut world, relay);
+    let first = world.page(relay, &topic, Start::After(cursor), 10).unwrap();
+    let second = world.page(relay, &topic, Start::After(first.newer), 10).unwrap();
+    assert!(!first.expired && !second.expired);
 }
 
 /// Says that all of its history has expired.
