@@ -61,11 +61,11 @@ impl Client {
         // History is in the order of stamps, so a message takes its own before it can be held up.
         let (mut stamp, mut place) = (Some(clock.stamp()), outbox.join(topic));
         let (mut backoff, mut may_be_stored) = (Backoff::default(), false);
-        loop {
+        let error = loop {
             match tokio::time::timeout_at(deadline.into(), place.turn()).await {
                 Ok(Turn::Now) => {}
                 Ok(Turn::AfterPause) => backoff.pause().await,
-                Err(_) => return Err(place.trouble().expect("only a failure makes it wait")),
+                Err(_) => break place.trouble().expect("only a failure makes it wait"),
             }
             let (mut was_sent, own) = (false, *stamp.get_or_insert_with(|| clock.stamp()));
             let attempt = async {
@@ -78,23 +78,24 @@ impl Client {
                     place.succeeded();
                     return Ok(receipt);
                 }
-                Ok(_) => return Err(Error::protocol("expected a receipt")),
+                Ok(_) => Error::protocol("expected a receipt"),
                 Err(error) => error,
             };
+            let refusal = if let Error::Refused(it) = &error { Some(it.code) } else { None };
+            may_be_stored |= was_sent && refusal.is_none_or(Code::is_temporary);
             // The node's clock has been set. A new stamp would make a stored message a second one.
-            let is_invalid = matches!(&error, Error::Refused(it) if it.code == Code::Invalid);
-            if is_invalid && clock.disowns(own) && !may_be_stored {
+            if refusal == Some(Code::Invalid) && clock.disowns(own) && !may_be_stored {
                 stamp = None;
-            } else if error.is_temporary() && Instant::now() < deadline {
-                may_be_stored |= was_sent;
-            } else if may_be_stored && !error.is_temporary() {
-                let message = format!("an earlier try may have been stored; the last got {error}");
-                return Err(Refusal::new(Code::Unavailable, message).into());
-            } else {
-                return Err(error);
+            } else if !error.is_temporary() || Instant::now() >= deadline {
+                break error;
             }
             place.failed(error);
+        };
+        if may_be_stored && !error.is_temporary() {
+            let message = format!("it may have been stored; the last try got {error}");
+            return Err(Refusal::new(Code::Unavailable, message).into());
         }
+        Err(error)
     }
 
     /// Up to `limit` messages, with none missing. `limit` goes up to 500.

@@ -224,6 +224,31 @@ async fn a_message_that_may_be_stored_is_not_called_refused() {
 }
 
 #[tokio::test]
+async fn a_message_whose_answer_makes_no_sense_is_not_called_refused() {
+    const NONSENSE: [u8; 3] = [0x82, 1, 0xff];
+    let node = Node::start();
+    node.core().black_hole = Some(base::Topic::new("a").unwrap().id());
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let url = format!("http://{}", listener.local_addr().unwrap());
+    let proxy = async {
+        let mut near = listener.accept().await.unwrap().0;
+        let mut far = tokio::net::TcpStream::connect(node.config.listen).await.unwrap();
+        tokio::select! {
+            end = tokio::io::copy_bidirectional(&mut near, &mut far) => panic!("{end:?}"),
+            () = eventually(async || node.core().publishes == 1) => {}
+        }
+        near.write_all(&NONSENSE).await.unwrap();
+        near
+    };
+    let publish = async {
+        let client = Client::connect(Endpoint::new(&url, TOKEN).unwrap()).await.unwrap();
+        client.publish("a", "on its way").await.unwrap_err()
+    };
+    let error = tokio::join!(publish, proxy).0;
+    assert!(error.is_temporary() && error.to_string().contains("makes no sense"), "{error}");
+}
+
+#[tokio::test]
 async fn a_subscription_says_that_its_node_is_silent_before_the_connection_is_given_up() {
     let node = Node::start();
     let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
