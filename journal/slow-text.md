@@ -15,6 +15,8 @@
 **Fix.** Limiting marks alone would have left the last two, which have none. So the page lays out the first 2,000 characters until the reader asks for
 more, and never more than 30 joining characters in a row.
 
-**Test.** "text that is slow to lay out is shown in bounded pieces". It checks what is laid out, not how long that takes.
+One's own unsent messages were left out at first. Once those outlasted a reload, a pasted one that was refused blocked the tab at each load.
+
+**Tests.** Those with "bounded pieces" in their names. They check what is laid out, not how long that takes.
 
 **Cost.** A long message needs a click, and for a hostile one that click can take a second.

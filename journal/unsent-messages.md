@@ -10,6 +10,9 @@ it finds, in order. A sign-out asks first.
 `sessionStorage` would have been simpler, but a sign-out in another tab could not have seen the messages, and a closed tab would have lost them.
 So two tabs can hold one message. Each looks at the entry just before its first try, and a key covers two that look at the same moment.
 
+At first a tab looked only when it loaded. One that was already open showed no trace of what a closed one had left, and its own messages overtook those. It now looks before each message too.
+And a new tab reckons the time from its own greeting, which can be late, so its stamps could precede the saved ones. They now follow those.
+
 **Tests.** `web/test/unsent.test.ts`.
 
 **Cost.** The key costs the node a sync for each message from the page. If the browser's storage is full, a message lives only in its tab, which warns before it closes or signs out. A sign-out in another tab cannot know of it.

@@ -7,6 +7,8 @@
 **Fix.** They are filed under a 32-bit mark of the token, and a sign-out removes them. Removing alone would lose a private channel's only key, so a copy is
 kept under AES-GCM with a key from the token. It is written after each change, since the console, which lacks that token, signs the chat page out too.
 
+With the browser's storage full, *Sign out* did nothing, since it could not write its count; it now makes room first. And joining a channel opened the first one in its place, usually the public `#lobby`. That is now refused with the reason.
+
 **Tests.** `web/test/accounts.test.ts`.
 
 **Cost and limits.** A new token starts with no channels. A tab that is closed without a sign-out leaves the names readable by the browser's tools.

@@ -5,7 +5,7 @@ import { test } from "node:test";
 import type { Endpoint } from "ledgerpost-web";
 import type { Page } from "playwright-core";
 import { visit } from "./browser.ts";
-import { composer, joined, linkFor, openChat, reaches } from "./chat-page.ts";
+import { composer, fillStorage, join, joined, linkFor, openChat, reaches } from "./chat-page.ts";
 import { startCluster } from "./cluster.ts";
 
 const cluster = await startCluster();
@@ -59,6 +59,24 @@ test("a page that cannot seal the channels asks before it forgets them", async (
   await signOut(page);
   assert.match(question, /forget your channels/);
   assert.doesNotMatch(await storage(page), /private/);
+});
+
+test("a full storage does not keep a user signed in", async (t) => {
+  const page = await openChat(t, SECRET, await cluster.addUser(relay, { name: "ed" }));
+  await reaches(page, "Live");
+  await fillStorage(page);
+  await signOut(page);
+  assert.doesNotMatch(await storage(page), /private/);
+});
+
+test("a channel that finds no room in the storage is refused, and no other opens", async (t) => {
+  const page = await openChat(t, SECRET, await cluster.addUser(relay, { name: "flo" }));
+  await reaches(page, "Live");
+  await fillStorage(page);
+  await join(page, `another ${SECRET}`);
+  assert.equal(await page.locator("h1").textContent(), SECRET);
+  const joiner = page.getByLabel("Join a channel");
+  assert.match(await joiner.evaluate((it: HTMLInputElement) => it.validationMessage), /is full/);
 });
 
 test("channels and drafts that earlier releases filed under the name are taken over", async (t) => {

@@ -49,6 +49,12 @@ export const skipAhead = (page: Page, ms: number, clocks = ["Date", "performance
     }`,
   );
 
+/** Leaves no room in the browser's storage. */
+export const fillStorage = (page: Page) =>
+  page.evaluate(`for (let size = 1 << 22, count = 0; size >= 1; ) {
+    try { localStorage.setItem("filler " + count++, "x".repeat(size)); } catch { size >>= 1; }
+  }`);
+
 /** The fields of the WebSocket's frames that tests look at. */
 export interface Frame {
   type: string;

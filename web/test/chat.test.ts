@@ -59,6 +59,8 @@ test("the keyboard alone sends, switches channels and keeps drafts", async (t) =
   await page.getByText("Stored on 3 nodes").waitFor();
   await page.keyboard.type("a draft");
   await page.keyboard.press("Alt+ArrowUp");
+  // A client's stamps are sure to follow only those that it has read.
+  await history("keys");
   await far.publish("keys", "from afar");
   await page.locator("nav").getByLabel("1 unread").waitFor();
   await page.keyboard.press("Alt+ArrowDown");
@@ -113,6 +115,18 @@ test("text that is slow to lay out is shown in bounded pieces", async (t) => {
   for (let left = 4; left > 0; left--)
     await page.getByRole("button", { name: "Show all" }).first().click();
   assert.deepEqual(await lengths(), [31, 31, 31, long.length]);
+});
+
+test("slow text that was pasted here, and refused, is shown in bounded pieces", async (t) => {
+  const page = await chat(t, "pasted");
+  await page.evaluate(`document.querySelector("textarea").value = "Z" + "\\u0301".repeat(40000);
+    document.querySelector(".composer").requestSubmit();`);
+  await page.getByText("Refused.").waitFor();
+  assert.equal((await page.locator(".message .text").innerText()).length, 31);
+  await page.getByRole("button", { name: "Show all" }).click();
+  await far.publish("pasted", "it is drawn again");
+  await page.getByText("it is drawn again").waitFor();
+  assert.equal(await page.getByRole("button", { name: "Show all" }).count(), 0);
 });
 
 test("scrolling back reaches the start, and the reader keeps their place", async (t) => {

@@ -5,7 +5,7 @@ import { createServer } from "node:http";
 import type { AddressInfo } from "node:net";
 import { test } from "node:test";
 import { setImmediate } from "node:timers/promises";
-import { Admin, Client, type Message, type Stamp } from "ledgerpost-web";
+import { Admin, Client, type LedgerpostError, type Message, type Stamp } from "ledgerpost-web";
 import { eventually, numbered, startCluster } from "./cluster.ts";
 import { startProxy } from "./proxy.ts";
 
@@ -104,6 +104,42 @@ test("a retry after the stamp has lapsed is unconfirmed, and makes no second mes
   await Promise.all([first, second].map((it) => assert.rejects(it, { code: "unconfirmed" })));
   assert.equal(sent.size, 2);
   assert.deepEqual(await stored("lapsed"), ["answer lost"]);
+});
+
+test("a publish that the end of its connection overtakes is not called refused", async (t) => {
+  const ends = {
+    closed: (client: Client) => client.close(),
+    "too long": (client: Client) =>
+      assert.rejects(client.history("a", { after: "x".repeat(2 << 20), patienceMs: 0 })),
+  };
+  // Receipts are lost on the way, and nothing else is.
+  const parse = JSON.parse;
+  t.mock.method(JSON, "parse", (text: string): unknown =>
+    text.startsWith('{"type":"published"') ? { type: "published", tag: -1 } : parse(text),
+  );
+  for (const [topic, end] of Object.entries(ends)) {
+    const client = await cluster.connect(relay);
+    const outcome = client.publish(topic, "stored").catch(({ code }: LedgerpostError) => code);
+    await eventually(async () => assert.deepEqual(await stored(topic), ["stored"]));
+    await end(client);
+    client.close();
+    assert.equal(await outcome, "unconfirmed", topic);
+  }
+});
+
+test("a publish follows one that goes on with a saved stamp, though its greeting came late", async (t) => {
+  let saved: Stamp | undefined;
+  await near.publish("resumed", "first", { onStamp: (_, stamp) => (saved = stamp) });
+  const parse = JSON.parse;
+  t.mock.method(JSON, "parse", (text: string) => {
+    const frame = parse(text) as { now?: number };
+    if (frame.now) frame.now -= 60e6;
+    return frame;
+  });
+  const client = await cluster.connect(relay);
+  await client.publish("resumed", "first", { savedStamp: () => saved });
+  await client.publish("resumed", "second");
+  assert.deepEqual(await stored("resumed"), ["first", "second"]);
 });
 
 test("a publish is stored though the device's clock has been put ahead", async (t) => {

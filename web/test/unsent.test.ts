@@ -5,6 +5,7 @@ import { test } from "node:test";
 import type { Page } from "playwright-core";
 import {
   composer,
+  fillStorage,
   intercept,
   linkFor,
   openChat,
@@ -85,6 +86,36 @@ test("the next tabs send what a closed one left, once", async (t) => {
   assert.deepEqual(await history("left"), numbered(5));
 });
 
+test("a tab that was open already sends what a closed one left before its own", async (t) => {
+  const page = await openChat(t, "beside", bob);
+  const network = await outage(page);
+  const other = await page.context().newPage();
+  await other.goto(linkFor(bob));
+  await reaches(other, "Live");
+  for (const text of numbered(2)) await say(page, text);
+  await page.getByText("Retrying.").nth(1).waitFor();
+  await other.waitForFunction(() => JSON.stringify(localStorage).includes("message 1"));
+  await page.close();
+  network.isDown = false;
+  await say(other, "message 2");
+  await other.locator(".message", { hasText: "message 2" }).getByText("Stored on").waitFor();
+  assert.deepEqual(await history("beside"), numbered(3));
+});
+
+test("a message that has been tried says that discarding may not stop it", async (t) => {
+  const page = await openChat(t, "second thoughts", bob);
+  await outage(page);
+  for (const [index, text] of ["tried", "waiting"].entries()) {
+    await say(page, text);
+    await page.getByText("Retrying.").nth(index).waitFor();
+  }
+  const states = await page.locator(".state").allTextContents();
+  assert.deepEqual(
+    states.map((text) => text.includes("even if you discard it")),
+    [true, false],
+  );
+});
+
 test("a sign-out asks before it discards messages, in whichever tab", async (t) => {
   const page = await openChat(t, "asked", bob);
   const other = await page.context().newPage();
@@ -117,9 +148,7 @@ test("a sign-out asks before it discards messages, in whichever tab", async (t) 
 test("a sign-out asks too about messages that found no room in the browser", async (t) => {
   const page = await openChat(t, "no room", bob);
   await outage(page);
-  await page.evaluate(`for (let size = 1 << 22, count = 0; size >= 1; ) {
-    try { localStorage.setItem("filler " + count++, "x".repeat(size)); } catch { size >>= 1; }
-  }`);
+  await fillStorage(page);
   await say(page, "only in memory");
   await page.getByText("Retrying.").waitFor();
   await page.evaluate(`localStorage.removeItem("filler 0")`);
@@ -143,6 +172,26 @@ test("a message that may be stored is not called refused when its token is revok
   await cluster.revokeUser(relay, "eve");
   const verdict = await page.getByText(/^(Unconfirmed|Refused)\.\s*$/).textContent();
   assert.deepEqual([verdict, await history("revoked")], ["Unconfirmed. ", ["stored"]]);
+});
+
+test("a message that only another tab has tried is not called refused", async (t) => {
+  const user = await cluster.addUser(relay, { name: "fay" });
+  const page = await openChat(t, "elsewhere", user);
+  await outage(page);
+  for (const [index, text] of numbered(2).entries()) {
+    await say(page, text);
+    await page.getByText("Retrying.").nth(index).waitFor();
+  }
+  // A tab that opens tries all that it finds.
+  const other = await page.context().newPage();
+  await other.goto(linkFor(user));
+  await other.getByText("Retrying.").nth(1).waitFor();
+  await page.waitForFunction(() => JSON.stringify(localStorage).match(/sent_at/g)?.length === 2);
+  await other.close();
+  await cluster.revokeUser(relay, "fay");
+  const verdicts = page.getByText(/^(Unconfirmed|Refused)\.\s*$/);
+  await verdicts.nth(1).waitFor();
+  assert.deepEqual(await verdicts.allTextContents(), ["Unconfirmed. ", "Unconfirmed. "]);
 });
 
 test("a message whose stamp has lapsed is unconfirmed, and goes again only when asked", async (t) => {
@@ -178,7 +227,7 @@ test("a message whose stamp has lapsed is unconfirmed, and goes again only when 
     page.locator(".message", { has: page.getByText(text, { exact: true }) });
   for (const isReloaded of [false, true]) {
     if (isReloaded) await page.reload();
-    await row("arrived").getByText("Unconfirmed. It is in the channel").waitFor();
+    await row("arrived").getByText("Unconfirmed. A copy exists").waitFor();
     await row("lost")
       .getByText(/Unconfirmed.*may still appear/)
       .waitFor();

@@ -39,7 +39,9 @@ export class Channels {
     const { topics } = this.saved;
     if (!topics.includes(topic)) {
       if (topics.length >= MAX_CHANNELS) return `Leave one first; the most is ${MAX_CHANNELS}.`;
-      this.saved.changeTopics((topics) => [...topics, topic]);
+      if (!this.saved.changeTopics((topics) => [...topics, topic])) {
+        return "The browser's storage for this site is full. Discard a message, or leave a channel.";
+      }
     }
     this.load(topic);
     this.open(this.current);

@@ -62,8 +62,7 @@ export function rows(channel: Channel, me: Hello): Child[] {
     const head = !follow(said)[1] && heading(said, me);
     const state = outgoing.problem?.temporary === false ? "refused" : "sending";
     return row(`unsent ${outgoing.unsent.key}`, state, head, [
-      // It was typed here, and its row is built again at each draw.
-      h("p", { class: "text", dir: "auto" }, outgoing.unsent.text),
+      textOf(outgoing.unsent.text, outgoing),
       progress(channel, outgoing, echoes.has(outgoing)),
     ]);
   });
@@ -111,8 +110,9 @@ function unverified(): Element {
   return h("code", { class: "warn", title }, "unverified");
 }
 
-function body({ text, base64 = "" }: Message): Child {
-  if (text) return textOf(text);
+function body(message: Message): Child {
+  const { text, base64 = "" } = message;
+  if (text) return textOf(text, message);
   return h("p", "text muted", base64 ? `Binary data, ${bytes(atob(base64).length)}` : "Empty");
 }
 
@@ -127,13 +127,15 @@ function progress({ sender }: Channel, outgoing: Outgoing, hasEcho: boolean): El
   const explain = (tone: string, verdict: string, why: string, ...buttons: Element[]) =>
     h("p", `state explained ${tone}`, h("span", {}, h("strong", {}, verdict), why), buttons);
   const discard = (label: string) => button(label, () => sender.discard(unsent.key));
-  if (problem.temporary)
-    return explain("warn", "Retrying. ", sentence(problem), discard("Discard"));
+  if (problem.temporary) {
+    const caution = unsent.stamp ? " It may appear even if you discard it." : "";
+    return explain("warn", "Retrying. ", sentence(problem) + caution, discard("Discard"));
+  }
   if (problem.code !== "unconfirmed") {
     return explain("bad", "Refused. ", sentence(problem), discard("Discard"));
   }
   const why = hasEcho
-    ? "It is in the channel, though three copies were never acknowledged. Sent again, it shows twice."
+    ? "A copy exists, but three were never acknowledged, so others may lack it. Sent again, it could show twice."
     : `${sentence(problem)} Sent again, it could show twice.`;
   const again = button("Send again", () => sender.sendAgain(outgoing));
   return explain("warn", "Unconfirmed. ", why, again, discard(hasEcho ? "Dismiss" : "Discard"));

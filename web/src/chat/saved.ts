@@ -41,9 +41,9 @@ export class Saved {
     return topics.length > 0 ? topics : [FIRST_TOPIC];
   }
 
-  /** Changes the list as it is now, which another tab may have written. */
-  changeTopics(change: (topics: string[]) => string[]): void {
-    this.vault.set(LIST, JSON.stringify({ ...this.list, topics: change(this.topics) }));
+  /** Changes the list as it is now, which another tab may have written. False if there is no room. */
+  changeTopics(change: (topics: string[]) => string[]): boolean {
+    return this.vault.set(LIST, JSON.stringify({ ...this.list, topics: change(this.topics) }));
   }
 
   /** Calls `changed` when another tab has written the list. */

@@ -16,7 +16,6 @@ export class Sender {
   /** Oldest first. */
   outgoing: Outgoing[] = [];
 
-  /** Goes on with what an earlier page left unsent. */
   constructor(
     private readonly client: Client,
     private readonly saved: Saved,
@@ -24,11 +23,11 @@ export class Sender {
     private readonly onStored: (text: string, receipt: Receipt) => void,
     private readonly changed: () => void,
   ) {
-    for (const unsent of saved.allUnsent)
-      if (unsent.topic === topic) void this.pursue(unsent, true);
+    this.takeOver();
   }
 
   send(text: string): void {
+    this.takeOver();
     const number = (this.saved.allUnsent.at(-1)?.number ?? 0) + 1;
     const unsent = { key: Client.freshKey(), topic: this.topic, text, number };
     void this.pursue(unsent, this.saved.setUnsent(unsent.key, unsent));
@@ -47,6 +46,14 @@ export class Sender {
     this.saved.setUnsent(key);
     this.outgoing = this.outgoing.filter((other) => other !== outgoing);
     this.changed();
+  }
+
+  /** Goes on with what other tabs have left unsent, since they may be closed. */
+  private takeOver(): void {
+    const known = new Set(this.outgoing.map(({ unsent }) => unsent.key));
+    for (const unsent of this.saved.allUnsent) {
+      if (unsent.topic === this.topic && !known.has(unsent.key)) void this.pursue(unsent, true);
+    }
   }
 
   /** Tries until the message is stored, discarded, or can be tried no more. */
@@ -87,8 +94,9 @@ export class Sender {
   }
 
   private update(outgoing: Outgoing, change: Partial<Unsent>): void {
-    if (!this.current(outgoing)) return;
-    const unsent = Object.assign(outgoing.unsent, change);
+    const current = this.current(outgoing);
+    if (!current) return;
+    const unsent = Object.assign(outgoing.unsent, { stamp: current.stamp }, change);
     outgoing.wasSaved = this.saved.setUnsent(unsent.key, unsent);
     // An entry without its stamp would become a second message after a reload.
     if (!outgoing.wasSaved) this.saved.setUnsent(unsent.key);

@@ -10,16 +10,23 @@ const SHOWN = 2000;
 const JOINING = String.raw`[\p{M}\p{Cf}\p{Grapheme_Extend}\p{Emoji_Modifier}\u0e33\u0eb3]`;
 const PILE = new RegExp(`(${JOINING}{30})(${JOINING}+)`, "u");
 
-export function textOf(text: string): Child {
+/** The messages of which the reader has asked for all. */
+const opened = new WeakSet<object>();
+
+export function textOf(text: string, message: object): Child {
+  const paragraph = (...parts: Child[]) => h("p", { class: "text", dir: "auto" }, parts);
   const end = text.slice(0, SHOWN).isWellFormed() ? SHOWN : SHOWN - 1;
-  const shown = h("p", { class: "text", dir: "auto" }, unpiled(text.slice(0, end)));
-  if (text.length <= end) return shown;
-  shown.append(cut(text.slice(end)));
+  if (text.length <= end || opened.has(message)) return paragraph(unpiled(text));
   const showAll = ({ currentTarget }: MouseEvent) => {
-    shown.replaceChildren(h("span", {}, unpiled(text)));
-    (currentTarget as Element).remove();
+    const pressed = currentTarget as Element;
+    opened.add(message);
+    pressed.previousElementSibling?.replaceWith(paragraph(unpiled(text)));
+    pressed.remove();
   };
-  return [shown, button("Show all", showAll, { class: "quiet" })];
+  return [
+    paragraph(unpiled(text.slice(0, end)), cut(text.slice(end))),
+    button("Show all", showAll, { class: "quiet" }),
+  ];
 }
 
 function unpiled(text: string): Child {

@@ -25,6 +25,12 @@ export class Clock {
     if (time <= this.now() + LEAD_US) this.last = Math.max(this.last, time);
   }
 
+  /** Takes over a stamp that another client gave. If it is too far ahead, the node refuses it. */
+  adopt(stamp: Stamp): Stamp {
+    this.last = Math.max(this.last, stamp.sent_at);
+    return stamp;
+  }
+
   /** Later than every stamp before it, and than the messages read so far. */
   stamp(): Stamp {
     this.last = Math.max(this.now(), this.last + 1);

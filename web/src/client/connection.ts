@@ -1,7 +1,14 @@
 // One WebSocket, and the requests that share it.
 
 import type { Clock } from "./clock.ts";
-import { disconnected, LedgerpostError, refused, type Refusal } from "./error.ts";
+import {
+  disconnected,
+  hasCode,
+  isTemporary,
+  LedgerpostError,
+  refused,
+  type Refusal,
+} from "./error.ts";
 import { ANSWER_TIMEOUT_MS, call, checkToken, locate, stringify } from "./http.ts";
 import type { Endpoint, Hello, Message } from "./types.ts";
 
@@ -112,6 +119,12 @@ export class Connection {
     const overdue = setTimeout(() => this.close(), ANSWER_TIMEOUT_MS);
     try {
       return await answers.next<T>();
+    } catch (error) {
+      // The connection's end says nothing of a publish, unless the node has answered those first.
+      const isCutShort = error === this.failure && !hasCode(error, "unauthorized");
+      throw request.type === "publish" && isCutShort && !isTemporary(error)
+        ? disconnected()
+        : error;
     } finally {
       clearTimeout(overdue);
       answers.end();

@@ -21,7 +21,7 @@ export interface PublishOptions {
   onRetry?: (refusal: LedgerpostError) => void;
   /** Hears the `sent_at` that the message will have, by which its live copy can be known. */
   onStamp?: (sentAt: string, stamp: Stamp) => void;
-  /** Asked just before the first try, for the stamp of an earlier call that this one goes on with. */
+  /** Asked just before the first try or verdict, for the stamp of an earlier call that this continues. */
   savedStamp?: () => Stamp | undefined;
   /** Stops the retries. The message may be stored all the same. */
   signal?: AbortSignal;
@@ -104,7 +104,8 @@ export class Outbox {
   }
 
   private onFailure(item: Item, error: unknown): void {
-    if (item.mayBeStored && error instanceof LedgerpostError && !error.temporary) {
+    const isLasting = error instanceof LedgerpostError && !error.temporary;
+    if (isLasting && (item.mayBeStored || (!item.stamp && earlierStamp(item)))) {
       return item.reject(unconfirmed(error));
     }
     if (isTemporary(error)) {
@@ -121,9 +122,10 @@ export class Outbox {
 
   private stampOf(item: Item): Stamp {
     if (!item.stamp) {
-      const saved = item.refusedStamps === 0 ? item.savedStamp?.() : undefined;
+      const saved = earlierStamp(item);
       item.signal?.throwIfAborted();
-      [item.stamp, item.mayBeStored] = [saved ?? this.link.clock.stamp(), !!saved];
+      const { clock } = this.link;
+      [item.stamp, item.mayBeStored] = [saved ? clock.adopt(saved) : clock.stamp(), !!saved];
       item.onStamp?.(timeOf(item.stamp), item.stamp);
     }
     return item.stamp;
@@ -150,6 +152,8 @@ export class Outbox {
     for (const item of [...this.waiting]) item.onRetry?.(trouble);
   }
 }
+
+const earlierStamp = (item: Item) => (item.refusedStamps === 0 ? item.savedStamp?.() : undefined);
 
 function unconfirmed({ code, message }: LedgerpostError): LedgerpostError {
   const cause = code === "invalid" ? "it is too late to retry" : message;

@@ -53,10 +53,23 @@ function forgetSession(): void {
   ours.forEach((key) => sessionStorage.removeItem(key));
 }
 
-function followSignOut(): void {
-  if (isSignedIn()) return;
+function endSession(): void {
   forgetSession();
   location.reload();
+}
+
+function followSignOut(): void {
+  if (!isSignedIn()) endSession();
+}
+
+/** False if the storage is full. */
+function countSignOut(): boolean {
+  try {
+    localStorage.setItem(SIGN_OUTS, String(Number(localStorage.getItem(SIGN_OUTS)) + 1));
+    return true;
+  } catch {
+    return false;
+  }
 }
 
 /** `save` is the page's last chance to write to its vault. */
@@ -67,9 +80,11 @@ export function signOutButton(save?: () => void, hasUnsent = () => false): Eleme
     save?.();
     await whenSealed();
     for (const page of PAGES) localStorage.removeItem(tokenKey(page));
-    localStorage.setItem(SIGN_OUTS, String(Number(localStorage.getItem(SIGN_OUTS)) + 1));
+    // The count goes first if it has room, or other tabs would seal their emptied vaults.
+    const isCounted = countSignOut();
     emptyVaults();
-    followSignOut();
+    if (!isCounted) countSignOut();
+    endSession();
   };
   return button("Sign out", () => void signOut(), { class: "quiet" });
 }
