@@ -128,7 +128,8 @@ impl Network {
     }
 
     fn await_ready(&self, n: usize) {
-        self.await_output(&at(n, "status --json"), |it| it.contains(r#""not_ready":null"#));
+        let is_ready = |it: &str| serde_json::from_str::<Value>(it).unwrap()["not_ready"].is_null();
+        self.await_output(&at(n, "status --json"), is_ready);
     }
 }
 
@@ -219,6 +220,8 @@ fn users_chat_until_revoked_and_their_text_stays_text() {
     let token = network.ok(&at(1, "user add ada --rate 50"));
     assert_eq!(network.json(1, "user list")[0]["users"][0]["rate"], 50);
     fs::write(network.path("ada.token"), &token).unwrap();
+    fs::write(network.path("empty.token"), "").unwrap();
+    network.refused(&at(1, "history t --token-file empty.token"), "empty.token is empty");
     let ada = format!("--api http://{} --token-file ada.token", network.address(1));
     network.refused(&format!("peers {ada}"), "forbidden");
     network.ok(&format!("publish general first {ada}"));

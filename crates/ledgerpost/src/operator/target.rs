@@ -87,7 +87,9 @@ fn variable(name: &str) -> Option<String> {
 }
 
 fn read_token(path: &Path) -> Result<String> {
-    Ok(node::files::read_text(path)?.trim().to_owned())
+    let token = node::files::read_text(path)?.trim().to_owned();
+    ensure!(!token.is_empty(), "{} is empty, and should hold a token", path.display());
+    Ok(token)
 }
 
 fn local_url(config: &Config) -> Result<String> {

@@ -2,6 +2,7 @@
 
 mod callers;
 mod newcomers;
+mod old_disks;
 mod operators;
 mod revoked;
 
