@@ -11,4 +11,6 @@ A node also forgot members past 4,096, signed balances included. It now keeps th
 
 **Tests.** `three_thousand_seeds_of_random_faults_punish_nobody`, `a_members_checkpoint_outlasts_any_number_of_other_members`.
 
-**Left.** Of 12,000 seeds, 6331 and 11623 still defer a request as unsettled, without blame. They were not traced.
+**A hole in that fix.** Seeds 6331 and 11623 still deferred requests. A node on an empty disk adopted a checkpoint, the link ended before that was saved, and the peer lost its disk too.
+The checkpoint was dropped, but its totals stayed in the book. The debtor then signed again for all that it had ever owed, while the creditor's forgiveness was gone. With the sides changed, all of it became stale work.
+Now an adopted checkpoint's totals go with it. The test is `a_checkpoint_that_both_ends_lose_leaves_neither_its_debt_nor_its_gifts`.

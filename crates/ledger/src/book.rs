@@ -37,6 +37,17 @@ pub(crate) struct Book {
     /// The least that any checkpoint has left `unsigned`, and since when.
     #[serde(skip)]
     passed_over: (u64, Instant),
+    #[serde(skip)]
+    adoption: Option<Box<Adoption>>,
+}
+
+/// The totals from before a checkpoint was adopted, until that is on disk.
+struct Adoption {
+    ours: Tally,
+    ours_signed: Tally,
+    theirs: Tally,
+    /// What we owed with it.
+    owed: Price,
 }
 
 impl Book {
@@ -105,8 +116,28 @@ impl Book {
 
     /// The link is gone, and with it any proof that was still on its way.
     pub fn on_close(&mut self) {
+        if let Some(Adoption { ours, ours_signed, theirs, owed }) =
+            self.adoption.take().map(|it| *it)
+        {
+            let since = self.ours.owed.zip(owed, u64::saturating_sub);
+            self.ours = Tally { owed: ours.owed.zip(since, capped_sum), ..ours };
+            (self.ours_signed, self.theirs) = (ours_signed, theirs);
+        }
         self.stale = capped_sum(self.stale, self.unsigned);
         (self.unsigned, self.reserved, self.passed_over.0) = (0, 0, 0);
+    }
+
+    /// Call before taking in an adopted checkpoint that has these totals of `ours`. If the link ends
+    /// before that is saved, it is dropped, and the peer may lose it too. Its totals must then go with
+    /// it, or we would sign again for a debt whose forgiveness nobody can show.
+    pub fn begin_adoption(&mut self, ours: Tally) {
+        let owed = self.ours.join(ours).owed;
+        let Self { ours, ours_signed, theirs, .. } = *self;
+        self.adoption = Some(Box::new(Adoption { ours, ours_signed, theirs, owed }));
+    }
+
+    pub fn on_synced(&mut self) {
+        self.adoption = None;
     }
 
     /// No checkpoint that either side has kept shows more than `theirs`. What the peer had signed

@@ -176,13 +176,13 @@ impl Ledger {
         self.connected -= 1;
         account.exchange.on_close();
         account.state.check.on_close();
-        let (book, stranger) = (&account.state.book, account.is_stranger());
+        let book = &account.state.book;
         let unsaved = !book.settled() || book.wasted > 0;
         account.state.book.on_close();
         if unsaved {
             self.save_standing(id);
         }
-        if let Some(surplus) = self.accounts.surplus(stranger) {
+        if let Some(surplus) = self.accounts.surplus(id) {
             let forgotten = self.accounts.remove(surplus);
             if forgotten.on_disk {
                 self.write(forgotten.peer, None);

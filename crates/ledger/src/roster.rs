@@ -8,9 +8,11 @@ use base::{Instant, Map, NodeId};
 use crate::AccountId;
 use crate::account::Account;
 
-/// Disconnected peers that are remembered. Forgetting one loses only its debt and its record:
-/// it brings its own checkpoint back to claim any credit. Keys are free, so a stranger can shed those anyway.
-const MAX_REMEMBERED_STRANGERS: usize = 256;
+/// Disconnected strangers that are remembered, without a checkpoint and with one. Keys are free, so
+/// some must go. That loses only a debt and a record, which a new key would shed anyway: a stranger
+/// brings its own checkpoint back to claim any credit.
+const MAX_UNSIGNED_STRANGERS: usize = 256;
+const MAX_SIGNED_STRANGERS: usize = 4096;
 /// Past this, members are forgotten if they have signed nothing and are trusted.
 const MANY_MEMBERS: usize = 4096;
 /// Three times the nodes of the largest network. Only a family that mints keys gets there.
@@ -54,26 +56,47 @@ impl Roster {
         self.slots.iter().flatten().map(|account| &**account)
     }
 
-    /// The account to forget, if too many strangers (or else members) are remembered: the longest
-    /// gone of those that never served, or failing that of all that may go.
-    pub fn surplus(&self, strangers: bool) -> Option<AccountId> {
-        let many = if strangers { MAX_REMEMBERED_STRANGERS } else { MANY_MEMBERS };
-        let remembered = || self.iter().filter(|it| !it.connected && it.is_stranger() == strangers);
-        let count =
-            (self.by_peer.len() > many).then(|| remembered().count()).filter(|&it| it > many)?;
+    /// The account to forget, if too many are remembered of the kind that has just `left`.
+    pub fn surplus(&self, left: AccountId) -> Option<AccountId> {
+        let left = &self[left];
+        let surplus = match left.is_stranger() {
+            true => self.surplus_stranger(left.exchange.has_checkpoint()),
+            false => self.surplus_member(),
+        };
+        self.find(&surplus?.peer)
+    }
+
+    /// The one that has signed for the least debt, so that pushing a debt out takes greater ones.
+    /// Among equals, the longest gone of those that never served.
+    fn surplus_stranger(&self, signed: bool) -> Option<&Account> {
+        let many = if signed { MAX_SIGNED_STRANGERS } else { MAX_UNSIGNED_STRANGERS };
+        let remembered = || {
+            let strangers = self.iter().filter(|it| !it.connected && it.is_stranger());
+            strangers.filter(|it| it.exchange.has_checkpoint() == signed)
+        };
+        if self.by_peer.len() <= many || remembered().count() <= many {
+            return None;
+        }
+        remembered().min_by_key(|it| {
+            (it.state.book.signed_balance().max(0), it.state.check.served, it.since)
+        })
+    }
+
+    /// The longest gone of those that never served, or failing that of all that may go.
+    fn surplus_member(&self) -> Option<&Account> {
+        let remembered = || self.iter().filter(|it| !it.connected && !it.is_stranger());
+        let count = (self.by_peer.len() > MANY_MEMBERS).then(|| remembered().count());
+        let count = count.filter(|&it| it > MANY_MEMBERS)?;
         let largest = (count > MAX_REMEMBERED_MEMBERS).then(|| {
             let mut families = Map::<_, usize>::default();
             remembered().for_each(|it| *families.entry(it.lineage().family).or_default() += 1);
             families.into_iter().max_by_key(|it| it.1).map(|it| it.0)
         });
         let may_go = |it: &&Account| {
-            strangers
-                || it.trusted() && !it.exchange.has_checkpoint()
+            it.trusted() && !it.exchange.has_checkpoint()
                 || largest.flatten() == Some(it.lineage().family)
         };
-        self.find(
-            &remembered().filter(may_go).min_by_key(|it| (it.state.check.served, it.since))?.peer,
-        )
+        remembered().filter(may_go).min_by_key(|it| (it.state.check.served, it.since))
     }
 
     /// Has the account returned by [`Roster::due`] no later than `at`.

@@ -55,6 +55,9 @@ impl Ledger {
         let Account { exchange, state, .. } = &mut self.accounts[id];
         state.book.fall_back_to(exchange.known());
         if let Some(checkpoint) = shown {
+            if adopted {
+                state.book.begin_adoption(exchange.sides(&checkpoint).0);
+            }
             self.apply(now, id, &checkpoint, adopted);
         }
         if adopted {
@@ -122,6 +125,7 @@ impl Ledger {
     }
 
     pub(super) fn on_synced(&mut self, id: AccountId) {
+        self.accounts[id].state.book.on_synced();
         if let Some(note) = self.accounts[id].exchange.on_synced() {
             self.actions.push_back(Action::Send { account: id, note });
             // An old time can only put a signature off until the next tick.
