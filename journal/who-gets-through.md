@@ -5,6 +5,7 @@
 | A stranger that never said hello kept neighbours out. | It filled the 1,024 greetings, and newcomers were refused. | A key has four. When all are taken, the machine with the most loses its oldest. | `a_stranger_that_never_says_hello…` |
 | A new key at an old address was not dialled. | An address takes one dial at a time, and the dead key was always more pressing. | The keys at one address take turns. | `a_store_with_a_new_key…` |
 | Checkpoints took 30 s, or for ever, to agree after a long partition. | Partners recalled after a lost disk were not pressing, and all were forgotten after a day. | One that two custodians name is pressing. None in doubt is forgotten. | `checkpoints_agree_within…`, `ledgers_agree_within…` |
+| Two ledgers disagreed after a heal (seed 730095). | A store signed with a new partner while two of its first three custodians were cut off. The third lost its disk together with the store. | It deposits with the first three that it reaches. | `a_partner_is_recalled_though_two_custodians…` |
 | One serial made any number of members, and could flush all deposits. | Links never counted serials, and the oldest deposit went first. | Four keys for each serial. The family with the most deposits loses first. | `one_serial_makes_few_keys_members`, `one_familys_many_keys…` |
 | One serial's keys, one after another, could fill the list of partners to dial. | The list never counted serials. | It keeps the last four of each. | `one_serials_many_keys…` |
 | One machine could hold all 32 places for strangers. | A stranger that had served was never displaced. | Beyond eight, its strangers give way to other machines'. | `one_machines_strangers…` |

@@ -1,7 +1,7 @@
 //! The list of a node's partners, kept by others for the day that its own disk is old or empty.
 //!
-//! A node deposits the list with the first three keepers of its position, and recalls it after
-//! every start. It deposits with none that has not answered, so a short list replaces no long one.
+//! A node deposits the list with the first three keepers of its position that it reaches, and recalls it
+//! from all after every start. It deposits with none that has not answered, so a short list replaces no long one.
 
 use std::cmp::Reverse;
 

@@ -367,10 +367,9 @@ impl Overlay {
             partners.retain(|it| !cx.links.to(&it.id).is_some_and(|(_, link)| can_wait(link)));
             self.depositor.set(partners);
         }
-        for custodian in self.plan.custodians().iter().take(COPIES) {
-            if let Some((link, _)) = cx.links.ready_to(custodian)
-                && let Some(note) = self.depositor.update_for(custodian)
-            {
+        let linked = self.plan.custodians().iter().filter_map(|id| cx.links.ready_to(id));
+        for (link, custodian) in linked.take(COPIES) {
+            if let Some(note) = self.depositor.update_for(&custodian.peer) {
                 let frame = Frame::Overlay(Box::new(note));
                 self.actions.push_back(Action::Output(Output::Send { link, frame }));
             }
