@@ -58,8 +58,8 @@ pub struct Quota {
 #[derive(Default)]
 pub struct Commons {
     kinds: [Common; 2],
-    /// By [`Kind`], and where all users together have used it.
-    places: Mutex<([Option<Rule>; 2], Focus)>,
+    /// What one store grants, and where all users together have used it.
+    places: Mutex<(Vec<Rule>, Focus)>,
     /// The last time that this node's neighbours agreed with.
     confirmed: Mutex<Option<Stamp>>,
 }
@@ -100,7 +100,7 @@ impl Commons {
     /// What the node may publish and read in 30 days, of so many `stores`.
     pub fn set_allowance(&self, [publish, read]: Amounts, stores: u32) {
         let amounts = [publish, read / MONTH * READ_DAYS];
-        self.places.lock().0 = [Kind::Publish, Kind::Read].map(|it| Rule::new(it, stores, amounts));
+        self.places.lock().0 = Rule::all(stores, amounts);
         self.kinds.iter().zip(amounts).for_each(|(it, bytes)| it.allowance.store(bytes, Relaxed));
     }
 }
@@ -148,9 +148,9 @@ impl Usage {
     pub fn add_at(&self, now: Stamp, kind: Kind, place: Place, bytes: i64) {
         let Some(commons) = &self.commons else { return };
         let (rules, all) = &mut *commons.places.lock();
-        let Some(rule) = &rules[kind as usize] else { return };
-        all.add(rule, place, hour_of(now), bytes);
-        self.focus.lock().add(rule, place, hour_of(now), bytes);
+        for rule in rules.iter().filter(|it| it.kind == kind) {
+            self.focus.lock().add(all, rule, place, hour_of(now), bytes);
+        }
     }
 
     /// Whether the user may go on at the keepers of `place`.
@@ -158,15 +158,19 @@ impl Usage {
         let has_no_quota = self.meters[kind as usize].quota.load(Relaxed) == NONE;
         let Some(commons) = self.commons.as_ref().filter(|_| has_no_quota) else { return Ok(()) };
         let (rules, all) = &*commons.places.lock();
-        let Some(rule) = &rules[kind as usize] else { return Ok(()) };
         let (own, hour) = (self.focus.lock(), hour_of(now));
-        let is_within = |start| {
-            let used = own.used(rule, start, hour);
-            used == 0 || used < left_of(rule.allowance, all.used(rule, start, hour))
+        let is_within = |rule: &Rule| {
+            // A topic that is on its way to moving is not held up by its own use.
+            let spared = own.of_topic(rule, place, hour);
+            all.has_moved(rule, place, hour)
+                || rule.stretches(place).into_iter().all(|start| {
+                    let used = own.used(rule, start, hour).saturating_sub(spared);
+                    used == 0 || used < left_of(rule.allowance, all.used(rule, start, hour))
+                })
         };
         let message = "this user has had their part of what this topic's keepers allow this node; \
                        wait for older use to lapse, or ask the operator for a quota";
-        let within = rule.stretches(place).into_iter().all(is_within);
+        let within = rules.iter().filter(|it| it.kind == kind).all(is_within);
         within.then_some(()).ok_or_else(|| Refusal::new(Code::OverQuota, message))
     }
 
@@ -238,10 +242,7 @@ impl Usage {
     pub fn roll(&self, now: Stamp) -> bool {
         let confirmed = self.commons.as_ref().and_then(|it| *it.confirmed.lock());
         let latest = confirmed.map_or(u64::MAX, |at| hour_of(at.max(now)));
-        let rules = self.commons.as_ref().map_or([None; 2], |it| it.places.lock().0);
-        let mut focus = self.focus.lock();
-        focus.roll(hour_of(confirmed.map_or(Stamp(0), |at| at.min(now))), latest, rules);
-        drop(focus);
+        self.focus.lock().roll(hour_of(confirmed.map_or(Stamp(0), |at| at.min(now))), latest);
         let (today, mut days) = (hour_of(now) / 24, self.days.lock());
         let ahead = days.split_off(&(latest / 24 + 1));
         for &Day(published, read, shared) in ahead.values() {
@@ -356,7 +357,6 @@ mod tests {
 
     /// None of the topics takes enough to be moved to other keepers.
     #[test]
-    #[should_panic(expected = "has filled the store")]
     fn a_patient_user_with_many_small_topics_gets_less_than_a_store_grants() {
         let commons = Arc::new(Commons::default());
         commons.set_allowance([200_000, 0], 600);
@@ -369,6 +369,31 @@ mod tests {
             user.add_at(day(today), Kind::Publish, place, 100);
         }
         panic!("the user has filled the store");
+    }
+
+    #[test]
+    fn a_topic_that_moves_is_not_held_to_its_homes_allowance_and_leaves_room_there() {
+        let commons = Arc::new(Commons::default());
+        commons.set_allowance([200_000, 0], 600);
+        let users =
+            [(); 4].map(|()| Usage::new(Some(commons.clone()), <_>::default(), Days::new()));
+        let [busy, beside] = [0, 1].map(|it: u128| base::TopicId((it << 96).to_be_bytes()).into());
+        for today in 0..90 {
+            commons.confirm_time(day(today));
+            for user in &users {
+                for place in [busy; 10].into_iter().chain([beside]) {
+                    user.check_at(day(today), Kind::Publish, place).unwrap();
+                    user.add_at(
+                        day(today),
+                        Kind::Publish,
+                        place,
+                        if place == busy { 10 } else { 1 },
+                    );
+                }
+                user.roll(day(today));
+            }
+            commons.gather(users.iter().map(|it| &**it));
+        }
     }
 
     #[test]
