@@ -13,7 +13,19 @@ names the operator with every request once two have been named. And a keeper for
 
 **Tests.** `sim/tests/sim/impostors.rs`, `one_neighbour_cannot_have_an_origins_work_charged_to_another_operator`, `a_relay_cannot_replay_old_requests_after_their_keeper_restarts`.
 
-**Left.** The last 30 s before a restart can be replayed. Closing that takes a sync before each request, or the keeper's life in each lock.
+**Holes in that fix.**
+
+| how it showed | cause | fix | test |
+|---|---|---|---|
+| A relay added four made-up keepers to each request that it carried, and the origin paid four times the traffic. | Once our own store had opened its lock, the origin paid for every leg. | It pays only for our own store's work. | `a_relay_cannot_spend_an_origins_traffic_by_adding_keepers…` |
+| A neighbour could still put another operator in an origin's place. | A relay looked for two names apart for keepers and for relays, while the next node has one entry for both. | One record for both. | `one_neighbour_cannot_have_an_origins_work_charged…` |
+| One member's 131,072 made-up origins made a node forget all others, whose work was then refused or charged to their relays. | The table dropped everything at once when full. | The fullest link loses its largest family. | `made_up_origins_push_out_no_other…` |
+| After an origin's fifth restart, a relay could replay its old requests without end. | A keeper knew four lives, and each replay of a forgotten one pushed out another. | It knows 1,024. | `a_relay_cannot_replay_requests_from_its_origins_earlier_lives` |
+| What was replayed after a crash was charged twice. | A meter could be saved while the numbers of its requests were not. | Those are saved before any meter, and include the last 15 s. | `what_a_relay_replays_after_a_crash_is_charged…` |
+
+**Left.** The last 15 s before a restart can be served once more, which costs the origin nothing (`a_relay_cannot_replay_the_last_requests…`). A keeper that has saved nothing of a request cannot tell it from a new one.
+Three ways were weighed and not built. A sync before each answer makes reads depend on a writable disk. A time in each request refuses nodes with wrong clocks.
+A lease of numbers costs each origin a refusal after every restart, and a sync at each first meeting.
 A store and an asker that collude can still move debt through a relay, which is owed as much as it owes.
 
-**Cost.** A second relay on a path charges the first, and not the origin. A store makes one more sync every 15 s while it serves relayed work.
+**Cost.** A second relay on a path charges the first for what it passes on, and not the origin. A store makes one more sync every 15 s while it serves relayed work.

@@ -13,8 +13,14 @@ impl Core {
     pub(super) fn ledger_step(&mut self) -> bool {
         self.ledger.poll().map(|action| self.for_ledger(action)).is_some()
             || (self.ledger.allowances_mut().poll_save())
-                .map(|(key, value)| self.save(Shelf::Meters, &key, value))
+                .map(|(key, value)| self.save_meter(&key, value))
                 .is_some()
+    }
+
+    /// A relay can repeat what a crash makes us forget, which must not be charged a second time.
+    fn save_meter(&mut self, key: &[u8], value: Option<Vec<u8>>) {
+        self.save_served();
+        self.save(Shelf::Meters, key, value);
     }
 
     pub(super) fn ledger_on_reply(&mut self, reply: &mut Reply) {

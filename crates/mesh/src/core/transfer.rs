@@ -26,7 +26,6 @@ impl Core {
             Action::Serve(service) => self.serve(service),
             Action::Outcome(ticket, outcome) => self.client_on_outcome(ticket, outcome),
             Action::Dead(link) => self.streams_on_stall(link),
-            Action::Save(key, value) => self.save(Shelf::Replays, &key, value),
             Action::Outgrown { topic, size } => {
                 self.keeper.iter_mut().for_each(|keeper| keeper.narrow(topic, size))
             }
@@ -46,6 +45,15 @@ impl Core {
     pub(super) fn transfer_tick(&mut self) {
         let (transfer, mut net) = self.transfer();
         transfer.tick(&mut net);
+        if self.transfer.is_save_due(self.now.instant) {
+            self.save_served();
+        }
+    }
+
+    pub(super) fn save_served(&mut self) {
+        for (key, value) in self.transfer.saves(self.now.instant) {
+            self.save(Shelf::Replays, &key, value);
+        }
     }
 
     pub(super) fn transfer_on_frame(&mut self, link: LinkId, frame: Frame) {

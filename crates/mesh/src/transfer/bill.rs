@@ -212,9 +212,6 @@ impl Transfer {
         serial.inspect(|&it| self.origins.replays.on_opened(it, leg.lock));
         let outgrown = write.and_then(|write| write.charge(net.now, net.ledger));
         self.actions.extend(outgrown.map(|(topic, size)| Action::Outgrown { topic, size }));
-        if let Some(Job { asker: Asker::Neighbour(bill), .. }) = self.jobs.get_mut(&key.0) {
-            bill.tab.on_opened();
-        }
     }
 
     /// The slots of a neighbour's job that name no store. Paying one would buy a copy that nobody keeps.

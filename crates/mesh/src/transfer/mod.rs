@@ -68,8 +68,6 @@ pub enum Action {
     Outcome(Ticket, Outcome),
     /// The link has stalled for so long that streams should leave it too.
     Dead(LinkId),
-    /// A value for [`Transfer::resume`], or with `None` its removal. Nothing waits for it.
-    Save(Vec<u8>, Option<Vec<u8>>),
     /// A topic is using up one operator's allowance here, and needs chapters of this size.
     Outgrown {
         topic: base::TopicId,
@@ -138,6 +136,15 @@ impl Transfer {
         self.origins.replays.resume(saved);
     }
 
+    pub fn is_save_due(&self, now: Instant) -> bool {
+        self.origins.replays.is_save_due(now)
+    }
+
+    /// The values for [`Transfer::resume`] to write or remove: which requests have been served.
+    pub fn saves(&mut self, now: Instant) -> Vec<(Vec<u8>, Option<Vec<u8>>)> {
+        self.origins.replays.saves(now)
+    }
+
     /// After any other call, poll until there is nothing more to do.
     pub fn poll(&mut self) -> Option<Action> {
         self.actions.pop_front().or_else(|| {
@@ -166,8 +173,6 @@ impl Transfer {
     pub fn tick(&mut self, net: &mut Net) {
         self.peers.values_mut().for_each(|peer| peer.tick(net.now));
         self.origins.tick(net.now);
-        let saves = self.origins.replays.saves(net.now);
-        self.actions.extend(saves.into_iter().map(|(key, value)| Action::Save(key, value)));
         self.doubted.retain(|_, (until, _)| *until > net.now);
         self.budget.tick();
         self.expire_reads(net);
@@ -204,7 +209,7 @@ impl Transfer {
 
     /// The link has left the table. Its account closes after this.
     pub fn handle_link_down(&mut self, net: &mut Net, id: LinkId, link: &Link) {
-        self.origins.handle_link_down(&link.peer);
+        self.origins.handle_link_down(id, &link.peer);
         let Some(peer) = self.peers.swap_remove(&id) else { return };
         self.drop_jobs(net, id);
         net.ledger.release(net.now, link.account, peer.reserved, 0);

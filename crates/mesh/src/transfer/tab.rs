@@ -1,8 +1,8 @@
 //! What a neighbour's request uses of this node's disk and traffic, and whose allowance pays.
 //!
-//! Anybody can name an origin, and another keeper's proof may be of a lock that its asker made. So an
-//! origin pays only if it is the neighbour, or if our own store has opened its lock. Else the
-//! neighbour does.
+//! Anybody can name an origin, and add keepers with locks of its own making. So an origin that is not
+//! the neighbour pays only for what our own store has done behind its lock. The neighbour pays for
+//! what we pass on.
 
 use base::{Instant, Lineage, Map, Refusal, TopicId};
 use ledger::{AccountId, Ledger, Payer, Usage};
@@ -23,7 +23,6 @@ pub struct Tab {
     pub payer: Payer,
     neighbour: Lineage,
     first_hand: bool,
-    opened: bool,
     /// What is passed on is charged at the end. The disk is charged by its [`Write`].
     expected: Usage,
 }
@@ -46,7 +45,7 @@ impl Tab {
             Work::Read(_) => (0, FRAME_OVERHEAD),
         };
         let expected = Usage { disk, answers, links: others as u64 * wire_bytes(work) };
-        Self { payer, neighbour, first_hand, opened: false, expected }
+        Self { payer, neighbour, first_hand, expected }
     }
 
     /// Whether all who may have to pay can.
@@ -82,18 +81,14 @@ impl Tab {
         (bytes > 0).then(|| Write { payer, bytes, work: work.clone() })
     }
 
-    pub fn on_opened(&mut self) {
-        self.opened = true;
-    }
-
     /// A keeper, which may be our `own` store, has done its part and answers with `body` bytes.
     pub fn on_proof(&self, now: Instant, ledger: &mut Ledger, own: bool, body: usize) {
-        let usage = if own {
-            Usage { answers: self.expected.answers + body as u64, ..Usage::default() }
-        } else {
-            Usage { links: body as u64, ..Usage::default() }
+        let (body, none) = (body as u64, Usage::default());
+        let (payer, usage) = match own {
+            true => (self.payer, Usage { answers: self.expected.answers + body, ..none }),
+            false => (self.payer_of_links(), Usage { links: body, ..none }),
         };
-        ledger.allowances_mut().charge(now, self.liable(), usage);
+        ledger.allowances_mut().charge(now, payer, usage);
     }
 
     pub fn close(&self, now: Instant, ledger: &mut Ledger, account: AccountId, proven: bool) {
@@ -101,11 +96,11 @@ impl Tab {
             ledger.on_passed_on(now, account, self.payer);
         }
         let usage = Usage { links: self.expected.links, ..Usage::default() };
-        ledger.allowances_mut().charge(now, self.liable(), usage);
+        ledger.allowances_mut().charge(now, self.payer_of_links(), usage);
     }
 
-    fn liable(&self) -> Payer {
-        if self.first_hand || self.opened { self.payer } else { Payer::Through(self.neighbour) }
+    fn payer_of_links(&self) -> Payer {
+        if self.first_hand { self.payer } else { Payer::Through(self.neighbour) }
     }
 }
 

@@ -17,9 +17,13 @@ use crate::{SECOND, account, topic};
 /// What `node` has charged the operator of `user`.
 fn charged(world: &mut World, node: Node, user: Node) -> OperatorReport {
     let operator = world.setup(user).credential.as_ref().unwrap().lineage().operator;
+    operators(world, node).into_iter().find(|it| it.id == operator).unwrap()
+}
+
+fn operators(world: &mut World, node: Node) -> Vec<OperatorReport> {
     let call = world.command(node, Command::Operators);
     let Reply::Operators(all) = world.wait(call) else { panic!() };
-    all.operators.iter().find(|it| it.id == operator).unwrap().clone()
+    all.operators
 }
 
 /// Passes on publishes that `victim` never made. It has only the victim's credential, which is public.
@@ -259,4 +263,62 @@ fn what_is_stored_is_charged_though_its_origin_hangs_up() {
     let stored = report.budgets.disk.unwrap().used;
     println!("{stored} bytes stored, {charged} charged");
     assert!(stored >= 600_000 && charged >= 600_000);
+}
+
+/// Adds made-up locks for other stores to each write that it hands to a keeper for another origin.
+struct Padder {
+    me: NodeId,
+    stores: Vec<NodeId>,
+    peers: Map<LinkId, NodeId>,
+}
+
+impl Filter for Padder {
+    fn on_input(&mut self, _: Now, input: Input, pass: &mut Pass) {
+        if let Input::LinkUp { link, peer, .. } = input {
+            self.peers.insert(link, peer);
+        }
+        pass.inward(input);
+    }
+
+    fn on_output(&mut self, _: Now, mut output: Output, pass: &mut Pass) {
+        if let Output::Send { link, frame: Frame::Request(it) } = &mut output
+            && it.work.origin() != self.me
+            && it.path.paid() == 0
+        {
+            let others =
+                self.stores.iter().filter(|&&id| id != self.me && id != self.peers[&*link]);
+            let target = |id: &NodeId| Target { keeper: Some(id.into()), lock: secret(0).lock() };
+            it.targets.extend(others.take(4).map(target));
+            (it.path, it.need) = (Path::new(1, 1), 5);
+        }
+        pass.outward(output);
+    }
+}
+
+#[test]
+fn a_relay_cannot_spend_an_origins_traffic_by_adding_keepers_to_its_requests() {
+    let spent = |pads: bool| {
+        let settings = Settings { cells: Some(4), stores: 12, relays: 1, ..Settings::default() };
+        let mut world = World::new(settings);
+        let stores: Vec<_> = world.stores().into_iter().map(|it| world.id(it)).collect();
+        for store in world.stores().into_iter().filter(|_| pads) {
+            let (me, stores) = (world.id(store), stores.clone());
+            let build = move |setup, now| {
+                let padder = Padder { me, stores: stores.clone(), peers: Map::default() };
+                filter(Box::new(Core::new(setup, now)), padder)
+            };
+            world.set_build(store, Arc::new(build));
+        }
+        world.nodes().for_each(|node| world.start(node));
+        world.settle(60 * SECOND).unwrap();
+        let user = world.relays()[0];
+        for number in 0..40 {
+            world.publish(user, &topic(number), &[7; 50_000]).unwrap();
+        }
+        let operator = world.setup(user).credential.as_ref().unwrap().lineage().operator;
+        let reports = world.stores().into_iter().flat_map(|store| operators(&mut world, store));
+        reports.filter(|it| it.id == operator).map(|it| it.traffic.used).sum::<u64>()
+    };
+    let (honest, padded) = (spent(false), spent(true));
+    assert!(honest > 0 && 10 * padded < 11 * honest, "{padded}, and {honest} by honest relays");
 }

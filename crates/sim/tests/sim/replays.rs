@@ -220,9 +220,9 @@ impl Filter for Hoarder {
     }
 }
 
-/// How many old reads are served again, by keepers that restart this many `seconds` after them.
-fn replayed_after_restarts(seconds: u32) -> u64 {
-    let settings = Settings { cells: Some(4), stores: 12, relays: 1, ..Settings::default() };
+/// A network whose stores all hoard the reads of its one relay, and their counts.
+fn among_hoarders(settings: Settings) -> (World, Node, Arc<[AtomicU64; 2]>) {
+    let settings = Settings { cells: Some(4), stores: 12, relays: 1, ..settings };
     let (mut world, counts) = (World::new(settings), Arc::<[AtomicU64; 2]>::default());
     let user = world.relays()[0];
     let victim = (world.id(user), world.setup(user).credential.clone().unwrap());
@@ -236,24 +236,76 @@ fn replayed_after_restarts(seconds: u32) -> u64 {
     world.nodes().for_each(|node| world.start(node));
     world.settle(60 * SECOND).unwrap();
     world.run_for(30 * SECOND);
-    (0..60).for_each(|number| _ = world.history(user, &topic(number)).unwrap());
-    world.run_for(seconds * SECOND);
-    for store in world.stores() {
-        world.kill(store);
-        world.start(store);
-        world.run_for(15 * SECOND);
-    }
-    assert!(counts[0].load(Relaxed) > 5);
-    counts[1].load(Relaxed)
+    (world, user, counts)
+}
+
+fn restart(world: &mut World, store: Node) {
+    world.kill(store);
+    world.start(store);
+    world.run_for(15 * SECOND);
+}
+
+fn restart_stores(world: &mut World) {
+    world.stores().into_iter().for_each(|store| restart(world, store));
 }
 
 #[test]
 fn a_relay_cannot_replay_old_requests_after_their_keeper_restarts() {
-    assert_eq!(replayed_after_restarts(40), 0);
+    let (mut world, user, counts) = among_hoarders(Settings::default());
+    (0..60).for_each(|number| _ = world.history(user, &topic(number)).unwrap());
+    world.run_for(40 * SECOND);
+    restart_stores(&mut world);
+    assert!(counts[0].load(Relaxed) > 5);
+    assert_eq!(counts[1].load(Relaxed), 0);
 }
 
 #[test]
 #[should_panic(expected = "served again")]
 fn a_relay_cannot_replay_the_last_requests_before_their_keeper_crashed() {
-    assert_eq!(replayed_after_restarts(0), 0, "served again");
+    let (mut world, user, counts) = among_hoarders(Settings::default());
+    for store in world.stores() {
+        (0..60).for_each(|number| _ = world.history(user, &topic(number)).unwrap());
+        restart(&mut world, store);
+    }
+    assert_eq!(counts[1].load(Relaxed), 0, "served again");
+}
+
+#[test]
+fn what_a_relay_replays_after_a_crash_is_charged_to_its_origin_only_once() {
+    let mut settings = Settings::default();
+    // So small that every few reads have their meter saved.
+    settings.ledger.monthly_traffic = base::Size(600_000_000);
+    let (mut world, user, counts) = among_hoarders(settings);
+    let operator = world.setup(user).credential.as_ref().unwrap().lineage().operator;
+    let charged = |world: &mut World, store| {
+        let call = world.command(store, Command::Operators);
+        let Reply::Operators(all) = world.wait(call) else { panic!() };
+        all.operators.iter().find(|it| it.id == operator).map_or(0, |it| it.traffic.used)
+    };
+    for store in world.stores() {
+        let start = 20 * store.0 as usize;
+        for number in start..start + 20 {
+            world.publish(user, &topic(number), &[7; 8_000]).unwrap();
+            world.history(user, &topic(number)).unwrap();
+        }
+        let before = charged(&mut world, store);
+        restart(&mut world, store);
+        let after = charged(&mut world, store);
+        assert!(after <= before, "{store}: {before} has become {after}");
+    }
+    assert!(counts[0].load(Relaxed) > 5);
+}
+
+#[test]
+fn a_relay_cannot_replay_requests_from_its_origins_earlier_lives() {
+    let (mut world, user, counts) = among_hoarders(Settings::default());
+    for _ in 0..12 {
+        (0..20).for_each(|number| _ = world.history(user, &topic(number)).unwrap());
+        world.kill(user);
+        world.start(user);
+        world.run_for(40 * SECOND);
+    }
+    restart_stores(&mut world);
+    assert!(counts[0].load(Relaxed) > 5);
+    assert_eq!(counts[1].load(Relaxed), 0);
 }

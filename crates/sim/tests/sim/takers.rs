@@ -20,7 +20,11 @@ fn network(stores: usize, cells: Option<u32>, relays: &[usize]) -> World {
     network_with(Settings { cells, ..lossy(1, stores, relays.len()) }, relays)
 }
 
-fn network_with(mut settings: Settings, relays: &[usize]) -> World {
+fn network_with(settings: Settings, relays: &[usize]) -> World {
+    started(unstarted(settings, relays))
+}
+
+fn unstarted(mut settings: Settings, relays: &[usize]) -> World {
     let stores = settings.stores;
     (settings.log.max_bytes, settings.ledger.monthly_traffic) = (DISK, Size(TRAFFIC));
     let (mut world, mut mint) = (World::new(settings), Mint::new("takers", 1, 5));
@@ -35,8 +39,12 @@ fn network_with(mut settings: Settings, relays: &[usize]) -> World {
     for node in world.nodes() {
         let setup = world.setup_mut(node);
         (setup.charter, setup.directory) = (Arc::new(charter.clone()), directory.clone());
-        world.start(node);
     }
+    world
+}
+
+fn started(mut world: World) -> World {
+    world.nodes().for_each(|node| world.start(node));
     world.settle(60 * SECOND).unwrap();
     world.run_for(5 * SECOND);
     world
@@ -293,5 +301,20 @@ fn a_taker_that_leaves_its_copies_to_repair_gets_under_five_percent_of_any_disk(
     }
     world.run_for(1800 * SECOND);
     let used = fullest(&mut world);
+    assert!(used < DISK / 20, "repair has copied more than its allowance: {used}");
+}
+
+/// The small home refuses its messages, and then copies them from the spares that took them.
+#[test]
+#[should_panic(expected = "repair has copied more than its allowance")]
+fn a_taker_gets_under_five_percent_of_a_small_disk_among_large_ones() {
+    let mut world = unstarted(lossy(1, 8, 1), &[60]);
+    (1..8).for_each(|large| world.log_mut(Node(large)).max_bytes = 10 * DISK);
+    let mut world = started(world);
+    let taker = world.relays()[0];
+    let ends = flood(&mut world, &[taker], 100, publish);
+    assert!(ends.ends_with(&[Err(Refusal::OverAllowance); 500]), "{:?}", runs(&ends));
+    world.run_for(1800 * SECOND);
+    let used = world.status(Node(0)).store.unwrap().log.bytes;
     assert!(used < DISK / 20, "repair has copied more than its allowance: {used}");
 }

@@ -1,12 +1,13 @@
 //! A keeper serves each relayed request once, so that no relay can spend its origin's allowance.
 //!
 //! Recent locks are remembered one by one. An origin numbers its requests within each of its lives, so
-//! all that is kept of older ones is the highest number. No clock has to be right. Those numbers are saved,
-//! so a restart forgets only the last half minute.
+//! all that is kept of older ones is the highest number. No clock has to be right.
+//!
+//! The highest numbers are saved now and then, and before any meter is. So a crash forgets a request
+//! only together with its charge.
 
 use std::time::Duration;
 
-use arrayvec::ArrayVec;
 use base::{Instant, NodeId, Set, codec};
 use hashlink::{LinkedHashMap, LruCache};
 
@@ -17,8 +18,11 @@ use crate::wire::proof::Lock;
 const RECENT: Duration = Duration::from_secs(15);
 const MAX_RECENT: usize = 1 << 16;
 const MAX_ORIGINS: usize = 1 << 16;
-/// An origin that invents lives pushes out only its own.
-const LIVES: usize = 4;
+/// Any origin's last few lives are remembered, and the most of one while there is room. So one that
+/// invents lives pushes out only its own.
+const FEW_LIVES: usize = 4;
+const MOST_LIVES: usize = 1024;
+const ALL_LIVES: usize = 1 << 20;
 
 /// A request's place among all those of its origin.
 #[derive(Clone, Copy)]
@@ -35,46 +39,62 @@ impl Serial {
     }
 }
 
+/// The numbers of one life's requests whose locks were opened here.
+struct Life {
+    id: u32,
+    highest: u32,
+    /// The highest that has left `recent`.
+    floor: Option<u32>,
+}
+
 pub struct Replays {
     /// Oldest first. Only a lock that has been opened shows that its serial is the origin's.
     recent: LinkedHashMap<[u8; 16], (Instant, Option<Serial>)>,
-    /// By origin: its lives, each with the highest number that has left `recent`.
-    floors: LruCache<u64, ArrayVec<(u32, u32), LIVES>>,
-    /// The origins whose floors have changed since they were saved, and when that was.
+    /// By origin, the last used last; and how many they are in all.
+    lives: LruCache<u64, Vec<Life>>,
+    count: usize,
+    /// The origins that have made requests since their lives were saved, and when that was.
     unsaved: Set<u64>,
     saved: Instant,
 }
 
 impl Default for Replays {
     fn default() -> Self {
-        let (recent, unsaved, saved) = Default::default();
-        Self { recent, floors: LruCache::new_unbounded(), unsaved, saved }
+        let (recent, count, unsaved, saved) = Default::default();
+        Self { recent, lives: LruCache::new_unbounded(), count, unsaved, saved }
     }
 }
 
 impl Replays {
     pub fn resume(&mut self, saved: Vec<(Vec<u8>, Vec<u8>)>) {
         for (key, value) in saved {
-            if let (Ok(origin), Ok(lives)) = (codec::decode(&key), codec::decode(&value)) {
-                self.floors.insert(origin, lives);
+            if let (Ok(origin), Ok(lives)) = (codec::decode(&key), codec::decode::<Vec<_>>(&value))
+            {
+                let life = |(id, highest)| Life { id, highest, floor: Some(highest) };
+                self.count += lives.len();
+                self.lives.insert(origin, lives.into_iter().map(life).collect());
             }
         }
     }
 
-    /// The values to write or remove now. They come seldom and together, so that they share a sync.
+    /// Saves come seldom and together, so that they share a sync.
+    pub fn is_save_due(&self, now: Instant) -> bool {
+        now - self.saved >= RECENT
+    }
+
+    /// The values to write or remove.
     pub fn saves(&mut self, now: Instant) -> Vec<(Vec<u8>, Option<Vec<u8>>)> {
-        if now - self.saved < RECENT {
-            return Vec::new();
-        }
         self.saved = now;
+        let encode = |lives: &Vec<Life>| {
+            codec::encode(&Vec::from_iter(lives.iter().map(|it| (it.id, it.highest))))
+        };
         let unsaved = std::mem::take(&mut self.unsaved).into_iter();
-        unsaved.map(|it| (codec::encode(&it), self.floors.peek(&it).map(codec::encode))).collect()
+        unsaved.map(|it| (codec::encode(&it), self.lives.peek(&it).map(encode))).collect()
     }
 
     /// Whether the request is new. From now on it is not.
     pub fn admit(&mut self, now: Instant, serial: Serial, lock: Lock) -> bool {
-        let mut lives = self.floors.peek(&serial.origin).into_iter().flatten();
-        if lives.any(|&(life, floor)| life == serial.life && serial.number <= floor)
+        if self.life(serial).is_some_and(|life| Some(serial.number) <= life.floor)
             || self.recent.contains_key(&lock.0)
         {
             return false;
@@ -85,6 +105,7 @@ impl Replays {
     }
 
     pub fn on_opened(&mut self, serial: Serial, lock: Lock) {
+        self.raise_highest(serial);
         match self.recent.get_mut(&lock.0) {
             Some((_, opened)) => *opened = Some(serial),
             None => self.raise_floor(serial),
@@ -100,17 +121,34 @@ impl Replays {
         }
     }
 
-    fn raise_floor(&mut self, Serial { origin, life, number }: Serial) {
-        let mut lives = self.floors.remove(&origin).unwrap_or_default();
-        let known = lives.iter().position(|it| it.0 == life).map(|at| lives.remove(at).1);
-        if lives.is_full() {
+    fn life(&mut self, serial: Serial) -> Option<&mut Life> {
+        self.lives.peek_mut(&serial.origin)?.iter_mut().rfind(|it| it.id == serial.life)
+    }
+
+    fn raise_floor(&mut self, serial: Serial) {
+        if let Some(life) = self.life(serial) {
+            life.floor = life.floor.max(Some(serial.number));
+        }
+    }
+
+    fn raise_highest(&mut self, Serial { origin, life: id, number }: Serial) {
+        let mut lives = self.lives.remove(&origin).unwrap_or_default();
+        self.count -= lives.len();
+        let known = lives.iter().rposition(|it| it.id == id).map(|at| lives.remove(at));
+        let most = if self.count < ALL_LIVES { MOST_LIVES } else { FEW_LIVES };
+        if known.is_none() && lives.len() >= most {
             lives.remove(0);
         }
-        lives.push((life, known.map_or(number, |floor| floor.max(number))));
-        self.floors.insert(origin, lives);
+        let life = known.unwrap_or(Life { id, highest: number, floor: None });
+        lives.push(Life { highest: life.highest.max(number), ..life });
+        self.count += lives.len();
+        self.lives.insert(origin, lives);
         self.unsaved.insert(origin);
-        if self.floors.len() > MAX_ORIGINS {
-            self.unsaved.extend(self.floors.remove_lru().map(|it| it.0));
+        if self.lives.len() > MAX_ORIGINS
+            && let Some((origin, lives)) = self.lives.remove_lru()
+        {
+            self.count -= lives.len();
+            self.unsaved.insert(origin);
         }
     }
 }
@@ -135,7 +173,7 @@ mod tests {
     fn each_request_is_served_once_in_any_order_and_across_its_origins_restarts() {
         let (mut replays, mut rng) = (Replays::default(), fastrand::Rng::with_seed(1));
         let (mut now, mut served) = (Instant(0), Vec::new());
-        for life in [7, 3, 9] {
+        for life in [7, 3, 9, 1, 8, 2, 6] {
             for batch in 0..200 {
                 let mut fresh: Vec<_> = (0..8).map(|it| request(life, 8 * batch + it)).collect();
                 rng.shuffle(&mut fresh);
