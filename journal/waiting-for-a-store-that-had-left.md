@@ -9,3 +9,9 @@
 **Tests.** `nobody_waits_for_a_store_that…` in the simulator's `regrouping.rs`.
 
 **Cost.** One record for each serial whose store has gone, and 2 s more before a store says that it has handed over. If no neighbour fetches the record in that time, the wait remains, and `give-up` ends it.
+
+## A revoked store that never handed over
+
+One of 1,700 later trials ended so. Nobody takes a new listing from a revoked store, so one that has such a listing keeps a directory of its own. That listing was in the digest of departures, so the store shared no epoch with its fellows, and could be no source either. That was found by reading, and then scripted: `a_revoked_store_hands_over_though_it_has_a_listing_that_nobody_takes`.
+
+Revoked stores are now left out of the digest, which [generations](generations.md) have made safe. Groups near one catch up once at the upgrade.

@@ -32,6 +32,8 @@ impl Epoch {
         let departures = directory
             .departed()
             .filter(|store| whole_ring || distance(store.position) <= reach)
+            // A revoked store may hold listings of its own that nobody else takes.
+            .filter(|store| !directory.is_revoked_store(&store.id))
             .map(|store| store.position.wrapping_add(store.incarnation.into()))
             .fold(0, u64::wrapping_add);
         Self { span, view, departures }
