@@ -1,7 +1,7 @@
 //! Where stores sit on the ring, and which of them keep each part of it.
 
 use arrayvec::ArrayVec;
-use base::{COPIES, GROUP, NodeId, Span, codec};
+use base::{COPIES, GROUP, NodeId, Set, Span, codec};
 use serde::{Deserialize, Serialize};
 
 use crate::signing::digest;
@@ -35,11 +35,33 @@ pub fn position(id: &NodeId, slot: u8) -> u64 {
 }
 
 impl Directory {
-    /// The groups that would be new if `id` departed.
-    pub fn groups_after(&self, id: &NodeId) -> Vec<Group> {
-        let mut after = groups(&self.places().filter(|it| it.id != *id).collect::<Vec<_>>());
+    /// The groups that would be new if these stores departed.
+    pub fn groups_after(&self, gone: &[NodeId]) -> Vec<Group> {
+        let staying: Vec<_> = self.places().filter(|it| !gone.contains(&it.id)).collect();
+        let mut after = groups(&staying);
         after.retain(|group| self.group(group.span.last) != group);
         after
+    }
+
+    /// The stores that some group chooses among, along with `id`: to either side of each of its
+    /// places, the nearest of each of the next operators.
+    pub fn rivals_of(&self, id: &NodeId) -> Set<NodeId> {
+        let (ring, mut rivals) = (self.places().collect::<Vec<_>>(), Set::default());
+        for at in (0..ring.len()).filter(|&at| ring[at].id == *id) {
+            for step in [1, ring.len() - 1] {
+                let mut nearest = Vec::<&Store>::new();
+                for store in (1..ring.len()).map(|count| ring[(at + count * step) % ring.len()]) {
+                    if nearest.len() == LOOK_AHEAD {
+                        break;
+                    }
+                    if store.id != *id && !nearest.iter().any(|it| it.shares_operator(store)) {
+                        nearest.push(store);
+                    }
+                }
+                rivals.extend(nearest.iter().map(|store| store.id));
+            }
+        }
+        rivals
     }
 }
 

@@ -1,7 +1,8 @@
 //! Voting against fellows that will not be back, once no span needs them.
 //!
 //! That includes the spans that we do not keep. A departure joins spans and changes groups, and a
-//! span that cannot catch up would stop those that it is joined to.
+//! span that cannot catch up would stop those that it is joined to. Stores that fell silent together
+//! are voted out together, which can change a group that neither departure does alone.
 
 use std::time::Duration;
 
@@ -27,12 +28,8 @@ pub(crate) fn cast(cx: &mut Context, shares: &[Share]) {
     let gone: Vec<_> = gone.copied().collect();
     cx.consulted.clear();
     for id in gone {
-        let (directory, after) = (cx.directory.clone(), cx.directory.groups_after(&id));
-        let before = || after.iter().flat_map(|group| directory.groups_in(group.span));
-        cx.consulted.extend(before().chain(&after).flat_map(|group| &group.keepers));
-        if cx.fellows.table[&id].voted_at.is_none_or(|at| now - at >= PERIOD)
-            && before().all(|group| can_spare(cx, shares, group, &id))
-            && after.iter().all(|group| can_begin(cx, group))
+        if is_safe_to_vote(cx, shares, id)
+            && cx.fellows.table[&id].voted_at.is_none_or(|at| now - at >= PERIOD)
         {
             cx.fellows.table[&id].voted_at = Some(now);
             cx.port.actions.push_back(Action::VoteOut(id));
@@ -40,8 +37,38 @@ pub(crate) fn cast(cx: &mut Context, shares: &[Share]) {
     }
 }
 
-/// Whether three keepers other than `id` hold all that `group` keeps, or no more will ever be had.
-fn can_spare(cx: &Context, shares: &[Share], group: &Group, id: &NodeId) -> bool {
+/// Whether `id` can go by itself, and stops nothing along with those that others may vote out now.
+fn is_safe_to_vote(cx: &mut Context, shares: &[Share], id: NodeId) -> bool {
+    let rivals = cx.directory.rivals_of(&id);
+    cx.consulted.extend(&rivals);
+    let mut others: Vec<_> = rivals.into_iter().filter(|it| cx.is_silent(it)).collect();
+    others.retain(|other| hindered(cx, shares, &[*other]).is_empty());
+    let mut together: Vec<_> = others.iter().map(|other| vec![id, *other]).collect();
+    together.extend((others.len() > 1).then(|| [&[id], &others[..]].concat()));
+    let is_known = |cx: &Context, it| cx.fellows.beat(it).is_some() || cx.is_silent(it);
+    hindered(cx, shares, &[id]).is_empty()
+        && together
+            .iter()
+            .all(|gone| !hindered(cx, shares, gone).iter().any(|it| can_begin(cx, it)))
+        && cx.consulted.iter().all(|it| *it == cx.me || is_known(cx, it))
+}
+
+/// Today's groups whose successors could not catch up, if these stores were `gone`. It has us consult
+/// the keepers that the answer depends on.
+fn hindered(cx: &mut Context, shares: &[Share], gone: &[NodeId]) -> Vec<Group> {
+    let (directory, mut hindered) = (cx.directory.clone(), Vec::new());
+    for after in directory.groups_after(gone) {
+        let before = directory.groups_in(after.span);
+        cx.consulted.extend(before.clone().chain([&after]).flat_map(|group| &group.keepers));
+        if !can_begin(cx, &after) || !before.clone().all(|it| can_spare(cx, shares, it, gone)) {
+            hindered.extend(before.cloned());
+        }
+    }
+    hindered
+}
+
+/// Whether three keepers that are not `gone` hold all that `group` keeps, or no more will ever be had.
+fn can_spare(cx: &Context, shares: &[Share], group: &Group, gone: &[NodeId]) -> bool {
     let epoch = Epoch::of(group, &cx.directory);
     let role = |keeper: &NodeId| match *keeper == cx.me {
         true => shares.iter().find(|share| share.is_in(&epoch))?.role(cx),
@@ -49,11 +76,11 @@ fn can_spare(cx: &Context, shares: &[Share], group: &Group, id: &NodeId) -> bool
     };
     let (keepers, is_home) = (&group.keepers, |it: &&NodeId| role(it) == Some(Role::Home));
     let left = || keepers.iter().filter(|keeper| !cx.is_dead(keeper));
-    keepers.iter().filter(|keeper| *keeper != id).filter(is_home).count() >= COPIES
+    keepers.iter().filter(|keeper| !gone.contains(keeper)).filter(is_home).count() >= COPIES
         || (left().count() < COPIES && left().all(|it| role(it).is_some()))
 }
 
-/// Whether enough keepers of a new `group` are in reach, or given up and so not waited for.
+/// Whether enough keepers of `group` are in reach, or given up and so not waited for.
 fn can_begin(cx: &Context, group: &Group) -> bool {
     let answers = |id: &&NodeId| {
         **id == cx.me || cx.is_dead(id) || (cx.fellows.beat(id).is_some() && !cx.is_silent(id))
