@@ -18,6 +18,14 @@
 
 A group is skipped only if a store that has not lost data was ready at a higher number, all over their common span. A departed store is believed only if a live one remembers that group: believing none left a turnover trial stuck. The old shortcut remains where a majority has stayed in the epoch since. The list of departures is gone.
 
-**Tests.** `a_group_that_comes_back…`, `a_store_that_joins_and_leaves_again…` and `a_store_that_returns…` in the simulator's `regrouping.rs`.
+**Tests.** `a_group_that_comes_back…`, `a_store_that_joins_and_leaves_again…` and `a_store_that_returns…` in the simulator's `regrouping` tests.
 
 **Cost.** One more round trip and save in a catch-up whose sources entered the epoch under different directories. The replica's saved state has a third format. Older ones are numbered by the age of the directory beside them.
+
+## One store could run the numbers up
+
+A store believed another's number up to 2³² beyond its own, at each question. One that named a huge number thus raised its fellows without end, and they theirs at the next change of group.
+A newcomer had to climb after them, a step in each round trip, and was not ready for as long. Each answer of the liar also made those of the honest sources too old to count.
+
+The limit now goes by the arrival clock, which fellows share and a newcomer takes at once. After its first second, a catch-up lets sources raise its number only every 2 s.
+`a_store_that_names_an_endless_generation_stops_no_change_of_group` shows it.

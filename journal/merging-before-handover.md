@@ -4,10 +4,31 @@
 
 **Cause.** A former keeper dropped a span when three of today's keepers were ready. They had been ready all along, and a ready keeper compared only with its fellows.
 
-**Fix.** Each keeper says which former keepers it has merged from, naming their process and their stay in the epoch. A former keeper waits for three such words. A ready keeper that sees one waiting merges from it in the background, and goes on serving: otherwise any store could stop any group.
+**Fix.** Each keeper says which former keepers it has merged from, naming their process and their stay in the epoch. A former keeper waits for three such words. A ready keeper that sees one waiting merges from it in the background.
 
 **Test.** `what_restored_stores_acknowledged_apart_from_the_rest_survives_their_meeting`.
 
 **Cost.** A comparison for each span of a former keeper that the catch-up did not reach. A store that holds what the new keepers have no room for does not hand over until they have.
 
-**What is left.** Pages lack those messages until that merge has ended. Three restored disks are more losses than a group can see.
+## Readers missed what was merged later
+
+Pages said `complete` without those messages until the merge ended. The copies were dated back, so open streams never gave most of them, and nor did many cursors.
+
+A source that no keeper remembers is now a *claimant*. It is asked only for what no other source has, and such a copy gets a new arrival. A ready keeper refuses reads
+from when a claimant shows a message that fewer than three keepers hold, until it has merged from it. So an ordinary handover holds nobody up.
+
+**Tests.** `cursors_and_streams_give…` and `no_page_is_served_while…` in the simulator's `regrouping/formers.rs`.
+
+**What is left.** Nothing tells restored stores from one that makes messages up and sends them slowly. So one family's stores can have a span's reads refused for 30 s in a day, and
+after that pages lack what is yet to be copied: `no_page_is_served_though_that_copying_takes_minutes`, which is expected to fail. They also lack it until the first comparison.
+Three restored disks are more losses than a group can see.
+
+## Anybody could claim to have kept a span
+
+A member filled three stores of its own, and had them hand over. The keepers took all 6 MB, against an allowance of 1 MB.
+
+What a claimant brings is now charged to its operator's allowance of the disk, and refused beyond it. Asking for three holders was only reasoned about: one operator can run three.
+
+**Test.** `a_member_that_claims_to_have_kept_a_span_gets_no_more_than_its_allowance`.
+
+**Cost.** Each home grants an allowance, and homes copy from one another, so a store can take three. A former keeper whose operator is at its limit, and that alone holds a message, hands over only once there is room.

@@ -13,6 +13,6 @@
 
 Keeping replaced listings in the directory was only reasoned about. It would not have freed the groups that were stuck already, and needs a bound that brings the fault back.
 
-**Tests.** Those that match `serial` in the simulator's `regrouping.rs`.
+**Tests.** Those that match `serial` in the simulator's `regrouping` tests.
 
 **What is left.** Nobody has the address of a replaced store, so it must dial its former fellows. It does so while it has spans to hand over.

@@ -20,6 +20,7 @@ const GRACE: Duration = Duration::from_secs(1);
 /// How long a store that was stopped listens for a running clock, before it puts its own to use.
 const LISTENING: Duration = Duration::from_millis(500);
 const RETRY: Duration = Duration::from_secs(1);
+const RAISING: Duration = Duration::from_secs(2);
 /// How often to look again at who is missing, when nothing has prompted it.
 const REVIEW: Duration = Duration::from_millis(250);
 
@@ -46,6 +47,8 @@ pub(crate) struct CatchUp {
     stranded: bool,
     /// The highest that we or a source entered the epoch with. We become ready at this one.
     generation: Generation,
+    /// When a source may next raise it. Each time the others must be asked again, so a liar must pause.
+    next_raise: Instant,
 }
 
 /// Our question about one store's standing.
@@ -76,6 +79,7 @@ impl CatchUp {
             cramped: false,
             stranded: false,
             generation: memory.entered,
+            next_raise: now,
         }
     }
 
@@ -199,7 +203,11 @@ impl CatchUp {
                 cx.port.actions.push_back(Action::Reconcile(peer));
             }
             cx.pledge(memory);
-            self.generation = self.generation.max(cx.reach(Some(memory), standing.entered));
+            let now = cx.now.instant;
+            if standing.entered > self.generation && now >= self.next_raise {
+                self.generation = self.generation.max(cx.reach(Some(memory), standing.entered));
+                self.next_raise = if now < self.since + GRACE { now } else { now + RAISING };
+            }
             probe.standing = Some((*standing, losses));
         }
     }
@@ -250,11 +258,23 @@ impl CatchUp {
                 let vouches = memory.keepers.contains(&id) && cx.vouches(&id);
                 Some(Source { id, vouches, losses: Some(probe.standing.as_ref()?.1) })
             });
-            let mut merge = Merge::new(cx, memory.epoch, sources);
+            let named = self.named(memory);
+            let mut merge = Merge::new(cx, memory.epoch, sources).trusting(|id| named.contains(id));
             merge.advance(cx, &self.memo);
             self.merge = Some((merge, cx.now.instant));
         }
         false
+    }
+
+    /// The keepers, those that they remember as earlier ones, and so on. Other sources have only their own word.
+    fn named(&self, memory: &Memory) -> Set<NodeId> {
+        let (mut named, mut asked) = (memory.members().copied().collect::<Set<_>>(), 0);
+        while let Some(id) = named.get_index(asked) {
+            let standing = self.probes.get(id).and_then(|probe| probe.standing.as_ref());
+            named.extend(standing.iter().flat_map(|it| &it.0.history).flat_map(|it| &it.keepers));
+            asked += 1;
+        }
+        named
     }
 
     fn quorum<'a>(&'a self, cx: &'a Context, memory: &'a Memory) -> Quorum<'a> {

@@ -25,6 +25,8 @@ pub(crate) struct Context {
     pub absent: Absent,
     /// The highest that we have had in any span.
     pub generation: Generation,
+    /// See [`Generation::ceiling`].
+    pub ceiling: Generation,
     pub port: Port,
     pub saves: Saves,
     pub intake: Throttle,
@@ -157,7 +159,7 @@ impl Context {
     /// Goes on to a generation that another store has named, in the span of `memory` if we have
     /// one. Returns as much of it as we believe. See [`Saves::pledges`].
     pub fn reach(&mut self, memory: Option<&mut Memory>, told: Generation) -> Generation {
-        let believed = self.generation.believe(told);
+        let believed = told.min(self.ceiling);
         for own in memory.map(|it| &mut it.generation).into_iter().chain([&mut self.generation]) {
             if *own < believed {
                 *own = believed;

@@ -6,6 +6,7 @@
 //! lower than its sources entered with, and that they have all saved. A later group must hear from
 //! one of those sources, and so becomes ready at a higher number.
 
+use base::Stamp;
 use membership::{Directory, Store};
 use serde::{Deserialize, Serialize};
 
@@ -13,8 +14,8 @@ use serde::{Deserialize, Serialize};
 const SPACING: u64 = 1 << 8;
 /// More incarnations than these add nothing to an age, since a store can claim any.
 const MAX_INCARNATION: u32 = 1 << 12;
-/// The most that another store's word adds at once, so that nobody can use the numbers up.
-const MAX_STEP: u64 = 1 << 32;
+/// More than any directory's age.
+const LEAST_CEILING: u64 = 1 << 48;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(crate) struct Generation(u64);
@@ -40,8 +41,9 @@ impl Generation {
         Self(self.0.saturating_sub(1))
     }
 
-    /// As much of `told` as a store that has come this far believes.
-    pub fn believe(self, told: Self) -> Self {
-        told.min(Self(self.0.saturating_add(MAX_STEP)))
+    /// The highest that one store believes of another, when the arrival clock shows `time`. Fellows
+    /// share that clock, so whatever one has believed the others soon do, and there is always more.
+    pub fn ceiling(time: Stamp) -> Self {
+        Self(LEAST_CEILING.saturating_add(time.0))
     }
 }

@@ -1,13 +1,15 @@
 //! Merging from former keepers, which keep a span until that is done.
 //!
 //! That the new keepers are ready does not show that they have what a former one holds. It may have
-//! served apart from them, with others that were restored from old disks.
+//! served apart from them, with others that were restored from old disks. Nothing but its own word
+//! shows that it ever kept the span, so it pays for what it brings, and can stop reads only briefly.
 
 use std::time::Duration;
 
-use base::{Instant, Map, NodeId};
+use base::{Bucket, Instant, Map, NodeId, OperatorId, Rate, Set};
 use serde::{Deserialize, Serialize};
 
+use crate::Action;
 use crate::context::Context;
 use crate::generation::Generation;
 use crate::memory::Memory;
@@ -16,6 +18,8 @@ use crate::note::Role;
 
 /// The pause after a merge that failed. A spare also waits this long for the homes to go first.
 const RETRY: Duration = Duration::from_secs(3);
+/// The seconds for which the stores of one family can have reads refused: 30 in a day.
+const HOLD: Rate = Rate::new(30.0 / 86_400.0, 30.0);
 
 /// One stay of one store in an epoch. It takes no writes there as a former keeper, so one merge will do.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -30,6 +34,11 @@ pub(crate) struct Relief {
     pass: Option<(Merge, Vec<(NodeId, Stay)>)>,
     memo: Memo,
     due: Option<Instant>,
+    /// The former keepers that have shown messages which this group lacks, until we have merged from them.
+    ahead: Set<NodeId>,
+    /// The family that we refuse reads for, and up to when that is counted.
+    hold: Option<(OperatorId, Instant)>,
+    held: Map<OperatorId, Bucket>,
 }
 
 impl Relief {
@@ -42,6 +51,11 @@ impl Relief {
         self.pass.as_mut().map(|(merge, _)| merge)
     }
 
+    /// The stores whose messages we must copy before we answer any read.
+    pub fn awaited(&self) -> Option<&Set<NodeId>> {
+        self.hold.map(|_| &self.ahead)
+    }
+
     /// The former keepers that wait to hear that we have merged from them, where we have.
     pub fn relieved<'a>(
         &'a self,
@@ -52,6 +66,11 @@ impl Relief {
     }
 
     pub fn advance(&mut self, cx: &mut Context, memory: &Memory, role: Role) {
+        self.advance_merge(cx, memory, role);
+        self.advance_hold(cx);
+    }
+
+    fn advance_merge(&mut self, cx: &mut Context, memory: &Memory, role: Role) {
         let now = cx.now.instant;
         if self.pass.is_none() {
             let waiting = formers(cx, memory).filter(|(id, it)| self.merged.get(id) != Some(it));
@@ -65,11 +84,32 @@ impl Relief {
                 self.pass = Some((merge_from(cx, memory, &waiting), waiting));
             }
         }
-        self.pass.iter_mut().for_each(|(merge, _)| merge.advance(cx, &self.memo));
+        if let Some((merge, _)) = &mut self.pass {
+            merge.advance(cx, &self.memo);
+            self.ahead.extend(merge.ahead());
+        }
         let Some((merge, asked)) = self.pass.take_if(|(merge, _)| merge.is_over()) else { return };
         let merged = merge.finish(&mut self.memo).unwrap_or_default();
         self.merged.extend(asked.into_iter().filter(|(id, _)| merged.contains(id)));
+        self.ahead.retain(|id| !merged.contains(id));
         self.due = Some(now + RETRY);
+    }
+
+    fn advance_hold(&mut self, cx: &mut Context) {
+        let (now, before) = (cx.now.instant, self.hold.take());
+        if let Some((family, since)) = before {
+            self.held.entry(family).or_default().spend(now, HOLD, (now - since).as_secs_f64());
+        }
+        self.held.retain(|_, bucket| !bucket.is_full(now, HOLD));
+        // A hold that has ended begins again only with a second to spend.
+        let least = if before.is_some() { 0.0 } else { 1.0 };
+        let may_hold = |it: &_| self.held.get(it).is_none_or(|it| it.left(now, HOLD) > least);
+        let family = |id: &_| cx.directory.ever_listed(id).map(|it| it.family).filter(may_hold);
+        self.ahead.retain(|id| family(id).is_some());
+        self.hold = self.ahead.first().and_then(family).map(|family| (family, now));
+        if self.hold.is_some() != before.is_some() {
+            cx.port.actions.push_back(Action::Changed);
+        }
     }
 }
 
@@ -89,5 +129,6 @@ fn merge_from(cx: &Context, memory: &Memory, formers: &[(NodeId, Stay)]) -> Merg
     let is_ready = |id: &&NodeId| cx.fellows.role(id, &memory.epoch).is_some_and(Role::is_ready);
     let fellows = memory.keepers.iter().filter(is_ready).map(|id| (*id, cx.vouches(id)));
     let sources = fellows.chain(formers.iter().map(|(id, _)| (*id, false)));
-    Merge::new(cx, memory.epoch, sources.map(|(id, vouches)| Source { id, vouches, losses: None }))
+    let sources = sources.map(|(id, vouches)| Source { id, vouches, losses: None });
+    Merge::new(cx, memory.epoch, sources).for_relief(&memory.keepers)
 }

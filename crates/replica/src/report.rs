@@ -19,7 +19,9 @@ pub(crate) fn of(cx: &Context, shares: &[Share]) -> Report {
     let kept = || shares.iter().filter(|share| share.is_kept());
     let catching_up = shares.iter().find_map(|share| match &share.state {
         State::CatchingUp(catch_up) => Some(catch_up.reason(cx, &share.memory)),
-        _ => None,
+        _ => share.relief.awaited().map(|stores| {
+            format!("refusing reads while copying what only the stores {stores:?} hold")
+        }),
     });
     let not_ready = match cx.directory.ever_listed(&cx.me) {
         None => Some("this store is not in the directory yet".to_owned()),

@@ -17,7 +17,9 @@ pub(crate) struct Share {
     pub memory: Memory,
     pub state: State,
     /// Idle unless we are ready.
-    relief: Relief,
+    pub relief: Relief,
+    /// The keepers that have said that they take nothing from us. See [`Dismissal`](crate::note::Body::Dismissal).
+    dismissed_by: Set<NodeId>,
 }
 
 #[derive(Debug)]
@@ -76,7 +78,7 @@ pub(crate) fn follow(
 
 impl Share {
     pub fn new(memory: Memory, state: State) -> Self {
-        Self { memory, state, relief: Relief::default() }
+        Self { memory, state, relief: Relief::default(), dismissed_by: Set::default() }
     }
 
     pub fn is_in(&self, epoch: &Epoch) -> bool {
@@ -153,9 +155,17 @@ impl Share {
         }
     }
 
-    /// Whether we are catching up, and might ask `id`. A refused question is asked again at its beat.
+    /// Whether we need an answer that `id` may have refused, and will give only at a beat.
     pub fn awaits(&self, id: &NodeId) -> bool {
-        matches!(&self.state, State::CatchingUp(catch_up) if catch_up.candidates().contains(id))
+        match &self.state {
+            State::CatchingUp(catch_up) => catch_up.candidates().contains(id),
+            State::Former => self.memory.keepers.contains(id),
+            State::Dormant | State::Ready(_) => false,
+        }
+    }
+
+    pub fn on_dismissal(&mut self, peer: NodeId) {
+        self.dismissed_by.extend(self.memory.keepers.iter().filter(|id| **id == peer));
     }
 
     /// Whether `id` is the first keeper, and we are the next that is in reach.
@@ -277,7 +287,8 @@ impl Share {
             |id: &NodeId| cx.fellows.beat(id).is_some_and(|it| it.news.relieved.contains(&own));
         let ready = |id: &NodeId| cx.fellows.role(id, epoch).is_some_and(Role::is_ready);
         matches!(self.state, State::Former)
-            && keepers.iter().filter(|id| merged(id)).count() >= COPIES
+            && keepers.iter().filter(|id| merged(id) || self.dismissed_by.contains(*id)).count()
+                >= COPIES
             && keepers.iter().all(|id| ready(id) || cx.is_silent(id))
     }
 }

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use base::{Identity, NodeId, Refusal, Stamp, TopicId};
-use ledger::{Lane, Ledger, Standing};
+use ledger::{Lane, Ledger, Payer, Standing, Usage};
 use membership::Directory;
 use store::{Answer, Condition, DiskFault, Query, StoreError};
 
@@ -181,12 +181,19 @@ impl Core {
         }
     }
 
-    pub(super) fn on_replica_note(&mut self, id: LinkId, note: replica::Note) {
-        let directory = self.gossip.directory();
-        let link = self.links.get(id);
-        let link = link.filter(|it| it.member || directory.ever_listed(&it.peer).is_some());
-        if let (Some(keeper), Some(link)) = (&mut self.keeper, link) {
-            keeper.handle_replica_note(self.now, link.peer, note);
+    pub(super) fn on_replica_note(&mut self, id: LinkId, mut note: replica::Note) {
+        let Self { keeper: Some(keeper), links, ledger, gossip, now, .. } = self else { return };
+        let Some(link) = links.get(id) else { return };
+        keeper.replica_mut().bill(&link.peer, &mut note, |disk| {
+            let payer = Payer::Operator(ledger.lineage(link.account));
+            let (allowances, usage) = (ledger.allowances_mut(), Usage { disk, ..Usage::default() });
+            let allowed = allowances.check(now.instant, payer, usage);
+            allowed.inspect(|()| allowances.charge(now.instant, payer, usage)).is_ok()
+        });
+        if link.member || gossip.directory().ever_listed(&link.peer).is_some() {
+            keeper.handle_replica_note(*now, link.peer, note);
+        } else {
+            keeper.replica_mut().on_outsiders_note(*now, link.peer, note);
         }
     }
 

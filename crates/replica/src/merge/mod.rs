@@ -4,6 +4,7 @@
 //! buckets of time, lists the buckets that differ, looks the entries up in its own log, fetches
 //! the missing ones and stores them. A source that fails is dropped, and the rest carry on.
 
+mod claims;
 mod plan;
 mod recount;
 
@@ -17,6 +18,7 @@ use crate::context::Context;
 use crate::memory::Epoch;
 use crate::note::{Aged, MAX_BUCKETS, MAX_ENTRIES, MAX_FETCH, Question, Reply, SHIFTS};
 use crate::port::weigh;
+use claims::Claims;
 pub(crate) use plan::Memo;
 use plan::{Planner, Sources, Step};
 pub(crate) use recount::Recount;
@@ -46,6 +48,7 @@ pub(crate) struct Merge {
     /// The sources that have been too busy for every fetch since some time.
     busy: Map<usize, Instant>,
     alive: Sources,
+    claims: Claims,
     /// By [`Step::rank`], then by age.
     queue: BTreeMap<(u8, u32, u64), Step>,
     queued: u64,
@@ -104,6 +107,7 @@ impl Merge {
             sources,
             busy: Map::default(),
             alive,
+            claims: Claims::default(),
             queue: BTreeMap::new(),
             queued: 0,
             running: Vec::new(),
@@ -225,6 +229,9 @@ impl Merge {
     }
 
     fn push(&mut self, step: Step) {
+        if let Step::Fetch { from, .. } = step {
+            self.claims.on_lacking(from, self.alive);
+        }
         let (kind, holders) = step.rank();
         self.queued += 1;
         self.queue.insert((kind, holders, self.queued), step);
@@ -262,7 +269,7 @@ impl Merge {
             }
             Step::Fetch { entries, from } => {
                 // The holders take turns, the busy ones only if all are.
-                let mut holders: Vec<_> = from.and(self.alive).iter().collect();
+                let mut holders: Vec<_> = self.claims.to_ask(from.and(self.alive)).iter().collect();
                 if holders.iter().any(|at| !self.busy.contains_key(at)) {
                     holders.retain(|at| !self.busy.contains_key(at));
                 }
@@ -283,7 +290,8 @@ impl Merge {
     fn complete(&mut self, now: Instant, memo: &Memo, running: Running) {
         let Running { step, replies, mut answers, .. } = running;
         let (learned, recount) = (&mut self.learned, self.recount.as_mut());
-        let planner = Planner { sources: &self.sources, memo, learned, recount };
+        let planner =
+            Planner { sources: &self.sources, claims: self.claims, memo, learned, recount };
         let next = match step {
             Step::Compare { sent, shift, salt, .. } => {
                 let theirs = replies.into_iter().filter_map(|(at, reply)| match reply {
@@ -319,7 +327,10 @@ impl Merge {
                 let holders = from.and(self.alive);
                 let witness = self.witness.filter(|it| self.alive.len() - holders.len() >= it.1);
                 let news_within = witness.map_or(Duration::ZERO, |(since, _)| now - since);
-                after_fetch(entries, holders, replies.into_iter().next(), news_within)
+                let reply = replies.into_iter().next();
+                let is_claimed = reply.as_ref().is_some_and(|it| self.claims.by.contains(it.0));
+                let news_within = if is_claimed { Duration::MAX } else { news_within };
+                after_fetch(entries, holders, reply, news_within)
             }
             Step::Store { .. } => Vec::new(),
         };

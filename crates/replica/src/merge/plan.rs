@@ -7,7 +7,7 @@ use std::time::Duration;
 use base::{COPIES, NodeId, Stamp};
 use store::{Bucket, Entry};
 
-use super::{Recount, Source};
+use super::{Claims, Recount, Source};
 use crate::note::{Aged, MAX_BUCKETS, MAX_ENTRIES, MAX_FETCH, SHIFTS};
 
 /// A bucket this small is listed: that costs about what a finer summary would.
@@ -45,6 +45,10 @@ impl Sources {
 
     pub fn and(self, other: Self) -> Self {
         Self(self.0 & other.0)
+    }
+
+    pub fn but(self, other: Self) -> Self {
+        Self(self.0 & !other.0)
     }
 
     pub fn or(self, other: Self) -> Self {
@@ -151,6 +155,7 @@ impl Memo {
 
 pub(super) struct Planner<'a> {
     pub sources: &'a [Source],
+    pub claims: Claims,
     pub memo: &'a Memo,
     pub learned: &'a mut Memo,
     pub recount: Option<&'a mut Recount>,
@@ -209,10 +214,17 @@ impl Planner<'_> {
             let alike = |bucket: Bucket| {
                 buckets.iter().filter(|(_, other)| *other == bucket).map(|(at, _)| *at).collect()
             };
-            let differing: Vec<_> = (buckets.iter())
+            let mut differing: Vec<_> = (buckets.iter())
                 .filter(|(_, bucket)| Some(*bucket) != own && !self.is_safe(alike(*bucket)))
                 .filter(|(at, bucket)| !self.memo.holds(shift, self.sources[*at].id, bucket))
                 .collect();
+            let holders = differing.iter().map(|(at, _)| *at).collect();
+            if self.claims.include(holders) {
+                // Or a claimant would seem to be the only one that has what it lists.
+                differing = buckets.iter().filter(|(_, bucket)| Some(*bucket) != own).collect();
+            } else if !self.claims.wants(holders) {
+                differing.clear();
+            }
             let Some(most) = differing.iter().map(|(_, bucket)| bucket.count).max() else {
                 open = None;
                 continue;
@@ -268,7 +280,8 @@ impl Planner<'_> {
             }
         }
         let missing = missing.saturating_sub(holders.len() as u64);
-        let needed = holders.into_iter().filter(|(_, holders)| !self.is_safe(*holders)).collect();
+        holders.retain(|_, holders| self.claims.wants(*holders) && !self.is_safe(*holders));
+        let needed = holders.into_iter().collect();
         let mut steps = if bare { fetches(needed) } else { vec![Step::Check(needed)] };
         if last.is_some() {
             steps.push(Step::List { sent, after: last, from, bare, missing });

@@ -22,6 +22,9 @@ impl Replica {
             {
                 Err(Refusal::Stranded)
             }
+            State::Ready(_) if access != Access::Write && share.relief.awaited().is_some() => {
+                Err(Refusal::CatchingUp)
+            }
             State::Ready(_) => Ok(()),
             State::CatchingUp(catch_up) => catch_up.admits(access),
             State::Dormant | State::Former => Err(Refusal::StaleView),

@@ -7,6 +7,7 @@ use super::Replica;
 use crate::clock::Clock;
 use crate::context::Context;
 use crate::fellows::Fellows;
+use crate::generation::Generation;
 use crate::heart::Heart;
 use crate::lives::Lives;
 use crate::memory::{Disk, Roll, Saved};
@@ -65,6 +66,7 @@ impl Replica {
                 lives: Lives::new(identity, life, sure_round, roll.others),
                 absent: roll.absent,
                 generation,
+                ceiling: Generation::default(),
                 now,
                 directory: Directory::default(),
                 fellows: Fellows { seen: seen.into_iter().collect(), ..Fellows::default() },

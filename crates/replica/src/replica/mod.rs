@@ -13,6 +13,7 @@ use store::{Answer, Condition, Entry, StoreError};
 
 use crate::clock::{Clock, MAX_LAG, Reading};
 use crate::context::Context;
+use crate::generation::Generation;
 use crate::heart::Heart;
 use crate::note::{Health, Role};
 use crate::recovery::Recovery;
@@ -276,6 +277,7 @@ impl Replica {
         let cx = &mut self.cx;
         cx.check_company();
         cx.clock_in_use = self.clock.is_in_use();
+        cx.ceiling = Generation::ceiling(self.clock.read(cx.now.instant).time);
         let mut changed = false;
         self.shares.retain_mut(|share| {
             let over = share.is_handed_over(cx);

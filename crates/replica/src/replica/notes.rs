@@ -14,6 +14,7 @@ use crate::memory::{Disk, Epoch, Memory};
 use crate::note::{
     Beat, Body, Health, Integrity, MAX_LIVES, Note, Question, Reply, Role, Standing,
 };
+use crate::port::weigh;
 use crate::share::{Share, State};
 
 impl Replica {
@@ -30,8 +31,41 @@ impl Replica {
             }
             Body::Ask { id, epoch, question } => self.on_ask(peer, id, epoch, question),
             Body::Reply { id, losses, reply } => self.on_reply(peer, id, losses, reply),
+            Body::Dismissal(epochs) => {
+                let named = self.shares.iter_mut().filter(|it| epochs.contains(&it.memory.epoch));
+                named.for_each(|share| share.on_dismissal(peer));
+            }
         }
         self.advance();
+    }
+
+    /// Call before [`Replica::on_note`]. Records from a store that only claims to have kept their span
+    /// are taken if it can `pay` for so many bytes.
+    pub fn bill(&mut self, peer: &NodeId, note: &mut Note, pay: impl FnOnce(u64) -> bool) {
+        if let Body::Reply { id, reply, .. } = &mut note.0
+            && let Reply::Records { records, .. } = reply
+            && self.shares.iter_mut().flat_map(Share::merges).any(|it| it.bills(peer, *id))
+            && !pay(weigh(records) as u64)
+        {
+            *reply = Reply::Failed;
+        }
+    }
+
+    /// Takes a note from a node that is neither listed nor a member. It may be a revoked store whose
+    /// listing never spread, or has been replaced. It is heard only if we wait for it.
+    pub fn on_outsiders_note(&mut self, now: Now, peer: NodeId, note: Note) {
+        if self.cx.fellows.is_wanted(&peer) {
+            return self.on_note(now, peer, note);
+        }
+        let Body::Beat(beat) = note.0 else { return };
+        let ready = self.shares.iter().filter(|it| it.is_ready()).map(|it| it.memory.epoch);
+        let is_claimed = |epoch: &Epoch| {
+            beat.news.statuses.iter().any(|it| it.role == Role::Former && it.epoch == *epoch)
+        };
+        let epochs: Vec<_> = ready.filter(is_claimed).collect();
+        if !epochs.is_empty() {
+            self.cx.port.send(peer, Body::Dismissal(epochs));
+        }
     }
 
     fn on_beat(&mut self, peer: NodeId, mut beat: Beat) {

@@ -2,6 +2,8 @@
 //!
 //! Each test whose name begins with `control` is the one before it, without the fault.
 
+mod formers;
+
 use std::time::Duration;
 
 use base::{MessageId, Topic, codec};
@@ -271,36 +273,6 @@ fn a_store_that_returns_waits_for_none_that_has_handed_over() {
     assert_none(20, |seed| long_absence(seed, 8, false, one_leaves));
 }
 
-/// Three stores are restored from the days when they were the whole network, and serve by themselves.
-#[test]
-fn what_restored_stores_acknowledged_apart_from_the_rest_survives_their_meeting() {
-    assert_none(4, |seed| {
-        let mut world = World::running(lossy(seed, 3));
-        let (first, relay) = (world.stores(), world.relays()[0]);
-        let old: Vec<_> = first.iter().map(|&store| world.disk(store).snapshot()).collect();
-        for _ in 0..12 {
-            let store = world.add(Role::Store);
-            world.start(store);
-            world.run_for(5 * SECOND);
-        }
-        let cut = world.partition(&first, Blocks::Both);
-        for (&store, disk) in first.iter().zip(old) {
-            world.kill(store);
-            world.swap_disk(store, disk);
-            world.start(store);
-        }
-        world.run_for(10 * SECOND);
-        let publish = |n| (topic(n), world.publish(first[0], &topic(n), b"apart").unwrap().0);
-        let sent: Vec<_> = (0..60).map(publish).collect();
-        world.heal(cut);
-        world.run_for(60 * SECOND);
-        let is_lost = |(topic, id): &(Topic, MessageId)| {
-            !world.history(relay, topic).unwrap().iter().any(|it| it.key.id == *id)
-        };
-        Some(sent.iter().any(is_lost))
-    });
-}
-
 /// The handover stalls, and then every machine loses power. The first store never runs again.
 #[test]
 fn a_store_that_was_replaced_on_its_serial_can_be_given_up() {
@@ -388,6 +360,20 @@ fn three_of_four_that_were_stopped_cleanly_do_not_wait_for_the_dead_one() {
     });
 }
 
+/// Their folders are the same as those of the next test, which must not be served.
+#[test]
+#[should_panic(expected = "5 of 5 seeds")]
+fn three_of_four_that_were_stopped_cleanly_and_rebooted_do_not_wait_for_the_dead_one() {
+    assert_none(5, |seed| {
+        let mut world = stopped_beside_a_dead_one(seed, 4);
+        for store in (1..4).map(Node) {
+            world.swap_disk(store, world.disk(store).snapshot());
+            world.start(store);
+        }
+        Some(world.settle(30 * SECOND).is_err())
+    });
+}
+
 /// Three go on without the fourth. Two of them then go back to their stopped folders, and meet it.
 #[test]
 fn two_restored_stores_of_four_do_not_go_on_with_one_that_missed_their_restart() {
@@ -465,5 +451,32 @@ fn a_revoked_store_hands_over_though_it_has_a_listing_that_nobody_takes() {
         world.start(store);
         world.run_for(60 * SECOND);
         Some(!world.status(store).store?.replica.handed_over)
+    });
+}
+
+/// The store's generation, which it takes to each new epoch, is the last age in its saved state.
+#[test]
+fn a_store_that_names_an_endless_generation_stops_no_change_of_group() {
+    assert_none(4, |seed| {
+        let (mut world, liar) = (filled(lossy(seed, 6)), Node(5));
+        world.stop(liar);
+        let mut disk = world.disk(liar).snapshot();
+        let saved = disk.saved.get_mut(&b"r"[..])?;
+        let age = codec::encode(&(6 * 3 * 256u64));
+        let at = saved.windows(age.len()).rposition(|it| it == age)?;
+        saved.splice(at..at + age.len(), codec::encode(&(1u64 << 62)));
+        world.swap_disk(liar, disk);
+        world.start(liar);
+        world.run_for(10 * SECOND);
+        let joins = |world: &mut World| {
+            let newcomer = world.add(Role::Store);
+            world.start(newcomer);
+            world.run_for(20 * SECOND);
+            world.status(newcomer).not_ready.is_none() && refused(world) == 0
+        };
+        let beside_it = joins(&mut world);
+        world.run_for(600 * SECOND);
+        world.kill(liar);
+        Some(!beside_it || !joins(&mut world))
     });
 }

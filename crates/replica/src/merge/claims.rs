@@ -1,0 +1,66 @@
+//! Sources that have only their own word for having kept the span.
+//!
+//! Such a *claimant* is asked for a record only if no other source has it. No reader has had that
+//! record from this group, so its copy counts as new. Nobody has paid for it here either, so the claimant does.
+
+use base::{COPIES, NodeId};
+
+use super::Merge;
+use super::plan::Sources;
+
+#[derive(Clone, Copy, Debug, Default)]
+pub(super) struct Claims {
+    pub by: Sources,
+    /// If only what claimants hold is wanted: how many fellows must lack a message with us, to show
+    /// that fewer than three keepers have it.
+    witnesses: Option<u32>,
+    /// The claimants that hold such a message.
+    ahead: Sources,
+}
+
+impl Claims {
+    pub fn include(self, sources: Sources) -> bool {
+        !self.by.and(sources).is_empty()
+    }
+
+    /// Whether the merge is after what these hold.
+    pub fn wants(self, holders: Sources) -> bool {
+        self.witnesses.is_none() || self.include(holders)
+    }
+
+    pub fn to_ask(self, holders: Sources) -> Sources {
+        Some(holders.but(self.by)).filter(|others| !others.is_empty()).unwrap_or(holders)
+    }
+
+    /// We lack a message that of the sources which are `alive` only `holders` have.
+    pub fn on_lacking(&mut self, holders: Sources, alive: Sources) {
+        if self.witnesses.is_some_and(|needed| alive.but(self.by).but(holders).len() >= needed) {
+            self.ahead = self.ahead.or(self.by.and(holders));
+        }
+    }
+}
+
+impl Merge {
+    /// Takes the other sources for claimants.
+    pub fn trusting(mut self, is_trusted: impl Fn(&NodeId) -> bool) -> Self {
+        self.claims.by =
+            self.alive.iter().filter(|at| !is_trusted(&self.sources[*at].id)).collect();
+        self
+    }
+
+    /// For a ready one of `keepers`, which wants only what the sources from outside that group hold.
+    pub fn for_relief(mut self, keepers: &[NodeId]) -> Self {
+        self.claims.witnesses = Some(keepers.len().saturating_sub(COPIES) as u32);
+        self.trusting(|id| keepers.contains(id))
+    }
+
+    /// The claimants that have shown a message which is on fewer than three keepers.
+    pub fn ahead(&self) -> impl Iterator<Item = NodeId> {
+        self.claims.ahead.iter().map(|at| self.sources[at].id)
+    }
+
+    /// Whether `peer` must pay for its reply to the question `id`.
+    pub fn bills(&self, peer: &NodeId, id: u64) -> bool {
+        self.claims.by.iter().any(|at| self.sources[at].id == *peer) && self.awaits(id)
+    }
+}

@@ -1,0 +1,184 @@
+//! Former keepers that hold what today's have never seen, or that today's have never heard of.
+
+use base::Set;
+use mesh::Start;
+use sim::Cut;
+
+use super::*;
+
+const ISLAND: [Node; 3] = [Node(0), Node(1), Node(2)];
+
+/// Three of 15 stores are restored from the days when they were the whole network, and serve by themselves.
+fn with_an_island(settings: Settings) -> (World, Cut) {
+    let mut world = World::running(settings);
+    let old = ISLAND.map(|store| world.disk(store).snapshot());
+    for _ in 0..12 {
+        let store = world.add(Role::Store);
+        world.start(store);
+        world.run_for(5 * SECOND);
+    }
+    let cut = world.partition(&ISLAND, Blocks::Both);
+    for (store, disk) in ISLAND.into_iter().zip(old) {
+        world.kill(store);
+        world.swap_disk(store, disk);
+        world.start(store);
+    }
+    world.run_for(10 * SECOND);
+    (world, cut)
+}
+
+fn publish_apart(world: &mut World) -> Vec<(Topic, MessageId)> {
+    (0..60).map(|n| (topic(n), world.publish(ISLAND[0], &topic(n), b"apart").unwrap().0)).collect()
+}
+
+#[test]
+fn what_restored_stores_acknowledged_apart_from_the_rest_survives_their_meeting() {
+    assert_none(4, |seed| {
+        let (mut world, cut) = with_an_island(lossy(seed, 3));
+        let (sent, relay) = (publish_apart(&mut world), world.relays()[0]);
+        world.heal(cut);
+        world.run_for(60 * SECOND);
+        let is_lost = |(topic, id): &(Topic, MessageId)| {
+            !world.history(relay, topic).unwrap().iter().any(|it| it.key.id == *id)
+        };
+        Some(sent.iter().any(is_lost))
+    });
+}
+
+/// Readers of the rest pass the island's messages in time and in order, well before the meeting.
+fn readers_miss_what_was_apart(seed: u64, vote_out_after: Duration) -> Option<bool> {
+    let mut settings = lossy(seed, 3);
+    settings.replica.vote_out_after = vote_out_after;
+    let (mut world, cut) = with_an_island(settings);
+    let (sent, relay) = (publish_apart(&mut world), world.relays()[0]);
+    world.run_for(60 * SECOND);
+    let read = |(topic, id): (Topic, MessageId)| {
+        world.publish(relay, &topic, b"later").ok()?;
+        let cursor = world.page(relay, &topic, Start::Latest, 10).ok()?.newer;
+        Some((world.subscribe(relay, &topic, None).ok()?, topic, id, cursor))
+    };
+    let readers: Vec<_> = sent.into_iter().filter_map(read).collect();
+    assert!(readers.len() >= 20);
+    world.run_for(20 * SECOND);
+    world.heal(cut);
+    world.run_for(90 * SECOND);
+    let mut missed = [0, 0];
+    for (stream, topic, id, cursor) in readers {
+        let page = world.page(relay, &topic, Start::After(cursor), 10).unwrap();
+        missed[0] += usize::from(page.messages.iter().all(|it| it.key.id != id));
+        missed[1] += usize::from(world.events(stream).iter().all(|it| it.message.key.id != id));
+    }
+    println!("seed {seed}: cursors and streams missed {missed:?}");
+    Some(missed != [0, 0])
+}
+
+#[test]
+fn cursors_and_streams_give_what_was_acknowledged_apart() {
+    assert_none(4, |seed| readers_miss_what_was_apart(seed, 3600 * SECOND));
+}
+
+#[test]
+fn cursors_and_streams_give_what_stores_acknowledged_while_they_were_voted_out() {
+    assert_none(4, |seed| readers_miss_what_was_apart(seed, 20 * SECOND));
+}
+
+/// The island has 2 MB of a topic that it no longer keeps. Returns whether a page lacks any of that
+/// once a keeper has begun to copy it.
+fn page_is_short_during_the_merge(seed: u64, repair_rate: u64) -> Option<bool> {
+    let mut settings = lossy(seed, 3);
+    settings.replica.repair_rate = repair_rate;
+    let (mut world, cut) = with_an_island(settings);
+    let mut joined = world.stores();
+    let directory = provision(&world, &joined);
+    joined.retain(|it| !ISLAND.contains(it));
+    let is_far = |it: &Topic| keepers(&world, &directory, it).iter().all(|it| joined.contains(it));
+    let topic = (0..100).map(topic).find(is_far)?;
+    let publish = |_| world.publish(ISLAND[0], &topic, &[0; 5000]).unwrap().0;
+    let sent: Vec<_> = (0..400).map(publish).collect();
+    world.heal(cut);
+    for _ in 0..120 {
+        world.run_for(SECOND);
+        let has_begun = joined.iter().any(|&it| !world.disk(it).messages().is_empty());
+        if has_begun && has_hole(&mut world, &topic, &sent) {
+            return Some(true);
+        }
+    }
+    Some(world.history(world.relays()[0], &topic).unwrap().len() != sent.len())
+}
+
+#[test]
+fn no_page_is_served_while_keepers_copy_what_was_acknowledged_apart() {
+    assert_none(6, |seed| page_is_short_during_the_merge(seed, 400_000));
+}
+
+/// Keepers cannot tell such stores from one that only wants to stop their reads.
+#[test]
+#[should_panic(expected = "6 of 6 seeds")]
+fn no_page_is_served_though_that_copying_takes_minutes() {
+    assert_none(6, |seed| page_is_short_during_the_merge(seed, 10_000));
+}
+
+/// A member fills three stores that the network never had, and has them hand over as if they had left.
+#[test]
+fn a_member_that_claims_to_have_kept_a_span_gets_no_more_than_its_allowance() {
+    assert_none(3, |seed| {
+        let mut settings = lossy(seed, 5);
+        settings.log.max_bytes = 40 << 20;
+        let (mut world, mut invitation) = (filled(settings), invitations(seed).1.pop()?);
+        let (honest, relay) = (world.stores(), world.relays()[0]);
+        let own = [0, 1, 2].map(|index| add_store(&mut world, &mut invitation, index));
+        let (cut, mut directory) = (world.partition(&own, Blocks::Both), provision(&world, &own));
+        for store in own {
+            world.setup_mut(store).directory = directory.clone();
+            world.start(store);
+        }
+        world.run_for(10 * SECOND);
+        let publish = |n| world.publish(own[0], &topic(n % TOPICS), &[0; 10_000]).unwrap().0;
+        let sent: Set<_> = (0..600).map(publish).collect();
+        for store in own {
+            world.stop(store);
+            let setup = world.setup(store).clone();
+            let mut gossip = Gossip::new(setup.charter, setup.identity, directory, Vec::new());
+            gossip.leave(world.now());
+            gossip.tick(world.now() + 60 * SECOND);
+            directory = gossip.directory().clone();
+        }
+        world.heal(cut);
+        for store in own {
+            world.setup_mut(store).directory = directory.and(&world.setup(relay).directory);
+            world.start(store);
+            world.command(store, Command::Leave);
+        }
+        world.run_for(120 * SECOND);
+        let taken = |it| world.disk(it).messages().iter().filter(|id| sent.contains(*id)).count();
+        let most = honest.iter().copied().map(taken).max()?;
+        println!("seed {seed}: {most} of {} are on one store", sent.len());
+        // Each of three homes grants it a fortieth, and they copy from one another.
+        Some(most * 10_000 > 4 << 20 || refused(&mut world) > 0)
+    });
+}
+
+/// Two guests list themselves, and are revoked before any other store has heard of them.
+#[test]
+fn a_revoked_store_hands_over_though_nobody_has_listed_it() {
+    assert_none(4, |seed| {
+        let (mut world, (mint, mut invitations)) = (filled(lossy(seed, 5)), invitations(seed));
+        let guests = [45, 46].map(|it| add_store(&mut world, &mut invitations[it], 0));
+        let (cut, directory) =
+            (world.partition(&guests, Blocks::Both), provision(&world, &world.stores()));
+        for guest in guests {
+            world.setup_mut(guest).directory = directory.clone();
+            world.start(guest);
+        }
+        for operator in [45, 46] {
+            let revocation =
+                mint.founder(operator % 5).revoke(invitations[operator].chain()).unwrap();
+            world.command(Node(0), Command::Revoke(Box::new(revocation)));
+        }
+        world.run_for(10 * SECOND);
+        world.heal(cut);
+        world.run_for(60 * SECOND);
+
+        Some(!guests.iter().all(|&it| world.status(it).store.unwrap().replica.handed_over))
+    });
+}
