@@ -1,11 +1,13 @@
 //! Further places on the ring for a store that is larger than others, so that all fill alike.
 
-use base::{COPIES, Map, NodeId};
+use std::net::SocketAddr;
+
+use base::{COPIES, GROUP, Map, NodeId};
 
 use crate::placement::REACH;
-use crate::record::MAX_PLACES;
+use crate::record::{Listing, MAX_PLACES};
 use crate::signing::digest;
-use crate::{Directory, Store, ring};
+use crate::{Credential, Directory, Store, ring};
 
 /// The positions that are weighed for each further place.
 const CANDIDATES: u32 = 128;
@@ -24,6 +26,41 @@ pub struct Scale {
     usual: u64,
 }
 
+/// No number of places would make up for a store below this size, among these `sorted` ones.
+fn tiny(sorted: &[u64]) -> u64 {
+    sorted.get(sorted.len() / 2).map_or(0, |median| median / MAX_PLACES as u64)
+}
+
+impl Directory {
+    /// Whether an unlisted store of so many `bytes` is tiny, and would leave a group fewer than three
+    /// keepers that are not. That group would soon take nothing, however much room the others had.
+    pub fn is_too_small(
+        &self,
+        (id, credential, address): (NodeId, &Credential, SocketAddr),
+        bytes: u64,
+    ) -> bool {
+        if self.live_store(&id).is_some() || self.len() < GROUP {
+            return false;
+        }
+        let mut sizes: Vec<_> = self.stores().map(|it| it.bytes).collect();
+        sizes.sort_unstable();
+        let tiny = tiny(&sizes);
+        if bytes >= tiny {
+            return false;
+        }
+        let credential = credential.clone();
+        let listing = Listing { id, credential, address, slot: 0, incarnation: 0, live: true };
+        let listing = Listing { slot: self.choose_slot(&listing), ..listing };
+        let new = Store { bytes, ..Store::new(&listing) };
+        let mut ring: Vec<_> = self.places().collect();
+        ring.insert(ring.partition_point(|it| it.position < new.position), &new);
+        ring::groups(&ring).iter().filter(|group| group.keepers.contains(&id)).any(|group| {
+            let others = group.keepers.iter().filter_map(|id| self.live_store(id));
+            others.filter(|it| it.bytes >= tiny).count() < COPIES
+        })
+    }
+}
+
 impl Scale {
     /// Takes each live store's size, and its number of places.
     pub fn new(stores: impl Iterator<Item = (u64, usize)>) -> Self {
@@ -33,8 +70,7 @@ impl Scale {
         let Some(last) = sizes.len().checked_sub(1) else { return Self::default() };
         let usual = *each.select_nth_unstable(last.div_ceil(2)).1;
         sizes.sort_unstable();
-        // No number of places would make up for the tiniest.
-        let tiny = sizes[last.div_ceil(2)] / MAX_PLACES as u64;
+        let tiny = tiny(&sizes);
         let sizes = &sizes[sizes.partition_point(|&it| it < tiny)..];
         let small = sizes[(sizes.len() / 10).max(COPIES - 1).min(sizes.len() - 1)];
         Self { small, usual }

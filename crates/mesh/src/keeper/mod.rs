@@ -104,6 +104,8 @@ pub struct Keeper {
     unsaved: Stall,
     /// It has left the directory on purpose, so it does not join again.
     leaving: bool,
+    /// It stays out of the directory, since it would stop a group.
+    too_small: bool,
     /// No span has become ready since this time.
     changed: Instant,
     actions: VecDeque<Action>,
@@ -157,6 +159,7 @@ impl Keeper {
             save_fault: None,
             unsaved: Stall::default(),
             leaving: false,
+            too_small: false,
             changed: now.instant,
             actions: VecDeque::new(),
             identity,
@@ -327,6 +330,11 @@ impl Keeper {
                 gossip.leave(now);
             }
         } else if let Some((credential, address)) = listing.filter(|_| !self.has_failed()) {
+            let store = (self.id, credential, address);
+            self.too_small = disk.is_some_and(|it| gossip.directory().is_too_small(store, it));
+            if self.too_small {
+                return;
+            }
             if gossip.directory().ever_listed(&gossip.id()).is_none() {
                 self.replica.found_unlisted();
             }
@@ -355,7 +363,10 @@ impl Keeper {
     pub fn trouble(&self) -> Option<String> {
         let Condition { bytes, max_bytes, fault, .. } = self.condition;
         let fault = fault.or(self.save_fault).or(self.writes.is_hung().then_some(DiskFault::Hung));
-        fault.map(|fault| fault.to_string()).or_else(|| {
+        let too_small = self.too_small.then(|| {
+            "this store is under 1/32 of the usual size, and would leave some topics fewer than three larger keepers, so it is not listed; raise store.max_bytes, or run it as a relay".to_owned()
+        });
+        fault.map(|fault| fault.to_string()).or(too_small).or_else(|| {
             (bytes > max_bytes).then(|| {
                 format!("store.max_bytes is {max_bytes}, below the {bytes} bytes that are stored, so this store takes no more; raise it")
             })

@@ -106,12 +106,12 @@ fn doubling_the_stores_cures_full_ones() {
 }
 
 #[test]
-#[should_panic(expected = "topics that refuse publishes")]
 fn three_tiny_stores_stop_no_topic() {
     let mut world = World::running(Settings { stores: 3, relays: 0, ..Settings::default() });
     assert_eq!(refused(&mut world, 1200, 50_000), 0);
     add_stores(&mut world, 3, 10_000_000);
     assert_eq!(refused(&mut world, 128, 100), 0, "topics that refuse publishes");
+    assert!(world.status(Node(5)).not_ready.unwrap().contains("raise store.max_bytes"));
     world.stop(Node(2));
     world.run_for(12 * SECOND);
     assert!((0..128).all(|n| world.page(Node(0), &topic(n), Start::Latest, 1).is_ok()));
