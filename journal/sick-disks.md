@@ -11,6 +11,9 @@ And stores that restarted on full file systems refused all history.
 | Some rules went by the link, and others by silence. | A fellow is in reach only if it is linked and not silent. |
 | A new life must be saved before it answers. | `state.redb` keeps twice its length, and 512 KiB, set aside. |
 
+A log that took writes and could not be read was missed: its store gave a standing, failed each comparison, and could not be given up. A read for the replica that has
+failed or waited for 30 s now counts as a stall too. It is made again until it succeeds, since nobody asks a silent store.
+
 **Wrong guesses.** A store whose log failed at once might have nothing to save for a minute, and was not excused in time. It now tries a save as soon as the log fails.
 Setting the room aside after each save did nothing for a restart: redb cuts the file as it closes, which frees it. It is now taken again at each cut.
 

@@ -20,4 +20,13 @@ Honest stores were convicted in three ways: six records with equal sums, a home'
 the asker could know. A small span is covered each time, and one of ten million messages in a day. That reads 4 MiB of index at each keeper, and a summary's question has one more field.
 A catch-up still goes by plain sums, since it would have to read every index. The test is `records_with_equal_sums_are_copied_all_the_same`.
 
-**Left open.** A store that fetches each lead and keeps it passes. So does one that says it is full, and lists in comparisons what it no longer holds.
+**Left open.** A store that discards, and fetches from a fellow whatever it is asked for, passes. `…though_it_fetches_whatever_it_is_asked_for` shows it, and is expected to fail.
+So does one that says it is full, and lists in comparisons what it no longer holds.
+
+| remedy, all by reasoning | why not |
+|---|---|
+| Convict a home that keeps needing leads. | It can fetch before it answers. And a sender who hides copies from the plain sums could then have honest homes convicted again. |
+| Have fellows report who fetches what was just challenged. | Any member can fetch it with an ordinary read, through another key. |
+| Time the answer. | A fetch from a nearby fellow is quicker than a busy disk. |
+
+Such a store sends the very frames that an honest one does. Only copies that differ for each keeper, and are slow to make from another's, would tell them apart. That would slow every publish.

@@ -33,6 +33,8 @@ type Asker = (NodeId, u64);
 pub(crate) struct Server {
     /// Times that we have found damage in this life.
     pub losses: u64,
+    /// Our disk has failed, so we give no standing, and nobody counts on us as a source.
+    pub failed: bool,
     /// Standings, each waiting for a save, with the count of losses at the time.
     held: VecDeque<(u64, Asker, Standing, u64)>,
     /// Comparisons go first and are not capped, so that a long copy keeps no one from being ready.
@@ -50,6 +52,7 @@ impl Server {
     pub fn new(rate: u64) -> Self {
         Self {
             losses: 0,
+            failed: false,
             held: VecDeque::new(),
             comparisons: VecDeque::new(),
             fetches: VecDeque::new(),
@@ -139,7 +142,7 @@ impl Server {
 
     pub fn advance(&mut self, cx: &mut Context) {
         while let Some((_, (peer, id), standing, losses)) =
-            self.held.pop_front_if(|(save, ..)| cx.saves.has_finished(*save))
+            self.held.pop_front_if(|(save, ..)| cx.saves.has_finished(*save) && !self.failed)
         {
             cx.port.send(peer, Body::Reply { id, losses, reply: Reply::Standing(standing.into()) });
         }

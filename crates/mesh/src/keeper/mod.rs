@@ -9,6 +9,7 @@ mod audit;
 pub mod auditor;
 mod backlog;
 mod inspection;
+mod legibility;
 mod retention;
 mod serve;
 pub mod stall;
@@ -27,6 +28,7 @@ use store::{Answer, Append, Condition, DiskFault, Expiry, Query, StoreError};
 
 use self::answer::Answering;
 use self::inspection::Inspections;
+use self::legibility::Legibility;
 use self::retention::Retention;
 use self::serve::Duty;
 pub use self::serve::Host;
@@ -102,6 +104,7 @@ pub struct Keeper {
     save_fault: Option<DiskFault>,
     /// How long that has lasted.
     unsaved: Stall,
+    legibility: Legibility,
     /// It has left the directory on purpose, so it does not join again.
     leaving: bool,
     /// It stays out of the directory, since it would stop a group.
@@ -117,6 +120,8 @@ enum Lookup {
     /// Whether we hold a record that we would not take now.
     Untimely(Box<(Duty, Record)>),
     Replica(u64),
+    /// One of the replica's that has failed since this tick, to see whether it still does.
+    Retry(u64),
     Inspections(inspection::Ticket),
     Caller(u64),
 }
@@ -158,6 +163,7 @@ impl Keeper {
             condition,
             save_fault: None,
             unsaved: Stall::default(),
+            legibility: Legibility::default(),
             leaving: false,
             too_small: false,
             changed: now.instant,
@@ -200,6 +206,9 @@ impl Keeper {
         let asked = self.retention.tick(now, self.replica.wanted());
         self.writes.tick(now, &self.retention);
         self.unsaved.tick(self.save_fault.is_some());
+        if let Some((query, since)) = self.legibility.tick() {
+            self.look_up(Lookup::Retry(since), query);
+        }
         self.replica.set_failed(self.has_failed());
         self.actions.push_back(Action::Expire(self.retention.expiry()));
         self.weights.expire(now.instant, self.retention.expiry());
@@ -270,6 +279,7 @@ impl Keeper {
         if result == Err(StoreError::Damaged) {
             self.replica.damaged(now);
         }
+        self.legibility.on_answered(ticket, matches!(result, Err(StoreError::Io(_))));
         match self.lookups.remove(ticket) {
             Some(Lookup::Read(read)) => self.on_read(*read, result),
             Some(Lookup::Untimely(publish)) => self.on_untimely(now, *publish, result),
@@ -285,7 +295,7 @@ impl Keeper {
             Some(Lookup::Caller(ticket)) => {
                 self.actions.push_back(Action::Answered { ticket, result })
             }
-            None => {}
+            Some(Lookup::Retry(_)) | None => {}
         }
     }
 
@@ -366,7 +376,10 @@ impl Keeper {
         let too_small = self.too_small.then(|| {
             "this store is under 1/32 of the usual size, and would leave some topics fewer than three larger keepers, so it is not listed; raise store.max_bytes, or run it as a relay".to_owned()
         });
-        fault.map(|fault| fault.to_string()).or(too_small).or_else(|| {
+        let illegible = self.legibility.is_lost().then(|| {
+            "the log has failed to answer a read for 30 s; check its files' permissions, and see the kernel's log".to_owned()
+        });
+        fault.map(|fault| fault.to_string()).or(illegible).or(too_small).or_else(|| {
             (bytes > max_bytes).then(|| {
                 format!("store.max_bytes is {max_bytes}, below the {bytes} bytes that are stored, so this store takes no more; raise it")
             })
@@ -406,7 +419,10 @@ impl Keeper {
 
     /// Its fellows then take it for silent, so it must not answer their vote by listing itself again.
     fn has_failed(&self) -> bool {
-        self.unsaved.is_long() || self.writes.is_hung() || self.save_fault == Some(DiskFault::Hung)
+        self.unsaved.is_long()
+            || self.legibility.is_lost()
+            || self.writes.is_hung()
+            || self.save_fault == Some(DiskFault::Hung)
     }
 
     /// Our own clock will do for `reached` while the fellows share it.
@@ -421,8 +437,14 @@ impl Keeper {
     }
 
     fn look_up(&mut self, lookup: Lookup, query: Query) {
-        let (ticket, query) = (self.lookups.push(lookup), Box::new(query));
-        self.actions.push_back(Action::Query { ticket, query });
+        let since = match lookup {
+            Lookup::Replica(_) => Some(self.legibility.now()),
+            Lookup::Retry(since) => Some(since),
+            _ => None,
+        };
+        let ticket = self.lookups.push(lookup);
+        since.inspect(|&since| self.legibility.on_asked(ticket, query.clone(), since));
+        self.actions.push_back(Action::Query { ticket, query: Box::new(query) });
     }
 
     fn for_replica(&mut self, now: Now, action: replica::Action) {

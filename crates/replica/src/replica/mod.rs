@@ -94,9 +94,9 @@ impl Replica {
         self.advance();
     }
 
-    /// While the disk has `failed` to finish any write, fellows do without us as if we were dead.
+    /// While the disk has `failed`, fellows do without us as if we were dead.
     pub fn set_failed(&mut self, failed: bool) {
-        self.heart.failed = failed;
+        (self.heart.failed, self.server.failed) = (failed, failed);
     }
 
     /// The log has lost a record. Everything is refused until we have caught up again.

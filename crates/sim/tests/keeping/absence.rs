@@ -9,7 +9,7 @@ use lab::adversary::{Filter, Pass, filter};
 use mesh::{Command, Core, Frame, Input, Output};
 use serde_json::{Value, json};
 use sim::{Blocks, Build, Node, Settings, World};
-use store::{Condition, DiskFault};
+use store::{Condition, DiskFault, StoreError};
 
 use crate::{SECOND, serves, topic};
 
@@ -142,6 +142,55 @@ fn an_idle_store_whose_log_fails_is_soon_excused() {
     world.inject(SICK, world.now(), Input::Condition(condition));
     world.run_for(20 * SECOND);
     assert_eq!(world.status(Node(1)).store.unwrap().replica.excused, [world.id(SICK)]);
+}
+
+/// While it is `sick`, the disk writes as ever, and each read fails or `hangs`.
+struct Illegible {
+    sick: Arc<AtomicBool>,
+    hangs: bool,
+    held: Vec<Input>,
+}
+
+impl Filter for Illegible {
+    fn on_input(&mut self, _: Now, mut input: Input, pass: &mut Pass) {
+        match (&mut input, self.sick.load(Relaxed)) {
+            (Input::Answered { .. }, true) if self.hangs => return self.held.push(input),
+            (Input::Answered { result, .. }, true) => {
+                *result = Err(StoreError::Io("denied".into()))
+            }
+            (_, true) => {}
+            (_, false) => self.held.drain(..).for_each(|input| pass.inward(input)),
+        }
+        pass.inward(input);
+    }
+}
+
+#[test]
+fn a_store_that_cannot_read_its_log_says_so_can_be_given_up_and_returns_once_it_is_mended() {
+    for hangs in [false, true] {
+        let mut world = World::new(Settings { relays: 1, ..Settings::default() });
+        let sick = Arc::new(AtomicBool::new(false));
+        let switch = sick.clone();
+        let disk = move || Illegible { sick: switch.clone(), hangs, held: Vec::new() };
+        let build = move |it, now| filter(Box::new(Core::new(it, now)), disk());
+        world.set_build(SICK, Arc::new(build));
+        world.nodes().for_each(|node| world.start(node));
+        world.settle(60 * SECOND).unwrap();
+        assert!(serves(&mut world, Node(5)));
+        sick.store(true, Relaxed);
+        (1..5).for_each(|store| world.power_cut(Node(store)));
+        (1..5).for_each(|store| world.start(Node(store)));
+        world.run_for(45 * SECOND);
+        assert!(world.status(SICK).not_ready.is_some_and(|it| it.contains("read")));
+        assert!(world.status(Node(1)).not_ready.unwrap().contains("give-up"));
+        assert!(world.give_up(Node(1), SICK));
+        world.run_for(5 * SECOND);
+        assert!(serves(&mut world, Node(5)));
+        sick.store(false, Relaxed);
+        world.run_for(30 * SECOND);
+        world.settle(60 * SECOND).unwrap();
+        assert_eq!(world.status(Node(5)).stores, 5);
+    }
 }
 
 #[test]
@@ -283,6 +332,24 @@ fn a_store_of_another_group_cannot_keep_a_keeper_from_being_fenced() {
     for fellow in fellows.into_iter().filter(|it| *it != victim) {
         assert_eq!(world.status(fellow).store.unwrap().replica.excused, [id], "{fellow}");
     }
+}
+
+/// The liar has turned honest by the time that the victim dies.
+#[test]
+#[should_panic(expected = "it is not excused")]
+fn a_fellow_cannot_keep_a_keeper_from_being_fenced() {
+    let mut world = World::new(Settings { relays: 0, ..Settings::default() });
+    let (liar, id) = (Node(1), world.id(Node(0)));
+    world.set_build(liar, slandering(|beat| beat["yours"][0]["floor"] = json!(u32::MAX)));
+    world.nodes().for_each(|node| world.start(node));
+    world.run_for(60 * SECOND);
+    world.stop(liar);
+    world.set_build(liar, slandering(|_| ()));
+    world.start(liar);
+    world.run_for(60 * SECOND);
+    world.kill(Node(0));
+    world.run_for(60 * SECOND);
+    assert_eq!(world.status(Node(2)).store.unwrap().replica.excused, [id], "it is not excused");
 }
 
 /// Nothing tells this from an honest store whose operator has run `give-up` twice.
