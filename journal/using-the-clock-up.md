@@ -14,6 +14,10 @@ One revoked key made every cursor say `expired`. And if a wall clock had been pa
 | Readings from 2^63 on, on a disk or in a cursor, count as 2^62. | A network that was used up goes on from there, after all else that it ever stamped. |
 
 Publishes that were stamped after the overflow wrapped to zero. They are in pages, but a cursor that had passed their keys does not get them.
-One live liar can still step the clock again and again, and each step holds writes up.
+One live liar can still step the clock again and again, and each step holds writes up. One of over a retention also has older cursors say `expired` once, which a test that is expected to fail shows.
+Keepers would have to remember each step, and teach them to newcomers. One that was wrong would give silence where messages had expired, which is worse.
+
+The clock also capped the date of a copy. So a keeper could step it, hand out copies dated centuries ahead, and keep their segments from ever being freed. The clock now
+adds at most 30 days to the time that the store, or two of its fellows, know otherwise (`a_keeper_that_steps_the_clock…`).
 
 **Tests.** `sim/tests/keeping/arrival_clock.rs`, `store/tests/log/arrivals.rs`, and the fuzz test `no_frame_makes_any_part_panic`.

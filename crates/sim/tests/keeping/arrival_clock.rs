@@ -1,6 +1,7 @@
 //! Nobody can use the arrival clock up, and a network whose clock was used up goes on.
 
 use std::sync::{Arc, OnceLock};
+use std::time::Duration;
 
 use base::{Now, Stamp, codec};
 use lab::adversary::{Filter, Pass, filter};
@@ -8,6 +9,7 @@ use membership::mint::{self, Mint};
 use membership::{Allowance, Invitation};
 use mesh::{Command, Core, Frame, Input, Output, Reply, Start};
 use sim::{Build, Disk, EPOCH, Node, Role, Settings, World};
+use store::Answer;
 
 use crate::{SECOND, serves, topic};
 
@@ -200,6 +202,66 @@ fn two_keepers_cannot_use_the_arrival_clock_up() {
     liars.iter().for_each(|&liar| world.kill(liar));
     world.run_for(20 * SECOND);
     assert!(serves(&mut world, relay));
+}
+
+/// Says that the arrival clock shows this time, and that its messages were stored then.
+struct Postdater(Stamp);
+
+impl Filter for Postdater {
+    fn on_input(&mut self, _: Now, mut input: Input, pass: &mut Pass) {
+        if let Input::Answered { result: Ok(Answer::Records { records, .. }), .. } = &mut input {
+            records.iter_mut().for_each(|it| it.stored_at = self.0);
+        }
+        pass.inward(input);
+    }
+
+    fn on_output(&mut self, _: Now, mut output: Output, pass: &mut Pass) {
+        if let Output::Send { frame: Frame::Replica(note), .. } = &mut output
+            && note.is_beat()
+        {
+            let mut beat = serde_json::to_value(&note).unwrap();
+            beat["Beat"]["clock"]["time"] = self.0.0.into();
+            *note = serde_json::from_value(beat).unwrap();
+        }
+        pass.outward(output);
+    }
+}
+
+const DAY: Duration = Duration::from_secs(86_400);
+
+/// A network whose first store has stepped the clock by centuries, and a cursor from before.
+fn stepped() -> (World, Start) {
+    let mut world = World::running(Settings { relays: 1, ..Settings::default() });
+    let relay = Node(5);
+    let cursor = world.page(relay, &topic(0), Start::Latest, 10).unwrap().newer;
+    (0..200).for_each(|number| _ = world.publish(relay, &topic(number), b"m").unwrap());
+    world.stop(Node(0));
+    world.set_build(Node(0), filtered(|| Postdater(EPOCH + 100_000 * DAY)));
+    world.start(Node(0));
+    world.run_for(10 * SECOND);
+    (world, Start::After(cursor))
+}
+
+#[test]
+fn a_keeper_that_steps_the_clock_hides_nothing_and_has_no_copy_kept_for_ever() {
+    let (mut world, start) = stepped();
+    for store in (1..5).map(Node) {
+        world.kill(store);
+        world.swap_disk(store, Disk::default());
+        world.start(store);
+        world.run_for(30 * SECOND);
+        let last = world.status(store).store.unwrap().log.last_stored;
+        assert!(last < EPOCH + 31 * DAY, "it is dated {:?} ahead", last - EPOCH);
+    }
+    assert_eq!(world.page(Node(5), &topic(0), start, 10).unwrap().messages.len(), 1);
+}
+
+#[test]
+#[should_panic(expected = "it says that messages may have expired")]
+fn a_keeper_that_steps_the_clock_makes_no_cursor_expire() {
+    let (mut world, start) = stepped();
+    let page = world.page(Node(5), &topic(0), start, 10).unwrap();
+    assert!(!page.expired, "it says that messages may have expired");
 }
 
 /// Writes its disk as a store did whose clock had run out.
