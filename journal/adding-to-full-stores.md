@@ -2,10 +2,19 @@
 
 **How it showed.** Three full stores got four more of the same size. The new ones filled with old messages at once.
 
-**One cause, fixed.** A home copied everything, even what three others held. While a fellow is full it now makes no fourth copy (`stores_that_are_added_to_full_ones_make_no_fourth_copy`).
+**Fourth copies.** A home copied everything, even what three others held. While a fellow is full it now makes no fourth copy (`stores_that_are_added_to_full_ones_make_no_fourth_copy`).
 Its comparisons cost more meanwhile, as those of a spare that stands in do. On real processes 119 of 128 topics then took publishes, and a message had 5.7 copies.
 
-**Still open,** each with a test that is expected to fail.
+**Nothing was freed.** A full store kept the spans that it had handed over, so a group with three such stores took no publish: 72 of 128 topics, after three stores were added to three.
+A ready store now tells its log which spans it keeps or has yet to hand over. Above 80% of its cap, the log writes each segment again without the rest. The new segment takes the old one's place under
+the lock that a change of spans takes, so a catch-up never counts on a copy that is about to go. The tests are `doubling_the_stores_cures_full_ones`, `full_stores_that_free_what_they_handed_over…`
+and those in `store/tests/log/shedding.rs`.
 
-- A full store never frees a span that it has handed over, so a group with three of them takes no publish. And when a span loses one holder, all its new keepers copy it at once.
-- A store too small for its share takes the place of a larger one in a group, and stays there.
+Chapters were not enough: after three more rounds of publishes, 37 topics were still refused.
+
+**Tiny stores.** Three stores of 10 MB beside three of 20 GB made groups that could not hold a third copy of anything. A store under 1/32 of the median now stays out of the directory if it
+would leave a group fewer than three larger keepers (`three_tiny_stores_stop_no_topic`). Smaller differences are what further places are for.
+
+**Cost.** Appends wait while a segment is written again, and the log passes its cap by that segment meanwhile. A crash then leaves its messages on the disk twice. No format changes.
+
+**What is left.** Tiny stores that are listed already, that join at the same moment, or whose larger fellows leave, can still make such a group. One of them must then leave.

@@ -132,6 +132,8 @@ pub enum Output {
     Append(Append),
     /// For [`store::Store::set_expiry`].
     Expire(Expiry),
+    /// For [`store::Store::set_spans`], before any later append or query.
+    Spans(Option<Vec<base::Span>>),
     /// See [`replica::Action::NoteClock`].
     NoteClock(Stamp),
     Query {

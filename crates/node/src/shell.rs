@@ -296,6 +296,7 @@ impl Shell {
                 }
                 Output::Append(append) => self.disk.append(append),
                 Output::Expire(expiry) => self.disk.expire(expiry),
+                Output::Spans(spans) => self.disk.set_spans(spans),
                 Output::NoteClock(clock) => {
                     self.disk.note_clock(clock + (self.clock.instant() - self.now.instant))
                 }

@@ -231,6 +231,7 @@ impl Host {
             Output::Lapsed(call) => panic!("no part of {} answered {call:?} in time", turn.node),
             Output::Append(append) => self.storage.append(turn, append),
             Output::Expire(expiry) => self.storage.expire(expiry),
+            Output::Spans(spans) => self.storage.set_spans(spans),
             Output::NoteClock(clock) => self.storage.clock = Some((clock, turn.now)),
             // Here a lost disk takes everything with it.
             Output::Directory(_) => {}

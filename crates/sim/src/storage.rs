@@ -188,6 +188,10 @@ impl Storage {
         self.log().store.set_expiry(expiry);
     }
 
+    pub fn set_spans(&mut self, spans: Option<Vec<base::Span>>) {
+        self.log().store.set_spans(spans);
+    }
+
     pub fn upkeep(&mut self, turn: &mut Turn) -> Option<Input> {
         turn.schedule(turn.now + UPKEEP, Event::Upkeep);
         let log = self.log();

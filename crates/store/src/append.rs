@@ -17,11 +17,11 @@ const MAX_SEGMENT_ROWS: u32 = 1 << 18;
 /// If upkeep falls this many index files behind, appends write them, which bounds memory.
 const MAX_UNSEALED: usize = 2;
 /// The most that the frame buffer keeps between batches.
-const KEPT_BUFFER: usize = 4 << 20;
+pub const KEPT_BUFFER: usize = 4 << 20;
 
 #[derive(Default)]
 pub struct Writer {
-    frames: Vec<u8>,
+    pub frames: Vec<u8>,
     /// A segment, and its length before a write that failed and is not yet undone.
     failed: Option<(u64, u32)>,
 }
@@ -119,8 +119,7 @@ impl Store {
             let facts = self.segment_for(frame::MAX_FRAME as u64)?.facts;
             writer.frames = vec![0; frame::MAX_FRAME];
             writer.write(&*self.disk, facts.number, facts.len)?;
-            writer.failed = Some((facts.number, facts.len));
-            writer.undo_failure(&*self.disk)
+            writer.take_back(&*self.disk, facts.number, facts.len)
         });
         self.note_fault(result.as_ref().err());
     }
@@ -146,7 +145,7 @@ impl Store {
             let entry = Entry { topic: it.record.topic(), key: it.record.key() };
             let offset = start + writer.frames.len() as u32;
             let row = Row::new(entry, it.arrived, it.stored_at, offset, it.len);
-            frame::encode(&mut writer.frames, number, &row, it.record);
+            frame::encode(&mut writer.frames, number, &row, row.has_record().then_some(it.record));
             row
         };
         let rows: Vec<Row> = plan.iter().map(encode).collect();
@@ -160,7 +159,7 @@ impl Store {
     }
 
     /// The active segment if it has room for `len` more bytes, or else a new one.
-    fn segment_for(&self, len: u64) -> io::Result<Segment> {
+    pub(crate) fn segment_for(&self, len: u64) -> io::Result<Segment> {
         let number = {
             let state = self.state.read();
             let active = state.active.and_then(|(number, _)| state.get(number));
@@ -195,7 +194,7 @@ impl Store {
 }
 
 impl Writer {
-    fn write(&mut self, disk: &dyn Disk, number: u64, at: u32) -> io::Result<()> {
+    pub fn write(&mut self, disk: &dyn Disk, number: u64, at: u32) -> io::Result<()> {
         let name = FileName::Segment(number);
         let written = disk.write(name, at.into(), &self.frames).and_then(|()| disk.sync(name));
         self.frames.clear();
@@ -208,9 +207,15 @@ impl Writer {
         written
     }
 
+    /// Cuts a segment back to `len`.
+    pub fn take_back(&mut self, disk: &dyn Disk, number: u64, len: u32) -> io::Result<()> {
+        self.failed = Some((number, len));
+        self.undo_failure(disk)
+    }
+
     /// A sync that failed is never tried again, as the second would succeed without writing
     /// anything. Its bytes are cut off, and until that works nothing more is written.
-    fn undo_failure(&mut self, disk: &dyn Disk) -> io::Result<()> {
+    pub fn undo_failure(&mut self, disk: &dyn Disk) -> io::Result<()> {
         if let Some((number, len)) = self.failed {
             let name = FileName::Segment(number);
             unless_gone(disk.truncate(name, len.into()).and_then(|()| disk.sync(name)))?;

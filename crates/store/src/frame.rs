@@ -56,8 +56,8 @@ pub struct Frame {
     pub opens_batch: bool,
 }
 
-/// Adds to `batch` the frame that `row` describes. `record` is left out of a later arrival.
-pub fn encode(batch: &mut Vec<u8>, segment: u64, row: &Row, record: &Record) {
+/// Adds to `batch` the frame that `row` describes. A later arrival has no `record`.
+pub fn encode(batch: &mut Vec<u8>, segment: u64, row: &Row, record: Option<&Record>) {
     let start = batch.len();
     let kind = if start == 0 { OPENS } else { FOLLOWS };
     let header = Header {
@@ -69,7 +69,7 @@ pub fn encode(batch: &mut Vec<u8>, segment: u64, row: &Row, record: &Record) {
     };
     let rearrival = Rearrival { topic: row.topic().0, sent_at: row.sent_at().0.into() };
     batch.extend_from_slice(header.as_bytes());
-    batch.extend_from_slice(if row.has_record() { record.bytes() } else { rearrival.as_bytes() });
+    batch.extend_from_slice(record.map_or(rearrival.as_bytes(), |it| it.bytes()));
     let (slot, rest) = batch[start..].split_at_mut(CHECKSUM);
     slot.copy_from_slice(&checksum(segment, row.offset(), rest).to_le_bytes());
 }

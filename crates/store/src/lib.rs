@@ -17,6 +17,7 @@ mod recover;
 mod row;
 mod scrub;
 mod segment;
+mod shed;
 mod store;
 mod summary;
 mod tally;

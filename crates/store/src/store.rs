@@ -15,6 +15,7 @@ use crate::reader::Reader;
 use crate::recover::{Survey, recover, segment_lengths};
 use crate::scrub::Scrub;
 use crate::segment::{Fault, Segment};
+use crate::shed::Duty;
 use crate::summary::Summaries;
 use crate::{
     Answer, Condition, Config, Disk, DiskFault, Expiry, Holdings, Query, StoreError, query,
@@ -60,6 +61,7 @@ pub(crate) struct State {
     pub fault: Option<DiskFault>,
     /// Expired segments that are being deleted. The manifest no longer promises them.
     pub doomed: BTreeSet<u64>,
+    pub duty: Option<Duty>,
 }
 
 impl Store {
@@ -77,6 +79,7 @@ impl Store {
             expiry,
             fault: None,
             doomed: BTreeSet::new(),
+            duty: None,
         };
         let store = Self {
             reported: found.history.damage.into(),

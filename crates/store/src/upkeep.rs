@@ -22,6 +22,7 @@ impl Store {
         report("drop expired segments", self.expire());
         report("check its files", self.scrub());
         self.upkeep_indexes();
+        report("free what it has handed over", self.shed());
         self.upkeep_manifest();
         self.probe();
         self.condition()

@@ -63,6 +63,7 @@ impl Core {
                 self.ledger.allowances_mut().set_retention(expiry.retention);
                 self.out.push(Output::Expire(expiry))
             }
+            Action::Spans(spans) => self.out.push(Output::Spans(spans)),
             Action::SaveCount(value) => self.save(Shelf::Retention, &[], Some(value)),
             Action::Send(peer, note) => self.send_to(&peer, Frame::Keeper(Box::new(note))),
             Action::Served(served) => self.on_served(served),

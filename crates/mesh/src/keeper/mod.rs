@@ -21,7 +21,7 @@ use std::collections::VecDeque;
 use std::net::SocketAddr;
 use std::sync::Arc;
 
-use base::{Identity, Instant, NodeId, Now, Record, Refusal, Stamp, TopicId};
+use base::{Identity, Instant, NodeId, Now, Record, Refusal, Span, Stamp, TopicId};
 use membership::{Credential, Directory, Gossip, View};
 use replica::{Access, Replica};
 use store::{Answer, Append, Condition, DiskFault, Expiry, Query, StoreError};
@@ -52,6 +52,7 @@ pub enum Action {
         query: Box<Query>,
     },
     Expire(Expiry),
+    Spans(Option<Vec<Span>>),
     /// Replaces [`Saved::count`].
     SaveCount(Vec<u8>),
     Send(NodeId, KeeperNote),
@@ -461,6 +462,7 @@ impl Keeper {
                 if matches!(other, replica::Action::Changed) {
                     self.changed = now.instant;
                     self.follow_clock(now.instant);
+                    self.actions.push_back(Action::Spans(self.replica.spans()));
                 }
                 self.actions.push_back(Action::Replica(Box::new(other)));
             }

@@ -204,6 +204,10 @@ impl Disk {
         self.log().store.set_expiry(expiry);
     }
 
+    pub fn set_spans(&mut self, spans: Option<Vec<base::Span>>) {
+        self.log().store.set_spans(spans);
+    }
+
     pub fn query(&mut self, ticket: u64, query: Query) {
         if self.answered_here < QUERIES_HERE {
             self.answered_here += 1;

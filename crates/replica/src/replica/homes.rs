@@ -1,6 +1,6 @@
 //! Who should hold what, for audits.
 
-use base::{NodeId, Now};
+use base::{NodeId, Now, Span};
 use store::Entry;
 
 use super::Replica;
@@ -34,6 +34,14 @@ impl Replica {
     pub fn holds_all(&self, position: u64) -> bool {
         let state = self.served(position).map(|share| &share.state);
         matches!(state, Some(State::Ready(repair)) if repair.holds_all())
+    }
+
+    /// The spans that we keep or have yet to hand over, while we lack nothing in any. Other stores
+    /// answer for all the rest. Ask again at each [`Action::Changed`](crate::Action::Changed).
+    pub fn spans(&self) -> Option<Vec<Span>> {
+        let is_settled = |it: &Share| matches!(it.state, State::Ready(_) | State::Former);
+        (self.shares.iter().any(Share::is_ready) && self.shares.iter().all(is_settled))
+            .then(|| self.shares.iter().map(|it| it.memory.epoch.span).collect())
     }
 
     /// Copies one message from a fellow that is short of copies, unless we hold it. That waits for

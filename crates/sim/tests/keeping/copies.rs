@@ -96,9 +96,7 @@ fn stores_that_are_added_to_full_ones_make_no_fourth_copy() {
     assert!(used.iter().all(|bytes| *bytes < 1_000_000), "{used:?}");
 }
 
-/// A full store frees nothing of the spans that it has handed over.
 #[test]
-#[should_panic(expected = "topics that refuse publishes")]
 fn doubling_the_stores_cures_full_ones() {
     let mut world = three_full_stores();
     add_stores(&mut world, 3, 20_000_000);
@@ -115,4 +113,46 @@ fn three_tiny_stores_stop_no_topic() {
     world.stop(Node(2));
     world.run_for(12 * SECOND);
     assert!((0..128).all(|n| world.page(Node(0), &topic(n), Start::Latest, 1).is_ok()));
+}
+
+/// Newcomers join full stores, and some leave again, so that spans return to stores that have dropped
+/// them. Power cuts fall at any moment of that.
+#[test]
+fn full_stores_that_free_what_they_handed_over_lose_no_message() {
+    for seed in 0..8 {
+        let mut rng = fastrand::Rng::with_seed(seed);
+        let mut settings = Settings { seed, stores: 3, relays: 0, ..Settings::default() };
+        settings.log.max_bytes = 2_000_000;
+        let mut world = World::running(settings);
+        let mut offer = |n: usize| {
+            Some((n % 64, world.publish(Node(n as u32 % 3), &topic(n % 64), &[0; 2000]).ok()?.0))
+        };
+        let sent: Vec<_> = (0..1000).filter_map(&mut offer).collect();
+        let held = |world: &World| (0..3).map(|it| world.disk(Node(it)).messages().len()).sum();
+        let before: usize = held(&world);
+        assert!(world.status(Node(0)).store.unwrap().log.bytes > 1_700_000);
+        for turn in 0..8 {
+            if turn < 6 {
+                let store = world.add(Role::Store);
+                world.log_mut(store).max_bytes = 4_000_000;
+                world.start(store);
+            } else {
+                world.command(Node(turn), Command::Leave);
+            }
+            world.run_for(SECOND * rng.u32(..12_000) / 1000);
+            let old = Node(rng.u32(..3));
+            world.power_cut(old);
+            world.start(old);
+            world.run_for(30 * SECOND);
+        }
+        assert!(held(&world) < before, "seed {seed}: nothing was freed");
+        let stores: Vec<_> =
+            world.stores().into_iter().filter(|it| !(6..8).contains(&it.0)).collect();
+        let disks: Vec<_> = stores.iter().map(|&it| world.disk(it).messages()).collect();
+        let pages: Vec<_> = (0..64).map(|n| world.history(Node(0), &topic(n)).unwrap()).collect();
+        for (number, id) in sent {
+            assert!(pages[number].iter().any(|it| it.key.id == id), "seed {seed}");
+            assert!(disks.iter().filter(|it| it.contains(&id)).count() >= 3, "seed {seed}");
+        }
+    }
 }

@@ -8,6 +8,7 @@ mod limits;
 mod model;
 mod planting;
 mod random;
+mod shedding;
 
 use std::time::Duration;
 

@@ -1,0 +1,112 @@
+//! A log that is nearly full drops what its store has handed over, and nothing else.
+
+use base::{Span, Stamp};
+use store::{Answer, Append, Config, MemoryDisk, Query, Store, Stored};
+
+use crate::{START, at, entry, listed, publish, publishes, seconds, topic};
+
+fn config() -> Config {
+    Config { max_bytes: 160_000, ..Config::default() }
+}
+
+/// The places of the first three topics of five.
+fn spans() -> Vec<Span> {
+    (0..3).map(|it| topic(it).id().prefix()).map(|at| Span { first: at, last: at }).collect()
+}
+
+/// A log of so many messages, of which the first has arrived twice. Also returns those of the spans.
+fn filled(count: u64) -> (MemoryDisk, Store, Vec<Append>) {
+    let disk = MemoryDisk::new();
+    let store = Store::open(disk.clone(), config(), START).unwrap();
+    let mut all = publishes(START, count);
+    for (turn, batch) in all.chunks(5).enumerate() {
+        store.append(batch).unwrap();
+        if turn == 20 {
+            store.append(&[Append { arrived: START + seconds(6), ..all[0].clone() }]).unwrap();
+        }
+    }
+    store.upkeep();
+    all.retain(|it| spans().iter().any(|span| span.contains(it.record.topic().prefix())));
+    (disk, store, all)
+}
+
+fn fetched(store: &Store, appends: &[Append]) -> Vec<Stored> {
+    let entries = appends.iter().map(entry).collect();
+    match store.query(&Query::Fetch { entries, max_bytes: usize::MAX }).unwrap() {
+        Answer::Records { records, .. } => records,
+        other => panic!("no records: {other:?}"),
+    }
+}
+
+fn settle(store: &Store) -> u64 {
+    (0..60).map(|_| store.upkeep().bytes).last().unwrap()
+}
+
+const FULL: u64 = 500;
+
+#[test]
+fn a_full_log_frees_what_is_outside_its_spans_and_keeps_the_rest_as_it_was() {
+    let (disk, store, wanted) = filled(FULL);
+    let before = fetched(&store, &wanted);
+    assert!(settle(&store) > 140_000, "it has been given no spans");
+    store.set_spans(Some(spans()));
+    assert!(settle(&store) <= 128_000 && disk.used() < 135_000);
+    assert_eq!(fetched(&store, &wanted), before);
+    drop(store);
+    disk.power_cut(1);
+    let store = Store::open(disk, config(), START).unwrap();
+    assert_eq!((fetched(&store, &wanted), store.condition().damage), (before, 0));
+}
+
+#[test]
+fn a_log_with_room_drops_nothing() {
+    let (_, store, _) = filled(FULL / 2);
+    store.set_spans(Some(spans()));
+    settle(&store);
+    assert_eq!(listed(&store).len() as u64, FULL / 2);
+}
+
+#[test]
+fn what_was_moved_expires_on_time() {
+    let (_, store, _) = filled(FULL);
+    store.set_spans(Some(spans()));
+    for step in 0..20 {
+        store.append(&[publish(&topic(0), Stamp((START + seconds(15)).0 + step))]).unwrap();
+        store.upkeep();
+    }
+    assert!(settle(at(&store, START + seconds(25))) < 20_000);
+}
+
+#[test]
+fn no_failed_write_or_power_cut_meanwhile_loses_a_wanted_message() {
+    for (changes, cut) in (0..80).flat_map(|changes| [(changes, false), (changes, true)]) {
+        let (disk, mut store, wanted) = filled(FULL);
+        let before = fetched(&store, &wanted);
+        store.set_spans(Some(spans()));
+        disk.fail_after(Some(changes));
+        (0..4).for_each(|_| _ = store.upkeep());
+        disk.fail_after(None);
+        if cut {
+            drop(store);
+            disk.power_cut(changes);
+            store = Store::open(disk.clone(), config(), START).unwrap();
+        }
+        store.set_spans(Some(spans()));
+        assert!(settle(&store) <= 128_000, "{changes}, {cut}");
+        drop(store);
+        let store = Store::open(disk, config(), START).unwrap();
+        assert_eq!(store.condition().damage, 0, "{changes}, {cut}");
+        assert!(fetched(&store, &wanted) == before, "{changes}, {cut}");
+    }
+}
+
+#[test]
+fn damage_in_what_is_moved_is_counted() {
+    for seed in 0..40 {
+        let (disk, store, wanted) = filled(FULL);
+        disk.corrupt(seed);
+        store.set_spans(Some(spans()));
+        settle(&store);
+        assert!(store.condition().damage > 0 || fetched(&store, &wanted).len() == wanted.len());
+    }
+}
