@@ -5,7 +5,8 @@ use std::time::{Duration, Instant};
 
 use super::limits::{Lease, Share};
 
-/// To give nothing twice, a stream keeps the keys of its messages.
+/// To give nothing twice, a stream keeps the keys of its messages. It keeps the older ones for longer
+/// than this, and in less room, which comes to about the same.
 const GIVEN: Kind = Kind { many: 1 << 18, life: Duration::from_secs(120), bytes: 48 };
 /// It keeps more of each live one, until the keepers have reported it. The size of a generation lets
 /// one stream at any rate fit in a user's usual share.

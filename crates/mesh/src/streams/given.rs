@@ -5,14 +5,19 @@
 //! has its own, since an origin's stamps rise however wrong its clock is.
 
 use std::cmp::Ordering;
+use std::collections::VecDeque;
 use std::time::Duration;
 
 use base::{Instant, Key, Message};
+
+use crate::wire::frame::Print;
 
 /// A generation ends at this size, or at `FEW` messages once it has lasted `LIFE`.
 const MANY: usize = 1 << 18;
 const FEW: usize = 16;
 const LIFE: Duration = Duration::from_secs(120);
+/// It is forgotten once `MANY` have followed it, or after this time, in which a user may still retry.
+const MEMORY: Duration = Duration::from_secs(11 * 60);
 /// Origins with a floor of their own. The lowest floors make way, and become everybody's.
 const MAX_FLOORS: usize = 4096;
 
@@ -39,11 +44,21 @@ pub struct Given {
 
 #[derive(Default)]
 struct Past {
-    /// The generation before `newer`.
-    older: Vec<(Key, Origin)>,
+    /// The generations before `newer`, oldest first.
+    older: VecDeque<Generation>,
     /// The highest forgotten key of each origin, in order of origin.
     floors: Vec<(Origin, Key)>,
     floor: Option<Key>,
+}
+
+/// One that has ended, in a quarter of the room.
+struct Generation {
+    /// In order.
+    prints: Vec<u64>,
+    /// The highest key of each origin, and of all.
+    tops: Vec<(Origin, Key)>,
+    top: Key,
+    ended: Instant,
 }
 
 impl Given {
@@ -64,7 +79,7 @@ impl Given {
     /// Whether `key` is remembered as given.
     pub(crate) fn has(&self, key: Key) -> bool {
         find(&self.newer, key).is_ok()
-            || self.past.as_ref().is_some_and(|past| find(&past.older, key).is_ok())
+            || self.past.as_ref().is_some_and(|past| past.has(key))
             || self.behind.as_ref().is_some_and(|behind| behind.1.has(key))
     }
 
@@ -78,7 +93,7 @@ impl Given {
             return novelty;
         }
         if self.newer.len() >= if now - self.began < LIFE { MANY } else { FEW } {
-            self.past.get_or_insert_default().take(std::mem::take(&mut self.newer));
+            self.past.get_or_insert_default().take(now, std::mem::take(&mut self.newer));
         }
         if self.newer.is_empty() {
             self.began = now;
@@ -109,15 +124,21 @@ impl Given {
 
     fn forget_all(&mut self) -> &Past {
         let past = self.past.get_or_insert_default();
-        past.take(std::mem::take(&mut self.newer));
-        past.take(Vec::new());
+        let older = std::mem::take(&mut past.older).into_iter().flat_map(|it| it.tops);
+        let newer = std::mem::take(&mut self.newer).into_iter().map(|(key, origin)| (origin, key));
+        past.raise(older.chain(newer));
         past
     }
 }
 
 impl Past {
+    fn has(&self, key: Key) -> bool {
+        let print = Print::of(key).bits();
+        self.older.iter().any(|it| key <= it.top && it.prints.binary_search(&print).is_ok())
+    }
+
     fn judge(&self, message: &Message) -> Novelty {
-        if find(&self.older, message.key).is_ok() {
+        if self.has(message.key) {
             return Novelty::Repeat;
         }
         let own = self.floors.binary_search_by_key(&origin_of(message), |floor| floor.0);
@@ -128,17 +149,27 @@ impl Past {
         }
     }
 
-    /// Forgets the older generation, and keeps this one in its place.
-    fn take(&mut self, generation: Vec<(Key, Origin)>) {
-        let forgotten = std::mem::replace(&mut self.older, generation);
-        self.raise(forgotten.into_iter().map(|(key, origin)| (origin, key)));
+    /// Keeps a generation that ends, and forgets those that have had their time.
+    fn take(&mut self, now: Instant, generation: Vec<(Key, Origin)>) {
+        let mut prints: Vec<_> = generation.iter().map(|it| Print::of(it.0).bits()).collect();
+        prints.sort_unstable();
+        let top = generation.last().map_or(Key::MIN, |it| it.0);
+        let mut tops: Vec<_> = generation.into_iter().map(|(key, origin)| (origin, key)).collect();
+        keep_highest(&mut tops);
+        self.older.reserve_exact(1);
+        self.older.push_back(Generation { prints, tops, top, ended: now });
+        loop {
+            let later: usize = self.older.iter().skip(1).map(|it| it.prints.len()).sum();
+            let is_over = |it: &mut Generation| later >= MANY || now - it.ended >= MEMORY;
+            let Some(forgotten) = self.older.pop_front_if(is_over) else { return };
+            self.raise(forgotten.tops.into_iter());
+        }
     }
 
     fn raise(&mut self, forgotten: impl Iterator<Item = (Origin, Key)>) {
         let floors = &mut self.floors;
         floors.extend(forgotten);
-        floors.sort_unstable_by(|a, b| a.0.cmp(&b.0).then(b.1.cmp(&a.1)));
-        floors.dedup_by_key(|floor| floor.0);
+        keep_highest(floors);
         if let Some(last) = floors.len().checked_sub(MAX_FLOORS + 1) {
             let mut keys: Vec<_> = floors.iter().map(|floor| floor.1).collect();
             self.floor = self.floor.max(Some(*keys.select_nth_unstable(last).1));
@@ -146,6 +177,13 @@ impl Past {
         }
         floors.shrink_to_fit();
     }
+}
+
+/// Leaves one key for each origin, in order of origin.
+fn keep_highest(keys: &mut Vec<(Origin, Key)>) {
+    keys.sort_unstable_by(|a, b| a.0.cmp(&b.0).then(b.1.cmp(&a.1)));
+    keys.dedup_by_key(|it| it.0);
+    keys.shrink_to_fit();
 }
 
 fn origin_of(message: &Message) -> Origin {
@@ -161,7 +199,7 @@ fn find(generation: &[(Key, Origin)], key: Key) -> Result<usize, usize> {
 
 #[cfg(test)]
 mod tests {
-    use base::{NodeId, Stamp};
+    use base::{MessageId, NodeId, Stamp};
 
     use super::*;
 
@@ -170,7 +208,8 @@ mod tests {
     fn message(origin: u32, sent_at: u64) -> Message {
         let mut id = [0; 32];
         id[..4].copy_from_slice(&origin.to_be_bytes());
-        let key = Key::first_at(Stamp(sent_at));
+        let mut key = Key { sent_at: Stamp(sent_at), id: MessageId([0; 16]) };
+        key.id.0[..8].copy_from_slice(&sent_at.to_be_bytes());
         Message {
             key,
             origin: NodeId(id),
@@ -190,7 +229,8 @@ mod tests {
             }
             assert!(all().all(|message| given.judge(&message) != Novelty::New));
             let past = given.past.unwrap();
-            assert!(given.newer.len() + past.older.len() <= 2 * MANY);
+            let older: usize = past.older.iter().map(|it| it.prints.len()).sum();
+            assert!(given.newer.len() + older <= 2 * MANY);
             assert!(past.floors.len() <= MAX_FLOORS);
         }
     }

@@ -69,7 +69,8 @@ fn chat(world: &mut World, nodes: &[Node], seconds: u32) -> Vec<MessageId> {
 /// A request that a saturated relay holds, or a user's retry, brings a message to its keepers anew.
 #[test]
 fn however_late_a_message_comes_one_stream_neither_repeats_nor_misses_it() {
-    for (delay, again) in [(30, true), (150, true), (400, true), (150, false), (400, false)] {
+    let delays = [30, 150, 400, 610, 1000];
+    for (delay, again) in delays.into_iter().flat_map(|it| [(it, true), (it, false)]) {
         let mut world = World::running(lossy(1, 5, 2));
         let (writer, reader) = (world.relays()[0], world.relays()[1]);
         let mut listener = Listener::new(&mut world, reader);
@@ -85,7 +86,7 @@ fn however_late_a_message_comes_one_stream_neither_repeats_nor_misses_it() {
             listener.listen(&mut world);
         }
         assert!(sent.iter().all(|id| listener.heard.contains(id)), "{delay} s late");
-        assert_eq!(listener.endings, usize::from(delay > 240), "{delay} s late");
+        assert_eq!(listener.endings, usize::from(delay > 900), "{delay} s late");
     }
 }
 
@@ -96,7 +97,7 @@ fn a_listener_without_a_cursor_outlives_what_would_end_a_stream_with_no_gap_or_r
     let stream = world.command(reader, Command::Listen { topic: topic(0) });
     assert!(matches!(world.wait(stream), Reply::Subscribed(Ok(_))));
     let late = world.seal(writer, world.now(), &topic(0), b"late");
-    let mut sent = chat(&mut world, &[writer], 400);
+    let mut sent = chat(&mut world, &[writer], 1000);
     sent.push(late.id());
     world.command(writer, Command::Publish(late));
     world.run_for(SECOND);

@@ -69,17 +69,27 @@ fn subscribers_that_withhold_receipts_hold_up_no_honest_relay() {
     assert_eq!(honest_links_held_up(true), 0, "honest links are held up");
 }
 
-/// A stream cannot remember all that it has given, and so cannot tell such a message from a repeat.
-#[test]
-#[should_panic(expected = "the stream has ended")]
-fn one_late_publish_ends_no_stream() {
+fn assert_outlives_a_publish(seconds_late: u32) {
     let mut world = World::running(lossy(1, 5, 2));
     let (writer, reader) = (world.relays()[0], world.relays()[1]);
     let mut listener = Listener::new(&mut world, reader);
     let late = world.seal(writer, world.now(), &topic(0), b"late");
-    chat(&mut world, &[writer], 300);
+    chat(&mut world, &[writer], seconds_late);
     world.command(writer, Command::Publish(late));
     world.run_for(2 * SECOND);
     listener.listen(&mut world);
     assert_eq!(listener.endings, 0, "the stream has ended");
+}
+
+/// A user may retry for ten minutes.
+#[test]
+fn one_late_publish_ends_no_stream() {
+    [300, 610].into_iter().for_each(assert_outlives_a_publish);
+}
+
+/// A stream cannot remember all that it has given, and so cannot tell such a message from a repeat.
+#[test]
+#[should_panic(expected = "the stream has ended")]
+fn one_publish_that_a_modified_node_has_held_back_ends_no_stream() {
+    assert_outlives_a_publish(1000);
 }
