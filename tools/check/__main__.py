@@ -51,6 +51,8 @@ def arguments() -> argparse.Namespace:
     command.add_argument("--faults", nargs="*", choices=local.FAULTS, help="only these, in this order")
     command.add_argument("--stores", type=int, default=local.STORES, help="the last may start only when it is to join")
     command.add_argument("--store", action="append", default=[], metavar="LINE", help="for each store's [store] table")
+    # Off by default. It checks an upgrade too; there is no gain to measure. It is off because it needs an older build.
+    # Turn it on after a change of format. See journal/checking-from-outside.md.
     command.add_argument("--from", dest="old", type=Path, metavar="BINARY", help="start on this release, and upgrade")
     add_load(command)
 
@@ -62,6 +64,8 @@ def arguments() -> argparse.Namespace:
     command = commands.add_parser("cases", help="try single faults, each on a small network of its own")
     command.add_argument("out", type=Path)
     command.add_argument("--binary", type=Path, default=BINARY)
+    # Off by default. It checks an upgrade too; there is no gain to measure. It is off because it needs an older build.
+    # Turn it on after a change of format. See journal/checking-from-outside.md.
     command.add_argument("--from", dest="old", type=Path, metavar="BINARY", help="the release to upgrade from")
     command.add_argument("--only", nargs="+", choices=cases.CASES, default=list(cases.CASES), metavar="CASE")
 
@@ -74,6 +78,8 @@ def arguments() -> argparse.Namespace:
     command.add_argument("nodes", type=Path)
     command.add_argument("record", type=Path)
     command.add_argument("disks", type=Path, nargs="*", help="`inspect messages` of each store that remains")
+    # Off by default. It shows when service dipped; no gain was measured. It is off because it buries the verdicts.
+    # Turn it on to trace a violation to its fault. No journal entry.
     command.add_argument("--timeline", action="store_true", help="also show each five seconds of the run")
     return parser.parse_args()
 

@@ -44,7 +44,15 @@ pub struct Config {
     pub user_subscriptions: NonZero<usize>,
     /// For a user who has none of their own.
     pub user_quota: DefaultQuota,
+    // Off by default. It keeps abuse from this node's users; the gain was not measured. It is off
+    // because only the operator can say what is abuse. Turn it on for a topic or a spammer that you
+    // will not serve. No journal entry chose it; journal/irc-history-that-ended-early.md has its
+    // effect on pages.
     pub blocked: Blocked,
+    // Off by default. It hides tokens, topics' names and messages between a user and this node;
+    // neither gain nor cost was measured. It is off because it needs a certificate, and the API
+    // listens on loopback. Turn it on if `listen` is a public address with no proxy in front. No
+    // journal entry chose it; journal/reading-the-libraries.md has how it is closed.
     pub tls: Option<Tls>,
 }
 

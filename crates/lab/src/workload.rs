@@ -109,6 +109,9 @@ pub struct Burst {
     pub for_s: f64,
     pub factor: f64,
     /// Sends the extra publishes to the busiest topic.
+    // Off by default. It makes a burst show whether one topic's flood slows the others; there is no
+    // gain to measure. It is off because a usual burst is spread like the load. Turn it on to test
+    // that isolation. See journal/hot-lanes.md.
     #[serde(default)]
     pub one_topic: bool,
 }

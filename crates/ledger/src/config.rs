@@ -24,6 +24,10 @@ pub struct Config {
     pub allowances: bool,
     /// A cap on the units of debt forgiven a second, among all peers. Without it, all that the
     /// allowances let in is forgiven. Zero is strict tit-for-tat.
+    // Off by default. A cap bounds what all debtors together get for nothing; its gain beside
+    // allowances was not measured. It is off because honest debt never balances: 0 refused 73% of
+    // honest publishes, and 10,000 still throttled honest nodes. Turn it on only if you would
+    // rather refuse honest work than give more. See journal/gift-rules.md.
     #[serde(skip_serializing_if = "is_uncapped")]
     pub gift: u64,
     /// The longest that any work stays unsigned.

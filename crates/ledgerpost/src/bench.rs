@@ -13,6 +13,8 @@ pub struct Args {
     #[arg(value_name = "WORKLOAD.toml")]
     workload: PathBuf,
     /// Prints one JSON object instead of the table.
+    // Off by default. It gives a report that a program can parse; no gain was measured. It is off
+    // because people read tables better. Turn it on to compare runs. No journal entry.
     #[arg(long)]
     json: bool,
     /// Writes a JSON line for each operation.
@@ -21,9 +23,14 @@ pub struct Args {
     #[command(flatten)]
     resize: Resize,
     /// Cells in the grid, instead of the file's.
+    // Off by default. `node::Config::cells` says what it gains and when to turn it on. See
+    // journal/two-hops.md.
     #[arg(long, value_name = "C")]
     cells: Option<u32>,
     /// Leaves out the file's adversaries. The honest traffic stays the same.
+    // Off by default. It shows the honest load's figures alone; what the adversaries cost was not
+    // measured with it. It is off because the targets count with them. Turn it on to compare with
+    // the baseline. See journal/baseline.md.
     #[arg(long)]
     no_adversaries: bool,
     /// Overrides a key of every node's config, as in `--set ledger.gift=0`.

@@ -13,6 +13,8 @@ const GREETING: &str = "Hello, Ledgerpost!";
 #[derive(clap::Args)]
 pub struct Args {
     /// Stops the network after the greeting, instead of at Ctrl-C.
+    // Off by default. It makes the demo end by itself; no gain was measured. It is off because a
+    // newcomer wants to try the network. Turn it on for a smoke test. No journal entry.
     #[arg(long)]
     exit: bool,
 }

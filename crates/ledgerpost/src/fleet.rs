@@ -48,6 +48,8 @@ pub enum Command {
         #[arg(required = true, value_name = "PART")]
         parts: Vec<PathBuf>,
         /// Prints one JSON object instead of the table.
+        // Off by default. It gives a report that a program can parse; no gain was measured. It is
+        // off because people read tables better. Turn it on to compare runs. No journal entry.
         #[arg(long)]
         json: bool,
     },

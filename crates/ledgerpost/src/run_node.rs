@@ -21,6 +21,9 @@ pub struct Log {
     #[arg(long, env = "LEDGERPOST_LOG", value_name = "FILTER", default_value = "info")]
     log: Targets,
     /// Logs one JSON object a line.
+    // Off by default. It gives fields that a collector can index; no gain was measured. It is off
+    // because people read plain lines better. Turn it on if a program reads the log. No journal
+    // entry.
     #[arg(long)]
     log_json: bool,
 }

@@ -24,6 +24,8 @@ pub struct Args {
     #[command(flatten)]
     resize: Resize,
     /// Prints the report as one JSON object.
+    // Off by default. It gives a report that a program can parse; no gain was measured. It is off
+    // because people read tables better. Turn it on to compare runs. No journal entry.
     #[arg(long, conflicts_with = "seeds")]
     json: bool,
     /// Replaces the workload's seed.
@@ -37,12 +39,20 @@ pub struct Args {
     #[arg(long, value_delimiter = ',')]
     faults: Vec<Fault>,
     /// Removes one safeguard, to show that the checkers notice.
+    // Off by default. It shows that the checkers can fail: in 0.1.0 each of four sabotages failed
+    // 164 to 300 of 300 seeds. It is off because it breaks the network. Turn it on after changing a
+    // checker. See journal/simulator.md.
     #[arg(long)]
     sabotage: Option<Sabotage>,
     /// Writes every input and output of every core to standard error.
+    // Off by default. It shows how a failure came about; no gain was measured. It is off because
+    // the output is huge. Turn it on for one failing seed. No journal entry.
     #[arg(long, conflicts_with = "workload")]
     trace: bool,
     /// Runs longer trials, in which stores join, leave, and are revoked, succeeded and voted out.
+    // Off by default. It finds what only a changing set of stores shows: one bug took 3 of 600 such
+    // trials. It is off because they are longer, and replace the usual ones. Turn it on after a
+    // change to membership or replication. See journal/waiting-for-a-store-that-had-left.md.
     #[arg(long, conflicts_with_all = ["workload", "faults", "sabotage", "trace"])]
     turnover: bool,
 }

@@ -44,6 +44,9 @@ export interface PageQuery {
   limit?: number;
   before?: string;
   after?: string;
+  // Off by default. It gives a page where a whole one is refused, as 2.6% were in simulated
+  // outages. It is off because the page may have a hole. Turn it on after `unavailable`, and heed
+  // `complete`. See journal/reading-four-keepers.md.
   /** Accepts a page that may lack a message, if too few keepers answer. */
   partial?: boolean;
 }

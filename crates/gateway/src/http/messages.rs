@@ -40,6 +40,10 @@ pub struct PageQuery {
     pub limit: Option<u32>,
     pub before: Option<String>,
     pub after: Option<String>,
+    // Off by default. It gives a page where a whole one is refused, as 2.6% were in simulated
+    // outages and 4.9% under churn. It is off because such a page may lack a message. Turn it on
+    // after a 503, if the reader heeds `complete`. See journal/reading-four-keepers.md and
+    // journal/cursors-of-incomplete-pages.md.
     #[serde(default)]
     pub partial: bool,
 }

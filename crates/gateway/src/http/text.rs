@@ -39,6 +39,8 @@ struct Incoming {
     limit: Option<u32>,
     before: Option<String>,
     after: Option<String>,
+    // Off by default. It is the switch `PageQuery::partial`, which says what it gains and when to
+    // turn it on. See journal/reading-four-keepers.md.
     #[serde(default)]
     partial: bool,
 }

@@ -47,6 +47,9 @@ pub struct IrcConfig {
     #[serde(with = "humantime_serde")]
     pub ping_after: Duration,
     /// If absent, `api.tls` applies.
+    // Off by default. It gives IRC a certificate of its own; no gain was measured. It is off
+    // because the API's usually serves both. Turn it on if IRC has another host name, or a proxy
+    // holds the API's certificate. No journal entry.
     pub tls: Option<Tls>,
 }
 

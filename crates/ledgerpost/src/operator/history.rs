@@ -18,6 +18,9 @@ pub struct Args {
     #[arg(value_parser = clap::value_parser!(u32).range(1..))]
     limit: u32,
     /// Every message that is still kept.
+    // Off by default. It follows the cursors for you; no gain was measured. It is off because a
+    // topic can hold 30 days of messages, which count in the read quota. Turn it on for an export.
+    // No journal entry.
     #[arg(long, conflicts_with = "limit")]
     all: bool,
     /// Ends at this cursor, which an earlier call printed.
@@ -27,6 +30,9 @@ pub struct Args {
     #[arg(long, value_name = "CURSOR", allow_hyphen_values = true, conflicts_with = "before")]
     after: Option<String>,
     /// Settles for what the keepers that answer have, if they are too few to be sure.
+    // Off by default. It gives a page where a whole one is refused, as 2.6% were in simulated
+    // outages. It is off because the page may lack a message. Turn it on when the refusal names it.
+    // See journal/reading-four-keepers.md.
     #[arg(long)]
     partial: bool,
     #[command(flatten)]

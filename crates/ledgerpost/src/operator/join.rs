@@ -35,10 +35,14 @@ pub struct Args {
     #[arg(long, value_name = "HOST:PORT", value_parser = address::parse)]
     address: Option<String>,
     /// Stores messages, in this much disk, such as 100GB.
+    // Off by default. It sets `[store]`. `node::Config::store` says what that gains and when to
+    // turn it on. See journal/allowances.md.
     #[arg(long, value_name = "SIZE", requires = "address")]
     #[arg(value_parser = |text: &str| Size::try_from(text.to_owned()))]
     store: Option<Size>,
     /// The most to send to other nodes, such as 20Mbit/s.
+    // Off by default. `node::Config::uplink` says what it gains and when to turn it on. See
+    // journal/overload-measured.md.
     #[arg(long, value_name = "RATE", value_parser = |text: &str| Rate::try_from(text.to_owned()))]
     uplink: Option<Rate>,
     /// The most to send to other nodes in a month [default: 1TB]
@@ -48,6 +52,8 @@ pub struct Args {
     #[arg(long, value_name = "NAME")]
     operator: Option<String>,
     /// Caps the units of debt forgiven a second. 0 is strict tit-for-tat.
+    // Off by default. `ledger::Config::gift` says what it gains and when to turn it on. See
+    // journal/gift-rules.md.
     #[arg(long, value_name = "UNITS")]
     gift: Option<u64>,
     /// A node to join through. May be repeated [default: those in the invitation]
@@ -64,6 +70,9 @@ pub struct Args {
     index: Option<u32>,
     /// Begins a network that has never run, with no first-node.json at hand. In one that has run, it
     /// would make a second network that serves every topic as empty.
+    // Off by default. It lets the first node be on another machine than the founder's; there is no
+    // gain to measure. It is off because founding twice splits a network. Turn it on once, for that
+    // node. See journal/founding-once.md.
     #[arg(long, requires = "address", conflicts_with = "charter")]
     first: bool,
 }

@@ -14,6 +14,9 @@ pub struct Args {
     /// A neighbour's id, or its start. Says why it has its standing, and what would change that.
     peer: Option<String>,
     /// Lists operators instead, with what each has used of this node's disk and traffic.
+    // Off by default. It shows who uses up the allowances; no gain was measured. It is off because
+    // it replaces the neighbours' table. Turn it on to explain an `over_quota`. See
+    // journal/allowances.md.
     #[arg(long, conflicts_with = "peer")]
     operators: bool,
     #[command(flatten)]

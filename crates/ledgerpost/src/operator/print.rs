@@ -19,6 +19,8 @@ pub(super) use say;
 #[derive(Clone, Copy, clap::Args)]
 pub struct Format {
     /// Prints JSON, one value a line.
+    // Off by default. It gives output that a program can parse; no gain was measured. It is off
+    // because people read tables better. Turn it on in scripts. No journal entry.
     #[arg(long, global = true)]
     pub json: bool,
 }

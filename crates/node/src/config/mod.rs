@@ -34,6 +34,9 @@ pub struct Config {
     /// `None` for a stranger.
     pub credential: Option<PathBuf>,
     /// Stores known in advance.
+    // Off by default. It lets many stores start at once, not in turn: 192 nodes were ready in 5.3
+    // s. It is off because the file is trusted as it stands. Turn it on for a large network that
+    // one launcher sets up. See journal/starting-a-cluster.md.
     pub directory: Option<PathBuf>,
     pub data: PathBuf,
     /// The UDP address to bind.
@@ -43,15 +46,32 @@ pub struct Config {
     /// Addresses to join through.
     pub bootstrap: Vec<SocketAddr>,
     /// Forces the number of cells in the grid.
+    // Off by default. It gives a small network the relays and hops of a large one; no other gain
+    // was measured. It is off because the count that follows from the stores needs the fewest
+    // links. Turn it on for tests, alike on all nodes. See journal/two-hops.md.
     pub cells: Option<u32>,
     /// The most that the node sends to its peers.
+    // Off by default. It shares a full line by class: at ten times the cap a creditor was still
+    // served in full, with 1.12 times its usual p99. It is off because a node cannot know its
+    // line's speed. Turn it on if the line is slow or shared. See journal/overload-measured.md.
     pub uplink: Option<Rate>,
     pub ledger: ledger::Config,
     /// `None` for a node that only relays.
+    // Off by default. It earns the operator an allowance in proportion to its stores; what one more
+    // store gains was not measured. It is off because it needs an invitation, a public address and
+    // a disk that stays. Turn it on if you have those. See journal/allowances.md.
     pub store: Option<StoreConfig>,
     pub api: gateway::Config,
     /// `None` for a node without IRC.
+    // Off by default. It serves IRC clients: 10,000 of them took 90 MiB, with an echo's p99 at 68
+    // ms over 40 ms links. It is off because it opens another port, which carries tokens. Turn it
+    // on if your users have IRC clients. See journal/irc-mapping.md, and journal/interface-costs.md
+    // for the figures.
     pub irc: Option<gateway::IrcConfig>,
+    // Off by default. So is each of its keys. They let one machine play slow links, loss, cuts,
+    // slow hardware and busy topics, and gain a real node nothing. They are off because they only
+    // do harm. Turn them on for tests and benchmarks. See journal/overload-measured.md and
+    // journal/starting-a-cluster.md.
     pub impairment: Option<Impairment>,
 }
 
@@ -94,6 +114,9 @@ pub struct StoreConfig {
     #[serde(with = "humantime_serde")]
     pub vote_out_after: Duration,
     /// Stores that will never run again, and are not to be waited for.
+    // Off by default. It ends a group's wait for a store; the time saved was not measured. It is
+    // off because no node can know that a store is gone for good, and a wrong entry can hide
+    // messages. Turn it on for a store whose key is lost. See journal/two-sides.md.
     pub dead: Vec<NodeId>,
 }
 
