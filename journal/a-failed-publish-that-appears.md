@@ -1,5 +1,7 @@
 # A failed publish appeared in history, and on no stream
 
+**First found by** the outside check of 4ed7657.
+
 **How it showed.** A store that was cut off kept a copy of a publish that failed. After the heal repair spread it, and streams that had been open all along never gave it. Nor did forward cursors.
 
 **Cause.** Repair dates a late copy back, so that refilling a disk does not make old messages new. That rests on the message having been acknowledged, and so read.

@@ -1,5 +1,7 @@
 # A fenced store returns to two fellows
 
+**Found by** the outside check of 4ed7657, and the words about others by reading the code.
+
 **How it showed.** Store R was away for 20 s, and was fenced and excused. C and D died, and R came back to A and B. All three said that they were ready, and refused
 every publish for an hour, since three fellows must save a return.
 

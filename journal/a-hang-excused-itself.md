@@ -8,7 +8,7 @@ outside such times, so a short pause no longer excuses a long hang around it. `t
 The cost: whoever causes faults by hand must note kills and pauses too, and a starved machine now fails the check.
 
 **Paging by IRC could go on for ever.** `CHATHISTORY AFTER` gives late messages first, as context. `by_irc` counted those towards a full page. After a home had missed
-200 messages, every answer looked full, and the last line led back to the same request. That may be why the case of a topic that outgrows its stores once did not end.
+200 messages, every answer looked full, and the last line led back to the same request. The outside check of 4ed7657 showed it. That may be why the case of a topic that outgrows its stores once did not end.
 
 Now context neither fills a page nor names the next, and a request that comes round again fails the case. The tests of `IrcPaging` show it.
 

@@ -1,5 +1,7 @@
 # A lapsed stamp
 
+**First found by** the outside check of 4ed7657, in a browser.
+
 **How it showed.** Messages sent during a partition of over 9 minutes were stored twice.
 
 **Cause.** The TypeScript client [looked in history](order-across-retries.md) before it took a new stamp. But a store that was cut off held the first

@@ -1,5 +1,7 @@
 # One late retry ended every stream of a topic
 
+**Found by** reading the code.
+
 **How it showed.** A message that came five minutes after later ones from the same node ended each stream as `unavailable`. Any user could bring that about, since a retry keeps its stamp for ten minutes.
 
 **Cause.** A stream remembered what it had given for two to four minutes, and cannot tell an older message from a repeat.

@@ -1,5 +1,7 @@
 # A message that went by before its subscriber came
 
+**Found by** the outside check of 4ed7657.
+
 **How it showed.** In `harborline-outages.toml` at 600 nodes, seed 3, a stream said that it was live while a message was ten minutes late. All nodes were honest.
 
 **Cause.** The message had reached one keeper when a new root started, and the root took it as gone by. That keeper's next report replaced the one that listed it. The subscriber joined up with the other three,

@@ -1,5 +1,7 @@
 # A narrow loopback
 
+**Found by** the outside check of 4ed7657.
+
 **How it showed.** Stores at 127.x never linked where that path carried only 1,500 B, as a tunnel does.
 
 **Cause.** Such links used packets of 32,000 B untried.

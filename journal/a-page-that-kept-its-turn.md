@@ -1,5 +1,7 @@
 # A page that kept its turn
 
+**Found by** the outside check of 4ed7657.
+
 **How it showed.** A stream hung up while it caught up on a topic with chapters. Its user then got no page of any topic until the node restarted.
 
 **Cause.** A page's turn and memory came back only with the core's answer, and the core dropped that call. This note is about the gateway's half.

@@ -1,5 +1,7 @@
 # A state file that was made on a full disk stayed unusable
 
+**Found by** the outside check of 4ed7657, and the read error by reading the code.
+
 **How it showed.** A node that had to make `state.redb` on a full disk never saved again, however much room was freed.
 
 **Cause.** The first try gave the file its length and no header. Every retry then opened that file, which redb refuses.

@@ -1,5 +1,7 @@
 # Users were refused by a wrong estimate, and by each other
 
+**First found by** the outside check of 4ed7657.
+
 **How it showed.** Three relays that stated 1 kB of traffic made every store tell its users `over_quota`. And one user, within quota, read or wrote
 one topic until its keepers refused the node, which locked the other users out of a quarter of all topics.
 

@@ -1,5 +1,7 @@
 # Adding stores to full ones
 
+**Found by** the outside check of 4ed7657.
+
 **How it showed.** Three full stores got four more of the same size. The new ones filled with old messages at once.
 
 **Fourth copies.** A home copied everything, even what three others held. While a fellow is full it now makes no fourth copy (`stores_that_are_added_to_full_ones_make_no_fourth_copy`).

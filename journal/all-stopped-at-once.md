@@ -1,5 +1,7 @@
 # Stores that were all stopped took 3 s to serve
 
+Who first saw this was not recorded.
+
 **How it showed.** One store that was stopped and started served within a second. All of them together took 3.1 s.
 
 **Cause.** A store resumed at once only if it had the shared clock from a fellow that ran. With none, it sat out the 3 s that are meant for a disk which may have lost a proof's record.

@@ -1,5 +1,7 @@
 # An echo is no receipt
 
+**First found by** the outside check of 4ed7657, in a browser, and the client's part by reading the code.
+
 **How it showed.** On a store that was cut off, the chat page said "Delivered" of a message with one copy, and no longer warned of a reload.
 The client also resolved `publish`, with no `copies`, for a message that it had only found in history.
 

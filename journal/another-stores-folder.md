@@ -1,5 +1,7 @@
 # A store resumed from another store's folder
 
+**First found by** the outside check of 4ed7657.
+
 **How it showed.** Started on a copy of a fellow's stopped folder, a store was ready in 0.05 s, and served complete pages with holes.
 
 **Cause.** The folder's label named only the network. The saved life was signed by the other store, but nobody checked that, so the mark of a clean stop counted for this one.

@@ -1,5 +1,7 @@
 # An honest relay was blamed for keepers that it could not reach
 
+**Found by** the outside check of 4ed7657.
+
 **How it showed.** A relay lost its paths to the stores for 40 s, and kept those to other relays. They blamed it, and still did 20 minutes after the heal.
 
 **Causes.** Five seconds after a link was lost, a relay began to refuse flatly, as a freeloader does. Sixty failed rounds brought blame too, though the peer had never been told to stop.

@@ -1,5 +1,7 @@
 # A subscriber that was cut off between two messages
 
+**Found by** the outside check of 4ed7657.
+
 **How it showed.** After a heal, a quiet stream was 17 to 36 s late.
 
 **Cause.** A source dialed a subscriber whose link had failed only if a delivery was unconfirmed. But a new start, or the end of a stream, also makes the source drop a dead link. The subscriber had sent nothing, so it waited for its next beat.

@@ -1,5 +1,7 @@
 # A member could spend another's allowance
 
+**First found by** the outside check of 4ed7657, and the replaced credential by reading the code.
+
 **How it showed.** With the victim's public credential, a member sent forged publishes and hung up, or proved locks of its own making. The victim was refused for 30 days.
 Two relays could also make a store their debtor.
 

@@ -1,5 +1,7 @@
 # Stores that were stopped cleanly waited for a dead one
 
+**Found by** the outside check of 4ed7657.
+
 **How it showed.** One store died and the others were stopped and started. Among four stores, or after a change of group, they served nothing until it came back.
 
 **Cause.** A stopped folder may be a backup, so three fellows must confirm that no later life exists. Four stores with one dead have two. And only a store that had been ready in the very same epoch asked at all.

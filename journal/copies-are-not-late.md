@@ -1,5 +1,7 @@
 # `CHATHISTORY AFTER` took repaired copies for late messages
 
+**First shown by** the outside check of 4ed7657, where it made a reader of IRC's history loop.
+
 **How it showed.** A home was down while 400 messages came, and copied them on its return. `AFTER` the newest then gave them all again as late, each time it was asked.
 
 **Cause.** A reader that names a message has that message's arrivals as marks, and nobody vouches for what it has had. Whatever reached any keeper later was late, and so was every copy.

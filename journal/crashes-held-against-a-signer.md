@@ -1,5 +1,7 @@
 # Crashes were held against a signer
 
+**First found by** the outside check of 4ed7657.
+
 **How it showed.** In 10 of 3,000 seeds of crashes and lost disks, honest work was refused.
 
 **Causes.** A demand for a signature was saved, and its time was not. So after our own restart the first request counted as ignoring it, which holds a peer that has never signed.

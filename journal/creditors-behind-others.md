@@ -1,5 +1,7 @@
 # Creditors waited behind others, and readers got no notice
 
+**Found in** the documents of 4ed7657, which admitted all three, by that release's outside check.
+
 **Reads** waited for the disk in order of arrival. A store is now handed 32, and the rest take turns by class. Test: `a_creditors_read_passes_those_that_wait_for_the_disk`.
 
 **Relayed work** shared one flow and one credit to each keeper, so a newcomer's flood got a creditor refused. While a queue stands, a relay now sends the lower classes in the hot flow,

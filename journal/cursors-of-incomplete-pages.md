@@ -1,5 +1,7 @@
 # The cursor of an incomplete page skipped messages
 
+**Found by** the outside check of 4ed7657.
+
 **How it showed.** A reader polled with `partial=true` while the three stores that held a message were paused. Every later page said `complete`, and the message never came.
 
 **Cause.** Whoever answered became the cursor's marks. Marks stand for a whole quorum: a keeper without one is read only from 13 s before them.

@@ -1,5 +1,7 @@
 # Dead stores were listed again
 
+**Found by** the outside check of 4ed7657.
+
 **How it showed.** Stores that had been voted out came back when a voter was revoked or succeeded, or a new operator joined, and stopped their groups. Also, three members anywhere could bar any 32 stores, or vote through places that had no serial.
 
 **Cause.** An eviction is recounted from today's ballots on today's ring. A complaint's position was taken on trust.

@@ -1,5 +1,7 @@
 # `expired` when nothing had, and silence when more did
 
+**First found by** the outside check of 4ed7657.
+
 | how it showed | cause | fix |
 |---|---|---|
 | after a restart beside a short retention | Until it had heard its fellows, a keeper reported its own setting. | It saves how far it has expired, and reports that. This also keeps the notice after a retention is lengthened. |

@@ -1,5 +1,7 @@
 # One keeper's false pointers
 
+**First found by** the outside check of 4ed7657.
+
 **How it showed.** 130 pointers from one keeper, even a spare, made a topic unreadable, and it stayed so after they had expired.
 
 | pointers | now |

@@ -1,5 +1,7 @@
 # Figures that agree
 
+**Found by** the outside check of 4ed7657, in a browser.
+
 **How it showed.** The console told a freeloader to "work off or sign for 47088 units" above "0 unsigned". Its two tables gave different sums for one neighbour.
 
 **Cause.** The remedy was one sentence for two limits, though signing does not lessen a debt. The operators' table counts unsigned work, and the neighbours' does not.

@@ -1,5 +1,7 @@
 # A node's book lost chapters in two ways
 
+**Found by** the outside check of 4ed7657.
+
 **A partial page.** The contents of a busy topic take several pages. If the first was incomplete and the second complete, the book took the second's cursor, which lay beyond what the first had lacked.
 Every later page on that node then lacked those chapters: 509 of 600 messages. A reading now moves the book only while all its pages have been complete
 (`one_users_partial_page_makes_no_hole_in_later_complete_ones`).

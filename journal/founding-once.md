@@ -1,5 +1,7 @@
 # Three stores took themselves for the whole network
 
+**First found by** the outside check of 4ed7657.
+
 **How it showed.** An emptied first node and two newcomers reported ready, served every topic as empty and complete, and acknowledged publishes that the real keepers never saw.
 
 **Cause.** A node counted as informed if it had no bootstrap address, or agreed with any peer, even on an empty directory. It then listed itself, and at three stores stopped dialling.

@@ -1,5 +1,7 @@
 # Frames that grew on their way
 
+**Found by** the outside check of 4ed7657.
+
 **How it showed.** A member filled a read up to the longest frame. Its relay added a credential, and the keeper ended the link to the honest relay.
 
 **Cause.** Only the receiver checked a frame's length.

@@ -1,5 +1,7 @@
 # Which group had a span last
 
+**First found by** the outside check of 4ed7657.
+
 **How it showed.** Two faults, one unsafe and one stuck.
 
 - One keeper was cut off while guests joined, took messages and were revoked. The group came back with its old epoch, that keeper still said that it had been ready in it, and the others skipped the guests. Up to 10 of 10 messages were on no listed store.

@@ -1,5 +1,7 @@
 # One founder's invitees held all the copies
 
+**Found by** the outside check of 4ed7657.
+
 **How it showed.** With three founders, of whom one had six of the eight operators, over a third of messages had all their copies under that one.
 
 **Cause.** A group took a keeper under each founder, but its homes were the first three in ring order. The others were spares, which hold nothing.

@@ -1,5 +1,7 @@
 # IRC history that ended early
 
+**Found by** the outside check of 4ed7657 (the first), and by reading the code (the second).
+
 The tests are in `crates/gateway/tests/api/irc.rs`.
 
 | how it showed | cause | fix |

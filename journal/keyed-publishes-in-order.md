@@ -1,5 +1,7 @@
 # Keyed publishes in order
 
+**Found by** the outside check of 4ed7657, and the answer to a key's last message by reading the code.
+
 **How it showed.** With no failure, live readers heard one connection's messages swapped when the first had a key and the second had none.
 
 **Cause.** A keyed publish waited for its sync, and the next went straight to the core. A stamped one also overtook those that waited to share a signature.

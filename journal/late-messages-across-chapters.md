@@ -1,5 +1,7 @@
 # `CHATHISTORY AFTER` missed late messages on a topic with chapters
 
+**Found by** the outside check of 4ed7657.
+
 **How it showed.** A reader named its last message, which lay in a chapter. A message from a slow clock then went to the home, and the reader never got it.
 
 **Cause.** Such a reader's marks are the named message's arrivals. Each part looked for that message by itself, and in a part that lacked it nothing counted as late.

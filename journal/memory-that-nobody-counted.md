@@ -1,5 +1,7 @@
 # Memory that nobody counted
 
+**First found by** the outside check of 4ed7657.
+
 One user within every limit took 1.9 GB, in three ways. The tests are in `crates/gateway/tests/api/memory.rs`.
 
 | how | cause | fix |

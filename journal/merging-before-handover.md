@@ -1,5 +1,7 @@
 # Ready keepers had never merged from the store that handed over
 
+**First found by** the outside check of 4ed7657.
+
 **How it showed.** Three stores, restored from the days when they were the whole network, acknowledged publishes by themselves. Once they met the rest, up to half of those messages were in no page.
 
 **Cause.** A former keeper dropped a span when three of today's keepers were ready. They had been ready all along, and a ready keeper compared only with its fellows.

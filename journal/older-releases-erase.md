@@ -1,5 +1,7 @@
 # Starting 0.1.0 erased everything since the upgrade
 
+**Found by** the outside check of 4ed7657.
+
 **How it showed.** Three stores were upgraded, took 300 messages, and ran 0.1.0 again for a second. Those 300 were then on no disk, with no warning.
 
 **Cause.** Records had become format 2, but the log's manifest and `state.redb` still said 1. So 0.1.0 opened the folder, could not parse the new

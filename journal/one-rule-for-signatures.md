@@ -1,5 +1,7 @@
 # One rule for signatures
 
+**Found by** the outside check of 4ed7657.
+
 **How it showed.** A signer that adds a point of small order to its own signature made a message that some readers showed and others dropped.
 
 **Cause.** A lone claim was checked without the cofactor, which refuses it. A batch multiplies each claim by a number that follows from the

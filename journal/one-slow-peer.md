@@ -1,5 +1,7 @@
 # One slow peer made a whole node late
 
+**Found by** the outside check of 4ed7657, and the two further ways by reading the code.
+
 **How it showed.** A stranger held its acknowledgements back for 900 ms. Six stores then acknowledged 225 of 4,000 publishes.
 
 **Cause.** A node's lateness was one mean over all samples, so a peer's weight was the number of packets that it chose to send.

@@ -1,5 +1,7 @@
 # One fellow's word gives up one keeper
 
+**Found by** reading the code.
+
 **How it showed.** C and D were cut off, and A said that its operator had given both up. B lost power, and went on without them. Had B's disk been lost too, a message of B, C and D would have been in no page.
 
 **Cause.** Fellows took such a word for two keepers of today's group, and for any number of an earlier one. Nothing tells it from a true one.

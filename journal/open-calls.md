@@ -1,5 +1,7 @@
 # No call is dropped without an answer
 
+**Found by** the outside check of 4ed7657.
+
 **How it showed.** A user who hung up while a stream was catching up on a topic with chapters got no more pages until the node restarted.
 
 **Cause.** Ending such a stream dropped the page that was being read, and nothing answered its `More`. The gateway held the user's turn until that answer.

@@ -1,5 +1,7 @@
 # Readers that asked again without end
 
+**First found by** the outside check of 4ed7657.
+
 **Records before a chapter's range.** Any member can write in a chapter. With 60 records dated before its range, each forward page read 50 of them and said `more`. The cursor then dropped its place there, since
 the chapter had not begun, and the newest messages never came. A chapter is now read from the start of its range (`records_from_before_a_chapters_range_hold_up_no_cursor`).
 

@@ -1,5 +1,7 @@
 # Pages that brought their reader nowhere
 
+**Found by** the outside check of 4ed7657.
+
 Three faults held a forward reader in one place, and nothing checked that a page made progress. Now a page with `more`, no message and unmoved keys is refused.
 
 | how it showed | cause | fix | test |

@@ -1,5 +1,7 @@
 # One lying keeper hid messages
 
+**Found by** [the trials](one-liar.md), and shown to be wider by the outside check of 4ed7657.
+
 **How it showed.** A keeper that left messages out of its answers made complete pages with holes, and cursors and streams skipped those messages for good. It took two keepers
 that were down, or two homes that had missed the write. The trials had excused it: a liar's seeds drew no other faults, and a page could lack a message for 5 s.
 

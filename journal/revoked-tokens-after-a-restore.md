@@ -1,5 +1,7 @@
 # Revoked tokens after a restore
 
+**First found by** the outside check of 4ed7657, and the kill and the full disk by reading the code.
+
 **How it showed.** A revoked token worked again when `users.json` was restored onto a data folder that had been emptied once, when a restore was done twice, when
 files were overwritten in place, and from a backup of 0.1.0. An old `admin.token` always worked again.
 

@@ -1,5 +1,7 @@
 # Revoked tokens that still acted
 
+**First found by** the outside check of 4ed7657.
+
 **How it showed.** A WebSocket with a long row of refusals to read published 40 s after its user was revoked. A request whose head came before the
 admin token was replaced, and its body after, created a user.
 

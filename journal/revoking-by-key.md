@@ -1,5 +1,7 @@
 # A revocation hit the wrong operator, and did not silence the right one
 
+**First found by** the outside check of 4ed7657.
+
 **The wrong operator.** An inviter's file counts the serials that it has given. Restored from a backup, it gave the same ones again, and a revocation covered the serial.
 It now names the invitation's key as well. One record for each key would let a member mint records without end, so those at one serial merge into one record, and the fourth covers the serial.
 Revocations of earlier releases keep their reach. New ones are signed for another purpose, so nobody can pass one off as old. Tests: `revocations` in `membership`.

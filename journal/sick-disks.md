@@ -1,5 +1,7 @@
 # A store that cannot save counts as silent
 
+**First found by** the outside check of 4ed7657.
+
 **How it showed.** A store whose disk failed, hung or was full kept beating, but could give no standing, since that waits for a save. So it was never fenced, voted out
 or given up, and it blocked its fellows' restart and any `leave`. A listed store that ran on as a relay did the same. A hung disk did not show in the health check.
 And stores that restarted on full file systems refused all history.

@@ -1,5 +1,7 @@
 # Catching up from slow sources
 
+**Found by** the outside check of 4ed7657.
+
 **How it showed.** A store never became ready from fellows with a `repair_rate` of 50 kB/s (`a_store_catches_up_from_slow_fellows`).
 
 **Cause.** A source's queue was longer than the asker's 20 s of patience. The asker began again, behind the fetches that it had abandoned and that the source still served.

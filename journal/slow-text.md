@@ -1,5 +1,7 @@
 # Text that is slow to lay out
 
+**First found by** the outside check of 4ed7657, in a browser.
+
 **How it showed.** Ten messages of one letter with 32,000 accents blocked a tab for 20 s.
 
 **Cause.** Chromium's time grows faster than the length for some text. Of 30 kinds, each 64 kB, these were slow (one run, on a busy machine):

@@ -1,5 +1,7 @@
 # Strangers' debts were forgotten
 
+**Found in** the documents of 4ed7657, which admitted it, by that release's outside check.
+
 **How it showed.** After 256 other strangers had come and gone, a stranger's signed debt was gone, against the second promise. Handshakes alone did it.
 
 **Cause.** All strangers shared one list, from which the longest gone was dropped.

@@ -1,5 +1,7 @@
 # The device's clock
 
+**Found by** the outside check of 4ed7657, in a browser.
+
 **How it showed.** With the device's clock put 5 s ahead, the TypeScript client's messages were refused for good.
 
 **Cause.** It reckoned the node's time by whichever of the device's two clocks had run further, to allow for sleep. It then judged the refusal by the same wrong reckoning.

@@ -1,5 +1,7 @@
 # Under systemd every crash was a power cut
 
+**Found by** the outside check of 4ed7657.
+
 **How it showed.** With the packaged unit's settings, one dead store and two crashes stopped a group of five.
 
 **Cause.** A store resumes after a crash by a note in `/dev/shm`. `RemoveIPC` deleted it as the process ended. `ProcSubset` hid the boot's id, without which no note was written. The node said nothing of either.

@@ -1,5 +1,7 @@
 # A successor on a serial stopped whole groups
 
+**Found by** the outside check of 4ed7657.
+
 **How it showed.** A second store took over a serial, or two raced for one. Up to 32 of 32 topics were refused for good, `leave` never ended, and `give-up` was refused.
 
 **Cause.** The directory keeps one listing for each serial, so the first store vanished from it. Keepers dropped each standing that named a store which they did not list, and so one another's. They also ignored that store's beats.

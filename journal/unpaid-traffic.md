@@ -1,5 +1,7 @@
 # Anybody could spend a node's traffic
 
+**Found by** the outside check of 4ed7657.
+
 **How it showed.** Repeated handshakes with no key, directory pulls, repeated subscribes, or one honest repair used up a store's budget. It then refused
 its own users and all reads for six days, and its health check passed.
 

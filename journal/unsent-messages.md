@@ -1,5 +1,7 @@
 # Unsent messages and a reload
 
+**First found by** the outside check of 4ed7657, in a browser.
+
 **How it showed.** Messages typed in an outage vanished at a reload or a sign-out.
 
 **Cause.** They lived only in the page's memory.

@@ -1,5 +1,7 @@
 # A new stream gave a topic's whole history
 
+Who first saw this was not recorded.
+
 **How it showed.** Two keepers of a home were down, and a node had read none of the topic. A new stream there gave 409 messages where 20 were new. After 300 chapters a resumed one ended as `overloaded`.
 
 **Cause.** Only a reading of four keepers moves a book, so this one was sure of nothing. It took no chapter for closed, and a cursor had to name every chapter that it had passed. Past 256 it names none, and begins again.

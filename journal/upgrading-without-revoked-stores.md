@@ -1,5 +1,7 @@
 # An upgrade waited for revoked stores
 
+**Found by** the outside check of 4ed7657.
+
 **How it showed.** After the upgrade from 0.1.0 no store was ready, if a revoked operator's stores stayed off.
 
 **Cause.** 0.1.0 kept revoked stores in their groups. The upgrade takes them out, so they became keepers of an earlier group. Every other disk had just restarted, and so every keeper had to answer.

@@ -1,5 +1,7 @@
 # Use that never lapsed
 
+**Found by** the outside check of 4ed7657.
+
 **How it showed.** After one start with the clock ahead, a store's meters no longer lapsed while it was down. Users' days had the same fault.
 
 **Cause.** Meters went on from the later of the wall clock and their newest date, so time stood still until the clock had caught up.

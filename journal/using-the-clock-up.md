@@ -1,5 +1,7 @@
 # Nobody can use the arrival clock up
 
+**First found by** the outside check of 4ed7657.
+
 **How it showed.** Two keys, even revoked ones, sent a beat with the largest time there is. Arrivals then overflowed, cursors skipped, and no restart helped.
 One revoked key made every cursor say `expired`. And if a wall clock had been past 2112 at the founding, streams missed messages of topics with chapters.
 

@@ -1,5 +1,7 @@
 # A vote-out stopped healthy topics
 
+**First found by** the outside check of 4ed7657.
+
 **How it showed.** Three keepers of one span, of 16 stores, were stopped. An hour later more topics were refused, and with two of the three back some still were.
 
 **Cause.** A voter checked only the spans that it kept. Fellows in healthy spans voted the three out, which joined the stopped span to its neighbours. A joined span is ready only as a whole.

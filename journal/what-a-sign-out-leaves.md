@@ -1,5 +1,7 @@
 # What a sign-out leaves
 
+**First found by** the outside check of 4ed7657, in a browser.
+
 **How it showed.** A new account with an old name opened the old account's private channels, whose names had stayed in the browser.
 
 **Cause.** Entries were filed under the user's name, and outlasted a sign-out in the clear.

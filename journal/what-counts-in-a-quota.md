@@ -1,5 +1,7 @@
 # What counts in a quota
 
+**Found by** the outside check of 4ed7657.
+
 **A read quota of 1 MB gave 475 MB.** Listeners shared the cost of a live message, and 500 subscriptions of one user were 500 listeners. Sharing among users in place of
 subscriptions would leave the same hole in any crowded topic. So the quota now counts each copy that is sent, and only the part of the node's allowance is shared, since the node fetched the
 message once. A day in `usage.json` has a third figure for that, and old files read as zero. The first try still checked the quota as a message was written: the user was charged 5 MB for one message, and got none of it.

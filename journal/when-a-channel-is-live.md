@@ -1,5 +1,7 @@
 # When a channel is live
 
+**Found by** the outside check of 4ed7657, in a browser.
+
 The page said *Live* unless it had heard otherwise, and gave up on what had failed once.
 
 | how it showed | cause | fix |

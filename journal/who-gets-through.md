@@ -1,5 +1,7 @@
 # Ways to go unreached
 
+**Found by** the outside check of 4ed7657 (the first three, the last, and the false reports), a trial (the fourth), and reading the code (the fifth and seventh).
+
 | how it showed | cause | fix | test |
 |---|---|---|---|
 | A stranger that never said hello kept neighbours out. | It filled the 1,024 greetings, and newcomers were refused. | A key has four. When all are taken, the machine with the most loses its oldest. | `a_stranger_that_never_says_hello…` |

@@ -1,5 +1,7 @@
 # Whoever is counted is inspected
 
+**First found by** the outside check of 4ed7657.
+
 **How it showed.** A home that discarded, and said that a topic of another span crowded it, left about 90 of 100 messages with two copies for 12 hours, unblamed.
 Honest stores were convicted in three ways: six records with equal sums, a home's made-up lead, and a refill of over 20 minutes.
 

@@ -1,5 +1,7 @@
 # Refusals that named the wrong cause
 
+**Found by** the outside check of 4ed7657, and the second by reading the code.
+
 | how it showed | cause | fix | test |
 |---|---|---|---|
 | Under overload, a freeloader that every store had cut off waited 8 s and heard `unavailable` | Among three stores, the cause was the hardest of three obstacles, and one slow store's silence outranked two refusals for debt. The request also waited for that store. | A debt that most of the group names is the cause, and nobody else is awaited. | `a_debt_that_most_keepers_name_is_told_at_once_though_another_is_silent` |
