@@ -58,7 +58,9 @@ Half of the linked stores must agree. Letting one suffice had failed the outside
 Chapters then made such a key stick again, in the outside check: the try lay in a chapter that a wild planner had named, and that had closed. The origin now asks each chapter
 that covers the time. A closed one cannot acknowledge, so the home also takes a time for which it holds a pointer that is itself wild.
 
-A restart used to judge keys' ages by the wall clock, so a step across it forgot them. A gap that would outdate every key now counts as no time.
+A restart used to judge keys' ages by the wall clock, so a step across it forgot them. Counting a gap that would outdate every key as no time was not enough: files from earlier steps
+hid the gap, and a retry was a second message, as a try at breaking that fix showed. Files are now ordered and aged by the node's running time, which their names carry. The cost is that a key also outlives any stop, by up to 10 minutes of running.
+Test: `keys_outlast_any_walk_of_restarts_and_steps_for_their_window`.
 
 What is left: while a keeper is away, such a retry gets `503`.
 

@@ -2,7 +2,7 @@
 //!
 //! One thread appends, syncs once for all that is queued, and then passes the publishes on. Those
 //! without a key that a session sent behind them come this way too, to keep their order.
-//! A file is named `<time of creation>.v1`, and is a row of records:
+//! A file is named `<wall clock>-<running time>.v1`, as of its creation, and is a row of records:
 //!
 //! | bytes | field |
 //! |---|---|
@@ -78,11 +78,13 @@ struct Queued {
 
 impl Keys {
     pub fn open(folder: PathBuf, config: &Config, switch: Arc<Switch>) -> anyhow::Result<Self> {
-        let (table, written) = load(&folder, clock::now())
+        let now = clock::now();
+        let (table, written, running) = load(&folder, now)
             .with_context(|| format!("cannot read the idempotency keys in {}", folder.display()))?;
         let table = Arc::new(Mutex::new(table));
         let (queue, queued) = mpsc::sync_channel(MAX_QUEUED);
-        let writer = Writer { folder, file: None, written, table: table.clone(), switch };
+        let started = (now.instant, running);
+        let writer = Writer { folder, file: None, written, started, table: table.clone(), switch };
         thread::Builder::new().name("gateway-keys".into()).spawn(move || writer.run(&queued))?;
         Ok(Self::new(table, config, queue))
     }
@@ -177,6 +179,8 @@ struct Writer {
     /// The file being written, and when it was created.
     file: Option<(File, Now)>,
     written: Written,
+    /// When this run began, and the running time then.
+    started: (Instant, Duration),
     table: Arc<Mutex<KeyTable>>,
     switch: Arc<Switch>,
 }
@@ -229,14 +233,14 @@ impl Writer {
     /// After an error the next call starts a new file, so a torn record ends its own.
     fn append(&mut self, bytes: &[u8]) -> io::Result<()> {
         let now = clock::now();
-        let current = self
-            .file
-            .take()
-            .filter(|(_, created)| clock::distance(now.wall, created.wall) < FILE_SPAN);
+        let current = self.file.take().filter(|&(_, then)| {
+            now.instant - then.instant < FILE_SPAN && !clock::has_stepped(then, now)
+        });
         let (mut file, created) = match current {
             Some(current) => current,
             None => {
-                let path = self.folder.join(format!("{}.{EXTENSION}", now.wall.0));
+                let running = self.started.1 + (now.instant - self.started.0);
+                let path = Created { running, wall: now.wall }.path(&self.folder);
                 let file = File::create_new(&path)?;
                 self.written.push_back((now.instant, path.clone()));
                 durable::sync_name(&path)?;
@@ -250,59 +254,68 @@ impl Writer {
     }
 }
 
-/// Only the wall clock can tell how long the node was stopped, and a step looks the same. So a
-/// stop or a step that would outdate every key counts as no time.
-fn load(folder: &Path, now: Now) -> io::Result<(KeyTable, Written)> {
-    durable::create_folder(folder)?;
-    let (mut table, mut written) = (KeyTable::default(), Written::new());
-    let (mut newer, mut present, mut kept) = (now.wall, now.wall, Vec::new());
-    for (created, path) in files(folder)?.into_iter().rev() {
-        if clock::distance(newer, created) > RETRY_WINDOW + FILE_SPAN {
-            present = created;
-        }
-        if clock::distance(created, now.wall) <= RETRY_WINDOW + FILE_SPAN {
-            present = now.wall;
-        }
-        newer = created;
-        if present - created > RETRY_WINDOW + FILE_SPAN {
-            fs::remove_file(path)?;
-        } else {
-            kept.push((Now { wall: present.max(created), ..now }, path));
-        }
+/// When a file was begun.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+struct Created {
+    /// How long the node had run, over all its starts. It orders and ages the files, since the wall
+    /// clock cannot tell a stop from a step. Earlier releases' files count as begun at zero.
+    running: Duration,
+    wall: Stamp,
+}
+
+impl Created {
+    fn path(self, folder: &Path) -> PathBuf {
+        folder.join(format!("{}-{}.{EXTENSION}", self.wall.0, self.running.as_micros()))
     }
-    for (clock, path) in kept.into_iter().rev() {
+
+    fn of(path: &Path) -> Option<Self> {
+        path.extension().filter(|extension| *extension == EXTENSION)?;
+        let name = path.file_stem()?.to_str()?;
+        let (wall, running) = name.split_once('-').unwrap_or((name, "0"));
+        let running = Duration::from_micros(running.parse().ok()?);
+        Some(Self { running, wall: Stamp(wall.parse().ok()?) })
+    }
+}
+
+/// Also returns the running time to go on from. What passed after the last file was begun counts as
+/// no time, so a key may live longer than it must, and never shorter.
+fn load(folder: &Path, now: Now) -> io::Result<(KeyTable, Written, Duration)> {
+    durable::create_folder(folder)?;
+    let (mut table, mut written, files) = (KeyTable::default(), Written::new(), files(folder)?);
+    let running = files.last().map_or(Duration::ZERO, |it| it.0.running);
+    for (created, path) in files {
+        let age = running - created.running;
+        if age > RETRY_WINDOW + FILE_SPAN {
+            fs::remove_file(path)?;
+            continue;
+        }
         for (key, sent_at, digest) in fs::read(&path)?.as_chunks().0.iter().filter_map(decode) {
             let (is_try, sent_at) = (sent_at.0 & UNSENT == 0, Stamp(sent_at.0 & !UNSENT));
-            // Of a key's two stamps, one was given up for being wrong.
-            let is_truer = |other: Known| {
-                clock::distance(sent_at, now.wall) < clock::distance(other.sent_at, now.wall)
-            };
             match table.get(key, now) {
                 _ if !is_try && digest == ALL => table.void(key, sent_at),
                 Some(known) if known.sent_at == sent_at => {
                     table.count_try(key, sent_at, if is_try { 1 } else { -1 });
                 }
-                known if is_try && known.clone().is_none_or(is_truer) => {
-                    table.insert(key, sent_at, digest, clock);
+                _ if is_try => {
+                    // The clock may have stepped between the stamp and the file.
+                    let fits = clock::distance(sent_at, created.wall) <= RETRY_WINDOW;
+                    let wall = if fits { created.wall } else { sent_at } + age;
+                    table.insert(key, sent_at, digest, Now { wall, ..now });
                 }
                 _ => {}
             }
         }
         written.push_back((now.instant, path));
     }
-    Ok((table, written))
+    Ok((table, written, running + Duration::from_micros(1)))
 }
 
 /// Oldest first.
-fn files(folder: &Path) -> io::Result<Vec<(Stamp, PathBuf)>> {
-    let created = |path: &Path| {
-        path.extension().filter(|extension| *extension == EXTENSION)?;
-        path.file_stem()?.to_str()?.parse().ok().map(Stamp)
-    };
+fn files(folder: &Path) -> io::Result<Vec<(Created, PathBuf)>> {
     let mut files = Vec::new();
     for entry in fs::read_dir(folder)? {
         let path = entry?.path();
-        files.extend(created(&path).map(|created| (created, path)));
+        files.extend(Created::of(&path).map(|created| (created, path)));
     }
     files.sort();
     Ok(files)
@@ -357,7 +370,7 @@ mod tests {
             let folder = home.join("data/idempotency");
             let (then, _) = files(&folder).unwrap()[0];
             let key = KeyId::new("ada", charter.namespace().topic("general").unwrap().id(), b"k1");
-            let then = Now { instant: Instant(0), wall: then };
+            let then = Now { instant: Instant(0), wall: then.wall };
             let known = load(&folder, then).unwrap().0.get(key, then).unwrap();
             assert_eq!(known.digest, digest(b"once"));
         }
@@ -371,7 +384,7 @@ mod tests {
         let tries = [(1, 0), (2, 0), (1, 0), (2, 0), (1, UNSENT), (2, UNSENT), (1, UNSENT)];
         let records = tries.map(|(key, bit)| encode(KeyId([key; 8]), Stamp(wild.0 | bit), [0; 4]));
         fs::write(folder.path().join(format!("{}.v1", wild.0)), records.concat()).unwrap();
-        let (table, _) = load(folder.path(), now).unwrap();
+        let (table, ..) = load(folder.path(), now).unwrap();
         assert_eq!([1, 2].map(|key| table.get(KeyId([key; 8]), now).is_some()), [false, true]);
     }
 
@@ -380,17 +393,48 @@ mod tests {
         let now = Now { instant: Instant(0), wall: Stamp(1 << 50) };
         for wild in [now.wall + 1000 * RETRY_WINDOW, now.wall - 1000 * RETRY_WINDOW] {
             let folder = tempfile::tempdir().unwrap();
-            let write = |at: Stamp, records: &[_]| {
-                fs::write(folder.path().join(format!("{}.v1", at.0)), records.as_flattened())
-                    .unwrap()
+            let write = |second, wall, records: &[_]| {
+                let created = Created { running: Duration::from_secs(second), wall };
+                fs::write(created.path(folder.path()), records.as_flattened()).unwrap()
             };
             let [kept, void, renewed] = [1, 2, 3].map(|key| KeyId([key; 8]));
             let tries = [kept, void, void, renewed].map(|key| encode(key, wild, [0; 4]));
-            write(wild, &[&tries[..], &[encode(void, Stamp(wild.0 | UNSENT), ALL)]].concat());
-            write(now.wall, &[encode(renewed, now.wall, [0; 4])]);
-            let (table, _) = load(folder.path(), now).unwrap();
+            write(1, wild, &[&tries[..], &[encode(void, Stamp(wild.0 | UNSENT), ALL)]].concat());
+            write(2, now.wall, &[encode(renewed, now.wall, [0; 4])]);
+            let (table, ..) = load(folder.path(), now).unwrap();
             let stamps = [kept, void, renewed].map(|key| table.get(key, now).map(|it| it.sent_at));
             assert_eq!(stamps, [Some(wild), None, Some(now.wall)]);
+        }
+    }
+
+    /// Each round logs a key, sets the clock anywhere, and may restart.
+    #[test]
+    fn keys_outlast_any_walk_of_restarts_and_steps_for_their_window() {
+        const DAY: i64 = 86_400;
+        let mut rng = fastrand::Rng::with_seed(1);
+        for _ in 0..20 {
+            let (folder, mut keys) = (tempfile::tempdir().unwrap(), Vec::new());
+            let (mut elapsed, mut running, mut skew) = (Duration::ZERO, Duration::ZERO, 0);
+            for round in 0..60 {
+                let at = |skew: i64| Stamp((1_u64 << 50).strict_add_signed(skew * 1_000_000));
+                let (key, sent_at) = (KeyId([round; 8]), at(skew) + elapsed);
+                skew = rng.choice([0, 0, 0, 646, 3600, -2 * DAY, 40 * DAY]).unwrap();
+                let now = Now { instant: Instant(0), wall: at(skew) + elapsed };
+                let wall = if rng.u8(..4) > 0 { sent_at } else { now.wall };
+                let path = Created { running, wall }.path(folder.path());
+                fs::write(path, encode(key, sent_at, [0; 4])).unwrap();
+                keys.push((key, sent_at, elapsed, running));
+
+                let (table, _, resumed) = load(folder.path(), now).unwrap();
+                for &(key, sent_at, made, ran) in &keys {
+                    let found = table.get(key, now).map(|it| it.sent_at);
+                    assert!(elapsed - made > RETRY_WINDOW || found == Some(sent_at), "forgotten");
+                    assert!(running - ran <= RETRY_WINDOW || found.is_none(), "kept for ever");
+                }
+                let pause = Duration::from_secs(rng.u64(1..60));
+                (elapsed, running) =
+                    (elapsed + pause, if rng.bool() { resumed } else { running + pause });
+            }
         }
     }
 
@@ -402,14 +446,15 @@ mod tests {
         let mut bytes = [1, 2, 3, 4].map(|n| encode(key(n), now, [n; 4])).concat();
         bytes[RECORD + 9] ^= 1;
         bytes.pop();
-        fs::write(folder.path().join(format!("{}.v1", now.0)), bytes).unwrap();
+        let path =
+            |wall| Created { running: wall - (now - 2 * RETRY_WINDOW), wall }.path(folder.path());
+        fs::write(path(now), bytes).unwrap();
         for (n, then) in [(5, now - RETRY_WINDOW / 2), (6, now - RETRY_WINDOW * 3 / 2)] {
-            let path = folder.path().join(format!("{}.v1", then.0));
-            fs::write(path, encode(key(n), then, [n; 4])).unwrap();
+            fs::write(path(then), encode(key(n), then, [n; 4])).unwrap();
         }
 
         let now = Now { instant: Instant(0), wall: now };
-        let (table, _) = load(folder.path(), now).unwrap();
+        let (table, ..) = load(folder.path(), now).unwrap();
         let found = [1, 2, 3, 4, 5, 6].map(|n| table.get(key(n), now).map(|known| known.digest));
         assert_eq!(found, [Some([1; 4]), None, Some([3; 4]), None, Some([5; 4]), None]);
         assert_eq!(files(folder.path()).unwrap().len(), 2);
