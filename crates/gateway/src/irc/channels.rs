@@ -16,6 +16,8 @@ use crate::service::Delivery;
 pub const MAX_CHANNELS: usize = 100;
 /// A message that was refused may never come back, so the oldest are forgotten past this.
 const MAX_OWN: usize = 16_384;
+const HELD_UP: &str = "Messages are held up";
+const LIVE: &str = "Live again";
 
 #[derive(Default)]
 pub struct Channels {
@@ -31,6 +33,16 @@ struct Seat {
     channel: Channel,
     /// Where the answer to `JOIN` goes, until the subscription is live.
     joining: Option<Batch>,
+    flow: Flow,
+}
+
+/// What the client was last told of a channel.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Flow {
+    Live,
+    Interrupted,
+    /// Held up until it brings this message of the client's own.
+    Overtaken(Key),
 }
 
 impl Client {
@@ -57,7 +69,12 @@ impl Client {
                 let tag = self.new_tag();
                 self.session
                     .request(tag, Request::Subscribe { topic: channel.topic(), after: None });
-                self.channels.seats.push(Seat { tag, channel, joining: Some(batch) });
+                self.channels.seats.push(Seat {
+                    tag,
+                    channel,
+                    joining: Some(batch),
+                    flow: Flow::Live,
+                });
             }
         }
     }
@@ -102,6 +119,20 @@ impl Channels {
         }
     }
 
+    /// Whether a channel that the client takes for live has yet to bring back its own `message`.
+    pub fn awaits(&self, channel: &Channel, message: Key) -> bool {
+        self.own.contains(&message)
+            && self.position(channel).is_some_and(|index| self.seats[index].flow == Flow::Live)
+    }
+
+    /// Says that the echo of `message` comes ahead of its channel.
+    pub fn overtake(&mut self, channel: &Channel, message: Key, out: &mut Output) {
+        let Some(index) = self.position(channel) else { return };
+        self.seats[index].flow = Flow::Overtaken(message);
+        let text = format!("{HELD_UP}: the channel has not yet brought your own back");
+        out.send("NOTICE", &[channel.name(), &text]);
+    }
+
     pub fn on_live(&mut self, tag: Tag, out: &mut Output) {
         let Some(index) = self.index(tag) else { return };
         let Seat { channel, joining, .. } = &mut self.seats[index];
@@ -114,19 +145,27 @@ impl Channels {
     }
 
     pub fn on_delivery(&mut self, tag: Tag, delivery: &Delivery, out: &mut Output) {
-        if !self.own.remove(&delivery.message.key) && self.has(tag) {
+        let is_own = self.own.remove(&delivery.message.key);
+        let Some(index) = self.index(tag) else { return };
+        let seat = &mut self.seats[index];
+        if !is_own {
             out.post(delivery.irc(&out.node));
+        } else if seat.flow == Flow::Overtaken(delivery.message.key) {
+            seat.flow = Flow::Live;
+            out.send("NOTICE", &[seat.channel.name(), LIVE]);
         }
     }
 
-    pub fn on_notice(&self, tag: Tag, notice: &Notice, out: &mut Output) {
+    pub fn on_notice(&mut self, tag: Tag, notice: &Notice, out: &mut Output) {
         let Some(index) = self.index(tag) else { return };
-        let text = match notice {
-            Notice::Interrupted(reason) => &format!("Messages are held up: {reason}"),
-            Notice::Live => "Live again",
-            Notice::Expired => "Some messages expired before they could be shown",
+        let seat = &mut self.seats[index];
+        let (flow, text) = match notice {
+            Notice::Interrupted(reason) => (Flow::Interrupted, &*format!("{HELD_UP}: {reason}")),
+            Notice::Live => (Flow::Live, LIVE),
+            Notice::Expired => (seat.flow, "Some messages expired before they could be shown"),
         };
-        out.send("NOTICE", &[self.seats[index].channel.name(), text]);
+        seat.flow = flow;
+        out.send("NOTICE", &[seat.channel.name(), text]);
     }
 
     pub fn on_refused(&mut self, tag: Tag, refusal: &Refusal, out: &mut Output) {

@@ -78,16 +78,17 @@ impl Client {
             Outcome::Event(delivery) => self.channels.on_delivery(tag, &delivery, out),
             Outcome::Subscribed(_) => self.channels.on_live(tag, out),
             Outcome::Notice(notice) => self.channels.on_notice(tag, &notice, out),
-            Outcome::Published(_) => self.on_published(tag, Ok(()), out),
+            Outcome::Published(_) => self.on_published(tag, Ok(())),
             Outcome::Page(_, page, _) => self.on_page(tag, Ok(*page), out),
             Outcome::Refused(refusal) if self.channels.has(tag) => {
                 self.channels.on_refused(tag, &refusal, out);
             }
             Outcome::Refused(refusal) if self.queries.is_empty() => {
-                self.on_published(tag, Err(refusal), out);
+                self.on_published(tag, Err(refusal));
             }
             Outcome::Refused(refusal) => self.on_page(tag, Err(refusal), out),
         }
+        self.answer_publishes(out);
     }
 
     pub(super) fn new_tag(&mut self) -> Tag {

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use super::Goodbye;
 use super::client::Client;
@@ -52,6 +52,7 @@ impl Connection {
             if ended && client.is_idle() {
                 return Err("Connection closed".into());
             }
+            let echo_due = client.echo_due();
             tokio::select! {
                 more = read(&mut self.stream, &mut self.input), if wants_input => {
                     ended = !more?;
@@ -67,6 +68,9 @@ impl Connection {
                         self.flush_if_full().await?;
                         next = client.session.next_ready();
                     }
+                }
+                () = sleep_until(echo_due.unwrap_or(heard)), if echo_due.is_some() => {
+                    client.answer_publishes(&mut self.out);
                 }
                 () = &mut alarm, if wants_input => {
                     let mut left = ping_after.saturating_sub(heard.elapsed());

@@ -1,8 +1,14 @@
 //! `PRIVMSG` and `NOTICE`. The echo is the acknowledgement, so it waits for three copies.
+//!
+//! It also waits for the channel to bring the message back. A client goes on from the last message
+//! that it saw, so an echo that overtook others' messages would make it skip them.
+
+use std::time::Duration;
 
 use ::client::Refusal;
 use ::client::wire::Tag;
-use base::Message;
+use base::{Key, Message};
+use tokio::time::Instant;
 
 use super::caps::Cap;
 use super::client::Client;
@@ -12,13 +18,16 @@ use super::{Post, numeric, post};
 use crate::service::invalid;
 
 const NO_DIRECT_MESSAGES: &str = "Only channels carry messages; share one with a secret name";
+/// The longest from a command to its echo, if only the channel is late. A command is answered in 10 s.
+const ECHO_WAIT: Duration = Duration::from_secs(8);
 
 pub struct Publish {
     tag: Tag,
     verb: &'static str,
     label: Label,
     channel: Channel,
-    echo: Option<Post>,
+    echo: Option<(Key, Post)>,
+    due: Instant,
     result: Option<Result<(), Refusal>>,
 }
 
@@ -62,24 +71,44 @@ impl Client {
                 let (origin, sender) = (out.node, out.nick.clone());
                 let message =
                     Message { key, origin, sender, payload: payload.into(), verified: true };
-                Post::new(channel.topic(), &message, &out.node)
+                (key, Post::new(channel.topic(), &message, &out.node))
             }))
         });
         let echo = started.unwrap_or_else(|refusal| {
             self.session.refuse(tag, refusal);
             None
         });
-        self.publishes.push_back(Publish { tag, verb, label, channel, echo, result: None });
+        let due = Instant::now() + ECHO_WAIT;
+        self.publishes.push_back(Publish { tag, verb, label, channel, echo, due, result: None });
+    }
+
+    pub(super) fn on_published(&mut self, tag: Tag, result: Result<(), Refusal>) {
+        let Ok(index) = self.publishes.binary_search_by_key(&tag, |it| it.tag) else { return };
+        self.publishes[index].result = Some(result);
+    }
+
+    /// When the echo that waits only for its channel must go without it.
+    pub fn echo_due(&self) -> Option<Instant> {
+        self.publishes.front().filter(|it| it.result.is_some()).map(|it| it.due)
     }
 
     /// Answers in the order of the commands, which is also the order of history.
-    pub(super) fn on_published(&mut self, tag: Tag, result: Result<(), Refusal>, out: &mut Output) {
-        let Ok(index) = self.publishes.binary_search_by_key(&tag, |it| it.tag) else { return };
-        self.publishes[index].result = Some(result);
-        while let Some(done) = self.publishes.pop_front_if(|it| it.result.is_some()) {
+    pub fn answer_publishes(&mut self, out: &mut Output) {
+        while let Some(Publish { result: Some(result), channel, echo, due, .. }) =
+            self.publishes.front()
+        {
+            if let (Ok(()), Some((key, _))) = (result, echo)
+                && self.channels.awaits(channel, *key)
+            {
+                if Instant::now() < *due {
+                    return;
+                }
+                self.channels.overtake(channel, *key, out);
+            }
+            let done = self.publishes.pop_front().expect("it is the front");
             out.respond(done.label, |out| match (done.result, done.echo) {
                 (Some(Err(refusal)), _) => out.refuse(done.verb, done.channel.name(), &refusal),
-                (_, Some(echo)) => out.post(&echo),
+                (_, Some((_, echo))) => out.post(&echo),
                 (_, None) => {}
             });
         }

@@ -28,6 +28,8 @@ pub struct Core {
     pub notice: Option<mesh::Notice>,
     /// Too few keepers answer for a whole page.
     pub is_thin: bool,
+    /// Live messages wait, until the first publish after this is cleared.
+    pub streams_lag: bool,
     pub allowance: Option<ledger::Allowance>,
     pub publishes: usize,
     pub pages: usize,
@@ -36,6 +38,7 @@ pub struct Core {
     backlogs: HashMap<Call, (Topic, Cursor, bool)>,
     logs: HashMap<TopicId, Log>,
     replies: Vec<(Call, Reply)>,
+    events: Vec<(Call, Reply)>,
 }
 
 #[derive(Default)]
@@ -181,7 +184,10 @@ impl Core {
         let Some((topic, calls)) = self.subscribers.get(&id) else { return };
         let cursor = self.logs[&id].cursors.last().unwrap().clone();
         let event = Box::new(Event { message: topic.open(&record).unwrap(), cursor });
-        self.replies.extend(calls.iter().map(|&call| (call, Reply::Event(event.clone()))));
+        self.events.extend(calls.iter().map(|&call| (call, Reply::Event(event.clone()))));
+        if !self.streams_lag {
+            self.replies.append(&mut self.events);
+        }
     }
 
     fn subscribe(&mut self, call: Call, topic: Topic, after: Option<Cursor>) {

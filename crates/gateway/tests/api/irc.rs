@@ -91,3 +91,39 @@ async fn a_message_that_is_heard_but_not_acknowledged_gets_no_echo() {
     }
     assert!(said.len() == 2 && said[0].contains(" FAIL PRIVMSG UNAVAILABLE #a "), "{said:?}");
 }
+
+/// Bob's message is stored, and then the client's own is acknowledged, while the stream brings neither.
+async fn lagging() -> (Node, Irc) {
+    let node = Node::start();
+    let mut irc = Irc::joined(&node).await;
+    irc.ask("CAP REQ echo-message").await;
+    node.core().streams_lag = true;
+    node.client().await.publish("a", "bob").await.unwrap();
+    irc.send("PRIVMSG #a :bye").await;
+    while node.core().publishes < 2 {
+        tokio::task::yield_now().await;
+    }
+    (node, irc)
+}
+
+#[tokio::test]
+async fn an_echo_overtakes_no_message_that_was_stored_before_it() {
+    let (node, mut irc) = lagging().await;
+    node.core().streams_lag = false;
+    node.client().await.publish("a", "next").await.unwrap();
+    let said = [irc.next().await, irc.next().await, irc.next().await];
+    assert_eq!(texts(&said), ["bob", "bye", "next"]);
+}
+
+#[tokio::test]
+async fn an_echo_that_cannot_wait_for_its_channel_says_that_messages_are_held_up() {
+    let (node, mut irc) = lagging().await;
+    assert!(irc.next().await.contains(" NOTICE #a :Messages are held up"));
+    assert_eq!(texts(&[irc.next().await]), ["bye"]);
+    assert_eq!(texts(&irc.ask("PRIVMSG #a :again").await), ["again"]);
+    node.core().streams_lag = false;
+    node.client().await.publish("a", "next").await.unwrap();
+    let said = [irc.next().await, irc.next().await, irc.next().await];
+    assert!(said[1].ends_with(" NOTICE #a :Live again"), "{said:?}");
+    assert_eq!([texts(&said)[0], texts(&said)[2]], ["bob", "next"]);
+}

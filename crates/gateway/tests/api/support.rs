@@ -88,10 +88,13 @@ impl Irc {
         irc
     }
 
+    pub async fn send(&mut self, lines: &str) {
+        self.0.get_mut().write_all(format!("{lines}\r\n").as_bytes()).await.unwrap();
+    }
+
     /// All that is said before the answer to a `PING` behind `command`.
     pub async fn ask(&mut self, command: &str) -> Vec<String> {
-        let lines = format!("{command}\r\nPING done\r\n");
-        self.0.get_mut().write_all(lines.as_bytes()).await.unwrap();
+        self.send(&format!("{command}\r\nPING done")).await;
         let mut said = Vec::new();
         loop {
             match self.next().await {
