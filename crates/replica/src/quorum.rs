@@ -134,7 +134,7 @@ impl<'a> Quorum<'a> {
         Some(if distrusted { Integrity::Lossy } else { standing.integrity })
     }
 
-    fn counts(&self, id: &NodeId) -> bool {
+    pub fn counts(&self, id: &NodeId) -> bool {
         let on_hearsay = *id == self.cx.me && self.memory.disk != Disk::Sound;
         self.integrity(id) == Some(Integrity::Whole)
             && (!on_hearsay || self.sources.len() + 1 >= COPIES)
