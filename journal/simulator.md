@@ -89,7 +89,7 @@ with a store that left, after a lost disk), 207757 (a publish shed for one slow 
 |---|---|---|---|
 | 600000 on | f15e487 | 22 | Ten reads beside two slow keepers gave up within moments: keepers that had never been asked counted as busy. Two streams missed a message, and one store dated by a count that had stood still. |
 | 620000 on | 9831365 | 11 | One copy took a date two weeks early from its source. |
-| 640000 on | d62a807 | 13 | Eleven have a lying keeper, and two refuse a page. They are the [known misses](../docs/guarantees.md#known-misses). |
+| 640000 on | d62a807 | 13 | Eleven have a lying keeper, and two refuse a page. |
 
 In the last, 95 of the 334 that destroyed a store needed an operator. Stores are now destroyed in groups of four and five too, so that cannot be set beside the 62 of 262 before.
 
