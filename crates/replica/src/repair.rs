@@ -157,10 +157,6 @@ impl Home {
     }
 
     fn compare(&mut self, cx: &Context, memory: &Memory, since: Instant) {
-        // What three others hold may change at any time.
-        if self.sparing {
-            self.memo = Memo::default();
-        }
         let sources = (memory.keepers.iter())
             .filter(|id| cx.fellows.role(id, &memory.epoch).is_some() && !cx.is_silent(id))
             .map(|&id| Source { id, vouches: self.sparing && cx.vouches(&id), losses: None });

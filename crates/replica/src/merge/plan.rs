@@ -122,7 +122,7 @@ impl Step {
     }
 }
 
-/// Sources' buckets that differ from ours and yet hold nothing that we need, as a spare's do.
+/// Sources' buckets that differ from ours and yet hold nothing that we lack, as a spare's do.
 #[derive(Debug, Default)]
 pub(crate) struct Memo([BTreeMap<(u64, NodeId), u64>; 2]);
 
@@ -229,7 +229,9 @@ impl Planner<'_> {
                 open = None;
                 continue;
             };
-            if let (Some(level), None) = (Memo::level(shift), salt) {
+            // What we pass over as three others hold it, we must look at again next time.
+            let copies_all = !self.is_safe((0..self.sources.len()).collect());
+            if let (Some(level), None, true) = (Memo::level(shift), salt, copies_all) {
                 for (at, bucket) in &differing {
                     self.learned.insert(level, (index, self.sources[*at].id), bucket.sum as u64);
                 }
