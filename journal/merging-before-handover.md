@@ -21,9 +21,14 @@ from when a claimant shows a message that fewer than three keepers hold, until i
 
 **Tests.** `cursors_and_streams_give…` and `no_page_is_served_while…` in the simulator's `regrouping/formers.rs`.
 
-**What is left.** Nothing tells restored stores from one that makes messages up and sends them slowly. So one family's stores can have a span's reads refused for 30 s in a day, and
-after that pages lack what is yet to be copied: `no_page_is_served_though_that_copying_takes_minutes`, which is expected to fail. They also lack it until the first comparison.
-Three restored disks are more losses than a group can see.
+Nothing tells restored stores from one that makes messages up and sends them slowly, so at first that refusal ended after 30 s, and a longer merge gave holes again.
+Now each byte that a claimant brings, and pays for, buys 16 times the time that it takes at the keeper's own `repair_rate`. Only the rest counts towards the 30 s in a day.
+The tests are `no_page_is_served_though_that_copying_takes_minutes` and `former_keepers_that_bring_next_to_nothing…`.
+
+**Cost.** At the default rate, a member that spends 500 MB of its allowance at a store can have that store's reads refused for eight minutes.
+
+**What is left.** Pages lack what is yet to be copied if the former keepers are over 16 times slower than that, or past their allowance: `…far_slower_than_the_rest` is expected to fail.
+An unbounded wait would let any member stop any topic for good. Pages also lack it until the first comparison. Three restored disks are more losses than a group can see.
 
 ## Anybody could claim to have kept a span
 

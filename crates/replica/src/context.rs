@@ -30,6 +30,8 @@ pub(crate) struct Context {
     pub port: Port,
     pub saves: Saves,
     pub intake: Throttle,
+    /// Until when former keepers have paid for us to refuse reads. See [`relief`](crate::relief).
+    pub hold_paid_until: Instant,
     pub health: Health,
     /// The stores that we need links to may be different now.
     pub wants_changed: bool,

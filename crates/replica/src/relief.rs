@@ -2,7 +2,8 @@
 //!
 //! That the new keepers are ready does not show that they have what a former one holds. It may have
 //! served apart from them, with others that were restored from old disks. Nothing but its own word
-//! shows that it ever kept the span, so it pays for what it brings, and can stop reads only briefly.
+//! shows that it ever kept the span, so it pays for what it brings, and can stop reads only for
+//! about as long as that takes to copy.
 
 use std::time::Duration;
 
@@ -14,12 +15,15 @@ use crate::context::Context;
 use crate::generation::Generation;
 use crate::memory::Memory;
 use crate::merge::{Memo, Merge, Source};
-use crate::note::Role;
+use crate::note::{MAX_FETCH_BYTES, Role};
 
 /// The pause after a merge that failed. A spare also waits this long for the homes to go first.
 const RETRY: Duration = Duration::from_secs(3);
-/// The seconds for which the stores of one family can have reads refused: 30 in a day.
-const HOLD: Rate = Rate::new(30.0 / 86_400.0, 30.0);
+/// How long in a day the stores of one family can have reads refused, beyond what they pay for.
+const FREE_HOLD: Duration = Duration::from_secs(30);
+const DAY: Duration = Duration::from_secs(86_400);
+/// A former keeper may be this many times slower than our `repair_rate`, since many copy from it at once.
+const SLACK: f64 = 16.0;
 
 /// One stay of one store in an epoch. It takes no writes there as a former keeper, so one merge will do.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -97,13 +101,18 @@ impl Relief {
 
     fn advance_hold(&mut self, cx: &mut Context) {
         let (now, before) = (cx.now.instant, self.hold.take());
+        // Nothing is paid for until the first fetch is answered.
+        let free = (FREE_HOLD + time_to_bring(cx, MAX_FETCH_BYTES)).as_secs_f64();
+        let rate = Rate::new(free / DAY.as_secs_f64(), free);
         if let Some((family, since)) = before {
-            self.held.entry(family).or_default().spend(now, HOLD, (now - since).as_secs_f64());
+            let unpaid = now - since.max(cx.hold_paid_until.min(now));
+            self.held.entry(family).or_default().spend(now, rate, unpaid.as_secs_f64());
         }
-        self.held.retain(|_, bucket| !bucket.is_full(now, HOLD));
+        self.held.retain(|_, bucket| !bucket.is_full(now, rate));
         // A hold that has ended begins again only with a second to spend.
         let least = if before.is_some() { 0.0 } else { 1.0 };
-        let may_hold = |it: &_| self.held.get(it).is_none_or(|it| it.left(now, HOLD) > least);
+        let has_time = |it: &_| self.held.get(it).is_none_or(|it| it.left(now, rate) > least);
+        let may_hold = |it: &_| now < cx.hold_paid_until || has_time(it);
         let family = |id: &_| cx.directory.ever_listed(id).map(|it| it.family).filter(may_hold);
         self.ahead.retain(|id| family(id).is_some());
         self.hold = self.ahead.first().and_then(family).map(|family| (family, now));
@@ -111,6 +120,15 @@ impl Relief {
             cx.port.actions.push_back(Action::Changed);
         }
     }
+}
+
+/// A former keeper has brought so many `bytes`, and paid for them.
+pub(crate) fn credit(cx: &mut Context, bytes: usize) {
+    cx.hold_paid_until = cx.hold_paid_until.max(cx.now.instant) + time_to_bring(cx, bytes);
+}
+
+fn time_to_bring(cx: &Context, bytes: usize) -> Duration {
+    Duration::from_secs_f64(SLACK * bytes as f64 / cx.config.repair_rate.max(1) as f64)
 }
 
 /// The stores that say that they have yet to hand the span over.

@@ -18,6 +18,7 @@ use crate::context::Context;
 use crate::memory::Epoch;
 use crate::note::{Aged, MAX_BUCKETS, MAX_ENTRIES, MAX_FETCH, Question, Reply, SHIFTS};
 use crate::port::weigh;
+use crate::relief;
 use claims::Claims;
 pub(crate) use plan::Memo;
 use plan::{Planner, Sources, Step};
@@ -180,6 +181,9 @@ impl Merge {
         }
         if let Reply::Records { records, .. } = &reply {
             cx.intake.charge(cx.now.instant, weigh(records));
+            if self.claims.by.contains(at) {
+                relief::credit(cx, weigh(records));
+            }
             self.busy.swap_remove(&at);
         } else if reply == Reply::Busy
             && cx.now.instant - *self.busy.entry(at).or_insert(cx.now.instant) >= MAX_BUSY

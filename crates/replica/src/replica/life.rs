@@ -72,6 +72,7 @@ impl Replica {
                 fellows: Fellows { seen: seen.into_iter().collect(), ..Fellows::default() },
                 port: Port::default(),
                 saves,
+                hold_paid_until: now.instant,
                 health: Health::Able,
                 wants_changed: false,
                 hold_until: now.instant + PROOF_LIFE,

@@ -82,21 +82,39 @@ fn cursors_and_streams_give_what_stores_acknowledged_while_they_were_voted_out()
     assert_none(4, |seed| readers_miss_what_was_apart(seed, 20 * SECOND));
 }
 
-/// The island has 2 MB of a topic that it no longer keeps. Returns whether a page lacks any of that
-/// once a keeper has begun to copy it.
-fn page_is_short_during_the_merge(seed: u64, repair_rate: u64) -> Option<bool> {
+/// The island meets the rest with 2 MB of a topic that it no longer keeps. The rates are its
+/// `repair_rate`, and that of the rest.
+fn meeting(seed: u64, [own, others]: [u64; 2]) -> Option<(World, Topic, Vec<MessageId>)> {
     let mut settings = lossy(seed, 3);
-    settings.replica.repair_rate = repair_rate;
+    settings.replica.repair_rate = others;
     let (mut world, cut) = with_an_island(settings);
-    let mut joined = world.stores();
-    let directory = provision(&world, &joined);
-    joined.retain(|it| !ISLAND.contains(it));
+    if own != others {
+        for store in ISLAND {
+            world.stop(store);
+            world.setup_mut(store).store.as_mut().unwrap().replica.repair_rate = own;
+            world.start(store);
+        }
+        world.run_for(10 * SECOND);
+    }
+    let (directory, joined) = (provision(&world, &world.stores()), joined(&world));
     let is_far = |it: &Topic| keepers(&world, &directory, it).iter().all(|it| joined.contains(it));
     let topic = (0..100).map(topic).find(is_far)?;
     let publish = |_| world.publish(ISLAND[0], &topic, &[0; 5000]).unwrap().0;
     let sent: Vec<_> = (0..400).map(publish).collect();
     world.heal(cut);
-    for _ in 0..120 {
+    Some((world, topic, sent))
+}
+
+fn joined(world: &World) -> Vec<Node> {
+    world.stores().into_iter().filter(|it| !ISLAND.contains(it)).collect()
+}
+
+/// Whether a page lacks any of that once a keeper has begun to copy it, or is never served.
+fn page_is_short_during_the_merge(seed: u64, rates: [u64; 2]) -> Option<bool> {
+    let (mut world, topic, sent) = meeting(seed, rates)?;
+    let joined = joined(&world);
+    // Time for the island to give each keeper a copy.
+    for _ in 0..120.max(5 * 2_000_000 / (3 * rates[0])) {
         world.run_for(SECOND);
         let has_begun = joined.iter().any(|&it| !world.disk(it).messages().is_empty());
         if has_begun && has_hole(&mut world, &topic, &sent) {
@@ -108,14 +126,32 @@ fn page_is_short_during_the_merge(seed: u64, repair_rate: u64) -> Option<bool> {
 
 #[test]
 fn no_page_is_served_while_keepers_copy_what_was_acknowledged_apart() {
-    assert_none(6, |seed| page_is_short_during_the_merge(seed, 400_000));
+    assert_none(6, |seed| page_is_short_during_the_merge(seed, [400_000; 2]));
 }
 
-/// Keepers cannot tell such stores from one that only wants to stop their reads.
+#[test]
+fn no_page_is_served_though_that_copying_takes_minutes() {
+    assert_none(6, |seed| page_is_short_during_the_merge(seed, [10_000; 2]));
+}
+
+/// Keepers cannot tell such stores from those that only want to stop their reads.
 #[test]
 #[should_panic(expected = "6 of 6 seeds")]
-fn no_page_is_served_though_that_copying_takes_minutes() {
-    assert_none(6, |seed| page_is_short_during_the_merge(seed, 10_000));
+fn no_page_is_served_though_the_former_keepers_are_far_slower_than_the_rest() {
+    assert_none(6, |seed| page_is_short_during_the_merge(seed, [10_000, 16 << 20]));
+}
+
+/// Each is of another family, and has its own 30 s.
+#[test]
+fn former_keepers_that_bring_next_to_nothing_stop_reads_only_briefly() {
+    assert_none(3, |seed| {
+        let (mut world, topic, _) = meeting(seed, [1000, 16 << 20])?;
+        let is_refused = |_: &u32| {
+            world.run_for(10 * SECOND);
+            world.page(world.relays()[0], &topic, Start::Latest, 1).is_err()
+        };
+        Some(!(1..=10).contains(&(0..30).filter(is_refused).count()))
+    });
 }
 
 /// A member fills three stores that the network never had, and has them hand over as if they had left.
