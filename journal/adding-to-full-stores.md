@@ -12,11 +12,20 @@ A ready store now tells its log which spans it keeps or has yet to hand over. Ab
 the lock that a change of spans takes, so a catch-up never counts on a copy that is about to go. The tests are `doubling_the_stores_cures_full_ones`, `full_stores_that_free_what_they_handed_over…`
 and those in `store/tests/log/shedding.rs`.
 
+Reading that code again found two faults, neither of which was seen to lose a message.
+
+| fault | fix | test |
+|---|---|---|
+| A store dropped a span before it had saved that it no longer kept it. After a crash it would have been ready there, and passed for whole if the old group came back. | The log is given the spans only while no save is unfinished. | `a_full_store_frees_nothing_until…` |
+| A span that came back in the middle of a rewrite left rows in the index of the abandoned segment. They made a topic look heavier. | The new index is built apart. | `a_span_that_comes_back_while…` |
+
+A store that has dropped a span is as good as one that left and was destroyed, except that it still answers. So half the turnover trials now drop each span as soon as it is handed over.
+
 Chapters were not enough: after three more rounds of publishes, 37 topics were still refused.
 
 **Tiny stores.** Three stores of 10 MB beside three of 20 GB made groups that could not hold a third copy of anything. A store under 1/32 of the median now stays out of the directory if it
 would leave a group fewer than three larger keepers (`three_tiny_stores_stop_no_topic`). Smaller differences are what further places are for.
 
-**Cost.** Appends wait while a segment is written again, and the log passes its cap by that segment meanwhile. A crash then leaves its messages on the disk twice. No format changes.
+**Cost.** Appends wait while a segment is written again, and the log passes its cap by that segment meanwhile. A crash then leaves its messages on the disk twice, until they expire. No format changes.
 
 **What is left.** Tiny stores that are listed already, that join at the same moment, or whose larger fellows leave, can still make such a group. One of them must then leave.

@@ -20,6 +20,8 @@ pub struct Config {
     pub segment_bytes: u64,
     /// About how much one step of the scrub reads to look for damage.
     pub scrub_bytes: u64,
+    /// Past this percentage of `max_bytes`, the log drops what its store has handed over.
+    pub shed_above: u8,
     /// Where the numbers of segments go on, in a log that has yet to reach [`SECRET_NUMBERS`]. Each
     /// checksum depends on its segment's, so a sender who knew that could plant a frame in a record.
     pub first_segment: u32,
@@ -31,6 +33,7 @@ impl Default for Config {
             max_bytes: 20_000_000_000,
             segment_bytes: 64 << 20,
             scrub_bytes: 4 << 20,
+            shed_above: 80,
             first_segment: 0,
         }
     }
@@ -44,6 +47,10 @@ impl Config {
 
     pub(crate) fn segment_limit(&self) -> u64 {
         self.segment_bytes.min(self.max_bytes / u64::from(MIN_SEGMENTS)).min(MAX_SEGMENT_BYTES)
+    }
+
+    pub(crate) fn shed_limit(&self) -> u64 {
+        (self.max_bytes / 100).saturating_mul(self.shed_above.into())
     }
 
     /// Copies leave a little, so that a pointer to a chapter still fits.

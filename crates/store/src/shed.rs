@@ -1,7 +1,7 @@
 //! Making room on a log that is nearly full, by dropping the spans that its store has handed over.
 //!
 //! What is still wanted of a segment is written to a new one, which then takes its place. A crash in
-//! between leaves some messages in both, and every answer names them once.
+//! between leaves some messages in both. Summaries count those twice, and other answers name them once.
 
 use std::sync::Arc;
 
@@ -14,8 +14,6 @@ use crate::row::{Period, Row, Selection};
 use crate::segment::{Fault, Segment};
 use crate::{FileName, Store, StoreError, frame};
 
-/// Nothing is dropped while more than one part in this many of the cap is free.
-const ROOMY: u64 = 5;
 /// A segment is written again only if that frees one part in this many of it.
 const WORTHWHILE: u64 = 32;
 
@@ -60,7 +58,7 @@ impl Store {
 
     fn next_to_weigh(&self) -> Option<(u64, Arc<[Span]>)> {
         let state = &mut *self.state.write();
-        let is_cramped = state.bytes() > self.config.max_bytes - self.config.max_bytes / ROOMY;
+        let is_cramped = state.bytes() > self.config.shed_limit();
         let duty = state.duty.as_mut().filter(|_| is_cramped && state.fault.is_none())?;
         let next = state.segments.iter().find(|it| it.facts.number >= duty.next);
         let number = next.filter(|it| it.is_sealed())?.facts.number;
@@ -73,7 +71,8 @@ impl Store {
         let (mut writer, _files) = (self.writer.lock(), self.files.lock());
         writer.undo_failure(&*self.disk)?;
         self.state.write().active = None;
-        let mut new = self.segment_for(0)?;
+        // The listed one shares its index with its clones, and must stay empty if we give up.
+        let mut new = Segment::empty(self.segment_for(0)?.facts.number);
         self.state.write().active = None;
         let (number, gone) = (new.facts.number, old.facts.number);
 

@@ -112,6 +112,8 @@ pub struct Keeper {
     too_small: bool,
     /// No span has become ready since this time.
     changed: Instant,
+    /// The log has been given our spans since then.
+    spans_given: bool,
     actions: VecDeque<Action>,
 }
 
@@ -168,6 +170,7 @@ impl Keeper {
             leaving: false,
             too_small: false,
             changed: now.instant,
+            spans_given: false,
             actions: VecDeque::new(),
             identity,
         }
@@ -212,6 +215,12 @@ impl Keeper {
         }
         self.replica.set_failed(self.has_failed());
         self.actions.push_back(Action::Expire(self.retention.expiry()));
+        if !self.spans_given
+            && let Some(spans) = self.replica.spans()
+        {
+            self.spans_given = true;
+            self.actions.push_back(Action::Spans(Some(spans)));
+        }
         self.weights.expire(now.instant, self.retention.expiry());
         self.actions.extend(self.retention.take_save(now.instant).map(Action::SaveCount));
         let ask = |peer| Action::Send(peer, KeeperNote::AskTime(now.instant));
@@ -462,7 +471,9 @@ impl Keeper {
                 if matches!(other, replica::Action::Changed) {
                     self.changed = now.instant;
                     self.follow_clock(now.instant);
-                    self.actions.push_back(Action::Spans(self.replica.spans()));
+                    if std::mem::take(&mut self.spans_given) {
+                        self.actions.push_back(Action::Spans(None));
+                    }
                 }
                 self.actions.push_back(Action::Replica(Box::new(other)));
             }

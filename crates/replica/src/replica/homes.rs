@@ -37,10 +37,13 @@ impl Replica {
     }
 
     /// The spans that we keep or have yet to hand over, while we lack nothing in any. Other stores
-    /// answer for all the rest. Ask again at each [`Action::Changed`](crate::Action::Changed).
+    /// answer for all the rest. It holds until the next [`Action::Changed`](crate::Action::Changed).
+    ///
+    /// `None` also while a save is unfinished: after a crash, our disk could still claim a span.
     pub fn spans(&self) -> Option<Vec<Span>> {
         let is_settled = |it: &Share| matches!(it.state, State::Ready(_) | State::Former);
-        (self.shares.iter().any(Share::is_ready) && self.shares.iter().all(is_settled))
+        let is_saved = !self.cx.saves.due && self.cx.saves.has_finished(self.cx.saves.started);
+        (is_saved && self.shares.iter().any(Share::is_ready) && self.shares.iter().all(is_settled))
             .then(|| self.shares.iter().map(|it| it.memory.epoch.span).collect())
     }
 

@@ -30,8 +30,7 @@ impl Turnover {
         running.retain(|&store| self.world.is_running(store));
         let store = *self.rng.choice(&running)?;
         let has_room = self.world.stores().len() + COPIES <= MOST_STORES;
-        let statuses = self.world.statuses(&running).into_iter().filter_map(|it| it.store);
-        let can_spare = statuses.filter(|it| it.replica.spans > 0).count() > COPIES + 1;
+        let can_spare = self.staying.len() > COPIES + 1;
         let can_lose = self.emptied.len() < COPIES - 1;
         match self.rng.u8(..16) {
             0 if has_room => {

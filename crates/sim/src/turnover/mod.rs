@@ -28,6 +28,7 @@ const CONVERGENCE: Duration = Duration::from_secs(240);
 const VOTE_OUT: Duration = Duration::from_secs(20);
 const TOPICS: usize = 24;
 const SMALL_CHAPTER: u64 = 2000;
+const SMALL_SEGMENT: u64 = 2000;
 
 struct Turnover {
     world: World,
@@ -66,11 +67,15 @@ impl Turnover {
     fn new(seed: u64) -> Result<Self, String> {
         let mut rng = fastrand::Rng::with_seed(seed);
         let wires = Wires { loss: 0.02, ..Wires::default() };
+        let sheds = seed / 100 % 2 == 1;
         let (seed, stores) = (rng.u64(..), rng.usize(COPIES..=10));
         let mut settings =
             Settings { seed, stores, relays: 1, wires, encode: false, ..Settings::default() };
         settings.replica.vote_out_after = VOTE_OUT;
         settings.log.scrub_bytes = 0;
+        if sheds {
+            (settings.log.shed_above, settings.log.segment_bytes) = (0, SMALL_SEGMENT);
+        }
         let chapter = if rng.u8(..4) == 0 { SMALL_CHAPTER } else { u64::MAX };
         let mut world = World::new(Settings { largest_chapter: chapter, ..settings });
         // With few operators, a group reaches far for another one.
@@ -242,7 +247,7 @@ impl Turnover {
 
     /// The stores that have left or been revoked, and still run.
     fn going(&self) -> Vec<Node> {
-        let gone = self.leaving.iter().chain(&self.revoked).copied();
+        let gone = self.leaving.union(&self.revoked).copied();
         gone.filter(|&store| self.world.is_running(store)).collect()
     }
 

@@ -156,3 +156,44 @@ fn full_stores_that_free_what_they_handed_over_lose_no_message() {
         }
     }
 }
+
+/// After a crash it would be ready again in the spans of its last save.
+#[test]
+fn a_full_store_frees_nothing_until_it_has_saved_that_it_handed_it_over() {
+    let mut world = three_full_stores();
+    add_stores(&mut world, 2, 20_000_000);
+    let held = |world: &World| world.disk(Node(0)).messages().len();
+    let before = held(&world);
+    world.hang_disk(Node(0), true);
+    add_stores(&mut world, 2, 20_000_000);
+    assert_eq!(held(&world), before);
+    world.hang_disk(Node(0), false);
+    world.run_for(60 * SECOND);
+    assert!(held(&world) < before);
+}
+
+/// While a fellow takes no writes, a home that returns rightly copies nothing that three others hold.
+#[test]
+fn a_home_copies_what_it_passed_over_once_no_fellow_is_full() {
+    let mut world = World::running(Settings { relays: 1, ..Settings::default() });
+    let (relay, group) = (world.relays()[0], keepers(&world));
+    let (away, spare, full) = (group[0], group[3], group[4]);
+    world.publish(relay, &topic(0), b"before").unwrap();
+    world.disk(full).log.set_read_only(true);
+    world.run_for(5 * SECOND);
+    world.stop(away);
+    let sent = [(); 20].map(|()| world.publish(relay, &topic(0), b"m").unwrap().0);
+    world.run_for(5 * SECOND);
+    world.start(away);
+    world.run_for(20 * SECOND);
+    let copies = |world: &World, id| {
+        let held = group.iter().filter(|it| world.is_running(**it));
+        held.filter(|it| world.disk(**it).messages().contains(id)).count()
+    };
+    assert!(sent.iter().all(|id| copies(&world, id) == 3));
+    world.disk(full).log.set_read_only(false);
+    world.run_for(40 * SECOND);
+    world.kill(spare);
+    world.run_for(60 * SECOND);
+    assert_eq!(sent.each_ref().map(|id| copies(&world, id)), [3; 20]);
+}

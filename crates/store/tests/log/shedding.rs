@@ -1,7 +1,10 @@
 //! A log that is nearly full drops what its store has handed over, and nothing else.
 
+use std::io;
+use std::sync::{Arc, OnceLock, Weak};
+
 use base::{Span, Stamp};
-use store::{Answer, Append, Config, MemoryDisk, Query, Store, Stored};
+use store::{Answer, Append, Config, Disk, FileName, MemoryDisk, Query, Store, Stored};
 
 use crate::{START, at, entry, listed, publish, publishes, seconds, topic};
 
@@ -109,4 +112,61 @@ fn damage_in_what_is_moved_is_counted() {
         settle(&store);
         assert!(store.condition().damage > 0 || fetched(&store, &wanted).len() == wanted.len());
     }
+}
+
+/// A disk whose store is given the whole ring again as soon as it syncs a segment.
+struct Returning(MemoryDisk, Arc<OnceLock<Weak<Store>>>);
+
+impl Disk for Returning {
+    fn list(&self) -> io::Result<Vec<(FileName, u64)>> {
+        self.0.list()
+    }
+
+    fn create(&self, name: FileName) -> io::Result<()> {
+        self.0.create(name)
+    }
+
+    fn read(&self, name: FileName, at: u64, buffer: &mut [u8]) -> io::Result<()> {
+        self.0.read(name, at, buffer)
+    }
+
+    fn write(&self, name: FileName, at: u64, bytes: &[u8]) -> io::Result<()> {
+        self.0.write(name, at, bytes)
+    }
+
+    fn truncate(&self, name: FileName, len: u64) -> io::Result<()> {
+        self.0.truncate(name, len)
+    }
+
+    fn sync(&self, name: FileName) -> io::Result<()> {
+        if let (FileName::Segment(_), Some(store)) = (name, self.1.get().and_then(Weak::upgrade)) {
+            store.set_spans(Some(vec![Span::ALL]));
+        }
+        self.0.sync(name)
+    }
+
+    fn remove(&self, name: FileName) -> io::Result<()> {
+        self.0.remove(name)
+    }
+
+    fn sync_folder(&self) -> io::Result<()> {
+        self.0.sync_folder()
+    }
+}
+
+#[test]
+fn a_span_that_comes_back_while_a_segment_is_written_again_leaves_the_log_as_it_was() {
+    let ((disk, ..), hook) = (filled(FULL), Arc::new(OnceLock::new()));
+    let store = Store::open(Returning(disk.clone(), hook.clone()), config(), START).unwrap();
+    let state = |it: &Store| (listed(it), it.holdings().heavy.values().sum::<u64>());
+    let (before, store) = (state(&store), Arc::new(store));
+    hook.set(Arc::downgrade(&store)).unwrap();
+    store.set_spans(Some(spans()));
+    store.upkeep();
+    assert!(state(&store) == before);
+    settle(&store);
+    drop(store);
+    disk.power_cut(1);
+    let store = Store::open(disk, config(), START).unwrap();
+    assert_eq!((listed(&store), store.condition().damage), (before.0, 0));
 }
