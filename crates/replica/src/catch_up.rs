@@ -41,14 +41,23 @@ pub(crate) struct CatchUp {
     trouble: Option<StoreError>,
     /// We have merged from enough sources, and wait only to fence an earlier group.
     readable: bool,
-    /// We have no room for what we lack, all of which is on today's keepers.
-    cramped: bool,
+    room: Room,
     /// All the stores that we wait for are gone.
     stranded: bool,
     /// The highest that we or a source entered the epoch with. We become ready at this one.
     generation: Generation,
     /// When a source may next raise it. Each time the others must be asked again, so a liar must pause.
     next_raise: Instant,
+}
+
+/// Whether our disk can take what we lack.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Room {
+    Untried,
+    /// It cannot, but all of that is on today's keepers.
+    Cramped,
+    /// It cannot, and some of that may be only on stores that no reader asks.
+    Lacking,
 }
 
 /// Our question about one store's standing.
@@ -76,7 +85,7 @@ impl CatchUp {
             progress_at: now,
             trouble: None,
             readable: false,
-            cramped: false,
+            room: Room::Untried,
             stranded: false,
             generation: memory.entered,
             next_raise: now,
@@ -130,7 +139,8 @@ impl CatchUp {
     pub fn admits(&self, access: Access) -> Result<(), Refusal> {
         match access {
             Access::Read | Access::Incomplete if self.readable => Ok(()),
-            Access::Incomplete if self.cramped => Ok(()),
+            Access::Incomplete if self.room == Room::Cramped => Ok(()),
+            Access::Incomplete if self.room == Room::Lacking => Err(Refusal::Full),
             Access::Write if self.trouble == Some(StoreError::Full) => Err(Refusal::Full),
             _ if self.stranded => Err(Refusal::Stranded),
             _ => Err(Refusal::CatchingUp),
@@ -348,6 +358,9 @@ impl CatchUp {
         match merge.finish(&mut self.memo) {
             Ok(merged) => {
                 (self.progress_at, self.trouble) = (now, None);
+                if self.room == Room::Lacking {
+                    self.room = Room::Untried;
+                }
                 self.probes.retain(|id, _| merged.contains(id));
                 let quorum = self.quorum(cx, memory);
                 let [readable, ready] = [Access::Read, Access::Write]
@@ -360,15 +373,28 @@ impl CatchUp {
             Err(error) => {
                 // A group of full stores cannot even out what failed publishes left on some of
                 // them, nor tell that from what an old disk has lost. Readers must ask them all.
-                let among_keepers = self.quorum(cx, memory).earlier_groups().is_empty();
-                let cramped = error == StoreError::Full && among_keepers && in_time;
-                if cramped && !std::mem::replace(&mut self.cramped, true) {
-                    cx.port.actions.push_back(Action::Changed);
+                if error == StoreError::Full && in_time && self.room != Room::Cramped {
+                    self.room = Room::Lacking;
+                    if self.keepers_hold_all(cx, memory) {
+                        self.room = Room::Cramped;
+                        cx.port.actions.push_back(Action::Changed);
+                    }
                 }
                 self.trouble = Some(error);
                 false
             }
         }
+    }
+
+    /// Whether any three keepers of an earlier group include one of today's that has lost nothing.
+    fn keepers_hold_all(&self, cx: &Context, memory: &Memory) -> bool {
+        let all = self.quorum(cx, memory);
+        // A store that has departed may be the only one that has merged from a group before its own.
+        let sources = all.sources.iter().copied().filter(|it| memory.keepers.contains(&it.0));
+        let keepers = Quorum { cx, memory, sources: sources.collect() };
+        let is_lost = |id: &&NodeId| !memory.keepers.contains(id) || !keepers.counts(id);
+        let mut earlier = all.earlier_groups().into_iter().chain(keepers.earlier_groups());
+        earlier.all(|past| past.keepers.iter().filter(is_lost).count() < COPIES)
     }
 }
 

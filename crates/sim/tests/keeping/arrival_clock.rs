@@ -18,7 +18,7 @@ fn filtered<F: Filter>(make: impl Fn() -> F + Send + Sync + 'static) -> Build {
 }
 
 /// A founder of the world with this seed, and one whom it has invited to run so many `nodes`.
-fn invite(seed: u64, nodes: u32) -> (Invitation, Invitation) {
+pub fn invite(seed: u64, nodes: u32) -> (Invitation, Invitation) {
     let mint = Mint::new("simulated", fastrand::Rng::with_seed(seed).u64(..), 5);
     let mut founder = mint.founder(0).clone();
     let mut invite = |role, allowance| {
@@ -31,7 +31,7 @@ fn invite(seed: u64, nodes: u32) -> (Invitation, Invitation) {
 }
 
 /// Starts `count` stores of one operator.
-fn add_stores(world: &mut World, operator: &mut Invitation, count: usize) -> Vec<Node> {
+pub fn add_stores(world: &mut World, operator: &mut Invitation, count: usize) -> Vec<Node> {
     let add = |_| {
         let node = world.add(Role::Store);
         world.setup_mut(node).credential = Some(operator.admit(&world.id(node)).unwrap());
@@ -44,7 +44,7 @@ fn add_stores(world: &mut World, operator: &mut Invitation, count: usize) -> Vec
     stores
 }
 
-fn revoke(world: &mut World, founder: &Invitation, operator: &Invitation) {
+pub fn revoke(world: &mut World, founder: &Invitation, operator: &Invitation) {
     let revocation = founder.revoke(operator.chain()).unwrap();
     let call = world.command(Node(0), Command::Revoke(Box::new(revocation)));
     assert!(matches!(world.wait(call), Reply::Revoked(Ok(()))));

@@ -3,6 +3,7 @@
 mod absence;
 mod arrival_clock;
 mod copies;
+mod full;
 mod stops;
 
 use std::time::Duration;

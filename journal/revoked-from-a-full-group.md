@@ -1,0 +1,14 @@
+# A revocation in a full network stopped history
+
+**Found by** a tester of the operator's tools, with no fault.
+
+**How it showed.** Five stores were 85% to 95% full, and one operator was revoked. Up to 30 of 64 topics then refused pages, partial ones too, with "catching up; retry shortly", for as long as anybody watched.
+
+**Cause.** Each remaining keeper had to copy the revoked store's share, and none had room. A full keeper answered reads only if its group had not changed.
+
+**Fix.** It also answers, as *incomplete*, if fewer than three keepers of each earlier group have departed or are in doubt. Every message then has a copy on one of today's keepers, and such a read asks them all.
+Otherwise the refusal says that the keepers have no room.
+
+**Tests.** `full_stores_serve_whole_pages_after_one_is_revoked`, and `they_serve_no_hole_though_two_of_them_have_lost_their_disks`.
+
+**What is left.** If such a group then loses power, its disks are in doubt and only the revoked store could settle that. It refuses pages until it has room (`they_serve_pages_after_a_power_cut_too`).
