@@ -9,6 +9,7 @@
 | after wrong clocks | A cursor in the midst of history went by its message's stamp. | A cursor notes when its reader last lacked nothing, by the arrival clock. Nothing has expired for it while that is recent. |
 | on a topic with chapters | A silent home, or a finished chapter, has an old key. | Each part is read with that time of the whole. |
 | in a chapter from clocks that were weeks behind, for a cursor from an older or partial page | Such a cursor has no such time, so the chapter's stamps counted. | No message of a chapter came before its pointer, and its terms say when that was by the arrival clock. |
+| for a cursor from an older page, among messages from clocks that were weeks behind (found by the outside check) | Its key lay before the horizon, though the network was minutes old. | Stores tell each other the earliest date that any has given. Until the horizon passes that, keys say nothing. |
 | on a resume one second old | The last reports of a quiet topic are old. | A live stream moves that time on, by its source's clock but never past its own. The gateway adds the silence since. |
 | silence, where chapters had expired and their home had not | A chapter that a reader had not begun was judged by the home's keepers. | A page also goes by that chapter's keepers, and a book notes how far they have gone, since it strikes a chapter that it finds empty. A stream begins a chapter at the start of its range, as a page does. |
 | silence, after a process had stood still for a retention | It found a new source before it missed the old, and that source's reports joined up. | After 15 s without a tick, each stream sweeps. |
@@ -22,7 +23,8 @@
 
 **Tests.** Those in `expiry/vain.rs` and `chapters/expiry.rs`, and `a_stream_is_told_again_when_more_expires_while_it_catches_up`.
 
-**Cost.** A cursor is 11 characters longer. The saved count has one more value at its end, and one without it is read as before.
+**Cost.** A cursor is 11 characters longer. The saved count has two more values at its end, and one without them is read as before. A store's answer about the time is 8 bytes longer.
 
-**What is left.** A step of the arrival clock by more than a retention makes older cursors say it once. Where only two keepers are read, one can.
+**What is left.** Such a cursor among wrong stamps still says it in a network that is older than its retention, or that an earlier release founded. There, messages beyond it may really have expired.
+A step of the arrival clock by more than a retention makes older cursors say it once. Where only two keepers are read, one can.
 A machine that sleeps for a retention stops the clock that would show it.

@@ -47,6 +47,8 @@ pub struct Retention {
     expiry: Expiry,
     /// Messages stored before this may have been deleted, in this run or an earlier one.
     gone: Stamp,
+    /// See [`Reckoning::dawn`]. Zero for a network that began before stores kept it.
+    dawn: Stamp,
     next_save: Instant,
 }
 
@@ -72,7 +74,7 @@ struct Heard {
     ran: Duration,
 }
 
-/// The value of `gone` follows it, except from releases that did not keep one.
+/// The values of `gone` and `dawn` follow it, except from releases that did not keep them.
 #[derive(Default, Serialize, Deserialize)]
 struct Saved {
     count: Option<Stamp>,
@@ -85,11 +87,13 @@ impl Retention {
     /// log's newest message was stored.
     pub fn new(now: Now, setting: Duration, last_stored: Stamp, saved: Option<&[u8]>) -> Self {
         let saved = saved.and_then(|bytes| codec::decode_prefix::<Saved>(bytes).ok());
+        let dawn = if saved.is_none() && last_stored == Stamp(0) { now.wall } else { Stamp(0) };
         let (saved, rest) = saved.unwrap_or_default();
         let count = saved.count.or((last_stored > Stamp(0)).then(|| last_stored.min(now.wall)));
         let retention = agreed(saved.settings.iter().map(|it| it.1).chain([setting]));
         let guess =
             count.map_or(Stamp(0), |count| count.min(now.wall) + period(retention) - retention);
+        let (gone, rest) = codec::decode_prefix(rest).unwrap_or((guess, &[]));
         let fellow = |setting| Fellow { setting: Some(setting), ..Fellow::default() };
         Self {
             setting,
@@ -100,7 +104,8 @@ impl Retention {
             ran: (Duration::ZERO, now.instant),
             group: None,
             expiry: Expiry { now: Stamp(0), retention: setting.max(RETENTION) },
-            gone: codec::decode(rest).unwrap_or(guess),
+            gone,
+            dawn: codec::decode(rest).unwrap_or(dawn),
             next_save: now.instant,
         }
     }
@@ -190,12 +195,14 @@ impl Retention {
     pub fn reach(&self, clock: Stamp) -> Reach {
         // Not by wall clocks, whose jumps say nothing of how old the expired are.
         let age = self.count.map_or(Duration::MAX, |count| count - self.gone);
-        Reach { sent: self.gone, arrived: clock - age.min(self.expiry.retention) }
+        // A message from a slow clock may lie before a horizon that has yet to pass any.
+        let sent = if self.gone > self.dawn { self.gone } else { Stamp(0) };
+        Reach { sent, arrived: clock - age.min(self.expiry.retention) }
     }
 
     pub fn reckoning(&self, now: Now) -> Reckoning {
         let count = self.count.map(|count| count + self.step(now.instant));
-        Reckoning { setting: self.setting, count, wall: now.wall }
+        Reckoning { setting: self.setting, count, wall: now.wall, dawn: self.dawn }
     }
 
     /// Takes the answer to a question that was `asked` at that time.
@@ -204,9 +211,10 @@ impl Retention {
         let Some(fellow) = self.fellows.get_mut(&peer).filter(|_| now - asked < PATIENCE) else {
             return;
         };
-        if fellow.setting.replace(it.setting) != Some(it.setting) {
+        if fellow.setting.replace(it.setting) != Some(it.setting) || it.dawn < self.dawn {
             self.next_save = now;
         }
+        self.dawn = self.dawn.min(it.dawn);
         fellow.heard = Some(Heard { count: it.count, wall: it.wall, at: now, ran });
         fellow.next_ask = now + if it.count.is_some() { period } else { MIN_PERIOD };
     }
@@ -255,7 +263,8 @@ impl Retention {
             let settings = self.fellows.iter().filter_map(|(id, it)| Some((*id, it.setting?)));
             let saved = Saved { count: self.count, lead: self.lead, settings: settings.collect() };
             // More will go before the next save.
-            codec::encode(&(saved, self.gone.max(self.expiry.horizon() + self.period())))
+            let gone = self.gone.max(self.expiry.horizon() + self.period());
+            codec::encode(&(saved, gone, self.dawn))
         })
     }
 
@@ -319,7 +328,7 @@ impl Retention {
         };
         (self.count, self.group) = (Some(count), Some((most, wall)));
         self.expiry = Expiry { now: count.min(least) - retention / MARGIN, retention };
-        self.gone = self.gone.max(self.expiry.horizon());
+        (self.gone, self.dawn) = (self.gone.max(self.expiry.horizon()), self.dawn.min(count));
     }
 }
 

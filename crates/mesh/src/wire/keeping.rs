@@ -30,4 +30,6 @@ pub struct Reckoning {
     /// The time that it has counted up to. `None` while it has nothing to count from.
     pub count: Option<Stamp>,
     pub wall: Stamp,
+    /// As far as it has heard, no store of the network has dated a message earlier.
+    pub dawn: Stamp,
 }

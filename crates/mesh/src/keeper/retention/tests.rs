@@ -214,7 +214,7 @@ fn one_liar_neither_ends_messages_early_nor_has_them_kept_for_ever() {
         for _ in 0..20 {
             now = Now { instant: now.instant + TICK, wall: now.wall + TICK };
             own.tick(now, [liar, NodeId([2; 32])].into_iter());
-            let lie = Reckoning { setting, count: Some(time), wall: time };
+            let lie = Reckoning { setting, count: Some(time), wall: time, dawn: time };
             own.on_reckoning(now.instant, liar, now.instant, lie);
         }
         assert!(own.expiry().horizon() < before);
@@ -394,5 +394,20 @@ fn a_count_that_began_too_high_leaves_no_claim_that_new_messages_are_gone() {
         let reach = group.of(2).reach(EPOCH);
         assert!(reach.sent < EPOCH - 29 * DAY && reach.arrived < EPOCH - 29 * DAY, "{reach:?}");
         group.start(2);
+    }
+}
+
+#[test]
+fn a_store_with_a_new_disk_or_an_earlier_releases_knows_that_messages_may_have_expired() {
+    for is_upgrade in [false, true] {
+        let mut group = Group::new(&[SHORT; 3]);
+        assert_eq!(group.of(0).reach(EPOCH).sent, Stamp(0));
+        group.run(2 * SHORT);
+        let saved = group.stores[0].saved.take().filter(|_| is_upgrade);
+        let old = |saved: Vec<u8>| codec::encode(&codec::decode_prefix::<Saved>(&saved).unwrap().0);
+        group.stores[0].saved = saved.map(old);
+        group.start(0);
+        group.run(4 * SECOND);
+        assert!(group.of(0).reach(EPOCH).sent > EPOCH);
     }
 }

@@ -143,3 +143,21 @@ fn the_cursors_of_a_topic_that_has_long_been_quiet_expire_a_retention_after_they
     world.run_for(42 * SECOND);
     assert!(is_told(&mut world, reader, &first) && is_told(&mut world, reader, &event));
 }
+
+/// The cursor's key lies further back than the retention, and it is not at the end.
+#[test]
+fn a_reader_among_messages_from_clocks_that_were_weeks_behind_hears_of_no_expiry_before_any() {
+    let (mut world, keepers, [reader, writer]) = five(1);
+    start_all(&mut world);
+    for offset in [-FORTY_DAYS_MS, 0] {
+        world.nodes().for_each(|node| world.set_clock(node, offset));
+        world.run_for(20 * SECOND);
+        world.publish(writer, &topic(0), b"hello").unwrap();
+    }
+    let older = world.page(reader, &topic(0), Start::Latest, 1).unwrap().older.unwrap();
+    let cursor = world.page(reader, &topic(0), Start::Before(older), 1).unwrap().newer;
+    assert!(!is_told(&mut world, reader, &cursor));
+    keepers.iter().for_each(|&store| world.kill(store));
+    start_all(&mut world);
+    assert!(!world.page(reader, &topic(0), Start::After(cursor), 1).unwrap().expired);
+}
