@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use base::{Instant, Key, Map, Message, Refusal, Set, Topic, TopicId};
+use base::{COPIES, Instant, Key, Map, Message, Refusal, Set, Topic, TopicId};
 
 use super::book::{Book, MAX_OPEN};
 use super::calls::{Calls, Purpose};
@@ -14,7 +14,7 @@ use super::place::{Place, edge};
 use crate::api::{
     Call, Command, DEADLINE, Event, MAX_PAGE, MAX_WIDE_PAGE, Notice, Page, Reply, Start,
 };
-use crate::streams::{Given, Handover, Headway, Novelty};
+use crate::streams::{Given, HELD_UP, Handover, Headway, Novelty};
 use crate::wire::cursor::Cursor;
 
 /// Before what has failed, or found a chapter still open, is tried again.
@@ -33,6 +33,8 @@ pub struct Stream {
     is_answered: bool,
     /// When it subscribed.
     asked: Instant,
+    /// When it last began a page of the whole topic.
+    page_began: Instant,
     legs: Map<TopicId, Leg>,
     /// The chapters that it has had the whole of.
     finished: Set<TopicId>,
@@ -59,6 +61,8 @@ struct Leg {
     state: State,
     /// Where it last began to read.
     from: Cursor,
+    /// When that was, until it is answered.
+    asked: Option<Instant>,
     trouble: Option<Refusal>,
     headway: Headway,
 }
@@ -87,6 +91,7 @@ impl Stream {
             may_repeat,
             is_answered,
             asked: handover.asked,
+            page_began: now,
             legs,
             finished,
             told,
@@ -128,7 +133,13 @@ impl Stream {
                 let limit = if self.place.is_some() { MAX_WIDE_PAGE } else { 1 };
                 return Ok(Some(self.request(now, limit, usize::MAX)));
             }
-            Stage::Live => self.tend_legs(now, calls, book)?,
+            Stage::Reading | Stage::Owed if self.is_answered && self.is_held_up(now) => {
+                self.tell(calls, self.told.or(Some(Refusal::Unreachable)))
+            }
+            Stage::Live => {
+                self.tend_legs(now, calls, book)?;
+                self.tell_of_legs(now, calls);
+            }
             _ => {}
         }
         Ok(None)
@@ -164,7 +175,10 @@ impl Stream {
         self.place = Some(Place::of(page.newer.clone()));
         let (front, has_news) = (self.place().through(), self.has_news(&page));
         let is_stuck = page.more && self.headway.is_stuck(front, has_news);
-        self.tell(calls, is_stuck.then_some(Refusal::Overloaded));
+        // A slow page ends before the part that it has waited for.
+        let is_slow = page.more && self.is_held_up(now);
+        let trouble = is_stuck.then_some(Refusal::Overloaded);
+        self.tell(calls, trouble.or(is_slow.then_some(Refusal::Unreachable)));
         if std::mem::take(&mut page.expired) {
             self.tell_of_expiry(now, calls);
         }
@@ -216,6 +230,7 @@ impl Stream {
     ) -> Outcome {
         let has_news = matches!(&reply, Reply::Page(Ok(page)) if self.has_news(page));
         let Some(leg) = self.legs.get_mut(&part) else { return Ok(()) };
+        leg.asked = None;
         match reply {
             Reply::Event(event) if part.is_contents() => {
                 if !book.add(event.message.key, &event.message.payload) {
@@ -239,14 +254,21 @@ impl Stream {
                 let pause = (overdue / 16).clamp(PAUSE, LONGEST_PAUSE);
                 let is_stuck = page.more && leg.headway.is_stuck(page.newer.front().0, has_news);
                 leg.state = State::Due(if page.more && !is_stuck { now } else { now + pause });
-                leg.trouble = is_stuck.then_some(Refusal::Overloaded);
+                // So few keepers may all lack what the others have acknowledged.
+                let is_blind = !page.complete && page.newer.front().1.len() < COPIES;
+                let trouble = is_stuck.then_some(Refusal::Overloaded);
+                leg.trouble = trouble.or(is_blind.then_some(Refusal::Unreachable));
                 self.on_drained(now, calls, book, *page)?;
             }
             _ => {}
         }
-        let troubles = || self.legs.values().filter_map(|leg| leg.trouble);
-        self.tell(calls, troubles().max_by_key(|it| it.is_over_quota()));
+        self.tell_of_legs(now, calls);
         Ok(())
+    }
+
+    fn tell_of_legs(&mut self, now: Instant, calls: &mut Calls) {
+        let troubles = self.legs.values().filter_map(|leg| leg.trouble(now));
+        self.tell(calls, troubles.max_by_key(|it| it.is_over_quota()));
     }
 
     fn on_drained(
@@ -299,7 +321,7 @@ impl Stream {
         for after in cursors.into_iter().map(|it| place.start(book, it)) {
             let id = after.topic;
             let (state, trouble, headway) = (State::Due(now), None, Headway::default());
-            let new = || Leg { state, from: after.clone(), trouble, headway };
+            let new = || Leg { state, from: after.clone(), asked: None, trouble, headway };
             let leg = self.legs.entry(id).or_insert_with(new);
             let is_past = book.get(id).is_some_and(|it| it.terms.closes <= book.clock(now));
             match leg.state {
@@ -310,6 +332,7 @@ impl Stream {
             let topic = if id.is_contents() { Topic::contents(id) } else { self.topic.part(id) };
             let purpose = Purpose::Leg { stream: self.call, part: id };
             leg.from.clone_from(&after);
+            leg.asked.get_or_insert(now);
             leg.state = if is_past {
                 let (start, limit, max_bytes) = (Start::After(after), MAX_PAGE, usize::MAX);
                 let read = Command::History { topic, start, limit, max_bytes, partial: true };
@@ -363,7 +386,12 @@ impl Stream {
         self.place.as_mut().expect("it has a cursor by now")
     }
 
-    fn request(&self, now: Instant, limit: usize, max_bytes: usize) -> Request {
+    fn is_held_up(&self, now: Instant) -> bool {
+        now - self.page_began > HELD_UP
+    }
+
+    fn request(&mut self, now: Instant, limit: usize, max_bytes: usize) -> Request {
+        self.page_began = now;
         let start = self.place.as_ref().map_or(Start::Latest, |it| Start::After(it.cursor()));
         let is_waited_for = !self.is_answered && self.stage != Stage::Owed;
         let deadline = if is_waited_for { self.asked } else { now } + DEADLINE;
@@ -401,6 +429,11 @@ impl Stream {
 }
 
 impl Leg {
+    fn trouble(&self, now: Instant) -> Option<Refusal> {
+        let is_held_up = self.asked.is_some_and(|at| now - at > HELD_UP);
+        self.trouble.or(is_held_up.then_some(Refusal::Unreachable))
+    }
+
     fn stop(self, calls: &mut Calls) {
         if let State::Following(call) | State::Draining(call) = self.state {
             calls.cancel(call);

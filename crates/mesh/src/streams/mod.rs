@@ -32,7 +32,7 @@ use self::feed::Feeds;
 pub use self::follow::Handover;
 use self::follow::{Followers, Manner, Wish};
 pub use self::given::{Given, Novelty};
-pub use self::headway::Headway;
+pub use self::headway::{HELD_UP, Headway};
 pub use self::host::Action;
 use self::host::Cx;
 use self::host::Host;

@@ -58,3 +58,18 @@ fn a_stream_says_when_its_node_is_cut_off_and_when_it_is_live_again() {
     assert_eq!(world.notices(stream), [Notice::Live]);
     assert_eq!(world.events(stream).pop().map(|event| event.message.key.id), Some(missed));
 }
+
+/// Its links come and go, and each read of the message takes all its time to fail.
+#[test]
+fn a_stream_whose_node_loses_most_packets_has_a_large_message_soon_or_says_so() {
+    let is_silent = |seed: &u64| {
+        let mut world = World::running(lossy(*seed, 6, 2));
+        let [reader, writer] = world.relays()[..] else { unreachable!() };
+        let stream = world.subscribe(reader, &topic(0), None).unwrap();
+        world.set_loss(reader, 0.66);
+        world.publish(writer, &topic(0), &[7; 64_000]).unwrap();
+        world.run_for(20 * SECOND);
+        world.events(stream).is_empty() && world.notices(stream).is_empty()
+    };
+    assert_eq!((0..300).filter(is_silent).collect::<Vec<_>>(), [0; 0]);
+}

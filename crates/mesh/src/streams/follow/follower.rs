@@ -201,7 +201,11 @@ impl Follower {
 
     pub fn sweep(&mut self, queue: &mut Queue, cause: Cause, urgent: bool) {
         match &mut self.stage {
-            Stage::Live => self.stage = Stage::Sweeping(Sweep::new(cause, self.cursor())),
+            Stage::Live => {
+                let mut sweep = Sweep::new(cause, self.cursor());
+                sweep.overdue = queue.await_page(self.call);
+                self.stage = Stage::Sweeping(sweep);
+            }
             Stage::Sweeping(sweep) if cause != Cause::Check => sweep.restart(cause),
             _ => return,
         }
@@ -218,6 +222,18 @@ impl Follower {
             Stage::Live => self.sweep(queue, Cause::Move, false),
             Stage::Sweeping(_) => self.reads_again = queue.read_again(now, self.call),
             Stage::Backlog { .. } | Stage::Waiting { .. } => {}
+        }
+    }
+
+    /// Its sweep should have had a page by the time `at`, whatever has kept it from that.
+    pub fn on_overdue(&mut self, cx: &mut Cx, queue: &mut Queue, at: Instant) {
+        match &mut self.stage {
+            Stage::Sweeping(sweep) if sweep.overdue != at => {}
+            Stage::Sweeping(sweep) if sweep.cause == Cause::Check && sweep.weight() == 0 => {
+                sweep.overdue = queue.await_page(self.call)
+            }
+            Stage::Sweeping(_) => self.tell(cx, self.told.or(Some(Refusal::Unreachable))),
+            _ => {}
         }
     }
 
@@ -247,6 +263,7 @@ impl Follower {
         let (page, is_last) = match page {
             Ok((page, cut)) => {
                 let is_last = sweep.on_page(cx.host.now(), tally, page.more, cut);
+                sweep.overdue = if is_last { Instant::MAX } else { queue.await_page(self.call) };
                 (page, is_last)
             }
             Err(reason) => {

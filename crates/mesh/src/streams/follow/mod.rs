@@ -15,6 +15,7 @@ pub use self::handover::Handover;
 use self::sweep::{Cause, Turn, Way};
 use self::tally::Opened;
 use self::watch::{Verdict, Watch, usual_interval};
+use super::HELD_UP;
 use super::billing::Parcel;
 use super::host::{Action, Cx, Reading, Widening};
 use crate::api::{self, Call, DEADLINE, MAX_PAGE, MAX_WIDE_PAGE, Page, Reply};
@@ -63,7 +64,6 @@ pub struct Followers {
     /// What each sweep's read counts as, by its ticket.
     reading: Map<u64, usize>,
     tickets: u64,
-    ticked: Option<Instant>,
 }
 
 /// Sweeps that wait for their turn.
@@ -74,7 +74,10 @@ pub struct Queue {
     failed: Vec<Call>,
     /// Those that will read history once more, and when.
     again: VecDeque<(Instant, Call)>,
+    /// Those that should have had a page, and by when.
+    overdue: VecDeque<(Instant, Call)>,
     held: usize,
+    ticked: Option<Instant>,
 }
 
 impl Queue {
@@ -92,6 +95,13 @@ impl Queue {
     fn read_again(&mut self, now: Instant, call: Call) -> Instant {
         self.again.push_back((now + ARRIVAL_SPREAD, call));
         now + ARRIVAL_SPREAD
+    }
+
+    /// Returns when a follower that begins to wait for a page now is held up.
+    fn await_page(&mut self, call: Call) -> Instant {
+        let Some(now) = self.ticked else { return Instant::MAX };
+        self.overdue.push_back((now + HELD_UP, call));
+        now + HELD_UP
     }
 
     fn is_full(&self) -> bool {
@@ -251,7 +261,7 @@ impl Followers {
 
     pub fn tick(&mut self, cx: &mut Cx) {
         // A process that has stood still may find new sources before it has missed the old.
-        if self.ticked.replace(cx.now).is_some_and(|last| cx.now - last > LONG_ABSENCE) {
+        if self.queue.ticked.replace(cx.now).is_some_and(|last| cx.now - last > LONG_ABSENCE) {
             self.all.values_mut().for_each(|it| it.sweep(&mut self.queue, Cause::Absence, false));
         }
         for call in std::mem::take(&mut self.queue.failed) {
@@ -264,6 +274,11 @@ impl Followers {
         while let Some((at, call)) = self.queue.again.pop_front_if(|(at, _)| *at <= cx.now) {
             if let Some(follower) = self.all.get_mut(&call).filter(|it| it.reads_again == at) {
                 follower.read_again(cx.now, &mut self.queue);
+            }
+        }
+        while let Some((at, call)) = self.queue.overdue.pop_front_if(|(at, _)| *at <= cx.now) {
+            if let Some(follower) = self.all.get_mut(&call) {
+                follower.on_overdue(cx, &mut self.queue, at);
             }
         }
         while let Some((_, call)) = self.starting.pop_front_if(|(at, _)| *at <= cx.now) {

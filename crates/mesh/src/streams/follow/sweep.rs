@@ -59,6 +59,8 @@ pub struct Sweep {
     pub turn: Turn,
     pub failures: u8,
     pub headway: Headway,
+    /// When it is held up, unless it has had a page by then.
+    pub overdue: Instant,
     /// What a new source started with. The keepers that were read may lack some of it.
     pub listed: Vec<Report>,
     /// Where a check began.
@@ -85,6 +87,7 @@ impl Sweep {
             turn,
             failures,
             headway: Headway::default(),
+            overdue: Instant::MAX,
             listed: Vec::new(),
             before,
             large,

@@ -1,0 +1,15 @@
+# A stream said `live` while a chapter was out of its reach
+
+**How it showed.** The outside check cut a ring in two for 400 s. Streams said `live` while acknowledged messages of a chapter on the far side were held back for 204 to 237 s.
+
+| cause | fix |
+|---|---|
+| A closed chapter is read with partial pages, and any answer counted as being live. One or two keepers on the near side gave one, and lacked what the other three had taken. | An answer from fewer than three keepers is an interruption. |
+| Only a read that had failed was told of, and a sweep only after three. Each may take 10 s to fail, or wait for its turn. | A stream that has waited 5 s for one page, or for one of its legs to start, says that it is interrupted. A routine check does so only if live messages wait behind it. |
+
+**Tests.** `a_stream_stays_interrupted_while_most_keepers_of_a_closed_chapter_are_cut_off`, `a_stream_whose_backlog_waits_for_a_chapter_says_so` and
+`a_stream_whose_node_loses_most_packets_has_a_large_message_soon_or_says_so`.
+
+**Wrong guess: that timing the pages of the whole topic would do.** A partial page ends without a chapter that does not answer, and the leg that goes back for it then waited in silence.
+
+**Cost.** A stream on a slow line or a saturated node says `interrupted` and `live` more often.
