@@ -19,11 +19,14 @@ The miss remained on busy topics, in five of five runs with a partition. The cop
 
 The publish's own node now looks for it among the chapter's keepers, and publishes it at the home unless two had it in time (`chapters/strays.rs`). One that left no copy stays failed. The tests are in `chapters/outages.rs`.
 
+It forgot them at a restart, as reading the code had shown. Each is now noted in `state.redb` within half a second (`such_a_publish_reaches_them_though_its_node_has_restarted`).
+One that was refused for load is noted only once a search has failed, so that overload brings no more writes.
+
 **Rejected: hiding it from history.** An acknowledged message whose other two disks were lost looks just the same. **Rejected: reading a chapter's end from all five.** One dead store would keep every chapter near it in every cursor.
 
-**Cost.** One small read for a batch of failed publishes, repeated while a keeper is away. Such a message can be late by an eighth of the outage, and a cursor may get it twice.
+**Cost.** Two saves for each, and up to 16 MiB of sealed records on the node's disk. One small read for a batch of failed publishes, repeated while a keeper is away. Such a message can be late by an eighth of the outage, and a cursor may get it twice.
 
 ## What is left
 
-In a chapter, the miss remains if the node restarts first (`such_a_publish_reaches_them_though_its_node_has_restarted`), if the outage lasts a day, or past 16,384 failed publishes or 16 MiB of them.
+In a chapter, the miss remains if the node dies before the publish has failed (`such_a_publish_reaches_them_though_its_node_has_crashed_before_it_failed`): a note before each publish would cost them all a sync. It also remains if the outage lasts a day, or past 16,384 failed publishes or 16 MiB of them.
 Anywhere, it remains if every other home has restarted or changed its group since, or if too few fellows can be compared. A reader that had read the lone copy may get it again.

@@ -25,6 +25,8 @@ pub enum Action {
         work: Work,
         all: bool,
     },
+    /// Writes the note of a failed publish under this key, or removes it.
+    SaveStray(Vec<u8>, Option<Vec<u8>>),
 }
 
 #[derive(Clone, Copy)]

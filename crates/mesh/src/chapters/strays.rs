@@ -2,13 +2,15 @@
 //!
 //! History shows such a copy, but streams and cursors leave a chapter once it has closed. So a node
 //! looks for each of its own. Unless readers must have met it there, it publishes it at the home.
+//! Each is noted on the node's disk, for a restart.
 
 use std::time::Duration;
 
-use base::{Instant, Key, Map, NodeId, Record, Stamp, TopicId};
+use base::{Instant, Key, Map, NodeId, Record, Stamp, TopicId, codec};
 
+use super::Chapters;
 use super::book::{arrival, is_timely};
-use super::calls::{Calls, Purpose};
+use super::calls::{Action, Calls, Purpose};
 use crate::api::{Call, Command, MAX_BEHIND};
 use crate::wire::frame::{Finding, Question};
 
@@ -27,6 +29,8 @@ pub struct Strays {
     bytes: usize,
     /// Those that their chapter's keepers are being asked about.
     sought: Vec<Call>,
+    /// The keys of notes that are to be taken off the disk.
+    stale: Vec<Vec<u8>>,
 }
 
 struct Stray {
@@ -37,6 +41,33 @@ struct Stray {
     since: Instant,
     /// Never, while it waits for an answer.
     due: Instant,
+    note: Note,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+pub enum Note {
+    /// Until it has been looked for in vain. A note of each that is refused for load would add to that.
+    Deferred,
+    Due,
+    Saved,
+}
+
+impl Stray {
+    fn key(&self) -> Vec<u8> {
+        [self.chapter.0, self.record.id().0].concat()
+    }
+}
+
+impl Chapters {
+    /// Goes on with the values of an earlier run's [`Action::SaveStray`]s.
+    pub fn with_strays(mut self, now: Instant, saved: impl Iterator<Item = Vec<u8>>) -> Self {
+        let notes = saved.flat_map(|it| codec::decode::<(Record, TopicId, Stamp)>(&it));
+        for (number, (record, chapter, closes)) in (Call::INNER..).zip(notes) {
+            let call = Call { number, ..Call::NOBODY };
+            self.writes.strays.add((call, &record), (chapter, closes), now, Note::Saved);
+        }
+        self
+    }
 }
 
 impl Strays {
@@ -46,23 +77,27 @@ impl Strays {
         (call, record): (Call, &Record),
         (chapter, closes): (TopicId, Stamp),
         deadline: Instant,
+        note: Note,
     ) {
         if self.all.len() < MAX_STRAYS && self.bytes < MAX_BYTES && !self.all.contains_key(&call) {
             self.bytes += record.bytes().len();
             let (record, since, due) = (record.clone(), deadline, deadline + PAUSE);
-            self.all.insert(call, Stray { record, chapter, closes, since, due });
+            self.all.insert(call, Stray { record, chapter, closes, since, due, note });
         }
     }
 
     /// It is where readers find it, or nowhere.
     pub fn forget(&mut self, call: Call) {
-        self.bytes -= self.all.swap_remove(&call).map_or(0, |it| it.record.bytes().len());
+        let Some(stray) = self.all.swap_remove(&call) else { return };
+        self.bytes -= stray.record.bytes().len();
+        self.stale.extend((stray.note == Note::Saved).then(|| stray.key()));
     }
 
     pub fn postpone(&mut self, now: Instant, call: Call) {
         match self.all.get_mut(&call) {
             Some(it) if now - it.since < MAX_BEHIND => {
-                it.due = now + PAUSE.max((now - it.since) / 8)
+                it.due = now + PAUSE.max((now - it.since) / 8);
+                it.note = if it.note == Note::Deferred { Note::Due } else { it.note };
             }
             _ => self.forget(call),
         }
@@ -70,6 +105,14 @@ impl Strays {
 
     pub fn tick(&mut self, now: Instant, calls: &mut Calls) {
         self.all.shrink_to(2 * self.all.len());
+        for key in std::mem::take(&mut self.stale) {
+            calls.push(Action::SaveStray(key, None));
+        }
+        for stray in self.all.values_mut().filter(|it| it.note == Note::Due) {
+            stray.note = Note::Saved;
+            let value = codec::encode(&(&stray.record, stray.chapter, stray.closes));
+            calls.push(Action::SaveStray(stray.key(), Some(value)));
+        }
         let first = self.all.values().filter(|it| it.due <= now).min_by_key(|it| it.due);
         let Some(first) = first.filter(|_| self.sought.is_empty()) else { return };
         let (me, chapter) = (first.record.origin(), first.chapter);

@@ -6,7 +6,7 @@ use base::{Instant, Map, Party, Record, Refusal, Set, Stamp, TopicId};
 
 use super::book::{Book, Chapter, MARGIN};
 use super::calls::{Action, Calls};
-use super::strays::Strays;
+use super::strays::{Note, Strays};
 use crate::api::{Call, Published, Reply};
 use crate::client::Unplaced;
 
@@ -75,7 +75,9 @@ impl Writes {
         let is_late =
             result.as_ref().is_ok_and(|it| it.arrived + MARGIN > closes || at_home >= closes);
         if is_late || result.as_ref().is_err_and(|it| *it != Refusal::NeverStored) {
-            self.strays.add((call, &record), (chapter, closes), deadline);
+            let is_for_load = result.as_ref().is_err_and(|it| it.is_for_load());
+            let note = if is_for_load { Note::Deferred } else { Note::Due };
+            self.strays.add((call, &record), (chapter, closes), deadline, note);
         }
         let (reason, until) = match result {
             Ok(_) if is_late => (Refusal::StaleView, Instant::MAX),

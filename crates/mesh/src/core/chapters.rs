@@ -3,6 +3,7 @@
 use base::Refusal;
 
 use super::Core;
+use super::saved::Shelf;
 use crate::api::{Call, Command, Reply};
 use crate::calls::Owed;
 use crate::chapters::{Action, Chapters, Context};
@@ -42,6 +43,7 @@ impl Core {
                 let (client, mut cx, _) = self.client();
                 client.consult(&mut cx, call, work, all);
             }
+            Action::SaveStray(key, value) => self.save(Shelf::Strays, &key, value),
         }
         true
     }

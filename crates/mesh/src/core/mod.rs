@@ -180,7 +180,8 @@ impl Core {
             clocks: Clocks::new(now),
             keys: KeyCache::default(),
             streams: Streams::default(),
-            chapters: Chapters::new(fastrand::Rng::with_seed(!setup.seed)),
+            chapters: Chapters::new(fastrand::Rng::with_seed(!setup.seed))
+                .with_strays(now.instant, saved.take(Shelf::Strays).into_iter().map(|it| it.1)),
             calls: OpenCalls::default(),
 
             now,

@@ -23,6 +23,8 @@ pub enum Shelf {
     Deposits = b'p',
     Retention = b't',
     Replays = b'y',
+    /// The rest of the key is a chapter's id and a message's.
+    Strays = b'f',
 }
 
 /// The saves that are not yet on disk.

@@ -126,7 +126,7 @@ fn a_reader_is_told_of_chapters_that_have_expired_before_their_home() {
 }
 
 /// Names a chapter of 10 s at a place that expires on time. Returns its keepers.
-fn name_a_chapter(busy: &mut Busy) -> Vec<Node> {
+pub fn name_a_chapter(busy: &mut Busy) -> Vec<Node> {
     let (home, directory) = (keepers(&busy.world), busy.world.setup(Node(0)).directory.clone());
     let now = busy.world.wall(home[0], busy.world.now());
     let terms = |salt| (now, now + 10 * SECOND, now + 15 * SECOND, salt);

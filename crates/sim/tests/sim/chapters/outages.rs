@@ -1,10 +1,11 @@
 //! Streams and cursors of a topic with chapters, when keepers are down or cut off.
 
 use base::codec;
-use mesh::{Cursor, Start};
-use sim::{Blocks, Node, Settings};
+use mesh::{Cursor, Notice, Start};
+use sim::{Blocks, Node, Settings, World};
 
 use super::backlogs::chapters;
+use super::expiry::name_a_chapter;
 use super::liars::keepers;
 use super::readers::{newcomer, point, read_on};
 use super::{Busy, small_chapters};
@@ -60,7 +61,7 @@ fn a_partial_page_then_gives_a_short_cursor_that_leads_to_no_old_message() {
 
 /// A store publishes just after it has been cut off from a chapter that it keeps, and holds the only
 /// copy until that has closed. Says whether a stream and a cursor get what history then shows.
-fn is_given_from_a_closed_chapter(rank: usize, restarts: bool) -> [bool; 2] {
+fn is_given_from_a_closed_chapter(rank: usize, restarts_after: Option<u32>) -> [bool; 2] {
     let mut busy = Busy::new(Settings { stores: 30, ..small_chapters(41) });
     let reader = busy.world.relays()[0];
     let stream = busy.world.subscribe(reader, &topic(0), None).unwrap();
@@ -81,18 +82,20 @@ fn is_given_from_a_closed_chapter(rank: usize, restarts: bool) -> [bool; 2] {
     let cut = busy.world.partition(&[lone], Blocks::Both);
     let record = busy.world.seal(lone, busy.world.now(), &topic(0), b"typed while cut off");
     busy.send(lone, record.clone());
-    busy.run_for(40 * SECOND);
-    let mut cursor = busy.world.page(reader, &topic(0), Start::Latest, 1).unwrap().newer;
-    busy.world.publish(reader, &topic(0), b"meanwhile").unwrap();
-    read_on(&mut busy.world, reader, &mut cursor);
-    if restarts {
+    busy.run_for(restarts_after.unwrap_or(0) * SECOND);
+    if restarts_after.is_some() {
         busy.world.kill(lone);
         busy.world.start(lone);
     }
+    busy.run_for((40 - restarts_after.unwrap_or(0)) * SECOND);
+    let mut cursor = busy.world.page(reader, &topic(0), Start::Latest, 1).unwrap().newer;
+    busy.world.publish(reader, &topic(0), b"meanwhile").unwrap();
+    read_on(&mut busy.world, reader, &mut cursor);
     busy.world.heal(cut);
     busy.run_for(45 * SECOND);
     let in_chapter = ids(&busy.world.history(reader, &topic(0).part(chapter)).unwrap());
-    assert!(busy.refused == 1 && in_chapter.contains(&record.id()), "it kept no copy");
+    let has_failed = !busy.acknowledged.contains(&record.key());
+    assert!(has_failed && in_chapter.contains(&record.id()), "it kept no copy");
     assert!(busy.history(reader).contains(&record.id()));
     let paged = read_on(&mut busy.world, reader, &mut cursor).0;
     [busy.streamed(stream), paged].map(|given| given.contains(&record.id()))
@@ -100,14 +103,19 @@ fn is_given_from_a_closed_chapter(rank: usize, restarts: bool) -> [bool; 2] {
 
 #[test]
 fn a_failed_publish_that_appears_in_a_closed_chapter_reaches_streams_and_cursors() {
-    assert_eq!([0, 1, 2].map(|rank| is_given_from_a_closed_chapter(rank, false)), [[true; 2]; 3]);
+    assert_eq!([0, 1, 2].map(|rank| is_given_from_a_closed_chapter(rank, None)), [[true; 2]; 3]);
 }
 
-/// Only its own node looks for it, and keeps no note of that on its disk.
+#[test]
+fn such_a_publish_reaches_them_though_its_node_has_restarted() {
+    assert_eq!([12, 40].map(|it| is_given_from_a_closed_chapter(0, Some(it))), [[true; 2]; 2]);
+}
+
+/// Only its own node looks for it, and notes it on its disk only once it has failed.
 #[test]
 #[should_panic(expected = "only history has it")]
-fn such_a_publish_reaches_them_though_its_node_has_restarted() {
-    assert_eq!(is_given_from_a_closed_chapter(0, true), [true; 2], "only history has it");
+fn such_a_publish_reaches_them_though_its_node_has_crashed_before_it_failed() {
+    assert_eq!(is_given_from_a_closed_chapter(0, Some(1)), [true; 2], "only history has it");
 }
 
 #[test]
@@ -123,4 +131,53 @@ fn a_failed_publish_that_left_no_copy_in_its_chapter_never_appears() {
     busy.world.heal(cut);
     busy.run_for(60 * SECOND);
     assert_eq!((busy.refused, busy.history(reader)), (1, busy.expected()));
+}
+
+/// The two keepers on its side answer a partial page, and lack what the other three have taken.
+#[test]
+fn a_stream_stays_interrupted_while_most_keepers_of_a_closed_chapter_are_cut_off() {
+    let mut busy =
+        Busy::new(Settings { stores: 30, largest_chapter: u64::MAX, ..small_chapters(43) });
+    let reader = busy.world.relays()[0];
+    let stream = busy.world.subscribe(reader, &topic(0), None).unwrap();
+    let far = name_a_chapter(&mut busy);
+    for _ in 0..3 {
+        busy.world.publish(far[0], &topic(0), b"hello").unwrap();
+        busy.run_for(SECOND);
+    }
+    let cut = busy.world.partition(&far[..3], Blocks::Both);
+    let (sent, _) = busy.world.publish(far[0], &topic(0), b"over there").unwrap();
+    busy.world.run_for(60 * SECOND);
+    let cursor = busy.events[&stream].last().unwrap().cursor.clone();
+    let streams = [stream, busy.world.subscribe(reader, &topic(0), Some(cursor)).unwrap()];
+    busy.world.run_for(20 * SECOND);
+    let state = |world: &mut World, call| {
+        let has_it = world.events(call).iter().any(|it| it.message.key.id == sent);
+        (has_it, world.notices(call).last().is_some_and(|it| *it != Notice::Live))
+    };
+    assert_eq!(streams.map(|it| state(&mut busy.world, it)), [(false, true); 2]);
+    busy.world.heal(cut);
+    busy.world.run_for(20 * SECOND);
+    assert_eq!(streams.map(|it| state(&mut busy.world, it)), [(true, false); 2]);
+}
+
+#[test]
+fn a_stream_whose_backlog_waits_for_a_chapter_says_so() {
+    let mut busy =
+        Busy::new(Settings { stores: 30, largest_chapter: u64::MAX, ..small_chapters(43) });
+    let reader = busy.world.relays()[0];
+    let cursor = busy.world.page(reader, &topic(0), Start::Latest, 1).unwrap().newer;
+    busy.publish(2, 4, 10);
+    let far = name_a_chapter(&mut busy);
+    busy.publish(5, 4, 10);
+    busy.run_for(20 * SECOND);
+    far.iter().for_each(|&store| busy.world.pause(store));
+    let stream = busy.world.subscribe(reader, &topic(0), Some(cursor)).unwrap();
+    busy.world.run_for(6 * SECOND);
+    let notices = busy.world.notices(stream);
+    assert!(matches!(notices[..], [Notice::Interrupted(_), ..]), "{notices:?}");
+    far.iter().for_each(|&store| busy.world.resume(store));
+    busy.world.run_for(30 * SECOND);
+    assert_eq!(busy.world.notices(stream).last(), Some(&Notice::Live));
+    assert_eq!(busy.world.events(stream).len(), busy.acknowledged.len());
 }
