@@ -9,6 +9,8 @@ use crate::wire::Stamp;
 pub const STAMP_LIFE: Duration = Duration::from_secs(9 * 60);
 /// A node takes a stamp up to 2 s ahead of its clock.
 const LEAD: Duration = Duration::from_secs(1);
+/// Two greetings that agree this well were not held up, or were held up as every answer is.
+const AGREEMENT: Duration = Duration::from_millis(5);
 
 #[derive(Default)]
 pub struct Clock(Mutex<State>);
@@ -16,15 +18,25 @@ pub struct Clock(Mutex<State>);
 /// Times are in microseconds.
 #[derive(Default)]
 struct State {
-    /// The time in the last greeting, and when that arrived.
-    reading: Option<(u64, Instant)>,
+    /// The greeting that stamps go by.
+    reading: Reading,
+    latest: Reading,
     last_stamp: u64,
 }
 
+/// The time in a greeting, and when that was read.
+#[derive(Clone, Copy, Default)]
+struct Reading(Option<(u64, Instant)>);
+
 impl Clock {
-    /// Takes the time from a greeting.
+    /// Takes the time from a greeting. One that is behind may have waited to be read, and would put
+    /// our messages before earlier ones. So it counts only if the one before it agrees.
     pub fn set(&self, now: u64) {
-        self.state().reading = Some((now, Instant::now()));
+        let (mut state, reading) = (self.state(), Reading(Some((now, Instant::now()))));
+        if now >= state.now() || now.abs_diff(state.latest.now()) <= AGREEMENT.as_micros() as u64 {
+            state.reading = reading;
+        }
+        state.latest = reading;
     }
 
     /// A greeting is old when it arrives, so without this a reply could precede what it answers.
@@ -45,6 +57,9 @@ impl Clock {
     /// Whether the clock explains a refusal of `stamp`. If so, stamps start again from now.
     pub fn disowns(&self, stamp: Stamp) -> bool {
         let mut state = self.state();
+        if state.now() > state.latest.now() + LEAD.as_micros() as u64 {
+            state.reading = state.latest;
+        }
         let [now, sent_at] = [state.now(), stamp.sent_at].map(Duration::from_micros);
         if Duration::from_micros(state.last_stamp) > now + LEAD {
             state.last_stamp = 0;
@@ -59,7 +74,13 @@ impl Clock {
 
 impl State {
     fn now(&self) -> u64 {
-        self.reading.map_or(0, |(then, at)| then.saturating_add(at.elapsed().as_micros() as u64))
+        self.reading.now()
+    }
+}
+
+impl Reading {
+    fn now(self) -> u64 {
+        self.0.map_or(0, |(then, at)| then.saturating_add(at.elapsed().as_micros() as u64))
     }
 }
 
@@ -68,6 +89,29 @@ mod tests {
     use super::*;
 
     const HOUR: u64 = 3_600_000_000;
+
+    #[test]
+    fn a_greeting_that_waited_sets_nothing_back_but_two_that_agree_do() {
+        let clock = Clock::default();
+        [HOUR, HOUR - 3_000_000, HOUR - 1_000_000].into_iter().for_each(|now| clock.set(now));
+        assert!(clock.state().now() >= HOUR);
+        while clock.state().now() >= HOUR {
+            clock.set(HOUR / 2);
+        }
+        assert!(clock.stamp().sent_at < HOUR);
+    }
+
+    /// Nothing shows how long the only greeting has waited.
+    #[test]
+    #[should_panic(expected = "it precedes a message that was acknowledged")]
+    fn a_first_greeting_that_waited_puts_no_message_out_of_order() {
+        let (clock, sent_otherwise) = (Clock::default(), HOUR);
+        clock.set(0);
+        assert!(
+            clock.stamp().sent_at > sent_otherwise,
+            "it precedes a message that was acknowledged"
+        );
+    }
 
     #[test]
     fn stamps_follow_what_was_read_but_not_a_wrong_clock() {

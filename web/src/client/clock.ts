@@ -6,17 +6,28 @@ import type { Message, Stamp } from "./types.ts";
 const LEAD_US = 1e6;
 /** The device's two clocks may part by this much before the node is asked for the time. */
 const DRIFT_MS = 1000;
+/** Two greetings that agree this well were not held up, or were held up as every answer is. */
+const AGREEMENT_US = 5000;
 
 export class Clock {
-  private reading = { node: 0, wall: 0, steady: 0 };
+  /** The node's clock less the steady one, by the greeting that stamps go by. */
+  private offset = 0;
+  private latest = { offset: 0, wall: 0, steady: 0 };
   private last = 0;
   private wasRefused = false;
 
-  /** Takes the time from a greeting. */
+  /**
+   * Takes the time from a greeting. One that is behind may have waited to be read, and would put our
+   * messages before earlier ones. So it counts only after a refusal, or if the one before it agrees.
+   */
   set(node: number): void {
+    const steady = performance.now();
+    const offset = node - 1000 * steady;
+    const agrees = Math.abs(offset - this.latest.offset) <= AGREEMENT_US;
+    if (offset > this.offset || agrees || this.wasRefused) this.offset = offset;
     if (this.wasRefused && this.last > node + LEAD_US) this.last = 0;
     this.wasRefused = false;
-    this.reading = { node, wall: Date.now(), steady: performance.now() };
+    this.latest = { offset, wall: Date.now(), steady };
   }
 
   /** A greeting is old when it arrives, so without this a reply could precede what it answers. */
@@ -44,13 +55,12 @@ export class Clock {
 
   /** A wall clock that has run ahead was set, or the device slept. Only the node can tell which. */
   get needsGreeting(): boolean {
-    const { wall, steady } = this.reading;
+    const { wall, steady } = this.latest;
     return this.wasRefused || Date.now() - wall > performance.now() - steady + DRIFT_MS;
   }
 
   private now(): number {
-    const { node, steady } = this.reading;
-    return node + Math.floor(1000 * (performance.now() - steady));
+    return Math.floor(this.offset + 1000 * performance.now());
   }
 }
 

@@ -1,13 +1,13 @@
 //! The channels that a client is in. Each is one subscription.
 
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
 
 use ::client::Refusal;
 use ::client::wire::{Notice, Request, Tag};
 use base::Key;
 
 use super::client::Client;
-use super::names::{CHANNEL_RULE, Channel};
+use super::names::{CHANNEL_RULE, Channel, time};
 use super::numeric;
 use super::output::{Batch, Label, Output};
 use crate::service::Delivery;
@@ -25,7 +25,8 @@ pub struct Channels {
     seats: Vec<Seat>,
     /// What this connection sent and its subscriptions have not yet brought back. A keeper passes a
     /// message on before it has three copies, so showing that would be a false acknowledgement.
-    own: BTreeSet<Key>,
+    /// With whether the client has been told that it was refused.
+    own: BTreeMap<Key, bool>,
 }
 
 struct Seat {
@@ -113,15 +114,26 @@ impl Channels {
 
     /// Keeps a message that this connection is publishing out of its live messages.
     pub fn expect_own(&mut self, channel: &Channel, message: Key) {
-        if self.position(channel).is_some() && self.own.insert(message) && self.own.len() > MAX_OWN
-        {
+        if self.position(channel).is_some() {
+            self.own.insert(message, false);
+        }
+        if self.own.len() > MAX_OWN {
             self.own.pop_first();
+        }
+    }
+
+    /// Notes that the client's own `message` was refused.
+    pub fn on_unstored(&mut self, channel: &Channel, message: Key, out: &mut Output) {
+        if let Some(is_refused) = self.own.get_mut(&message) {
+            *is_refused = true;
+        } else if self.position(channel).is_some() {
+            tell_of_refused(channel, message, out);
         }
     }
 
     /// Whether a channel that the client takes for live has yet to bring back its own `message`.
     pub fn awaits(&self, channel: &Channel, message: Key) -> bool {
-        self.own.contains(&message)
+        self.own.contains_key(&message)
             && self.position(channel).is_some_and(|index| self.seats[index].flow == Flow::Live)
     }
 
@@ -145,12 +157,15 @@ impl Channels {
     }
 
     pub fn on_delivery(&mut self, tag: Tag, delivery: &Delivery, out: &mut Output) {
-        let is_own = self.own.remove(&delivery.message.key);
+        let key = delivery.message.key;
+        let own = self.own.remove(&key);
         let Some(index) = self.index(tag) else { return };
         let seat = &mut self.seats[index];
-        if !is_own {
+        if own.is_none() {
             out.post(delivery.irc(&out.node));
-        } else if seat.flow == Flow::Overtaken(delivery.message.key) {
+        } else if own == Some(true) {
+            tell_of_refused(&seat.channel, key, out);
+        } else if seat.flow == Flow::Overtaken(key) {
             seat.flow = Flow::Live;
             out.send("NOTICE", &[seat.channel.name(), LIVE]);
         }
@@ -192,6 +207,12 @@ impl Channels {
     fn position(&self, channel: &Channel) -> Option<usize> {
         self.seats.iter().position(|seat| seat.channel == *channel)
     }
+}
+
+fn tell_of_refused(channel: &Channel, message: Key, out: &mut Output) {
+    let sent = time(message.sent_at);
+    let text = format!("Your message of {sent} was refused, but others may see it all the same");
+    out.send("NOTICE", &[channel.name(), &text]);
 }
 
 /// No node knows who reads a topic, so a client sees only itself.

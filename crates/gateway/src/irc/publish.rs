@@ -26,7 +26,9 @@ pub struct Publish {
     verb: &'static str,
     label: Label,
     channel: Channel,
-    echo: Option<(Key, Post)>,
+    /// `None` if it was refused before it was sealed.
+    key: Option<Key>,
+    echo: Option<Post>,
     due: Instant,
     result: Option<Result<(), Refusal>>,
 }
@@ -67,19 +69,29 @@ impl Client {
         let started = payload.and_then(|payload| {
             let key = self.session.publish(tag, channel.topic(), None, payload.as_bytes())?;
             self.channels.expect_own(&channel, key);
-            Ok(out.caps.has(Cap::EchoMessage).then(|| {
+            let echo = out.caps.has(Cap::EchoMessage).then(|| {
                 let (origin, sender) = (out.node, out.nick.clone());
                 let message =
                     Message { key, origin, sender, payload: payload.into(), verified: true };
-                (key, Post::new(channel.topic(), &message, &out.node))
-            }))
+                Post::new(channel.topic(), &message, &out.node)
+            });
+            Ok((Some(key), echo))
         });
-        let echo = started.unwrap_or_else(|refusal| {
+        let (key, echo) = started.unwrap_or_else(|refusal| {
             self.session.refuse(tag, refusal);
-            None
+            (None, None)
         });
         let due = Instant::now() + ECHO_WAIT;
-        self.publishes.push_back(Publish { tag, verb, label, channel, echo, due, result: None });
+        self.publishes.push_back(Publish {
+            tag,
+            verb,
+            label,
+            channel,
+            key,
+            echo,
+            due,
+            result: None,
+        });
     }
 
     pub(super) fn on_published(&mut self, tag: Tag, result: Result<(), Refusal>) {
@@ -94,10 +106,10 @@ impl Client {
 
     /// Answers in the order of the commands, which is also the order of history.
     pub fn answer_publishes(&mut self, out: &mut Output) {
-        while let Some(Publish { result: Some(result), channel, echo, due, .. }) =
+        while let Some(Publish { result: Some(result), channel, key, echo, due, .. }) =
             self.publishes.front()
         {
-            if let (Ok(()), Some((key, _))) = (result, echo)
+            if let (Ok(()), Some(key), Some(_)) = (result, key, echo)
                 && self.channels.awaits(channel, *key)
             {
                 if Instant::now() < *due {
@@ -106,11 +118,14 @@ impl Client {
                 self.channels.overtake(channel, *key, out);
             }
             let done = self.publishes.pop_front().expect("it is the front");
-            out.respond(done.label, |out| match (done.result, done.echo) {
-                (Some(Err(refusal)), _) => out.refuse(done.verb, done.channel.name(), &refusal),
-                (_, Some((_, echo))) => out.post(&echo),
+            out.respond(done.label, |out| match (&done.result, &done.echo) {
+                (Some(Err(refusal)), _) => out.refuse(done.verb, done.channel.name(), refusal),
+                (_, Some(echo)) => out.post(echo),
                 (_, None) => {}
             });
+            if let (Some(Err(_)), Some(key)) = (done.result, done.key) {
+                self.channels.on_unstored(&done.channel, key, out);
+            }
         }
     }
 }

@@ -2,14 +2,14 @@
 //!
 //! One thread appends, syncs once for all that is queued, and then passes the publishes on. Those
 //! without a key that a session sent behind them come this way too, to keep their order.
-//! A file is named `<wall clock>-<running time>.v1`, as of its creation, and is a row of records:
+//! A file is named `<wall clock>-<running time>.v2`, as of its creation, and is a row of records:
 //!
 //! | bytes | field |
 //! |---|---|
 //! | 8 | the [`KeyId`] |
 //! | 8 | `sent_at`, little-endian |
-//! | 4 | the payload's digest |
-//! | 4 | the digest of the fields above |
+//! | 16, or 4 in a `.v1` file | the payload's digest |
+//! | 4 | the start of the digest of the fields above |
 //!
 //! Each try has a record. One whose `sent_at` has the bit [`UNSENT`] takes a try back, or all
 //! of them if its digest is [`ALL`].
@@ -36,10 +36,12 @@ use super::switch::Switch;
 use super::{invalid, refused};
 use crate::Config;
 
-const EXTENSION: &str = "v1";
-const RECORD: usize = 24;
+const EXTENSION: &str = "v2";
+const RECORD: usize = 36;
+const OLD_EXTENSION: &str = "v1";
+const OLD_RECORD: usize = 24;
 const UNSENT: u64 = 1 << 63;
-const ALL: Digest = [0xff; 4];
+const ALL: Digest = shortened([0xff; 16]);
 /// Once the core has refused this node's clock, new tries are refused unlogged for this long. A try
 /// that is logged just before a crash cannot be told from one that was sent.
 const DOUBT: Duration = Duration::from_secs(2);
@@ -117,9 +119,10 @@ impl Keys {
         match table.get(key, now) {
             Some(known) if known.digest == digest && known.copies.is_some() => Ok(known),
             _ if self.doubted.lock().is_some_and(holds) => Err(refused(base::Refusal::OwnClock)),
-            Some(known) if known.digest == digest => {
+            // A short digest may be another payload's, so only the keepers can acknowledge this one.
+            Some(known) if [digest, shortened(digest)].contains(&known.digest) => {
                 table.count_try(key, known.sent_at, 1);
-                Ok(known)
+                Ok(Known { digest, copies: None, ..known })
             }
             Some(_) => Err(invalid("this key was used with another payload; use a new key")),
             None if table.count() >= self.max_keys => Err(Refusal::new(
@@ -269,7 +272,7 @@ impl Created {
     }
 
     fn of(path: &Path) -> Option<Self> {
-        path.extension().filter(|extension| *extension == EXTENSION)?;
+        path.extension().filter(|it| *it == EXTENSION || *it == OLD_EXTENSION)?;
         let name = path.file_stem()?.to_str()?;
         let (wall, running) = name.split_once('-').unwrap_or((name, "0"));
         let running = Duration::from_micros(running.parse().ok()?);
@@ -289,7 +292,9 @@ fn load(folder: &Path, now: Now) -> io::Result<(KeyTable, Written, Duration)> {
             fs::remove_file(path)?;
             continue;
         }
-        for (key, sent_at, digest) in fs::read(&path)?.as_chunks().0.iter().filter_map(decode) {
+        let is_old = path.extension().is_some_and(|it| it == OLD_EXTENSION);
+        let size = if is_old { OLD_RECORD } else { RECORD };
+        for (key, sent_at, digest) in fs::read(&path)?.chunks_exact(size).filter_map(decode) {
             let (is_try, sent_at) = (sent_at.0 & UNSENT == 0, Stamp(sent_at.0 & !UNSENT));
             match table.get(key, now) {
                 _ if !is_try && digest == ALL => table.void(key, sent_at),
@@ -325,18 +330,26 @@ fn encode(key: KeyId, sent_at: Stamp, payload: Digest) -> [u8; RECORD] {
     let mut record = [0; RECORD];
     record[..8].copy_from_slice(&key.0);
     record[8..16].copy_from_slice(&sent_at.0.to_le_bytes());
-    record[16..20].copy_from_slice(&payload);
-    let check = digest(&record[..20]);
-    record[20..].copy_from_slice(&check);
+    record[16..32].copy_from_slice(&payload);
+    let check = digest(&record[..32]);
+    record[32..].copy_from_slice(&check[..4]);
     record
 }
 
 /// `None` for a record that a power cut tore. Its message was never sent.
-fn decode(record: &[u8; RECORD]) -> Option<(KeyId, Stamp, Digest)> {
-    let key = KeyId(*record.first_chunk()?);
-    let sent_at = Stamp(u64::from_le_bytes(*record[8..].first_chunk()?));
-    let payload = *record[16..].first_chunk()?;
-    (encode(key, sent_at, payload) == *record).then_some((key, sent_at, payload))
+fn decode(record: &[u8]) -> Option<(KeyId, Stamp, Digest)> {
+    let (fields, check) = record.split_last_chunk::<4>()?;
+    let (key, rest) = fields.split_first_chunk()?;
+    let (sent_at, kept) = rest.split_first_chunk()?;
+    let mut payload = Digest::default();
+    payload[..kept.len()].copy_from_slice(kept);
+    let sent_at = Stamp(u64::from_le_bytes(*sent_at));
+    digest(fields).starts_with(check).then_some((KeyId(*key), sent_at, payload))
+}
+
+/// What a `.v1` file keeps of a digest.
+const fn shortened([a, b, c, d, ..]: Digest) -> Digest {
+    (u32::from_le_bytes([a, b, c, d]) as u128).to_le_bytes()
 }
 
 #[cfg(test)]
@@ -350,7 +363,7 @@ mod tests {
         let (topic, payload) = (base::TopicId([1; 16]), [0; base::MAX_PAYLOAD]);
         let record = Record::decoy(topic, NodeId([2; 32]), Stamp(3), 0, &payload);
         let publish = |number| {
-            let (call, key) = (Call { session: 1, number }, Some((KeyId([4; 8]), [5; 4])));
+            let (call, key) = (Call { session: 1, number }, Some((KeyId([4; 8]), [5; 16])));
             keys.publish(Outgoing { call, record: record.clone(), key }, Arc::default())
         };
         let fitting = limits::bytes(config.max_in_flight).div_ceil(record.bytes().len());
@@ -372,7 +385,7 @@ mod tests {
             let key = KeyId::new("ada", charter.namespace().topic("general").unwrap().id(), b"k1");
             let then = Now { instant: Instant(0), wall: then.wall };
             let known = load(&folder, then).unwrap().0.get(key, then).unwrap();
-            assert_eq!(known.digest, digest(b"once"));
+            assert_eq!(known.digest, shortened(digest(b"once")));
         }
     }
 
@@ -382,8 +395,12 @@ mod tests {
         let now = Now { instant: Instant(0), wall: Stamp(1 << 50) };
         let wild = now.wall + 10 * RETRY_WINDOW;
         let tries = [(1, 0), (2, 0), (1, 0), (2, 0), (1, UNSENT), (2, UNSENT), (1, UNSENT)];
-        let records = tries.map(|(key, bit)| encode(KeyId([key; 8]), Stamp(wild.0 | bit), [0; 4]));
-        fs::write(folder.path().join(format!("{}.v1", wild.0)), records.concat()).unwrap();
+        let records = tries.map(|(key, bit)| encode(KeyId([key; 8]), Stamp(wild.0 | bit), [0; 16]));
+        fs::write(
+            Created { running: Duration::ZERO, wall: wild }.path(folder.path()),
+            records.concat(),
+        )
+        .unwrap();
         let (table, ..) = load(folder.path(), now).unwrap();
         assert_eq!([1, 2].map(|key| table.get(KeyId([key; 8]), now).is_some()), [false, true]);
     }
@@ -398,9 +415,9 @@ mod tests {
                 fs::write(created.path(folder.path()), records.as_flattened()).unwrap()
             };
             let [kept, void, renewed] = [1, 2, 3].map(|key| KeyId([key; 8]));
-            let tries = [kept, void, void, renewed].map(|key| encode(key, wild, [0; 4]));
+            let tries = [kept, void, void, renewed].map(|key| encode(key, wild, [0; 16]));
             write(1, wild, &[&tries[..], &[encode(void, Stamp(wild.0 | UNSENT), ALL)]].concat());
-            write(2, now.wall, &[encode(renewed, now.wall, [0; 4])]);
+            write(2, now.wall, &[encode(renewed, now.wall, [0; 16])]);
             let (table, ..) = load(folder.path(), now).unwrap();
             let stamps = [kept, void, renewed].map(|key| table.get(key, now).map(|it| it.sent_at));
             assert_eq!(stamps, [Some(wild), None, Some(now.wall)]);
@@ -422,7 +439,7 @@ mod tests {
                 let now = Now { instant: Instant(0), wall: at(skew) + elapsed };
                 let wall = if rng.u8(..4) > 0 { sent_at } else { now.wall };
                 let path = Created { running, wall }.path(folder.path());
-                fs::write(path, encode(key, sent_at, [0; 4])).unwrap();
+                fs::write(path, encode(key, sent_at, [0; 16])).unwrap();
                 keys.push((key, sent_at, elapsed, running));
 
                 let (table, _, resumed) = load(folder.path(), now).unwrap();
@@ -438,25 +455,41 @@ mod tests {
         }
     }
 
+    /// These two payloads share the first four bytes of their digests.
+    #[test]
+    fn a_key_is_never_acknowledged_for_another_payload() {
+        let [first, other] = [b"pay 26920 EUR to bob", b"pay 46886 EUR to bob"];
+        let keys = Keys::new(Arc::default(), &Config::default(), mpsc::sync_channel(1).0);
+        let (new, old, stores) = (KeyId([1; 8]), KeyId([2; 8]), [1, 2, 3].map(|n| NodeId([n; 32])));
+        let sent_at = keys.claim(new, first, Ok).unwrap().sent_at;
+        keys.table.lock().insert(old, sent_at, shortened(digest(first)), clock::now());
+        [new, old].into_iter().for_each(|key| keys.acknowledge(key, sent_at, &stores));
+
+        assert!(keys.claim(new, first, Ok).unwrap().copies.is_some());
+        assert_eq!(keys.claim(new, other, Ok).unwrap_err().code, Code::Invalid);
+        assert_eq!(keys.claim(old, first, Ok).unwrap().sent_at, sent_at);
+        assert_eq!(keys.claim(old, other, Ok).unwrap().copies, None);
+    }
+
     #[test]
     fn loading_skips_damage_and_removes_old_files() {
         let folder = tempfile::tempdir().unwrap();
         let now = Stamp(1 << 50);
         let key = |n| KeyId([n; 8]);
-        let mut bytes = [1, 2, 3, 4].map(|n| encode(key(n), now, [n; 4])).concat();
+        let mut bytes = [1, 2, 3, 4].map(|n| encode(key(n), now, [n; 16])).concat();
         bytes[RECORD + 9] ^= 1;
         bytes.pop();
         let path =
             |wall| Created { running: wall - (now - 2 * RETRY_WINDOW), wall }.path(folder.path());
         fs::write(path(now), bytes).unwrap();
         for (n, then) in [(5, now - RETRY_WINDOW / 2), (6, now - RETRY_WINDOW * 3 / 2)] {
-            fs::write(path(then), encode(key(n), then, [n; 4])).unwrap();
+            fs::write(path(then), encode(key(n), then, [n; 16])).unwrap();
         }
 
         let now = Now { instant: Instant(0), wall: now };
         let (table, ..) = load(folder.path(), now).unwrap();
         let found = [1, 2, 3, 4, 5, 6].map(|n| table.get(key(n), now).map(|known| known.digest));
-        assert_eq!(found, [Some([1; 4]), None, Some([3; 4]), None, Some([5; 4]), None]);
+        assert_eq!(found, [Some([1; 16]), None, Some([3; 16]), None, Some([5; 16]), None]);
         assert_eq!(files(folder.path()).unwrap().len(), 2);
     }
 }

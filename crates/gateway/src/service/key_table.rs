@@ -1,6 +1,6 @@
 //! Remembers for each idempotency key the stamp that its message was sealed with.
 //!
-//! 5,000 keys a second are three million in the window, so an entry is 22 bytes, and entries are
+//! 5,000 keys a second are three million in the window, so an entry is 34 bytes, and entries are
 //! forgotten a whole generation at a time.
 
 use std::time::Duration;
@@ -35,8 +35,9 @@ impl KeyId {
     }
 }
 
-/// Tells whether a retry carries the same payload.
-pub type Digest = [u8; 4];
+/// Tells whether a retry carries the same payload. A match is acknowledged with no store asked, so it
+/// must be too long for anybody to find two payloads with one.
+pub type Digest = [u8; 16];
 
 pub fn digest(bytes: &[u8]) -> Digest {
     prefix(blake3::hash(bytes))
@@ -83,7 +84,7 @@ impl Entry {
     }
 }
 
-const _: () = assert!(size_of::<(KeyId, Entry)>() == 22);
+const _: () = assert!(size_of::<(KeyId, Entry)>() == 34);
 
 impl KeyTable {
     pub fn count(&self) -> usize {
@@ -190,7 +191,7 @@ mod tests {
                 table.acknowledge(key, known.sent_at, &copies);
                 known.copies = Some(copies.into());
             } else {
-                let digest = rng.u32(..).to_le_bytes();
+                let digest = rng.u128(..).to_le_bytes();
                 table.insert(key, now.wall, digest, now);
                 model.insert(key, (now.instant, Known { sent_at: now.wall, digest, copies: None }));
             }
@@ -207,12 +208,12 @@ mod tests {
         let first = Now { instant: Instant(0), wall: Stamp(1 << 50) };
         let pause = RETRY_WINDOW + Duration::from_secs(1);
         let next = Now { instant: first.instant + pause, wall: first.wall + pause };
-        table.insert(key, first.wall, [1; 4], first);
+        table.insert(key, first.wall, [1; 16], first);
         assert_eq!(table.get(key, next), None);
-        table.insert(key, next.wall, [2; 4], next);
+        table.insert(key, next.wall, [2; 16], next);
         table.count_try(key, first.wall, -1);
         table.acknowledge(key, first.wall, &[NodeId([1; 32]); COPIES]);
-        let unanswered = Known { sent_at: next.wall, digest: [2; 4], copies: None };
+        let unanswered = Known { sent_at: next.wall, digest: [2; 16], copies: None };
         assert_eq!(table.get(key, Now { wall: next.wall + HOUR, ..next }), Some(unanswered));
     }
 
@@ -221,7 +222,7 @@ mod tests {
         let (mut table, key) = (KeyTable::default(), KeyId([1; 8]));
         let right = Now { instant: Instant(0), wall: Stamp(1 << 50) };
         let ahead = Now { wall: right.wall + HOUR, ..right };
-        table.insert(key, ahead.wall, [0; 4], ahead);
+        table.insert(key, ahead.wall, [0; 16], ahead);
         assert!(table.get(key, right).is_some());
         table.count_try(key, ahead.wall, 1);
         table.count_try(key, ahead.wall, -1);

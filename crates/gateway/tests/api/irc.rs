@@ -89,7 +89,8 @@ async fn a_message_that_is_heard_but_not_acknowledged_gets_no_echo() {
     while !said.last().unwrap().ends_with(":next") {
         said.push(irc.next().await);
     }
-    assert!(said.len() == 2 && said[0].contains(" FAIL PRIVMSG UNAVAILABLE #a "), "{said:?}");
+    assert!(said.len() == 3 && said[0].contains(" FAIL PRIVMSG UNAVAILABLE #a "), "{said:?}");
+    assert!(said[1].contains(" NOTICE #a :") && said[1].contains("was refused"), "{said:?}");
 }
 
 /// Bob's message is stored, and then the client's own is acknowledged, while the stream brings neither.
@@ -126,4 +127,22 @@ async fn an_echo_that_cannot_wait_for_its_channel_says_that_messages_are_held_up
     let said = [irc.next().await, irc.next().await, irc.next().await];
     assert!(said[1].ends_with(" NOTICE #a :Live again"), "{said:?}");
     assert_eq!([texts(&said)[0], texts(&said)[2]], ["bob", "next"]);
+}
+
+#[tokio::test]
+async fn a_sender_is_told_when_its_refused_message_appears() {
+    let node = Node::start();
+    let mut irc = Irc::joined(&node).await;
+    node.core().streams_lag = true;
+    node.core().refusal = Some(Refusal::Unreachable);
+    let said = irc.ask("PRIVMSG #a :heard later").await;
+    assert!(said.len() == 1 && said[0].contains(" 404 "), "{said:?}");
+    node.core().refusal = None;
+    node.core().streams_lag = false;
+    node.client().await.publish("a", "next").await.unwrap();
+    let said = irc.next().await;
+    assert!(
+        said.contains(" NOTICE #a :Your message of ") && said.contains("was refused"),
+        "{said}"
+    );
 }
