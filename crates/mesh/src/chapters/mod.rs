@@ -198,6 +198,16 @@ impl Chapters {
         }
     }
 
+    /// A read is waiting for its fourth keeper, which may cost the page that it is for its time.
+    pub fn handle_unsure(&mut self, call: Call) {
+        if let Some(Purpose::Part { page, .. } | Purpose::Contents { page, .. }) =
+            self.calls.purpose(call, false)
+            && let Some((_, page)) = self.pages.get_mut(&page)
+        {
+            page.delay = Refusal::Unconfirmed;
+        }
+    }
+
     /// A topic's home has turned a publish away, but its chapters may have something else to say.
     pub fn handle_unplaced(&mut self, now: Instant, unplaced: Unplaced) {
         if let Some(Purpose::BringHome(stray)) = self.calls.purpose(unplaced.call, true) {
@@ -249,9 +259,9 @@ impl Chapters {
     /// Call twice a second.
     pub fn tick(&mut self, now: Instant) {
         for number in self.pages.keys().copied().collect::<Vec<_>>() {
-            match self.pages.get(&number).map(|it| it.1.request.deadline < now) {
-                Some(true) => self.finish(now, number, Err(Refusal::Unreachable)),
-                Some(false) => self.advance_page(now, number),
+            match self.pages.get(&number).map(|it| (it.1.request.deadline < now, it.1.delay)) {
+                Some((true, cause)) => self.finish(now, number, Err(cause)),
+                Some((false, _)) => self.advance_page(now, number),
                 None => {}
             }
         }

@@ -57,6 +57,8 @@ pub struct Spanning {
     has_contents: bool,
     complete: bool,
     expired: bool,
+    /// The cause, should it run out of time.
+    pub delay: Refusal,
 }
 
 #[expect(clippy::large_enum_variant, reason = "it is never kept")]
@@ -78,6 +80,7 @@ impl Spanning {
         let (parts, pending, samples, spent, voids, has_contents, expired) = Default::default();
         Self {
             request,
+            delay: Refusal::Unreachable,
             from,
             parts,
             pending,

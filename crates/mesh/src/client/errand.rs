@@ -45,11 +45,18 @@ pub struct Task {
     pub gated: bool,
     /// It is a read that fails unless it [is sure](super::quorum::is_sure).
     pub insists: bool,
+    /// It only spares its reader repeats, so it waits for no keeper to come back.
+    pub is_optional: bool,
     /// It tests this neighbour, by asking through it first. Any one proof then ends it.
     pub probes: Option<LinkId>,
 }
 
 impl Task {
+    pub fn new(work: Work, whom: Whom, lane: Lane, deadline: Instant) -> Self {
+        let (gated, insists, is_optional, probes) = Default::default();
+        Self { work, whom, lane, deadline, gated, insists, is_optional, probes }
+    }
+
     pub fn kind(&self) -> Kind {
         Kind { lane: self.lane, is_read: self.work.is_read() }
     }
@@ -158,7 +165,7 @@ impl Errand {
             let unmarked = matches!(whom, Whom::Prefer(marks) if marks.get(id).is_none());
             (work.is_read() && cx.doubts(id), unmarked, usize::from(slot) >= COPIES, *id != cx.id)
         });
-        let lacks_fourth = self.task.insists && self.quorum.has_majority();
+        let lacks_fourth = self.task.insists && self.quorum.has_majority() && !self.is_regrouping();
         if self.quorum.is_hopeless() || lacks_fourth && now - self.started >= FOURTH_PATIENCE {
             return self.give_up(strained);
         }
@@ -320,7 +327,7 @@ impl Errand {
             failed.reason = Refusal::Unreachable;
         }
         // A detour to an overloaded keeper would only spend the relay's standing with it.
-        if matches!(failed.reason.party(), Party::Asker | Party::Relay) {
+        if is_of_the_way(failed.reason) {
             self.shun(failed.via);
         }
         if failed.reason.is_unready() && failed.slots.is_power_of_two() {
@@ -400,12 +407,25 @@ impl Errand {
     }
 
     /// Whether it has been refused in a way that waiting a few seconds would not cure. A keeper that
-    /// is overloaded is no worse than a dead one: others that may yet come back are waited for.
+    /// is overloaded is no worse than a dead one: others that may yet come back are waited for. And
+    /// a neighbour that is busy says nothing of the other ways, until some of those have been tried.
     fn is_rebuffed(&self, strained: bool) -> bool {
         let avoidable = |cause: Refusal| {
-            cause.is_for_load() && !strained && self.quorum.could_do_without(is_rebuff)
+            let has_other_ways = is_of_the_way(cause) && self.attempts <= QUICK_ATTEMPTS;
+            let has_others = has_other_ways || self.quorum.could_do_without(is_rebuff);
+            cause.is_for_load() && !strained && has_others
         };
         self.quorum.cause().is_some_and(|cause| is_rebuff(cause) && !avoidable(cause))
+    }
+
+    /// Whether it is a read that a majority has answered, and that waits for one of two which have failed it.
+    pub fn awaits_fourth(&self) -> bool {
+        self.task.insists && self.quorum.has_majority() && self.quorum.have_the_rest_failed()
+    }
+
+    /// Whether it lacks only keepers that are up, and expect to be ready soon.
+    fn is_regrouping(&self) -> bool {
+        matches!(self.quorum.cause(), Some(Refusal::CatchingUp | Refusal::StaleView))
     }
 
     /// Whether it is silence, and no refusal, that has cost it its quorum.
@@ -430,6 +450,11 @@ impl Errand {
             self.avoid.push(link);
         }
     }
+}
+
+/// Whether another first hop may not meet it.
+fn is_of_the_way(reason: Refusal) -> bool {
+    matches!(reason.party(), Party::Asker | Party::Relay)
 }
 
 /// Whether waiting a few seconds would not cure it.

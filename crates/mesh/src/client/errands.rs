@@ -34,6 +34,8 @@ pub struct Errands<P> {
     outages: Map<Need, Instant>,
     bars: Bars,
     ended: VecDeque<Ended<P>>,
+    /// Those that have just been left [waiting for a fourth keeper](Errand::awaits_fourth).
+    unsure: VecDeque<u64>,
 }
 
 /// A group, and whether it is asked for a read, and for one that is sure.
@@ -61,9 +63,9 @@ enum Stage {
 impl<P> Errands<P> {
     pub fn new(life: u32) -> Self {
         let nonce = u64::from(life) << 32;
-        let (table, numbers, timers, outages, bars, ended) = Default::default();
+        let (table, numbers, timers, outages, bars, ended, unsure) = Default::default();
         let gates = std::array::from_fn(|_| Gate::new());
-        Self { table, numbers, nonce, timers, gates, outages, bars, ended }
+        Self { table, numbers, nonce, timers, gates, outages, bars, ended, unsure }
     }
 
     pub fn start(&mut self, cx: &mut Context, purpose: P, task: Task) {
@@ -106,6 +108,7 @@ impl<P> Errands<P> {
                     self.gates[gate_of(errand.task.kind())].leave();
                 }
                 let next = errand.on_over(cx, over, strained);
+                self.unsure.extend(errand.awaits_fourth().then_some(ticket.errand));
                 // A known outage gets a try and a detour, and its users then hear of it at once.
                 // So does a read that leaves a keeper out, since it can go back to that one.
                 let known = matches!(errand.task.whom, Whom::Without(_))
@@ -115,7 +118,11 @@ impl<P> Errands<P> {
                 let lost =
                     matches!(errand.quorum.cause(), Some(Refusal::Unreachable | Refusal::Isolated));
                 let is_cheap = errand.task.gated || errand.quorum.has_majority();
-                let futile = known && lost && over.late == 0 && errand.attempts >= 2 && is_cheap;
+                // With a majority the cause is another, and tells its user that a partial page would do.
+                let awaits =
+                    over.late != 0 || errand.task.insists && errand.quorum.awaits_majority();
+                let is_vain = known && lost && is_cheap || errand.task.is_optional;
+                let futile = is_vain && !awaits && errand.attempts >= 2;
                 if futile { errand.give_up(strained) } else { next }
             }
         };
@@ -187,6 +194,13 @@ impl<P> Errands<P> {
         Some((entry.purpose, entry.errand, result))
     }
 
+    /// Who waits for a read that is held up by two keepers.
+    pub fn poll_unsure(&mut self) -> Option<&mut P> {
+        let number = std::iter::from_fn(|| self.unsure.pop_front())
+            .find(|it| self.table.contains_key(it))?;
+        Some(&mut self.table[&number].purpose)
+    }
+
     fn attempt(&mut self, cx: &mut Context, number: u64) {
         self.nonce = self.nonce.wrapping_add(1);
         let strained = self.is_strained(cx.net.now);
@@ -223,6 +237,8 @@ impl<P> Errands<P> {
             Ok(()) => gate.on_served(now, now - errand.started, errand.queue(cx)),
             // The keepers that it named may be the only ones that are short.
             Err(Refusal::Overloaded) if matches!(errand.task.whom, Whom::Exactly(_)) => {}
+            // So may the fourth keeper of a read.
+            Err(Refusal::Overloaded) if errand.quorum.has_majority() => {}
             Err(Refusal::Overloaded | Refusal::RelayBusy) => gate.on_shed(now),
             // Or a gate that has closed would stay so, and hide the true cause from users.
             Err(_) => gate.on_refused(now),

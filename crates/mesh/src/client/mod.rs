@@ -86,6 +86,8 @@ pub enum Action {
     },
     /// In place of the reply to that publish.
     Unplaced(Unplaced),
+    /// A page is held up, since only three of its five keepers answer.
+    Unsure(Call),
     /// The answers to [`Client::consult`], and whether all that it needed came.
     Consulted {
         call: Call,
@@ -257,13 +259,17 @@ impl Client {
     pub fn step(&mut self, cx: &mut Context, given: &dyn Fn(Call, Key) -> bool) -> bool {
         if let Some((purpose, errand, result)) = self.errands.poll() {
             self.conclude(cx, purpose, errand, result, given);
+        } else if let Some(Purpose::History(paging)) = self.errands.poll_unsure() {
+            paging.was_unsure = true;
+            self.actions.extend(paging.call().map(Action::Unsure));
         } else if let Some(action) = self.history.poll() {
             match action {
                 history::Action::Ask { paging, read, whom, deadline } => {
                     let task = self.task(cx, Work::Read(read), whom, deadline, paging.call());
                     // A page's later rounds do not wait, since refusing them would waste the first.
                     let insists = paging.insists() && !matches!(task.whom, Whom::Exactly(_));
-                    let task = Task { gated: paging.is_new(), insists, ..task };
+                    let (gated, is_optional) = (paging.is_new(), paging.is_locating());
+                    let task = Task { gated, insists, is_optional, ..task };
                     self.errands.start(cx, Purpose::History(paging), task);
                 }
                 history::Action::Doubt(keeper) => {
@@ -305,13 +311,13 @@ impl Client {
         call: Option<Call>,
     ) -> Task {
         let lane = self.lane(cx, work.topic(), call);
-        Task { work, whom, lane, deadline, gated: false, insists: false, probes: None }
+        Task::new(work, whom, lane, deadline)
     }
 
     fn start_publish(&mut self, cx: &mut Context, publish: Publish, deadline: Instant) {
         let Publish { calls, bundle, lane } = publish;
-        let (work, whom) = (Work::Store(bundle), Whom::Any);
-        let task = Task { work, whom, lane, deadline, gated: true, insists: false, probes: None };
+        let task =
+            Task { gated: true, ..Task::new(Work::Store(bundle), Whom::Any, lane, deadline) };
         self.errands.start(cx, Purpose::Publish(calls), task);
     }
 

@@ -139,6 +139,10 @@ impl Quorum {
         self.keepers[usize::from(slot)].strikes > 0
     }
 
+    pub fn have_the_rest_failed(&self) -> bool {
+        self.keepers.iter().all(|it| it.proven.is_some() || it.strikes > 0)
+    }
+
     pub fn lacking(&self) -> usize {
         self.need().saturating_sub(self.copies(GROUP).count())
     }
@@ -163,6 +167,14 @@ impl Quorum {
     /// Whether a read has what it would need if no keeper lied.
     pub fn has_majority(&self) -> bool {
         self.findings.len() >= self.need
+    }
+
+    /// Whether it lacks those, but could have them from keepers that are not known to be out of reach.
+    pub fn awaits_majority(&self) -> bool {
+        let is_lost =
+            |cause: (_, _, _)| matches!(cause.1, Refusal::Unreachable | Refusal::Isolated);
+        let may_answer = |it: &&Keeper| !it.out && (it.waiting || !it.cause.is_some_and(is_lost));
+        !self.has_majority() && self.keepers.iter().filter(may_answer).count() >= self.need
     }
 
     /// Those of the first `ranks` keepers whose proofs count.

@@ -36,6 +36,7 @@ impl Core {
                 self.auditor(|auditor, cx| auditor.handle_finding(cx, ticket, finding.as_deref()))
             }
             Action::HasChapters { call, topic } => self.chapters.handle_hint(self.now, call, topic),
+            Action::Unsure(call) => self.chapters.handle_unsure(call),
             Action::Unplaced(it) => self.chapters.handle_unplaced(self.now.instant, it),
             Action::Consulted { call, findings, is_whole } => {
                 let (chapters, cx) = self.chapters();

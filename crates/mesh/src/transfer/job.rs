@@ -7,7 +7,7 @@
 use std::time::Duration;
 
 use arrayvec::ArrayVec;
-use base::{GROUP, Instant, Refusal};
+use base::{COPIES, GROUP, Instant, Refusal};
 use ledger::Standing;
 
 use super::bill::Bill;
@@ -294,8 +294,13 @@ impl Transfer {
             );
         }
         if blocked[..chosen.len()].iter().any(Option::is_some) {
-            // Copies that cannot make a quorum would be wasted, so none is asked for.
-            for (leg, blocked) in idle.iter().zip(blocked) {
+            // Copies that cannot make a quorum would be wasted, so none is asked for. But three
+            // answers to a read make a partial page, or show its user that one would do.
+            let has_majority =
+                kind.is_read && blocked.iter().filter(|it| it.is_none()).count() >= COPIES;
+            for (leg, blocked) in
+                idle.iter().zip(blocked).filter(|it| it.1.is_some() || !has_majority)
+            {
                 let said = blocked.or(self.doubted.get(&leg.keeper).and_then(|it| it.1));
                 let (reason, word) =
                     said.map_or((Refusal::RelayBusy, Word::Doubtful), |it| (it, Word::FirstHand));

@@ -2,6 +2,7 @@
 
 mod anchors;
 mod hiding;
+mod hindered;
 mod minorities;
 mod partial;
 mod progress;

@@ -250,6 +250,10 @@ impl History {
         result: Result<(), Refusal>,
         given: &dyn Fn(Call, Key) -> bool,
     ) {
+        if result.is_ok() && paging.meets_chapters(&findings) {
+            paging.signs.note(&findings);
+            return self.answer(paging.reader, Ok((paging.into_page(true), None)));
+        }
         let bounds = paging.bounds();
         let merged = bounds.merge(findings.iter().filter(|_| paging.waiting.is_none()));
         match bounds.spoiler(&findings, &merged, |it| paging.is_credible(it)) {

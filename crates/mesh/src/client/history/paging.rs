@@ -45,7 +45,7 @@ pub struct Paging {
     /// The lap's keepers have failed a round.
     pub(super) failed: bool,
     /// A round has had a majority that was too few to be sure.
-    pub(super) was_unsure: bool,
+    pub was_unsure: bool,
     /// Keepers whose answers would have cut off the others', so that a round was read again.
     pub(super) spoilers: Vec<NodeId>,
     /// The last of them, which is not asked again unless the others fail.

@@ -31,6 +31,18 @@ impl Paging {
         )
     }
 
+    /// Whether it is asking if its reader has had some late messages.
+    pub fn is_locating(&self) -> bool {
+        matches!(self.waiting.as_deref(), Some(Waiting::Located(..)))
+    }
+
+    /// Whether `findings` show that it is of no use, since it must be read again over chapters.
+    pub(super) fn meets_chapters(&self, findings: &[(NodeId, Finding)]) -> bool {
+        matches!(self.reader, Reader::User { ticket: None, .. })
+            && !self.topic.is_part()
+            && findings.iter().any(|it| it.1.has_chapters)
+    }
+
     pub fn call(&self) -> Option<Call> {
         if let Reader::User { call, .. } = self.reader { Some(call) } else { None }
     }
@@ -43,9 +55,11 @@ impl Paging {
     }
 
     /// Whether the next round is to wait for the marked keepers, though others could answer. A new
-    /// one would list all that it has had lately, which takes more rounds.
+    /// one would list all that it has had lately, which takes more rounds. A partial page waits
+    /// only to keep its lap from breaking, since a long one might otherwise never end whole.
     pub(super) fn keeps_keepers(&self) -> bool {
-        matches!(self.reader, Reader::User { partial: false, .. })
+        let has_whole_lap = self.is_in_lap() && !self.at.marks.are_broken();
+        matches!(self.reader, Reader::User { partial, .. } if !partial || has_whole_lap)
             && self.direction == Direction::Newer
             && !self.failed
     }
@@ -142,7 +156,8 @@ impl Paging {
         given: impl Fn(Key) -> bool,
     ) -> Step {
         if let Some(rewind) = self.from.rewind.take_if(|_| self.complete) {
-            self.from = Cursor::new(self.from.topic, *rewind, self.from.marks.clone());
+            let back = Cursor::new(self.from.topic, *rewind, self.from.marks.clone());
+            self.from = Cursor { unread_since: self.from.unread_since, ..back };
             self.at = Place { through: Key::MIN, marks: Marks::default() };
             return Step::Scan;
         }

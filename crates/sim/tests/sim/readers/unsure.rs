@@ -1,7 +1,7 @@
 //! With two of five keepers down, no read can be sure. That costs as little as it can.
 
 use base::{MessageId, Refusal, Set};
-use mesh::{Call, Cursor, Reply, Start};
+use mesh::{Call, Command, Cursor, Reply, Start};
 use sim::{Lie, Node, Settings, World};
 
 use super::{five, keepers, partial_page, publish, publish_one, read_on, start_all};
@@ -224,5 +224,56 @@ fn cursors_lead_to_what_a_liar_hid_with_and_without_chapters() {
         read.extend(read_on(&mut world, reader, &mut cursor, 50).0);
         let missed = [sent.iter().filter(|id| !read.contains(*id)).count(), listener.lacks(&sent)];
         assert_eq!(missed, [0, 0], "{rank}, {largest_chapter}");
+    }
+}
+
+/// Once the outage is known, a page is refused at once. An answer that is only late must not make
+/// three keepers pass for two, since it is the cause that leads a client to the partial page.
+#[test]
+fn the_cause_stays_the_same_while_packets_are_lost() {
+    for seed in 0..4 {
+        let mut world = World::running(Settings { cells: Some(4), ..lossy(seed, 7, 1) });
+        let [reader, down @ .., slow, _] = keepers(&world);
+        publish(&mut world, reader, 5);
+        down.into_iter().for_each(|home| world.kill(home));
+        world.set_loss(slow, 0.2);
+        for page in 0..200 {
+            assert_eq!(latest(&mut world, reader), Err(Refusal::Unconfirmed), "{seed}, {page}");
+        }
+    }
+}
+
+/// One keeper is dead and another restarts again and again, so that each round of a page over
+/// chapters waits for its fourth keeper, and gets it.
+#[test]
+fn a_page_that_spends_its_time_waiting_for_fourth_keepers_names_that_cause() {
+    for (seed, down_ms) in
+        (0..4).flat_map(|seed| [1000, 1500, 2000, 2500, 3000].map(|it| (seed, it)))
+    {
+        let mut settings = Settings { largest_chapter: 500, ..lossy(seed, 6, 2) };
+        settings.wires.rtt = SECOND / 8;
+        let mut world = World::running(settings);
+        let ([_, dead, flaky, ..], [reader, writer]) =
+            (keepers(&world), world.relays().try_into().unwrap());
+        for _ in 0..30 {
+            publish(&mut world, writer, 4);
+            world.run_for(SECOND);
+        }
+        world.kill(dead);
+        let (start, limit, max_bytes) = (Start::Latest, 500, usize::MAX);
+        let read = Command::History { topic: topic(0), start, limit, max_bytes, partial: false };
+        let call = world.command(reader, read);
+        for _ in 0..4 {
+            world.kill(flaky);
+            world.run_for(down_ms * SECOND / 1000);
+            world.start(flaky);
+            world.run_for(SECOND);
+        }
+        let Reply::Page(page) = world.wait(call) else { panic!("it has asked for a page") };
+        let refusal = page.err();
+        assert!(
+            refusal.is_none_or(|it| it == Refusal::Unconfirmed),
+            "{seed}, {down_ms}: {refusal:?}"
+        );
     }
 }
