@@ -16,7 +16,7 @@ pub(super) const TOLERANCE: Duration = Duration::from_secs(3);
 #[derive(Default)]
 pub(super) struct Lifetimes {
     retention: Duration,
-    /// When each message was first handed to a disk, which may then have hung.
+    /// When each message's first synced copy was handed to its disk, which may have hung meanwhile.
     born: Map<MessageId, Instant>,
     dates: Map<Node, Map<MessageId, Stamp>>,
     /// The first time that each message was set to expire early.
@@ -28,11 +28,8 @@ impl Lifetimes {
         Self { retention, ..Self::default() }
     }
 
-    pub fn on_append(&mut self, at: Instant, id: MessageId) {
-        self.born.entry(id).or_insert(at);
-    }
-
-    pub fn on_synced(&mut self, store: Node, id: MessageId, date: Stamp) {
+    pub fn on_synced(&mut self, handed: Instant, store: Node, id: MessageId, date: Stamp) {
+        self.born.entry(id).or_insert(handed);
         self.dates.entry(store).or_default().entry(id).or_insert(date);
     }
 

@@ -20,7 +20,8 @@ pub(super) enum Purpose {
 pub(super) enum Turn {
     First,
     Retry,
-    /// A retry of a message that was stamped by a clock which was days wrong.
+    /// A retry of a message that was stamped by a clock which was days wrong. No keeper may take it,
+    /// and only all of them can tell that none has it.
     Untimely,
 }
 
@@ -97,6 +98,9 @@ impl Open {
         }
         let is_unsure = refusal == Some(&Refusal::Unconfirmed) && !may_be_incomplete;
         let owed = match self.purpose {
+            Purpose::Publish { turn: Turn::Untimely, .. } if !duty.had_all_since(self.sent) => {
+                false
+            }
             Purpose::Publish { .. } => duty.owed(self.node, self.sent),
             _ if is_unsure && !duty.could_be_sure(self.sent) => false,
             _ => duty.owed_read(self.node, self.sent),
