@@ -9,8 +9,29 @@ Every test that lost a line between 4ed7657 and d4201c9 was compared with its ol
 | `one_keeper_cannot_withhold_a_message` | deleted when a stream got one feed | The test was right. It is restored, and was failing at d4201c9. |
 | the bound on repeats in `scenarios/laps.rs` | raised from none to the whole backlog, after two homes fail | The old bound was wrong. One home is then left that knows what was read, and to meet the bound a reader must take its word, with which a liar can hide a message. Repeats are allowed, and holes are not. After one failure the bound is still none without loss. |
 | the trials' check of refusals | let a page be `Unconfirmed` beside two hurt stores | Needed: see [reading four keepers](reading-four-keepers.md). Eight scripted tests changed for the same reason, and ask for a whole partial page too. |
-| the same check | let such a page run out of time, after seed 720827 failed | The test was right. That page was refused as unreachable after 8.5 s, with three keepers up throughout and four at the end. |
-| the turnover trial | emptied only founding stores | Needless: 800 seeds pass with the old choice. |
+| the same check | let such a page run out of time, after seed 720827 failed | The test was right. That page was refused as unreachable after 8.5 s, with three keepers up throughout and four at the end. The excuse is gone. |
+| the turnover trial | emptied only founding stores | Needless: 800 seeds pass with the old choice, which is restored. |
 | `no_page_says_expired_because_the_first_stores_began_with_their_clocks_ahead` | left out with its fix | Restored. |
 | `one_stores_short_retention_makes_no_reader_hear_of_expiry` | no longer shortened the retention of a store that had run | That case is restored. |
 | a fenced keeper's return, and three of four that all rebooted | asserted the wait that remains, or nothing | Both waits are needed, and each has a test that is expected to fail. |
+
+## A second review
+
+It covers d4201c9 to fdb2130, and looked again at the changes since 4ed7657. It was made by a model that wrote none of them, mostly by reading.
+
+| test | what had happened | outcome |
+|---|---|---|
+| the turnover trial | let a store leave only if five that ran held spans, where five had had to stay. The first review missed this. | Needless: 420 seeds pass with the old rule, which is restored. |
+| the trials' check of refusals | excused a store that had said it was waiting for 5 s after all were back | Needless, and undone. No further seed of 400 failed. |
+| the trials' check of early expiry | counted a message's life from any write, even one that failed | A disk can now hang, so the sync is too late a start. It counts from when the first copy that was synced went to its disk. No further seed of 400 failed. |
+| the trials' readers | drop their cursors in the first 15 s, and any hole from before is then forgiven | Looser than before. Only readers that are added for the purpose should do so. |
+| the trials' check of a retry under a wrong time | owes it an answer only while every store is sound and honest | The old check was wrong: the promise says that such a retry needs all its keepers. Stores of other groups excuse it too, as in the other checks. |
+| `the_seeds_that_failed_keep_every_promise` | came with a change of the trials' draws | Those seeds no longer replay their failures, so it is only twenty more seeds. |
+| `no_page_is_served_though_that_copying_takes_minutes` | watches for 333 s, not 120 | Right. The island needs 200 s to give three homes a copy, and the old form always ended sooner, at a hole. |
+| `such_a_publish_reaches_them_though_its_node_has_restarted` | restarts the node a moment earlier | The old order passes too. |
+| two tests of very late messages on streams | expect the ending after 1,000 s, not 400 | Stricter: see [a late retry](a-late-retry.md). |
+| `a_flood_of_pointers_gets_quick_refusals…` | its pointers have an end | Right. Endless ones are now ignored, which `one_keepers_pointers_leave_a_topic_readable` shows. |
+| `a_rare_founder_is_sought_but_only_nearby` | that founder's store is a home of eight groups, not three | Right: see [homes under two founders](homes-under-two-founders.md). |
+| the ledger's minute before blame | runs from the first refusal | Right: the old test demanded [the bug](blaming-a-severed-relay.md). |
+| a lost answer on the chat page, and a lapsed stamp in its client | expect "unconfirmed" | Right: the old tests took [an echo for a receipt](an-echo-is-no-receipt.md). |
+| `changes_survive_restarts…`, `splits.rs`, the outages of `tools/check`, the tests of keys of retries | followed their code | As strict, or stricter. |
