@@ -37,6 +37,7 @@ def a_store_starts_on_another_networks_folder(stage: Stage) -> Iterator[str]:
     fill(theirs.nodes[0], 1, 1)
     theirs.stop()
     store = ours.nodes[0]
+    shutil.rmtree(ours.data(store), ignore_errors=True)
     shutil.copytree(theirs.data(theirs.nodes[0]), ours.data(store))
     ours.start([store])
     if not until(10, lambda: ours.running[store.name].poll()):

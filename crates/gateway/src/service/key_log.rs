@@ -472,6 +472,27 @@ mod tests {
     }
 
     #[test]
+    fn an_earlier_releases_file_takes_tries_back_and_is_removed_in_time() {
+        let (folder, wild) = (tempfile::tempdir().unwrap(), Stamp(1 << 51));
+        let now = Now { instant: Instant(0), wall: Stamp(1 << 50) };
+        let record = |(key, bit, payload): (u8, u64, u8)| {
+            let fields = [&[key; 8][..], &(wild.0 | bit).to_le_bytes(), &[payload; 4]].concat();
+            [&fields[..], &digest(&fields)[..4]].concat()
+        };
+        let tries = [(1, 0, 7), (2, 0, 7), (2, 0, 7), (3, 0, 7), (2, UNSENT, 0xff), (3, UNSENT, 0)];
+        let old = folder.path().join(format!("{}.v1", wild.0));
+        fs::write(&old, tries.map(record).concat()).unwrap();
+        let (table, ..) = load(folder.path(), now).unwrap();
+        let known = [1, 2, 3].map(|key| table.get(KeyId([key; 8]), now).map(|it| it.digest));
+        assert_eq!(known, [Some(shortened([7; 16])), None, None]);
+
+        let later = Created { running: 2 * RETRY_WINDOW, wall: now.wall };
+        fs::write(later.path(folder.path()), []).unwrap();
+        load(folder.path(), now).unwrap();
+        assert!(!old.exists());
+    }
+
+    #[test]
     fn loading_skips_damage_and_removes_old_files() {
         let folder = tempfile::tempdir().unwrap();
         let now = Stamp(1 << 50);

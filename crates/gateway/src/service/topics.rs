@@ -2,6 +2,7 @@
 
 use std::cell::RefCell;
 use std::hash::{BuildHasher, RandomState};
+use std::path::PathBuf;
 
 use anyhow::Context;
 use base::{Batch, Draft, Identity, Record, Stamp, Topic};
@@ -14,7 +15,8 @@ use crate::Host;
 
 /// A thread seals its records end to end in blocks of this size.
 const BLOCK: usize = 32 << 10;
-/// Beside the config, since a stamp's retry must be the same message on an emptied data folder too.
+/// Both beside the config and in the data folder, since a retry must be the same message when either
+/// has been emptied or restored.
 const SIGNS_SINCE: &str = "signs-since";
 
 thread_local! {
@@ -63,17 +65,19 @@ impl Topics {
 
 /// When this node first ran a release that signs.
 fn signs_since(host: &Host) -> anyhow::Result<Stamp> {
-    let path = host.home.join(SIGNS_SINCE);
-    if path.exists() {
-        let since = durable::read_text(&path)?.trim().parse();
-        return since
-            .map(Stamp)
-            .with_context(|| format!("{} is damaged; remove it", path.display()));
-    }
-    let has_run = host.data.join(super::KEYS_FOLDER).exists();
-    let since = if has_run { clock::wall_clock() } else { Stamp(0) };
+    let paths = [&host.home, &host.data].map(|folder| folder.join(SIGNS_SINCE));
+    let (kept, missing): (Vec<_>, _) = paths.into_iter().partition(|path| path.exists());
+    let since = match kept.first() {
+        Some(path) => (durable::read_text(path)?.trim().parse().map(Stamp))
+            .with_context(|| format!("{} is damaged; remove it", path.display()))?,
+        None if host.data.join(super::KEYS_FOLDER).exists() => clock::wall_clock(),
+        None => Stamp(0),
+    };
     // A node must start on a full disk, or with its config on a read-only one.
-    if let Err(error) = durable::write_private(&path, format!("{}\n", since.0).as_bytes()) {
+    let text = format!("{}\n", since.0);
+    _ = durable::create_folder(&host.data);
+    let write = |path: &PathBuf| durable::write_private(path, text.as_bytes()).err();
+    if let [error, _] = &missing.iter().filter_map(write).collect::<Vec<_>>()[..] {
         tracing::warn!(%error, "a retry from before the upgrade may become a second message");
         return Ok(Stamp(0));
     }

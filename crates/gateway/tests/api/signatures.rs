@@ -74,12 +74,17 @@ async fn a_retry_from_before_the_upgrade_is_the_same_message_and_later_ones_are_
     let draft = |at| Draft { origin, sent_at: Stamp(at), salt: 7, sender: "admin", payload: b"m" };
     let (mut node, before) = (Node::start(), now());
     // The first release left a data folder, but not this file.
-    std::fs::remove_file(node.home.path().join("signs-since")).unwrap();
+    let files = ["signs-since", "data/signs-since"].map(|it| node.home.path().join(it));
+    files.iter().for_each(|file| std::fs::remove_file(file).unwrap());
     node.restart();
     let after = now();
-    for _ in 0..2 {
+    for round in 0..4 {
         assert_eq!(id_at(&node, before).await, topic.seal_unsigned(draft(before)).unwrap().id().0);
         assert_eq!(id_at(&node, after).await, topic.seal(draft(after), &IDENTITY).unwrap().id().0);
+        // A restore from before the upgrade takes the one, and an emptied data folder the other.
+        if round > 0 {
+            std::fs::remove_file(&files[round % 2]).unwrap();
+        }
         node.restart();
     }
 }
