@@ -19,6 +19,12 @@ Users still heard "retry shortly", though no retry helps. R now refuses writes w
 ## Words about others
 
 Any listed store could say in a beat that another was in its last round, after which no fence could pass it. Rounds in beats are now taken only from a store that shares
-a group with their subject, and which could refuse to fence it anyway. A source in a catch-up is still believed about rounds.
+a group with their subject, and which could refuse to fence it anyway.
+
+A fellow could still do it, or a source in a catch-up, and the harm outlasted the liar until its victim restarted. A store now signs each round that it enters. Nobody believes a round
+without that, nor a fence beyond the next round. The tests are `a_fellow_cannot_keep_a_keeper_from_being_fenced` and `nobody_can_make_up_a_round…`.
+
+**Cost.** 64 bytes wherever a store that has been fenced in this life is named. Rounds that an earlier release saved are kept, but others do not take them over.
+Capping a round's step was only reasoned about: a liar could then lift the fellows' count beyond what its victim may follow.
 
 The word that a store was given up has [a note of its own](one-word-gives-up-one.md).

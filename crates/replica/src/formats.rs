@@ -86,7 +86,7 @@ impl Saved {
         memories.iter_mut().for_each(|memory| memory.do_without(me, gone));
         let generation = Generation::age_of(directory);
         let memories = memories.into_iter().map(|it| it.number(directory, generation)).collect();
-        Some(Self { memories, seen, witness, mended, anchor, roll, generation })
+        Some(Self { memories, seen, witness, mended, anchor, roll, generation, seals: Vec::new() })
     }
 }
 

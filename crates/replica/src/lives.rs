@@ -82,9 +82,36 @@ pub(crate) struct Known {
     pub round: u32,
     /// Its writes count only from this round on.
     pub floor: u32,
+    /// The store's own word that it has reached `round`, so that nobody else can use its rounds up.
+    pub seal: Option<Signature>,
 }
 
+/// A [`Known`] as it is saved. Its seal is kept apart, since earlier releases had none.
+pub(crate) type Unsealed = (Life, u32, u32);
+
 impl Known {
+    fn sealed(identity: &Identity, life: Life, round: u32) -> Self {
+        let known = Self { life, round, ..Self::default() };
+        Self { seal: (round > 0).then(|| identity.sign(&known.signed())), ..known }
+    }
+
+    fn signed(&self) -> Vec<u8> {
+        let about = codec::encode(&(self.life.number, self.life.process, self.round));
+        [b"ledgerpost 2 round", &about[..]].concat()
+    }
+
+    /// Whether `store` has been in this round. Each life begins in the first.
+    fn is_of(&self, store: &NodeId) -> bool {
+        self.seal.map_or(self.round == 0, |seal| store.verify(&self.signed(), &seal))
+    }
+
+    /// With as much as can be true of what is `told` of the same life of `store`.
+    fn and(self, store: &NodeId, told: Self) -> Self {
+        let is_later = (told.round, told.seal.is_some()) > (self.round, self.seal.is_some());
+        let latest = if is_later && told.is_of(store) { told } else { self };
+        Self { floor: self.floor.max(told.floor.min(latest.round.saturating_add(1))), ..latest }
+    }
+
     pub fn term(&self) -> Term {
         Term { life: self.life.number, round: self.round }
     }
@@ -109,10 +136,15 @@ impl Lives {
         identity: Arc<Identity>,
         life: Life,
         sure_round: u32,
-        others: Vec<(NodeId, Known)>,
+        others: Vec<(NodeId, Unsealed)>,
+        seals: Vec<(NodeId, Signature)>,
     ) -> Self {
-        let own = Known { life: life.sign(&identity), round: sure_round, floor: 0 };
-        Self { identity, own, sure_round, others: others.into_iter().collect() }
+        let own = Known::sealed(&identity, life.sign(&identity), sure_round);
+        let seals: Map<_, _> = seals.into_iter().collect();
+        let others = others.into_iter().map(|(id, (life, round, floor))| {
+            (id, Known { life, round, floor, seal: seals.get(&id).copied() })
+        });
+        Self { identity, own, sure_round, others: others.collect() }
     }
 
     pub fn own(&self) -> Known {
@@ -130,8 +162,12 @@ impl Lives {
         self.others.get(id).copied().unwrap_or_default()
     }
 
-    pub fn others(&self) -> Vec<(NodeId, Known)> {
-        self.others.iter().map(|(id, known)| (*id, *known)).collect()
+    pub fn others(&self) -> Vec<(NodeId, Unsealed)> {
+        self.others.iter().map(|(id, it)| (*id, (it.life, it.round, it.floor))).collect()
+    }
+
+    pub fn seals(&self) -> Vec<(NodeId, Signature)> {
+        self.others.iter().filter_map(|(id, known)| Some((*id, known.seal?))).collect()
     }
 
     pub fn retain(&mut self, keep: impl Fn(&NodeId) -> bool) {
@@ -142,9 +178,9 @@ impl Lives {
     pub fn learn(&mut self, id: NodeId, told: Known) -> bool {
         let old = self.of(&id);
         let new = if told.life == old.life {
-            Known { round: old.round.max(told.round), floor: old.floor.max(told.floor), ..old }
+            old.and(&id, told)
         } else if told.life.follows(&old.life) && told.life.is_of(&id) {
-            told
+            Known { life: told.life, ..Known::default() }.and(&id, told)
         } else {
             old
         };
@@ -165,7 +201,10 @@ impl Lives {
     pub fn answer(&mut self, told: Known) -> bool {
         let own = self.own.life;
         if told.life == own {
-            self.own.round = self.own.round.max(told.round).max(told.floor);
+            let round = told.floor.clamp(told.round, told.round.saturating_add(1));
+            if round > self.own.round && told.is_of(&self.identity.id()) {
+                self.own = Known::sealed(&self.identity, own, round);
+            }
             return false;
         }
         let overtaken = !own.follows(&told.life) && told.life.is_of(&self.identity.id());
@@ -186,7 +225,7 @@ mod tests {
     fn after(seed: u8, processes: &[u64]) -> Lives {
         let start = |last: Life, (at, process)| last.next(process, at > 0).0;
         let life = (0..).zip(processes.iter().copied()).fold(Life::default(), start);
-        Lives::new(Arc::new(Identity::from_seed([seed; 32])), life, 0, Vec::new())
+        Lives::new(Arc::new(Identity::from_seed([seed; 32])), life, 0, Vec::new(), Vec::new())
     }
 
     #[test]
@@ -194,6 +233,23 @@ mod tests {
         let (mut own, mut fellow) = (after(1, &[1]), after(2, &[7, 8, 9]));
         let (id, forged) = (own.identity.id(), fellow.own());
         assert!(!own.answer(forged) && !fellow.learn(id, forged));
+    }
+
+    #[test]
+    fn nobody_can_make_up_a_round_for_another_store() {
+        let (mut own, mut fellow) = (after(1, &[1]), after(2, &[7]));
+        let id = own.identity.id();
+        for turn in 0..3 {
+            let real = own.own();
+            let forged = Known { round: u32::MAX, floor: u32::MAX, ..real };
+            own.answer(forged);
+            assert_eq!(own.own(), real);
+            fellow.learn(id, real);
+            fellow.learn(id, forged);
+            assert_eq!(fellow.of(&id).fenced(), Some(real.term()));
+            own.answer(Known { floor: u32::MAX, ..fellow.of(&id) });
+            assert_eq!(own.own().round, turn + 1);
+        }
     }
 
     #[test]

@@ -1,6 +1,6 @@
 //! What a store must remember of each span across restarts, and how it follows the directory.
 
-use base::{COPIES, NodeId, Span, Stamp};
+use base::{COPIES, NodeId, Signature, Span, Stamp};
 use membership::{Directory, Group, View};
 use serde::{Deserialize, Serialize};
 use store::Condition;
@@ -9,7 +9,7 @@ use crate::absent::Absent;
 use crate::clock::Anchor;
 use crate::fellows::Seen;
 use crate::generation::Generation;
-use crate::lives::{Known, Life};
+use crate::lives::{Life, Unsealed};
 
 /// Groups that a span may pass through while a store is never ready in it.
 pub(crate) const MAX_HISTORY: usize = 1024;
@@ -194,6 +194,8 @@ pub(crate) struct Saved {
     pub roll: Roll,
     /// The highest of any span, those that were handed over included.
     pub generation: Generation,
+    /// Those of [`Roll::others`].
+    pub seals: Vec<(NodeId, Signature)>,
 }
 
 /// What follows from our key having run on another disk, which may have lacked some of our arrivals.
@@ -224,7 +226,7 @@ pub(crate) struct Roll {
     pub caught_up: bool,
     /// The epochs that it has yet to resume.
     pub resuming: Vec<Epoch>,
-    pub others: Vec<(NodeId, Known)>,
+    pub others: Vec<(NodeId, Unsealed)>,
     pub absent: Absent,
     pub fork: Fork,
     /// The arrival clock when the process stopped, if this was its last save.

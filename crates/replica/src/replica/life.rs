@@ -28,7 +28,8 @@ impl Replica {
             _ => (false, None),
         };
         let recovery = Recovery::new(&condition, saved.as_ref(), same_life);
-        let Saved { memories, seen, anchor, roll, generation, .. } = saved.unwrap_or_default();
+        let Saved { memories, seen, anchor, roll, generation, seals, .. } =
+            saved.unwrap_or_default();
         let stopped_here = intact == Intact::ByMarkerAndMemory && roll.resuming.is_empty();
         let intact = intact != Intact::Unknown && roll.life.number > 0;
         let ((life, waits), sure_round) = match same_life {
@@ -63,7 +64,7 @@ impl Replica {
                 intake: Throttle::new(config.repair_rate),
                 config,
                 me: identity.id(),
-                lives: Lives::new(identity, life, sure_round, roll.others),
+                lives: Lives::new(identity, life, sure_round, roll.others, seals),
                 absent: roll.absent,
                 generation,
                 ceiling: Generation::default(),
@@ -119,6 +120,7 @@ impl Replica {
             witness: self.recovery.witness,
             mended: self.recovery.mended,
             generation: *generation,
+            seals: lives.seals(),
             anchor: self.clock.anchor(*now),
             roll: Roll {
                 life: lives.own().life,

@@ -336,7 +336,6 @@ fn a_store_of_another_group_cannot_keep_a_keeper_from_being_fenced() {
 
 /// The liar has turned honest by the time that the victim dies.
 #[test]
-#[should_panic(expected = "it is not excused")]
 fn a_fellow_cannot_keep_a_keeper_from_being_fenced() {
     let mut world = World::new(Settings { relays: 0, ..Settings::default() });
     let (liar, id) = (Node(1), world.id(Node(0)));
