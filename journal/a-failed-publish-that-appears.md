@@ -6,12 +6,27 @@
 
 **Cause.** Repair dates a late copy back, so that refilling a disk does not make old messages new. That rests on the message having been acknowledged, and so read.
 
-**Fix.** A home that compares everything knows who lacks a message. If it is on fewer than three of the group, and arrived while the home was ready, its copy gets a new arrival.
+**Fix.** A home that compares everything knows who lacks a message. If it is on fewer than three of the group, its copy gets a new arrival.
 
 **Wrong guess: that its age could simply be set to zero.** The age also bounds the date from which a copy expires. A store that discards old messages then took them back for longer, and escaped its audits.
 The date is now kept, and a message past half its time is never new, since the others may lack it because it has expired.
 
 **Test.** `a_failed_publish_that_appears_in_history_reaches_the_streams_and_cursors_that_were_open`.
+
+## When the keepers change
+
+The outside check found the miss again where a store joined or left during the cut. A crash of the other keepers did the same.
+
+**Cause.** A home spoke only for what had arrived since it was last ready, and a catch-up for nothing.
+
+**Fix.** The time does not matter. If all keepers but two lack a message, and have lost nothing since they were ready, the last of them to get ready would have copied it or seen another of them hold it.
+So it was never acknowledged (`merge/jury.rs`). A catch-up asks that of each group that it must merge from.
+
+**Wrong guess: that a source which lists nothing lacks the message.** Three that agree are passed over, so a spare would take old messages for new, and cursors repeat them. Those are now asked first.
+
+**Test.** `so_does_one_whose_keepers_change_or_restart_before_it_appears`, in which 100 were missed.
+
+**Cost.** Up to four more round trips for a batch that only one or two sources have listed.
 
 ## In a chapter
 
@@ -29,4 +44,4 @@ One that was refused for load is noted only once a search has failed, so that ov
 ## What is left
 
 In a chapter, the miss remains if the node dies before the publish has failed (`such_a_publish_reaches_them_though_its_node_has_crashed_before_it_failed`): a note before each publish would cost them all a sync. It also remains if the outage lasts a day, or past 16,384 failed publishes or 16 MiB of them.
-Anywhere, it remains if every other home has restarted or changed its group since, or if too few fellows can be compared. A reader that had read the lone copy may get it again.
+Anywhere, it remains if a power cut or a lost disk leaves fewer than three keepers that can speak, when the copy spreads: an old disk lacks acknowledged messages just so (`so_does_one_that_appears_as_all_stores_return_from_a_power_cut`). A reader that had read the lone copy may get it again.

@@ -269,7 +269,8 @@ impl CatchUp {
                 Some(Source { id, vouches, losses: Some(probe.standing.as_ref()?.1) })
             });
             let named = self.named(memory);
-            let mut merge = Merge::new(cx, memory.epoch, sources).trusting(|id| named.contains(id));
+            let merge = Merge::new(cx, memory.epoch, sources).trusting(|id| named.contains(id));
+            let mut merge = self.quorum(cx, memory).empanel(merge);
             merge.advance(cx, &self.memo);
             self.merge = Some((merge, cx.now.instant));
         }

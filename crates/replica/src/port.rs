@@ -1,7 +1,6 @@
 //! The way out: actions, and the counts that match the shell's answers to them.
 
 use std::collections::VecDeque;
-use std::time::Duration;
 
 use base::{Instant, NodeId};
 use store::{Query, StoreError};
@@ -53,18 +52,13 @@ impl Port {
     }
 
     /// `records` must not be empty.
-    pub fn copy(&mut self, now: Instant, records: Vec<Aged>, news_within: Duration) -> u64 {
+    pub fn copy(&mut self, now: Instant, records: Vec<Aged>, is_news: bool) -> u64 {
         let (id, messages) = (self.next_id(), records.len());
         let bytes = weigh(&records);
         let batch = Batch { id, since: now, messages, bytes, unfinished: messages, result: Ok(()) };
         self.batches.push_back(batch);
         for Aged { record, age, stored_at } in records {
-            self.actions.push_back(Action::Copy {
-                record,
-                age,
-                stored_at,
-                is_news: age < news_within,
-            });
+            self.actions.push_back(Action::Copy { record, age, stored_at, is_news });
         }
         id
     }

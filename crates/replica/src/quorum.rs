@@ -7,6 +7,7 @@ use crate::Access;
 use crate::context::Context;
 use crate::generation::Generation;
 use crate::memory::{Disk, Memory, Past};
+use crate::merge::Merge;
 use crate::note::{Integrity, Standing};
 
 /// How many keepers of a group stand for it, in a read or a merge.
@@ -60,6 +61,23 @@ impl<'a> Quorum<'a> {
         settled.dedup();
         let histories = self.accounts().flat_map(|it| it.history);
         histories.filter(|past| !is_superseded(past, span, &settled)).collect()
+    }
+
+    /// Gives `merge` a [jury](Merge::with_jury) for each group that it must be merged from.
+    pub fn empanel(&self, merge: Merge) -> Merge {
+        let (me, never, earlier) = (&self.cx.me, Generation::default(), self.earlier_groups());
+        let sound = |id: &NodeId| self.accounts().find(|it| it.id == *id && self.counts(id));
+        // Once a keeper has been ready, it stands for groups that are not among the earlier ones.
+        let is_new = !earlier.is_empty() && self.accounts().all(|it| it.settled == never);
+        let is_juror = |id: &NodeId| sound(id).is_some_and(|it| is_new || it.settled > never);
+        let merge = merge.with_jury(me, &self.memory.keepers, is_juror);
+        earlier.into_iter().fold(merge, |merge, past| {
+            let is_kept = |it: &Past| {
+                it.keepers == past.keepers && it.span.overlaps(&past.span) && it.settled > never
+            };
+            let is_juror = |id: &NodeId| sound(id).is_some_and(|it| it.history.iter().any(is_kept));
+            merge.with_jury(me, &past.keepers, is_juror)
+        })
     }
 
     /// Whether most keepers have been in this epoch since `generation`. No other group can then

@@ -166,7 +166,11 @@ impl Home {
             self.recounted.0 = now;
             merge.recount = Some(Recount::new(cx.lives.secret(now.0), self.recounted.1));
         }
-        let merge = if self.sparing { merge } else { merge.by_home(since, memory.keepers.len()) };
+        let is_ready = |id: &NodeId| {
+            cx.fellows.role(id, &memory.epoch).is_some_and(Role::is_ready)
+                && !cx.fellows.distrusted.contains(id)
+        };
+        let merge = merge.with_jury(&cx.me, &memory.keepers, |id| *id == cx.me || is_ready(id));
         self.pass = Some((merge, true));
         // A keeper that we distrust takes itself for a home, and names no strays.
         let unnamed = self.basis.iter().any(|(id, ..)| cx.fellows.distrusted.contains(id));

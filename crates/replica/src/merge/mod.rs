@@ -5,13 +5,14 @@
 //! the missing ones and stores them. A source that fails is dropped, and the rest carry on.
 
 mod claims;
+mod jury;
 mod plan;
 mod recount;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use base::{COPIES, Instant, Map, NodeId, Set, Stamp};
+use base::{Instant, Map, NodeId, Set, Stamp};
 use store::{Answer, Bucket, Entry, Query, StoreError};
 
 use crate::context::Context;
@@ -20,6 +21,7 @@ use crate::note::{Aged, MAX_BUCKETS, MAX_ENTRIES, MAX_FETCH, Question, Reply, SH
 use crate::port::weigh;
 use crate::relief;
 use claims::Claims;
+use jury::Jury;
 pub(crate) use plan::Memo;
 use plan::{Planner, Sources, Step};
 pub(crate) use recount::Recount;
@@ -57,9 +59,7 @@ pub(crate) struct Merge {
     /// Buckets that will have been merged once the whole merge has.
     learned: Memo,
     error: Option<StoreError>,
-    /// Since when we have been ready, and how many sources must also lack a message of that time to
-    /// show that it was never acknowledged.
-    witness: Option<(Instant, u32)>,
+    juries: Vec<Jury>,
     pub recount: Option<Recount>,
 }
 
@@ -114,16 +114,9 @@ impl Merge {
             running: Vec::new(),
             learned: Memo::default(),
             error: None,
-            witness: None,
+            juries: Vec::new(),
             recount: None,
         }
-    }
-
-    /// For a home that has been ready `since` then, in a group of so many `keepers`. What it finds on
-    /// fewer than three is from a publish that failed, and its copy counts as new: readers have
-    /// passed its date without it.
-    pub fn by_home(self, since: Instant, keepers: usize) -> Self {
-        Self { witness: Some((since, keepers.saturating_sub(COPIES) as u32)), ..self }
     }
 
     pub fn is_over(&self) -> bool {
@@ -219,7 +212,7 @@ impl Merge {
         while self.error.is_none() {
             if let Some(at) = self.running.iter().position(|running| running.calls.is_empty()) {
                 let running = self.running.swap_remove(at);
-                self.complete(cx.now.instant, memo, running);
+                self.complete(memo, running);
             } else if self.running.len() < WINDOW
                 && let Some(next) = self.queue.first_entry()
                 && may_start(cx, next.get())
@@ -271,9 +264,11 @@ impl Merge {
                     );
                 }
             }
-            Step::Fetch { entries, from } => {
+            Step::Fetch { entries, from, lacking } => {
+                let unheard = Some(self.unheard(*from, *lacking)).filter(|it| !it.is_empty());
+                let holders = unheard.unwrap_or(self.claims.to_ask(from.and(self.alive)));
                 // The holders take turns, the busy ones only if all are.
-                let mut holders: Vec<_> = self.claims.to_ask(from.and(self.alive)).iter().collect();
+                let mut holders: Vec<_> = holders.iter().collect();
                 if holders.iter().any(|at| !self.busy.contains_key(at)) {
                     holders.retain(|at| !self.busy.contains_key(at));
                 }
@@ -283,15 +278,15 @@ impl Merge {
                     Question::Fetch(entries.clone()),
                 );
             }
-            Step::Store { records, news_within, .. } => {
+            Step::Store { records, is_news, .. } => {
                 let records = std::mem::take(records);
-                calls.insert(cx.port.copy(cx.now.instant, records, *news_within), None);
+                calls.insert(cx.port.copy(cx.now.instant, records, *is_news), None);
             }
         }
         self.running.push(Running { step, calls, replies: Vec::new(), answers: BTreeMap::new() });
     }
 
-    fn complete(&mut self, now: Instant, memo: &Memo, running: Running) {
+    fn complete(&mut self, memo: &Memo, running: Running) {
         let Running { step, replies, mut answers, .. } = running;
         let (learned, recount) = (&mut self.learned, self.recount.as_mut());
         let planner =
@@ -327,14 +322,12 @@ impl Merge {
                 entries.retain(|(entry, _)| !found.contains(entry));
                 plan::fetches(entries)
             }
-            Step::Fetch { entries, from } => {
-                let holders = from.and(self.alive);
-                let witness = self.witness.filter(|it| self.alive.len() - holders.len() >= it.1);
-                let news_within = witness.map_or(Duration::ZERO, |(since, _)| now - since);
+            Step::Fetch { entries, from, lacking } => {
                 let reply = replies.into_iter().next();
+                let holders = reply.iter().fold(from, |all, it| all.with(it.0)).and(self.alive);
                 let is_claimed = reply.as_ref().is_some_and(|it| self.claims.by.contains(it.0));
-                let news_within = if is_claimed { Duration::MAX } else { news_within };
-                after_fetch(entries, holders, reply, news_within)
+                let is_news = is_claimed || self.is_unacknowledged(holders, lacking);
+                after_fetch(entries, (holders, lacking), reply, is_news)
             }
             Step::Store { .. } => Vec::new(),
         };
@@ -358,23 +351,23 @@ fn may_start(cx: &Context, step: &Step) -> bool {
 /// Stores what came, and asks again for what did not: another holder, unless a limit cut it off.
 fn after_fetch(
     mut entries: Vec<Entry>,
-    mut from: Sources,
+    (mut from, mut lacking): (Sources, Sources),
     reply: Option<(usize, Reply)>,
-    news_within: Duration,
+    is_news: bool,
 ) -> Vec<Step> {
     let mut next = Vec::new();
     if let Some((at, Reply::Records { records, more, .. })) = reply {
         let sent: Set<_> = records.iter().map(|it| (it.record.topic(), it.record.id())).collect();
         entries.retain(|entry| !sent.contains(&(entry.topic, entry.key.id)));
         if !more || records.is_empty() {
-            from = from.without(at);
+            (from, lacking) = (from.without(at), lacking.with(at));
         }
         if !records.is_empty() {
-            next.push(Step::Store { count: records.len(), records, news_within });
+            next.push(Step::Store { count: records.len(), records, is_news });
         }
     }
     if !entries.is_empty() && !from.is_empty() {
-        next.push(Step::Fetch { entries, from });
+        next.push(Step::Fetch { entries, from, lacking });
     }
     next
 }

@@ -2,7 +2,6 @@
 
 use std::collections::BTreeMap;
 use std::ops::Range;
-use std::time::Duration;
 
 use base::{COPIES, NodeId, Stamp};
 use store::{Bucket, Entry};
@@ -91,12 +90,14 @@ pub(super) enum Step {
     Fetch {
         entries: Vec<Entry>,
         from: Sources,
+        /// Those that were asked for them in vain.
+        lacking: Sources,
     },
     Store {
         records: Vec<Aged>,
         count: usize,
-        /// Those that are younger than this were never acknowledged.
-        news_within: Duration,
+        /// This group has never acknowledged them.
+        is_news: bool,
     },
 }
 
@@ -310,7 +311,11 @@ pub(super) fn fetches(entries: Vec<(Entry, Sources)>) -> Vec<Step> {
         by_holders.entry(holders).or_default().push(entry);
     }
     let batches = by_holders.iter().flat_map(|(&from, entries)| {
-        entries.chunks(MAX_FETCH).map(move |batch| Step::Fetch { entries: batch.to_vec(), from })
+        entries.chunks(MAX_FETCH).map(move |batch| Step::Fetch {
+            entries: batch.to_vec(),
+            from,
+            lacking: Sources::default(),
+        })
     });
     batches.collect()
 }

@@ -5,11 +5,11 @@ use std::sync::Arc;
 use base::{Instant, Now};
 use lab::adversary::{Filter, Pass, filter};
 use mesh::frame::{Request, Work};
-use mesh::{Core, Frame, Input, Start};
-use sim::{Blocks, Settings, World};
+use mesh::{Command, Core, Frame, Input, Start};
+use sim::{Blocks, Node, Role, Settings, World};
 
 use super::callbacks::keepers;
-use crate::{SECOND, topic};
+use crate::{SECOND, ids, topic};
 
 /// Takes each publish two seconds late.
 #[derive(Default)]
@@ -78,4 +78,87 @@ fn a_failed_publish_that_appears_in_history_reaches_the_streams_and_cursors_that
     };
     let cases = (0..5).flat_map(|lone| [5, 12, 20, 40, 300].map(|away| (lone, away)));
     assert_eq!(cases.filter(lacks).collect::<Vec<_>>(), []);
+}
+
+#[derive(Clone, Copy, Debug)]
+enum Change {
+    Join,
+    Leave,
+    Crash,
+    /// A store joins as the cut ends, so all keepers catch up with the lone one among their sources.
+    LateJoin,
+    /// All stores lose power as the cut ends.
+    Blackout,
+}
+
+/// How many such publishes, one in each of some topics, history has and a stream or a cursor lacks.
+/// No cursor may get an acknowledged message again.
+fn missed_beside(seed: u64, change: Change) -> usize {
+    let mut world = World::running(Settings { seed, stores: 6, ..Settings::default() });
+    let (lone, reader, topics) = (Node(0), world.relays()[0], (0..12).map(topic));
+    let streams: Vec<_> =
+        topics.clone().map(|it| world.subscribe(reader, &it, None).unwrap()).collect();
+    topics.clone().for_each(|it| _ = world.publish(reader, &it, b"before").unwrap());
+    world.run_for(20 * SECOND);
+    let cut = world.partition(&[lone], Blocks::Both);
+    topics.clone().for_each(|it| _ = world.send(lone, &it, b"typed while cut off"));
+    world.run_for(30 * SECOND);
+    let join = |world: &mut World| {
+        let store = world.add(Role::Store);
+        world.start(store);
+    };
+    match change {
+        Change::Join => join(&mut world),
+        Change::Leave => _ = world.command(Node(1), Command::Leave),
+        Change::Crash => (1..6).map(Node).for_each(|store| {
+            world.kill(store);
+            world.start(store);
+        }),
+        Change::LateJoin | Change::Blackout => {}
+    }
+    world.run_for(40 * SECOND);
+    let end = |it| {
+        world.publish(reader, &it, b"meanwhile").unwrap();
+        world.page(reader, &it, Start::Latest, 1).unwrap().newer
+    };
+    let cursors: Vec<_> = topics.clone().map(end).collect();
+    world.heal(cut);
+    match change {
+        Change::LateJoin => join(&mut world),
+        Change::Blackout => {
+            (0..6).for_each(|store| world.power_cut(Node(store)));
+            (0..6).for_each(|store| world.start(Node(store)));
+        }
+        _ => {}
+    }
+    world.run_for(90 * SECOND);
+    let (mut appeared, mut missed) = (0, 0);
+    for ((topic, stream), cursor) in topics.zip(streams).zip(cursors) {
+        let mut failed = world.history(reader, &topic).unwrap();
+        failed.retain(|it| it.origin == world.id(lone));
+        let paged = world.page(reader, &topic, Start::After(cursor), 9).unwrap().messages;
+        assert!(paged.iter().all(|it| it.payload != b"before"[..]), "{seed} {change:?}: a repeat");
+        let paged = ids(&paged);
+        let streamed: Vec<_> = world.events(stream).iter().map(|it| it.message.key.id).collect();
+        appeared += failed.len();
+        missed +=
+            ids(&failed).iter().filter(|id| !paged.contains(id) || !streamed.contains(id)).count();
+    }
+    assert!(appeared > 0, "{seed} {change:?}: it kept no copy");
+    missed
+}
+
+#[test]
+fn so_does_one_whose_keepers_change_or_restart_before_it_appears() {
+    let changes = [Change::Join, Change::Leave, Change::Crash, Change::LateJoin];
+    let missed =
+        changes.map(|change| (0..6).map(|seed| missed_beside(seed, change)).sum::<usize>());
+    assert_eq!(missed, [0; 4]);
+}
+
+/// No keeper can tell then that its disk is not an old one, which lacks what was acknowledged.
+#[test]
+#[should_panic(expected = "only history has them")]
+fn so_does_one_that_appears_as_all_stores_return_from_a_power_cut() {
+    assert_eq!(missed_beside(0, Change::Blackout), 0, "only history has them");
 }

@@ -1,0 +1,52 @@
+//! Telling a message that was never acknowledged. Its copy counts as new, since readers have passed
+//! its date without it.
+//!
+//! A keeper that is ready holds every acknowledged message, or has seen three others hold it. So if
+//! all of a group but two lack one, and have lost nothing since they were ready there, it was not.
+
+use base::{COPIES, NodeId};
+
+use super::Merge;
+use super::plan::Sources;
+
+/// The sources that can speak for one group.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Jury {
+    members: Sources,
+    /// How many of them must lack a message that we lack.
+    needed: u32,
+}
+
+impl Merge {
+    /// Adds one of the groups that may have acknowledged what it copies. With none, no copy is new.
+    pub fn with_jury(
+        mut self,
+        me: &NodeId,
+        keepers: &[NodeId],
+        is_juror: impl Fn(&NodeId) -> bool,
+    ) -> Self {
+        let sits = |id: &NodeId| keepers.contains(id) && is_juror(id);
+        let members = self.alive.iter().filter(|at| sits(&self.sources[*at].id)).collect();
+        let needed = keepers.len().saturating_sub(COPIES) + usize::from(!sits(me));
+        self.juries.push(Jury { members, needed: needed as u32 });
+        self
+    }
+
+    /// Whether what `holders` have listed was never acknowledged. Those in `lacking` were asked for it.
+    pub(super) fn is_unacknowledged(&self, holders: Sources, lacking: Sources) -> bool {
+        self.is_rare(holders) && self.unheard(holders, lacking).is_empty()
+    }
+
+    /// The jurors to ask for it first. Three that vouch and agree are not listed, so they may have it.
+    pub(super) fn unheard(&self, holders: Sources, lacking: Sources) -> Sources {
+        let all = self.juries.iter().fold(Sources::default(), |all, it| all.or(it.members));
+        let matters = self.is_rare(holders) && !self.claims.include(holders);
+        let unlisted = all.and(self.alive).but(holders).but(lacking);
+        unlisted.iter().filter(|at| matters && self.sources[*at].vouches).collect()
+    }
+
+    fn is_rare(&self, holders: Sources) -> bool {
+        let finds = |it: &Jury| it.members.and(self.alive).but(holders).len() >= it.needed;
+        !self.juries.is_empty() && self.juries.iter().all(finds)
+    }
+}
