@@ -29,3 +29,6 @@ A kill between a change and its note was suspected of suspending all users. By r
 
 A revocation needed a free block, so on a full disk it could fail and leave the token working. Both files now keep 64 KiB allocated past their ends, which only a revocation may use.
 If saving fails all the same, the token is refused until the node restarts, and the answer says so.
+
+A tester of the operator's tools found one more: an admin token that was replaced under an earlier release works again if its file is restored. Those releases kept no record of it, and an operator
+may write a token by hand, so nothing tells the two apart (`an_admin_token_that_an_earlier_release_replaced_stays_out`).

@@ -1,7 +1,6 @@
 //! The background check of every byte, a bounded step at a time.
 
 use std::collections::BTreeMap;
-use std::ops::Range;
 use std::sync::Arc;
 
 use crate::index::Blocks;
@@ -70,11 +69,7 @@ impl Store {
             let start = if facts.number == number { offset.min(facts.len) } else { 0 };
             let step = start..start.saturating_add(budget);
             let scanned = frame::scan(&*self.disk, facts.number, step, facts.len, drop)?;
-            let is_known = |hole: &Range<u32>| {
-                let at = facts.holes.partition_point(|known| known.end <= hole.start);
-                facts.holes.get(at).is_some_and(|it| it.start <= hole.start && hole.end <= it.end)
-            };
-            if !scanned.holes.iter().all(is_known) {
+            if !scanned.holes.iter().all(|hole| facts.has_counted(hole)) {
                 return Err(Fault::Damaged(facts.number));
             }
             if let Index::File(index) = &segment.index {

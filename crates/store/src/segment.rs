@@ -55,6 +55,13 @@ pub struct Facts {
     pub holes: Vec<Range<u32>>,
 }
 
+impl Facts {
+    pub fn has_counted(&self, hole: &Range<u32>) -> bool {
+        let at = self.holes.partition_point(|known| known.end <= hole.start);
+        self.holes.get(at).is_some_and(|it| it.start <= hole.start && hole.end <= it.end)
+    }
+}
+
 #[derive(Clone)]
 pub enum Index {
     Memory(Arc<MemoryIndex>),

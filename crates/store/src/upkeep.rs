@@ -125,7 +125,10 @@ impl Store {
         let len = file.map_or(0, |(_, len)| *len).min(old.facts.len.into());
         let mut new = Survey::take(&*self.disk, number, len)?.into_segment(&self.config);
         new.edition = old.edition + 1;
-        let lost = old.facts.rows.saturating_sub(new.facts.rows);
+        // The rows alone do not tell, since some that were unreadable may be back.
+        let has_more_damage = new.facts.len < old.facts.len
+            || !new.facts.holes.iter().all(|hole| old.facts.has_counted(hole));
+        let lost = old.facts.rows.saturating_sub(new.facts.rows).max(has_more_damage.into());
         tracing::warn!(segment = number, lost, "the log rebuilt the index of a damaged segment");
         {
             let mut state = self.state.write();

@@ -280,6 +280,16 @@ async fn a_replaced_admin_token_stays_out_on_a_new_machine() {
     restore_an_old_admin_token(remove_files_but_users).await;
 }
 
+/// Those kept no record of it, so it looks like one that the operator has just written.
+#[tokio::test]
+#[should_panic(expected = "the replaced token works again")]
+async fn an_admin_token_that_an_earlier_release_replaced_stays_out() {
+    let (mut node, old) = (Node::with(|config, _| config.token = None), "0".repeat(64));
+    fs::write(node.home.path().join("admin.token"), &old).unwrap();
+    node.restart();
+    assert_eq!(read(&node, &old).await, 401, "the replaced token works again");
+}
+
 #[tokio::test]
 async fn a_revocation_has_room_set_aside_and_bars_its_user_even_if_it_cannot_be_saved() {
     let mut node = Node::start();

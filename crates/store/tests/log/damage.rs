@@ -82,6 +82,27 @@ fn a_read_that_meets_damage_fails_once_and_the_record_is_then_absent() {
     }
 }
 
+/// Two frames are unreadable for a while. Then another is damaged, or the file loses its last.
+#[test]
+fn frames_that_can_be_read_again_hide_no_later_loss() {
+    for is_cut in [false, true] {
+        let (log, segment) = (Log::new(), FileName::Segment(1));
+        let store = log.open();
+        let flip_two = || [3, 4].map(|frame| log.flip(segment, frame * log.frame() + 100));
+        flip_two();
+        assert_eq!(store.query(&log.fetch_all()), Err(StoreError::Damaged));
+        let before = store.upkeep().damage;
+        flip_two();
+        match is_cut {
+            true => log.disk.truncate(segment, log.len(segment) - log.frame()).unwrap(),
+            false => log.flip(segment, 20 * log.frame() + 100),
+        }
+        assert!(store.query(&log.fetch_all()) == Err(StoreError::Damaged), "it hides the loss");
+        assert!(store.upkeep().damage > before);
+        log.assert_lacks(&store, 1);
+    }
+}
+
 #[test]
 fn any_damaged_byte_of_a_frame_costs_that_frame_alone() {
     let whole = Log::new();
