@@ -115,6 +115,7 @@ impl Answering {
             excused: at.excused,
             has_chapters: at.has_chapters,
             renewed: until < at.mark.min(at.clock - at.ready_for),
+            lap_age: u8::try_from((at.clock - until).as_secs()).unwrap_or(u8::MAX),
             reach: (onward || fetch || read.topic.is_chapter()).then_some(at.reach),
             late: Vec::new(),
             found: at

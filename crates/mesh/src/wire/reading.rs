@@ -88,6 +88,8 @@ pub struct Finding {
     pub ready_for: u8,
     /// It has caught up since it gave its mark for this lap, and so may hold other things by then.
     pub renewed: bool,
+    /// It gave that mark at least this many seconds ago.
+    pub lap_age: u8,
     /// The keeper has no room to catch up, so a quorum needs one more, or else the whole group.
     pub incomplete: bool,
     /// The fellows that it knows to hold nothing which three others do not: a bit for each, by rank.
@@ -111,6 +113,7 @@ impl Finding {
             position,
             ready_for: 0,
             renewed: false,
+            lap_age: 0,
             incomplete: false,
             excused: 0,
             has_chapters: false,

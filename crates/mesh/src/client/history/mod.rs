@@ -32,6 +32,8 @@ use crate::wire::frame::{Finding, Found, MAX_ANSWER, MAX_CACHED, Print, Question
 const PARTIAL_PATIENCE: Duration = Duration::from_secs(2);
 /// How long a page waits for a keeper that it could do without.
 const BRIEF_PATIENCE: Duration = Duration::from_secs(1);
+/// A lap is [young](is_lap_young) for so many seconds.
+const YOUNG_LAP_S: u8 = 10;
 
 /// Who waits for a page.
 #[derive(Clone, Copy)]
@@ -294,11 +296,12 @@ impl History {
         // It was left out and proved needed, but would have the lap begin again without end.
         let breaks_lap = |it: &&(NodeId, Finding)| it.1.renewed && paging.spoilers == [it.0];
         if let Some(&(keeper, _)) = findings.iter().find(breaks_lap).filter(|_| is_scan) {
-            if paging.insists() {
+            if !paging.insists() {
+                paging.cast_out(keeper);
+                return self.take_step(at, paging, Step::Scan);
+            } else if is_lap_young(&findings) {
                 return self.give_up(*paging, Refusal::Unconfirmed);
             }
-            paging.cast_out(keeper);
-            return self.take_step(at, paging, Step::Scan);
         }
         let stream = paging.reader.stream();
         let copies = paging.from.is_wary.then(|| anchor::copies(&paging.from.marks, &findings));
@@ -411,6 +414,12 @@ impl History {
             _ => self.actions.push_back(Action::Answer(reader, Box::new(page))),
         }
     }
+}
+
+/// Whether most keepers say that the lap has only just begun. One that claims to have caught up since
+/// is then not believed. Later it is, or an honest one's restart would stop the reader for good.
+fn is_lap_young(findings: &[(NodeId, Finding)]) -> bool {
+    2 * findings.iter().filter(|it| it.1.lap_age < YOUNG_LAP_S).count() > findings.len()
 }
 
 /// Whether keepers that fail for this reason may answer within seconds.

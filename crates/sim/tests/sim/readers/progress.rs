@@ -111,3 +111,26 @@ fn a_reader_that_needs_such_a_keeper_is_refused_and_not_held_in_a_circle() {
     read.extend(rest);
     assert!(is_over && read.contains(&new));
 }
+
+/// The same keeper may be honest, and have restarted in one lap after another.
+#[test]
+fn a_reader_that_needs_a_keeper_which_has_restarted_goes_on() {
+    let mut world = World::running(Settings { stores: 4, relays: 2, ..Settings::default() });
+    let [reader, slow] = world.relays().try_into().unwrap();
+    world.set_clock(slow, -250_000);
+    publish(&mut world, reader, 1);
+    let mut cursor = world.page(reader, &topic(0), Start::Latest, 1).unwrap().newer;
+    world.kill(sim::Node(0));
+    world.run_for(20 * SECOND);
+    for round in 0..6 {
+        publish(&mut world, slow, 80);
+        for _ in 0..2 {
+            let page = world.page(reader, &topic(0), Start::After(cursor), 30);
+            cursor = page.unwrap_or_else(|reason| panic!("{round}: {reason:?}")).newer;
+        }
+        publish(&mut world, reader, 1);
+        world.power_cut(sim::Node(1));
+        world.start(sim::Node(1));
+        world.run_for(20 * SECOND);
+    }
+}
