@@ -45,7 +45,7 @@ pub struct Retention {
     /// tick at which most had been heard.
     group: Option<(Stamp, Stamp)>,
     expiry: Expiry,
-    /// Messages stored before this may have been deleted, in this run or an earlier one.
+    /// Messages stored before this may have been deleted, in this run or an earlier one, or by a fellow.
     gone: Stamp,
     /// See [`Reckoning::dawn`]. Zero for a network that began before stores kept it.
     dawn: Stamp,
@@ -70,6 +70,7 @@ struct Fellow {
 struct Heard {
     count: Option<Stamp>,
     wall: Stamp,
+    gone: Stamp,
     at: Instant,
     ran: Duration,
 }
@@ -202,7 +203,7 @@ impl Retention {
 
     pub fn reckoning(&self, now: Now) -> Reckoning {
         let count = self.count.map(|count| count + self.step(now.instant));
-        Reckoning { setting: self.setting, count, wall: now.wall, dawn: self.dawn }
+        Reckoning { setting: self.setting, count, wall: now.wall, dawn: self.dawn, gone: self.gone }
     }
 
     /// Takes the answer to a question that was `asked` at that time.
@@ -215,7 +216,7 @@ impl Retention {
             self.next_save = now;
         }
         self.dawn = self.dawn.min(it.dawn);
-        fellow.heard = Some(Heard { count: it.count, wall: it.wall, at: now, ran });
+        fellow.heard = Some(Heard { count: it.count, wall: it.wall, gone: it.gone, at: now, ran });
         fellow.next_ask = now + if it.count.is_some() { period } else { MIN_PERIOD };
     }
 
@@ -329,6 +330,19 @@ impl Retention {
         (self.count, self.group) = (Some(count), Some((most, wall)));
         self.expiry = Expiry { now: count.min(least) - retention / MARGIN, retention };
         (self.gone, self.dawn) = (self.gone.max(self.expiry.horizon()), self.dawn.min(count));
+        self.gone = self.gone.max(self.gone_elsewhere(count.min(least)));
+    }
+
+    /// How far some fellow has let messages go, which we then could not copy. It may know a setting
+    /// that we lack, so it is believed as far as those that we have bear it out at the time `now`.
+    fn gone_elsewhere(&self, now: Stamp) -> Stamp {
+        let known = self.fellows.values().filter_map(|it| it.setting);
+        let retention = agreed(known.chain([self.setting]));
+        let heard = self.fellows.values().filter_map(|it| it.heard.as_ref());
+        let claimed = heard.map(|it| it.gone + (self.ran.0 - it.ran)).max();
+        claimed
+            .unwrap_or_default()
+            .min(Expiry { now: now - retention / MARGIN, retention }.horizon())
     }
 }
 

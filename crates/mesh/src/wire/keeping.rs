@@ -32,4 +32,6 @@ pub struct Reckoning {
     pub wall: Stamp,
     /// As far as it has heard, no store of the network has dated a message earlier.
     pub dawn: Stamp,
+    /// It may lack messages that were stored before this.
+    pub gone: Stamp,
 }

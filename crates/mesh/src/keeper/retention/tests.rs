@@ -214,7 +214,7 @@ fn one_liar_neither_ends_messages_early_nor_has_them_kept_for_ever() {
         for _ in 0..20 {
             now = Now { instant: now.instant + TICK, wall: now.wall + TICK };
             own.tick(now, [liar, NodeId([2; 32])].into_iter());
-            let lie = Reckoning { setting, count: Some(time), wall: time, dawn: time };
+            let lie = Reckoning { setting, count: Some(time), wall: time, dawn: time, gone: time };
             own.on_reckoning(now.instant, liar, now.instant, lie);
         }
         assert!(own.expiry().horizon() < before);
@@ -409,5 +409,18 @@ fn a_store_with_a_new_disk_or_an_earlier_releases_knows_that_messages_may_have_e
         group.start(0);
         group.run(4 * SECOND);
         assert!(group.of(0).reach(EPOCH).sent > EPOCH);
+    }
+}
+
+#[test]
+fn a_new_disk_knows_what_has_expired_though_a_fellow_never_tells_its_setting() {
+    for (setting, has_expired) in [(SHORT, true), (RETENTION, false)] {
+        let mut group = Group::new(&[SHORT, SHORT, SHORT, SHORT, setting]);
+        let message = group.publish(0);
+        (group.stores[4].running, group.stores[0].saved) = (None, None);
+        group.start(0);
+        group.run(2 * SHORT);
+        let reach = group.of(0).reach(group.now(0).wall);
+        assert_eq!([reach.sent > message, reach.arrived > message], [has_expired; 2]);
     }
 }
