@@ -26,7 +26,7 @@ So it was never acknowledged (`merge/jury.rs`). A catch-up asks that of each gro
 
 **Test.** `so_does_one_whose_keepers_change_or_restart_before_it_appears`, in which 100 were missed.
 
-**Cost.** Up to four more round trips for a batch that only one or two sources have listed.
+**Cost.** Up to four more round trips for a batch, in a merge that has passed sources over.
 
 ## In a chapter
 

@@ -27,4 +27,6 @@
 
 **What is left.** Such a cursor among wrong stamps still says it in a network that is older than its retention, or that an earlier release founded. There, messages beyond it may really have expired.
 A step of the arrival clock by more than a retention makes older cursors say it once. Where only two keepers are read, one can.
+A tester of the promises found silence too: a retry expires by its first try, up to ten minutes before a cursor in between says so. From a retention of five days on, the margin for which messages are kept longer covers that
+(`a_cursor_is_told_of_a_retry_that_has_expired_by_the_date_of_its_first_try`). An earlier notice would be vain for all other topics, and a later date needs the record written again.
 A machine that sleeps for a retention stops the clock that would show it.

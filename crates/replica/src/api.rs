@@ -111,6 +111,8 @@ pub enum Action {
         record: Record,
         age: Duration,
         stored_at: Stamp,
+        /// The latest arrival that any source has listed. Its own may be that of a try that failed.
+        latest: Stamp,
         /// It is from a publish that failed, so readers may have passed its date without it.
         is_news: bool,
     },

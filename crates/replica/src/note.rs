@@ -203,7 +203,8 @@ pub(crate) enum Reply {
     /// The first [`MAX_BUCKETS`].
     Buckets(Vec<Bucket>),
     Entries {
-        entries: Vec<Entry>,
+        /// Each with its latest arrival.
+        entries: Vec<(Entry, Stamp)>,
         more: bool,
     },
     Records {

@@ -149,7 +149,8 @@ pub enum Query {
     /// The buckets that are not empty, in order. Answered by [`Answer::Buckets`]. With a `salt`, no
     /// sender can have chosen their sums, but every row must be read.
     Summary { span: Span, sent: Range<Stamp>, shift: u32, salt: Option<u64> },
-    /// Up to `limit` entries after `after`, in order. Answered by [`Answer::Entries`].
+    /// Up to `limit` entries after `after`, in order, each with its latest arrival. Answered by
+    /// [`Answer::Entries`].
     List { span: Span, sent: Range<Stamp>, after: Option<Entry>, limit: usize },
     /// The message at the byte that `lot` picks, if it was stored in this time. Answered by
     /// [`Answer::Records`].
@@ -162,7 +163,7 @@ pub enum Answer {
     Records { records: Vec<Stored>, more: bool },
     Arrivals { arrivals: Vec<(Key, Stamp)>, more: bool },
     Buckets(Vec<Bucket>),
-    Entries { entries: Vec<Entry>, more: bool },
+    Entries { entries: Vec<(Entry, Stamp)>, more: bool },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]

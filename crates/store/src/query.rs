@@ -101,7 +101,8 @@ fn list(
         reader.gather(part, Direction::Newer, limit.saturating_add(1), |_| true, &mut found)?;
     }
     let more = cut(&mut found, limit, usize::MAX);
-    Ok(Answer::Entries { entries: found.iter().map(|held| held.row.entry()).collect(), more })
+    let entries = found.iter().map(|held| (held.row.entry(), held.arrivals.last)).collect();
+    Ok(Answer::Entries { entries, more })
 }
 
 /// The first `count` selected messages that are late, each with its last such arrival.

@@ -294,8 +294,14 @@ impl Keeper {
             Some(Lookup::Read(read)) => self.on_read(*read, result),
             Some(Lookup::Untimely(publish)) => self.on_untimely(now, *publish, result),
             Some(Lookup::Replica(ticket)) => {
-                if let Ok(Answer::Records { records, .. }) = &mut result {
-                    records.iter_mut().for_each(|it| it.arrived = original(it.arrived));
+                match &mut result {
+                    Ok(Answer::Records { records, .. }) => {
+                        records.iter_mut().for_each(|it| it.arrived = original(it.arrived))
+                    }
+                    Ok(Answer::Entries { entries, .. }) => {
+                        entries.iter_mut().for_each(|it| it.1 = original(it.1))
+                    }
+                    _ => {}
                 }
                 self.replica.answered(now, ticket, result)
             }
@@ -462,10 +468,11 @@ impl Keeper {
             replica::Action::Query { ticket, query } => {
                 self.look_up(Lookup::Replica(ticket), query)
             }
-            replica::Action::Copy { record, age, stored_at, is_news } => {
+            replica::Action::Copy { record, age, stored_at, latest, is_news } => {
                 // Near the end of its time, most keepers may lack it because it has expired there.
                 let is_news = is_news && age < self.retention.expiry().retention / 2;
-                self.writes.copy(now, &self.retention, record, (age, is_news), stored_at)
+                let latest = if is_news { Stamp::MAX } else { latest };
+                self.writes.copy(now, &self.retention, record, (age, latest), stored_at)
             }
             other => {
                 if matches!(other, replica::Action::Changed) {

@@ -49,7 +49,7 @@ enum Task {
         age: Duration,
         seen: Instant,
         stored_at: Stamp,
-        is_news: bool,
+        latest: Stamp,
     },
 }
 
@@ -153,16 +153,17 @@ impl Writes {
         Ok(())
     }
 
-    /// Stores a record from a fellow keeper, where it arrived `age` ago. News is not dated back.
+    /// Stores a record from a fellow keeper, where it arrived `age` ago. It is dated back no further
+    /// than its `latest` arrival at any of them.
     pub fn copy(
         &mut self,
         now: Now,
         retention: &Retention,
         record: Record,
-        (age, is_news): (Duration, bool),
+        (age, latest): (Duration, Stamp),
         stored_at: Stamp,
     ) {
-        self.undated.push_back(Task::Copy { record, age, seen: now.instant, stored_at, is_news });
+        self.undated.push_back(Task::Copy { record, age, seen: now.instant, stored_at, latest });
         self.admit_copies(now, retention);
     }
 
@@ -253,12 +254,10 @@ impl Writes {
         {
             match task {
                 Task::Publish(duty, bundle) => self.begin_publish(now, retention, duty, &bundle),
-                Task::Copy { record, age, seen, stored_at, is_news } => {
+                Task::Copy { record, age, seen, stored_at, latest } => {
                     let age = age.saturating_add(now.instant - seen);
-                    let arrived = self
-                        .clock
-                        .for_copy(now.instant, if is_news { Duration::ZERO } else { age });
                     let clock = self.clock.read(now.instant);
+                    let arrived = self.clock.for_copy(now.instant, age.min(clock - latest));
                     let ahead = retention.head_start(record.topic());
                     let stored_at = stored_at.max(retention.earliest(age) + ahead);
                     let stored_at =

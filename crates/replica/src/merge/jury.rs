@@ -34,19 +34,9 @@ impl Merge {
 
     /// Whether what `holders` have listed was never acknowledged. Those in `lacking` were asked for it.
     pub(super) fn is_unacknowledged(&self, holders: Sources, lacking: Sources) -> bool {
-        self.is_rare(holders) && self.unheard(holders, lacking).is_empty()
-    }
-
-    /// The jurors to ask for it first. Three that vouch and agree are not listed, so they may have it.
-    pub(super) fn unheard(&self, holders: Sources, lacking: Sources) -> Sources {
-        let all = self.juries.iter().fold(Sources::default(), |all, it| all.or(it.members));
-        let matters = self.is_rare(holders) && !self.claims.include(holders);
-        let unlisted = all.and(self.alive).but(holders).but(lacking);
-        unlisted.iter().filter(|at| matters && self.sources[*at].vouches).collect()
-    }
-
-    fn is_rare(&self, holders: Sources) -> bool {
         let finds = |it: &Jury| it.members.and(self.alive).but(holders).len() >= it.needed;
-        !self.juries.is_empty() && self.juries.iter().all(finds)
+        !self.juries.is_empty()
+            && self.juries.iter().all(finds)
+            && self.unheard(holders, lacking).is_empty()
     }
 }

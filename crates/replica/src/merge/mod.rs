@@ -23,7 +23,7 @@ use crate::relief;
 use claims::Claims;
 use jury::Jury;
 pub(crate) use plan::Memo;
-use plan::{Planner, Sources, Step};
+use plan::{Listed, Planner, Sources, Step};
 pub(crate) use recount::Recount;
 
 /// Steps under way at once.
@@ -60,6 +60,8 @@ pub(crate) struct Merge {
     learned: Memo,
     error: Option<StoreError>,
     juries: Vec<Jury>,
+    /// Those that were passed over where others were listed, as three that vouch agreed.
+    unlisted: Sources,
     pub recount: Option<Recount>,
 }
 
@@ -91,8 +93,9 @@ impl Merge {
         let ids: Set<_> = entries.values().copied().collect();
         let sources = ids.iter().map(|&id| Source { id, vouches: false, losses: None });
         let mut merge = Self::idle(cx, epoch, sources);
-        let held =
-            entries.into_iter().map(|(it, id)| (it, ids.get_index_of(&id).into_iter().collect()));
+        let held = entries
+            .into_iter()
+            .map(|(it, id)| ((it, Stamp(0)), ids.get_index_of(&id).into_iter().collect()));
         for batch in held.collect::<Vec<_>>().chunks(MAX_ENTRIES) {
             merge.push(Step::Check(batch.to_vec()));
         }
@@ -115,6 +118,7 @@ impl Merge {
             learned: Memo::default(),
             error: None,
             juries: Vec::new(),
+            unlisted: Sources::default(),
             recount: None,
         }
     }
@@ -257,9 +261,9 @@ impl Merge {
             }
             Step::Check(held) => {
                 for same in by_topic(held) {
-                    let keys = same.iter().map(|(entry, _)| entry.key).collect();
+                    let keys = same.iter().map(|((entry, _), _)| entry.key).collect();
                     calls.insert(
-                        cx.port.query(Query::Locate { topic: same[0].0.topic, keys }),
+                        cx.port.query(Query::Locate { topic: same[0].0.0.topic, keys }),
                         None,
                     );
                 }
@@ -272,10 +276,10 @@ impl Merge {
                 if holders.iter().any(|at| !self.busy.contains_key(at)) {
                     holders.retain(|at| !self.busy.contains_key(at));
                 }
-                let turn = entries[0].key.id.prefix() as usize % holders.len().max(1);
+                let turn = entries[0].0.key.id.prefix() as usize % holders.len().max(1);
                 ask(
                     holders.get(turn).copied().into_iter().collect(),
-                    Question::Fetch(entries.clone()),
+                    Question::Fetch(entries.iter().map(|it| it.0).collect()),
                 );
             }
             Step::Store { records, is_news, .. } => {
@@ -286,11 +290,24 @@ impl Merge {
         self.running.push(Running { step, calls, replies: Vec::new(), answers: BTreeMap::new() });
     }
 
+    /// The sources to ask first for what `holders` have listed. They may have it too, and by a later
+    /// arrival.
+    fn unheard(&self, holders: Sources, lacking: Sources) -> Sources {
+        let unheard = self.unlisted.and(self.alive).but(holders).but(lacking);
+        if self.claims.include(holders) { Sources::default() } else { unheard }
+    }
+
     fn complete(&mut self, memo: &Memo, running: Running) {
         let Running { step, replies, mut answers, .. } = running;
         let (learned, recount) = (&mut self.learned, self.recount.as_mut());
-        let planner =
-            Planner { sources: &self.sources, claims: self.claims, memo, learned, recount };
+        let planner = Planner {
+            sources: &self.sources,
+            claims: self.claims,
+            memo,
+            learned,
+            unlisted: &mut self.unlisted,
+            recount,
+        };
         let next = match step {
             Step::Compare { sent, shift, salt, .. } => {
                 let theirs = replies.into_iter().filter_map(|(at, reply)| match reply {
@@ -315,11 +332,11 @@ impl Merge {
                 let mut found = BTreeSet::new();
                 for (same, answer) in by_topic(&entries).zip(answers.into_values()) {
                     if let Answer::Arrivals { arrivals, .. } = answer {
-                        let topic = same[0].0.topic;
+                        let topic = same[0].0.0.topic;
                         found.extend(arrivals.into_iter().map(|(key, _)| Entry { topic, key }));
                     }
                 }
-                entries.retain(|(entry, _)| !found.contains(entry));
+                entries.retain(|((entry, _), _)| !found.contains(entry));
                 plan::fetches(entries)
             }
             Step::Fetch { entries, from, lacking } => {
@@ -336,8 +353,8 @@ impl Merge {
 }
 
 /// A check makes one query for each of these.
-fn by_topic(held: &[(Entry, Sources)]) -> impl Iterator<Item = &[(Entry, Sources)]> {
-    held.chunk_by(|(a, _), (b, _)| a.topic == b.topic)
+fn by_topic(held: &[(Listed, Sources)]) -> impl Iterator<Item = &[(Listed, Sources)]> {
+    held.chunk_by(|(a, _), (b, _)| a.0.topic == b.0.topic)
 }
 
 fn may_start(cx: &Context, step: &Step) -> bool {
@@ -350,15 +367,18 @@ fn may_start(cx: &Context, step: &Step) -> bool {
 
 /// Stores what came, and asks again for what did not: another holder, unless a limit cut it off.
 fn after_fetch(
-    mut entries: Vec<Entry>,
+    mut entries: Vec<Listed>,
     (mut from, mut lacking): (Sources, Sources),
     reply: Option<(usize, Reply)>,
     is_news: bool,
 ) -> Vec<Step> {
     let mut next = Vec::new();
     if let Some((at, Reply::Records { records, more, .. })) = reply {
-        let sent: Set<_> = records.iter().map(|it| (it.record.topic(), it.record.id())).collect();
-        entries.retain(|entry| !sent.contains(&(entry.topic, entry.key.id)));
+        let dated = |it: Aged| latest(&entries, &it).map(|latest| (it, latest));
+        let records: Vec<_> = records.into_iter().filter_map(dated).collect();
+        let sent: Set<_> =
+            records.iter().map(|(it, _)| (it.record.topic(), it.record.id())).collect();
+        entries.retain(|(entry, _)| !sent.contains(&(entry.topic, entry.key.id)));
         if !more || records.is_empty() {
             (from, lacking) = (from.without(at), lacking.with(at));
         }
@@ -372,6 +392,12 @@ fn after_fetch(
     next
 }
 
+/// The latest arrival of a record that is among `entries`.
+fn latest(entries: &[Listed], Aged { record, .. }: &Aged) -> Option<Stamp> {
+    let entry = Entry { topic: record.topic(), key: record.key() };
+    Some(entries[entries.binary_search_by_key(&entry, |it| it.0).ok()?].1)
+}
+
 /// Whether `reply` is one that an honest source could give to the step's question.
 fn is_fitting(step: &Step, epoch: &Epoch, reply: &Reply) -> bool {
     match (step, reply) {
@@ -382,19 +408,16 @@ fn is_fitting(step: &Step, epoch: &Epoch, reply: &Reply) -> bool {
                 && buckets.iter().all(|Bucket { index, .. }| indexes.contains(index))
         }
         (Step::List { sent, after, .. }, Reply::Entries { entries, more }) => {
-            let inside = |entry: &Entry| {
+            let inside = |(entry, _): &Listed| {
                 epoch.span.contains(entry.topic.prefix()) && sent.contains(&entry.key.sent_at)
             };
             entries.len() <= MAX_ENTRIES
-                && entries.is_sorted_by(|a, b| a < b)
-                && entries.first().map_or(!more, |first| Some(*first) > *after)
+                && entries.is_sorted_by(|a, b| a.0 < b.0)
+                && entries.first().map_or(!more, |first| Some(first.0) > *after)
                 && entries.iter().all(inside)
         }
         (Step::Fetch { entries, .. }, Reply::Records { records, .. }) => {
-            let entry =
-                |Aged { record, .. }: &Aged| Entry { topic: record.topic(), key: record.key() };
-            records.len() <= MAX_FETCH
-                && records.iter().all(|aged| entries.binary_search(&entry(aged)).is_ok())
+            records.len() <= MAX_FETCH && records.iter().all(|aged| latest(entries, aged).is_some())
         }
         (Step::Fetch { .. }, Reply::Busy) => true,
         _ => false,

@@ -66,6 +66,10 @@ impl FromIterator<usize> for Sources {
     }
 }
 
+/// A message that sources have listed, and its latest arrival at any of them. A retry arrives anew
+/// only where it is sent, and its copies must not go by the try before.
+pub(super) type Listed = (Entry, Stamp);
+
 /// `missing` is an estimate, for the backlog.
 #[derive(Debug)]
 pub(super) enum Step {
@@ -85,16 +89,16 @@ pub(super) enum Step {
         missing: u64,
     },
     /// Looks these up in our own log. They are in order, each with its holders.
-    Check(Vec<(Entry, Sources)>),
+    Check(Vec<(Listed, Sources)>),
     /// The entries are in order.
     Fetch {
-        entries: Vec<Entry>,
+        entries: Vec<Listed>,
         from: Sources,
         /// Those that were asked for them in vain.
         lacking: Sources,
     },
     Store {
-        records: Vec<Aged>,
+        records: Vec<(Aged, Stamp)>,
         count: usize,
         /// This group has never acknowledged them.
         is_news: bool,
@@ -159,6 +163,7 @@ pub(super) struct Planner<'a> {
     pub claims: Claims,
     pub memo: &'a Memo,
     pub learned: &'a mut Memo,
+    pub unlisted: &'a mut Sources,
     pub recount: Option<&'a mut Recount>,
 }
 
@@ -230,6 +235,9 @@ impl Planner<'_> {
                 open = None;
                 continue;
             };
+            let is_passed = |it: &&(usize, Bucket)| Some(it.1) != own && !differing.contains(it);
+            let safe = buckets.iter().filter(is_passed).filter(|it| self.is_safe(alike(it.1)));
+            *self.unlisted = self.unlisted.or(safe.map(|it| it.0).collect());
             // What we pass over as three others hold it, we must look at again next time.
             let copies_all = !self.is_safe((0..self.sources.len()).collect());
             if let (Some(level), None, true) = (Memo::level(shift), salt, copies_all) {
@@ -268,23 +276,24 @@ impl Planner<'_> {
         sent: Range<Stamp>,
         bare: bool,
         missing: u64,
-        pages: Vec<(usize, Vec<Entry>, bool)>,
+        pages: Vec<(usize, Vec<Listed>, bool)>,
     ) -> Vec<Step> {
         // Every source's list is complete up to here.
         let cut = pages.iter().filter(|(.., more)| *more);
-        let last = cut.filter_map(|(_, entries, _)| entries.last().copied()).min();
+        let last = cut.filter_map(|(_, entries, _)| Some(entries.last()?.0)).min();
         let from = pages.iter().map(|(at, ..)| *at).collect();
-        let mut holders = BTreeMap::<Entry, Sources>::new();
+        let mut holders = BTreeMap::<Entry, (Stamp, Sources)>::new();
         for (at, entries, _) in pages {
-            for entry in entries.into_iter().filter(|entry| last.is_none_or(|last| *entry <= last))
+            for (entry, arrived) in
+                entries.into_iter().filter(|it| last.is_none_or(|last| it.0 <= last))
             {
-                let holders = holders.entry(entry).or_default();
-                *holders = holders.with(at);
+                let (latest, holders) = holders.entry(entry).or_default();
+                (*latest, *holders) = (arrived.max(*latest), holders.with(at));
             }
         }
         let missing = missing.saturating_sub(holders.len() as u64);
-        holders.retain(|_, holders| self.claims.wants(*holders) && !self.is_safe(*holders));
-        let needed = holders.into_iter().collect();
+        holders.retain(|_, (_, holders)| self.claims.wants(*holders) && !self.is_safe(*holders));
+        let needed = holders.into_iter().map(|(it, (latest, by))| ((it, latest), by)).collect();
         let mut steps = if bare { fetches(needed) } else { vec![Step::Check(needed)] };
         if last.is_some() {
             steps.push(Step::List { sent, after: last, from, bare, missing });
@@ -305,8 +314,8 @@ fn finer(shift: u32, ours: u64, theirs: u64) -> Option<u32> {
 }
 
 /// Batches entries, which are in order, by their holders.
-pub(super) fn fetches(entries: Vec<(Entry, Sources)>) -> Vec<Step> {
-    let mut by_holders = BTreeMap::<Sources, Vec<Entry>>::new();
+pub(super) fn fetches(entries: Vec<(Listed, Sources)>) -> Vec<Step> {
+    let mut by_holders = BTreeMap::<Sources, Vec<Listed>>::new();
     for (entry, holders) in entries {
         by_holders.entry(holders).or_default().push(entry);
     }

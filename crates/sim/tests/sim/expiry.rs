@@ -165,3 +165,29 @@ fn a_store_that_discards_old_messages_loses_its_standing_and_its_copies_are_made
     assert!(honest.iter().all(|&store| blamers(&mut world, store) == 0));
     assert_eq!(sent.iter().filter(|id| copies(&world, id) < 3).count(), 0);
 }
+
+/// It expires by its first try, which came before the cursor. The hour that messages are kept beyond
+/// the usual retention covers that, and the margin of a short one does not.
+#[test]
+#[should_panic(expected = "it is gone without a word")]
+fn a_cursor_is_told_of_a_retry_that_has_expired_by_the_date_of_its_first_try() {
+    let mut world = with_retention(1, 5, 60 * SECOND);
+    let (reader, group) =
+        (world.relays()[0], world.setup(Node(0)).directory.group(topic(0).id().prefix()));
+    let lone = world.node(group.keepers[0]).unwrap();
+    let record = world.seal(lone, world.now(), &topic(0), b"retried");
+    let is_acknowledged = |world: &mut World| {
+        let call = world.command(lone, mesh::Command::Publish(record.clone()));
+        matches!(world.wait(call), mesh::Reply::Published(Ok(_)))
+    };
+    let (cut, began) = (world.partition(&[lone], sim::Blocks::Both), world.now());
+    assert!(!is_acknowledged(&mut world));
+    world.run_until(began + 20 * SECOND);
+    let cursor = world.page(reader, &topic(0), Start::Latest, 1).unwrap().newer;
+    world.heal(cut);
+    world.run_until(began + 40 * SECOND);
+    assert!(is_acknowledged(&mut world));
+    world.run_until(began + 70 * SECOND);
+    let page = world.page(reader, &topic(0), Start::After(cursor), 9).unwrap();
+    assert!(page.expired || !page.messages.is_empty(), "it is gone without a word");
+}

@@ -72,7 +72,7 @@ fn latest(topic: &Topic, limit: usize) -> Query {
 fn listed(store: &Store) -> Vec<Entry> {
     let query = Query::List { span: Span::ALL, sent: ALWAYS, after: None, limit: usize::MAX };
     match store.query(&query).unwrap() {
-        Answer::Entries { entries, more: false } => entries,
+        Answer::Entries { entries, more: false } => entries.into_iter().map(|it| it.0).collect(),
         other => panic!("not a whole list: {other:?}"),
     }
 }

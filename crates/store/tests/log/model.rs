@@ -91,11 +91,12 @@ impl Model {
                 Answer::Buckets(buckets.into_values().collect())
             }
             Query::List { span, sent, after, limit } => {
-                let mut found = all.map(|(entry, _)| *entry).filter(|entry| {
-                    span.contains(entry.topic.prefix())
-                        && sent.contains(&entry.key.sent_at)
-                        && Some(*entry) > *after
-                });
+                let mut found =
+                    all.map(|(entry, it)| (*entry, it.stored().arrived)).filter(|(entry, _)| {
+                        span.contains(entry.topic.prefix())
+                            && sent.contains(&entry.key.sent_at)
+                            && Some(*entry) > *after
+                    });
                 let entries = found.by_ref().take(*limit).collect();
                 Answer::Entries { entries, more: found.next().is_some() }
             }

@@ -22,7 +22,9 @@ impl World {
             let query = Query::List { span: Span::ALL, sent, after: None, limit: 1 << 30 };
             // The first attempt may be the one that finds damage.
             match life.log.query(&query).or_else(|_| life.log.query(&query)) {
-                Ok(Answer::Entries { entries, more: false }) => entries.into_iter().collect(),
+                Ok(Answer::Entries { entries, more: false }) => {
+                    entries.into_iter().map(|it| it.0).collect()
+                }
                 other => panic!("{other:?}"),
             }
         })

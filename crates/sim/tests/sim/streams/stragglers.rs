@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use base::{Instant, Now};
+use base::{Instant, Now, Record};
 use lab::adversary::{Filter, Pass, filter};
 use mesh::frame::{Request, Work};
 use mesh::{Command, Core, Frame, Input, Start};
@@ -161,4 +161,54 @@ fn so_does_one_whose_keepers_change_or_restart_before_it_appears() {
 #[should_panic(expected = "only history has them")]
 fn so_does_one_that_appears_as_all_stores_return_from_a_power_cut() {
     assert_eq!(missed_beside(0, Change::Blackout), 0, "only history has them");
+}
+
+/// The keeper of this rank has only the failed first try. Those of each `turn` get new disks together.
+fn skips_a_retry(seed: u64, rank: usize, turns: &[&[usize]]) -> bool {
+    let mut world = World::running(Settings { seed, ..Settings::default() });
+    let (keepers, [reader, writer, _]) = (keepers(&world), world.relays().try_into().unwrap());
+    let lone = keepers[rank];
+    let records: Vec<_> =
+        (0..8).map(|it| world.seal(writer, world.now(), &topic(0), &[it])).collect();
+    let publish = |world: &mut World| {
+        let send = |it: &Record| world.command(writer, Command::Publish(it.clone()));
+        let calls: Vec<_> = records.iter().map(send).collect();
+        calls.into_iter().all(|it| matches!(world.wait(it), mesh::Reply::Published(Ok(_))))
+    };
+    let cut = world.partition(&[lone, writer], Blocks::Both);
+    assert!(!publish(&mut world));
+    assert!(!world.disk(lone).messages().is_empty(), "it kept no copy");
+    world.run_for(30 * SECOND);
+    world.publish(reader, &topic(0), b"meanwhile").unwrap();
+    let cursor = world.page(reader, &topic(0), Start::Latest, 1).unwrap().newer;
+    world.pause(lone);
+    world.heal(cut);
+    world.run_for(10 * SECOND);
+    assert!(publish(&mut world));
+    world.resume(lone);
+    for turn in turns {
+        world.run_for(30 * SECOND);
+        for store in turn.iter().map(|it| keepers[*it]).filter(|it| *it != lone) {
+            world.kill(store);
+            world.swap_disk(store, <_>::default());
+            world.start(store);
+        }
+    }
+    world.run_for(30 * SECOND);
+    world.page(reader, &topic(0), Start::After(cursor), 99).unwrap().messages.len() < 8
+}
+
+#[test]
+fn a_cursor_gets_an_acknowledged_retry_after_its_copies_have_been_replaced() {
+    let laps = [&[0][..], &[1], &[2], &[3], &[4]].repeat(3);
+    let cases = (0..3).flat_map(|seed| (0..5).map(move |rank| (seed, rank)));
+    let skipped = cases.filter(|&(seed, rank)| skips_a_retry(seed, rank, &laps));
+    assert_eq!(skipped.collect::<Vec<_>>(), []);
+}
+
+/// The spares copy nothing that three homes hold, though one of those has only the first try's date.
+#[test]
+#[should_panic(expected = "the cursor skips it")]
+fn it_gets_one_after_the_spares_and_then_two_homes_at_once_have_lost_their_disks() {
+    assert!(!skips_a_retry(0, 0, &[&[3], &[4], &[1, 2]]), "the cursor skips it");
 }
