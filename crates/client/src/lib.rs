@@ -19,6 +19,7 @@ mod id;
 mod link;
 mod message;
 mod outbox;
+mod seen;
 mod subscription;
 mod updates;
 pub mod wire;

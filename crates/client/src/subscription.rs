@@ -1,17 +1,14 @@
 //! A stream of messages that outlives its connection.
 
-use std::collections::HashSet;
 use std::mem;
 
 use tokio::sync::watch;
 
 use crate::backoff::Backoff;
 use crate::link::{Exchange, Reply};
+use crate::seen::Seen;
 use crate::wire::{Notice, Request};
-use crate::{Client, Code, Error, Message, MessageId, Refusal};
-
-/// At least this many of the latest ids are remembered. A resumed stream may repeat messages.
-const REMEMBERED: usize = 28_672;
+use crate::{Client, Code, Error, Message, Refusal};
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Event {
@@ -30,8 +27,7 @@ pub struct Subscription {
     backoff: Backoff,
     /// The interruption that the reader was last told of, unless it is over.
     trouble: Option<Refusal>,
-    seen: HashSet<MessageId>,
-    seen_earlier: HashSet<MessageId>,
+    seen: Seen,
 }
 
 /// The stream on one connection.
@@ -49,9 +45,9 @@ impl Subscription {
         after: Option<&str>,
     ) -> Result<Self, Error> {
         let (cursor, feed) = started(client.call(&Request::Subscribe { topic, after }).await?)?;
-        let (backoff, trouble, seen, seen_earlier) = Default::default();
+        let (backoff, trouble, seen) = Default::default();
         let (topic, feed) = (topic.to_owned(), Some(feed));
-        Ok(Self { client, topic, cursor, feed, backoff, trouble, seen, seen_earlier })
+        Ok(Self { client, topic, cursor, feed, backoff, trouble, seen })
     }
 
     /// Resumes just after the last message returned, through any node.
@@ -72,7 +68,9 @@ impl Subscription {
     pub async fn next_event(&mut self) -> Result<Event, Error> {
         loop {
             let notice = match self.step().await {
-                Ok(Event::Message(message)) if !self.is_new(message.id) => continue,
+                Ok(Event::Message(message)) if !self.seen.add(message.id, message.sent_at) => {
+                    continue;
+                }
                 Ok(Event::Notice(notice)) => notice,
                 Ok(message) => return Ok(message),
                 Err(error) => {
@@ -125,13 +123,6 @@ impl Subscription {
             }
             _ => Err(Error::protocol("expected an event")),
         }
-    }
-
-    fn is_new(&mut self, id: MessageId) -> bool {
-        if self.seen.len() == REMEMBERED {
-            self.seen_earlier = mem::take(&mut self.seen);
-        }
-        self.seen.insert(id) && !self.seen_earlier.contains(&id)
     }
 }
 

@@ -332,6 +332,29 @@ async fn catching_up_gives_what_was_stamped_before_the_last_message_seen_but_sto
     }
 }
 
+/// A reader that has seen the whole millisecond asks the same, and must get no repeat.
+#[tokio::test]
+#[should_panic(expected = "it skips messages")]
+async fn catching_up_by_time_gives_what_came_later_in_the_same_millisecond() {
+    let (cluster, _dir) = network(&[]).await;
+    let node = &cluster.nodes()[3];
+    let (mut sender, mut receiver, hello) =
+        client::connection::open(&node.endpoint()).await.unwrap();
+    let start = hello.now / 1000 * 1000;
+    for (tag, (text, sent_at)) in (1..).zip([("a", start), ("L", start - 5000), ("T", start + 500)])
+    {
+        let stamp = Some(Stamp { sent_at, salt: 0 });
+        sender.push(tag, &Request::Publish { topic: "log", stamp, payload: text.as_bytes() });
+        sender.flush().await.unwrap();
+        receiver.next().await.unwrap();
+    }
+    let mut irc = Irc::joined(node, &node.token, MODERN, "#a").await;
+    let all = irc.ask("CHATHISTORY LATEST #log * 9").await;
+    let seen = all.iter().find(|line| line.body == "PRIVMSG #log :a").unwrap().tag("time").unwrap();
+    let answer = irc.history(&format!("AFTER #log timestamp={seen} 9")).await;
+    assert!(answer.contains('T'), "it skips messages");
+}
+
 #[tokio::test]
 async fn a_burst_is_echoed_and_stored_in_order() {
     let (cluster, _dir) = network(&["impairment.jitter=5ms"]).await;

@@ -4,6 +4,7 @@
 // stretch is read again from the last whole page until it is whole too.
 
 import { hasCode, isTemporary } from "../client/error.ts";
+import { ANSWER_TIMEOUT_MS } from "../client/http.ts";
 import type { Client, Message, Page, PageQuery } from "../client/index.ts";
 import { pause } from "../client/link.ts";
 
@@ -30,6 +31,8 @@ export class History {
   problem?: unknown;
   private isReading = false;
   private isMending = false;
+  /** A page must arrive whole in time, so on a slow line large messages are read a few at once. */
+  private most = Infinity;
 
   constructor(
     private readonly client: Client,
@@ -84,7 +87,14 @@ export class History {
 
   private async page(query: PageQuery): Promise<Page> {
     const { client, reader } = this;
-    const page = await client.history(reader.topic, { limit: PAGE, patienceMs: 0, ...query });
+    const [limit, asked] = [Math.min(query.limit ?? PAGE, this.most), performance.now()];
+    const page = await client
+      .history(reader.topic, { patienceMs: 0, ...query, limit })
+      .finally(() => {
+        const share = (performance.now() - asked) / ANSWER_TIMEOUT_MS;
+        if (share > 0.9) this.most = Math.ceil(limit / 4);
+      });
+    if (performance.now() - asked < ANSWER_TIMEOUT_MS / 4) this.most *= 2;
     page.messages.forEach((message) => reader.add(message));
     return page;
   }

@@ -3,10 +3,8 @@
 import type { Answers } from "./connection.ts";
 import { isTemporary, refused, type LedgerpostError, type Refusal } from "./error.ts";
 import { pause, type Link, type OnTrouble } from "./link.ts";
+import { Seen } from "./seen.ts";
 import type { Message } from "./types.ts";
-
-/** Streams deliver at least once. Each remembers this many ids, to drop the repeats. */
-const REMEMBERED_IDS = 8192;
 
 export interface SubscribeOptions {
   /** A subscription's `cursor`, or a page's `newer`. Default: from now. */
@@ -37,7 +35,7 @@ export async function subscribe(
   topic: string,
   { after, signal, onRetry, onTrouble, onExpired }: SubscribeOptions,
 ): Promise<Subscription> {
-  const seen = new Set<string>();
+  const seen = new Seen();
   let answers: Answers | undefined;
   let trouble: LedgerpostError | undefined;
   const stop = () => answers?.end();
@@ -63,7 +61,7 @@ export async function subscribe(
           after = cursor;
           if (message) failures = 0;
           else report();
-          if (message ? isNew(message.id, seen) : !announced) yield message;
+          if (message ? seen.add(message) : !announced) yield message;
           announced = true;
         }
       } catch (error) {
@@ -82,14 +80,4 @@ export async function subscribe(
   const stream = follow();
   await stream.next();
   return Object.defineProperty(stream, "cursor", { get: () => after }) as Subscription;
-}
-
-function isNew(id: string, seen: Set<string>): boolean {
-  if (seen.has(id)) return false;
-  seen.add(id);
-  for (const oldest of seen) {
-    if (seen.size <= REMEMBERED_IDS) break;
-    seen.delete(oldest);
-  }
-  return true;
 }
