@@ -16,7 +16,7 @@ pub(super) const TOLERANCE: Duration = Duration::from_secs(3);
 #[derive(Default)]
 pub(super) struct Lifetimes {
     retention: Duration,
-    /// When each message's first synced copy was handed to its disk, which may have hung meanwhile.
+    /// When each message was first handed to a disk that has synced it, perhaps after hanging.
     born: Map<MessageId, Instant>,
     dates: Map<Node, Map<MessageId, Stamp>>,
     /// The first time that each message was set to expire early.
@@ -29,7 +29,7 @@ impl Lifetimes {
     }
 
     pub fn on_synced(&mut self, handed: Instant, store: Node, id: MessageId, date: Stamp) {
-        self.born.entry(id).or_insert(handed);
+        self.born.entry(id).and_modify(|born| *born = handed.min(*born)).or_insert(handed);
         self.dates.entry(store).or_default().entry(id).or_insert(date);
     }
 
