@@ -50,6 +50,4 @@ An earlier try had failed four tests, untraced. These failed this time.
 
 ## What is left
 
-A liar beside a lost disk hides nothing if it lies only to readers: the emptied store copies from it before it answers. One that also tells its fellows that it holds nothing does, while the third
-holder is down. The emptied store catches up from a majority, which is then the liar and two that never had the message. Making it wait for all four would not be enough, since excusing the silent one rests on the same word.
-A cure would stop a group for an operator whenever a disk is lost beside a dead store. `one_that_lies_to_its_fellows_too_hides_nothing_beside_a_lost_disk` shows it.
+See [a liar beside a lost disk](a-liar-beside-a-lost-disk.md).

@@ -14,6 +14,7 @@ use crate::context::Context;
 use crate::fellows::Fellow;
 use crate::lives::Known;
 use crate::note::{Beat, Body, Health, MAX_RELIEVED, MAX_STATUSES, News};
+use crate::quorum::has_lost_data;
 use crate::share::Share;
 
 /// A watcher beats this many times in `repair_after`.
@@ -40,7 +41,12 @@ impl Heart {
     }
 
     pub fn advance(&mut self, cx: &mut Context, shares: &[Share], clock: &Clock, witness: bool) {
-        let silent = cx.fellows.wanted().filter(|id| cx.is_silent(id));
+        // Our word would help to excuse a keeper that may hold the last honest copy of what we lost.
+        let is_needed = |id: &NodeId| {
+            let mut lost = shares.iter().filter(|it| it.is_kept() && has_lost_data(cx, &it.memory));
+            lost.any(|it| it.memory.keepers.contains(id))
+        };
+        let silent = cx.fellows.wanted().filter(|id| cx.is_silent(id) && !is_needed(id));
         // One that has left has only its messages to give.
         let has_left = cx.health == Health::Retiring && !shares.iter().any(Share::is_kept);
         let news = News {

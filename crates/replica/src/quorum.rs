@@ -18,6 +18,12 @@ pub fn majority(keepers: usize) -> usize {
     keepers / 2 + 1
 }
 
+/// Whether we are known to lack what we may have acknowledged. An empty disk that no fellow has seen
+/// in use is only in doubt.
+pub(crate) fn has_lost_data(cx: &Context, memory: &Memory) -> bool {
+    memory.disk == Disk::Damaged && (cx.earlier.is_some() || memory.settled > Generation::default())
+}
+
 pub(crate) struct Quorum<'a> {
     pub cx: &'a Context,
     pub memory: &'a Memory,
@@ -115,17 +121,28 @@ impl<'a> Quorum<'a> {
             let newcomers = current.0.iter().filter(|id| !group.contains(id));
             let frozen =
                 group.len() == COPIES && newcomers.count() + 2 <= majority(current.0.len());
-            let enough = covered && (fenced || (frozen && access == Access::Read));
+            // Of three copies we may have lost one, a liar may hide another, and the third may be
+            // on any other keeper.
+            let has_lost = !replaced && has_lost_data(self.cx, self.memory);
+            let enough = covered && !has_lost && (fenced || (frozen && access == Access::Read));
             // Once everyone has answered, there is nothing more to be had. A keeper that was cleared
             // writes again only when three fellows have saved its return, so one of them would say.
             let Context { absent, lives, .. } = self.cx;
             let everyone = match &awaited[..] {
                 [] => true,
+                [id] if has_lost && !self.is_cleared_by_two(id) => false,
                 [id] => group.len() > COPIES && absent.is_cleared(lives, id, [span, current.1]),
                 _ => false,
             };
             (!enough && !everyone).then_some(awaited)
         })
+    }
+
+    /// Whether two sources say that others hold whatever `id` does, so that one of them is honest.
+    fn is_cleared_by_two(&self, id: &NodeId) -> bool {
+        let absence = self.cx.lives.of(id).fenced().map(|term| (*id, term));
+        let clears = |it: &Standing| it.cleared.iter().any(|it| Some(it.1) == absence);
+        self.sources.iter().filter(|it| clears(it.1)).count() >= 2
     }
 
     /// The keepers of `group` that may yet have something to say.

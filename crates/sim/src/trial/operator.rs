@@ -41,7 +41,7 @@ impl Trial {
         {
             self.findings.cases.insert(Case::GivenUp);
             let is_doubtful = self.may_have_lost_a_copy(awaited) || self.may_stay_fenced(reason);
-            if !(self.duty.may_need_operator() && is_doubtful) {
+            if !(self.duty.may_need_operator() && is_doubtful || self.may_stay_bereft(reason)) {
                 self.findings.breach(Breach::NeedlessOperator, self.world.now(), awaited);
             }
         }
@@ -68,8 +68,19 @@ impl Trial {
     /// Whether a store waits for this `reason` since too few fellows are left to save its return,
     /// and no vote will change that within the trial.
     fn may_stay_fenced(&self, reason: &str) -> bool {
-        let votes_soon = self.world.settings.replica.vote_out_after == VOTE_OUT_SOON;
-        reason.contains("is back") && (!votes_soon || self.mischief.destroyed.len() > 1)
+        reason.contains("is back") && (!self.votes_soon() || self.mischief.destroyed.len() > 1)
+    }
+
+    /// The same for a store that has lost data beside one which was not excused.
+    fn may_stay_bereft(&self, reason: &str) -> bool {
+        reason.contains("empty, old or damaged")
+            && self.duty.is_bereft()
+            && !self.duty.has_excused()
+            && !self.votes_soon()
+    }
+
+    fn votes_soon(&self) -> bool {
+        self.world.settings.replica.vote_out_after == VOTE_OUT_SOON
     }
 
     /// Whether so many stores beside the `destroyed` one cannot show that they hold all that they

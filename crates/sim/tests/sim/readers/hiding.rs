@@ -10,7 +10,7 @@ use mesh::{Core, Frame, Input, Start};
 use sim::{Disk, Lie, Node, Settings, World};
 use store::Answer;
 
-use super::{assert_none, five, keepers, publish, publish_one, read_on, start_all};
+use super::{assert_none, five, keepers, publish, publish_one, read_on, start_all, unsure_history};
 use crate::{SECOND, ids, topic};
 
 /// Loses the writes that a store is sent, while it is told to.
@@ -170,20 +170,23 @@ impl Filter for Bare {
     }
 }
 
-/// The most messages that a complete page lacks, after the second home has lost its disk while the
-/// third is down.
+/// The second home loses its disk while the third is down, which returns a minute later. Gives the
+/// most messages that a complete page lacks at any time.
 fn lacks_beside_a_lost_disk(world: &mut World) -> usize {
     let ([_, emptied, down, ..], relays) = (keepers(world), world.relays());
     let sent = publish(world, relays[0], 30);
     [emptied, down].into_iter().for_each(|home| world.kill(home));
     world.swap_disk(emptied, Disk::default());
     world.start(emptied);
-    let mut lacks = |_| {
+    let lacks = |world: &mut World| {
         world.run_for(SECOND / 2);
         let page = world.page(relays[1], &topic(0), Start::Latest, 50);
         page.ok().map(|it| sent.len() - it.messages.len())
     };
-    (0..40).filter_map(&mut lacks).max().expect("some page is served")
+    let meanwhile = (0..120).filter_map(|_| lacks(world)).max();
+    world.start(down);
+    let afterwards = (0..40).filter_map(|_| lacks(world)).max().expect("some page is served");
+    afterwards.max(meanwhile.unwrap_or(0))
 }
 
 /// A store on an empty disk answers no read until it has its messages again.
@@ -194,13 +197,62 @@ fn a_liar_beside_a_lost_disk_hides_nothing_while_the_third_home_is_down() {
     });
 }
 
-/// The emptied home catches up from a majority, which is the liar and the two spares.
-#[test]
-#[should_panic(expected = "messages that some complete page lacks")]
-fn one_that_lies_to_its_fellows_too_hides_nothing_beside_a_lost_disk() {
+/// Five stores, of which the first home lies to readers and to its fellows.
+fn beside_a_bare_liar() -> World {
     let mut world = World::new(Settings::default());
     let liar = Lie::Hides.build();
     world.set_build(keepers(&world)[0], Arc::new(move |it, now| filter(liar(it, now), Bare)));
     start_all(&mut world);
-    assert_eq!(lacks_beside_a_lost_disk(&mut world), 0, "messages that some complete page lacks");
+    world
+}
+
+/// A majority would be the liar and the two spares.
+#[test]
+fn one_that_lies_to_its_fellows_too_hides_nothing_beside_a_lost_disk() {
+    let lacks = lacks_beside_a_lost_disk(&mut beside_a_bare_liar());
+    assert_eq!(lacks, 0, "messages that some complete page lacks");
+}
+
+/// The emptied home waits for a dead one only until that is given up, and not at all if it was excused.
+#[test]
+fn a_store_that_has_lost_its_disk_says_whom_it_waits_for_and_publishes_go_on() {
+    for is_excused in [false, true] {
+        let (mut world, [_, emptied, dead, ..], [reader, writer]) = five(1, None);
+        let mut sent = publish(&mut world, writer, 10);
+        world.kill(dead);
+        world.run_for(if is_excused { 20 * SECOND } else { SECOND });
+        world.kill(emptied);
+        world.swap_disk(emptied, Disk::default());
+        world.start(emptied);
+        world.run_for(30 * SECOND);
+        sent.extend(publish(&mut world, writer, 10));
+        let reason = world.status(emptied).not_ready;
+        assert_eq!(reason.is_none(), is_excused, "{reason:?}");
+        if let Some(reason) = reason {
+            assert!(reason.contains(&format!("{:?}", world.id(dead))), "{reason}");
+            assert_eq!(unsure_history(&mut world, reader), sent);
+            assert!(world.give_up(emptied, dead));
+            world.settle(20 * SECOND).unwrap();
+        }
+        assert_eq!(ids(&world.history(reader, &topic(0)).unwrap()), sent);
+    }
+}
+
+/// The second home goes back to a disk of a moment ago, which no fellow can tell from a power cut.
+#[test]
+#[should_panic(expected = "messages that a complete page lacks")]
+fn one_that_lies_to_its_fellows_too_hides_nothing_beside_a_disk_that_is_a_moment_old() {
+    let mut world = beside_a_bare_liar();
+    let ([_, restored, down, ..], relays) = (keepers(&world), world.relays());
+    publish(&mut world, relays[0], 1);
+    world.run_for(10 * SECOND);
+    let backup = world.disk(restored).snapshot();
+    let hidden = publish_one(&mut world, relays[0], true);
+    [restored, down].into_iter().for_each(|home| world.kill(home));
+    world.swap_disk(restored, backup);
+    world.start(restored);
+    world.run_for(20 * SECOND);
+    let page = world.page(relays[1], &topic(0), Start::Latest, 50);
+    let has_it = page.map_or(true, |page| ids(&page.messages).contains(&hidden));
+    assert!(has_it, "messages that a complete page lacks");
 }

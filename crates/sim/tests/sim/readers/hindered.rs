@@ -124,6 +124,8 @@ fn a_page_does_not_wait_to_ask_dead_keepers_about_a_late_message() {
     let cursor = world.page(reader, &topic(0), Start::Latest, 50).unwrap().newer;
     dead.into_iter().for_each(|home| world.kill(home));
     let late = publish(&mut world, slow, 1);
+    // The reader's node finds that its links are down.
+    partial_page(&mut world, reader, Start::Latest, 1).unwrap();
     world.run_for(5 * SECOND);
     let asked = world.now();
     let page = partial_page(&mut world, reader, Start::After(cursor), 50).unwrap();

@@ -1,0 +1,23 @@
+# A liar beside a lost disk
+
+**First found by** reasoning, in the review of 4ed7657, and then scripted.
+
+**How it showed.** Three homes hold a message. One loses its disk, one is down, and the third tells readers and fellows alike that it has nothing. The emptied store caught up from a majority,
+which was the liar and two spares. Those four then gave complete pages without the message.
+
+**Fix.** A store that knows it has lost data hears all four fellows before it is ready. It does without one only if that was given up, or if two sources say that it had been excused.
+Meanwhile it does not help to excuse a silent fellow, since that comparison would rest on the liar's word too.
+
+**Cost.** A store with an empty, old or damaged disk now waits for a fellow that went down less than about 12 s before. That is the state of two keepers down: publishes, streams and partial pages go on,
+and other pages are refused until the fellow is back, voted out or given up. `a_dead_keeper_and_one_other_fault_need_no_operator` had required a whole page there, and the trials had too.
+No rule can give that page and be sure of it: the four that are up say the same whether the message was hidden or never sent.
+
+**Tests.** `one_that_lies_to_its_fellows_too_hides_nothing_beside_a_lost_disk`, and `a_store_that_has_lost_its_disk_says_whom_it_waits_for_and_publishes_go_on`.
+
+## What is left
+
+A store may go back to a copy of its disk from the same life, which nothing marks as old. Take two runs, each with one keeper down. In the first, a second keeper loses power, and all are honest.
+In the second, it goes back to before a message that only the liar and the absent keeper still have. The four that are up hold the same bytes and say the same things in both.
+
+So a rule that refuses the page in the second run refuses it in the first, and every power cut beside a store that has just died would need an operator. That is an ordinary pair of faults, which a group
+promises to get over. Only a fourth copy of each message would keep both promises. `one_that_lies_to_its_fellows_too_hides_nothing_beside_a_disk_that_is_a_moment_old` shows it.

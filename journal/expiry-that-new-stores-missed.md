@@ -1,0 +1,15 @@
+# New stores did not know that messages had expired
+
+**First found by** a review of the fault trials, at seed 231.
+
+**How it showed.** A cursor passed over an expired message with `expired: false`.
+
+**Cause.** Stores joined a network with a short retention, and one of their fellows died before they met it. Without its setting they kept the usual retention, and so reported that nothing had expired.
+The store that they copied from had long let the message go.
+
+**Fix.** Stores tell each other how far they have expired. That is believed as far as the settings that a store does know bear it out, so one liar cannot cause the notice.
+It changes what readers are told, and not what is deleted. The first try went by the claim as it was heard, which a store with the usual retention asks for only every five minutes.
+
+**Test.** `a_new_disk_knows_what_has_expired_though_a_fellow_never_tells_its_setting`.
+
+**Cost.** A store's answer about the time is 8 bytes longer.

@@ -1,0 +1,16 @@
+# Readers that never got through their late messages
+
+**First found by** the fault trials: seeds 1002211 and 107, as they then were.
+
+A forward reader passes over its late messages in a *lap*. A lap that changes its keepers covers nothing, and the next gives those messages again.
+
+**Partial pages.** They took the first four keepers that answered. With 5% loss some page of every long lap had another fourth, so the reader got the same messages for as long as it asked, and never a new one.
+A partial page now waits a second for the keepers of a lap that is still whole, as other pages do (`partial_pages_get_through_many_late_messages_though_packets_are_lost`).
+
+**An honest restart.** A keeper that has caught up breaks the lap. One that always says so would hold a reader in a circle, so a page that could not do without it was refused.
+But an honest keeper says the same of that cursor for ever, so the refusal lasted while another keeper was down. Each answer now says how old the lap is,
+and the claim is believed once most say 10 s (`a_reader_that_needs_a_keeper_which_has_restarted_goes_on`).
+
+**Cost.** An answer to a read is a byte longer. Beside such a liar and a keeper that is down, a reader that asks seldom gets repeats in place of refusals.
+
+**A wrong guess.** The age cannot be had from the positions in the answers, which are the lap's own marks.

@@ -1,0 +1,20 @@
+# Requests that were refused beside enough sound keepers
+
+**First found by** the fault trials, in about one seed of a hundred. One such refusal had been excused, which [a review](tests-that-were-loosened.md) undid.
+
+| how it showed | cause | fix |
+|---|---|---|
+| `RelayBusy` or `Unsettled` after one try, beside a relay whose disk hung | That relay's word stood for all five keepers. With the budget for retries spent, it counted as overload. | A node that is not strained tries three more ways first. |
+| the same for a partial page, which then lacked a whole chapter | the same | the same |
+| every kind of read, beside one dead keeper and one slow one | A read that could not have four asked nobody. Each such refusal strained the gate, which then shed the rest. | The three are asked, and a read that had them strains no gate. |
+| `Unconfirmed` after 4 s, as a keeper died during a regrouping | The fourth keeper was up and nearly ready, and got no more time than a dead one. | One that is catching up is awaited until the deadline. |
+| `Unreachable` after 8 s, for a page over chapters | Each question about late messages waited a second for a dead keeper. And a node's first page read the whole home, only to begin again with the chapters. | Such a question gets a try and a detour. The first answer that names chapters ends the first reading. |
+| `Unreachable` where three keepers had answered | A page that spent its time on several fourth keepers named no cause. In a known outage, one late answer made three pass for two. | Both now say `Unconfirmed`, which sends a client to the partial page. |
+
+**Tests.** `readers::hindered`, and the last two of `readers::unsure`.
+
+**Cost.** Beside a dead keeper and one that copies for minutes, a page is refused after 8 s and not 4. Where all relays are busy, a node's first refusals come up to 2 s later.
+A reader may get repeats that a keeper could have spared it by returning within a second.
+
+**A wrong guess.** Seed 315 looked like a publish that was refused in vain. It was a retry under a wrong time beside a liar, and only all keepers together can say that none has such a message.
+The trials now owe it an answer only while all are sound and honest.
