@@ -8,6 +8,6 @@
 
 **Fix.** It is still not echoed. A `NOTICE` says that others may see it, once the channel brings it.
 
-**Test.** `a_sender_is_told_when_its_refused_message_appears`. `a_message_that_is_heard_but_not_acknowledged_gets_no_echo` now expects that line too, and still no echo.
+**Test.** `a_sender_is_told_when_its_refused_message_appears`. `a_message_that_is_heard_but_not_acknowledged_gets_no_echo` now expects that line too, and `without_three_copies_there_is_a_refusal…` allows it. Both still forbid an echo.
 
 **Cost.** None.

@@ -22,6 +22,8 @@ pub enum Error {
     LastStores,
     #[error("this node has not met the network yet; use a node that is ready")]
     Uninformed,
+    #[error("this node's disk has not saved it; repeat it through another node")]
+    Unsaved,
     #[error("a directory record has a field out of range")]
     Malformed,
 }

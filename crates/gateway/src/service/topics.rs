@@ -68,8 +68,11 @@ fn signs_since(host: &Host) -> anyhow::Result<Stamp> {
     let paths = [&host.home, &host.data].map(|folder| folder.join(SIGNS_SINCE));
     let (kept, missing): (Vec<_>, _) = paths.into_iter().partition(|path| path.exists());
     let since = match kept.first() {
-        Some(path) => (durable::read_text(path)?.trim().parse().map(Stamp))
-            .with_context(|| format!("{} is damaged; remove it", path.display()))?,
+        Some(path) => match durable::read_text(path)?.trim() {
+            "" => Stamp(0),
+            text => (text.parse().map(Stamp))
+                .with_context(|| format!("{} is damaged; remove it", path.display()))?,
+        },
         None if host.data.join(super::KEYS_FOLDER).exists() => clock::wall_clock(),
         None => Stamp(0),
     };
@@ -79,6 +82,8 @@ fn signs_since(host: &Host) -> anyhow::Result<Stamp> {
     let write = |path: &PathBuf| durable::write_private(path, text.as_bytes()).err();
     if let [error, _] = &missing.iter().filter_map(write).collect::<Vec<_>>()[..] {
         tracing::warn!(%error, "a retry from before the upgrade may become a second message");
+        // An empty file needs no room, and keeps the next start from passing for the upgrade.
+        missing.iter().for_each(|path| _ = durable::write_private(path, &[]));
         return Ok(Stamp(0));
     }
     Ok(since)

@@ -88,3 +88,14 @@ async fn a_retry_from_before_the_upgrade_is_the_same_message_and_later_ones_are_
         node.restart();
     }
 }
+
+#[tokio::test]
+async fn what_a_start_on_a_full_disk_leaves_keeps_retries_signed() {
+    let (mut node, at) =
+        (Node::start(), std::time::UNIX_EPOCH.elapsed().unwrap().as_micros() as u64);
+    let first = id_at(&node, at).await;
+    std::fs::write(node.home.path().join("signs-since"), "").unwrap();
+    std::fs::remove_file(node.home.path().join("data/signs-since")).unwrap();
+    node.restart();
+    assert_eq!(id_at(&node, at).await, first);
+}

@@ -2,6 +2,7 @@
 
 use super::Core;
 use super::saved::Shelf;
+use crate::api::{Call, Reply};
 use crate::machine::Output;
 use crate::overlay::Overlay;
 use crate::wire::frame::Frame;
@@ -13,6 +14,15 @@ impl Core {
 
     pub(super) fn gossip_step(&mut self) -> bool {
         self.gossip.poll().map(|action| self.for_gossip(action)).is_some()
+    }
+
+    /// It is confirmed only once it is on disk, since no other node may have heard of it.
+    pub(super) fn revoke(&mut self, call: Call, revocation: membership::Revocation) {
+        if let Err(error) = self.gossip.revoke(self.now.instant, revocation) {
+            return self.reply(call, Reply::Revoked(Err(error)));
+        }
+        while self.gossip_step() {}
+        self.confirm_once_saved(call);
     }
 
     fn for_gossip(&mut self, action: membership::Action) {

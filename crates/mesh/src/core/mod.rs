@@ -285,10 +285,7 @@ impl Core {
             Command::Operators => self.reply(call, Reply::Operators(Box::new(self.operators()))),
             Command::Leave => self.leave(),
             Command::GiveUp(store) => self.give_up(call, store),
-            Command::Revoke(revocation) => {
-                let result = self.gossip.revoke(self.now.instant, *revocation);
-                self.reply(call, Reply::Revoked(result));
-            }
+            Command::Revoke(revocation) => self.revoke(call, *revocation),
         }
     }
 

@@ -5,6 +5,7 @@ use std::collections::VecDeque;
 use base::NodeId;
 use store::DiskFault;
 
+use crate::api::{Call, Reply};
 use crate::core::Core;
 use crate::keeper::stall::Stall;
 use crate::machine::Output;
@@ -33,6 +34,8 @@ pub struct Saving {
     /// Oldest first.
     shelves: VecDeque<Shelf>,
     stall: Stall,
+    /// Each with how many of those saves it waits for.
+    revocations: Vec<(Call, usize)>,
 }
 
 /// Whether the directory among these `saved` values is that of another network.
@@ -74,6 +77,23 @@ impl Core {
         self.out.push(Output::Save { key: [&[shelf as u8], key].concat(), value });
     }
 
+    pub(super) fn confirm_once_saved(&mut self, revocation: Call) {
+        self.saving.revocations.push((revocation, self.saving.shelves.len()));
+        self.answer_revocations(0);
+    }
+
+    fn answer_revocations(&mut self, saved: usize) {
+        for (call, awaited) in std::mem::take(&mut self.saving.revocations) {
+            if awaited <= saved {
+                self.reply(call, Reply::Revoked(Ok(())));
+            } else if self.save_fault.is_some() {
+                self.reply(call, Reply::Revoked(Err(membership::Error::Unsaved)));
+            } else {
+                self.saving.revocations.push((call, awaited - saved));
+            }
+        }
+    }
+
     /// Takes a save that has long neither ended nor failed for a fault.
     pub(super) fn saves_tick(&mut self) {
         self.saving.stall.tick(!self.saving.shelves.is_empty());
@@ -81,10 +101,12 @@ impl Core {
         if self.save_fault.is_none_or(|fault| fault == DiskFault::Hung) {
             self.on_save_fault(is_stalled.then_some(DiskFault::Hung));
         }
+        self.answer_revocations(0);
     }
 
     pub(super) fn on_saved(&mut self, count: usize) {
         self.saving.stall.on_progress();
+        self.answer_revocations(count);
         for _ in 0..count {
             let Some(shelf) = self.saving.shelves.pop_front() else { return };
             match shelf {

@@ -70,6 +70,25 @@ fn the_clocks_of_one_operators_many_stores_stop_no_other_nodes_publish() {
 }
 
 #[test]
+fn a_revocation_is_confirmed_only_once_it_is_on_disk() {
+    for hangs in [false, true] {
+        let mut world = World::running(Settings { relays: 0, ..Settings::default() });
+        let (founder, mut eve) = invite(0, 1);
+        add_stores(&mut world, &mut eve, 1);
+        world.stores().into_iter().skip(1).for_each(|store| world.stop(store));
+        world.hang_disk(Node(0), hangs);
+        let revocation = Box::new(founder.revoke(eve.chain()).unwrap());
+        let call = world.command(Node(0), Command::Revoke(revocation));
+        let is_confirmed = matches!(world.wait(call), Reply::Revoked(Ok(())));
+        world.power_cut(Node(0));
+        world.hang_disk(Node(0), false);
+        world.start(Node(0));
+        assert_eq!(is_confirmed, !hangs);
+        assert!(hangs || world.status(Node(0)).stores == 5, "the revocation is lost");
+    }
+}
+
+#[test]
 fn one_serial_makes_few_keys_members() {
     let mut world = World::running(Settings { relays: 0, ..Settings::default() });
     let (_, mut eve) = invite(0, 1);
