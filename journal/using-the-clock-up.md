@@ -16,8 +16,10 @@ One revoked key made every cursor say `expired`. And if a wall clock had been pa
 | Readings from 2^63 on, on a disk or in a cursor, count as 2^62. | A network that was used up goes on from there, after all else that it ever stamped. |
 
 Publishes that were stamped after the overflow wrapped to zero. They are in pages, but a cursor that had passed their keys does not get them.
-One live liar can still step the clock again and again, and each step holds writes up. One of over a retention also has older cursors say `expired` once, which a test that is expected to fail shows.
-Keepers would have to remember each step, and teach them to newcomers. One that was wrong would give silence where messages had expired, which is worse.
+One live liar can still step the clock again and again, and each step holds writes up. One of over a retention also had older cursors say `expired`, as reading the code showed: a keeper took today's clock less the retention.
+It now saves sixteen readings in a retention, and goes by the first that follows what has expired (`a_keeper_that_steps_the_clock_makes_no_cursor_expire`). That costs 6 bytes in a forward page's answers, as a chapter's lease can no longer be told from the clock.
+A cursor still says it up to two days early, or at once if two of the keepers that are read came after the step (`nor_does_it_once_its_fellows_have_new_disks`).
+Readings are not taught to newcomers, since a false one would give silence where messages had expired, which is worse.
 
 The clock also capped the date of a copy. So a keeper could step it, hand out copies dated centuries ahead, and keep their segments from ever being freed. The clock now
 adds at most 30 days to the time that the store, or two of its fellows, know otherwise (`a_keeper_that_steps_the_clock…`).

@@ -137,7 +137,7 @@ impl Book {
     }
 
     pub fn longest_lease(&self) -> Duration {
-        self.reach.map_or(Duration::ZERO, |reach| longest_lease(self.heard.0 - reach.arrived))
+        self.reach.map_or(Duration::ZERO, |reach| longest_lease(reach.age))
     }
 
     /// Returns false if there is no room for it.
@@ -306,8 +306,11 @@ pub fn is_timely(arrived: Stamp, closes: Stamp) -> bool {
 }
 
 fn further(a: Option<Reach>, b: Option<Reach>) -> Option<Reach> {
-    let both =
-        |a: Reach, b: Reach| Reach { sent: a.sent.max(b.sent), arrived: a.arrived.max(b.arrived) };
+    let both = |a: Reach, b: Reach| Reach {
+        sent: a.sent.max(b.sent),
+        arrived: a.arrived.max(b.arrived),
+        age: a.age.min(b.age),
+    };
     a.into_iter().chain(b).reduce(both)
 }
 
@@ -326,7 +329,7 @@ mod tests {
         let mut kept_after = |(days, is_whole)| {
             let (clock, oldest) = (now + days * DAY, now + days * DAY - 30 * DAY);
             (book.heard.0, book.read_at) = (clock, clock);
-            book.reach = Some(Reach { sent: oldest, arrived: oldest });
+            book.reach = Some(Reach { sent: oldest, arrived: oldest, age: 30 * DAY });
             book.begin_recount(Instant(0) + days * DAY);
             book.end_recount(is_whole);
             book.chapters().len()

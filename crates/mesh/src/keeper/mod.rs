@@ -10,6 +10,7 @@ pub mod auditor;
 mod backlog;
 mod inspection;
 mod legibility;
+mod readings;
 mod retention;
 mod serve;
 pub mod stall;
@@ -228,6 +229,7 @@ impl Keeper {
         self.inspections.tick(now.instant, self.retention.owed(now), &self.replica);
         self.follow_clock(now.instant);
         let (clock, durable) = (self.writes.clock(now.instant), self.writes.durable());
+        self.retention.note_clock(now.instant, clock, || self.replica.spans().is_some());
         self.replica.tick(now, replica::Arrival { clock, durable });
     }
 

@@ -14,6 +14,7 @@ use base::{COPIES, Instant, Map, NodeId, Now, Stamp, TopicId, codec};
 use serde::{Deserialize, Serialize};
 use store::Expiry;
 
+use super::readings::Readings;
 use crate::api::{MAX_AHEAD, RETENTION};
 use crate::wire::chapter::head_start;
 use crate::wire::cursor::Reach;
@@ -49,6 +50,7 @@ pub struct Retention {
     gone: Stamp,
     /// See [`Reckoning::dawn`]. Zero for a network that began before stores kept it.
     dawn: Stamp,
+    readings: Readings,
     next_save: Instant,
 }
 
@@ -75,7 +77,7 @@ struct Heard {
     ran: Duration,
 }
 
-/// The values of `gone` and `dawn` follow it, except from releases that did not keep them.
+/// The values of `gone`, `dawn` and `readings` follow it, except from releases that did not keep them.
 #[derive(Default, Serialize, Deserialize)]
 struct Saved {
     count: Option<Stamp>,
@@ -95,6 +97,7 @@ impl Retention {
         let guess =
             count.map_or(Stamp(0), |count| count.min(now.wall) + period(retention) - retention);
         let (gone, rest) = codec::decode_prefix(rest).unwrap_or((guess, &[]));
+        let (dawn, rest) = codec::decode_prefix(rest).unwrap_or((dawn, &[]));
         let fellow = |setting| Fellow { setting: Some(setting), ..Fellow::default() };
         Self {
             setting,
@@ -106,7 +109,8 @@ impl Retention {
             group: None,
             expiry: Expiry { now: Stamp(0), retention: setting.max(RETENTION) },
             gone,
-            dawn: codec::decode(rest).unwrap_or(dawn),
+            dawn,
+            readings: codec::decode(rest).unwrap_or_default(),
             next_save: now.instant,
         }
     }
@@ -198,7 +202,21 @@ impl Retention {
         let age = self.count.map_or(Duration::MAX, |count| count - self.gone);
         // A message from a slow clock may lie before a horizon that has yet to pass any.
         let sent = if self.gone > self.dawn { self.gone } else { Stamp(0) };
-        Reach { sent, arrived: clock - age.min(self.expiry.retention) }
+        let age = age.min(self.expiry.retention);
+        let then = self.count.map_or(Stamp::MAX, |count| self.readings.at(count - age));
+        Reach { sent, arrived: then.min(clock - age), age }
+    }
+
+    /// Call after each tick. The arrival `clock` of a store that `is_ready` is that of its fellows.
+    pub fn note_clock(&mut self, now: Instant, clock: Stamp, is_ready: impl FnOnce() -> bool) {
+        let retention = self.expiry.retention;
+        if let Some(count) = self.count.filter(|_| self.group.is_some())
+            && self.readings.is_due(count, retention)
+            && is_ready()
+        {
+            self.readings.add(count, clock, retention);
+            self.next_save = now;
+        }
     }
 
     pub fn reckoning(&self, now: Now) -> Reckoning {
@@ -265,7 +283,7 @@ impl Retention {
             let saved = Saved { count: self.count, lead: self.lead, settings: settings.collect() };
             // More will go before the next save.
             let gone = self.gone.max(self.expiry.horizon() + self.period());
-            codec::encode(&(saved, gone, self.dawn))
+            codec::encode(&(saved, gone, self.dawn, &self.readings))
         })
     }
 
@@ -303,7 +321,7 @@ impl Retention {
         self.gone = self.gone.min(count - (before - self.gone).min(self.expiry.retention));
         // A restart must not bring back a count that was too high.
         if self.count.is_some_and(|old| old - count > TOLERANCE) {
-            self.next_save = now.instant;
+            (self.readings, self.next_save) = (Readings::default(), now.instant);
         }
 
         let settings = self.fellows.values().map(|it| it.setting.unwrap_or(RETENTION));

@@ -92,7 +92,7 @@ pub struct Signs {
 
 impl Signs {
     pub(crate) fn note(&mut self, findings: &[(NodeId, Finding)]) {
-        fn middle(all: impl Iterator<Item = Stamp>) -> Option<Stamp> {
+        fn middle<T: Ord + Copy>(all: impl Iterator<Item = T>) -> Option<T> {
             let mut all: Vec<_> = all.collect();
             all.sort_unstable();
             all.get(all.len() / 2).copied()
@@ -101,9 +101,10 @@ impl Signs {
         self.has_chapters |= findings.clone().any(|it| it.has_chapters);
         self.clock = middle(findings.clone().map(|it| it.position)).unwrap_or_default();
         let reaches = findings.flat_map(|it| it.reach);
+        let age = middle(reaches.clone().map(|it| it.age)).unwrap_or_default();
         let (sent, arrived) = (reaches.clone().map(|it| it.sent), reaches.map(|it| it.arrived));
         self.reach =
-            middle(sent).zip(middle(arrived)).map(|(sent, arrived)| Reach { sent, arrived });
+            middle(sent).zip(middle(arrived)).map(|(sent, arrived)| Reach { sent, arrived, age });
     }
 }
 

@@ -69,6 +69,8 @@ pub struct Cursor {
 pub struct Reach {
     pub sent: Stamp,
     pub arrived: Stamp,
+    /// How long ago that was. The arrival clock may have stepped since.
+    pub age: Duration,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -257,9 +257,28 @@ fn a_keeper_that_steps_the_clock_hides_nothing_and_has_no_copy_kept_for_ever() {
 }
 
 #[test]
-#[should_panic(expected = "it says that messages may have expired")]
 fn a_keeper_that_steps_the_clock_makes_no_cursor_expire() {
     let (mut world, start) = stepped();
+    for _ in 0..2 {
+        let page = world.page(Node(5), &topic(0), start.clone(), 10).unwrap();
+        assert!(!page.expired, "it says that messages may have expired");
+        (1..5).for_each(|store| world.power_cut(Node(store)));
+        (1..5).for_each(|store| world.start(Node(store)));
+        world.run_for(30 * SECOND);
+    }
+}
+
+/// A store knows only of the steps that it has seen.
+#[test]
+#[should_panic(expected = "it says that messages may have expired")]
+fn nor_does_it_once_its_fellows_have_new_disks() {
+    let (mut world, start) = stepped();
+    for store in (1..5).map(Node) {
+        world.kill(store);
+        world.swap_disk(store, Disk::default());
+        world.start(store);
+        world.run_for(30 * SECOND);
+    }
     let page = world.page(Node(5), &topic(0), start, 10).unwrap();
     assert!(!page.expired, "it says that messages may have expired");
 }

@@ -142,10 +142,12 @@ fn a_node_forgets_the_chapters_whose_pointers_have_expired() {
     let mut busy = Busy::new(Settings { retention: 60 * SECOND, ..small_chapters(29) });
     let reader = busy.world.relays()[0];
     busy.publish(20, 20, 300);
-    let mut has_bookmark = |_| {
-        busy.run_for(10 * SECOND);
+    let last = busy.world.now();
+    let mut has_bookmark = |seconds: u32| {
+        busy.run_for(last + seconds * SECOND - busy.world.now());
         busy.world.page(reader, &topic(0), Start::Latest, 1).unwrap().newer.encode().contains('.')
     };
-    let seen: Vec<_> = (0..20).map(&mut has_bookmark).collect();
-    assert!(seen[..6] == [true; 6] && !seen[19], "{seen:?}");
+    // From 60 s on it may find each chapter empty, and forget it for that.
+    let seen: Vec<_> = (1..60).chain((60..=200).step_by(10)).map(&mut has_bookmark).collect();
+    assert!(seen[..59] == [true; 59] && seen.last() == Some(&false), "{seen:?}");
 }
