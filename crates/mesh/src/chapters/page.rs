@@ -15,6 +15,8 @@ use crate::api::{Command, DEADLINE, MAX_PAGE, MAX_PAGE_BYTES, MAX_WIDE_PAGE, Pag
 use crate::wire::chapter::MAX_NAMED;
 use crate::wire::cursor::{self, Cursor, Marks};
 
+/// How far one part of a stream may lag another, and its reader still go on from the last message.
+const STREAM_SKEW: Duration = Duration::from_secs(1);
 /// With so many parts, or after so long, a short page is better than a further round.
 const ENOUGH_PARTS: usize = 16;
 const ENOUGH_TIME: Duration = Duration::from_secs(3);
@@ -205,7 +207,8 @@ impl Spanning {
             && home.lacks_anchor()
             && home.anchor().is_none()
         {
-            self.from = Place::of(Cursor::since_arrival(home.topic, home.through, arrived));
+            let since = arrived - STREAM_SKEW;
+            self.from = Place::of(Cursor::since_arrival(home.topic, home.through, since));
             (self.parts, self.samples, self.spent) = Default::default();
         }
     }

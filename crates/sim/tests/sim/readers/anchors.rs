@@ -1,5 +1,7 @@
 //! A reader that has no cursor, and names the last message that it saw.
 
+use std::time::Duration;
+
 use base::Set;
 use mesh::{Cursor, Start};
 use sim::{Settings, World};
@@ -58,4 +60,46 @@ fn a_reader_that_names_its_last_message_gets_the_late_ones() {
         let given = [u64::MAX, 40_000].map(|size| is_given(size, behind_ms, limit));
         assert_eq!(given, [true, true], "{behind_ms} ms behind, in pages of {limit}");
     }
+}
+
+/// A stream's parts do not keep step, so it can give a message ahead of one that was stored before it.
+fn name_each_live_message(rtt: Duration) {
+    let mut overtaken = 0;
+    for seed in 0..3 {
+        let mut settings = Settings { largest_chapter: 20_000, ..lossy(seed, 12, 4) };
+        settings.wires.rtt = rtt;
+        let mut world = World::running(settings);
+        let relays = world.relays();
+        let stream = world.subscribe(relays[0], &topic(0), None).unwrap();
+        for &writer in relays.iter().cycle().take(900) {
+            world.send(writer, &topic(0), &[7; 300]);
+            world.run_for(SECOND / 30);
+        }
+        world.run_for(10 * SECOND);
+        let keys: Vec<_> = world.events(stream).iter().map(|it| it.message.key).collect();
+        for (at, &last) in keys.iter().enumerate() {
+            let mut owed: Set<_> = keys[at..].iter().filter(|it| **it < last).collect();
+            let mut cursor = Some(Cursor::since(topic(0).id(), last));
+            overtaken += owed.len();
+            while let Some(after) = cursor.filter(|_| !owed.is_empty()) {
+                let page = world.page(relays[0], &topic(0), Start::After(after), 200).unwrap();
+                owed.retain(|key| page.messages.iter().all(|it| it.key != **key));
+                cursor = page.more.then_some(page.newer);
+            }
+            assert!(owed.is_empty(), "seed {seed}: it skips {} after event {at}", owed.len());
+        }
+    }
+    assert!(overtaken > 0);
+}
+
+#[test]
+fn a_reader_that_names_a_live_message_gets_all_that_its_stream_had_yet_to_give() {
+    name_each_live_message(Duration::from_millis(40));
+}
+
+/// Going further back would repeat much of each page.
+#[test]
+#[should_panic(expected = "it skips")]
+fn it_does_so_though_one_part_of_the_stream_was_seconds_behind() {
+    name_each_live_message(Duration::from_millis(600));
 }
