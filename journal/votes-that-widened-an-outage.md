@@ -23,3 +23,8 @@ A voter now also links to the stores within that reach. It tries the departure a
 **Wrong at first:** asking that every group of the joint departure can begin. Often one of those has stopped already, and dead stores then stayed listed for nothing.
 
 **Cost.** Up to 16 more links for each place of the silent store while a vote is due, and a vote waits up to 10 s to learn whether those answer.
+
+## Three that were given up
+
+**Found by reading,** and shown in the simulator: with three of six stores given up, 72 of 200 topics were refused for good. A voter did without three homes in the spans of others, but not in its own,
+so those that shared the stopped group never voted. It now does in both (`three_neighbours_that_are_given_up_are_voted_out`).

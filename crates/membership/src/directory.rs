@@ -5,7 +5,7 @@ use std::net::SocketAddr;
 use std::sync::{Arc, Mutex, Weak};
 
 use arrayvec::ArrayVec;
-use base::{COPIES, Identity, Map, NodeId, OperatorId, Span, Stakes};
+use base::{COPIES, Identity, Map, NodeId, OperatorId, Set, Span, Stakes};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use crate::credential::Seat;
@@ -332,12 +332,13 @@ impl Directory {
     }
 
     /// Whether a successor may take the serial of `holder`, which one of its fellows has given up in a
-    /// network too small to vote it out.
+    /// network with too few stores left to vote it out.
     pub(crate) fn may_succeed(&self, holder: &Store) -> bool {
-        let mut ballots = self.0.table.records().filter_map(Record::as_ballot);
-        let vote = (holder.id, holder.incarnation);
-        self.len() <= COPIES
-            && ballots.any(|it| it.against.contains(&vote) && self.live_store(&it.voter).is_some())
+        let ballots = self.0.table.records().filter_map(Record::as_ballot);
+        let ballots = ballots.filter(|it| self.live_store(&it.voter).is_some());
+        let votes: Set<_> = ballots.flat_map(|it| &it.against).collect();
+        let has_vote = |it: &Store| votes.contains(&(it.id, it.incarnation));
+        has_vote(holder) && self.stores().filter(|it| !has_vote(it)).count() < COPIES
     }
 
     /// Like [`Credential::verify`], but skips the signatures that it has checked before.

@@ -21,9 +21,12 @@ pub(crate) fn cast(cx: &mut Context, shares: &[Share]) {
     let now = cx.now.instant;
     let gone = cx.fellows.table.keys().filter(|id| {
         let shared = || shares.iter().filter(|share| share.memory.keepers.contains(id));
+        // No repair can make three copies there until the dead have gone.
+        let is_short = |it: &Share| cx.is_dead(id) && left(cx, &it.memory.keepers).count() < COPIES;
         (cx.is_long_gone(id) || cx.is_dead(id))
             && shared().any(Share::is_kept)
-            && shared().all(|share| !share.is_kept() || share.is_safe_without(cx, id))
+            && shared()
+                .all(|share| !share.is_kept() || share.is_safe_without(cx, id) || is_short(share))
     });
     let gone: Vec<_> = gone.copied().collect();
     cx.consulted.clear();
@@ -75,9 +78,13 @@ fn can_spare(cx: &Context, shares: &[Share], group: &Group, gone: &[NodeId]) -> 
         false => cx.fellows.role(keeper, &epoch),
     };
     let (keepers, is_home) = (&group.keepers, |it: &&NodeId| role(it) == Some(Role::Home));
-    let left = || keepers.iter().filter(|keeper| !cx.is_dead(keeper));
     keepers.iter().filter(|keeper| !gone.contains(keeper)).filter(is_home).count() >= COPIES
-        || (left().count() < COPIES && left().all(|it| role(it).is_some()))
+        || (left(cx, keepers).count() < COPIES && left(cx, keepers).all(|it| role(it).is_some()))
+}
+
+/// Those that have not been given up.
+fn left<'a>(cx: &'a Context, keepers: &'a [NodeId]) -> impl Iterator<Item = &'a NodeId> {
+    keepers.iter().filter(|keeper| !cx.is_dead(keeper))
 }
 
 /// Whether enough keepers of `group` are in reach, or given up and so not waited for.

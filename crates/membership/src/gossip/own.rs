@@ -116,11 +116,11 @@ impl Gossip {
         }
     }
 
-    /// Notes that `store` will never run again. Among three stores no vote could remove it, so this
-    /// one lets a successor take its serial.
-    pub fn give_up(&mut self, now: Instant, store: NodeId) {
-        if self.directory.len() <= COPIES {
-            self.vote_out(now, store);
+    /// Notes that the `dead` will never run again. If too few stores are left to vote them out, this
+    /// one's votes let successors take their serials.
+    pub fn give_up(&mut self, now: Instant, dead: &[NodeId]) {
+        if self.directory.stores().filter(|it| !dead.contains(&it.id)).count() < COPIES {
+            dead.iter().for_each(|&store| self.vote_out(now, store));
         }
     }
 

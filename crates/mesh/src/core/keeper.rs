@@ -234,8 +234,8 @@ impl Core {
 
     pub(super) fn give_up(&mut self, call: Call, store: NodeId) {
         let done = self.keeper.as_mut().is_some_and(|it| it.replica_mut().give_up(self.now, store));
-        if done {
-            self.gossip.give_up(self.now.instant, store);
+        if let Some(keeper) = self.keeper.as_ref().filter(|_| done) {
+            self.gossip.give_up(self.now.instant, &keeper.replica().given_up());
         }
         self.reply(call, Reply::GivenUp(done));
     }

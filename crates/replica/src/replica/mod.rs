@@ -131,6 +131,11 @@ impl Replica {
         self.cx.is_dead(&store)
     }
 
+    /// The fellows that have been given up, here or elsewhere.
+    pub fn given_up(&self) -> Vec<NodeId> {
+        self.wanted().filter(|id| self.cx.is_dead(id)).collect()
+    }
+
     /// While `distrusted`, the peer's copies are not counted.
     pub fn distrust(&mut self, now: Now, peer: NodeId, distrusted: bool) {
         self.cx.now = now;
