@@ -39,3 +39,10 @@ What a claimant brings is now charged to its operator's allowance of the disk, a
 **Test.** `a_member_that_claims_to_have_kept_a_span_gets_no_more_than_its_allowance`.
 
 **Cost.** Each home grants an allowance, and homes copy from one another, so a store can take three. A former keeper whose operator is at its limit, and that alone holds a message, hands over only once there is room.
+
+## Revoked stores handed over too soon
+
+**Found by** a tester of the core, by reading. A ready keeper said at once that it had merged from a revoked store, since its catch-up had. But two keepers can miss a group that comes and goes,
+and never catch up. With one more, they let the guests go while their messages had under three copies.
+
+Such a keeper now first merges from at least two ready fellows, of which one must have caught up. That costs a comparison. The test is `revoked_stores_hand_over_only_once_three_keepers_hold_their_messages`.

@@ -7,7 +7,7 @@
 
 use std::time::Duration;
 
-use base::{Bucket, Instant, Map, NodeId, OperatorId, Rate, Set};
+use base::{Bucket, COPIES, Instant, Map, NodeId, OperatorId, Rate, Set};
 use serde::{Deserialize, Serialize};
 
 use crate::Action;
@@ -36,6 +36,9 @@ pub(crate) struct Stay {
 pub(crate) struct Relief {
     merged: Map<NodeId, Stay>,
     pass: Option<(Merge, Vec<(NodeId, Stay)>)>,
+    /// The last pass was for revoked stores. They get no more say in what we hold, so it merges from
+    /// our fellows alone. Of any three ready keepers, one has caught up since their group's time.
+    for_revoked: bool,
     memo: Memo,
     due: Option<Instant>,
     /// The former keepers that have shown messages which this group lacks, until we have merged from them.
@@ -78,23 +81,35 @@ impl Relief {
         let now = cx.now.instant;
         if self.pass.is_none() {
             let waiting = formers(cx, memory).filter(|(id, it)| self.merged.get(id) != Some(it));
-            // The catch-up took what was due from a revoked store. It gets no more say in what we hold.
             let (revoked, waiting): (Vec<_>, Vec<_>) =
                 waiting.partition(|(id, _)| cx.directory.is_revoked_store(id));
-            self.merged.extend(revoked);
             let delay = if role == Role::Spare { RETRY } else { Duration::ZERO };
-            self.due = (!waiting.is_empty()).then(|| self.due.unwrap_or(now + delay));
+            let is_idle = waiting.is_empty() && revoked.is_empty();
+            self.due = (!is_idle).then(|| self.due.unwrap_or(now + delay));
             if self.due.is_some_and(|due| now >= due) {
-                self.pass = Some((merge_from(cx, memory, &waiting), waiting));
+                // They take turns, so that neither kind can hold the other up.
+                self.for_revoked = !revoked.is_empty() && (waiting.is_empty() || !self.for_revoked);
+                self.pass = Some(match self.for_revoked {
+                    true => (merge_from(cx, memory, &[]), revoked),
+                    false => {
+                        (merge_from(cx, memory, &waiting).for_relief(&memory.keepers), waiting)
+                    }
+                });
             }
         }
         if let Some((merge, _)) = &mut self.pass {
-            merge.advance(cx, &self.memo);
+            // A merge for former keepers passes over what only our fellows hold.
+            let blank = Memo::default();
+            merge.advance(cx, if self.for_revoked { &blank } else { &self.memo });
             self.ahead.extend(merge.ahead());
         }
         let Some((merge, asked)) = self.pass.take_if(|(merge, _)| merge.is_over()) else { return };
         let merged = merge.finish(&mut self.memo).unwrap_or_default();
-        self.merged.extend(asked.into_iter().filter(|(id, _)| merged.contains(id)));
+        let is_done = |id: &NodeId| match self.for_revoked {
+            true => merged.len() + 1 >= COPIES,
+            false => merged.contains(id),
+        };
+        self.merged.extend(asked.into_iter().filter(|(id, _)| is_done(id)));
         self.ahead.retain(|id| !merged.contains(id));
         self.due = Some(now + RETRY);
     }
@@ -148,5 +163,5 @@ fn merge_from(cx: &Context, memory: &Memory, formers: &[(NodeId, Stay)]) -> Merg
     let fellows = memory.keepers.iter().filter(is_ready).map(|id| (*id, cx.vouches(id)));
     let sources = fellows.chain(formers.iter().map(|(id, _)| (*id, false)));
     let sources = sources.map(|(id, vouches)| Source { id, vouches, losses: None });
-    Merge::new(cx, memory.epoch, sources).for_relief(&memory.keepers)
+    Merge::new(cx, memory.epoch, sources)
 }

@@ -2,7 +2,6 @@
 
 use base::Set;
 use mesh::Start;
-use sim::Cut;
 
 use super::*;
 

@@ -10,7 +10,7 @@ use base::{MessageId, Topic, codec};
 use membership::mint::{self, Mint};
 use membership::{Allowance, Directory, Gossip, Group, Invitation};
 use mesh::Command;
-use sim::{Blocks, Disk, Node, Role, Settings, Wires, World};
+use sim::{Blocks, Cut, Disk, Node, Role, Settings, Wires, World};
 
 const SECOND: Duration = Duration::from_secs(1);
 const TOPICS: usize = 20;
@@ -93,9 +93,20 @@ fn assert_none(seeds: u64, fails: impl Fn(u64) -> Option<bool>) {
     assert!(failed.is_empty(), "{} of {} seeds: {failed:?}", failed.len(), tried.len());
 }
 
-/// Ada runs all the stores. While one is cut off, a partner's three operators join, take messages
-/// and are revoked. No store stops, and no disk is touched.
-fn partner_comes_and_goes(seed: u64, heals_first: bool) -> Option<bool> {
+struct Visit {
+    world: World,
+    own: Vec<Node>,
+    guests: [Node; 3],
+    topic: Topic,
+    /// The topic's keepers without the guests.
+    keepers: Vec<Node>,
+    sent: Vec<MessageId>,
+    cut: Cut,
+    revoke: Command,
+}
+
+/// Ada runs all the stores. While so many keepers are cut off, a partner's three operators join and take messages.
+fn partner_comes(seed: u64, away: usize) -> Option<Visit> {
     let mut world = World::new(lossy(seed, 12));
     let (own, relay, key) = (world.stores(), world.relays()[0], |n| mint::identity(seed, "p", n));
     let mut ada = invitations(seed).0.operator_with(Allowance { operators: 10, nodes: 200 });
@@ -113,17 +124,26 @@ fn partner_comes_and_goes(seed: u64, heals_first: bool) -> Option<bool> {
     own.iter().chain([&relay]).for_each(|&node| world.start(node));
     world.settle(60 * SECOND).unwrap();
 
-    let away = keepers(&world, &before, &topic)[0];
-    let mut cut = Some(world.partition(&[away, relay], Blocks::Both));
+    let keepers = keepers(&world, &before, &topic);
+    let away = &keepers[..away];
+    let cut = world.partition(&[away, &[relay]].concat(), Blocks::Both);
     for guest in guests {
         world.start(guest);
         world.run_for(20 * SECOND);
     }
-    let origin = *own.iter().find(|&&store| store != away)?;
+    let origin = *own.iter().find(|store| !away.contains(store))?;
     let sent: Vec<_> = (0..10).map(|_| world.publish(origin, &topic, b"m").unwrap().0).collect();
+    let revoke = Command::Revoke(Box::new(ada.revoke(partner.chain()).unwrap()));
+    Some(Visit { world, own, guests, topic, keepers, sent, cut, revoke })
+}
+
+/// The guests are then revoked. No store stops, and no disk is touched.
+fn partner_comes_and_goes(seed: u64, heals_first: bool) -> Option<bool> {
+    let Visit { mut world, own, guests, topic, sent, cut, revoke, .. } = partner_comes(seed, 1)?;
+    let (relay, mut cut) = (world.relays()[0], Some(cut));
     cut.take_if(|_| heals_first).into_iter().for_each(|cut| world.heal(cut));
     world.run_for(30 * SECOND);
-    world.command(relay, Command::Revoke(Box::new(ada.revoke(partner.chain()).unwrap())));
+    world.command(relay, revoke);
     world.run_for(5 * SECOND);
     cut.into_iter().for_each(|cut| world.heal(cut));
     world.run_for(60 * SECOND);
@@ -141,6 +161,30 @@ fn a_group_that_comes_back_keeps_what_was_acknowledged_in_between() {
 #[test]
 fn control_a_group_that_comes_back_to_keepers_that_all_saw_it_go() {
     assert_none(16, |seed| partner_comes_and_goes(seed, true));
+}
+
+/// Two keepers never saw the guests, two that did are down, and the fifth is slow to reach them.
+#[test]
+fn revoked_stores_hand_over_only_once_three_keepers_hold_their_messages() {
+    assert_none(16, |seed| {
+        let Visit { mut world, own, guests, keepers, sent, cut, revoke, .. } =
+            partner_comes(seed, 2)?;
+        keepers[3..].iter().for_each(|&store| world.kill(store));
+        world.run_for(30 * SECOND);
+        world.command(world.relays()[0], revoke);
+        world.run_for(5 * SECOND);
+        let delay = world.sever(&guests, &keepers[2..3]);
+        world.heal(cut);
+        world.run_for(20 * SECOND);
+        world.heal(delay);
+        let has_gone = |_: &u32| {
+            world.run_for(SECOND / 10);
+            guests.iter().all(|&it| world.status(it).store.unwrap().replica.handed_over)
+        };
+        assert!((0..600).find(has_gone).is_some());
+        let copies = |id| own.iter().filter(|&&it| world.disk(it).messages().contains(id)).count();
+        Some(sent.iter().any(|id| copies(id) < 3))
+    });
 }
 
 /// Four operators run seven stores. A fifth joins and leaves while two keepers are down.
@@ -478,5 +522,26 @@ fn a_store_that_names_an_endless_generation_stops_no_change_of_group() {
         world.run_for(600 * SECOND);
         world.kill(liar);
         Some(!beside_it || !joins(&mut world))
+    });
+}
+
+/// Two stores are left, which cannot vote anybody out.
+#[test]
+fn replacements_take_the_serials_of_stores_that_are_given_up_however_many_died() {
+    assert_none(4, |seed| {
+        let stores = 4 + seed as usize % 2;
+        let mut world = filled(lossy(seed, stores));
+        let dead = world.stores().split_off(2);
+        dead.iter().for_each(|&store| world.kill(store));
+        world.run_for(13 * SECOND);
+        for store in &dead {
+            let successor = add_store(&mut world, &mut invitations(seed).1[store.index()], 0);
+            world.start(successor);
+        }
+        world.run_for(10 * SECOND);
+        for &store in &dead {
+            assert!(world.give_up(Node(0), store) && world.give_up(Node(1), store));
+        }
+        Some(world.settle(60 * SECOND).is_err() || refused(&mut world) > 0)
     });
 }
