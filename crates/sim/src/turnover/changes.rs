@@ -70,11 +70,15 @@ impl Turnover {
             }
             11 if has_room && can_lose => {
                 let first = running[0];
-                self.tell(format!("{first} starts on an empty disk, with no address to dial"));
+                // Nobody would ever dial one that has yet to meet the network.
+                let has_met = self.world.status(first).stores > 0;
+                let address = if has_met { "no address" } else { "its first address" };
+                self.tell(format!("{first} starts on an empty disk, with {address} to dial"));
                 self.destroy(first);
                 self.emptied.insert(first);
                 let setup = self.world.setup_mut(first);
-                (setup.bootstrap, setup.directory) = (Vec::new(), setup.directory.emptied());
+                setup.bootstrap.retain(|_| !has_met);
+                setup.directory = setup.directory.emptied();
                 self.world.start(first);
                 self.join_three_through(first);
             }
