@@ -22,11 +22,11 @@ The outside check found the miss again where a store joined or left during the c
 **Fix.** The time does not matter. If all keepers but two lack a message, and have lost nothing since they were ready, the last of them to get ready would have copied it or seen another of them hold it.
 So it was never acknowledged (`merge/jury.rs`). A catch-up asks that of each group that it must merge from.
 
-**Wrong guess: that a source which lists nothing lacks the message.** Three that agree are passed over, so a spare would take old messages for new, and cursors repeat them. Those are now asked first.
+**Wrong guess: that a source which lists nothing lacks the message.** Three that agree are passed over, so a spare would take old messages for new, and cursors repeat them. Those are now listed along with any other.
 
 **Test.** `so_does_one_whose_keepers_change_or_restart_before_it_appears`, in which 100 were missed.
 
-**Cost.** Up to four more round trips for a batch, in a merge that has passed sources over.
+**Cost.** Longer listings, in a merge that passes over what three others hold.
 
 ## In a chapter
 

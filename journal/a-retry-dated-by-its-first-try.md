@@ -4,7 +4,7 @@
 
 **Cause.** A retry arrives anew only at the keepers that it is sent to. A copy went by the arrival at whichever holder it was fetched from, so the first try's date spread from disk to disk.
 
-**Fix.** A listing gives each message's latest arrival, and a copy is dated by the latest among its sources. Three that agree, and so were not listed, are asked for the record first. Expiry goes by the record's own age, as before.
+**Fix.** A listing gives each message's latest arrival, and a copy is dated by the latest among its sources. Expiry goes by the record's own age, as before.
 
 **Test.** `a_cursor_gets_an_acknowledged_retry_after_its_copies_have_been_replaced`, which skipped in 7 cases of 15.
 

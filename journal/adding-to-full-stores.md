@@ -21,6 +21,15 @@ Reading that code again found two faults, neither of which was seen to lose a me
 
 A store that has dropped a span is as good as one that left and was destroyed, except that it still answers. So half the turnover trials now drop each span as soon as it is handed over.
 
+**Full stores that never caught up.** Testers of the operator's manual, the promises and the core all found old stores at 99% and `503` for good, once others had joined. There were two causes.
+
+| cause | fix | test |
+|---|---|---|
+| Nothing was freed while any span caught up, and that span had no room. | Spans that catch up count among those kept. | `five_full_stores_are_ready_beside_seven_new_ones` |
+| Three sources that agreed were left out of a listing. What a fourth listed then seemed to have one copy, and was copied. | All that differ from us are listed, if any is. | `…beside_three_new_ones` |
+
+Handing over without waiting for a keeper that is stuck was tried, changed nothing in 16 cases, and was undone.
+
 Chapters were not enough: after three more rounds of publishes, 37 topics were still refused.
 
 **Tiny stores.** Three stores of 10 MB beside three of 20 GB made groups that could not hold a third copy of anything. A store under 1/32 of the median now stays out of the directory if it
@@ -29,3 +38,5 @@ would leave a group fewer than three larger keepers (`three_tiny_stores_stop_no_
 **Cost.** Appends wait while a segment is written again, and the log passes its cap by that segment meanwhile. A crash then leaves its messages on the disk twice, until they expire. No format changes.
 
 **What is left.** Tiny stores that are listed already, that join at the same moment, or whose larger fellows leave, can still make such a group. One of them must then leave.
+While three keepers of a group are full, what refused publishes left on fewer than three keeps those from being ready (`…beside_one_new_one`, which is expected to fail). They cannot tell it from what
+old disks have lost, and serve pages while all keepers are up.

@@ -32,11 +32,9 @@ impl Merge {
         self
     }
 
-    /// Whether what `holders` have listed was never acknowledged. Those in `lacking` were asked for it.
-    pub(super) fn is_unacknowledged(&self, holders: Sources, lacking: Sources) -> bool {
+    /// Whether what `holders` have listed was never acknowledged.
+    pub(super) fn is_unacknowledged(&self, holders: Sources) -> bool {
         let finds = |it: &Jury| it.members.and(self.alive).but(holders).len() >= it.needed;
-        !self.juries.is_empty()
-            && self.juries.iter().all(finds)
-            && self.unheard(holders, lacking).is_empty()
+        !self.juries.is_empty() && self.juries.iter().all(finds)
     }
 }

@@ -60,8 +60,6 @@ pub(crate) struct Merge {
     learned: Memo,
     error: Option<StoreError>,
     juries: Vec<Jury>,
-    /// Those that were passed over where others were listed, as three that vouch agreed.
-    unlisted: Sources,
     pub recount: Option<Recount>,
 }
 
@@ -118,7 +116,6 @@ impl Merge {
             learned: Memo::default(),
             error: None,
             juries: Vec::new(),
-            unlisted: Sources::default(),
             recount: None,
         }
     }
@@ -268,11 +265,9 @@ impl Merge {
                     );
                 }
             }
-            Step::Fetch { entries, from, lacking } => {
-                let unheard = Some(self.unheard(*from, *lacking)).filter(|it| !it.is_empty());
-                let holders = unheard.unwrap_or(self.claims.to_ask(from.and(self.alive)));
+            Step::Fetch { entries, from } => {
                 // The holders take turns, the busy ones only if all are.
-                let mut holders: Vec<_> = holders.iter().collect();
+                let mut holders: Vec<_> = self.claims.to_ask(from.and(self.alive)).iter().collect();
                 if holders.iter().any(|at| !self.busy.contains_key(at)) {
                     holders.retain(|at| !self.busy.contains_key(at));
                 }
@@ -290,24 +285,11 @@ impl Merge {
         self.running.push(Running { step, calls, replies: Vec::new(), answers: BTreeMap::new() });
     }
 
-    /// The sources to ask first for what `holders` have listed. They may have it too, and by a later
-    /// arrival.
-    fn unheard(&self, holders: Sources, lacking: Sources) -> Sources {
-        let unheard = self.unlisted.and(self.alive).but(holders).but(lacking);
-        if self.claims.include(holders) { Sources::default() } else { unheard }
-    }
-
     fn complete(&mut self, memo: &Memo, running: Running) {
         let Running { step, replies, mut answers, .. } = running;
         let (learned, recount) = (&mut self.learned, self.recount.as_mut());
-        let planner = Planner {
-            sources: &self.sources,
-            claims: self.claims,
-            memo,
-            learned,
-            unlisted: &mut self.unlisted,
-            recount,
-        };
+        let planner =
+            Planner { sources: &self.sources, claims: self.claims, memo, learned, recount };
         let next = match step {
             Step::Compare { sent, shift, salt, .. } => {
                 let theirs = replies.into_iter().filter_map(|(at, reply)| match reply {
@@ -339,12 +321,12 @@ impl Merge {
                 entries.retain(|((entry, _), _)| !found.contains(entry));
                 plan::fetches(entries)
             }
-            Step::Fetch { entries, from, lacking } => {
+            Step::Fetch { entries, from } => {
                 let reply = replies.into_iter().next();
-                let holders = reply.iter().fold(from, |all, it| all.with(it.0)).and(self.alive);
+                let holders = from.and(self.alive);
                 let is_claimed = reply.as_ref().is_some_and(|it| self.claims.by.contains(it.0));
-                let is_news = is_claimed || self.is_unacknowledged(holders, lacking);
-                after_fetch(entries, (holders, lacking), reply, is_news)
+                let is_news = is_claimed || self.is_unacknowledged(holders);
+                after_fetch(entries, holders, reply, is_news)
             }
             Step::Store { .. } => Vec::new(),
         };
@@ -368,7 +350,7 @@ fn may_start(cx: &Context, step: &Step) -> bool {
 /// Stores what came, and asks again for what did not: another holder, unless a limit cut it off.
 fn after_fetch(
     mut entries: Vec<Listed>,
-    (mut from, mut lacking): (Sources, Sources),
+    mut from: Sources,
     reply: Option<(usize, Reply)>,
     is_news: bool,
 ) -> Vec<Step> {
@@ -380,14 +362,14 @@ fn after_fetch(
             records.iter().map(|(it, _)| (it.record.topic(), it.record.id())).collect();
         entries.retain(|(entry, _)| !sent.contains(&(entry.topic, entry.key.id)));
         if !more || records.is_empty() {
-            (from, lacking) = (from.without(at), lacking.with(at));
+            from = from.without(at);
         }
         if !records.is_empty() {
             next.push(Step::Store { count: records.len(), records, is_news });
         }
     }
     if !entries.is_empty() && !from.is_empty() {
-        next.push(Step::Fetch { entries, from, lacking });
+        next.push(Step::Fetch { entries, from });
     }
     next
 }

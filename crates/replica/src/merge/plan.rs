@@ -94,8 +94,6 @@ pub(super) enum Step {
     Fetch {
         entries: Vec<Listed>,
         from: Sources,
-        /// Those that were asked for them in vain.
-        lacking: Sources,
     },
     Store {
         records: Vec<(Aged, Stamp)>,
@@ -163,7 +161,6 @@ pub(super) struct Planner<'a> {
     pub claims: Claims,
     pub memo: &'a Memo,
     pub learned: &'a mut Memo,
-    pub unlisted: &'a mut Sources,
     pub recount: Option<&'a mut Recount>,
 }
 
@@ -224,22 +221,19 @@ impl Planner<'_> {
                 .filter(|(_, bucket)| Some(*bucket) != own && !self.is_safe(alike(*bucket)))
                 .filter(|(at, bucket)| !self.memo.holds(shift, self.sources[*at].id, bucket))
                 .collect();
-            let holders = differing.iter().map(|(at, _)| *at).collect();
-            if self.claims.include(holders) {
-                // Or a claimant would seem to be the only one that has what it lists.
-                differing = buckets.iter().filter(|(_, bucket)| Some(*bucket) != own).collect();
-            } else if !self.claims.wants(holders) {
+            let holders: Sources = differing.iter().map(|(at, _)| *at).collect();
+            let copies_all = !self.is_safe((0..self.sources.len()).collect());
+            if holders.is_empty() || !self.claims.wants(holders) {
                 differing.clear();
+            } else if self.claims.include(holders) || !copies_all {
+                // Or those that are left would seem to be the only ones that have what they list.
+                differing = buckets.iter().filter(|(_, bucket)| Some(*bucket) != own).collect();
             }
             let Some(most) = differing.iter().map(|(_, bucket)| bucket.count).max() else {
                 open = None;
                 continue;
             };
-            let is_passed = |it: &&(usize, Bucket)| Some(it.1) != own && !differing.contains(it);
-            let safe = buckets.iter().filter(is_passed).filter(|it| self.is_safe(alike(it.1)));
-            *self.unlisted = self.unlisted.or(safe.map(|it| it.0).collect());
             // What we pass over as three others hold it, we must look at again next time.
-            let copies_all = !self.is_safe((0..self.sources.len()).collect());
             if let (Some(level), None, true) = (Memo::level(shift), salt, copies_all) {
                 for (at, bucket) in &differing {
                     self.learned.insert(level, (index, self.sources[*at].id), bucket.sum as u64);
@@ -320,11 +314,7 @@ pub(super) fn fetches(entries: Vec<(Listed, Sources)>) -> Vec<Step> {
         by_holders.entry(holders).or_default().push(entry);
     }
     let batches = by_holders.iter().flat_map(|(&from, entries)| {
-        entries.chunks(MAX_FETCH).map(move |batch| Step::Fetch {
-            entries: batch.to_vec(),
-            from,
-            lacking: Sources::default(),
-        })
+        entries.chunks(MAX_FETCH).map(move |batch| Step::Fetch { entries: batch.to_vec(), from })
     });
     batches.collect()
 }

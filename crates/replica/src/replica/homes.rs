@@ -36,14 +36,15 @@ impl Replica {
         matches!(state, Some(State::Ready(repair)) if repair.holds_all())
     }
 
-    /// The spans that we keep or have yet to hand over, while we lack nothing in any. Other stores
-    /// answer for all the rest. It holds until the next [`Action::Changed`](crate::Action::Changed).
+    /// The spans that we keep or have yet to hand over. Other stores answer for all the rest. It holds
+    /// until the next [`Action::Changed`](crate::Action::Changed).
     ///
-    /// `None` also while a save is unfinished: after a crash, our disk could still claim a span.
+    /// `None` while a save is unfinished: after a crash, our disk could still claim a span. `None` too
+    /// until we have first been ready somewhere, since the log may be older than our memory.
     pub fn spans(&self) -> Option<Vec<Span>> {
-        let is_settled = |it: &Share| matches!(it.state, State::Ready(_) | State::Former);
         let is_saved = !self.cx.saves.due && self.cx.saves.has_finished(self.cx.saves.started);
-        (is_saved && self.shares.iter().any(Share::is_ready) && self.shares.iter().all(is_settled))
+        let is_known = |it: &Share| it.is_ready() || (it.is_kept() && self.recovery.witness);
+        (is_saved && self.shares.iter().any(is_known))
             .then(|| self.shares.iter().map(|it| it.memory.epoch.span).collect())
     }
 

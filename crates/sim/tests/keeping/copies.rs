@@ -197,3 +197,33 @@ fn a_home_copies_what_it_passed_over_once_no_fellow_is_full() {
     world.run_for(60 * SECOND);
     assert_eq!(sent.each_ref().map(|id| copies(&world, id)), [3; 20]);
 }
+
+/// Refused publishes leave messages on one or two stores, which the others copy when their group changes.
+fn assert_ready_after_adding(count: usize) {
+    for seed in 0..6 {
+        let mut settings = Settings { seed, stores: 5, relays: 0, ..Settings::default() };
+        settings.log.max_bytes = 5_000_000;
+        let mut world = World::running(settings);
+        assert!(refused(&mut world, 1000, 16_000) > 0);
+        add_stores(&mut world, count, 10_000_000);
+        // What a publish leaves on a home meanwhile spreads at the next ten-minute comparison.
+        assert_eq!(world.settle(660 * SECOND), Ok(()), "seed {seed}");
+    }
+}
+
+#[test]
+fn five_full_stores_are_ready_beside_three_new_ones() {
+    assert_ready_after_adding(3);
+}
+
+#[test]
+fn five_full_stores_are_ready_beside_seven_new_ones() {
+    assert_ready_after_adding(7);
+}
+
+/// Three or four of each group are still full, and a third copy of those messages fits nowhere.
+#[test]
+#[should_panic(expected = "cannot catch up: the store is full")]
+fn five_full_stores_are_ready_beside_one_new_one() {
+    assert_ready_after_adding(1);
+}
