@@ -104,6 +104,21 @@ fn is_whole(bytes: &[u8], segment: u64, offset: u32) -> bool {
     })
 }
 
+/// Whether `hole` is one damaged frame from end to end, so that what follows was not inside it.
+pub fn fills(disk: &dyn Disk, segment: u64, hole: &Range<u32>, len: u32) -> io::Result<bool> {
+    let size = ((len - hole.start) as usize).min(MAX_FRAME);
+    let mut bytes = salvage(disk, FileName::Segment(segment), hole.start.into(), size)?;
+    let Ok((header, _)) = Header::ref_from_prefix(&bytes) else { return Ok(false) };
+    let (shape, declared) = (header.shape.get(), header.kind_and_len());
+    // A flipped bit in the length itself could make it end just where a sender has put a frame.
+    let is_longer = |bit: u32| {
+        bytes[CHECKSUM..2 * CHECKSUM].copy_from_slice(&(shape | 1 << bit).to_le_bytes());
+        is_whole(&bytes, segment, hole.start)
+    };
+    Ok(matches!(declared, (FOLLOWS | OPENS, len) if len == hole.len())
+        && !(0..LEN_BITS).any(is_longer))
+}
+
 /// Covers the frame's place too, so a misplaced write or a frame quoted in a payload fails it.
 fn checksum(segment: u64, offset: u32, bytes: &[u8]) -> u32 {
     let mut hasher = crc32fast::Hasher::new_with_initial((segment as u32).reverse_bits() ^ offset);

@@ -28,6 +28,8 @@ pub struct Survey {
     len: u32,
     pub rows: Vec<Row>,
     holes: Vec<Range<u32>>,
+    /// The ends of those holes that may end inside a damaged record.
+    ragged: Vec<u32>,
     /// Where the last batch starts.
     last_batch: u32,
 }
@@ -42,15 +44,20 @@ impl Survey {
             }
             rows.push(frame.row);
         })?;
-        Ok(Self { number, len, rows, holes: scanned.holes, last_batch })
+        let mut ragged = Vec::new();
+        for hole in &scanned.holes {
+            ragged.extend((!frame::fills(disk, number, hole, len)?).then_some(hole.end));
+        }
+        Ok(Self { number, len, rows, holes: scanned.holes, ragged, last_batch })
     }
 
     pub fn into_segment(mut self, config: &Config) -> Segment {
         if config.is_guessable(self.number) {
             // A frame this near to damage may be one that a sender planted in the damaged record.
             self.rows.retain(|row| {
-                let before = &self.holes[..self.holes.partition_point(|it| it.end <= row.offset())];
-                before.last().is_none_or(|it| (row.offset() - it.end) as usize >= frame::MAX_FRAME)
+                let before =
+                    &self.ragged[..self.ragged.partition_point(|end| *end <= row.offset())];
+                before.last().is_none_or(|end| (row.offset() - end) as usize >= frame::MAX_FRAME)
             });
         }
         let mut segment = Segment::empty(self.number);

@@ -70,6 +70,32 @@ fn a_planted_frame_does_not_surface_in_a_segment_from_before_the_secret_numbers(
 }
 
 #[test]
+fn a_flipped_bit_in_such_a_segment_costs_one_message_unless_its_record_holds_a_frame() {
+    let first_len = u64::from(PAYLOAD_AT) + planted().len() as u64;
+    for (at, left) in [(first_len + 1000, 3), (50, 1)] {
+        let (disk, mut byte) = (old_log(), [0]);
+        disk.read(FileName::Segment(0), at, &mut byte).unwrap();
+        disk.write(FileName::Segment(0), at, &[byte[0] ^ 1]).unwrap();
+        let store = upgraded(&disk);
+        assert!(store.upkeep().damage > 0);
+        assert!(listed(&store).iter().all(|it| it.topic == topic(0).id()), "it is planted");
+        assert_eq!(listed(&store).len(), left);
+    }
+}
+
+#[test]
+fn a_length_that_is_flipped_to_end_at_a_planted_frame_does_not_surface_it() {
+    let (disk, mut body) = (MemoryDisk::new(), planted());
+    body.resize(1 << 10, 0);
+    let store = Store::open(disk.clone(), Config::default(), START).unwrap();
+    let record = Record::decoy(topic(0).id(), NodeId([1; 32]), START, 0, &body);
+    store.append(&[Append { record, ..publish(&topic(0), START) }]).unwrap();
+    store.upkeep();
+    disk.write(FileName::Segment(0), 5, &[0]).unwrap();
+    assert_eq!(listed(&upgraded(&disk)).len(), 0);
+}
+
+#[test]
 fn nothing_is_appended_to_a_segment_from_before_the_secret_numbers() {
     let disk = old_log();
     let store = upgraded(&disk);
