@@ -72,7 +72,7 @@ impl Billing {
         &Sink { link, relayed, .. }: &Sink,
     ) -> Result<(), Refusal> {
         host.meter(link, 0, relayed)?;
-        host.admit_stream(link, self.accounts.get(&link).map_or(0, |account| account.streams))?;
+        host.admit_stream(link, self.streams(link))?;
         self.accounts.entry(link).or_default().streams += 1;
         Ok(())
     }
@@ -93,7 +93,11 @@ impl Billing {
     }
 
     pub fn has_streams(&self, link: LinkId) -> bool {
-        self.accounts.get(&link).is_some_and(|account| account.streams > 0)
+        self.streams(link) > 0
+    }
+
+    pub fn streams(&self, link: LinkId) -> usize {
+        self.accounts.get(&link).map_or(0, |account| account.streams)
     }
 
     /// Reserves the price of the new `parcels`, and returns the number of each for its receipt.

@@ -7,6 +7,7 @@ use store::Query;
 use super::billing::Billing;
 use super::follow::Handover;
 use super::outbox::Outbox;
+use super::room::Room;
 use crate::api::{Call, Page, Reply, Start};
 use crate::client::{Cut, Reader};
 use crate::machine::LinkId;
@@ -22,6 +23,7 @@ pub trait Host {
     fn rng(&mut self) -> &mut fastrand::Rng;
     /// Our own requests are queueing.
     fn is_strained(&self) -> bool;
+    fn room(&self) -> Room;
 
     fn group(&self, topic: TopicId) -> &Group;
     /// How far this node's log has got, if it is a caught-up keeper of `topic` under `view`.

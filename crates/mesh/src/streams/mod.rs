@@ -18,6 +18,7 @@ mod host;
 mod lookout;
 mod outbox;
 mod recent;
+mod room;
 mod sink;
 mod surroundings;
 #[cfg(test)]

@@ -5,15 +5,13 @@ use ledger::{Lane, Price};
 use membership::{Group, View};
 
 use super::host::{Host, Log};
+use super::room::Room;
 use crate::keeper::Keeper;
 use crate::link::{Link, Role};
 use crate::machine::LinkId;
 use crate::transfer::{Net, Transfer};
 use crate::wire::grid::Cell;
 
-/// The most streams that one member may take from us, and one stranger.
-const MAX_STREAMS: usize = 1 << 20;
-const MAX_STRANGER_STREAMS: usize = 1 << 10;
 /// A delivery bears this many times the queue that a request does. Shedding one ends its stream,
 /// and reading the gap from history costs far more than delivering would have.
 const DELIVERY_PATIENCE: u32 = 10;
@@ -48,6 +46,10 @@ impl Host for Surroundings<'_> {
 
     fn is_strained(&self) -> bool {
         self.is_strained
+    }
+
+    fn room(&self) -> Room {
+        Room::USUAL
     }
 
     fn group(&self, topic: TopicId) -> &Group {
@@ -134,7 +136,7 @@ impl Host for Surroundings<'_> {
             .get(link)
             .filter(|it| it.carries_streams())
             .ok_or(Refusal::Unreachable)?;
-        if streams >= if link.member { MAX_STREAMS } else { MAX_STRANGER_STREAMS } {
+        if streams >= self.room().streams_of(link.member) {
             return Err(Refusal::RelayBusy);
         }
         // Subscribing is free, but not for a peer that could not pay for one message.

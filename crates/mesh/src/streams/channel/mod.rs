@@ -30,8 +30,6 @@ use crate::machine::LinkId;
 use crate::wire::cursor::Marks;
 use crate::wire::frame::{Frame, Item, MAX_RELAYS, Report, Start, Upstream};
 
-/// As many as the API's users may have, and room to relay for others.
-const MAX_CHANNELS: usize = 5 << 18;
 /// The weight of one link's items that may wait for earlier ones, which are still on their way.
 const MAX_EARLY: usize = 8 << 20;
 
@@ -62,7 +60,8 @@ pub enum News {
 impl Channels {
     /// Adds this node's followers to a topic's channel. Returns its start, if it is live.
     pub fn follow(&mut self, cx: &mut Cx, topic: TopicId) -> Result<Option<Start>, Refusal> {
-        let (channel, agenda) = self.open(cx.now, topic, MAX_RELAYS + 1)?;
+        let has_room = cx.host.room().has_channel_for_users(self.channels.len());
+        let (channel, agenda) = self.open(cx.now, topic, MAX_RELAYS + 1, has_room)?;
         if channel.branch.is_unused() || channel.search.is_queued() {
             channel.seek(agenda, true);
         }
@@ -113,7 +112,9 @@ impl Channels {
             Upstream::Relay(relays) => (relays.clamp(1, MAX_RELAYS), true),
             Upstream::Witness { .. } => unreachable!("a feed takes those"),
         };
-        let (channel, agenda) = self.open(cx.now, topic, reach)?;
+        let taken = cx.billing.streams(sink.link);
+        let has_room = cx.host.room().has_channel_for_neighbour(self.channels.len(), taken);
+        let (channel, agenda) = self.open(cx.now, topic, reach, has_room)?;
         if channel.root.is_none() && channel.sources.iter().any(|it| it.link == sink.link) {
             return Err(Refusal::Unreachable); // We would be waiting for each other.
         }
@@ -274,8 +275,9 @@ impl Channels {
         now: Instant,
         topic: TopicId,
         reach: u8,
+        has_room: bool,
     ) -> Result<(&mut Channel, &mut Agenda), Refusal> {
-        if self.channels.len() >= MAX_CHANNELS && !self.channels.contains_key(&topic) {
+        if !has_room && !self.channels.contains_key(&topic) {
             return Err(Refusal::RelayBusy);
         }
         let channel = self.channels.entry(topic).or_insert_with(|| {

@@ -35,10 +35,6 @@ const BRIEF_SETTLING: Duration = Duration::from_millis(250);
 const UNASKED: Duration = Duration::from_secs(16);
 /// A lost keeper moves thousands of streams at once, which must leave the disk room for reads.
 const MAX_AT_DISK: usize = 64;
-/// The feeds that one fellow may take. Once all have this many, one may still take a `FAIR` share.
-const MAX_PER_FELLOW: usize = 1 << 19;
-const MAX_FEEDS: usize = 5 << 18;
-const FAIR: usize = 1 << 14;
 /// The bytes a second that a topic may take however slow its subscribers are, since anybody can
 /// subscribe. A link with round trips of 40 ms carries nearly twice as much.
 const FREE_RATE: u64 = 8 << 20;
@@ -192,7 +188,7 @@ impl Feeds {
         if sink.link != LOCAL && !cx.host.peer(sink.link).is_some_and(is_fellow) {
             return Err(Refusal::StaleView);
         }
-        let most = if self.feeds.len() < MAX_FEEDS { MAX_PER_FELLOW } else { FAIR };
+        let most = cx.host.room().feeds_of_fellow(self.feeds.len());
         // This node's own channels have their limit.
         if sink.link != LOCAL && self.taken.get(&sink.link).is_some_and(|it| *it >= most) {
             self.close(sink.link, topic, sink.stream);

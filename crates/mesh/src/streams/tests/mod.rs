@@ -1,4 +1,5 @@
 mod rig;
+mod room;
 
 use base::{Key, Set};
 

@@ -15,6 +15,7 @@ use crate::api::{Call, Command, Event, Reply};
 use crate::machine::LinkId;
 use crate::streams::Streams;
 use crate::streams::host::{Action, Host, Log};
+use crate::streams::room::Room;
 use crate::wire::frame::Frame;
 use crate::wire::grid::Cell;
 
@@ -45,12 +46,13 @@ pub struct Node {
     log: Store,
     /// A node that it has no link to.
     pub unlinked: Option<usize>,
+    pub room: Room,
     pub reserved: u64,
     pub earned: u64,
     pub owed: u64,
 }
 
-fn link(node: usize) -> LinkId {
+pub fn link(node: usize) -> LinkId {
     LinkId(node as u64 + 1)
 }
 
@@ -89,6 +91,7 @@ impl Rig {
                     rng,
                     log,
                     unlinked,
+                    room: Room::USUAL,
                     reserved,
                     earned,
                     owed,
@@ -189,7 +192,7 @@ impl Rig {
             (self.tamper)(&mut frame);
         }
         self.frames.push((from, to, frame.clone()));
-        let (streams, node) = &mut self.nodes[to];
+        let Some((streams, node)) = self.nodes.get_mut(to) else { return };
         streams.handle_frame(node, link(from), frame);
     }
 }
@@ -213,6 +216,10 @@ impl Host for Node {
 
     fn is_strained(&self) -> bool {
         false
+    }
+
+    fn room(&self) -> Room {
+        self.room
     }
 
     fn group(&self, _: TopicId) -> &Group {
