@@ -32,7 +32,7 @@ impl<F: FnMut(Now, &mut Frame) -> bool + Send + 'static> Filter for Tap<F> {
     }
 }
 
-fn tap(
+pub fn tap(
     world: &mut World,
     node: Node,
     tap: impl Fn(Now, &mut Frame) -> bool + Clone + Send + Sync + 'static,

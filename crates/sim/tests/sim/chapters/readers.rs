@@ -25,7 +25,12 @@ pub fn newcomer(busy: &mut Busy) -> Node {
 }
 
 pub fn point(world: &mut World, author: Node, terms: Terms) {
-    let payload = &codec::encode(&(terms, Stamp(0)));
+    point_closing(world, author, terms, Stamp(0));
+}
+
+/// Writes a pointer which also says that all chapters have closed that were to by `closed`.
+pub fn point_closing(world: &mut World, author: Node, terms: Terms, closed: Stamp) {
+    let payload = &codec::encode(&(terms, closed));
     let (origin, sent_at) = (world.id(author), world.wall(author, world.now()));
     let draft = Draft { origin, sent_at, salt: terms.3, sender: "", payload };
     let pointer = Topic::contents(topic(0).id()).seal_unsigned(draft).unwrap();
