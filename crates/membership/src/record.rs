@@ -152,8 +152,8 @@ impl Key {
     }
 }
 
-/// A record's bucket, then its hash.
-pub(crate) type RecordId = [u8; 12];
+/// A record's bucket, then 160 bits of its hash. Whoever signs records must not find two with one id.
+pub(crate) type RecordId = [u8; 21];
 
 /// One signed entry of the directory. Cheap to clone.
 #[derive(Clone, Debug)]
@@ -388,5 +388,33 @@ impl Serialize for Record {
 impl<'de> Deserialize<'de> for Record {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
         Body::deserialize(deserializer).map(Self::new)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::mint::{self, Mint};
+    use crate::table::Table;
+
+    /// Nobody has computed such a pair, so the start of one id is copied into the other.
+    #[test]
+    fn two_records_whose_hashes_agree_in_128_bits_are_told_apart() {
+        let (mut mint, key) = (Mint::new("test", 1, 1), mint::identity(1, "node", 0));
+        let credential = mint.credential(&key.id());
+        let [first, second] = [1, 2].map(|port| {
+            let store = (&key, credential.clone(), ([10, 0, 0, 1], port).into());
+            let directory = mint::provision(mint.charter(), [store]);
+            directory.table().get(&Key::Listing(credential.seat())).unwrap().clone()
+        });
+        let mut id = second.id();
+        id.iter_mut().zip(first.id()).take(1 + 16).for_each(|(byte, other)| *byte = other);
+        let (key, body, good_in) = (second.key(), second.body().clone(), OnceLock::new());
+        let pair = [first, Record(Arc::new(Parts { id, key, body, good_in }))];
+        let [mut one, mut other] = [(); 2].map(|()| Table::default());
+        assert!(one.insert(pair[0].clone()) && other.insert(pair[1].clone()));
+        assert!(one.digest() != other.digest() && one.find(&id).is_none());
+        assert_ne!(one.insert(pair[1].clone()), other.insert(pair[0].clone()));
+        assert_eq!(one.digest(), other.digest());
     }
 }

@@ -5,8 +5,8 @@ use serde::{Deserialize, Serialize};
 use crate::Record;
 use crate::record::RecordId;
 
-/// The most ids in an offer: 144 KiB.
-pub const MAX_OFFER: usize = 12_288;
+/// The most ids in an offer: 189 KiB.
+pub const MAX_OFFER: usize = 9_216;
 /// The most records in one note: about 21 KB, and under 270 KB if each is as large as can be.
 pub const BATCH: usize = 64;
 

@@ -24,7 +24,7 @@ fn sent(gossip: &mut Gossip) -> Vec<Note> {
 /// Leads `gossip` into its first pull from [`LIAR`], up to the point where it awaits records.
 fn lure(gossip: &mut Gossip) {
     gossip.link_up(Instant(0), LIAR, 1);
-    gossip.on_note(Instant(0), LIAR, Note::Offer { pull: 1, ids: vec![[1; 12]], rest: None });
+    gossip.on_note(Instant(0), LIAR, Note::Offer { pull: 1, ids: vec![[1; _]], rest: None });
     assert!(matches!(sent(gossip).last(), Some(Note::Want { pull: 1, .. })));
 }
 
