@@ -152,6 +152,16 @@ fn any_number_of_takers_get_a_quarter_and_leave_givers_their_share() {
     }
 }
 
+/// Each has a gift of its own, and what is stored cannot be taken back.
+#[test]
+#[should_panic(expected = "they have used up the pool")]
+fn any_number_of_takers_that_founders_invite_leave_a_newcomer_a_gift() {
+    let mut store = Store::among(3);
+    (100..300).for_each(|taker| _ = store.flood(operator(taker), DISK));
+    let (taken, _) = store.flood(operator(300), DISK);
+    assert!(taken > BUDGET / 1000, "they have used up the pool: {taken}");
+}
+
 #[test]
 fn invitations_and_passing_on_gain_a_taker_less_than_double() {
     for usage in [DISK, ANSWERS, LINKS] {

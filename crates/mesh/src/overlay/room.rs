@@ -2,6 +2,7 @@
 //!
 //! Each kind has places of its own, so no flood of one can displace another.
 
+use std::cmp::Reverse;
 use std::net::{IpAddr, SocketAddr};
 use std::time::Duration;
 
@@ -21,7 +22,8 @@ const SPARE_ENTRIES: (usize, usize) = (4, 32);
 const MAX_SHORTCUTS: usize = 2048;
 const MAX_VISITORS: usize = 64;
 const MAX_STRANGERS: usize = 32;
-/// The strangers of one machine that keep their places against those of others.
+/// The strangers of one machine that keep their places against another that has some. Against one
+/// that has none, only the last does.
 const MAX_OF_A_SITE: usize = MAX_STRANGERS / 4;
 /// Keys that are taken for members on one serial: a node, its successor, and copies made by mistake.
 pub const MAX_ON_SERIAL: usize = 4;
@@ -100,10 +102,14 @@ pub fn for_guest(
     let crowding = || {
         let mut counts = Map::<_, usize>::default();
         alike().for_each(|(_, it)| *counts.entry(site(it.reached_at)).or_default() += 1);
-        let is_due = !member && counts.get(&site(from)).is_none_or(|&it| it < MAX_OF_A_SITE);
-        let spare =
-            |it: &Link| counts[&site(it.reached_at)] > MAX_OF_A_SITE && !wanted.contains(&it.peer);
-        alike().filter(|(_, it)| is_due && spare(it)).min_by_key(|it| worth(it.1))
+        let kept = match counts.get(&site(from)) {
+            None if !member => 1,
+            Some(..MAX_OF_A_SITE) if !member => MAX_OF_A_SITE,
+            _ => return None,
+        };
+        let held = |it: &Link| counts[&site(it.reached_at)];
+        let spare = alike().filter(|(_, it)| held(it) > kept && !wanted.contains(&it.peer));
+        spare.min_by_key(|(_, it)| (Reverse(held(it)), worth(it)))
     };
     leaving.or_else(crowding).map_or(Room::None, |(id, _)| Room::InPlaceOf(id))
 }

@@ -107,6 +107,17 @@ impl Rig {
             overlay.on_early_frame(cx, id, Frame::Hello(Box::new(hello)));
         })
     }
+
+    /// `node` calls from the machine `host`, and shows no credential.
+    fn lets_stranger_in(&mut self, node: usize, host: u8) -> bool {
+        let (id, peer) = (LinkId(node as u64), self.id(node));
+        let hello = Hello { credential: None, ..self.hello(node) };
+        let outputs = self.call(|overlay, cx| {
+            overlay.on_link_up(cx, id, peer, ([127, 9, 9, host], node as u16).into(), false);
+            overlay.on_early_frame(cx, id, Frame::Hello(Box::new(hello)));
+        });
+        place(&outputs).welcome != Welcome::NoRoom
+    }
 }
 
 fn place(outputs: &[Output]) -> &Place {
@@ -255,18 +266,24 @@ fn a_node_with_a_shortcut_to_every_store_of_a_cell_still_finds_an_entry_there() 
 #[test]
 fn one_machines_strangers_leave_places_for_those_of_others() {
     let mut rig = Rig::new(0);
-    let mut is_let_in = |node: usize, host: u8| {
-        let (id, peer) = (LinkId(node as u64), rig.id(node));
-        let hello = Hello { credential: None, ..rig.hello(node) };
-        let outputs = rig.call(|overlay, cx| {
-            overlay.on_link_up(cx, id, peer, ([127, 9, 9, host], node as u16).into(), false);
-            overlay.on_early_frame(cx, id, Frame::Hello(Box::new(hello)));
-        });
-        place(&outputs).welcome != Welcome::NoRoom
-    };
+    let mut is_let_in = |node, host| rig.lets_stranger_in(node, host);
     assert_eq!((100..150).filter(|&node| is_let_in(node, 1)).count(), 32);
     assert_eq!((150..200).filter(|&node| is_let_in(node, 2)).count(), 8);
-    assert_eq!((200..250).filter(|&node| is_let_in(node, node as u8)).count(), 16);
+    assert_eq!((200..250).filter(|&node| is_let_in(node, node as u8)).count(), 30);
+}
+
+/// Whether a stranger gets in, once those of so many `machines` hold all places and none has to go.
+fn has_place_beside(machines: usize) -> bool {
+    let mut rig = Rig::new(0);
+    assert!((100..132).all(|node| rig.lets_stranger_in(node, (node % machines) as u8)));
+    let is_let_in = rig.lets_stranger_in(200, 200);
+    (140..180).for_each(|node| _ = rig.lets_stranger_in(node, (node % machines) as u8));
+    is_let_in && rig.links.get(LinkId(200)).is_some()
+}
+
+#[test]
+fn the_strangers_of_fewer_machines_than_places_leave_one_for_another() {
+    assert!((1..32).all(has_place_beside));
 }
 
 #[test]

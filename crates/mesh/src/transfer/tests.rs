@@ -291,6 +291,28 @@ fn a_newcomers_flood_does_not_use_up_the_way_to_the_keepers_for_a_creditor() {
     assert_eq!(relay.request(), [Ask(0), Ask(1), Ask(2)]);
 }
 
+/// The keepers are in another cell, and the node on link 1 is the way there.
+#[test]
+#[should_panic(expected = "the creditor is refused")]
+fn a_newcomers_flood_does_not_use_up_the_way_to_the_next_relay_for_a_creditor() {
+    let mut relay = Relay::new();
+    let (here, there) = (Cell::new(0, 48, Some(2)), Cell::new(u64::MAX, 48, Some(2)));
+    let old = std::mem::replace(&mut relay.links, Links::in_cell(here));
+    relay.transfer.peers.retain(|link, _| [LinkId(1), ORIGIN].contains(link));
+    for (link, peer, cell) in [(LinkId(1), node(7), there), (ORIGIN, node(8), here)] {
+        relay.links.add_neighbour(link, peer, old[link].account, cell);
+    }
+    let mut is_passed_on = |topic| {
+        let asked = relay.request_in(topic).contains(&Ask(0));
+        let ask = (relay.asked[0], u8::MAX);
+        relay.run(|transfer, net| transfer.handle_refused(net, LinkId(1), ask, Refusal::RelayBusy));
+        asked
+    };
+    assert!(is_passed_on(128) && (129..228).any(|topic| !is_passed_on(topic)));
+    relay.owe(ORIGIN);
+    assert_eq!(relay.request_in(255), [Ask(0)], "the creditor is refused");
+}
+
 #[test]
 fn a_creditors_read_passes_those_that_wait_for_the_disk() {
     let (mut relay, creditor) = (Relay::new(), LinkId(1));

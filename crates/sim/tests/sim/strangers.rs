@@ -13,7 +13,7 @@ use mesh::frame::Work;
 use mesh::{Frame, Input, LinkId, Output, Reply};
 use sim::{Build, Node, Role, Settings, World};
 
-use crate::{SECOND, lossy, topic};
+use crate::{SECOND, lossy, offer, outcomes, topic};
 
 const STEP: Duration = Duration::from_millis(100);
 const STEPS: usize = 400;
@@ -115,4 +115,34 @@ fn a_flood_gets_what_ten_identities_do_and_an_honest_stranger_earns_standing_in_
     assert!(ledgers.iter().all(|reports| reports.len() <= 11 + 32 + 256));
     let mut opinions = ledgers.iter().flatten().filter(|report| report.id == id);
     assert!(opinions.any(|it| matches!(it.standing, Standing::Contributor | Standing::InCredit)));
+}
+
+/// Starts `sybils` that serve like any node, each at its own address, and then an honest stranger.
+/// While each sybil tries `per_s` publishes, returns whether the stranger's one of `bytes` is served.
+fn is_served_beside(sybils: usize, per_s: u32, bytes: usize) -> bool {
+    let mut world = World::running(lossy(1, 3, 0));
+    let crowd: Vec<_> = (0..sybils).map(|_| world.add(Role::Stranger)).collect();
+    crowd.iter().for_each(|&sybil| world.start(sybil));
+    offer(&mut world, &crowd, per_s, 60 * SECOND);
+    let stranger = world.add(Role::Stranger);
+    world.start(stranger);
+    offer(&mut world, &crowd, per_s, 20 * SECOND);
+    world.send(stranger, &topic(0), &vec![7; bytes]);
+    offer(&mut world, &crowd, per_s, 10 * SECOND);
+    outcomes(&mut world, stranger) == [Ok(())]
+}
+
+#[test]
+#[should_panic(expected = "they hold all places")]
+fn an_honest_stranger_is_served_beside_sybils_that_serve_from_as_many_machines_as_places() {
+    assert!(is_served_beside(31, 1, 10));
+    assert!(is_served_beside(32, 1, 10), "they hold all places");
+}
+
+/// The message is too large for the stranger's own work to cover it.
+#[test]
+#[should_panic(expected = "they use up the pool")]
+fn an_honest_stranger_gets_a_loan_beside_busy_sybils_that_serve() {
+    assert!(is_served_beside(4, 1, 20_000));
+    assert!(is_served_beside(4, 100, 20_000), "they use up the pool");
 }

@@ -9,7 +9,7 @@ use membership::mint::{self, Mint};
 use mesh::{Command, Core, Frame, Input, LinkId, Output, Reply, Start};
 use sim::{Node, Settings, World};
 
-use crate::{SECOND, ids, lossy, topic};
+use crate::{SECOND, ids, lossy, offer, topic};
 
 const DISK: u64 = 20_000_000;
 const TRAFFIC: u64 = 2_000_000_000;
@@ -317,4 +317,21 @@ fn a_taker_gets_under_five_percent_of_a_small_disk_among_large_ones() {
     world.run_for(1800 * SECOND);
     let used = world.status(Node(0)).store.unwrap().log.bytes;
     assert!(used < DISK / 20, "repair has copied more than its allowance: {used}");
+}
+
+/// A share follows the directory, which lists a store until it is voted out or revoked.
+#[test]
+#[should_panic(expected = "a store that keeps nothing has earned a share")]
+fn a_taker_whose_store_has_failed_its_audits_gets_under_five_percent_of_any_disk() {
+    let (mut world, cheat) = (unstarted(lossy(1, 5, 1), &[0]), Node(0));
+    world.set_build(cheat, Arc::new(|setup, now| lab::adversary::discarder(Core::new(setup, now))));
+    let mut world = started(world);
+    let (taker, honest) = (world.relays()[0], world.stores()[1..].to_vec());
+    offer(&mut world, &honest, 2, 180 * SECOND);
+    let (id, reports) = (world.id(cheat), world.ledgers(&honest));
+    assert!(reports.iter().flatten().any(|it| it.id == id && !it.trusted));
+    let before = fullest(&mut world);
+    flood(&mut world, &[taker], 15, publish);
+    let used = fullest(&mut world) - before;
+    assert!(used < DISK / 20, "a store that keeps nothing has earned a share: {used}");
 }
