@@ -1,8 +1,10 @@
-//! Noticing pages that promise more, and bring their reader no further.
+//! Noticing pages that promise more, and bring their reader no further, or too slowly.
 
 use std::time::Duration;
 
-use base::Key;
+use base::{Instant, Key};
+
+use crate::api::Page;
 
 /// A stream that has waited so long for one page says that it is held up.
 pub const HELD_UP: Duration = Duration::from_secs(5);
@@ -14,14 +16,22 @@ pub struct Headway {
     /// The furthest that it has read since it last had a new message.
     furthest: Option<Key>,
     fruitless: u8,
+    /// Since when its pages have been incomplete, and promised more.
+    unsure_since: Option<Instant>,
 }
 
 impl Headway {
+    /// Takes each page. Those that too few keepers answer are never wide, so a busy topic outruns them.
+    pub fn is_hampered(&mut self, now: Instant, page: &Page) -> bool {
+        self.unsure_since = (page.more && !page.complete).then(|| self.unsure_since.unwrap_or(now));
+        self.unsure_since.is_some_and(|since| now - since > HELD_UP)
+    }
+
     /// Takes a page that says `more`, and has read up to `front`. Returns whether the reader is
     /// going round in circles, and so must say that it is held up, and pause.
     pub fn is_stuck(&mut self, front: Key, has_news: bool) -> bool {
         if has_news || Some(front) > self.furthest {
-            *self = Self { furthest: Some(front), fruitless: 0 };
+            (self.furthest, self.fruitless) = (Some(front), 0);
         } else {
             self.fruitless = self.fruitless.saturating_add(1);
         }

@@ -232,7 +232,7 @@ impl Follower {
             Stage::Sweeping(sweep) if sweep.cause == Cause::Check && sweep.weight() == 0 => {
                 sweep.overdue = queue.await_page(self.call)
             }
-            Stage::Sweeping(_) => self.tell(cx, self.told.or(Some(Refusal::Unreachable))),
+            Stage::Sweeping(_) => self.tell_of_delay(cx),
             _ => {}
         }
     }
@@ -283,12 +283,16 @@ impl Follower {
             self.watch.await_message(cx.now, print);
         }
         let has_news = page.messages.iter().any(|it| !tally.given().has(it.key));
+        let is_hampered = sweep.headway.is_hampered(cx.now, &page);
         if page.more && sweep.headway.is_stuck(page.newer.front().0, has_news) {
             sweep.on_failure(Refusal::Overloaded);
             sweep.turn = queue.fail(self.call);
             self.tell(cx, Some(Refusal::Overloaded));
         } else if !is_last {
             sweep.turn = queue.join(self.call, true);
+        }
+        if is_hampered {
+            self.tell_of_delay(cx);
         }
         self.take_page(cx, page, is_behind);
         if is_last { self.go_live(cx, queue) } else { self.give(cx) }
@@ -307,10 +311,14 @@ impl Follower {
         // A sweep goes on from there, which can pause.
         let is_outrun =
             is_outrun || headway.is_stuck(page.newer.front().0, page.messages.iter().any(is_new));
+        let is_hampered = headway.is_hampered(cx.now, &page);
         if !page.more || is_outrun {
             self.stage = Stage::Waiting { gap: page.more };
         }
         self.answer(cx, self.cursor().expect("a backlog has a cursor").clone());
+        if is_hampered {
+            self.tell_of_delay(cx);
+        }
         let (messages, cursors) = (page.messages.split_off(0), page.cursors.split_off(0));
         self.take_page(cx, Page { messages, cursors, ..page.clone() }, true);
         let (events, outcome) = self.tally.as_mut().expect("as above").take_events();
@@ -358,6 +366,10 @@ impl Follower {
         if !std::mem::replace(&mut self.is_answered, true) {
             cx.out.reply(self.call, Reply::Subscribed(Ok(Box::new(cursor))));
         }
+    }
+
+    fn tell_of_delay(&mut self, cx: &mut Cx) {
+        self.tell(cx, self.told.or(Some(Refusal::Unreachable)));
     }
 
     /// Tells the user of an interruption, or that there is none, if that is news.

@@ -1,7 +1,7 @@
 //! Streams and cursors of a topic with chapters, when keepers are down or cut off.
 
 use base::codec;
-use mesh::{Cursor, Notice, Start};
+use mesh::{Command, Cursor, Notice, Start};
 use sim::{Blocks, Node, Settings, World};
 
 use super::backlogs::chapters;
@@ -180,4 +180,31 @@ fn a_stream_whose_backlog_waits_for_a_chapter_says_so() {
     busy.world.run_for(30 * SECOND);
     assert_eq!(busy.world.notices(stream).last(), Some(&Notice::Live));
     assert_eq!(busy.world.events(stream).len(), busy.acknowledged.len());
+}
+
+/// Pages that too few keepers answer are read one by one, which a busy topic outruns.
+#[test]
+fn a_stream_that_is_long_behind_while_two_keepers_are_down_says_so() {
+    let heard = |largest_chapter, down: usize| {
+        let mut busy = Busy::new(Settings { largest_chapter, ..small_chapters(44) });
+        let reader = busy.world.relays()[0];
+        let after = busy.world.page(reader, &topic(0), Start::Latest, 1).unwrap().newer;
+        busy.publish(15, 20, 300);
+        keepers(&busy.world)[5 - down..].iter().for_each(|&spare| busy.world.kill(spare));
+        busy.run_for(5 * SECOND);
+        let (mut world, more) = (busy.world, || Command::More { limit: 10, max_bytes: usize::MAX });
+        let stream = world.command(reader, Command::Resume { topic: topic(0), after });
+        for _ in 0..60 {
+            world.inject(
+                reader,
+                world.now(),
+                mesh::Input::Command { call: stream, command: more() },
+            );
+            world.run_for(SECOND);
+        }
+        let notices = world.notices(stream);
+        (matches!(notices[..], [Notice::Interrupted(_), ..]), notices.last() == Some(&Notice::Live))
+    };
+    assert_eq!(heard(u64::MAX, 1), (false, false));
+    assert_eq!([u64::MAX, 40_000].map(|it| heard(it, 2)), [(true, true); 2]);
 }
