@@ -25,3 +25,6 @@ The node now weighs users, with what their connections share counted once, and c
 
 Keyed publishes that waited for a sync stayed in its queue after their requests had lapsed, and only their number was bounded. With that sync hung, 9,000 of 65 kB grew a node by 545 MiB.
 The queue now holds at most `api.max_in_flight` bytes, and the same case grew it by 291 MiB. Test: `a_hung_disk_holds_no_more_publishes_than_may_be_in_flight`.
+
+A tester of this fix found that a subscription which goes quiet keeps its charge, and its memory, until its next message. With 180 of them, each after 4,000 messages, the user's next resume was ended
+as `overloaded`. Nothing is lost, and closing some ends it. It is not mended: the core would need a timer for each stream (`streams_that_have_long_been_idle…`, expected to fail).

@@ -88,7 +88,8 @@ impl Treatment {
             false => (
                 "it has not signed for, or worked off, what it owes them",
                 "Let it sign and serve: check its disk and its links. Neighbours that forgive \
-                 nothing must be repaid in work.",
+                 nothing must be repaid in work. If over four nodes were joined from copies of one \
+                 invitation, join each again with an --index of its own.",
             ),
         };
         let reason = format!("Other nodes refuse this node's {what}, because {why}.");

@@ -61,6 +61,20 @@ mod tests {
     use super::super::limits::Pools;
     use super::*;
 
+    /// The core, too, forgets only when a stream's next message comes.
+    #[test]
+    #[should_panic(expected = "idle streams hold the user's share")]
+    fn streams_that_have_long_been_idle_leave_room_for_another() {
+        let pool = Pools::new(&crate::Config::default(), 1).buffers;
+        let (start, share) = (Instant::now(), pool.share(pool.quarter()));
+        let read = |now| {
+            let mut stream = Remembered::new(now, &share);
+            (0..4000).all(|_| stream.add(now, false)).then_some(stream)
+        };
+        let _idle: Vec<_> = std::iter::from_fn(|| read(start)).collect();
+        assert!(read(start + 30 * GIVEN.life).is_some(), "idle streams hold the user's share");
+    }
+
     #[test]
     fn one_stream_fits_at_any_rate_and_a_quiet_one_for_any_time() {
         let pool = Pools::new(&crate::Config::default(), 1).buffers;
