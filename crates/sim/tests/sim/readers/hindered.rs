@@ -92,25 +92,50 @@ fn an_overloaded_keeper_beside_a_dead_one_costs_no_more_than_two_dead_ones() {
     }
 }
 
-/// More publishes meet them at once than the budget for retries has tokens.
+/// All relays refuse for a moment, and more publishes meet that than the budget for retries has tokens.
+fn publish_past_relays_that_say(reason: Refusal) {
+    let mut world = World::new(Settings { stores: 24, cells: Some(4), ..Settings::default() });
+    let busy = Refuser { such: |it| it.targets.len() > 1, reason, lasts: SECOND / 5 };
+    world.stores().into_iter().for_each(|store| busy.clone().install(&mut world, store));
+    start_all(&mut world);
+    world.run_until(TROUBLE);
+    let writer = world.relays()[0];
+    let send = |number| {
+        let record = world.seal(writer, world.now(), &topic(number), b"m");
+        world.command(writer, Command::Publish(record))
+    };
+    for call in (0..50).map(send).collect::<Vec<_>>() {
+        let reply = world.wait(call);
+        assert!(matches!(reply, Reply::Published(Ok(_))), "a publish has failed: {reply:?}");
+    }
+}
+
 #[test]
 fn relays_that_are_busy_for_a_moment_fail_no_publish() {
-    for reason in [Refusal::RelayBusy, Refusal::Unsettled] {
-        let mut world = World::new(Settings { stores: 24, cells: Some(4), ..Settings::default() });
-        let busy = Refuser { such: |it| it.targets.len() > 1, reason, lasts: SECOND / 5 };
-        world.stores().into_iter().for_each(|store| busy.clone().install(&mut world, store));
-        start_all(&mut world);
-        world.run_until(TROUBLE);
-        let writer = world.relays()[0];
-        let send = |number| {
-            let record = world.seal(writer, world.now(), &topic(number), b"m");
-            world.command(writer, Command::Publish(record))
-        };
-        for call in (0..50).map(send).collect::<Vec<_>>() {
-            let reply = world.wait(call);
-            assert!(matches!(reply, Reply::Published(Ok(_))), "{reply:?}");
-        }
-    }
+    [Refusal::RelayBusy, Refusal::Unsettled].into_iter().for_each(publish_past_relays_that_say);
+}
+
+#[test]
+#[should_panic(expected = "a publish has failed")]
+fn nor_do_relays_that_call_all_keepers_overloaded_for_a_moment() {
+    publish_past_relays_that_say(Refusal::Overloaded);
+}
+
+/// The only keeper that a partial page reaches says that it has got nowhere, and the cursor keeps that mark.
+#[test]
+#[should_panic(expected = "pages that say expired")]
+fn one_liar_among_three_makes_no_new_cursor_expire() {
+    let mut world = World::new(Settings { stores: 3, ..Settings::default() });
+    world.set_build(Node(0), sim::Lie::Behind.build());
+    start_all(&mut world);
+    let reader = world.relays()[0];
+    publish(&mut world, reader, 5);
+    let cut = world.partition(&[Node(1), Node(2)], sim::Blocks::Both);
+    let cursor = partial_page(&mut world, reader, Start::Latest, 2).unwrap().newer;
+    world.heal(cut);
+    world.run_for(10 * SECOND);
+    let page = partial_page(&mut world, reader, Start::After(cursor), 9).unwrap();
+    assert!(!page.expired, "pages that say expired");
 }
 
 /// They could say whether the reader has had a late message, which would only spare a repeat.
