@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Map, OperatorId};
+use crate::{COPIES, GROUP, Map, OperatorId, Set};
 
 /// An operator, and the one that it hangs from.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -23,7 +23,7 @@ pub struct Stake {
 #[derive(Clone, Debug, Default)]
 pub struct Stakes {
     stores: usize,
-    typical_bytes: u64,
+    usable_bytes: u64,
     operators: Map<OperatorId, Stake>,
     families: Map<OperatorId, Stake>,
 }
@@ -35,8 +35,9 @@ impl Stakes {
         let stores: Vec<_> = stores.into_iter().collect();
         let mut sizes: Vec<u64> = stores.iter().map(|it| it.1 / u64::from(it.2)).collect();
         let each = middle(&mut sizes).unwrap_or(0);
-        let typical_bytes =
-            middle_of_families(stores.iter().map(|it| (it.0.family, it.1))).unwrap_or(0);
+        let disks = || stores.iter().map(|it| (it.0.family, it.1));
+        let typical_bytes = middle_of_families(disks()).unwrap_or(0);
+        let usable_bytes = typical_bytes.min(bottleneck(disks().collect()).unwrap_or(u64::MAX));
         let counted =
             |bytes: u64, places: u8| bytes.min(each.saturating_mul(places.into())).max(1) as f64;
         let total: f64 = stores.iter().map(|it| counted(it.1, it.2)).sum();
@@ -48,7 +49,7 @@ impl Stakes {
                 stake.share += counted(bytes, places) / total;
             }
         }
-        Self { stores: stores.len(), typical_bytes, operators, families }
+        Self { stores: stores.len(), usable_bytes, operators, families }
     }
 
     pub fn stores(&self) -> usize {
@@ -60,9 +61,9 @@ impl Stakes {
         self.families.len()
     }
 
-    /// The size of the middle family's stores.
-    pub fn typical_bytes(&self) -> u64 {
-        self.typical_bytes
+    /// The size of the middle family's stores, or of a smaller one that some topics cannot do without.
+    pub fn usable_bytes(&self) -> u64 {
+        self.usable_bytes
     }
 
     pub fn of_operator(&self, operator: &OperatorId) -> Stake {
@@ -73,6 +74,20 @@ impl Stakes {
     pub fn of_family(&self, head: &OperatorId) -> Stake {
         self.families.get(head).copied().unwrap_or_default()
     }
+}
+
+/// The size of the store whose refusal would be the first to leave a group without three copies.
+/// `None` among so many stores that a topic moves away from small ones.
+fn bottleneck(mut disks: Vec<(OperatorId, u64)>) -> Option<u64> {
+    let stores = disks.len();
+    disks.sort_unstable_by_key(|it| it.1);
+    if stores > GROUP {
+        // One family's small stores may not lower what others expect of the groups without them.
+        let mut families = Set::default();
+        disks.retain(|it| families.insert(it.0));
+    }
+    let spares = stores.min(GROUP).saturating_sub(COPIES);
+    disks.get(spares).filter(|_| stores < 2 * GROUP).map(|it| it.1)
 }
 
 /// The middle of what each family's nodes say, so that none counts for more by running more.

@@ -114,12 +114,14 @@ impl Allowances {
     pub fn estimate(&self, own: Lineage, monthly_traffic: u64) -> Option<Allowance> {
         let stores = self.stakes.stores();
         let share = self.stakes.of_operator(&own.operator).share;
+        let family_share = Payer::Operator(own).host().map(|it| self.stakes.of_family(&it).share);
         let reach = |kind, capacity: u64| {
-            let each = Room::new(kind, stores, capacity, capacity / 2, 0).reach(share);
+            let each =
+                Room::new(kind, stores, capacity, capacity / 2, 0).reach(share, family_share);
             each.saturating_mul(stores as u64)
         };
         (self.enforced && stores > 0).then(|| Allowance {
-            store_bytes: reach(Kind::Disk, self.stakes.typical_bytes()) / stores.min(COPIES) as u64,
+            store_bytes: reach(Kind::Disk, self.stakes.usable_bytes()) / stores.min(COPIES) as u64,
             read_bytes: reach(Kind::Answers, monthly_traffic),
             stores: stores as u32,
         })

@@ -12,6 +12,8 @@ const EARNED: f64 = 16.0;
 const IN_PROPORTION: f64 = base::COPIES as f64;
 /// What a family's stores add to the limit of all its guests together.
 const GUESTS_EARN: f64 = EARNED / 4.0;
+/// Without stores, they are given one part in this many of a gift.
+const GUESTS_GIFT: u64 = 4;
 
 /// What is metered apart.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -87,7 +89,7 @@ impl Room {
 
     /// What all the operators that one has invited are given together.
     pub fn gift_to_guests(&self, family_share: f64) -> u64 {
-        self.gift() / 4 + (GUESTS_EARN * family_share * self.breadth * self.free) as u64
+        self.gift() / GUESTS_GIFT + (GUESTS_EARN * family_share * self.breadth * self.free) as u64
     }
 
     /// Whether an operator that is refused at `used` has met a shortage, and not its own excess.
@@ -107,9 +109,15 @@ impl Room {
         (share.max(0.5) * self.capacity) as u64
     }
 
-    /// Where the use of an operator that takes all it can would come to rest.
-    pub fn reach(&self, share: f64) -> u64 {
+    /// Where the use of an operator that takes all it can would come to rest. A guest has a
+    /// `family_share`.
+    pub fn reach(&self, share: f64, family_share: Option<f64>) -> u64 {
         let part = |multiple: f64| multiple / (1.0 + multiple);
-        (part(EARNED * share * self.breadth) * self.free + part(self.gift) * self.pool_free) as u64
+        let to_guests = family_share.map_or(f64::INFINITY, |share| {
+            part(self.gift / GUESTS_GIFT as f64) * self.pool_free
+                + part(GUESTS_EARN * share * self.breadth) * self.free
+        });
+        let given = to_guests.min(part(self.gift) * self.pool_free);
+        (part(EARNED * share * self.breadth) * self.free + given) as u64
     }
 }

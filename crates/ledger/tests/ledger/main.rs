@@ -3,6 +3,7 @@
 mod allowances;
 mod cheats;
 mod checkpoints;
+mod estimates;
 mod honest;
 mod net;
 mod overload;

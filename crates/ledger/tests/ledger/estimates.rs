@@ -1,0 +1,72 @@
+//! A node's first heavy user gets half of its estimate, so that must be near what keepers will take.
+
+use std::sync::Arc;
+
+use base::{COPIES, GROUP, Instant, Lineage, OperatorId, Stakes};
+use ledger::{Allowances, Config, Payer, Usage};
+
+const LARGE: u64 = 400_000_000;
+const SMALL: u64 = LARGE / 4;
+const CHUNK: u64 = 5_000;
+const MEMBER: Lineage = lineage(200, 200);
+
+const fn lineage(operator: u8, family: u8) -> Lineage {
+    Lineage { operator: OperatorId([operator; 32]), family: OperatorId([family; 32]) }
+}
+
+fn among(stores: impl Iterator<Item = (Lineage, u64)>) -> Allowances {
+    let mut allowances = Allowances::new(&Config::default(), Instant(0));
+    allowances.set_stakes(Arc::new(Stakes::new(stores.map(|(who, size)| (who, size, 1)))));
+    allowances
+}
+
+/// Checks the estimate against what `who` can write to a topic whose keepers include the `small` stores.
+fn assert_near(who: Lineage, small: usize, stores: usize) {
+    let size = |store: usize| if store < small { SMALL } else { LARGE };
+    let node = || among((0..stores).map(|it| (lineage(it as u8, it as u8), size(it))));
+    let flood = |store| {
+        let (mut keeper, payer) = (node(), Payer::Operator(who));
+        let (usage, mut taken) = (Usage { disk: CHUNK, ..Usage::default() }, 0);
+        keeper.set_disk(size(store), 0);
+        while keeper.check(Instant(0), payer, usage).is_ok() {
+            keeper.charge(Instant(0), payer, usage);
+            taken += CHUNK;
+        }
+        taken
+    };
+    let taken = flood(stores.min(GROUP) - COPIES);
+    let expected = node().estimate(who, LARGE).unwrap().store_bytes * COPIES as u64 / stores as u64;
+    let ratio = expected as f64 / taken as f64;
+    assert!((0.9..1.1).contains(&ratio), "{ratio:.0} times, with {small} small of {stores}");
+}
+
+#[test]
+fn a_guest_expects_what_its_host_can_give() {
+    for (host, stores) in [(201, 3), (201, 9), (201, 64), (0, 3), (0, 9), (0, 64)] {
+        assert_near(lineage(200, host), 0, stores);
+    }
+}
+
+#[test]
+fn a_node_expects_no_more_than_the_stores_that_a_topic_needs_would_take() {
+    for (small, stores) in [(1, 3), (1, 4), (2, 4), (2, 5), (3, 5), (2, 7), (3, 7), (3, 9)] {
+        assert_near(MEMBER, small, stores);
+    }
+}
+
+#[test]
+fn one_familys_small_stores_lower_nothing_where_other_groups_do_without_them() {
+    let expected = |size| {
+        let own = (0..3).map(|it| (lineage(it, 0), size));
+        let others = (3..9).map(|it| (lineage(it, it), LARGE));
+        among(own.chain(others)).estimate(MEMBER, LARGE)
+    };
+    assert_eq!(expected(1), expected(LARGE));
+}
+
+/// The estimate is one figure for the whole ring.
+#[test]
+#[should_panic(expected = "4 times, with 3 small of 12")]
+fn a_node_expects_no_more_of_three_small_keepers_in_a_large_network() {
+    assert_near(MEMBER, 3, 12);
+}
