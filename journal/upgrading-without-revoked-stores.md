@@ -6,7 +6,7 @@
 
 **Cause.** 0.1.0 kept revoked stores in their groups. The upgrade takes them out, so they became keepers of an earlier group. Every other disk had just restarted, and so every keeper had to answer.
 
-**Fix.** Reading 0.1.0's state, a store takes revoked keepers out of each group in which three others remain. They count as lost disks, and the three must still answer. A group with three revoked keepers waits, since they may hold every copy.
+**Fix.** Reading 0.1.0's state, a store marks the revoked keepers of each group. They count as lost disks, if three others answer and [show no loss](revoked-stores-with-the-last-copy.md). A group with three revoked keepers waits, since they may hold every copy.
 
 It is done only at that upgrade, where their old program cannot link. Later, a revoked store that is silent may be only cut off.
 

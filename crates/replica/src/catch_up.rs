@@ -9,7 +9,7 @@ use crate::context::Context;
 use crate::generation::Generation;
 use crate::memory::{Disk, MAX_HISTORY, Memory};
 use crate::merge::{Memo, Merge, Source};
-use crate::note::{Question, Reply, Role, Standing, Status};
+use crate::note::{MAX_LIVES, Question, Reply, Role, Standing, Status};
 use crate::quorum::Quorum;
 use crate::relief::Stay;
 use crate::{Access, Action};
@@ -128,6 +128,16 @@ impl CatchUp {
             .map(|(id, it)| (id, Stay { process: it.own.life.process, entered: it.entered }))
     }
 
+    /// See [`Memory::unheard`]. A source that stands for earlier groups hands its own on.
+    pub fn unheard(&self, cx: &Context, memory: &Memory) -> Vec<NodeId> {
+        let told = self.standings().flat_map(|(_, it)| it.unheard.iter().take(MAX_LIVES));
+        let told = told.filter(|id| cx.directory.ever_listed(id).is_some());
+        let mut all: Set<_> = self.quorum(cx, memory).unheard().collect();
+        all.extend(memory.unheard.iter().chain(told));
+        let is_merged = |id: &NodeId| *id == cx.me || self.standings().any(|it| it.0 == *id);
+        all.into_iter().filter(|id| !is_merged(id) && !cx.directory.has_handed_over(id)).collect()
+    }
+
     fn standings(&self) -> impl Iterator<Item = (NodeId, &Standing)> {
         self.probes.iter().filter_map(|(id, probe)| Some((*id, &probe.standing.as_ref()?.0)))
     }
@@ -207,7 +217,10 @@ impl CatchUp {
         (probe.pending, probe.standing) = (None, None);
         if let Reply::Standing(standing) = reply
             && standing.history.len() <= MAX_HISTORY
-            && standing.history.iter().all(|past| past.keepers.len() <= GROUP)
+            && standing
+                .history
+                .iter()
+                .all(|past| past.keepers.len().max(past.left_behind.len()) <= GROUP)
         {
             if !names_only_listed(cx, &standing) {
                 cx.port.actions.push_back(Action::Reconcile(peer));

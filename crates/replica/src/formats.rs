@@ -1,6 +1,6 @@
 //! The layouts in which earlier releases saved a store's memory.
 
-use base::{COPIES, NodeId, Span, codec};
+use base::{NodeId, Span, codec};
 use membership::Directory;
 use serde::Deserialize;
 
@@ -24,24 +24,19 @@ struct Unnumbered {
 }
 
 impl Unnumbered {
-    /// Takes the stores that are `gone` for lost disks, wherever three other keepers remain, who then
-    /// hold every message.
-    fn do_without(&mut self, me: &NodeId, gone: impl Fn(&NodeId) -> bool) {
-        for group in self.history.iter_mut().map(|it| &mut it.1).chain([&mut self.keepers]) {
-            let stays = |id: &NodeId| !gone(id);
-            if group.iter().filter(|id| stays(id)).count() >= COPIES {
-                group.retain(|id| id == me || stays(id));
-            }
-        }
-    }
-
     /// Numbers it as if the store had entered its epoch under `directory`.
     fn number(self, directory: &Directory, age: Generation) -> Memory {
         let Self { epoch, keepers, history, stage, disk, .. } = self;
         let is_current = epoch == Epoch::of(directory.group(epoch.span.first), directory);
         let never = Generation::default();
-        let past =
-            |(span, keepers)| Past { span, keepers, generation: age.previous(), settled: never };
+        let generation = age.previous();
+        let past = |(span, keepers)| Past {
+            span,
+            keepers,
+            generation,
+            settled: never,
+            left_behind: vec![],
+        };
         Memory {
             epoch,
             keepers,
@@ -51,8 +46,22 @@ impl Unnumbered {
             entered: age,
             generation: age,
             settled: if stage == Stage::Settled && is_current { age } else { never },
+            unheard: Vec::new(),
             resuming: false,
         }
+    }
+}
+
+impl Memory {
+    /// Notes which keepers of each group are `gone`.
+    fn leave_behind(mut self, gone: impl Fn(&NodeId) -> bool) -> Self {
+        if self.stage >= Stage::Pledged && self.keepers.iter().any(&gone) {
+            self.history.push(self.as_past());
+        }
+        for past in &mut self.history {
+            past.left_behind = past.keepers.iter().copied().filter(&gone).collect();
+        }
+        self
     }
 }
 
@@ -63,7 +72,7 @@ impl Saved {
 
     /// `directory` is the one that was saved beside it. `None` for bytes of an unknown format: the
     /// store then starts as if its disk were empty.
-    pub fn decode(bytes: &[u8], me: &NodeId, directory: &Directory) -> Option<Self> {
+    pub fn decode(bytes: &[u8], directory: &Directory) -> Option<Self> {
         let (&format, body) = bytes.split_first()?;
         let roll = match format {
             FORMAT => {
@@ -75,7 +84,7 @@ impl Saved {
             FIRST_FORMAT => codec::encode(&Roll::default()),
             _ => return None,
         };
-        let (mut memories, rest) = codec::decode_prefix::<Vec<Unnumbered>>(body).ok()?;
+        let (memories, rest) = codec::decode_prefix::<Vec<Unnumbered>>(body).ok()?;
         let (seen, witness, mended, anchor, roll) = codec::decode(&[rest, &roll].concat()).ok()?;
         // The first release kept revoked stores in their groups, and nobody can make them upgrade.
         // Under both, a store could not hand over once a successor had its serial.
@@ -83,9 +92,9 @@ impl Saved {
             directory.ever_listed(id).is_none()
                 || (format == FIRST_FORMAT && directory.is_revoked_store(id))
         };
-        memories.iter_mut().for_each(|memory| memory.do_without(me, gone));
         let generation = Generation::age_of(directory);
-        let memories = memories.into_iter().map(|it| it.number(directory, generation)).collect();
+        let memories = memories.into_iter().map(|it| it.number(directory, generation));
+        let memories = memories.map(|it| it.leave_behind(gone)).collect();
         Some(Self { memories, seen, witness, mended, anchor, roll, generation, seals: Vec::new() })
     }
 }
@@ -105,8 +114,8 @@ mod tests {
         let roll = Roll { sure_round: 2, ..Roll::default() };
         let (first, second) = (codec::encode(&(1u8, &body)), codec::encode(&(2u8, &body, roll)));
         for (bytes, round) in [(first, 0), (second, 2)] {
-            let saved = Saved::decode(&bytes, &keepers[0], &Directory::default()).unwrap();
-            let saved = Saved::decode(&saved.encode(), &keepers[0], &Directory::default()).unwrap();
+            let saved = Saved::decode(&bytes, &Directory::default()).unwrap();
+            let saved = Saved::decode(&saved.encode(), &Directory::default()).unwrap();
             let [memory] = &saved.memories[..] else { panic!("one memory was saved") };
             assert_eq!(codec::encode(&memory.epoch), codec::encode(&epoch));
             assert_eq!((&memory.keepers, &memory.history[0].keepers), (&keepers, &history[0].1));

@@ -1,6 +1,6 @@
 //! What a store must remember of each span across restarts, and how it follows the directory.
 
-use base::{COPIES, NodeId, Signature, Span, Stamp};
+use base::{COPIES, NodeId, Set, Signature, Span, Stamp};
 use membership::{Directory, Group, View};
 use serde::{Deserialize, Serialize};
 use store::Condition;
@@ -53,6 +53,14 @@ pub(crate) struct Past {
     /// The [`Memory::generation`] and [`Memory::settled`] with which the store left it.
     pub generation: Generation,
     pub settled: Generation,
+    /// Keepers that an earlier release left behind, and that may never run this one.
+    pub left_behind: Vec<NodeId>,
+}
+
+impl Past {
+    pub fn remaining(&self) -> impl Iterator<Item = NodeId> {
+        self.keepers.iter().copied().filter(|id| !self.left_behind.contains(id))
+    }
 }
 
 /// How far this store has come in an epoch.
@@ -91,6 +99,8 @@ pub(crate) struct Memory {
     pub generation: Generation,
     /// The one at which we became ready in it. Zero if we have not.
     pub settled: Generation,
+    /// The stores that a catch-up here went on without, though they may hold the last copy of a message.
+    pub unheard: Vec<NodeId>,
     /// The disk was sound when our last life ended, and is as that life left it.
     #[serde(skip)]
     pub resuming: bool,
@@ -126,8 +136,10 @@ impl Memory {
                 keepers: before.keepers.to_vec(),
                 generation,
                 settled: Generation::default(),
+                left_behind: Vec::new(),
             }));
         }
+        let unheard: Set<_> = old().flat_map(|old| &old.unheard).copied().collect();
         let mut memory = Self {
             epoch,
             keepers: group.keepers.to_vec(),
@@ -137,6 +149,7 @@ impl Memory {
             entered: same.map_or(entered, |same| same.entered),
             generation: same.map_or(entered, |same| same.generation),
             settled: same.map(|same| same.settled).unwrap_or_default(),
+            unheard: unheard.into_iter().collect(),
             resuming: old().any(|old| old.resuming)
                 && old().all(|old| old.resuming || old.disk == Disk::Sound),
         };
@@ -144,9 +157,10 @@ impl Memory {
         memory
     }
 
-    fn as_past(&self) -> Past {
+    pub fn as_past(&self) -> Past {
         let Self { epoch, generation, settled, .. } = *self;
-        Past { span: epoch.span, keepers: self.keepers.clone(), generation, settled }
+        let keepers = self.keepers.clone();
+        Past { span: epoch.span, keepers, generation, settled, left_behind: Vec::new() }
     }
 
     fn recall(&mut self, past: Past) {
@@ -160,8 +174,9 @@ impl Memory {
     }
 
     /// We are now ready, at `generation`.
-    pub fn settle(&mut self, generation: Generation) {
+    pub fn settle(&mut self, generation: Generation, unheard: Vec<NodeId>) {
         self.history.clear();
+        self.unheard = unheard;
         self.settled = self.settled.max(generation);
         (self.stage, self.disk, self.resuming) = (Stage::Settled, Disk::Sound, false);
     }

@@ -224,11 +224,12 @@ pub(crate) enum Reply {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Standing {
     pub integrity: Integrity,
-    /// See [`Memory`](crate::memory::Memory) for these four.
+    /// See [`Memory`](crate::memory::Memory) for these five.
     pub entered: Generation,
     pub generation: Generation,
     pub settled: Generation,
     pub history: Vec<Past>,
+    pub unheard: Vec<NodeId>,
     pub own: Known,
     /// What it knows of the asker, and of the span's other keepers, past and present.
     pub lives: Vec<(NodeId, Known)>,

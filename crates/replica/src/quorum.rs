@@ -106,13 +106,15 @@ impl<'a> Quorum<'a> {
 
     /// The stores to wait for, of the first group that is short of sources. `None` if none is.
     pub fn awaited(&self, access: Access) -> Option<Vec<NodeId>> {
-        let current = (&self.memory.keepers, self.memory.epoch.span, false);
+        let current = (&self.memory.keepers, self.memory.epoch.span, None);
         let earlier =
-            self.earlier_groups().into_iter().map(|past| (&past.keepers, past.span, true));
-        [current].into_iter().chain(earlier).find_map(|(group, span, replaced)| {
-            let awaited = self.absent(group);
-            let covered =
-                group.iter().filter(|id| self.counts(id)).count() >= majority(group.len());
+            self.earlier_groups().into_iter().map(|past| (&past.keepers, past.span, Some(past)));
+        [current].into_iter().chain(earlier).find_map(|(group, span, past)| {
+            let (replaced, covered) = (past.is_some(), self.covers(group));
+            let awaited = match past.filter(|past| self.does_without_the_left_behind(past)) {
+                Some(past) => self.absent(&past.remaining().collect::<Vec<_>>()),
+                None => self.absent(group),
+            };
             // Three fenced keepers leave too few to answer a read under the old view, and meet
             // the three that any rival view has fenced. No silence, however long, stands for one.
             let fenced = !replaced || group.len() - awaited.len() >= COPIES;
@@ -136,6 +138,32 @@ impl<'a> Quorum<'a> {
             };
             (!enough && !everyone).then_some(awaited)
         })
+    }
+
+    /// The keepers that have not answered, of the groups in which they may hold what no source does.
+    pub fn unheard(&self) -> impl Iterator<Item = NodeId> {
+        let groups = self.earlier_groups().into_iter().map(|past| &past.keepers);
+        let short = groups.chain([&self.memory.keepers]).filter(|group| !self.covers(group));
+        short.flatten().copied().filter(|id| self.integrity(id).is_none())
+    }
+
+    /// Whether the sources are sure to hold all that `group` has acknowledged.
+    fn covers(&self, group: &[NodeId]) -> bool {
+        group.iter().filter(|id| self.counts(id)).count() >= majority(group.len())
+    }
+
+    /// Whether three others have answered from disks that show no loss. After an upgrade no disk is
+    /// proven, but an emptied one has also forgotten that it was a keeper.
+    fn does_without_the_left_behind(&self, past: &Past) -> bool {
+        let has_kept = |it: &Account| {
+            it.settled > Generation::default()
+                || it.history.iter().any(|past| past.keepers.contains(&it.id))
+        };
+        let is_unharmed = |id: &NodeId| {
+            self.integrity(id) != Some(Integrity::Lossy)
+                && self.accounts().any(|it| it.id == *id && has_kept(&it))
+        };
+        !past.left_behind.is_empty() && past.remaining().filter(is_unharmed).count() >= COPIES
     }
 
     /// Whether two sources say that others hold whatever `id` does, so that one of them is honest.

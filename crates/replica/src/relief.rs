@@ -81,8 +81,10 @@ impl Relief {
         let now = cx.now.instant;
         if self.pass.is_none() {
             let waiting = formers(cx, memory).filter(|(id, it)| self.merged.get(id) != Some(it));
-            let (revoked, waiting): (Vec<_>, Vec<_>) =
-                waiting.partition(|(id, _)| cx.directory.is_revoked_store(id));
+            // One that a catch-up had to do without may hold what no fellow does, revoked or not.
+            let is_needless =
+                |id: &NodeId| cx.directory.is_revoked_store(id) && !memory.unheard.contains(id);
+            let (revoked, waiting): (Vec<_>, Vec<_>) = waiting.partition(|(id, _)| is_needless(id));
             let delay = if role == Role::Spare { RETRY } else { Duration::ZERO };
             let is_idle = waiting.is_empty() && revoked.is_empty();
             self.due = (!is_idle).then(|| self.due.unwrap_or(now + delay));

@@ -152,6 +152,7 @@ impl Share {
             generation: self.memory.generation,
             settled: self.memory.settled,
             history: self.memory.history.clone(),
+            unheard: self.memory.unheard.clone(),
         }
     }
 
@@ -240,7 +241,7 @@ impl Share {
             if !catch_up.advance(cx, &self.memory) {
                 return false;
             }
-            self.memory.settle(catch_up.generation());
+            self.memory.settle(catch_up.generation(), catch_up.unheard(cx, &self.memory));
             self.relief = Relief::after(catch_up.merged());
             self.state = State::Ready(Repair::new(cx.now.instant));
         }

@@ -22,7 +22,7 @@ impl Replica {
     pub fn new(setup: Setup, directory: &Directory, now: Now) -> Self {
         let Setup { config, identity, condition, saved, intact, seed } = setup;
         let saved = saved.filter(|it| !Self::is_foreign(&identity.id(), it));
-        let saved = saved.as_deref().and_then(|it| Saved::decode(it, &identity.id(), directory));
+        let saved = saved.as_deref().and_then(|it| Saved::decode(it, directory));
         let (same_life, carried) = match intact {
             Intact::ByMemory { clock } if saved.is_some() => (true, clock),
             _ => (false, None),
@@ -94,7 +94,7 @@ impl Replica {
 
     /// Whether another store than `me` wrote `saved`. It then says nothing of what `me` has lost.
     pub fn is_foreign(me: &NodeId, saved: &[u8]) -> bool {
-        Saved::decode(saved, me, &Directory::default())
+        Saved::decode(saved, &Directory::default())
             .is_some_and(|saved| saved.roll.life.is_foreign_to(me))
     }
 

@@ -52,9 +52,11 @@ impl Replica {
     }
 
     /// Takes a note from a node that is neither listed nor a member. It may be a revoked store whose
-    /// listing never spread, or has been replaced. It is heard only if we wait for it.
+    /// listing never spread, or has been replaced. It is heard only if we wait for it, or had to
+    /// do without it.
     pub fn on_outsiders_note(&mut self, now: Now, peer: NodeId, note: Note) {
-        if self.cx.fellows.is_wanted(&peer) {
+        let is_missed = |share: &Share| share.memory.unheard.contains(&peer);
+        if self.cx.fellows.is_wanted(&peer) || self.shares.iter().any(is_missed) {
             return self.on_note(now, peer, note);
         }
         let Body::Beat(beat) = note.0 else { return };
@@ -178,6 +180,7 @@ impl Replica {
                 generation: cx.generation,
                 settled: Generation::default(),
                 history: Vec::new(),
+                unheard: Vec::new(),
                 own: cx.lives.own(),
                 lives: keepers.iter().map(|id| (*id, cx.lives.of(id))).collect(),
                 cleared: Vec::new(),
