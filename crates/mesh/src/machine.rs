@@ -57,11 +57,10 @@ pub enum Input {
         call: Call,
         command: Command,
     },
-    /// The oldest `count` unfinished appends are synced to disk, or have all failed. The stamp is
-    /// the highest arrival on the disk.
+    /// The oldest `count` unfinished appends are synced to disk, or have all failed.
     Appended {
         count: usize,
-        result: Result<Stamp, StoreError>,
+        result: Result<store::Synced, StoreError>,
     },
     Answered {
         ticket: u64,

@@ -158,7 +158,7 @@ impl Storage {
         let log = self.log();
         let batch: Vec<_> = log.appends.drain(..log.syncing).collect();
         log.begin_appends(turn);
-        let result = log.store.append(&batch).map(|()| log.store.last_arrival());
+        let result = log.store.take(&batch);
         Some(Input::Appended { count: batch.len(), result })
     }
 

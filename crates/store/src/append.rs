@@ -10,7 +10,9 @@ use crate::disk::unless_gone;
 use crate::reader::Reader;
 use crate::row::{Period, Row};
 use crate::segment::{Fault, INDEX_BYTES_PER_ROW, Segment};
-use crate::{Append, Disk, DiskFault, Entry, FileName, REARRIVAL, Store, StoreError, frame};
+use crate::{
+    Added, Append, Disk, DiskFault, Entry, FileName, REARRIVAL, Store, StoreError, Synced, frame,
+};
 
 /// Bounds the memory of a segment of tiny records.
 const MAX_SEGMENT_ROWS: u32 = 1 << 18;
@@ -36,21 +38,27 @@ struct Planned<'a> {
 }
 
 impl Store {
+    /// [`Store::take`], for a caller that need not know what was new.
+    pub fn append(&self, batch: &[Append]) -> Result<(), StoreError> {
+        self.take(batch).map(drop)
+    }
+
     /// Stores `batch` with one write and one sync, and returns once it is durable. After an
     /// [`StoreError::Io`], part of it may turn up at the next start.
-    pub fn append(&self, batch: &[Append]) -> Result<(), StoreError> {
+    pub fn take(&self, batch: &[Append]) -> Result<Synced, StoreError> {
         if self.segments().iter().filter(|it| !it.is_sealed()).count() > MAX_UNSEALED {
             self.seal().inspect_err(|error| self.note_fault(Some(error)))?;
         }
         self.mending(|_| {
             let mut writer = self.writer.lock();
-            let plan = self.plan(batch)?;
-            Ok(if plan.is_empty() { Ok(()) } else { self.commit(&mut writer, &plan) })
+            let (plan, added) = self.plan(batch)?;
+            let result = if plan.is_empty() { Ok(()) } else { self.commit(&mut writer, &plan) };
+            Ok(result.map(|()| Synced { last_arrival: self.last_arrival(), added }))
         })?
     }
 
     /// Sorts `batch` into new messages, new arrivals, and what changes nothing.
-    fn plan<'a>(&self, batch: &'a [Append]) -> Result<Vec<Planned<'a>>, Fault> {
+    fn plan<'a>(&self, batch: &'a [Append]) -> Result<(Vec<Planned<'a>>, Vec<Added>), Fault> {
         let mut sent = Period::default();
         batch.iter().for_each(|append| sent.add(append.record.sent_at()));
         let all = self.segments();
@@ -63,7 +71,10 @@ impl Store {
         // Each message's last place in `plan`.
         let mut planned = Map::<(TopicId, MessageId), usize>::default();
         planned.reserve(batch.len());
-        for &Append { ref record, arrived, stored_at, copy } in batch {
+        let mut added = vec![Added::Nothing; batch.len()];
+        for (&Append { ref record, arrived, stored_at, copy }, added) in
+            batch.iter().zip(&mut added)
+        {
             let (topic, key) = (record.topic(), record.key());
             let held = match planned.get(&(topic, key.id)) {
                 Some(&at) => Some((plan[at].arrived, plan[at].stored_at)),
@@ -83,10 +94,11 @@ impl Store {
                 }
                 _ => continue,
             };
+            *added = if held.is_some() { Added::Arrival } else { Added::Record };
             planned.insert((topic, key.id), plan.len());
             plan.push(Planned { record, arrived, stored_at, len, copy });
         }
-        Ok(plan)
+        Ok((plan, added))
     }
 
     fn commit(&self, writer: &mut Writer, plan: &[Planned]) -> Result<(), StoreError> {

@@ -62,6 +62,24 @@ impl Expiry {
     }
 }
 
+/// What an append has added to the log.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Added {
+    Record,
+    /// The message was held already. See [`REARRIVAL`].
+    Arrival,
+    Nothing,
+}
+
+/// A batch of appends that is on disk.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Synced {
+    /// The highest on the disk.
+    pub last_arrival: Stamp,
+    /// One for each append.
+    pub added: Vec<Added>,
+}
+
 #[derive(Clone, Debug)]
 pub struct Append {
     pub record: Record,

@@ -10,7 +10,11 @@ pub(super) struct Discarder;
 impl Filter for Discarder {
     fn on_output(&mut self, _: Now, output: Output, pass: &mut Pass) {
         match output {
-            Output::Append(it) => pass.inward(Input::Appended { count: 1, result: Ok(it.arrived) }),
+            Output::Append(it) => {
+                let synced =
+                    store::Synced { last_arrival: it.arrived, added: vec![store::Added::Record] };
+                pass.inward(Input::Appended { count: 1, result: Ok(synced) })
+            }
             other => pass.outward(other),
         }
     }

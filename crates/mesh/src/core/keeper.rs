@@ -2,10 +2,10 @@
 
 use std::time::Duration;
 
-use base::{Identity, NodeId, Refusal, Stamp, TopicId};
+use base::{Identity, NodeId, Refusal, TopicId};
 use ledger::{Lane, Ledger, Payer, Standing, Usage};
 use membership::Directory;
-use store::{Answer, Condition, DiskFault, Query, StoreError};
+use store::{Answer, Condition, DiskFault, Query, StoreError, Synced};
 
 use super::Core;
 use super::saved::Shelf;
@@ -67,6 +67,7 @@ impl Core {
             Action::SaveCount(value) => self.save(Shelf::Retention, &[], Some(value)),
             Action::Send(peer, note) => self.send_to(&peer, Frame::Keeper(Box::new(note))),
             Action::Served(served) => self.on_served(served),
+            Action::Wrote(wrote) => self.on_wrote(wrote),
             Action::Stored { record, arrived } => {
                 self.counters.copies_stored += 1;
                 self.streams.handle_stored(self.now.instant, &record, arrived);
@@ -148,7 +149,7 @@ impl Core {
         }
     }
 
-    pub(super) fn on_appended(&mut self, count: usize, result: Result<Stamp, StoreError>) {
+    pub(super) fn on_appended(&mut self, count: usize, result: Result<Synced, StoreError>) {
         if let Some(keeper) = &mut self.keeper {
             keeper.handle_appended(self.now.instant, count, result);
         }

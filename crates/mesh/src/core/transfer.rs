@@ -10,7 +10,7 @@ use super::Core;
 use super::saved::Shelf;
 use crate::link::Link;
 use crate::machine::LinkId;
-use crate::transfer::{Action, Net, Served, Transfer};
+use crate::transfer::{Action, Net, Served, Transfer, Wrote};
 use crate::wire::frame::Frame;
 
 impl Core {
@@ -96,5 +96,10 @@ impl Core {
     pub(super) fn on_served(&mut self, served: Served) {
         let (transfer, mut net) = self.transfer();
         transfer.handle_served(&mut net, served);
+    }
+
+    pub(super) fn on_wrote(&mut self, wrote: Wrote) {
+        let (transfer, mut net) = self.transfer();
+        transfer.handle_wrote(&mut net, wrote);
     }
 }

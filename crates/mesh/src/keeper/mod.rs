@@ -25,7 +25,7 @@ use std::sync::Arc;
 use base::{Identity, Instant, NodeId, Now, Record, Refusal, Span, Stamp, TopicId};
 use membership::{Credential, Directory, Gossip, View};
 use replica::{Access, Replica};
-use store::{Answer, Append, Condition, DiskFault, Expiry, Query, StoreError};
+use store::{Answer, Append, Condition, DiskFault, Expiry, Query, StoreError, Synced};
 
 use self::answer::Answering;
 use self::inspection::Inspections;
@@ -40,7 +40,7 @@ use self::writes::Writes;
 use crate::api::StoreStatus;
 use crate::machine::StoreSetup;
 use crate::slots::Slots;
-use crate::transfer::Served;
+use crate::transfer::{Served, Wrote};
 use crate::wire::arrival::original;
 use crate::wire::frame::KeeperNote;
 
@@ -59,6 +59,8 @@ pub enum Action {
     Send(NodeId, KeeperNote),
     /// A leg that [`Keeper::serve`] took has ended.
     Served(Served),
+    /// It comes before the leg's [`Action::Served`].
+    Wrote(Wrote),
     /// A message is on disk. No mark has passed it yet.
     Stored {
         record: Record,
@@ -282,7 +284,7 @@ impl Keeper {
         &mut self,
         now: Instant,
         count: usize,
-        result: Result<Stamp, StoreError>,
+        result: Result<Synced, StoreError>,
     ) {
         self.writes.on_appended(now, count, result);
     }

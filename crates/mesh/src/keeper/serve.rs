@@ -15,7 +15,7 @@ use super::{Action, Keeper, Lookup};
 use crate::api::is_timely;
 use crate::link::LOCAL;
 use crate::machine::LinkId;
-use crate::transfer::{Leg, Owner, Proven, Served, Service};
+use crate::transfer::{Leg, Owner, Proven, Served, Service, Wrote};
 use crate::wire::bundle::Bundle;
 use crate::wire::frame::{Question, Read, Reading, Work};
 use crate::wire::proof::{Proof, SharedKey, Subject};
@@ -176,6 +176,17 @@ impl Keeper {
     pub(super) fn on_finished(&mut self, now: Now, finished: Finished) {
         let Finished { record, arrived, result, cause } = finished;
         let topic = record.topic();
+        if let (Cause::Publish { duty, .. }, Ok(added)) = (&cause, &result) {
+            let (owner, slot, bytes) = (duty.owner, duty.leg.slot, record.bytes().len());
+            self.actions.push_back(Action::Wrote(Wrote {
+                owner,
+                slot,
+                topic,
+                bytes,
+                added: *added,
+            }));
+        }
+        let result = result.map(drop);
         if result.is_ok() {
             if let Cause::Publish { .. } = cause {
                 self.replica.stored(now, Entry { topic, key: record.key() });

@@ -176,7 +176,7 @@ impl Rig {
     fn sync(&mut self, count: usize, error: Option<StoreError>) {
         let (batch, (keeper, log)) =
             (self.unsynced.drain(..count).collect::<Vec<_>>(), &mut self.keepers[0]);
-        let result = error.map_or_else(|| log.append(&batch), Err).map(|()| log.last_arrival());
+        let result = error.map_or_else(|| log.take(&batch), Err);
         keeper.handle_appended(self.now.instant, count, result);
         self.drain();
     }

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use base::{Instant, Now, Record, Refusal, Stamp};
 use ledger::Standing;
-use store::{Append, StoreError};
+use store::{Added, Append, StoreError, Synced};
 
 use super::Duty;
 use super::arrival::ArrivalClock;
@@ -38,7 +38,7 @@ pub struct Writes {
     /// The bundles among `writes`, in order.
     duties: VecDeque<Duty>,
     /// How many of the first `writes` have ended in each way.
-    ended: VecDeque<(usize, Result<Stamp, StoreError>)>,
+    ended: VecDeque<(usize, Result<Synced, StoreError>)>,
 }
 
 enum Task {
@@ -67,7 +67,7 @@ struct Write {
 pub struct Finished {
     pub record: Record,
     pub arrived: Stamp,
-    pub result: Result<(), StoreError>,
+    pub result: Result<Added, StoreError>,
     pub cause: Cause,
 }
 
@@ -215,8 +215,8 @@ impl Writes {
         self.appends.pop_front()
     }
 
-    /// The oldest `count` unfinished appends have ended. The stamp is the highest arrival on disk.
-    pub fn on_appended(&mut self, now: Instant, count: usize, result: Result<Stamp, StoreError>) {
+    /// The oldest `count` unfinished appends have ended.
+    pub fn on_appended(&mut self, now: Instant, count: usize, result: Result<Synced, StoreError>) {
         let before: usize = self.ended.iter().map(|it| it.0).sum();
         let count = count.min(self.writes.len() - before);
         let Some(last) = count.checked_sub(1).map(|at| &self.writes[before + at]) else { return };
@@ -229,11 +229,12 @@ impl Writes {
     /// One at a time, so that no mark passes a message which the caller has yet to announce.
     pub fn take_finished(&mut self, now: Now, retention: &Retention) -> Option<Finished> {
         let (left, result) = self.ended.front_mut()?;
-        let result = result.clone();
+        let outcome = |it: &Synced| (it.last_arrival, it.added[it.added.len() - *left]);
+        let result = result.as_ref().map(outcome).map_err(Clone::clone);
         *left -= 1;
         let Write { record, arrived, last, .. } = self.writes.pop_front()?;
         self.unsynced_bytes -= record.bytes().len();
-        if let Ok(logged) = result {
+        if let Ok((logged, _)) = result {
             // A repeat writes nothing, and a restart must not fall behind what we have claimed.
             self.durable = self.durable.max(arrived.min(logged));
         }
@@ -244,7 +245,7 @@ impl Writes {
         if self.ended.pop_front_if(|it| it.0 == 0).is_some() {
             self.release(now, retention);
         }
-        Some(Finished { record, arrived, result: result.map(drop), cause })
+        Some(Finished { record, arrived, result: result.map(|it| it.1), cause })
     }
 
     /// Begins as much of the backlog as the disk has room for.

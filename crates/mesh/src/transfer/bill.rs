@@ -11,7 +11,7 @@ use super::job::{Asker, Job};
 use super::origins::Serial;
 use super::tab::{Tab, Write};
 use super::tariff::Tariff;
-use super::{Action, Leg, Legs, Net, Order, Proven, Transfer, Ways, slots_of};
+use super::{Action, Leg, Legs, Net, Order, Proven, Transfer, Ways, Wrote, slots_of};
 use crate::link::Link;
 use crate::machine::LinkId;
 use crate::wire::frame::{Frame, MAX_FRAME, Queued, Request, ShortId, Target, Work};
@@ -198,19 +198,24 @@ impl Transfer {
         if late {
             bill.tab.check_disk(net.now, net.ledger, &self.writes)?;
         }
-        let chore = Chore { serial: bill.serial, write: bill.tab.write(&job.order.work) };
+        let chore = Chore { serial: bill.serial, write: bill.tab.write() };
         chore.write.iter().for_each(|write| self.writes.begin(write));
         self.chores.insert((number, leg.slot), chore);
         Ok(())
     }
 
     /// The store has refused it, or has `proven` it.
-    pub(super) fn end_chore(&mut self, net: &mut Net, key: (u64, u8), proven: Option<Leg>) {
+    pub(super) fn end_chore(&mut self, key: (u64, u8), proven: Option<Leg>) {
         let Some(Chore { serial, write }) = self.chores.swap_remove(&key) else { return };
         write.iter().for_each(|write| self.writes.end(write));
         let Some(leg) = proven else { return };
         serial.inspect(|&it| self.origins.replays.on_opened(it, leg.lock));
-        let outgrown = write.and_then(|write| write.charge(net.now, net.ledger));
+    }
+
+    /// Charges for what a record has added to our disk, which for a retry is little or nothing.
+    pub fn handle_wrote(&mut self, net: &mut Net, wrote: Wrote) {
+        let chore = self.chores.get(&(wrote.owner.job, wrote.slot));
+        let outgrown = chore.and_then(|it| it.write.as_ref()?.charge(net.now, net.ledger, wrote));
         self.actions.extend(outgrown.map(|(topic, size)| Action::Outgrown { topic, size }));
     }
 

@@ -121,7 +121,7 @@ impl Transfer {
     }
 
     fn on_served(&mut self, net: &mut Net, Served { owner, slot, result }: Served) {
-        self.end_chore(net, (owner.job, slot), result.as_ref().ok().map(|proven| proven.leg));
+        self.end_chore((owner.job, slot), result.as_ref().ok().map(|proven| proven.leg));
         match result {
             Ok(proven) => self.on_proven(net, owner.job, proven),
             Err(reason) => {
@@ -334,7 +334,7 @@ impl Transfer {
 
     fn serve(&mut self, net: &mut Net, number: u64, leg: Leg) {
         if let Err(reason) = self.hand_to_store(net, number, leg) {
-            self.end_chore(net, (number, leg.slot), None);
+            self.end_chore((number, leg.slot), None);
             let failed = Failed { slots: 1 << leg.slot, reason, word: Word::FirstHand, via: LOCAL };
             return self.refuse(net, number, failed);
         }

@@ -68,6 +68,15 @@ pub struct Served {
     pub result: Result<Proven, Refusal>,
 }
 
+/// Our store's disk has taken one record of a leg. It stays there whatever becomes of the leg.
+pub struct Wrote {
+    pub owner: Owner,
+    pub slot: u8,
+    pub topic: base::TopicId,
+    pub bytes: usize,
+    pub added: store::Added,
+}
+
 /// Names that job.
 #[derive(Clone, Copy, Debug)]
 pub struct Owner {

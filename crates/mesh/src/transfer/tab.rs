@@ -6,7 +6,9 @@
 
 use base::{Instant, Lineage, Map, Refusal, TopicId};
 use ledger::{AccountId, Ledger, Payer, Usage};
+use store::Added;
 
+use super::Wrote;
 use crate::wire::frame::Work;
 
 /// About what a record takes on disk beside itself, and a frame on the wire beside its records.
@@ -76,9 +78,9 @@ impl Tab {
         ledger.allowances_mut().check(now, self.payer, Usage { disk, ..Usage::default() })
     }
 
-    pub fn write(&self, work: &Work) -> Option<Write> {
+    pub fn write(&self) -> Option<Write> {
         let (payer, bytes) = (self.payer, self.expected.disk);
-        (bytes > 0).then(|| Write { payer, bytes, work: work.clone() })
+        (bytes > 0).then_some(Write { payer, bytes })
     }
 
     /// A keeper, which may be our `own` store, has done its part and answers with `body` bytes.
@@ -108,18 +110,24 @@ impl Tab {
 pub struct Write {
     payer: Payer,
     bytes: u64,
-    work: Work,
 }
 
 impl Write {
-    /// The store has kept them. Returns a topic that should go on in chapters of some size.
-    pub fn charge(&self, now: Instant, ledger: &mut Ledger) -> Option<(TopicId, u64)> {
-        let Work::Store(bundle) = &self.work else { return None };
+    /// The store has kept one of them. Returns a topic that should go on in chapters of some size.
+    pub fn charge(
+        &self,
+        now: Instant,
+        ledger: &mut Ledger,
+        wrote: Wrote,
+    ) -> Option<(TopicId, u64)> {
+        let disk = match wrote.added {
+            Added::Record => wrote.bytes as u64 + RECORD_OVERHEAD,
+            Added::Arrival => RECORD_OVERHEAD,
+            Added::Nothing => return None,
+        };
         let allowances = ledger.allowances_mut();
-        allowances.charge(now, self.payer, Usage { disk: self.bytes, ..Usage::default() });
-        let records =
-            bundle.iter().map(|it| (it.topic(), it.bytes().len() as u64 + RECORD_OVERHEAD));
-        allowances.on_stored(now, self.payer, records)
+        allowances.charge(now, self.payer, Usage { disk, ..Usage::default() });
+        allowances.on_stored(now, self.payer, [(wrote.topic, disk)])
     }
 }
 

@@ -64,12 +64,11 @@ pub fn append(
             let bytes: usize = group.iter().map(|append| append.record.bytes().len()).sum();
             slow_disk.work(Duration::from_secs_f64(bytes as f64 / rate as f64));
         }
-        let result = store.append(&group);
+        let result = store.take(&group);
         if let (Err(error), Ok(())) = (&result, &last_result) {
             tracing::error!(%error, "cannot write to the log");
         }
-        last_result = result.clone();
-        let result = result.map(|()| store.last_arrival());
+        last_result = result.as_ref().map(drop).map_err(Clone::clone);
         reporter.note(|position| {
             position.last_arrival = store.last_arrival();
             if group.iter().any(|append| append.copy) {
