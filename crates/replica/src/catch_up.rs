@@ -180,9 +180,9 @@ impl CatchUp {
                 match gone.is_empty() {
                     true => format!("{refusing}waiting for the stores {awaited:?} to answer"),
                     false => format!(
-                        "{refusing}waiting for the stores {gone:?}, which cannot be reached; start \
-                         them or mend the link, with an empty data folder if a disk is lost; if one \
-                         will never run again, run `ledgerpost give-up`"
+                        "{refusing}waiting for the stores {gone:?}, which cannot be reached or \
+                         cannot write to their disks; start them, or mend the link or the disk, with \
+                         an empty data folder if a disk is lost; if one will never run again, run `ledgerpost give-up`"
                     ),
                 }
             }
