@@ -189,6 +189,7 @@ impl Service {
                 let amounts = status.allowance.map(|it| [it.store_bytes, it.read_bytes]);
                 let stores = status.allowance.map_or(0, |it| it.stores);
                 self.users.commons.set_allowance(amounts.unwrap_or([u64::MAX; 2]), stores);
+                self.users.commons.set_traffic(status.budgets.traffic);
                 if status.clock_ahead_seconds.is_some_and(|it| it.abs() < AGREEING_SECONDS) {
                     self.users.commons.confirm_time(clock::wall_clock());
                 }

@@ -2,13 +2,13 @@
 //!
 //! All of a node's users draw on the one allowance that the network gives its operator. Unless the
 //! admin has set their quota, a user may go on only while they have used less than is left of that,
-//! in all and at [each place](super::focus).
+//! in all and at [each place](super::focus). The node's own traffic is shared in the same way.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
-use base::Stamp;
+use base::{COPIES, Stamp};
 use bytesize::ByteSize;
 use client::{Code, Refusal};
 use parking_lot::Mutex;
@@ -58,6 +58,8 @@ pub struct Quota {
 #[derive(Default)]
 pub struct Commons {
     kinds: [Common; 2],
+    /// The bytes of publishes that the node's own traffic budget has room for in all, and by now.
+    sendable: Mutex<Option<(u64, u64)>>,
     /// What one store grants, and where all users together have used it.
     places: Mutex<(Vec<Rule>, Focus)>,
     /// The last time that this node's neighbours agreed with.
@@ -97,6 +99,11 @@ impl Commons {
         self.places.lock().1 = all;
     }
 
+    /// The node may send `budget` bytes in [`READ_DAYS`], and has `used` so many for any work.
+    pub fn set_traffic(&self, ledger::Spent { budget, used }: ledger::Spent) {
+        *self.sendable.lock() = Some((budget / COPIES as u64, used / COPIES as u64));
+    }
+
     /// What the node may publish and read in 30 days, of so many `stores`.
     pub fn set_allowance(&self, [publish, read]: Amounts, stores: u32) {
         let amounts = [publish, read / MONTH * READ_DAYS];
@@ -110,6 +117,8 @@ pub struct Usage {
     commons: Option<Arc<Commons>>,
     /// By [`Kind`], and then for reads that cost the node nothing.
     meters: [Meter; 3],
+    /// What was entered as published in the last [`READ_DAYS`].
+    sent: AtomicU64,
     days: Mutex<Days>,
     pub(super) focus: Mutex<Focus>,
 }
@@ -126,8 +135,8 @@ struct Meter {
 
 impl Usage {
     pub fn new(commons: Option<Arc<Commons>>, quota: Quota, days: Days) -> Arc<Self> {
-        let (meters, focus) = Default::default();
-        let usage = Self { commons, meters, days: Mutex::new(days), focus };
+        let (meters, sent, focus) = Default::default();
+        let usage = Self { commons, meters, sent, days: Mutex::new(days), focus };
         usage.set_quota(quota);
         Arc::new(usage)
     }
@@ -141,6 +150,11 @@ impl Usage {
         self.meters[kind as usize].fresh.fetch_add(bytes as u64, Relaxed);
         if let Some(commons) = &self.commons {
             commons.kinds[kind as usize].used.fetch_add(bytes as u64, Relaxed);
+            if kind == Kind::Publish
+                && let Some((_, used)) = &mut *commons.sendable.lock()
+            {
+                *used += bytes as u64;
+            }
         }
     }
 
@@ -193,6 +207,7 @@ impl Usage {
         }
         less(&meter.month, entered);
         less(&meter.lately, entered);
+        less(&self.sent, entered);
         self.commons
             .iter()
             .for_each(|it| _ = less(&it.kinds[Kind::Publish as usize].used, bytes as u64));
@@ -220,10 +235,19 @@ impl Usage {
         let left = left_of(common.allowance.load(Relaxed), common.used.load(Relaxed));
         let lately = meter.lately.load(Relaxed) + meter.fresh.load(Relaxed);
         let used = self.used()[kind as usize];
+        let is_shared = meter.quota.load(Relaxed) == NONE;
+        let has_sent_enough = |(budget, used)| {
+            self.sent.load(Relaxed) + meter.fresh.load(Relaxed) >= left_of(budget, used)
+        };
         let limit = if used >= quota[kind as usize] {
             "their quota"
-        } else if meter.quota.load(Relaxed) == NONE && lately >= left {
+        } else if is_shared && lately >= left {
             "their part of what the network allows this node"
+        } else if is_shared
+            && kind == Kind::Publish
+            && commons.sendable.lock().is_some_and(has_sent_enough)
+        {
+            "their part of this node's own traffic"
         } else {
             return Ok(());
         };
@@ -267,6 +291,8 @@ impl Usage {
                 common.used.fetch_add(sum(span).wrapping_sub(counted), Relaxed);
             }
         }
+        let sent = days.range(today.saturating_sub(READ_DAYS)..).map(|(_, it)| it.0).sum();
+        self.sent.store(sent, Relaxed);
         fresh != [0; 3] || !ahead.is_empty()
     }
 
@@ -393,6 +419,18 @@ mod tests {
                 user.roll(day(today));
             }
             commons.gather(users.iter().map(|it| &**it));
+        }
+    }
+
+    #[test]
+    fn a_users_part_of_the_nodes_traffic_comes_back_in_six_days() {
+        let commons = Arc::new(Commons::default());
+        let user = Usage::new(Some(commons.clone()), Quota::default(), Days::new());
+        for (today, used, taken) in [(0, 0, 500), (6, 1500, 0), (7, 600, 400)] {
+            commons.set_traffic(ledger::Spent { budget: 3000, used });
+            user.roll(day(today));
+            assert_eq!(gorge(&user, Kind::Publish), taken);
+            user.roll(day(today));
         }
     }
 

@@ -31,6 +31,8 @@ pub struct Core {
     /// Live messages wait, until the first publish after this is cleared.
     pub streams_lag: bool,
     pub allowance: Option<ledger::Allowance>,
+    /// Its budget, if that has a limit.
+    pub traffic: Option<u64>,
     pub publishes: usize,
     pub pages: usize,
     subscribers: HashMap<TopicId, (Topic, Vec<Call>)>,
@@ -147,7 +149,10 @@ impl Core {
                 store: None,
                 standing: <_>::default(),
                 allowance: self.allowance,
-                budgets: <_>::default(),
+                budgets: ledger::Budgets {
+                    traffic: ledger::Spent { budget: self.traffic.unwrap_or(u64::MAX), used: 0 },
+                    ..<_>::default()
+                },
                 counters: mesh::Counters::default(),
             })),
             Command::Peers => Reply::Peers(Vec::new()),

@@ -121,3 +121,37 @@ async fn one_user_gets_half_of_what_a_topics_keepers_allow_the_node_even_across_
         assert_eq!(count, served, "{method}");
     }
 }
+
+/// How many of 40 publishes `token` makes before it is over its quota.
+async fn publishes_until_stopped(node: &Node, token: &str) -> usize {
+    send(node.anonymous(Method::GET, "/v1/status").bearer_auth(TOKEN)).await;
+    let publish = || node.anonymous(Method::POST, MESSAGES).bearer_auth(token).body(&PAYLOAD[..]);
+    let mut count = 0;
+    while count < 40 && send(publish()).await.0 != 429 {
+        count += 1;
+    }
+    count
+}
+
+#[tokio::test]
+async fn one_user_leaves_the_others_some_of_the_nodes_own_traffic() {
+    let node = Node::with(|_, _| {});
+    let (heavy, light) = (node.user("heavy", 1000).await, node.user("light", 1000).await);
+    node.core().traffic = Some(60_000);
+    // The fake core reports no use, so a status in between can give back some of the other half.
+    assert!((10..=20).contains(&publishes_until_stopped(&node, &heavy).await));
+    assert!(publishes_until_stopped(&node, &light).await > 0);
+}
+
+/// The keepers that were in reach have stored each of them, and charged the operator.
+#[tokio::test]
+#[should_panic(expected = "40 kB of an allowance of 20")]
+async fn publishes_that_fail_in_an_outage_count_in_their_users_part() {
+    let node = Node::with(|_, _| {});
+    let heavy = node.user("heavy", 1000).await;
+    node.core().allowance =
+        Some(ledger::Allowance { store_bytes: 20_000, read_bytes: 0, stores: 3 });
+    node.core().refusal = Some(base::Refusal::Unreachable);
+    let sent = publishes_until_stopped(&node, &heavy).await;
+    assert!(sent < 20, "{sent} kB of an allowance of 20");
+}
