@@ -6,11 +6,13 @@
 
 **Cause.** Both clients took each greeting as current when they read it. One that had waited set their stamps back by that wait, until the next.
 
-**Fix.** A greeting that is behind counts only if the one before it agrees within 5 ms, or after a refusal. Keeping the best greeting for good was weighed: a node whose clock was set back by a second would have left its clients ahead for hours.
+**Fix.** A greeting that is behind counts only as far as two clocks may have drifted, half a millisecond a second, or after a refusal.
+
+**Wrong at first.** It counted if the one before it agreed. A tester of that fix ran a job on a fixed timer, which made every greeting wait equally long.
 
 **Tests.** `a_greeting_that_waited_sets_nothing_back…`, in both clients.
 
-**Cost.** A client follows a clock that was set back one greeting later.
+**Cost.** After a node's clock is set back by under 2 s, its clients stay ahead for up to an hour.
 
-**What is left.** A stamp is still behind by the quickest greeting's delay. If that is longer than a publish and its answer take, as when the first greeting waited, the swap remains (`a_first_greeting_that_waited…`).
+**What is left.** A stamp is still behind by the quickest greeting's delay. If that is longer than a publish and its answer take, as when the first greeting waited or all do for long, the swap remains (`a_first_greeting_that_waited…`).
 One client alone keeps its order. Only the node could stamp exactly, and a retry would then be another message.

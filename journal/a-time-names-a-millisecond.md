@@ -6,7 +6,7 @@
 
 **Cause.** IRC's times have milliseconds. The last message of that millisecond is taken for the one that the reader saw.
 
-**No fix.** A reader that stayed and saw all three sends the very same command. To give the first reader its messages is to repeat them to every client that pages by time, and one without `message-tags` has no `msgid` to drop them by.
-Such paging has no repeat today (`paging_by_timestamp_misses_no_message_of_a_shared_millisecond`).
+**Not mended.** A reader that stayed and saw all three sends the very same command, so no answer is free of both holes and repeats. Giving the whole millisecond again, as context, would close the hole.
+It would repeat messages on most pages of a busy channel, where today only late ones come twice, and it fails `paging_by_timestamp_misses_no_message_of_a_shared_millisecond`. Doing so only for clients with `message-tags` is left to try.
 
 **Test.** `catching_up_by_time_gives_what_came_later_in_the_same_millisecond` is expected to fail.

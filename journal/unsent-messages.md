@@ -18,3 +18,8 @@ And a new tab reckons the time from its own greeting, which can be late, so its 
 **Tests.** `web/test/unsent.test.ts`.
 
 **Cost.** The key costs the node a sync for each message from the page. If the browser's storage is full, a message lives only in its tab, which warns before it closes or signs out. A sign-out in another tab cannot know of it.
+
+## After a crash of the browser
+
+A tester of this fix killed Chromium just after "Stored", and opened the page ten minutes later. The message was sent again: its entry had reached the disk, and its stamp and removal had not.
+An entry with no stamp that another tab left over nine minutes ago is now *Unconfirmed*. The cost is that one which really was never tried waits for its user too.

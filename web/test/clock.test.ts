@@ -12,8 +12,12 @@ function greeted(...times: number[]): Clock {
   return clock;
 }
 
-test("a greeting that waited sets nothing back, but two that agree do", (t) => {
-  t.mock.method(performance, "now", () => 1000);
-  assert.equal(greeted(HOUR, HOUR - 3e6, HOUR - 1e6).stamp().sent_at, HOUR);
-  assert.equal(greeted(HOUR, HOUR - 1e6, HOUR - 1e6).stamp().sent_at, HOUR - 1e6);
+test("a greeting that waited sets nothing back, but drift does", (t) => {
+  let now = 1000;
+  t.mock.method(performance, "now", () => now);
+  const clock = greeted(HOUR, HOUR - 3e6, HOUR - 1e6, HOUR - 1e6);
+  assert.equal(clock.stamp().sent_at, HOUR);
+  now += 15_000;
+  clock.set(HOUR + 15e6 - 5000);
+  assert.equal(clock.stamp().sent_at, HOUR + 15e6 - 5000);
 });

@@ -6,8 +6,10 @@ import { Seen } from "../src/client/seen.ts";
 
 function forgets(perSecond: number): boolean {
   const seen = new Seen();
-  const add = (number: number) =>
-    seen.add({ id: String(number), sent_at: new Date((1000 * number) / perSecond).toISOString() });
+  const add = (number: number) => {
+    const [time, ahead] = [(1000 * number) / perSecond, number % 1000 === 999 ? 120_000 : 0];
+    return seen.add({ id: String(number), sent_at: new Date(time + ahead).toISOString() }, time);
+  };
   const numbers = [...Array(160_000).keys()];
   assert.ok(numbers.every(add));
   return numbers.slice(40_000).some(add);

@@ -102,6 +102,21 @@ test("a tab that was open already sends what a closed one left before its own", 
   assert.deepEqual(await history("beside"), numbered(3));
 });
 
+test("what a tab left long ago with no stamp is not sent unasked, since a crash loses stamps", async (t) => {
+  const page = await openChat(t, "crashed", bob);
+  const network = await outage(page);
+  for (const text of ["tried", "doubtful"]) await say(page, text);
+  await page.getByText("Retrying.").nth(1).waitFor();
+  const next = await page.context().newPage();
+  await page.close();
+  network.isDown = false;
+  await next.addInitScript("{ const now = Date.now; Date.now = () => now() + 11 * 60_000; }");
+  await next.goto(linkFor(bob));
+  await next.getByText("left by another tab").waitFor();
+  await stored(next, 1);
+  assert.deepEqual(await history("crashed"), ["tried"]);
+});
+
 test("a message that has been tried says that discarding may not stop it", async (t) => {
   const page = await openChat(t, "second thoughts", bob);
   await outage(page);

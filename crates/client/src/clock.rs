@@ -9,8 +9,8 @@ use crate::wire::Stamp;
 pub const STAMP_LIFE: Duration = Duration::from_secs(9 * 60);
 /// A node takes a stamp up to 2 s ahead of its clock.
 const LEAD: Duration = Duration::from_secs(1);
-/// Two greetings that agree this well were not held up, or were held up as every answer is.
-const AGREEMENT: Duration = Duration::from_millis(5);
+/// Two clocks part by at most one in this many.
+const DRIFT: u32 = 2000;
 
 #[derive(Default)]
 pub struct Clock(Mutex<State>);
@@ -30,10 +30,11 @@ struct Reading(Option<(u64, Instant)>);
 
 impl Clock {
     /// Takes the time from a greeting. One that is behind may have waited to be read, and would put
-    /// our messages before earlier ones. So it counts only if the one before it agrees.
+    /// our messages before earlier ones. So it counts only as far as the clocks may have drifted.
     pub fn set(&self, now: u64) {
         let (mut state, reading) = (self.state(), Reading(Some((now, Instant::now()))));
-        if now >= state.now() || now.abs_diff(state.latest.now()) <= AGREEMENT.as_micros() as u64 {
+        let drift = state.reading.0.map_or(Duration::ZERO, |(_, at)| at.elapsed() / DRIFT);
+        if now + drift.as_micros() as u64 >= state.now() {
             state.reading = reading;
         }
         state.latest = reading;
@@ -91,14 +92,14 @@ mod tests {
     const HOUR: u64 = 3_600_000_000;
 
     #[test]
-    fn a_greeting_that_waited_sets_nothing_back_but_two_that_agree_do() {
+    fn a_greeting_that_waited_sets_nothing_back_but_drift_does() {
         let clock = Clock::default();
-        [HOUR, HOUR - 3_000_000, HOUR - 1_000_000].into_iter().for_each(|now| clock.set(now));
+        [0, 3, 1, 1].into_iter().for_each(|waited_s| clock.set(HOUR - waited_s * 1_000_000));
         assert!(clock.state().now() >= HOUR);
-        while clock.state().now() >= HOUR {
-            clock.set(HOUR / 2);
-        }
-        assert!(clock.stamp().sent_at < HOUR);
+        let hour_ago = Instant::now() - Duration::from_secs(3600);
+        clock.state().reading = Reading(Some((HOUR, hour_ago)));
+        clock.set(2 * HOUR - 1000);
+        assert_eq!(clock.state().reading.0.unwrap().0, 2 * HOUR - 1000);
     }
 
     /// Nothing shows how long the only greeting has waited.

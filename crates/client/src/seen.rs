@@ -4,11 +4,12 @@
 use std::collections::HashSet;
 use std::mem;
 use std::ops::Range;
-use std::time::{Duration, SystemTime};
+use std::time::{Duration, Instant, SystemTime};
 
 use crate::MessageId;
 
-/// A generation ends once it spans this much of the topic, but has a size in this range.
+/// A generation ends once it spans this much of the topic, but has a size in this range. One sender's
+/// clock may be wrong, so it must also have lasted as long.
 const SPAN: Duration = Duration::from_secs(60);
 const SIZES: Range<usize> = 28_672..917_504;
 
@@ -16,17 +17,18 @@ const SIZES: Range<usize> = 28_672..917_504;
 pub struct Seen {
     ids: HashSet<MessageId>,
     earlier: HashSet<MessageId>,
-    /// The time of the first of `ids`.
-    began: Option<SystemTime>,
+    /// When the first of `ids` was sent, and read.
+    began: Option<(SystemTime, Instant)>,
 }
 
 impl Seen {
     /// Returns whether it is new.
-    pub fn add(&mut self, id: MessageId, sent_at: SystemTime) -> bool {
+    pub fn add(&mut self, id: MessageId, sent_at: SystemTime, now: Instant) -> bool {
         if self.earlier.contains(&id) || !self.ids.insert(id) {
             return false;
         }
-        let is_long = sent_at >= *self.began.get_or_insert(sent_at) + SPAN;
+        let began = *self.began.get_or_insert((sent_at, now));
+        let is_long = sent_at >= began.0 + SPAN && now >= began.1 + SPAN;
         if self.ids.len() >= if is_long { SIZES.start } else { SIZES.end } {
             (self.earlier, self.began) = (mem::take(&mut self.ids), None);
         }
@@ -41,10 +43,12 @@ mod tests {
     #[test]
     fn a_busy_topics_last_minute_is_remembered_and_a_quiet_ones_past_is_not() {
         for (per_second, is_forgotten) in [(5000, false), (100, true)] {
-            let mut seen = Seen::default();
+            let (mut seen, start) = (Seen::default(), Instant::now());
             let mut add = |number: u32| {
-                let sent_at = SystemTime::UNIX_EPOCH + Duration::from_secs(1) * number / per_second;
-                seen.add(crate::Id(u128::from(number).to_le_bytes()), sent_at)
+                let time = Duration::from_secs(1) * number / per_second;
+                let ahead = 2 * SPAN * u32::from(number % 1000 == 999);
+                let id = crate::Id(u128::from(number).to_le_bytes());
+                seen.add(id, SystemTime::UNIX_EPOCH + time + ahead, start + time)
             };
             assert!((0..400_000).all(&mut add));
             assert_eq!((100_000..400_000).any(add), is_forgotten);

@@ -1,6 +1,7 @@
 //! A stream of messages that outlives its connection.
 
 use std::mem;
+use std::time::Instant;
 
 use tokio::sync::watch;
 
@@ -68,7 +69,9 @@ impl Subscription {
     pub async fn next_event(&mut self) -> Result<Event, Error> {
         loop {
             let notice = match self.step().await {
-                Ok(Event::Message(message)) if !self.seen.add(message.id, message.sent_at) => {
+                Ok(Event::Message(message))
+                    if !self.seen.add(message.id, message.sent_at, Instant::now()) =>
+                {
                     continue;
                 }
                 Ok(Event::Notice(notice)) => notice,

@@ -100,6 +100,24 @@ async fn a_key_whose_first_try_left_with_a_wild_time_makes_one_message() {
     assert_eq!(ids, [&lost.1["id"], &held.1["id"]]);
 }
 
+/// To the client it is any `unavailable`, after which a message must keep its stamp.
+#[tokio::test]
+#[should_panic(expected = "it fails for good")]
+async fn a_clients_publish_that_was_refused_for_the_clock_succeeds_once_that_is_right() {
+    let mut network = Network::open().expect("it fails for good, or libfaketime is missing");
+    network.start(0..4);
+    network.cluster.wait_until_ready(0..4).await.unwrap();
+    network.set_clocks(RELAY..4, "+1h");
+    let endpoint = network.cluster.nodes()[RELAY].endpoint();
+    let client = client::Client::connect(endpoint).await.unwrap();
+    let mend = async {
+        tokio::time::sleep(Duration::from_secs(3)).await;
+        network.set_clocks(RELAY..4, "+0");
+    };
+    let (result, ()) = tokio::join!(client.publish("a", "x"), mend);
+    result.expect("it fails for good");
+}
+
 #[tokio::test]
 async fn an_hour_ahead_for_one_publish_leaves_no_trace() {
     let Some(mut network) = Network::open() else { return };

@@ -22,6 +22,8 @@ export interface Unsent {
   text: string;
   /** Higher for a later one. */
   number: number;
+  /** By the device's clock. */
+  typedAt: number;
   /** From just before its first try. */
   stamp?: Stamp;
   /** Why it is no longer tried. */

@@ -3,6 +3,13 @@
 import { Client, LedgerpostError, type Receipt } from "../client/index.ts";
 import type { Saved, Unsent } from "./saved.ts";
 
+/** A node knows a key for 10 minutes, and this leaves one for the way there. */
+const KEY_LIFE_MS = 9 * 60_000;
+const LEFT = {
+  code: "unconfirmed",
+  message: "it was left by another tab, which may have sent it",
+} as const;
+
 export interface Outgoing {
   unsent: Unsent;
   /** Why it is being retried, or if that is not `temporary`, why it no longer is. */
@@ -29,8 +36,8 @@ export class Sender {
   send(text: string): void {
     this.takeOver();
     const number = (this.saved.allUnsent.at(-1)?.number ?? 0) + 1;
-    const unsent = { key: Client.freshKey(), topic: this.topic, text, number };
-    void this.pursue(unsent, this.saved.setUnsent(unsent.key, unsent));
+    const unsent = { key: Client.freshKey(), topic: this.topic, text, number, typedAt: Date.now() };
+    void this.pursue(unsent, this.saved.setUnsent(unsent.key, unsent), false);
   }
 
   /** As a new message. */
@@ -52,12 +59,13 @@ export class Sender {
   private takeOver(): void {
     const known = new Set(this.outgoing.map(({ unsent }) => unsent.key));
     for (const unsent of this.saved.allUnsent) {
-      if (unsent.topic === this.topic && !known.has(unsent.key)) void this.pursue(unsent, true);
+      if (unsent.topic === this.topic && !known.has(unsent.key))
+        void this.pursue(unsent, true, true);
     }
   }
 
   /** Tries until the message is stored, discarded, or can be tried no more. */
-  private async pursue(unsent: Unsent, wasSaved: boolean): Promise<void> {
+  private async pursue(unsent: Unsent, wasSaved: boolean, isLeft: boolean): Promise<void> {
     const { key, text, verdict } = unsent;
     const problem = verdict && new LedgerpostError(verdict.code, verdict.message);
     const outgoing: Outgoing = { unsent, problem, wasSaved, stop: new AbortController() };
@@ -67,13 +75,24 @@ export class Sender {
       outgoing.problem = problem;
       this.changed();
     };
+    // A browser that crashes loses its last writes, so one with no stamp may have been tried.
+    const savedStamp = () => {
+      const current = this.current(outgoing);
+      const isYoung = Math.abs(Date.now() - unsent.typedAt) < KEY_LIFE_MS;
+      if (isLeft && current && !current.stamp && !isYoung) {
+        outgoing.stop.abort();
+        this.update(outgoing, { verdict: LEFT });
+        show(new LedgerpostError(LEFT.code, LEFT.message));
+      }
+      return current?.stamp;
+    };
     try {
       const receipt = await this.client.publish(this.topic, text, {
         key,
         patienceMs: Infinity,
         signal: outgoing.stop.signal,
         onRetry: show,
-        savedStamp: () => this.current(outgoing)?.stamp,
+        savedStamp,
         onStamp: (_, stamp) => this.update(outgoing, { stamp }),
       });
       this.onStored(text, receipt);

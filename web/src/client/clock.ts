@@ -6,28 +6,27 @@ import type { Message, Stamp } from "./types.ts";
 const LEAD_US = 1e6;
 /** The device's two clocks may part by this much before the node is asked for the time. */
 const DRIFT_MS = 1000;
-/** Two greetings that agree this well were not held up, or were held up as every answer is. */
-const AGREEMENT_US = 5000;
+/** Two clocks part by at most this much in a millisecond. */
+const DRIFT_US = 0.5;
 
 export class Clock {
-  /** The node's clock less the steady one, by the greeting that stamps go by. */
-  private offset = 0;
-  private latest = { offset: 0, wall: 0, steady: 0 };
+  /** The greeting that stamps go by. */
+  private reading = { node: 0, steady: 0 };
+  private latest = { wall: 0, steady: 0 };
   private last = 0;
   private wasRefused = false;
 
   /**
    * Takes the time from a greeting. One that is behind may have waited to be read, and would put our
-   * messages before earlier ones. So it counts only after a refusal, or if the one before it agrees.
+   * messages before earlier ones. So it counts only after a refusal, or as far as clocks drift.
    */
   set(node: number): void {
     const steady = performance.now();
-    const offset = node - 1000 * steady;
-    const agrees = Math.abs(offset - this.latest.offset) <= AGREEMENT_US;
-    if (offset > this.offset || agrees || this.wasRefused) this.offset = offset;
+    const drift = DRIFT_US * (steady - this.reading.steady);
+    if (node + drift >= this.now() || this.wasRefused) this.reading = { node, steady };
     if (this.wasRefused && this.last > node + LEAD_US) this.last = 0;
     this.wasRefused = false;
-    this.latest = { offset, wall: Date.now(), steady };
+    this.latest = { wall: Date.now(), steady };
   }
 
   /** A greeting is old when it arrives, so without this a reply could precede what it answers. */
@@ -60,7 +59,8 @@ export class Clock {
   }
 
   private now(): number {
-    return Math.floor(this.offset + 1000 * performance.now());
+    const { node, steady } = this.reading;
+    return node + Math.floor(1000 * (performance.now() - steady));
   }
 }
 

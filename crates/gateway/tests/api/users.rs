@@ -181,3 +181,18 @@ async fn tls_serves_those_who_trust_its_certificate() {
     socket.send(Message::binary("not text")).await.unwrap();
     socket.get_mut().read_to_end(&mut Vec::new()).await.unwrap();
 }
+
+/// A key, like a message, knows its user only by name.
+#[tokio::test]
+#[should_panic(expected = "the key is the last account's")]
+async fn a_new_user_of_an_old_name_has_keys_of_their_own() {
+    let node = Node::start();
+    for body in ["first", "second"] {
+        let token = node.user("ada", 100).await;
+        let url = format!("{}/v1/topics/a/messages", node.url());
+        let client = reqwest::Client::builder().no_proxy().build().unwrap();
+        let request = client.post(url).bearer_auth(token).header("idempotency-key", "k");
+        assert_eq!(send(request.body(body)).await.0, 201, "the key is the last account's");
+        node.endpoint(TOKEN).revoke_user("ada").await.unwrap();
+    }
+}

@@ -63,10 +63,10 @@ fn a_reader_that_names_its_last_message_gets_the_late_ones() {
 }
 
 /// A stream's parts do not keep step, so it can give a message ahead of one that was stored before it.
-fn name_each_live_message(rtt: Duration) {
+fn name_each_live_message(largest_chapter: u64, rtt: Duration, seeds: u64) {
     let mut overtaken = 0;
-    for seed in 0..3 {
-        let mut settings = Settings { largest_chapter: 20_000, ..lossy(seed, 12, 4) };
+    for seed in 0..seeds {
+        let mut settings = Settings { largest_chapter, ..lossy(seed, 12, 4) };
         settings.wires.rtt = rtt;
         let mut world = World::running(settings);
         let relays = world.relays();
@@ -94,12 +94,19 @@ fn name_each_live_message(rtt: Duration) {
 
 #[test]
 fn a_reader_that_names_a_live_message_gets_all_that_its_stream_had_yet_to_give() {
-    name_each_live_message(Duration::from_millis(40));
+    name_each_live_message(20_000, Duration::from_millis(40), 3);
 }
 
 /// Going further back would repeat much of each page.
 #[test]
 #[should_panic(expected = "it skips")]
 fn it_does_so_though_one_part_of_the_stream_was_seconds_behind() {
-    name_each_live_message(Duration::from_millis(600));
+    name_each_live_message(20_000, Duration::from_millis(600), 3);
+}
+
+/// A lost packet can bring two messages to the stream's source in another order than to its fellows.
+#[test]
+#[should_panic(expected = "it skips")]
+fn it_does_so_though_lost_packets_reorder_a_topic_without_chapters() {
+    name_each_live_message(u64::MAX, Duration::from_millis(40), 40);
 }
