@@ -15,3 +15,4 @@
 **Cost.** By count, a stream keeps about a third more than before, and up to five times as much if every message has another origin. The gateway's charge for a resumed one is unchanged.
 
 **What is left.** A modified node can hold a message back for longer (`one_publish_that_a_modified_node_has_held_back_ends_no_stream`), and a topic of over 400 messages a second is remembered for less. Only a memory of a whole day would be exact.
+A tester of the clients' fixes reached the same with stock programs. A stop does not age a node's keys, since it looks like a step of the clock, so a retry after 14 minutes was sent with its old stamp.
