@@ -1,6 +1,8 @@
 # Cursors skipped an acknowledged retry once its disks had been replaced
 
-**How it showed.** A tester of the core let a publish fail on one keeper, took a cursor, and retried. After the other stores had got new disks, one at a time, that cursor never gave the message.
+**Found by** a tester of the core.
+
+**How it showed.** A publish failed on one keeper, a cursor was taken, and the publish was retried. After the other stores had got new disks, one at a time, that cursor never gave the message.
 
 **Cause.** A retry arrives anew only at the keepers that it is sent to. A copy went by the arrival at whichever holder it was fetched from, so the first try's date spread from disk to disk.
 

@@ -20,4 +20,4 @@ A reader may get repeats that a keeper could have spared it by returning within 
 The trials now owe it an answer only while all are sound and honest.
 
 **What is left.** A relay's word that all five keepers are overloaded still ends a request after one try, if the budget is spent (`nor_do_relays_that_call_all_keepers_overloaded_for_a_moment`).
-A retry under a wrong time is refused as `StaleView` if its group changes just then. Each showed once in 3,000 seeds.
+A retry under a wrong time is refused as `StaleView` if its group changes just then (`a_retry_with_a_wild_time_is_answered_though…`). Each showed once in 3,000 seeds.

@@ -8,10 +8,10 @@ use base::{Now, Record, Refusal};
 use lab::adversary::{Filter, Pass, filter};
 use mesh::frame::Work;
 use mesh::{Command, Core, Frame, Input, Output, Reply};
-use sim::{Node, Settings, World};
+use sim::{Node, Role, Settings, World};
 use store::{Answer, Query};
 
-use crate::{SECOND, ids, lossy, topic};
+use crate::{SECOND, ids, lossy, outcomes, topic};
 
 const DAYS_40: i64 = 40 * 24 * 3_600_000;
 
@@ -121,6 +121,29 @@ fn a_retry_with_a_wild_time_is_acknowledged_if_any_keeper_took_it_and_void_if_no
             let shown = Vec::from_iter(taker.map(|_| record.id()));
             assert_eq!(ids(&world.history(origin, &topic(0)).unwrap()), shown, "seed {seed}");
         }
+    }
+}
+
+/// Only the keepers that have refused it may say that they lack it, and nobody asks their successors.
+#[test]
+#[should_panic(expected = "refused for a stale view")]
+fn a_retry_with_a_wild_time_is_answered_though_its_group_changes_just_then() {
+    for seed in 0..8 {
+        let mut world = World::running(lossy(seed, 5, 1));
+        let (origin, newcomer) = (world.relays()[0], world.add(Role::Store));
+        world.set_clock(origin, DAYS_40);
+        let seal = |number| world.seal(origin, world.now(), &topic(number), b"wild");
+        let records: Vec<_> = (0..500).map(seal).collect();
+        world.set_clock(origin, 0);
+        world.start(newcomer);
+        for record in records {
+            world.command(origin, Command::Publish(record));
+            world.run_for(SECOND / 50);
+        }
+        world.run_for(10 * SECOND);
+        let answers = outcomes(&mut world, origin);
+        assert!(answers.contains(&Err(Refusal::NeverStored)));
+        assert!(!answers.contains(&Err(Refusal::StaleView)), "{seed}: refused for a stale view");
     }
 }
 

@@ -208,3 +208,22 @@ fn a_stream_that_is_long_behind_while_two_keepers_are_down_says_so() {
     assert_eq!(heard(u64::MAX, 1), (false, false));
     assert_eq!([u64::MAX, 40_000].map(|it| heard(it, 2)), [(true, true); 2]);
 }
+
+/// At 2,000 messages a second, it is to be at most one second behind after fifteen.
+#[test]
+#[should_panic(expected = "with 2 down it is behind")]
+fn a_resumed_stream_of_a_busy_topic_catches_up_while_two_keepers_are_down() {
+    for down in [1, 2] {
+        let mut settings = lossy(44, 12, 4);
+        (settings.largest_chapter, settings.wires.rtt) = (u64::MAX, SECOND / 10);
+        let mut busy = Busy::new(settings);
+        let reader = busy.world.relays()[0];
+        let after = busy.world.page(reader, &topic(0), Start::Latest, 1).unwrap().newer;
+        keepers(&busy.world)[5 - down..].iter().for_each(|&spare| busy.world.kill(spare));
+        busy.publish(3, 2000, 10);
+        let stream = busy.world.subscribe(reader, &topic(0), Some(after)).unwrap();
+        busy.publish(15, 2000, 10);
+        let behind = busy.acknowledged.len().saturating_sub(busy.events[&stream].len());
+        assert!(behind < 2000, "with {down} down it is behind by {behind}");
+    }
+}

@@ -144,20 +144,39 @@ fn the_cursors_of_a_topic_that_has_long_been_quiet_expire_a_retention_after_they
     assert!(is_told(&mut world, reader, &first) && is_told(&mut world, reader, &event));
 }
 
-/// The cursor's key lies further back than the retention, and it is not at the end.
-#[test]
-fn a_reader_among_messages_from_clocks_that_were_weeks_behind_hears_of_no_expiry_before_any() {
-    let (mut world, keepers, [reader, writer]) = five(1);
-    start_all(&mut world);
+/// A cursor whose key lies further back than the retention, and which is not at the end.
+fn cursor_among_old_stamps(world: &mut World, reader: Node, writer: Node) -> Cursor {
     for offset in [-FORTY_DAYS_MS, 0] {
         world.nodes().for_each(|node| world.set_clock(node, offset));
         world.run_for(20 * SECOND);
         world.publish(writer, &topic(0), b"hello").unwrap();
     }
     let older = world.page(reader, &topic(0), Start::Latest, 1).unwrap().older.unwrap();
-    let cursor = world.page(reader, &topic(0), Start::Before(older), 1).unwrap().newer;
+    world.page(reader, &topic(0), Start::Before(older), 1).unwrap().newer
+}
+
+#[test]
+fn a_reader_among_messages_from_clocks_that_were_weeks_behind_hears_of_no_expiry_before_any() {
+    let (mut world, keepers, [reader, writer]) = five(1);
+    start_all(&mut world);
+    let cursor = cursor_among_old_stamps(&mut world, reader, writer);
     assert!(!is_told(&mut world, reader, &cursor));
     keepers.iter().for_each(|&store| world.kill(store));
     start_all(&mut world);
     assert!(!world.page(reader, &topic(0), Start::After(cursor), 1).unwrap().expired);
+}
+
+/// The topic has only ever had two messages, and both are still there.
+#[test]
+#[should_panic(expected = "it says expired in a network of 600 s")]
+fn nor_does_it_in_a_network_that_is_older_than_its_retention() {
+    for age in [0, 600] {
+        let mut world = with_retention(1, 5, 300 * SECOND);
+        world.run_for(age * SECOND);
+        let (reader, writer) = (world.relays()[0], Node(0));
+        let cursor = cursor_among_old_stamps(&mut world, reader, writer);
+        let page = world.page(reader, &topic(0), Start::After(cursor), 9).unwrap();
+        assert_eq!(world.history(reader, &topic(0)).unwrap().len(), 2);
+        assert!(!page.expired, "it says expired in a network of {age} s");
+    }
 }

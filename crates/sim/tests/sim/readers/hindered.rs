@@ -139,8 +139,7 @@ fn one_liar_among_three_makes_no_new_cursor_expire() {
 }
 
 /// They could say whether the reader has had a late message, which would only spare a repeat.
-#[test]
-fn a_page_does_not_wait_to_ask_dead_keepers_about_a_late_message() {
+fn read_a_late_message_beside_dead_keepers(has_missed_them: bool) {
     let mut world = World::running(Settings::default());
     let ([dead @ .., _, _, _], [reader, slow, _]) =
         (keepers(&world), world.relays().try_into().unwrap());
@@ -149,13 +148,24 @@ fn a_page_does_not_wait_to_ask_dead_keepers_about_a_late_message() {
     let cursor = world.page(reader, &topic(0), Start::Latest, 50).unwrap().newer;
     dead.into_iter().for_each(|home| world.kill(home));
     let late = publish(&mut world, slow, 1);
-    // The reader's node finds that its links are down.
-    partial_page(&mut world, reader, Start::Latest, 1).unwrap();
+    if has_missed_them {
+        partial_page(&mut world, reader, Start::Latest, 1).unwrap();
+    }
     world.run_for(5 * SECOND);
     let asked = world.now();
     let page = partial_page(&mut world, reader, Start::After(cursor), 50).unwrap();
     assert_eq!(ids(&page.messages), late);
-    assert!(world.now() - asked < SECOND, "{:?}", world.now() - asked);
+    assert!(world.now() - asked < SECOND, "it has waited {:?}", world.now() - asked);
+}
+
+#[test]
+fn a_page_does_not_wait_to_ask_dead_keepers_about_a_late_message() {
+    read_a_late_message_beside_dead_keepers(true);
+}
+
+#[test]
+fn nor_does_the_first_page_that_a_node_reads_after_their_death() {
+    read_a_late_message_beside_dead_keepers(false);
 }
 
 /// A lap that changes its keepers covers nothing, and is read again.

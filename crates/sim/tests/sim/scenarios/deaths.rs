@@ -65,9 +65,14 @@ fn a_dead_keeper_and_one_other_fault_need_no_operator() {
 
             let case = format!("{fault:?}, seed {seed}");
             let is_unrepaired = matches!(fault, EmptyDisk) && seed % 2 == 0;
+            let mut sent = vec![first];
             if is_unrepaired {
+                for store in world.stores().into_iter().filter(|it| ![dead, other].contains(it)) {
+                    assert_eq!(world.status(store).not_ready, None, "{store}: {case}");
+                }
+                sent.push(world.publish(user, &topic, b"meanwhile").expect(&case).0);
                 assert_eq!(world.history(user, &topic).err(), Some(Refusal::Unconfirmed), "{case}");
-                assert_eq!(unsure_history(&mut world, user), [first], "{case}");
+                assert_eq!(unsure_history(&mut world, user), sent, "{case}");
                 assert!(world.give_up(other, dead), "{case}");
                 world.run_for(30 * SECOND);
             }
@@ -75,8 +80,8 @@ fn a_dead_keeper_and_one_other_fault_need_no_operator() {
             for store in staying.filter(|&it| it != other || !matches!(fault, Leave)) {
                 assert_eq!(world.status(store).not_ready, None, "{store}: {case}");
             }
-            let (second, _) = world.publish(user, &topic, b"second").expect(&case);
-            assert_eq!(ids(&world.history(user, &topic).expect(&case)), [first, second]);
+            sent.push(world.publish(user, &topic, b"second").expect(&case).0);
+            assert_eq!(ids(&world.history(user, &topic).expect(&case)), sent);
         }
     }
 }
