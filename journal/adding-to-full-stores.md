@@ -40,3 +40,12 @@ would leave a group fewer than three larger keepers (`three_tiny_stores_stop_no_
 **What is left.** Tiny stores that are listed already, that join at the same moment, or whose larger fellows leave, can still make such a group. One of them must then leave.
 While three keepers of a group are full, what refused publishes left on fewer than three keeps those from being ready (`…beside_one_new_one`, which is expected to fail). They cannot tell it from what
 old disks have lost, and serve pages while all keepers are up.
+
+## A full home named no chapter
+
+A test of chapters failed on 5 seeds of 60, as the ring changed under a home that was full. Its keepers could not catch up, so they refused pointers too, and the topic took no publish.
+
+A keeper whose merge has failed only for room now takes whatever writes still fit. That needs the same sources as being ready, so the earlier groups are fenced. It also needs a sound disk, since one that is new
+to the span passes for whole only while it has taken nothing. The test is `keepers_that_have_no_room_to_catch_up_take_pointers_to_chapters`, and all 60 seeds pass.
+
+Passing over what a jury finds unacknowledged was only reasoned about: one lying juror would then cost a copy. Full keepers that lose power still take no pointer.

@@ -42,6 +42,8 @@ pub(crate) struct CatchUp {
     /// We have merged from enough sources, and wait only to fence an earlier group.
     readable: bool,
     room: Room,
+    /// Only room keeps us from being ready. So we take the writes that still fit, as a pointer to a chapter does.
+    writable: bool,
     /// All the stores that we wait for are gone.
     stranded: bool,
     /// The highest that we or a source entered the epoch with. We become ready at this one.
@@ -86,6 +88,7 @@ impl CatchUp {
             trouble: None,
             readable: false,
             room: Room::Untried,
+            writable: false,
             stranded: false,
             generation: memory.entered,
             next_raise: now,
@@ -151,6 +154,7 @@ impl CatchUp {
             Access::Read | Access::Incomplete if self.readable => Ok(()),
             Access::Incomplete if self.room == Room::Cramped => Ok(()),
             Access::Incomplete if self.room == Room::Lacking => Err(Refusal::Full),
+            Access::Write if self.writable => Ok(()),
             Access::Write if self.trouble == Some(StoreError::Full) => Err(Refusal::Full),
             _ if self.stranded => Err(Refusal::Stranded),
             _ => Err(Refusal::CatchingUp),
@@ -394,6 +398,11 @@ impl CatchUp {
                         cx.port.actions.push_back(Action::Changed);
                     }
                 }
+                // A disk that is new to the span passes for whole only while it has taken no writes.
+                self.writable |= error == StoreError::Full
+                    && in_time
+                    && memory.disk == Disk::Sound
+                    && self.quorum(cx, memory).awaited(Access::Write).is_none();
                 self.trouble = Some(error);
                 false
             }

@@ -1,5 +1,6 @@
 //! Catch-up and repair copy all that they should, and end.
 
+use base::Topic;
 use mesh::{Command, Reply, Start};
 use sim::{Disk, Node, Role, Settings, Wires, World};
 
@@ -226,4 +227,22 @@ fn five_full_stores_are_ready_beside_seven_new_ones() {
 #[should_panic(expected = "cannot catch up: the store is full")]
 fn five_full_stores_are_ready_beside_one_new_one() {
     assert_ready_after_adding(1);
+}
+
+/// A topic whose home is full can go on only in a chapter.
+#[test]
+fn keepers_that_have_no_room_to_catch_up_take_pointers_to_chapters() {
+    let mut settings = Settings { seed: 2, stores: 5, relays: 0, ..Settings::default() };
+    settings.log.max_bytes = 5_000_000;
+    let mut world = World::running(settings);
+    assert!(refused(&mut world, 1000, 16_000) > 0);
+    add_stores(&mut world, 1, 10_000_000);
+    let stores = world.stores();
+    let stuck = world.statuses(&stores).into_iter().filter(|it| it.not_ready.is_some());
+    assert!(stuck.count() >= 3);
+    for number in 0..16 {
+        let contents = Topic::contents(topic(number).id());
+        let mut answers = stores.iter().map(|&keeper| world.publish(keeper, &contents, b"p"));
+        assert!(answers.any(|it| it.is_ok()), "topic {number}");
+    }
 }
