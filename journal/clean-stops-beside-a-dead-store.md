@@ -6,10 +6,11 @@
 
 **Cause.** A stopped folder may be a backup, so three fellows must confirm that no later life exists. Four stores with one dead have two. And only a store that had been ready in the very same epoch asked at all.
 
-**Fix.** A confirmed disk now counts as a source in a changed group too. Each group that it has been in must confirm it. And a stop leaves the note in memory as well as in the folder. If both fit, no later process has run on that machine, and among four two fellows are enough.
+**Fix.** A confirmed disk now counts as a source in a changed group too. Each group that it has been in must confirm it.
 
-**Wrong guess: that two are enough whenever the folder shows no fence.** Say A, B and C go on without D, and acknowledge a message. A and B are then restored from their stopped folders, C is down, and D starts. Those three have the same folders as if C had died before the stop. So whoever serves in that case gives a hole in this one, with two disks lost. Three of four that have all rebooted therefore still wait.
+**Wrong guess: that two are enough whenever the folder shows no fence.** Say A, B and C go on without D, and acknowledge a message. A and B are then restored from their stopped folders, C is down, and D starts. Those three have the same folders as if C had died before the stop. So whoever serves in that case gives a hole in this one, with two disks lost.
 
-**Tests.** `three_of_four_that_were_stopped_cleanly…`, `stores_that_were_stopped_cleanly…` and, for the hole, `two_restored_stores_of_four…`, in the simulator's `regrouping.rs`.
+**Undone: two fellows among four, if a note in memory fitted too.** A tester of the fixes got holes from that. The note says only that no later process used that path on that machine.
+A and B can have run on elsewhere while D was excused, and D never hears of it. So three of four still wait for a dead store that was not excused before they stopped.
 
-**Cost.** A file of some 40 bytes stays in `/dev/shm` after a stop, until the next start or reboot.
+**Tests.** `three_of_four_that_were_stopped_cleanly…`, which is expected to fail, `stores_that_were_stopped_cleanly…` and, for the hole, `two_restored_stores_of_four…`, in the simulator's `regrouping` tests.

@@ -57,8 +57,6 @@ pub enum Intact {
     Unknown,
     /// A marker in the folder says so, and may be in a copy of the folder too.
     ByMarker,
-    /// So does this machine's memory: no later process has run here, so the folder is no backup.
-    ByMarkerAndMemory,
     /// This machine's memory says so, and that the process has ended. `clock` is its last
     /// [`Action::NoteClock`], with the time since.
     ByMemory { clock: Option<Stamp> },

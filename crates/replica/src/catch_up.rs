@@ -107,12 +107,7 @@ impl CatchUp {
             standing.is_some_and(|it| is_current(cx, id, &it.0)) && cx.fellows.beat(id).is_some()
         };
         let confirms = |group: &Vec<NodeId>| {
-            // Among four, all three fellows would know of a life on another machine. A later one on
-            // this machine may be known to only two, and a marker alone cannot rule that out.
-            let needed = match cx.stopped_here && group.len() < GROUP {
-                true => COPIES - 1,
-                false => COPIES.min(group.len() - 1),
-            };
+            let needed = COPIES.min(group.len() - 1);
             !group.contains(&cx.me) || group.iter().filter(heard).count() >= needed
         };
         // Our last life may have given marks that the fellows' clocks take a moment to pass.

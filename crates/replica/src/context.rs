@@ -43,8 +43,6 @@ pub(crate) struct Context {
     pub caught_up: bool,
     /// We have the clock that the keepers share.
     pub clock_in_use: bool,
-    /// Our last life was stopped on this machine, and had nothing left to confirm.
-    pub stopped_here: bool,
     /// Where the arrival clock of our last life ended, if we know.
     pub left_off: Option<Stamp>,
     /// The keepers of other spans whose word a vote of ours depends on.

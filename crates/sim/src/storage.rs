@@ -92,8 +92,7 @@ impl Storage {
     pub fn take_notes(&mut self, now: Instant) -> Intact {
         let clock = self.clock.take().map(|(clock, at)| clock + (now - at));
         match (std::mem::take(&mut self.noted), std::mem::take(&mut self.disk.stopped)) {
-            (true, true) => Intact::ByMarkerAndMemory,
-            (false, true) => Intact::ByMarker,
+            (_, true) => Intact::ByMarker,
             (true, false) => Intact::ByMemory { clock },
             (false, false) => Intact::Unknown,
         }
@@ -130,7 +129,7 @@ impl Storage {
         }
         (self.saves, self.syncing) = (Vec::new(), 0);
         self.disk.stopped |= how == Crash::Stop && self.noted;
-        self.noted &= how != Crash::PowerCut;
+        self.noted &= how == Crash::Kill;
         let Some(log) = self.log.take() else { return };
         if log.syncing > 0 && rng.bool() {
             let steps = (how == Crash::PowerCut).then(|| rng.u64(..STEPS_IN_APPEND));

@@ -1,7 +1,7 @@
 //! How a store knows that its folder is as its last process left it, and has not gone back.
 //!
 //! The process notes how far the folder has come after each sync, before anybody is told of it.
-//! The note is in shared memory, which outlives a crash and is in no backup. A clean stop copies it
+//! The note is in shared memory, which outlives a crash and is in no backup. A clean stop moves it
 //! into the folder, where it also outlives a reboot. In memory it also has the arrival clock, and is
 //! locked while its process lives.
 
@@ -21,8 +21,6 @@ use store::Condition;
 use super::state::Version;
 
 const FILE: &str = "stopped";
-/// Ends the name of a note in memory whose process was stopped.
-const STOPPED: &str = "stopped";
 const MEMORY: &str = "/dev/shm";
 const TMPFS: FsWord = 0x0102_1994;
 
@@ -54,7 +52,7 @@ struct Note {
     clock: Option<(Stamp, Duration)>,
 }
 
-/// Copies the note into the folder when it is dropped, which must be after the last write.
+/// Moves the note into the folder when it is dropped, which must be after the last write.
 pub struct Marker {
     in_folder: PathBuf,
     in_memory: Option<PathBuf>,
@@ -67,17 +65,14 @@ impl Marker {
     pub fn open(data: &Path, found: Position, own: Position) -> (Self, Intact) {
         let (in_folder, in_memory) = (data.join(FILE), memory_path(data));
         let owner = fs::metadata(data.join(super::STATE_FILE)).map(|it| it.uid()).ok();
-        let stopped = in_memory.as_ref().map(|path| path.with_extension(STOPPED));
-        let notes = [in_memory.as_ref(), stopped.as_ref(), Some(&in_folder)]
-            .map(|path| take(path?, owner?));
+        let notes = [in_memory.as_ref(), Some(&in_folder)].map(|path| take(path?, owner?));
         let intact = match notes.map(|note| note.filter(|it| found.has_reached(&it.position))) {
             // A marker may have been copied, so the life that left one must end.
-            [_, Some(_), Some(_)] => Intact::ByMarkerAndMemory,
-            [_, None, Some(_)] => Intact::ByMarker,
-            [Some(note), _, None] => Intact::ByMemory {
+            [_, Some(_)] => Intact::ByMarker,
+            [Some(note), None] => Intact::ByMemory {
                 clock: note.clock.map(|(clock, at)| clock + uptime().saturating_sub(at)),
             },
-            [None, _, None] => Intact::Unknown,
+            [None, None] => Intact::Unknown,
         };
 
         let file = in_memory.as_ref().and_then(|path| {
@@ -129,10 +124,7 @@ impl Drop for Marker {
     fn drop(&mut self) {
         // It is not synced: one that is lost or cut short only costs the next start a catch-up.
         match fs::write(&self.in_folder, codec::encode(&self.lock().0)) {
-            Ok(()) => {
-                self.in_memory.iter().for_each(|it| _ = fs::rename(it, it.with_extension(STOPPED)));
-                self.forget();
-            }
+            Ok(()) => self.forget(),
             Err(error) => tracing::warn!(%error, "cannot mark the data folder as cleanly stopped"),
         }
     }
@@ -195,8 +187,7 @@ mod tests {
                 let intact = |writer| Marker::open(data, found, at(writer, 0, 0, 0)).1;
                 match intact(3) {
                     Intact::Unknown => assert!(found != left || (crash && !shared)),
-                    Intact::ByMarker => assert!(found == left && !crash && !shared),
-                    Intact::ByMarkerAndMemory => assert!(found == left && !crash),
+                    Intact::ByMarker => assert!(found == left && !crash),
                     Intact::ByMemory { clock } => {
                         assert!(found == left && crash && clock > Some(Stamp(1 << 50)))
                     }
@@ -204,18 +195,6 @@ mod tests {
                 assert_eq!(intact(4), Intact::Unknown, "the last process saved nothing");
             }
         }
-    }
-
-    #[test]
-    fn a_restored_marker_is_not_borne_out_by_memory() {
-        let folder = tempfile::tempdir().unwrap();
-        let (data, backup) = (folder.path(), at(1, 5, 5, 5));
-        fs::write(data.join(super::super::STATE_FILE), "").unwrap();
-        drop(Marker::open(data, Position::default(), backup));
-        let marker = fs::read(data.join(FILE)).unwrap();
-        drop(Marker::open(data, backup, at(2, 1, 6, 6)));
-        fs::write(data.join(FILE), marker).unwrap();
-        assert_eq!(Marker::open(data, backup, at(3, 0, 0, 0)).1, Intact::ByMarker);
     }
 
     #[test]

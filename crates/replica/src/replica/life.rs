@@ -30,7 +30,6 @@ impl Replica {
         let recovery = Recovery::new(&condition, saved.as_ref(), same_life);
         let Saved { memories, seen, anchor, roll, generation, seals, .. } =
             saved.unwrap_or_default();
-        let stopped_here = intact == Intact::ByMarkerAndMemory && roll.resuming.is_empty();
         let intact = intact != Intact::Unknown && roll.life.number > 0;
         let ((life, waits), sure_round) = match same_life {
             true => ((roll.life, true), roll.sure_round),
@@ -80,7 +79,6 @@ impl Replica {
                 earlier: None,
                 caught_up: same_life && roll.caught_up,
                 clock_in_use: false,
-                stopped_here,
                 left_off: roll.stopped_at.filter(|_| intact).max(carried),
                 consulted: <_>::default(),
                 alone_at: now.instant,

@@ -396,7 +396,9 @@ fn stores_that_were_stopped_cleanly_do_not_wait_for_a_dead_one_after_a_change_of
     });
 }
 
+/// Their folders may be old copies, which two fellows cannot rule out. See the next test.
 #[test]
+#[should_panic(expected = "5 of 5 seeds")]
 fn three_of_four_that_were_stopped_cleanly_do_not_wait_for_the_dead_one() {
     assert_none(5, |seed| {
         let mut world = stopped_beside_a_dead_one(seed, 4);
@@ -405,25 +407,15 @@ fn three_of_four_that_were_stopped_cleanly_do_not_wait_for_the_dead_one() {
     });
 }
 
-/// Their folders are the same as those of the next test, which must not be served.
-#[test]
-#[should_panic(expected = "5 of 5 seeds")]
-fn three_of_four_that_were_stopped_cleanly_and_rebooted_do_not_wait_for_the_dead_one() {
-    assert_none(5, |seed| {
-        let mut world = stopped_beside_a_dead_one(seed, 4);
-        for store in (1..4).map(Node) {
-            world.swap_disk(store, world.disk(store).snapshot());
-            world.start(store);
-        }
-        Some(world.settle(30 * SECOND).is_err())
-    });
-}
-
-/// Three go on without the fourth. Two of them then go back to their stopped folders, and meet it.
+/// Three excuse the fourth, and restart. Two of them then go back to their stopped folders, and meet it.
 #[test]
 fn two_restored_stores_of_four_do_not_go_on_with_one_that_missed_their_restart() {
-    assert_none(5, |seed| {
-        let mut world = stopped_beside_a_dead_one(seed, 4);
+    assert_none(10, |turn| {
+        let (seed, stops_again) = (turn / 2, turn % 2 == 1);
+        let mut world = filled(lossy(seed, 4));
+        world.stop(Node(0));
+        world.run_for(30 * SECOND);
+        (1..4).for_each(|store| world.stop(Node(store)));
         let backups = [1, 2].map(|store| (Node(store), world.disk(Node(store)).snapshot()));
         (1..4).for_each(|store| world.start(Node(store)));
         world.settle(30 * SECOND).unwrap();
@@ -434,9 +426,11 @@ fn two_restored_stores_of_four_do_not_go_on_with_one_that_missed_their_restart()
             world.swap_disk(store, backup);
             world.start(store);
             // A second stop does not make the folder any newer.
-            world.run_for(SECOND);
-            world.stop(store);
-            world.start(store);
+            if stops_again {
+                world.run_for(SECOND);
+                world.stop(store);
+                world.start(store);
+            }
         }
         world.run_for(30 * SECOND);
         Some(has_hole(&mut world, &topic(0), &[id]))
