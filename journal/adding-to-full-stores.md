@@ -49,3 +49,5 @@ A keeper whose merge has failed only for room now takes whatever writes still fi
 to the span passes for whole only while it has taken nothing. The test is `keepers_that_have_no_room_to_catch_up_take_pointers_to_chapters`, and all 60 seeds pass.
 
 Passing over what a jury finds unacknowledged was only reasoned about: one lying juror would then cost a copy. Full keepers that lose power still take no pointer.
+
+That shifted the timing of `they_serve_no_hole_though…`, which then showed a false cause: a page that a full keeper refused said that two keepers did not answer. It now says that a keeper is full.

@@ -207,8 +207,7 @@ fn assert_ready_after_adding(count: usize) {
         let mut world = World::running(settings);
         assert!(refused(&mut world, 1000, 16_000) > 0);
         add_stores(&mut world, count, 10_000_000);
-        // What a publish leaves on a home meanwhile spreads at the next ten-minute comparison.
-        assert_eq!(world.settle(660 * SECOND), Ok(()), "seed {seed}");
+        assert_eq!(world.settle(120 * SECOND), Ok(()), "seed {seed}");
     }
 }
 

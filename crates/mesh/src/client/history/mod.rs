@@ -332,7 +332,9 @@ impl History {
             // One busy keeper is as good as silent, unless this node meets queues everywhere.
             let is_load = reason.is_for_load() && (at.strained || reason.party() != Party::Keeper);
             let is_ours = is_load || reason.is_for_debt() || reason.is_own();
-            if is_unsure && !is_ours { Refusal::Unconfirmed } else { reason }
+            // A keeper that has no room to catch up is not down, and needs another remedy.
+            let is_plain = is_ours || reason == Refusal::Full;
+            if is_unsure && !is_plain { Refusal::Unconfirmed } else { reason }
         };
         let step = match (paging.waiting.take().map(|it| *it), result) {
             (Some(Waiting::Located(round, late)), _) => paging.take_located(round, late, &findings),
