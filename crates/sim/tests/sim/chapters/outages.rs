@@ -10,7 +10,7 @@ use super::liars::keepers;
 use super::readers::{newcomer, point, read_on};
 use super::{Busy, small_chapters};
 use crate::readers::partial_page;
-use crate::{SECOND, ids, topic};
+use crate::{SECOND, ids, lossy, topic};
 
 /// A topic that has had so many chapters, a cursor at its end, and a node that has read none of it.
 /// Two keepers of its home are down, so that node cannot be sure of its contents.
