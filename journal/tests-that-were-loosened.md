@@ -35,3 +35,22 @@ It covers d4201c9 to fdb2130, and looked again at the changes since 4ed7657. It 
 | the ledger's minute before blame | runs from the first refusal | Right: the old test demanded [the bug](blaming-a-severed-relay.md). |
 | a lost answer on the chat page, and a lapsed stamp in its client | expect "unconfirmed" | Right: the old tests took [an echo for a receipt](an-echo-is-no-receipt.md). |
 | `changes_survive_restarts…`, `splits.rs`, the outages of `tools/check`, the tests of keys of retries | followed their code | As strict, or stricter. |
+
+## A third review
+
+It covers fdb2130 to a2b8772, and was made by a model that wrote none of those changes.
+
+| test | what had happened | outcome |
+|---|---|---|
+| `a_dead_keeper_and_one_other_fault_need_no_operator` | expects refused pages and a `give-up`, if a disk is lost before the dead keeper's messages are repaired | That is the recorded cost of [a fix](a-liar-beside-a-lost-disk.md). But it had also stopped asking for a publish and for ready fellows before the `give-up`. Both are restored, and pass. |
+| two tests of a liar beside a lost disk | the third home returns after a minute | The same cost. Every page before then is still checked. |
+| the trials' check of refusals | after a store had lost data beside another fault, excused any store that was not ready | Wider than that cost. Only a store that has lost data may now wait. Seeds 0 to 299 pass. It still need not have lost them just then. |
+| the trials' check that no operator is needed | lets such a store wait for a destroyed one that was not excused | The same cost, and only for that reason in its health check. |
+| `a_page_does_not_wait_to_ask_dead_keepers…` | reads a page first, by which its node learns of the deaths | An easier case. The old one passes, and is restored beside it as `nor_does_the_first_page…`. |
+| the trials' readers | only those of one topic drop their cursors | Stricter than at fdb2130. That topic's earlier holes are still forgiven. |
+| the trials' check of early expiry | counts from the first hand-over among the copies that were synced | Right: a disk that hangs syncs last what it was given first. |
+| the turnover trial | leaves its address to an emptied store that never met the network | Right: nobody could have dialled it. |
+| `a_node_forgets_the_chapters_whose_pointers_have_expired` | wants a bookmark in each of 59 seconds, where it took six samples | Right: the last sample lay beyond the retention of 60 s. |
+| `without_three_copies_there_is_a_refusal_and_no_echo` | allows one notice after the refusal | Right: see [a refused message](a-refused-message-that-others-saw.md). An echo still fails it. |
+| the clients' tests of a greeting that waited | two that agree no longer set the clock back | Right: the old tests demanded [the bug](a-greeting-that-waited.md). |
+| `one_machines_strangers_leave_places…`, `a_retry_from_before_the_upgrade…`, the clients' tests of repeats, `readers/anchors.rs`, the tests of offers, the store's model, the check with another network's folder | followed their code | As strict, or stricter. |
