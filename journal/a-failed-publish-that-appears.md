@@ -41,6 +41,18 @@ One that was refused for load is noted only once a search has failed, so that ov
 
 **Cost.** Two saves for each, and up to 16 MiB of sealed records on the node's disk. One small read for a batch of failed publishes, repeated while a keeper is away. Such a message can be late by an eighth of the outage, and a cursor may get it twice.
 
+## In a chapter whose keepers change
+
+**Found by** a tester of these fixes. The only holder was down while stores joined, and took its place. All five present keepers lacked the message, so its node stopped looking. The holder then returned and handed it over.
+
+**Fix.** The node notes the keepers at the time of the publish, and stops early only when each of those has answered too.
+
+**Rejected: publishing it at the home whenever the keepers have changed.** Publishes that left no copy would then appear.
+
+**Test.** `a_failed_publish_that_a_former_keeper_hands_over_reaches_streams_and_cursors`.
+
+**Cost.** A note is 161 bytes longer. One whose chapter has changed keepers is looked for, ever more rarely, for the whole day, and counts against the limits below meanwhile.
+
 ## What is left
 
 In a chapter, the miss remains if the node dies before the publish has failed (`such_a_publish_reaches_them_though_its_node_has_crashed_before_it_failed`): a note before each publish would cost them all a sync. It also remains if the outage lasts a day, or past 16,384 failed publishes or 16 MiB of them.

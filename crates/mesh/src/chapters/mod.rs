@@ -82,9 +82,15 @@ impl Chapters {
     }
 
     /// Returns what the parts below are to do with a user's command, if anything.
-    pub fn handle_command(&mut self, now: Now, call: Call, command: Command) -> Option<Command> {
+    pub fn handle_command(
+        &mut self,
+        cx: &Context,
+        call: Call,
+        command: Command,
+    ) -> Option<Command> {
+        let now = cx.now;
         match command {
-            Command::Publish(record) => Some(Command::Publish(self.place(now, call, record))),
+            Command::Publish(record) => Some(Command::Publish(self.place(cx, call, record))),
             Command::History { topic, start, limit, max_bytes, partial } => {
                 let deadline = now.instant + DEADLINE;
                 let request = Request {
@@ -310,10 +316,11 @@ impl Chapters {
             || self.books.get(&topic.id()).is_some_and(|book| book.chapters().len() > 0)
     }
 
-    fn place(&mut self, now: Now, call: Call, record: Record) -> Record {
+    fn place(&mut self, cx: &Context, call: Call, record: Record) -> Record {
         let Some(book) = self.books.get(&record.topic()) else { return record };
-        let placed = self.writes.place(now.instant, book, (call, &record), now.instant + DEADLINE);
-        self.handle_hint(now, call, record.topic());
+        let now = cx.now.instant;
+        let placed = self.writes.place(now, (book, cx.directory), (call, &record), now + DEADLINE);
+        self.handle_hint(cx.now, call, record.topic());
         placed.unwrap_or(record)
     }
 
@@ -401,7 +408,7 @@ impl Chapters {
     fn on_updated(&mut self, cx: &Context, topic: TopicId, is_fresh: bool) {
         let book = &mut self.books[&topic];
         (book.updated, book.readers) = (cx.now.instant, book.readers - 1);
-        self.writes.on_updated(cx.now.instant, book, &mut self.calls, is_fresh);
+        self.writes.on_updated(cx.now.instant, (book, cx.directory), &mut self.calls, is_fresh);
         self.plan(cx, topic, |planner, desk| planner.on_updated(desk, is_fresh));
     }
 

@@ -6,7 +6,9 @@
 
 use std::time::Duration;
 
-use base::{Instant, Key, Map, NodeId, Record, Stamp, TopicId, codec};
+use arrayvec::ArrayVec;
+use base::{GROUP, Instant, Key, Map, NodeId, Record, Stamp, TopicId, codec};
+use serde::{Deserialize, Serialize};
 
 use super::Chapters;
 use super::book::{arrival, is_timely};
@@ -33,10 +35,18 @@ pub struct Strays {
     stale: Vec<Vec<u8>>,
 }
 
+/// Where a publish was sent.
+#[derive(Serialize, Deserialize)]
+pub struct Target {
+    pub chapter: TopicId,
+    pub closes: Stamp,
+    /// The chapter's keepers at that time.
+    pub keepers: ArrayVec<NodeId, GROUP>,
+}
+
 struct Stray {
     record: Record,
-    chapter: TopicId,
-    closes: Stamp,
+    target: Target,
     /// When its publish was over.
     since: Instant,
     /// Never, while it waits for an answer.
@@ -54,17 +64,17 @@ pub enum Note {
 
 impl Stray {
     fn key(&self) -> Vec<u8> {
-        [self.chapter.0, self.record.id().0].concat()
+        [self.target.chapter.0, self.record.id().0].concat()
     }
 }
 
 impl Chapters {
     /// Goes on with the values of an earlier run's [`Action::SaveStray`]s.
     pub fn with_strays(mut self, now: Instant, saved: impl Iterator<Item = Vec<u8>>) -> Self {
-        let notes = saved.flat_map(|it| codec::decode::<(Record, TopicId, Stamp)>(&it));
-        for (number, (record, chapter, closes)) in (Call::INNER..).zip(notes) {
+        let notes = saved.flat_map(|it| codec::decode::<(Record, Target)>(&it));
+        for (number, (record, target)) in (Call::INNER..).zip(notes) {
             let call = Call { number, ..Call::NOBODY };
-            self.writes.strays.add((call, &record), (chapter, closes), now, Note::Saved);
+            self.writes.strays.add((call, &record), target, now, Note::Saved);
         }
         self
     }
@@ -75,14 +85,14 @@ impl Strays {
     pub fn add(
         &mut self,
         (call, record): (Call, &Record),
-        (chapter, closes): (TopicId, Stamp),
+        target: Target,
         deadline: Instant,
         note: Note,
     ) {
         if self.all.len() < MAX_STRAYS && self.bytes < MAX_BYTES && !self.all.contains_key(&call) {
             self.bytes += record.bytes().len();
             let (record, since, due) = (record.clone(), deadline, deadline + PAUSE);
-            self.all.insert(call, Stray { record, chapter, closes, since, due, note });
+            self.all.insert(call, Stray { record, target, since, due, note });
         }
     }
 
@@ -110,13 +120,14 @@ impl Strays {
         }
         for stray in self.all.values_mut().filter(|it| it.note == Note::Due) {
             stray.note = Note::Saved;
-            let value = codec::encode(&(&stray.record, stray.chapter, stray.closes));
+            let value = codec::encode(&(&stray.record, &stray.target));
             calls.push(Action::SaveStray(stray.key(), Some(value)));
         }
         let first = self.all.values().filter(|it| it.due <= now).min_by_key(|it| it.due);
         let Some(first) = first.filter(|_| self.sought.is_empty()) else { return };
-        let (me, chapter) = (first.record.origin(), first.chapter);
-        let due = self.all.iter_mut().filter(|(_, it)| it.chapter == chapter && it.due <= now);
+        let (me, chapter) = (first.record.origin(), first.target.chapter);
+        let due =
+            self.all.iter_mut().filter(|(_, it)| it.target.chapter == chapter && it.due <= now);
         let mut keys: Vec<Key> = Vec::new();
         for (call, stray) in due.take(BATCH) {
             stray.due = Instant::MAX;
@@ -135,15 +146,17 @@ impl Strays {
         is_whole: bool,
     ) {
         for call in std::mem::take(&mut self.sought) {
-            let Some(Stray { record, closes, .. }) = self.all.get(&call) else { continue };
+            let Some(Stray { record, target, .. }) = self.all.get(&call) else { continue };
             let arrivals: Vec<_> =
                 findings.iter().flat_map(|it| arrival(&it.1, record.key())).collect();
+            // A former keeper may still hold a copy, and hand it over when it returns.
+            let has_answered = |keeper| findings.iter().any(|it| it.0 == keeper);
             // A chapter's end is read from all its keepers but one.
-            if arrivals.iter().filter(|at| is_timely(**at, *closes)).count() > 1 {
+            if arrivals.iter().filter(|at| is_timely(**at, target.closes)).count() > 1 {
                 self.forget(call);
             } else if !arrivals.is_empty() {
                 calls.ask(call, Purpose::BringHome(call), Command::Publish(record.clone()));
-            } else if is_whole {
+            } else if is_whole && target.keepers.iter().copied().all(has_answered) {
                 self.forget(call);
             } else {
                 self.postpone(now, call);

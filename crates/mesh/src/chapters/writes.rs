@@ -3,10 +3,11 @@
 use std::time::Duration;
 
 use base::{Instant, Map, Party, Record, Refusal, Set, Stamp, TopicId};
+use membership::Directory;
 
 use super::book::{Book, Chapter, MARGIN};
 use super::calls::{Action, Calls};
-use super::strays::{Note, Strays};
+use super::strays::{Note, Strays, Target};
 use crate::api::{Call, Published, Reply};
 use crate::client::Unplaced;
 
@@ -26,8 +27,7 @@ pub struct Writes {
 
 struct Placed {
     record: Record,
-    chapter: TopicId,
-    closes: Stamp,
+    target: Target,
     deadline: Instant,
 }
 
@@ -36,21 +36,24 @@ impl Writes {
     pub fn place(
         &mut self,
         now: Instant,
-        book: &Book,
+        (book, directory): (&Book, &Directory),
         (call, record): (Call, &Record),
         deadline: Instant,
     ) -> Option<Record> {
-        Some(self.place_in(book.choose(now, record.sent_at())?, (call, record), deadline))
+        let chosen = book.choose(now, record.sent_at())?;
+        Some(self.place_in((chosen, directory), (call, record), deadline))
     }
 
     fn place_in(
         &mut self,
-        chosen: &Chapter,
+        (chosen, directory): (&Chapter, &Directory),
         (call, record): (Call, &Record),
         deadline: Instant,
     ) -> Record {
         let (chapter, closes) = (chosen.id, chosen.terms.closes);
-        self.placed.insert(call, Placed { record: record.clone(), chapter, closes, deadline });
+        let keepers = directory.group(chapter.prefix()).keepers.clone();
+        let target = Target { chapter, closes, keepers };
+        self.placed.insert(call, Placed { record: record.clone(), target, deadline });
         record.in_chapter(chapter)
     }
 
@@ -66,10 +69,10 @@ impl Writes {
         if result.is_ok() {
             self.strays.forget(call);
         }
-        let Some(Placed { record, chapter, closes, deadline }) = self.placed.swap_remove(&call)
-        else {
+        let Some(Placed { record, target, deadline }) = self.placed.swap_remove(&call) else {
             return Some(result);
         };
+        let Target { chapter, closes, .. } = target;
         // Readers may take a planner's word that it has closed, once the home's clock has passed that time.
         let at_home = books.get(&record.topic()).map_or(Stamp(0), |book| book.clock(now));
         let is_late =
@@ -77,7 +80,7 @@ impl Writes {
         if is_late || result.as_ref().is_err_and(|it| *it != Refusal::NeverStored) {
             let is_for_load = result.as_ref().is_err_and(|it| it.is_for_load());
             let note = if is_for_load { Note::Deferred } else { Note::Due };
-            self.strays.add((call, &record), (chapter, closes), deadline, note);
+            self.strays.add((call, &record), target, deadline, note);
         }
         let (reason, until) = match result {
             Ok(_) if is_late => (Refusal::StaleView, Instant::MAX),
@@ -101,7 +104,13 @@ impl Writes {
         self.waiting.entry(unplaced.record.topic()).or_default().push(unplaced);
     }
 
-    pub fn on_updated(&mut self, now: Instant, book: &Book, calls: &mut Calls, is_fresh: bool) {
+    pub fn on_updated(
+        &mut self,
+        now: Instant,
+        (book, directory): (&Book, &Directory),
+        calls: &mut Calls,
+        is_fresh: bool,
+    ) {
         for waiting in self.waiting.swap_remove(&book.topic).unwrap_or_default() {
             let Unplaced { call, record, mut reason, deadline } = waiting;
             if reason == Refusal::NeverStored {
@@ -111,11 +120,13 @@ impl Writes {
                 if !is_fresh {
                     reason = Refusal::Unreachable;
                 } else if let Some(chapter) = book.chapters().find(may_hold) {
-                    let record = self.place_in(chapter, (call, &record), deadline);
+                    let record = self.place_in((chapter, directory), (call, &record), deadline);
                     calls.push(Action::Republish { call, record, deadline });
                     continue;
                 }
-            } else if let Some(record) = self.place(now, book, (call, &record), deadline) {
+            } else if let Some(record) =
+                self.place(now, (book, directory), (call, &record), deadline)
+            {
                 calls.push(Action::Republish { call, record, deadline });
                 continue;
             }

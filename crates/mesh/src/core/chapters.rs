@@ -17,7 +17,8 @@ impl Core {
 
     pub(super) fn on_user_command(&mut self, call: Call, command: Command) {
         self.calls.on_command(call, &command);
-        if let Some(command) = self.chapters.handle_command(self.now, call, command) {
+        let (chapters, cx) = self.chapters();
+        if let Some(command) = chapters.handle_command(&cx, call, command) {
             self.on_command(call, command);
         }
     }
