@@ -171,6 +171,11 @@ impl Page {
             signs,
         }
     }
+
+    /// Whether a reader lacked nothing already, where this page of newer messages began.
+    pub(crate) fn finds_nothing_unread(&self) -> bool {
+        self.messages.is_empty() && self.complete && !self.more && !self.expired
+    }
 }
 
 #[derive(Clone, Debug, Serialize)]

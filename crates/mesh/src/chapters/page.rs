@@ -57,7 +57,8 @@ pub struct Spanning {
     voids: usize,
     /// The contents have been read since the page was asked for.
     has_contents: bool,
-    complete: bool,
+    /// The key beyond which it lacks some part, unless it is complete.
+    gap: Option<Key>,
     expired: bool,
     /// The cause, should it run out of time.
     pub delay: Refusal,
@@ -90,13 +91,18 @@ impl Spanning {
             spent,
             voids,
             has_contents,
-            complete: true,
+            gap: None,
             expired,
         }
     }
 
     pub fn on_contents(&mut self, complete: bool) {
-        (self.has_contents, self.complete) = (true, self.complete && complete);
+        self.has_contents = true;
+        self.gap = if complete { self.gap } else { Some(Key::MIN) };
+    }
+
+    fn is_complete(&self) -> bool {
+        self.gap.is_none()
     }
 
     pub fn on_part(&mut self, book: &mut Book, id: TopicId, page: Result<Page, Refusal>) {
@@ -108,7 +114,10 @@ impl Spanning {
             true => page.signs.reach.is_some_and(|reach| self.from.is_beyond(reach)),
             false => page.expired,
         };
-        self.complete &= page.complete;
+        if !page.complete {
+            let begins = book.get(id).map_or(Key::MIN, |it| it.terms.before());
+            self.gap = Some(self.gap.map_or(begins, |gap| gap.min(begins)));
+        }
         book.on_reach(page.signs.reach.filter(|_| page.complete && id.is_chapter()));
         // Other marks may be the reader's own, which say nothing to anybody else.
         if !(self.is_onward() && page.more) {
@@ -352,8 +361,8 @@ impl Spanning {
 
     fn finish(&self, book: &Book, entries: &[Entry], cut: Option<Key>) -> Page {
         let mut page = Page::empty(self.from.cursor());
-        (page.more, page.complete) = (cut.is_some(), self.complete);
-        let at_end = self.complete && matches!(self.request.start, Start::Latest);
+        (page.more, page.complete) = (cut.is_some(), self.is_complete());
+        let at_end = self.is_complete() && matches!(self.request.start, Start::Latest);
         if self.is_onward() {
             self.finish_onward(book, entries, cut, &mut page);
             let first = page.messages.first().map(|it| cursor::previous(it.key));
@@ -369,7 +378,8 @@ impl Spanning {
             let past = self.past(book, cut);
             let older = |cut| self.boundary(book, (cursor::previous(cut), past), false).cursor();
             page.older = cut.map(older);
-            page.newer = self.ending(book, self.boundary(book, (newest, past), true), at_end);
+            let newer = self.boundary(book, (newest, past), true);
+            page.newer = self.ending(book, newer.doubting(self.gap.and(Some(newest))), at_end);
         }
         page
     }
@@ -388,10 +398,12 @@ impl Spanning {
             }
             if let Some(message) = alike.iter().find_map(|it| self.message(book, it)) {
                 page.messages.push(message.clone());
+                place.doubt(self.doubted(message.key, place.through()));
                 page.cursors.push(place.cursor());
             }
         }
         place.pass(cut.unwrap_or(Key::MIN));
+        place.doubt(self.doubted(cut.unwrap_or(Key::MAX), place.through()));
         for ((id, part), taken) in self.parts.iter().zip(taken) {
             let next = part.messages.get(taken).map(|it| cursor::previous(it.key));
             let had = next.or(self.reach(part)).unwrap_or(Key::MAX);
@@ -405,8 +417,15 @@ impl Spanning {
                 _ => {}
             }
         }
-        page.newer = self.ending(book, place.restated(book), self.complete && !page.more);
+        page.newer = self.ending(book, place.restated(book), self.is_complete() && !page.more);
         page.expired = self.expired || book.reach().is_some_and(|it| self.from.is_beyond(it));
+    }
+
+    /// Beyond which key a reader at `through` may lack messages, once it has this page up to `key`.
+    fn doubted(&self, key: Key, through: Key) -> Option<Key> {
+        let sure = self.from.sure_through().max(self.gap.map_or(key, |gap| gap.min(key)));
+        // A stream goes on from an incomplete page, and may pass the gap only then.
+        (sure < through || !self.is_complete()).then_some(sure)
     }
 
     /// The page's `newer` cursor.
@@ -419,7 +438,7 @@ impl Spanning {
     /// holds nothing from `oldest` on. So a cursor need not lead back to it.
     fn past(&self, book: &Book, oldest: Option<Key>) -> Stamp {
         match (self.request.wall, oldest) {
-            _ if self.complete => Stamp(0),
+            _ if self.is_complete() => Stamp(0),
             (None, _) if !self.is_onward() => book.passed(),
             (Some(wall), Some(oldest)) => book.passed() - (wall - oldest.sent_at),
             _ => Stamp(0),

@@ -4,7 +4,7 @@ use base::{Key, Stamp, TopicId};
 
 use super::book::{Book, Chapter};
 use crate::wire::chapter::{Bookmark, MAX_NAMED};
-use crate::wire::cursor::{Cursor, Marks, Reach};
+use crate::wire::cursor::{self, Cursor, Marks, Reach};
 
 /// The place of one who has had nothing.
 pub fn unread(id: TopicId) -> Cursor {
@@ -38,7 +38,8 @@ impl Place {
             home.marks.is_empty() || home.lacks_anchor() || home.marks.covered() == Stamp::MAX;
         let settled = if is_bare { Stamp::MAX } else { Stamp(0) };
         let (through, at_end) = (home.through, home.at_end);
-        let plain = || Bookmark { through, settled, past: Stamp(0), named: Vec::new(), at_end };
+        let (past, doubted) = (Stamp(0), home.rewind.as_deref().copied());
+        let plain = || Bookmark { through, settled, past, named: Vec::new(), at_end, doubted };
         let unread_since =
             if home.bookmark.is_some() { home.unread_since } else { home.caught_up() };
         let mark = home.bookmark.take().map_or_else(plain, |it| *it);
@@ -76,7 +77,7 @@ impl Place {
         }
         let named = all.into_iter().filter(|it| !if it.0 <= settled { it.2 } else { it.3 });
         let named = named.map(|it| it.1).collect();
-        let mark = Bookmark { through, settled, past, named, at_end: false };
+        let mark = Bookmark { through, settled, past, named, at_end: false, doubted: None };
         Self { home, mark, unread_since: Stamp(0), is_home: book.chapters().len() == 0 }
     }
 
@@ -86,6 +87,7 @@ impl Place {
             self.in_chapter(it)
         })
         .ending(self.mark.at_end)
+        .doubting(self.mark.doubted)
         .caught_up(self.unread_since)
     }
 
@@ -115,6 +117,24 @@ impl Place {
     pub fn ending(mut self, at_end: bool) -> Self {
         self.mark.at_end = at_end;
         self
+    }
+
+    /// Notes that it may lack messages beyond `key`, however far it goes on.
+    pub fn doubting(mut self, key: Option<Key>) -> Self {
+        self.doubt(key);
+        self
+    }
+
+    pub fn doubt(&mut self, key: Option<Key>) {
+        self.mark.doubted = key;
+    }
+
+    /// The key up to which it has been given every part.
+    pub fn sure_through(&self) -> Key {
+        let Bookmark { through, at_end, doubted, .. } = self.mark;
+        // One who has read an empty topic is owed what follows, unlike one who has read nothing.
+        let through = if at_end { through.max(cursor::next(Key::MIN)) } else { through };
+        doubted.map_or(through, |it| it.min(through))
     }
 
     pub fn is_at_end(&self) -> bool {
@@ -174,7 +194,7 @@ impl Place {
         let Self { mark: Bookmark { through, at_end, .. }, unread_since, .. } = *self;
         let marks = if at_end { Marks::at(unread_since) } else { Marks::default() };
         let whole = Cursor { at_end, unread_since, ..Cursor::new(self.home.topic, through, marks) };
-        whole.is_beyond(reach)
+        whole.is_beyond(reach) || Cursor { through: self.sure_through(), ..whole }.is_beyond(reach)
     }
 
     pub fn cursor(&self) -> Cursor {

@@ -171,6 +171,10 @@ impl Stream {
             self.answer(calls);
             return Ok(());
         }
+        // On a quiet topic it gets no other cursor, and this one must not grow old.
+        if page.finds_nothing_unread() {
+            self.place().catch_up(page.newer.unread_since);
+        }
         self.answer(calls);
         self.place = Some(Place::of(page.newer.clone()));
         let (front, has_news) = (self.place().through(), self.has_news(&page));

@@ -123,6 +123,9 @@ pub struct Bookmark {
     pub past: Stamp,
     /// Nothing lay beyond `through`.
     pub at_end: bool,
+    /// What lies beyond this key was read without some part, and may lack that part's messages. It
+    /// only says what can have expired, since a chapter is forgotten once it has.
+    pub doubted: Option<Key>,
 }
 
 impl Bookmark {
@@ -131,6 +134,7 @@ impl Bookmark {
         let ids: Vec<_> = self.named.iter().map(|it| it.topic).collect();
         let mut head = codec::encode(&(self.through, self.settled, self.at_end, ids));
         head.extend(codec::encode(&self.past));
+        head.extend(self.doubted.iter().flat_map(codec::encode));
         head.extend(cursor::check(home.topic.contents(), &head));
         let mut text = URL_SAFE_NO_PAD.encode(head);
         for place in [home].into_iter().chain(&self.named) {
@@ -148,15 +152,17 @@ impl Bookmark {
         let ((through, settled, at_end, ids), rest): ((_, _, _, Vec<TopicId>), _) =
             codec::decode_prefix(head).map_err(|_| CursorError)?;
         // Earlier releases ended it there.
-        let past = if rest.is_empty() { Ok(Stamp(0)) } else { codec::decode(rest) };
-        let past = past.map_err(|_| CursorError)?;
+        let past = if rest.is_empty() { Ok((Stamp(0), rest)) } else { codec::decode_prefix(rest) };
+        let (past, rest) = past.map_err(|_| CursorError)?;
+        let doubted = (!rest.is_empty()).then(|| codec::decode(rest));
+        let doubted = doubted.transpose().map_err(|_| CursorError)?;
         if *sum != cursor::check(topic.contents(), head) || ids.len() > MAX_NAMED {
             return Err(CursorError);
         }
         let home = Cursor::decode(part()?, topic)?;
         let named = ids.into_iter().map(|id| Cursor::decode(part()?, id));
         let named = named.collect::<Result<_, _>>()?;
-        let bookmark = Self { through, settled, past, named, at_end };
+        let bookmark = Self { through, settled, past, named, at_end, doubted };
         if part().is_ok() {
             return Err(CursorError);
         }
@@ -173,7 +179,8 @@ mod tests {
     fn a_cursor_with_chapters_round_trips_for_its_own_topic_only_and_whole() {
         let (topic, through) = (TopicId([1; 16]), Key::first_at(Stamp(5)));
         let named = [b"1", b"2"].map(|it| Cursor::at(topic.chapter(it), Key::MAX)).into();
-        let bookmark = Bookmark { through, settled: Stamp(7), past: Stamp(6), named, at_end: true };
+        let (settled, past, doubted) = (Stamp(7), Stamp(6), Some(Key::first_at(Stamp(4))));
+        let bookmark = Bookmark { through, settled, past, named, at_end: true, doubted };
         let cursor = Cursor { bookmark: Some(Box::new(bookmark)), ..Cursor::at(topic, through) };
         let text = cursor.encode();
         assert_eq!(Cursor::decode(&text, topic), Ok(cursor));

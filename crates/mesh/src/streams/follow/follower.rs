@@ -315,7 +315,12 @@ impl Follower {
         if !page.more || is_outrun {
             self.stage = Stage::Waiting { gap: page.more };
         }
-        self.answer(cx, self.cursor().expect("a backlog has a cursor").clone());
+        let mut cursor = self.cursor().expect("a backlog has a cursor").clone();
+        // On a quiet topic it gets no other cursor, and this one must not grow old.
+        if page.finds_nothing_unread() {
+            cursor.unread_since = cursor.unread_since.max(page.newer.caught_up());
+        }
+        self.answer(cx, cursor);
         if is_hampered {
             self.tell_of_delay(cx);
         }

@@ -9,7 +9,7 @@ use super::readers::{Terms, lacking, point, read_on};
 use super::{Busy, small_chapters};
 use crate::{SECOND, topic};
 
-fn tell(world: &mut World, node: Node, call: Call, command: Command) {
+pub fn tell(world: &mut World, node: Node, call: Call, command: Command) {
     world.inject(node, world.now(), Input::Command { call, command });
 }
 

@@ -1,12 +1,14 @@
 //! Readers of a topic with chapters hear `expired` when readers of any topic do.
 
 use base::codec;
-use mesh::{Call, Notice, Start};
+use mesh::{Call, Command, Cursor, Notice, Reply, Start};
 use sim::{Blocks, Node, Settings, World};
 
+use super::backlogs::tell;
 use super::liars::{keepers, started};
-use super::readers::{DAY_MS, lacking, point, read_on, set_clocks};
+use super::readers::{DAY_MS, lacking, newcomer, point, read_on, set_clocks};
 use super::{Busy, small_chapters};
+use crate::readers::partial_page;
 use crate::{SECOND, ids, topic};
 
 #[test]
@@ -206,4 +208,87 @@ fn a_stream_is_told_of_what_has_expired_while_its_process_stood_still() {
     };
     let cases = [u64::MAX, 40_000].into_iter().flat_map(|it| (0..3).map(move |seed| (it, seed)));
     assert_eq!(cases.filter(|it| !is_told(it)).collect::<Vec<_>>(), []);
+}
+
+/// A reader gets a later message while a chapter's keepers are down. Returns its cursor, once they
+/// are back.
+fn past_a_chapter(by_stream: bool) -> (Busy, Cursor) {
+    let (retention, largest_chapter) = (60 * SECOND, u64::MAX);
+    let mut busy =
+        Busy::new(Settings { stores: 30, retention, largest_chapter, ..small_chapters(43) });
+    let reader = busy.world.relays()[0];
+    busy.publish(1, 1, 10);
+    let start = busy.world.page(reader, &topic(0), Start::Latest, 1).unwrap().newer;
+    let far = name_a_chapter(&mut busy);
+    busy.publish(8, 4, 10);
+    busy.run_for(35 * SECOND);
+    far.iter().for_each(|&store| busy.world.kill(store));
+    busy.run_for(5 * SECOND);
+    let (last, _) = busy.world.publish(reader, &topic(0), b"last").unwrap();
+    let (given, cursor) = if by_stream {
+        let stream = busy.world.subscribe(reader, &topic(0), Some(start)).unwrap();
+        busy.world.run_for(5 * SECOND);
+        let events = busy.world.events(stream);
+        let cursor = events.last().unwrap().cursor.clone();
+        (events.into_iter().map(|it| it.message).collect(), cursor)
+    } else {
+        let page = partial_page(&mut busy.world, reader, Start::After(start), 500).unwrap();
+        (page.messages, page.newer)
+    };
+    assert!(ids(&given).contains(&last) && lacking(&busy, &ids(&given)) > 10);
+    far.iter().for_each(|&store| busy.world.start(store));
+    (busy, cursor)
+}
+
+#[test]
+fn a_cursor_that_has_passed_an_unreachable_chapter_is_told_once_that_has_expired() {
+    let is_told = |by_stream| {
+        let (mut busy, mut cursor) = past_a_chapter(by_stream);
+        busy.world.run_for(35 * SECOND);
+        let reader = newcomer(&mut busy);
+        assert_eq!(busy.history(reader).len(), 1, "only the last message is left");
+        [(); 2].map(|()| read_on(&mut busy.world, reader, &mut cursor).1)
+    };
+    assert_eq!([false, true].map(is_told), [[true, false]; 2]);
+}
+
+/// A listener of a quiet topic resumes after each of these spans, with the last cursor that it was
+/// given. Says whether it hears `expired`.
+fn is_told_in_silence(largest_chapter: u64, spans: &[u32]) -> bool {
+    let settings = Settings { retention: 60 * SECOND, largest_chapter, ..small_chapters(26) };
+    let mut busy = Busy::new(settings);
+    let reader = busy.world.relays()[0];
+    busy.publish(10, 20, 300);
+    busy.run_for(SECOND);
+    let mut world = busy.world;
+    let mut cursor = world.page(reader, &topic(0), Start::Latest, 1).unwrap().newer;
+    let mut is_told = false;
+    for &span in spans {
+        let after = Cursor::decode(&cursor.encode(), topic(0).id()).unwrap();
+        let call = world.command(reader, Command::Resume { topic: topic(0), after });
+        tell(&mut world, reader, call, Command::More { limit: 200, max_bytes: usize::MAX });
+        world.run_for(span * SECOND);
+        tell(&mut world, reader, call, Command::Unsubscribe);
+        for heard in world.replies() {
+            match heard.reply {
+                Reply::Subscribed(given) => cursor = *given.unwrap(),
+                Reply::Notice(notice) => is_told |= notice == Notice::Expired,
+                Reply::Page(page) => assert!(page.unwrap().messages.is_empty()),
+                other => panic!("{other:?}"),
+            }
+        }
+    }
+    is_told
+}
+
+#[test]
+fn a_listener_that_keeps_resuming_on_a_quiet_topic_never_hears_expired() {
+    assert_eq!([u64::MAX, 40_000].map(|it| is_told_in_silence(it, &[10; 15])), [false; 2]);
+}
+
+/// An open stream gives a cursor only with a message.
+#[test]
+#[should_panic(expected = "it has listened all along")]
+fn nor_does_one_whose_stream_was_open_and_quiet_for_a_retention() {
+    assert!(!is_told_in_silence(u64::MAX, &[150, 10]), "it has listened all along");
 }
