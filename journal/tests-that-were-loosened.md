@@ -38,7 +38,7 @@ It covers d4201c9 to fdb2130, and looked again at the changes since 4ed7657. It 
 
 ## A third review
 
-It covers fdb2130 to a2b8772, and was made by a model that wrote none of those changes.
+It covers fdb2130 to cea9723, and was made by a model that wrote none of those changes.
 
 | test | what had happened | outcome |
 |---|---|---|
@@ -53,4 +53,7 @@ It covers fdb2130 to a2b8772, and was made by a model that wrote none of those c
 | `a_node_forgets_the_chapters_whose_pointers_have_expired` | wants a bookmark in each of 59 seconds, where it took six samples | Right: the last sample lay beyond the retention of 60 s. |
 | `without_three_copies_there_is_a_refusal_and_no_echo` | allows one notice after the refusal | Right: see [a refused message](a-refused-message-that-others-saw.md). An echo still fails it. |
 | the clients' tests of a greeting that waited | two that agree no longer set the clock back | Right: the old tests demanded [the bug](a-greeting-that-waited.md). |
+| `five_full_stores_are_ready…` | waited 660 s, after one seed had failed at 120 | Looser. The 120 s are restored, and pass since [a later fix](adding-to-full-stores.md#a-full-home-named-no-chapter) or by its shift of timing. |
+| `three_of_four_that_were_stopped_cleanly…` | is expected to fail, unchanged. Its form with a reboot, and a test of the note in memory, are gone. | Right: [that fix is undone](clean-stops-beside-a-dead-store.md), and a reboot makes no difference now. |
+| `two_restored_stores_of_four…` | the fourth is excused first, and half the runs have no second stop | Right: three no longer go on without that, and it is the case that gave holes. |
 | `one_machines_strangers_leave_places…`, `a_retry_from_before_the_upgrade…`, the clients' tests of repeats, `readers/anchors.rs`, the tests of offers, the store's model, the check with another network's folder | followed their code | As strict, or stricter. |
