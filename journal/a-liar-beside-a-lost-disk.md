@@ -12,6 +12,10 @@ Meanwhile it does not help to excuse a silent fellow, since that comparison woul
 and other pages are refused until the fellow is back, voted out or given up. `a_dead_keeper_and_one_other_fault_need_no_operator` had required a whole page there, and the trials had too.
 No rule can give that page and be sure of it: the four that are up say the same whether the message was hidden or never sent.
 
+`the_bench_finds_no_violation_under_every_kind_of_fault` failed for the same reason: it wipes a store 4 s after destroying another. Undoing the fix was weighed, since honest faults are the likelier, but a wrong answer
+is worse than a refusal that names its remedy. The test keeps its faults, times and seed, and must still read everything back. The bench now gives the dead store up if the emptied one asks for that.
+That it needs an operator at all is an open fault: `a_store_that_loses_its_disk_just_after…` is expected to fail.
+
 **Tests.** `one_that_lies_to_its_fellows_too_hides_nothing_beside_a_lost_disk`, and `a_store_that_has_lost_its_disk_says_whom_it_waits_for_and_publishes_go_on`.
 
 ## What is left

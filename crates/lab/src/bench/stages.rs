@@ -33,6 +33,8 @@ const MAX_LANES: u32 = 16;
 const READERS: usize = 32;
 /// A lost disk's messages are on three live stores again within this time.
 const REPAIR_WITHIN: Duration = Duration::from_secs(20);
+/// How soon a group excuses a dead keeper.
+const EXCUSED_WITHIN: Duration = Duration::from_secs(12);
 /// Subscribing fails once it has made no headway for this long.
 const SUBSCRIBE_PATIENCE: Duration = Duration::from_secs(30);
 /// Between fixing the start of the traffic and that start, for the lanes to prepare.
@@ -191,6 +193,11 @@ impl Bench {
         }
         let mut failures = cluster.borrow_mut().failures();
         if failures.is_empty() {
+            for wipe in outages(&[FaultKind::Wipe]) {
+                for death in outages(&[FaultKind::Destroy]) {
+                    self.give_up_if_asked(wipe, death).await?;
+                }
+            }
             let ready = cluster.borrow_mut().wait_until_ready(nodes.iter().copied()).await;
             failures.extend(ready.err().map(|error| error.to_string()));
         }
@@ -208,6 +215,26 @@ impl Bench {
         cluster.borrow_mut().stop().await;
         self.check_disks(&nodes)?;
         Ok((failures, read_back.into_iter().sum()))
+    }
+
+    /// An emptied store waits for a fellow that died too lately to be excused. As its operator would,
+    /// this gives up one that its health names. No other wait is ended.
+    async fn give_up_if_asked(&self, wipe: &Outage, death: &Outage) -> Result<()> {
+        if wipe.during.start.abs_diff(death.during.start) > EXCUSED_WITHIN {
+            return Ok(());
+        }
+        let member = |node: &u32| self.cluster.borrow().nodes()[*node as usize].clone();
+        for emptied in wipe.nodes.iter().filter(|it| !death.nodes.contains(it)).map(member) {
+            let reason = emptied.endpoint().status().await.ok().and_then(|it| it.not_ready);
+            let reason = reason.filter(|it| it.contains("give-up")).unwrap_or_default();
+            for dead in death.nodes.iter().map(member) {
+                if reason.contains(&format!("{:?}", dead.id)) {
+                    eprintln!("{} gives {} up", emptied.name, dead.name);
+                    emptied.endpoint().give_up(client::Id(dead.id.0)).await?;
+                }
+            }
+        }
+        Ok(())
     }
 
     fn check_disks(&self, nodes: &[usize]) -> Result<()> {

@@ -238,6 +238,19 @@ fn a_store_that_has_lost_its_disk_says_whom_it_waits_for_and_publishes_go_on() {
     }
 }
 
+/// All are honest, but the four that are up would say the same if one were hiding a message.
+#[test]
+#[should_panic(expected = "it needs an operator")]
+fn a_store_that_loses_its_disk_just_after_a_fellow_died_needs_no_operator() {
+    let (mut world, [_, emptied, dead, ..], [reader, writer]) = five(1, None);
+    publish(&mut world, writer, 10);
+    [dead, emptied].into_iter().for_each(|store| world.kill(store));
+    world.swap_disk(emptied, Disk::default());
+    world.start(emptied);
+    world.run_for(120 * SECOND);
+    world.history(reader, &topic(0)).expect("it needs an operator");
+}
+
 /// The second home goes back to a disk of a moment ago, which no fellow can tell from a power cut.
 #[test]
 #[should_panic(expected = "messages that a complete page lacks")]
