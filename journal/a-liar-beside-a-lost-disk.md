@@ -8,7 +8,7 @@ which was the liar and two spares. Those four then gave complete pages without t
 **Fix.** A store that knows it has lost data hears all four fellows before it is ready. It does without one only if that was given up, or if two sources say that it had been excused.
 Meanwhile it does not help to excuse a silent fellow, since that comparison would rest on the liar's word too.
 
-**Cost.** A store with an empty, old or damaged disk now waits for a fellow that went down less than about 12 s before. That is the state of two keepers down: publishes, streams and partial pages go on,
+**Cost.** A store with an empty, old or damaged disk now waits for a fellow that went down less than about 12 s before, or, as a tester of the fix showed, at any time during its refill. That is the state of two keepers down: publishes, streams and partial pages go on,
 and other pages are refused until the fellow is back, voted out or given up. `a_dead_keeper_and_one_other_fault_need_no_operator` had required a whole page there, and the trials had too.
 No rule can give that page and be sure of it: the four that are up say the same whether the message was hidden or never sent.
 

@@ -46,3 +46,11 @@ What a claimant brings is now charged to its operator's allowance of the disk, a
 and never catch up. With one more, they let the guests go while their messages had under three copies.
 
 Such a keeper now first merges from at least two ready fellows, of which one must have caught up. That costs a comparison. The test is `revoked_stores_hand_over_only_once_three_keepers_hold_their_messages`.
+
+## One store meets the rest first
+
+A tester of these fixes had one of three restored stores meet the rest 5 s before the others, with a `repair_rate` of 250 kB/s. Cursors then skipped up to half of their messages for good, in 7 of 8 runs.
+The merge from the two former keepers fetched from the first, which was a keeper by then, and kept the old dates. It now has the same jury as a home's repair, so what most ready keepers lack counts as new.
+
+With real processes that case then passed three times of three. **No test in the repository fails without this fix:** five variants of it in the simulator passed either way.
+The tester also saw that nothing refuses reads while homes copy from a restored store that is still a keeper. Pages lacked its messages for up to 48 s. That is not mended, and has no test of its own.

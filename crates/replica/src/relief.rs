@@ -165,5 +165,6 @@ fn merge_from(cx: &Context, memory: &Memory, formers: &[(NodeId, Stay)]) -> Merg
     let fellows = memory.keepers.iter().filter(is_ready).map(|id| (*id, cx.vouches(id)));
     let sources = fellows.chain(formers.iter().map(|(id, _)| (*id, false)));
     let sources = sources.map(|(id, vouches)| Source { id, vouches, losses: None });
-    Merge::new(cx, memory.epoch, sources)
+    let merge = Merge::new(cx, memory.epoch, sources);
+    merge.with_jury(&cx.me, &memory.keepers, |id| *id == cx.me || is_ready(&id))
 }
