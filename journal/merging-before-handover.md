@@ -52,5 +52,5 @@ Such a keeper now first merges from at least two ready fellows, of which one mus
 A tester of these fixes had one of three restored stores meet the rest 5 s before the others, with a `repair_rate` of 250 kB/s. Cursors then skipped up to half of their messages for good, in 7 of 8 runs.
 The merge from the two former keepers fetched from the first, which was a keeper by then, and kept the old dates. It now has the same jury as a home's repair, so what most ready keepers lack counts as new.
 
-With real processes that case then passed three times of three. **No test in the repository fails without this fix:** five variants of it in the simulator passed either way.
+With real processes that case then passed three times of three. Just before the fix, one run of three skipped, and two had not finished copying. **No test in the repository fails without this fix:** five variants of it in the simulator passed either way.
 The tester also saw that nothing refuses reads while homes copy from a restored store that is still a keeper. Pages lacked its messages for up to 48 s. That is not mended, and has no test of its own.

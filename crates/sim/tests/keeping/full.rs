@@ -1,4 +1,4 @@
-//! A store is revoked, and the others have no room for its share.
+//! Groups whose stores have no room: for a revoked fellow's share, or to start again.
 
 use base::{MessageId, Refusal};
 use sim::{Node, Settings, World};
@@ -70,4 +70,17 @@ fn they_serve_pages_after_a_power_cut_too() {
     }
     world.run_for(60 * SECOND);
     assert!(refusals(&mut world, &sent).is_empty(), "pages are refused");
+}
+
+/// The upgrade from the first release is such a start, since that leaves no note of a clean stop.
+#[test]
+#[should_panic(expected = "they wait for it")]
+fn four_stores_serve_after_a_power_cut_though_the_fifth_cannot_write() {
+    let mut world = World::running(Settings { relays: 0, ..Settings::default() });
+    world.publish(Node(1), &topic(0), b"m").unwrap();
+    world.stores().into_iter().for_each(|store| world.power_cut(store));
+    world.stores().into_iter().for_each(|store| world.start(store));
+    world.hang_disk(Node(0), true);
+    world.run_for(60 * SECOND);
+    world.history(Node(1), &topic(0)).expect("they wait for it");
 }
