@@ -57,3 +57,11 @@ It covers fdb2130 to cea9723, and was made by a model that wrote none of those c
 | `three_of_four_that_were_stopped_cleanly…` | is expected to fail, unchanged. Its form with a reboot, and a test of the note in memory, are gone. | Right: [that fix is undone](clean-stops-beside-a-dead-store.md), and a reboot makes no difference now. |
 | `two_restored_stores_of_four…` | the fourth is excused first, and half the runs have no second stop | Right: three no longer go on without that, and it is the case that gave holes. |
 | `one_machines_strangers_leave_places…`, `a_retry_from_before_the_upgrade…`, the clients' tests of repeats, `readers/anchors.rs`, the tests of offers, the store's model, the check with another network's folder | followed their code | As strict, or stricter. |
+
+## The bench's `give-up`
+
+Commit 57b3e24 was judged by a model that did not write it, by reading and by running the same faults with and without the `give-up`.
+
+| test | what had happened | outcome |
+|---|---|---|
+| `the_bench_finds_no_violation_under_every_kind_of_fault` | the bench gives the destroyed store up after the traffic, if the emptied one names it. It did in 3 of 3 runs. | Somewhat looser than [that cost](a-liar-beside-a-lost-disk.md). Faults, seed and assertions are the same, and only such a wait sets it off. But a `give-up` ends every store's wait for the dead one, and comes before the checks of readiness and of three copies. So the test no longer shows that the other stores get ready and repair unaided. They do: in four networks with no `give-up`, only the emptied store waited, and every message was on three disks at 30 s. Checking both before the `give-up` would close the gap. |
