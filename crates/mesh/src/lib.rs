@@ -26,6 +26,6 @@ pub use wire::bundle::Bundle;
 pub use wire::cursor::{Cursor, CursorError, Marks};
 pub use wire::frame::{Frame, MAX_FRAME, Urgency, Wait};
 pub use wire::grid::Cell;
-pub use wire::{frame, meeting, proof};
+pub use wire::{frame, keeping, meeting, proof};
 
 pub use crate::core::{Core, is_anothers, is_foreign};

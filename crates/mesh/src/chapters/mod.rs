@@ -59,8 +59,9 @@ pub struct Chapters {
     rng: fastrand::Rng,
     books: Map<TopicId, Book>,
     writes: Writes,
-    /// Pages that are being read from the home alone, which may turn out not to be enough.
-    plain: Map<Call, Request>,
+    /// Pages that are being read from the home alone, which may turn out not to be enough. Each has
+    /// its [`Spanning::delay`].
+    plain: Map<Call, (Request, Refusal)>,
     pages: Map<u64, (Reader, Spanning)>,
     page_numbers: u64,
     streams: Map<Call, Stream>,
@@ -111,7 +112,7 @@ impl Chapters {
                     return None;
                 }
                 let (topic, start) = (request.topic.clone(), request.start.clone());
-                self.plain.insert(call, request);
+                self.plain.insert(call, (request, Refusal::Unreachable));
                 Some(Command::History { topic, start, limit, max_bytes, partial })
             }
             Command::More { limit, max_bytes } if self.streams.contains_key(&call) => {
@@ -178,8 +179,8 @@ impl Chapters {
                 .on_published(now, (&mut self.books, &mut self.calls), call, result)
                 .map(Reply::Published),
             Reply::Page(result) => match self.plain.swap_remove(&call) {
-                Some(request) if result.as_ref().is_ok_and(|page| page.signs.has_chapters) => {
-                    self.read(now, Reader::User(call), request);
+                Some((request, delay)) if result.as_ref().is_ok_and(|it| it.signs.has_chapters) => {
+                    self.span(now, Reader::User(call), Spanning::new(request, delay));
                     None
                 }
                 _ => Some(Reply::Page(result)),
@@ -211,6 +212,8 @@ impl Chapters {
             && let Some((_, page)) = self.pages.get_mut(&page)
         {
             page.delay = Refusal::Unconfirmed;
+        } else if let Some((_, delay)) = self.plain.get_mut(&call) {
+            *delay = Refusal::Unconfirmed;
         }
     }
 
@@ -422,15 +425,19 @@ impl Chapters {
         }
     }
 
-    /// Begins a page. The parts that the book has already are read beside its contents.
     fn read(&mut self, now: Instant, reader: Reader, request: Request) {
+        self.span(now, reader, Spanning::new(request, Refusal::Unreachable));
+    }
+
+    /// Begins a page. The parts that the book has already are read beside its contents.
+    fn span(&mut self, now: Instant, reader: Reader, page: Spanning) {
         let (Reader::User(call) | Reader::Stream(call)) = reader;
-        let book = self.book(now, request.topic.id());
+        let book = self.book(now, page.request.topic.id());
         book.readers += 1;
-        let (reading, command) = Reading::onward(now, book, request.partial);
+        let (reading, command) = Reading::onward(now, book, page.request.partial);
         self.page_numbers += 1;
         self.calls.ask(call, Purpose::Contents { page: self.page_numbers, reading }, command);
-        self.pages.insert(self.page_numbers, (reader, Spanning::new(request)));
+        self.pages.insert(self.page_numbers, (reader, page));
         self.advance_page(now, self.page_numbers);
     }
 

@@ -75,7 +75,7 @@ pub enum Step {
 type Entry = (Key, usize, usize);
 
 impl Spanning {
-    pub fn new(request: Request) -> Self {
+    pub fn new(request: Request, delay: Refusal) -> Self {
         let from = Place::of(match &request.start {
             Start::Latest => Cursor::at(request.topic.id(), Key::MAX),
             Start::Before(cursor) | Start::After(cursor) => cursor.clone(),
@@ -83,7 +83,7 @@ impl Spanning {
         let (parts, pending, samples, spent, voids, has_contents, expired) = Default::default();
         Self {
             request,
-            delay: Refusal::Unreachable,
+            delay,
             from,
             parts,
             pending,

@@ -123,7 +123,12 @@ impl<P> Errands<P> {
                     over.late != 0 || errand.task.insists && errand.quorum.awaits_majority();
                 let is_vain = known && lost && is_cheap || errand.task.is_optional;
                 let futile = is_vain && !awaits && errand.attempts >= 2;
-                if futile { errand.give_up(strained) } else { next }
+                let group = cx.net.directory.group(errand.task.work.topic().prefix());
+                match if futile { errand.give_up(strained) } else { next } {
+                    // What the earlier keepers said is no answer for today's.
+                    Next::End(Err(_)) if group.view != ticket.view => Next::Retry(cx.net.now),
+                    next => next,
+                }
             }
         };
         self.go(cx, ticket.errand, next);

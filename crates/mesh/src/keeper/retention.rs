@@ -45,11 +45,13 @@ pub struct Retention {
     /// What most of the group may have counted up to, and what its middle wall clock showed, at the last
     /// tick at which most had been heard.
     group: Option<(Stamp, Stamp)>,
+    /// The latest count that two fellows have told of, and when that was worked out.
+    vouched: Option<(Stamp, Instant)>,
     expiry: Expiry,
     /// Messages stored before this may have been deleted, in this run or an earlier one, or by a fellow.
     gone: Stamp,
     /// See [`Reckoning::dawn`]. Zero for a network that began before stores kept it.
-    dawn: Stamp,
+    dawn: Cell<Stamp>,
     readings: Readings,
     next_save: Instant,
 }
@@ -90,7 +92,7 @@ impl Retention {
     /// log's newest message was stored.
     pub fn new(now: Now, setting: Duration, last_stored: Stamp, saved: Option<&[u8]>) -> Self {
         let saved = saved.and_then(|bytes| codec::decode_prefix::<Saved>(bytes).ok());
-        let dawn = if saved.is_none() && last_stored == Stamp(0) { now.wall } else { Stamp(0) };
+        let dawn = if saved.is_none() && last_stored == Stamp(0) { Stamp::MAX } else { Stamp(0) };
         let (saved, rest) = saved.unwrap_or_default();
         let count = saved.count.or((last_stored > Stamp(0)).then(|| last_stored.min(now.wall)));
         let retention = agreed(saved.settings.iter().map(|it| it.1).chain([setting]));
@@ -107,9 +109,10 @@ impl Retention {
             fellows: saved.settings.into_iter().map(|(id, it)| (id, fellow(it))).collect(),
             ran: (Duration::ZERO, now.instant),
             group: None,
+            vouched: None,
             expiry: Expiry { now: Stamp(0), retention: setting.max(RETENTION) },
             gone,
-            dawn,
+            dawn: Cell::new(dawn),
             readings: codec::decode(rest).unwrap_or_default(),
             next_save: now.instant,
         }
@@ -139,13 +142,15 @@ impl Retention {
     pub fn latest(&self, now: Now) -> Stamp {
         let (counted, wall) = self.group.unwrap_or((Stamp(0), now.wall));
         let since = self.group.map_or(Duration::ZERO, |_| now.instant - self.ran.1);
-        self.count.unwrap_or_default().max(counted).max(wall) + since
+        let vouched = self.vouched.map_or(Stamp(0), |(count, at)| count + (now.instant - at));
+        vouched.max(self.count.unwrap_or_default().max(counted).max(wall) + since)
     }
 
-    /// Whether it has nothing to date a message by: its clock is plainly behind, its count has stood
-    /// still while it was down, and it has yet to hear its fellows.
-    pub fn is_lost(&self, now: Now) -> bool {
-        self.group.is_none() && self.count.is_some_and(|count| now.wall + MAX_AHEAD < count)
+    /// Whether it has nothing to date a message by: it has yet to hear its fellows, and its wall clock
+    /// is plainly behind the arrival `clock`, or behind a count that has stood still while it was down.
+    pub fn is_lost(&self, now: Now, clock: Stamp) -> bool {
+        let mut signs = self.count.into_iter().chain(self.vouched.is_none().then_some(clock));
+        self.group.is_none() && signs.any(|time| now.wall + MAX_AHEAD < time)
     }
 
     /// When a message that is published now counts as stored. That is never before `sent_at`, so
@@ -154,6 +159,7 @@ impl Retention {
         let date = self.latest(now).max(sent_at);
         let room = self.count.map(|count| date - (count + self.step(now.instant)));
         self.headroom.update(|headroom| room.map_or(headroom, |room| room.min(headroom)));
+        self.dawn.update(|dawn| dawn.min(date));
         date
     }
 
@@ -177,12 +183,7 @@ impl Retention {
     /// The latest time that two fellows have reached, by their counts or their wall clocks.
     fn seconded(&self, now: Now) -> Option<Stamp> {
         let heard = self.fellows.values().filter_map(|fellow| fellow.heard.as_ref());
-        let times =
-            heard.map(|it| it.wall.max(it.count.unwrap_or_default()) + (now.instant - it.at));
-        let (_, second) = times.fold((None, None), |(first, second), time| {
-            (first.max(Some(time)), second.max(first.min(Some(time))))
-        });
-        second
+        second(heard.map(|it| it.wall.max(it.count.unwrap_or_default()) + (now.instant - it.at)))
     }
 
     /// The earliest date for a copy that arrived at its source `age` ago, by the arrival clock. The
@@ -201,7 +202,7 @@ impl Retention {
         // Not by wall clocks, whose jumps say nothing of how old the expired are.
         let age = self.count.map_or(Duration::MAX, |count| count - self.gone);
         // A message from a slow clock may lie before a horizon that has yet to pass any.
-        let sent = if self.gone > self.dawn { self.gone } else { Stamp(0) };
+        let sent = if self.gone > self.dawn.get() { self.gone } else { Stamp(0) };
         let age = age.min(self.expiry.retention);
         let then = self.count.map_or(Stamp::MAX, |count| self.readings.at(count - age));
         Reach { sent, arrived: then.min(clock - age), age }
@@ -221,7 +222,8 @@ impl Retention {
 
     pub fn reckoning(&self, now: Now) -> Reckoning {
         let count = self.count.map(|count| count + self.step(now.instant));
-        Reckoning { setting: self.setting, count, wall: now.wall, dawn: self.dawn, gone: self.gone }
+        let (dawn, gone) = (self.dawn.get(), self.gone);
+        Reckoning { setting: self.setting, count, wall: now.wall, dawn, gone }
     }
 
     /// Takes the answer to a question that was `asked` at that time.
@@ -230,12 +232,15 @@ impl Retention {
         let Some(fellow) = self.fellows.get_mut(&peer).filter(|_| now - asked < PATIENCE) else {
             return;
         };
-        if fellow.setting.replace(it.setting) != Some(it.setting) || it.dawn < self.dawn {
+        if fellow.setting.replace(it.setting) != Some(it.setting) || it.dawn < self.dawn.get() {
             self.next_save = now;
         }
-        self.dawn = self.dawn.min(it.dawn);
+        self.dawn.update(|dawn| dawn.min(it.dawn));
         fellow.heard = Some(Heard { count: it.count, wall: it.wall, gone: it.gone, at: now, ran });
         fellow.next_ask = now + if it.count.is_some() { period } else { MIN_PERIOD };
+        let heard = self.fellows.values().filter_map(|fellow| fellow.heard.as_ref());
+        let counts = heard.filter_map(|it| Some(it.count? + (ran - it.ran)));
+        self.vouched = second(counts).map(|count| (count, now));
     }
 
     /// It may have restarted with another setting.
@@ -283,7 +288,7 @@ impl Retention {
             let saved = Saved { count: self.count, lead: self.lead, settings: settings.collect() };
             // More will go before the next save.
             let gone = self.gone.max(self.expiry.horizon() + self.period());
-            codec::encode(&(saved, gone, self.dawn, &self.readings))
+            codec::encode(&(saved, gone, self.dawn.get(), &self.readings))
         })
     }
 
@@ -347,8 +352,9 @@ impl Retention {
         };
         (self.count, self.group) = (Some(count), Some((most, wall)));
         self.expiry = Expiry { now: count.min(least) - retention / MARGIN, retention };
-        (self.gone, self.dawn) = (self.gone.max(self.expiry.horizon()), self.dawn.min(count));
-        self.gone = self.gone.max(self.gone_elsewhere(count.min(least)));
+        self.gone = self.gone.max(self.expiry.horizon()).max(self.gone_elsewhere(count.min(least)));
+        // Not by the count, which one wrong clock may have begun.
+        self.dawn.update(|dawn| dawn.min(self.latest(now)));
     }
 
     /// How far some fellow has let messages go, which we then could not copy. It may know a setting
@@ -373,6 +379,14 @@ fn period(retention: Duration) -> Duration {
 fn agreed(settings: impl Iterator<Item = Duration> + Clone) -> Duration {
     let longest = settings.clone().max().unwrap_or(RETENTION);
     middle(settings).max(longest.min(RETENTION))
+}
+
+/// The latest that two of `times` have reached.
+fn second(times: impl Iterator<Item = Stamp>) -> Option<Stamp> {
+    let (_, second) = times.fold((None, None), |(first, second), time| {
+        (first.max(Some(time)), second.max(first.min(Some(time))))
+    });
+    second
 }
 
 /// The highest value that more than half of `values` reach. There must be some.

@@ -131,7 +131,7 @@ impl Keeper {
         line: impl FnOnce() -> Line,
     ) -> Result<(), Refusal> {
         if !self.replica.may_stamp(now.instant, duty.topic.prefix(), self.writes.clock(now.instant))
-            || self.retention.is_lost(now)
+            || self.retention.is_lost(now, self.writes.clock(now.instant))
         {
             return Err(Refusal::CatchingUp);
         }

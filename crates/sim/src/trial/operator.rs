@@ -41,8 +41,9 @@ impl Trial {
         {
             self.findings.cases.insert(Case::GivenUp);
             let is_doubtful = self.may_have_lost_a_copy(awaited) || self.may_stay_fenced(reason);
-            if !(self.duty.may_need_operator() && is_doubtful || self.may_stay_bereft(reason)) {
-                self.findings.breach(Breach::NeedlessOperator, self.world.now(), awaited);
+            let is_unexcused = self.duty.may_need_operator(destroyed.len());
+            if !(is_unexcused && is_doubtful || self.may_stay_bereft(reason)) {
+                self.findings.breach(Breach::NeedlessOperator, self.world.now(), reason);
             }
         }
         let mut words = Vec::new();
@@ -93,7 +94,8 @@ impl Trial {
         let fewest = (founders + 1).saturating_sub(departed.len()).clamp(COPIES, GROUP);
         // A stopped folder may be an old copy. It takes three fellows, in the group that it was
         // stopped in, to rule that out.
-        let confirmable = fewest == GROUP && stores.len() == founders && departed == &[destroyed];
+        let has_changed = stores.len() > founders || self.mischief.takes_places && founders > GROUP;
+        let confirmable = fewest == GROUP && !has_changed && departed == &[destroyed];
         let is_doubtful = |store: &&Node| {
             forgetful.contains(*store)
                 || (stopped.contains(*store) && !confirmable)

@@ -1,5 +1,6 @@
 //! Messages are kept for the network's time, whatever clocks and operators say.
 
+mod newcomers;
 mod vain;
 
 use std::sync::Arc;

@@ -28,43 +28,6 @@ fn the_seeds_that_failed_keep_every_promise() {
     assert!(failed.is_empty(), "{failed:?}");
 }
 
-/// These are open faults that have yet to be scripted. They too replay only until the core changes, so
-/// one that starts to pass is not thereby mended.
-fn assert_sound(seed: u64) {
-    let breaches = run(seed, &Options::default()).breaches;
-    assert!(breaches.is_empty(), "it breaks a promise: {breaches:#?}");
-}
-
-#[test]
-#[should_panic(expected = "it breaks a promise")]
-fn a_page_over_chapters_in_a_partition_lacks_nothing() {
-    assert_sound(3001308);
-}
-
-#[test]
-#[should_panic(expected = "it breaks a promise")]
-fn a_new_store_among_wild_clocks_lets_nothing_expire_early() {
-    assert_sound(3002290);
-}
-
-#[test]
-#[should_panic(expected = "it breaks a promise")]
-fn a_trials_reader_hears_no_expiry_in_vain() {
-    assert_sound(3001773);
-}
-
-#[test]
-#[should_panic(expected = "it breaks a promise")]
-fn a_trials_page_is_served_beside_enough_sound_stores() {
-    assert_sound(3001485);
-}
-
-#[test]
-#[should_panic(expected = "it breaks a promise")]
-fn a_trial_needs_no_operator_unless_a_copy_may_be_lost() {
-    assert_sound(3001791);
-}
-
 #[test]
 fn a_seed_replays_exactly() {
     for seed in 0..4 {

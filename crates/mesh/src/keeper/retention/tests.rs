@@ -330,9 +330,9 @@ fn a_store_that_starts_with_its_clock_far_behind_is_lost_until_it_hears_its_fell
         let mut group = Group::new(&[SHORT; 3]);
         group.stores[0].skew = -micros(behind);
         group.start(0);
-        assert_eq!(group.of(0).is_lost(group.now(0)), lost);
+        assert_eq!(group.of(0).is_lost(group.now(0), Stamp(0)), lost);
         group.run(2 * SECOND);
-        assert!(!group.of(0).is_lost(group.now(0)));
+        assert!(!group.of(0).is_lost(group.now(0), Stamp(0)));
     }
 }
 

@@ -2,7 +2,7 @@
 
 use base::{MessageId, Refusal, Set};
 use mesh::{Call, Command, Cursor, Reply, Start};
-use sim::{Lie, Node, Settings, World};
+use sim::{Disk, Heard, Lie, Node, Settings, World};
 
 use super::{five, keepers, partial_page, publish, publish_one, read_on, start_all};
 use crate::{SECOND, ids, lossy, topic};
@@ -276,4 +276,60 @@ fn a_page_that_spends_its_time_waiting_for_fourth_keepers_names_that_cause() {
             "{seed}, {down_ms}: {refusal:?}"
         );
     }
+}
+
+/// The three that are left have long known that the other two are down, and so refuse at once.
+#[test]
+fn a_page_that_meets_the_vote_on_a_dead_keeper_is_not_refused_as_unreachable() {
+    for seed in 0..6 {
+        let mut settings = Settings { seed, stores: 5, ..Settings::default() };
+        (settings.wires.rtt, settings.replica.vote_out_after) = (120 * SECOND / 1000, 20 * SECOND);
+        settings.wires.jitter = 30 * SECOND / 1000;
+        let mut world = World::running(settings);
+        let keepers = keepers(&world);
+        publish(&mut world, keepers[0], 3);
+        keepers[3..].iter().for_each(|&store| world.kill(store));
+        world.run_for(4 * SECOND);
+        world.swap_disk(keepers[3], Disk::default());
+        world.start(keepers[3]);
+        world.run_for(4 * SECOND);
+        world.kill(keepers[3]);
+        world.run_for(4 * SECOND);
+        (0..1000).for_each(|turn| {
+            world.command(keepers[turn % 3], ask_for_latest());
+            world.run_for(SECOND / 50);
+        });
+        world.run_for(10 * SECOND);
+        assert!(world.status(keepers[0]).stores < 5);
+        let untrue = |it: &&Heard| matches!(it.reply, Reply::Page(Err(Refusal::Unreachable)));
+        assert_eq!(world.replies().iter().filter(untrue).count(), 0, "seed {seed}");
+    }
+}
+
+fn ask_for_latest() -> Command {
+    let (topic, start, max_bytes) = (topic(0), Start::Latest, usize::MAX);
+    Command::History { topic, start, limit: 50, max_bytes, partial: false }
+}
+
+/// The reader's node learns that the topic has chapters only once a fourth keeper has answered,
+/// which leaves it no time for them.
+#[test]
+fn a_first_page_over_chapters_that_has_waited_for_a_fourth_keeper_says_so() {
+    let mut causes = Set::default();
+    for tenths in (0..60).step_by(3) {
+        let mut settings =
+            Settings { stores: 6, relays: 2, largest_chapter: 2000, ..Settings::default() };
+        settings.wires.rtt = 300 * SECOND / 1000;
+        let mut world = World::running(settings);
+        let ([_, down @ .., _, _], [reader, writer]) =
+            (keepers(&world), world.relays().try_into().unwrap());
+        publish(&mut world, writer, 40);
+        down.into_iter().for_each(|store| world.power_cut(store));
+        let call = world.command(reader, ask_for_latest());
+        world.run_for(tenths * SECOND / 10);
+        world.start(down[0]);
+        let Reply::Page(page) = world.wait(call) else { panic!("it has asked for a page") };
+        causes.extend(page.err());
+    }
+    assert_eq!(Vec::from_iter(causes), [Refusal::Unconfirmed]);
 }

@@ -102,3 +102,22 @@ fn a_group_of_four_excuses_its_dead_keeper_too() {
         }
     }
 }
+
+/// Four keepers are left once the first is excused. Of those, two that have not restarted cannot rule
+/// out a twin that has written with the silent one and an older disk of the third.
+#[test]
+fn after_a_second_death_one_power_cut_needs_an_operator_and_one_is_enough() {
+    let (mut world, topic) = (World::running(lossy(1, 5, 1)), topic(0));
+    let user = world.relays()[0];
+    let (first, _) = world.publish(user, &topic, b"first").unwrap();
+    world.kill(Node(4));
+    world.run_for(20 * SECOND);
+    world.kill(Node(3));
+    inflict(&mut world, Fault::Restart, Node(0));
+    world.run_for(60 * SECOND);
+    let reason = world.status(Node(0)).not_ready.unwrap();
+    assert!(reason.contains(&format!("{:?}", world.id(Node(3)))), "{reason}");
+    assert!(world.give_up(Node(0), Node(3)));
+    world.settle(10 * SECOND).unwrap();
+    assert_eq!(ids(&world.history(user, &topic).unwrap()), [first]);
+}

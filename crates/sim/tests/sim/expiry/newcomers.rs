@@ -1,0 +1,88 @@
+//! A store whose clock is far behind when it starts takes the time from its fellows.
+
+use std::sync::{Arc, Mutex};
+
+use base::{Now, Stamp};
+use lab::adversary::{Filter, Pass, filter};
+use mesh::keeping::KeeperNote;
+use mesh::{Core, Frame, Input, Output, Start};
+use sim::{EPOCH, Node, Role, Settings, World};
+
+use super::{FORTY_DAYS_MS, publish_some};
+use crate::{SECOND, topic};
+
+/// Hears the counts of only so many fellows, and notes the dates that its store gives.
+struct HardOfHearing {
+    links: Vec<mesh::LinkId>,
+    most: usize,
+    dates: Arc<Mutex<Vec<Stamp>>>,
+}
+
+impl Filter for HardOfHearing {
+    fn on_input(&mut self, _: Now, input: Input, pass: &mut Pass) {
+        if let Input::Frame { link, frame: Frame::Keeper(note) } = &input
+            && matches!(**note, KeeperNote::Time(..))
+            && !self.links.contains(link)
+        {
+            if self.links.len() == self.most {
+                return;
+            }
+            self.links.push(*link);
+        }
+        pass.inward(input);
+    }
+
+    fn on_output(&mut self, _: Now, output: Output, pass: &mut Pass) {
+        if let Output::Append(append) = &output {
+            self.dates.lock().unwrap().push(append.stored_at);
+        }
+        pass.outward(output);
+    }
+}
+
+/// Its count would pass such a date as soon as its clock was put right. The others' clocks are
+/// behind too, or nobody could publish through it.
+#[test]
+fn a_new_store_among_wild_clocks_dates_no_copy_early_however_few_counts_it_has_heard() {
+    let outcome = |most| {
+        let mut world = World::running(Settings { stores: 8, ..Settings::default() });
+        let (newcomer, dates) = (world.add(Role::Store), Arc::new(Mutex::new(Vec::new())));
+        let noted = dates.clone();
+        let build = move |setup, now| {
+            let ear = HardOfHearing { links: Vec::new(), most, dates: noted.clone() };
+            filter(Box::new(Core::new(setup, now)), ear)
+        };
+        world.set_build(newcomer, Arc::new(build));
+        world.nodes().for_each(|node| world.set_clock(node, -10 * FORTY_DAYS_MS));
+        world.start(newcomer);
+        world.run_for(10 * SECOND);
+        (0..40).for_each(|number| _ = world.publish(newcomer, &topic(number), b"m").unwrap());
+        let dates = dates.lock().unwrap();
+        (!dates.is_empty(), dates.iter().filter(|date| **date < EPOCH).count())
+    };
+    assert_eq!([2, 3, 4, 8].map(outcome), [(true, 0); 4]);
+    assert_eq!([0, 1].map(|most| outcome(most).1), [0; 2]);
+}
+
+/// The network is too young for anything to have expired, though that clock made it seem older.
+#[test]
+fn a_store_that_began_with_its_clock_weeks_behind_makes_no_reader_hear_of_expiry() {
+    for is_founder in [true, false] {
+        let mut world = World::new(Settings { stores: 5, ..Settings::default() });
+        let (reader, founders) = (world.relays()[0], world.nodes());
+        let slow = if is_founder { Node(1) } else { world.add(Role::Store) };
+        world.set_clock(slow, -FORTY_DAYS_MS);
+        founders.for_each(|node| world.start(node));
+        world.run_for(5 * SECOND);
+        if !is_founder {
+            world.start(slow);
+        }
+        world.nodes().for_each(|node| world.set_clock(node, -FORTY_DAYS_MS));
+        world.run_for(20 * SECOND);
+        publish_some(&mut world, reader);
+        let older = world.page(reader, &topic(0), Start::Latest, 5).unwrap().older.unwrap();
+        let cursor = world.page(reader, &topic(0), Start::Before(older), 1).unwrap().newer;
+        let page = world.page(reader, &topic(0), Start::After(cursor), 50).unwrap();
+        assert_eq!((page.messages.len(), page.expired), (5, false), "founder: {is_founder}");
+    }
+}

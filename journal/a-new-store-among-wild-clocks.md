@@ -1,0 +1,14 @@
+# A new store among wild clocks
+
+**Found by** the random trials (seeds 3002290 and 3001773 on e089ff1).
+
+**A copy that would expire after an hour.** A store joined while its clock and its neighbours' were decades behind. It had heard two fellows' counts, but not most, so it dated a publish by its own clock.
+Once it had heard most, the unheard ones and its own low count still capped the date. Its count then passed that date as soon as its clock was right.
+
+Now a message is never dated before the count that two fellows have told of. A store that has heard neither those nor most, and whose clock is plainly behind the arrival clock, takes no publish.
+That costs such a store a round trip or two after its start.
+
+**`expired` in vain.** A young network shows that nothing has expired by its *dawn*, the earliest date of any message. Each store put its first clock reading in, so one that began 40 days behind made the network seem 40 days old for ever.
+The dawn now takes only dates that a store has given, or would give once it has heard most fellows.
+
+**Tests.** Both in `sim/tests/sim/expiry/newcomers.rs`.
