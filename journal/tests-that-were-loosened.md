@@ -65,3 +65,12 @@ Commit 57b3e24 was judged by a model that did not write it, by reading and by ru
 | test | what had happened | outcome |
 |---|---|---|
 | `the_bench_finds_no_violation_under_every_kind_of_fault` | the bench gives the destroyed store up after the traffic, if the emptied one names it. It did in 3 of 3 runs. | Somewhat looser than [that cost](a-liar-beside-a-lost-disk.md). Faults, seed and assertions are the same, and only such a wait sets it off. But a `give-up` ends every store's wait for the dead one, and comes before the checks of readiness and of three copies. So the test no longer shows that the other stores get ready and repair unaided. They do: in four networks with no `give-up`, only the emptied store waited, and every message was on three disks at 30 s. Checking both before the `give-up` would close the gap. |
+
+## The trials' check that no operator is needed
+
+Two seeds on e089ff1 failed it, and the check was wrong in both.
+
+| seed | what happened | why the wait is needed | the check now |
+|---|---|---|---|
+| 3001791 | One store was destroyed and excused. A second was destroyed, and a third lost power. | Four keepers were left, of which two could vouch. A twin of one may have written with the silent store and with a disk that the third has since lost. `after_a_second_death_one_power_cut…` shows the wait and its end. | An excusal covers one destroyed store, not two. |
+| 3003817 | A store was destroyed, one was emptied and one stopped cleanly, just as large stores took more places. | A clean stop counts where the group has changed. The check knew only of joins and leaves. | Places count as a change too, among more than five stores. |
