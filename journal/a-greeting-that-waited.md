@@ -4,15 +4,14 @@
 
 **How it showed.** A program published over HTTP, waited for the receipt, and then published through the TypeScript client. While it was busy for 4 s between pairs, 5 of 8 pairs were swapped in history.
 
-**Cause.** Both clients took each greeting as current when they read it. One that had waited set their stamps back by that wait, until the next.
+**Cause.** Both clients took each greeting as current when they read it. One that had waited set their stamps back by that wait.
 
-**Fix.** A greeting that is behind counts only as far as two clocks may have drifted, half a millisecond a second, or after a refusal.
+**Fix.** The clients keep two bounds on the node's clock. Any greeting gives the lower, and one that they asked for the upper. They ask after each greeting that comes unasked. A stamp is the upper bound,
+and `publish` returns once the lower has passed it, so the stamp lies within the call. The binary form had no way to ask, and an unknown request ends an older node's connection, so it asks by a ping.
 
-**Wrong at first.** It counted if the one before it agreed. A tester of that fix ran a job on a fixed timer, which made every greeting wait equally long.
+**Wrong at first.** A greeting that was behind counted if the one before it agreed. A tester of that fix ran a job on a fixed timer, which made every greeting wait equally long.
+Then stamps went by the quickest greeting alone, which left them behind by its delay, and this page said that only the node could stamp exactly.
 
-**Tests.** `a_greeting_that_waited_sets_nothing_back…`, in both clients.
+**Tests.** `a_publish_keeps_its_order_with_others_though_every_greeting_is_slow`, and those of `clock` in both clients.
 
-**Cost.** After a node's clock is set back by under 2 s, its clients stay ahead for up to an hour.
-
-**What is left.** A stamp is still behind by the quickest greeting's delay. If that is longer than a publish and its answer take, as when the first greeting waited or all do for long, the swap remains (`a_first_greeting_that_waited…`).
-One client alone keeps its order. Only the node could stamp exactly, and a retry would then be another message.
+**Cost.** One more greeting in 15 s. A publish takes at least the quickest round trip and the drift allowed since, which is 6 ms. Just after reading a message from a clock that is ahead, it takes that lead, up to a second.

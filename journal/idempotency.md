@@ -68,8 +68,3 @@ What is left: while a keeper is away, such a retry gets `503`.
 
 Refusals are not signed, so relays that said "all five refuse its time" gave a stored message a new stamp, and so doubled it. Now the origin also fetches the message from
 all five, whose answers no relay can forge, and calls the try void only if each lacks it. That costs one round trip on this rare path. The test is `no_relay_can_void_a_wild_try_that_keepers_took`.
-
-A tester of the clients' fixes found two things that are not mended. Both have a test that is expected to fail.
-
-- A client's publish that was refused for the node's wrong clock fails for good once that is right. The refusal is a plain `unavailable`, so the client keeps a stamp that the node no longer takes. It needs a code that says that nothing left the node.
-- A new user with a revoked one's name inherits its keys for 10 minutes. The key's hash is also the message's salt, so adding the account to it would double a retry across the upgrade.

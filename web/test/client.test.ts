@@ -205,3 +205,24 @@ test("the example bot answers ping", async (t) => {
     );
   });
 });
+
+test("a try that never left the node does not tie its message to a wrong time", async (t) => {
+  const user = await cluster.addUser(relay, { name: "early", rate: 1, burst: 1 });
+  const client = await cluster.connect(user);
+  await client.publish("early", "first");
+  let refused: number | undefined;
+  let sentAt = 0;
+  // As if the node's clock were put back by an hour after it has throttled the second.
+  // eslint-disable-next-line @typescript-eslint/unbound-method
+  const { send } = WebSocket.prototype;
+  t.mock.method(WebSocket.prototype, "send", function (this: WebSocket, text: string) {
+    const frame = JSON.parse(text) as { stamp?: Stamp };
+    if (frame.stamp && frame.stamp.sent_at === refused) frame.stamp.sent_at += 3.6e9;
+    send.call(this, JSON.stringify(frame));
+  });
+  await client.publish("early", "second", {
+    onStamp: (_, stamp) => (sentAt = stamp.sent_at),
+    onRetry: () => (refused ??= sentAt),
+  });
+  assert.deepEqual(await stored("early"), ["first", "second"]);
+});

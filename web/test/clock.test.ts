@@ -2,22 +2,32 @@
 
 import assert from "node:assert/strict";
 import { test } from "node:test";
-import { Clock } from "../src/client/clock.ts";
+import { Clock, steadyTime } from "../src/client/clock.ts";
 
 const HOUR = 3.6e9;
 
-function greeted(...times: number[]): Clock {
+test("a greeting that waited sets nothing back, but one that was asked for does", (t) => {
+  t.mock.method(performance, "now", () => 1000);
   const clock = new Clock();
-  times.forEach((time) => clock.set(time));
-  return clock;
-}
-
-test("a greeting that waited sets nothing back, but drift does", (t) => {
-  let now = 1000;
-  t.mock.method(performance, "now", () => now);
-  const clock = greeted(HOUR, HOUR - 3e6, HOUR - 1e6, HOUR - 1e6);
+  clock.set(HOUR, steadyTime());
+  for (const waited of [3e6, 1e6, 1e6]) clock.set(HOUR - waited);
   assert.equal(clock.stamp().sent_at, HOUR);
-  now += 15_000;
-  clock.set(HOUR + 15e6 - 5000);
+  t.mock.method(performance, "now", () => 16_000);
+  clock.set(HOUR + 15e6 - 5000, steadyTime());
   assert.equal(clock.stamp().sent_at, HOUR + 15e6 - 5000);
+});
+
+test("a stamp lies within its publish, wherever the only greeting waited", async () => {
+  for (const age of [0, 1.5e6]) {
+    const clock = new Clock();
+    const node = () => HOUR + steadyTime();
+    const asked = steadyTime() - 1.5e6;
+    clock.set(node() - age, asked);
+    const start = node();
+    await clock.approach(steadyTime());
+    const stamp = clock.stamp();
+    assert(start <= stamp.sent_at && stamp.sent_at < node() + 2e6);
+    await clock.pass(stamp);
+    assert(stamp.sent_at < node());
+  }
 });

@@ -69,6 +69,7 @@ impl Client {
             }
             let (mut was_sent, own) = (false, *stamp.get_or_insert_with(|| clock.stamp()));
             let attempt = async {
+                clock.approach(own).await;
                 let link = self.link().await?;
                 was_sent = true;
                 link.call(&Request::Publish { topic, stamp: Some(own), payload }).await
@@ -76,15 +77,17 @@ impl Client {
             let error = match attempt.await {
                 Ok((Reply::Published(receipt), _)) => {
                     place.succeeded();
+                    clock.pass(own).await;
                     return Ok(receipt);
                 }
                 Ok(_) => Error::protocol("expected a receipt"),
                 Err(error) => error,
             };
-            let refusal = if let Error::Refused(it) = &error { Some(it.code) } else { None };
-            may_be_stored |= was_sent && refusal.is_none_or(Code::is_temporary);
+            let refusal = if let Error::Refused(it) = &error { Some(it) } else { None };
+            may_be_stored |= was_sent && refusal.is_none_or(Refusal::may_have_stored);
             // The node's clock has been set. A new stamp would make a stored message a second one.
-            if refusal == Some(Code::Invalid) && clock.disowns(own) && !may_be_stored {
+            let is_invalid = refusal.is_some_and(|it| it.code == Code::Invalid);
+            if is_invalid && clock.disowns(own) && !may_be_stored {
                 stamp = None;
             } else if !error.is_temporary() || Instant::now() >= deadline {
                 break error;

@@ -1,4 +1,8 @@
 //! The node's clock as far as it can be known, and the stamps that messages get from it.
+//!
+//! A greeting may have waited, so it shows only the earliest that the clock can read. One that we asked
+//! for also shows the latest. A message is stamped with the latest, and its publish ends once the earliest
+//! has passed that. So its time lies within the call, and it keeps its order with any other publish.
 
 use std::sync::{Mutex, MutexGuard};
 use std::time::{Duration, Instant};
@@ -8,80 +12,117 @@ use crate::wire::Stamp;
 /// A node takes a stamp for ten minutes, and this leaves one for the way there.
 pub const STAMP_LIFE: Duration = Duration::from_secs(9 * 60);
 /// A node takes a stamp up to 2 s ahead of its clock.
-const LEAD: Duration = Duration::from_secs(1);
+const LEAD: Micros = 1_000_000;
 /// Two clocks part by at most one in this many.
-const DRIFT: u32 = 2000;
+const DRIFT: Micros = 5000;
+/// A wait looks this often for what greetings have shown since.
+const GLANCE: Micros = 20_000;
 
-#[derive(Default)]
-pub struct Clock(Mutex<State>);
+type Micros = i128;
 
-/// Times are in microseconds.
-#[derive(Default)]
-struct State {
-    /// The greeting that stamps go by.
-    reading: Reading,
-    latest: Reading,
-    last_stamp: u64,
+pub struct Clock {
+    origin: Instant,
+    state: Mutex<State>,
 }
 
-/// The time in a greeting, and when that was read.
-#[derive(Clone, Copy, Default)]
-struct Reading(Option<(u64, Instant)>);
+/// All but the last two are readings of the node's clock, less the time since the origin.
+#[derive(Default)]
+struct State {
+    earliest: Micros,
+    latest: Micros,
+    last_greeting: Micros,
+    /// When the bounds were last widened for drift.
+    widened: Micros,
+    last_stamp: Micros,
+}
+
+impl Default for Clock {
+    fn default() -> Self {
+        Self { origin: Instant::now(), state: Mutex::default() }
+    }
+}
 
 impl Clock {
-    /// Takes the time from a greeting. One that is behind may have waited to be read, and would put
-    /// our messages before earlier ones. So it counts only as far as the clocks may have drifted.
-    pub fn set(&self, now: u64) {
-        let (mut state, reading) = (self.state(), Reading(Some((now, Instant::now()))));
-        let drift = state.reading.0.map_or(Duration::ZERO, |(_, at)| at.elapsed() / DRIFT);
-        if now + drift.as_micros() as u64 >= state.now() {
-            state.reading = reading;
-        }
-        state.latest = reading;
+    /// Microseconds on this machine's steady clock, from 1 up.
+    pub fn steady(&self) -> u64 {
+        self.origin.elapsed().as_micros() as u64 + 1
+    }
+
+    /// Takes the time from a greeting. If we `asked` for it, that was at this steady time.
+    pub fn set(&self, now: u64, asked: Option<u64>) {
+        let (mut state, steady) = self.state();
+        let earliest = Micros::from(now) - steady;
+        let drift = (steady - state.widened) / DRIFT;
+        let (low, high) = (state.earliest - drift, state.latest + drift);
+        let width = state.latest - state.earliest;
+        (state.earliest, state.latest) = match asked.map(|at| Micros::from(now) - Micros::from(at))
+        {
+            Some(latest) if earliest <= high && low <= latest => {
+                (low.max(earliest), high.min(latest))
+            }
+            None if earliest <= high => (low.max(earliest), high),
+            // The node's clock has been set.
+            latest => (earliest, latest.unwrap_or(earliest + width)),
+        };
+        (state.last_greeting, state.widened) = (earliest, steady);
     }
 
     /// A greeting is old when it arrives, so without this a reply could precede what it answers.
     pub fn witness(&self, sent_at: u64) {
-        let mut state = self.state();
-        if sent_at > state.last_stamp && sent_at <= state.now() + LEAD.as_micros() as u64 {
-            state.last_stamp = sent_at;
+        let (mut state, steady) = self.state();
+        if Micros::from(sent_at) <= steady + state.latest + LEAD {
+            state.last_stamp = state.last_stamp.max(sent_at.into());
         }
     }
 
     /// Later than every stamp before it, and than the messages read so far.
     pub fn stamp(&self) -> Stamp {
-        let mut state = self.state();
-        state.last_stamp = state.now().max(state.last_stamp.saturating_add(1));
-        Stamp { sent_at: state.last_stamp, salt: fastrand::u32(..) }
+        let (mut state, steady) = self.state();
+        state.last_stamp = (steady + state.latest).max(state.last_stamp + 1);
+        Stamp { sent_at: state.last_stamp as u64, salt: fastrand::u32(..) }
+    }
+
+    /// Waits until the node is sure not to find `stamp` too far ahead.
+    pub async fn approach(&self, stamp: Stamp) {
+        self.reach(Micros::from(stamp.sent_at) - LEAD).await;
+    }
+
+    /// Waits until the node's clock is sure to have passed `stamp`.
+    pub async fn pass(&self, stamp: Stamp) {
+        self.reach(Micros::from(stamp.sent_at) + 1).await;
+    }
+
+    async fn reach(&self, time: Micros) {
+        while let Some(rest) = self.time_until(time) {
+            tokio::time::sleep(Duration::from_micros(rest.min(GLANCE) as u64)).await;
+        }
+    }
+
+    /// `None` also for a time that is so far ahead that the node's clock must have been set back.
+    fn time_until(&self, time: Micros) -> Option<Micros> {
+        let (state, steady) = self.state();
+        let rest = time - steady - state.earliest;
+        (rest > 0 && time <= steady + state.latest + 2 * LEAD).then_some(rest)
     }
 
     /// Whether the clock explains a refusal of `stamp`. If so, stamps start again from now.
     pub fn disowns(&self, stamp: Stamp) -> bool {
-        let mut state = self.state();
-        if state.now() > state.latest.now() + LEAD.as_micros() as u64 {
-            state.reading = state.latest;
+        let (mut state, steady) = self.state();
+        // The node greets before such a refusal, and the answer to our asking comes after it.
+        if state.earliest > state.last_greeting + LEAD {
+            state.latest -= state.earliest - state.last_greeting;
+            state.earliest = state.last_greeting;
         }
-        let [now, sent_at] = [state.now(), stamp.sent_at].map(Duration::from_micros);
-        if Duration::from_micros(state.last_stamp) > now + LEAD {
+        if state.last_stamp > steady + state.latest + LEAD {
             state.last_stamp = 0;
         }
-        !(now.saturating_sub(STAMP_LIFE)..=now + LEAD).contains(&sent_at)
+        let (now, life) = (steady + state.earliest, STAMP_LIFE.as_micros() as Micros);
+        !(now - life..=now + LEAD).contains(&stamp.sent_at.into())
     }
 
-    fn state(&self) -> MutexGuard<'_, State> {
-        self.0.lock().expect("nothing panics while it holds the lock")
-    }
-}
-
-impl State {
-    fn now(&self) -> u64 {
-        self.reading.now()
-    }
-}
-
-impl Reading {
-    fn now(self) -> u64 {
-        self.0.map_or(0, |(then, at)| then.saturating_add(at.elapsed().as_micros() as u64))
+    /// With the steady time.
+    fn state(&self) -> (MutexGuard<'_, State>, Micros) {
+        (self.state.lock().expect("nothing panics while it holds the lock"), self.steady().into())
     }
 }
 
@@ -89,43 +130,48 @@ impl Reading {
 mod tests {
     use super::*;
 
-    const HOUR: u64 = 3_600_000_000;
+    const SECOND: u64 = 1_000_000;
+    const HOUR: u64 = 3600 * SECOND;
 
-    #[test]
-    fn a_greeting_that_waited_sets_nothing_back_but_drift_does() {
-        let clock = Clock::default();
-        [0, 3, 1, 1].into_iter().for_each(|waited_s| clock.set(HOUR - waited_s * 1_000_000));
-        assert!(clock.state().now() >= HOUR);
-        let hour_ago = Instant::now() - Duration::from_secs(3600);
-        clock.state().reading = Reading(Some((HOUR, hour_ago)));
-        clock.set(2 * HOUR - 1000);
-        assert_eq!(clock.state().reading.0.unwrap().0, 2 * HOUR - 1000);
+    /// It has run for a minute.
+    fn clock() -> Clock {
+        Clock { origin: Instant::now() - Duration::from_secs(60), ..Clock::default() }
     }
 
-    /// Nothing shows how long the only greeting has waited.
     #[test]
-    #[should_panic(expected = "it precedes a message that was acknowledged")]
+    fn a_greeting_that_waited_sets_nothing_back_but_one_that_was_asked_for_does() {
+        let clock = clock();
+        clock.set(HOUR, Some(clock.steady()));
+        [3, 1, 1].into_iter().for_each(|waited_s| clock.set(HOUR - waited_s * SECOND, None));
+        assert!(clock.time_until((HOUR - 1000).into()).is_none());
+        clock.set(HOUR / 2, Some(clock.steady()));
+        assert!(clock.stamp().sent_at < HOUR);
+    }
+
+    #[test]
     fn a_first_greeting_that_waited_puts_no_message_out_of_order() {
-        let (clock, sent_otherwise) = (Clock::default(), HOUR);
-        clock.set(0);
-        assert!(
-            clock.stamp().sent_at > sent_otherwise,
-            "it precedes a message that was acknowledged"
-        );
+        let (clock, sent_otherwise) = (clock(), HOUR);
+        clock.set(HOUR - 30 * SECOND, Some(clock.steady() - 30 * SECOND));
+        let stamp = clock.stamp();
+        assert!(stamp.sent_at >= sent_otherwise, "it precedes a message that was acknowledged");
+        // The greeting may as well have been asked for late, and the stamp be far ahead.
+        assert!(clock.time_until(stamp.sent_at.into()).is_some());
+        clock.set(stamp.sent_at, None);
+        assert!(clock.time_until(stamp.sent_at.into()).is_none());
     }
 
     #[test]
     fn stamps_follow_what_was_read_but_not_a_wrong_clock() {
-        let clock = Clock::default();
-        clock.set(HOUR);
+        let clock = clock();
+        clock.set(HOUR, Some(clock.steady()));
         clock.witness(HOUR + 900_000);
         clock.witness(2 * HOUR);
         assert!((HOUR + 900_001..2 * HOUR).contains(&clock.stamp().sent_at));
 
-        clock.set(2 * HOUR);
+        clock.set(2 * HOUR, None);
         let ahead = clock.stamp();
         assert!(!clock.disowns(ahead));
-        clock.set(HOUR);
+        clock.set(HOUR, None);
         assert!(clock.disowns(ahead) && clock.stamp().sent_at < 2 * HOUR);
     }
 }

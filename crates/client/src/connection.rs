@@ -104,9 +104,11 @@ impl Sender {
         self.sink.flush().await.map_err(failure)
     }
 
-    /// Asks for a sign of life, which comes as a batch with no answers.
-    pub(crate) async fn ping(&mut self) -> Result<(), Error> {
-        self.sink.send(Message::Ping(Bytes::new())).await.map_err(failure)
+    /// Asks for a greeting with this tag. An older node gives only a batch with no answers.
+    pub(crate) async fn ping(&mut self, tag: Tag) -> Result<(), Error> {
+        let mut payload = wire::ASK_TIME.to_vec();
+        wire::put(&mut payload, &tag);
+        self.sink.send(Message::Ping(payload.into())).await.map_err(failure)
     }
 }
 

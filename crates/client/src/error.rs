@@ -7,6 +7,9 @@ use std::time::Duration;
 use hyper::StatusCode;
 use serde::{Deserialize, Serialize};
 
+/// Ends a refusal's message. The binary form has no room for another field.
+const UNSENT: &str = " (this try was not sent)";
+
 /// The kinds of refusal. The binary form numbers them in this order.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
@@ -54,6 +57,19 @@ impl Refusal {
 
     pub fn with_retry_after(self, wait: Duration) -> Self {
         Self { retry_after: Some(wait), ..self }
+    }
+
+    /// Says of a publish that this try never left the node, which a lasting refusal says anyway.
+    pub fn unsent(mut self) -> Self {
+        if self.may_have_stored() {
+            self.message.to_mut().push_str(UNSENT);
+        }
+        self
+    }
+
+    /// Whether the try at a publish that got this refusal may have stored the message.
+    pub fn may_have_stored(&self) -> bool {
+        self.code.is_temporary() && !self.message.ends_with(UNSENT)
     }
 
     /// How long to wait before trying again, if that could help. Only a node knows more than the code says.

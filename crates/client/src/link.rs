@@ -52,12 +52,15 @@ struct State {
 
 impl Link {
     pub async fn open(endpoint: &Endpoint, clock: Arc<Clock>) -> Result<Self, Error> {
+        let asked = clock.steady();
         let (sender, receiver, hello) = connection::open_with_notices(endpoint).await?;
         let (outbox, requests) = mpsc::unbounded_channel();
-        clock.set(hello.now);
+        clock.set(hello.now, Some(asked));
         let state = State { waiters: HashMap::new(), last_tag: CONNECTION, failure: None };
         let (ping, is_silent) = Default::default();
         let shared = Arc::new(Shared { outbox, state: Mutex::new(state), clock, ping, is_silent });
+        // The first greeting also waited for the connection to be made.
+        shared.ping.notify_one();
         let task = tokio::spawn(shared.clone().run(sender, receiver, requests)).abort_handle();
         Ok(Self { shared, task })
     }
@@ -80,7 +83,10 @@ impl Link {
         self.shared.send(tag, request);
         let is_subscription = matches!(request, Request::Subscribe { .. });
         let mut exchange = Exchange { link: self, tag, is_subscription, replies };
-        let Ok(first) = timeout(PATIENCE, exchange.next()).await else {
+        // A resume may wait for many others. If the node is dead, the link's own silence shows it.
+        let is_resume = matches!(request, Request::Subscribe { after: Some(_), .. });
+        let patience = if is_resume { Duration::MAX } else { PATIENCE };
+        let Ok(first) = timeout(patience, exchange.next()).await else {
             let error = Error::connection("no answer in time");
             exchange.link.task.abort();
             exchange.link.shared.fail(error.clone());
@@ -162,7 +168,7 @@ impl Shared {
                         items.drain(..).for_each(|item| sender.push_encoded(&item));
                         sender.flush().await?;
                     }
-                    () = self.ping.notified() => sender.ping().await?,
+                    () = self.ping.notified() => sender.ping(self.clock.steady()).await?,
                 }
             }
         };
@@ -211,7 +217,11 @@ impl Shared {
     ) -> Result<(), Error> {
         let reply = match answer {
             Answer::Hello(hello) => {
-                self.clock.set(hello.now);
+                // The tag of one that we asked for is when we did.
+                self.clock.set(hello.now, Some(tag).filter(|tag| *tag != CONNECTION));
+                if tag == CONNECTION {
+                    self.ping.notify_one();
+                }
                 return Ok(());
             }
             Answer::Verified(flags) => {

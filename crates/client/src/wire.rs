@@ -22,6 +22,9 @@ pub const MAX_COPIES: usize = 5;
 /// A node repeats its [`Hello`] this often.
 pub const HEARTBEAT: Duration = Duration::from_secs(15);
 
+/// A ping of these bytes and a [`Tag`] is also answered by a [`Hello`] with that tag.
+pub const ASK_TIME: &[u8] = b"hello";
+
 /// Chosen by the client, and repeated in each answer. Answers come in any order.
 pub type Tag = u64;
 /// The tag of answers that concern the whole connection.
@@ -63,7 +66,7 @@ pub enum Start<'a> {
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Answer<'a> {
-    /// Tagged [`CONNECTION`]. Sent first, and again at every [`HEARTBEAT`].
+    /// Sent first and at every [`HEARTBEAT`], tagged [`CONNECTION`], and in answer to [`ASK_TIME`].
     Hello(Hello),
     Published(Receipt),
     Page(#[serde(borrow)] Page<'a>),

@@ -100,11 +100,9 @@ async fn a_key_whose_first_try_left_with_a_wild_time_makes_one_message() {
     assert_eq!(ids, [&lost.1["id"], &held.1["id"]]);
 }
 
-/// To the client it is any `unavailable`, after which a message must keep its stamp.
 #[tokio::test]
-#[should_panic(expected = "it fails for good")]
 async fn a_clients_publish_that_was_refused_for_the_clock_succeeds_once_that_is_right() {
-    let mut network = Network::open().expect("it fails for good, or libfaketime is missing");
+    let Some(mut network) = Network::open() else { return };
     network.start(0..4);
     network.cluster.wait_until_ready(0..4).await.unwrap();
     network.set_clocks(RELAY..4, "+1h");

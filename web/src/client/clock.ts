@@ -1,4 +1,8 @@
 // The node's clock as far as it can be known, and the stamps that messages get from it.
+//
+// A greeting may have waited, so it shows only the earliest that the clock can read. One that we asked
+// for also shows the latest. A message is stamped with the latest, and its publish ends once the earliest
+// has passed that. So its time lies within the call, and it keeps its order with any other publish.
 
 import type { Message, Stamp } from "./types.ts";
 
@@ -6,33 +10,42 @@ import type { Message, Stamp } from "./types.ts";
 const LEAD_US = 1e6;
 /** The device's two clocks may part by this much before the node is asked for the time. */
 const DRIFT_MS = 1000;
-/** Two clocks part by at most this much in a millisecond. */
-const DRIFT_US = 0.5;
+/** Two clocks part by at most one in this many. */
+const DRIFT = 5000;
+/** A wait looks this often for what greetings have shown since. */
+const GLANCE_US = 20e3;
+
+/** Microseconds on this device's steady clock. */
+export const steadyTime = () => Math.floor(1000 * performance.now());
 
 export class Clock {
-  /** The greeting that stamps go by. */
-  private reading = { node: 0, steady: 0 };
-  private latest = { wall: 0, steady: 0 };
+  /** Bounds on the node's clock, less the steady time. */
+  private earliest = 0;
+  private latest = 0;
+  private greeted = { wall: 0, steady: 0 };
   private last = 0;
   private wasRefused = false;
 
-  /**
-   * Takes the time from a greeting. One that is behind may have waited to be read, and would put our
-   * messages before earlier ones. So it counts only after a refusal, or as far as clocks drift.
-   */
-  set(node: number): void {
-    const steady = performance.now();
-    const drift = DRIFT_US * (steady - this.reading.steady);
-    if (node + drift >= this.now() || this.wasRefused) this.reading = { node, steady };
+  /** Takes the time from a greeting. If we `asked` for it, that was at this steady time. */
+  set(node: number, asked?: number): void {
+    const steady = steadyTime();
+    const earliest = node - steady;
+    const latest = asked === undefined ? undefined : node - asked;
+    const drift = Math.ceil((steady - this.greeted.steady) / DRIFT);
+    const [low, high] = [this.earliest - drift, this.latest + drift];
+    const wasSet = earliest > high || (latest ?? low) < low || this.wasRefused;
+    [this.earliest, this.latest] = wasSet
+      ? [earliest, latest ?? earliest + this.latest - this.earliest]
+      : [Math.max(low, earliest), Math.min(high, latest ?? high)];
     if (this.wasRefused && this.last > node + LEAD_US) this.last = 0;
     this.wasRefused = false;
-    this.latest = { wall: Date.now(), steady };
+    this.greeted = { wall: Date.now(), steady };
   }
 
   /** A greeting is old when it arrives, so without this a reply could precede what it answers. */
   witness({ sent_at }: Message): void {
     const time = (Date.parse(sent_at) + 1) * 1000;
-    if (time <= this.now() + LEAD_US) this.last = Math.max(this.last, time);
+    if (time <= steadyTime() + this.earliest + LEAD_US) this.last = Math.max(this.last, time);
   }
 
   /** Takes over a stamp that another client gave. If it is too far ahead, the node refuses it. */
@@ -41,10 +54,24 @@ export class Clock {
     return stamp;
   }
 
+  /**
+   * Waits until the node would take a stamp that is surely no earlier than its clock was at the steady
+   * time `since`. That takes time only if each greeting was over a second on its way.
+   */
+  approach(since: number): Promise<void> {
+    return this.reach(() => since + this.latest - LEAD_US);
+  }
+
   /** Later than every stamp before it, and than the messages read so far. */
   stamp(): Stamp {
-    this.last = Math.max(this.now(), this.last + 1);
+    const now = steadyTime() + Math.min(this.latest, this.earliest + LEAD_US);
+    this.last = Math.max(now, this.last + 1);
     return { sent_at: this.last, salt: Math.floor(Math.random() * 2 ** 32) };
+  }
+
+  /** Waits until the node's clock is sure to have passed `stamp`. */
+  pass({ sent_at }: Stamp): Promise<void> {
+    return this.reach(() => sent_at + 1);
   }
 
   /** Notes a refusal that a wrong time could explain. */
@@ -54,13 +81,18 @@ export class Clock {
 
   /** A wall clock that has run ahead was set, or the device slept. Only the node can tell which. */
   get needsGreeting(): boolean {
-    const { wall, steady } = this.latest;
-    return this.wasRefused || Date.now() - wall > performance.now() - steady + DRIFT_MS;
+    const { wall, steady } = this.greeted;
+    return this.wasRefused || Date.now() - wall > (steadyTime() - steady) / 1000 + DRIFT_MS;
   }
 
-  private now(): number {
-    const { node, steady } = this.reading;
-    return node + Math.floor(1000 * (performance.now() - steady));
+  /** Gives up on a time that is so far ahead that the node's clock must have been set back. */
+  private async reach(time: () => number): Promise<void> {
+    for (;;) {
+      const offset = time() - steadyTime();
+      if (offset <= this.earliest || offset > this.latest + 2 * LEAD_US) return;
+      const rest = Math.min(offset - this.earliest, GLANCE_US);
+      await new Promise((resolve) => setTimeout(resolve, Math.ceil(rest / 1000)));
+    }
   }
 }
 

@@ -1,6 +1,6 @@
 // One WebSocket, and the requests that share it.
 
-import type { Clock } from "./clock.ts";
+import { steadyTime, type Clock } from "./clock.ts";
 import {
   disconnected,
   hasCode,
@@ -81,6 +81,9 @@ export class Connection {
   private probe?: ReturnType<typeof setTimeout>;
   private isSilent = false;
   private greeting?: Promise<void>;
+  /** When the next greeting was asked for, or for the first, when the connection was begun. */
+  private asked = steadyTime();
+  private isGreeted = false;
   private onClosed!: (reason: LedgerpostError) => void;
 
   constructor(
@@ -135,6 +138,7 @@ export class Connection {
   greet(): Promise<void> {
     if (this.failure) return Promise.resolve();
     const done = () => (this.greeting = undefined);
+    if (!this.greeting) this.asked = steadyTime();
     return (this.greeting ??= this.call({ type: "hello" }).then(done, done));
   }
 
@@ -161,7 +165,9 @@ export class Connection {
     if (frame.type === "event") this.clock.witness(frame.message);
     if (frame.type === "page") frame.messages.forEach((message) => this.clock.witness(message));
     if (frame.type === "hello") {
-      this.clock.set(frame.now);
+      this.clock.set(frame.now, tag !== CONNECTION || !this.isGreeted ? this.asked : undefined);
+      this.isGreeted = true;
+      if (tag === CONNECTION) void this.greet();
       greet({ node: frame.node, user: frame.user });
     }
     if (type !== "error") this.requests.get(tag)?.push(fields);

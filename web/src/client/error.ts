@@ -40,5 +40,9 @@ export const disconnected = () => new LedgerpostError("disconnected", "the node 
 export const hasCode = (error: unknown, code: ErrorCode): error is LedgerpostError =>
   error instanceof LedgerpostError && error.code === code;
 
+/** Whether the node says of a refused publish that this try never left it. */
+export const wasUnsent = ({ message }: LedgerpostError) =>
+  message.endsWith("(this try was not sent)");
+
 export const isTemporary = (error: unknown): error is LedgerpostError =>
   error instanceof LedgerpostError && error.temporary;

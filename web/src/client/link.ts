@@ -1,6 +1,6 @@
 // The way to a node: one connection after another, until the client is closed.
 
-import { Clock } from "./clock.ts";
+import { Clock, steadyTime } from "./clock.ts";
 import { Connection, type Answers, type Request } from "./connection.ts";
 import { LedgerpostError } from "./error.ts";
 import type { Endpoint, Hello } from "./types.ts";
@@ -18,6 +18,8 @@ export class Link {
   private failure?: LedgerpostError;
   /** Settles when the last request for the node's time does. */
   private timed?: Promise<void>;
+  /** Settles when the last publish may be stamped. */
+  private stampable = Promise.resolve();
 
   private constructor(
     readonly endpoint: Endpoint,
@@ -43,6 +45,13 @@ export class Link {
   /** One try at a request that has one answer. */
   attempt<T>(request: () => Request): Promise<T> {
     return this.whenReady((connection) => connection.call<T>(request()));
+  }
+
+  /** One try at a request that gets a stamp. */
+  async attemptStamped<T>(request: () => Request): Promise<T> {
+    const since = steadyTime();
+    await (this.stampable = this.stampable.then(() => this.clock.approach(since)));
+    return this.attempt(request);
   }
 
   /** Waits until another try is worth while. */

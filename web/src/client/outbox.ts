@@ -7,7 +7,7 @@
 // reach, so no reading of history can show that it did not, and its message never gets another stamp.
 
 import { timeOf } from "./clock.ts";
-import { hasCode, isTemporary, LedgerpostError } from "./error.ts";
+import { hasCode, isTemporary, LedgerpostError, wasUnsent } from "./error.ts";
 import type { Link } from "./link.ts";
 import type { Receipt, Stamp } from "./types.ts";
 
@@ -93,7 +93,8 @@ export class Outbox {
     this.inFlight++;
     try {
       const request = () => ({ type: "publish", topic, base64, key, stamp: this.stampOf(item) });
-      item.resolve(await link.attempt<Receipt>(request));
+      const receipt = await link.attemptStamped<Receipt>(request);
+      void link.clock.pass(this.stampOf(item)).then(() => item.resolve(receipt));
       if (this.window > 0)
         [this.window, this.failures, this.trouble] = [this.window + 1, 0, undefined];
     } catch (error) {
@@ -109,7 +110,8 @@ export class Outbox {
       return item.reject(unconfirmed(error));
     }
     if (isTemporary(error)) {
-      [this.trouble, item.mayBeStored] = [error, !!item.stamp];
+      this.trouble = error;
+      item.mayBeStored ||= !!item.stamp && !wasUnsent(error);
     } else if (hasCode(error, "invalid") && item.refusedStamps++ < MAX_NEW_STAMPS) {
       this.link.clock.doubt();
       item.stamp = undefined;

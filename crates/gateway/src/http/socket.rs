@@ -183,6 +183,13 @@ impl Connection {
                 return Err(invalid(message).into());
             }
             Message::Close(_) => return Err(End::Closed),
+            Message::Ping(payload)
+                if let Some(tag) = payload.strip_prefix(wire::ASK_TIME)
+                    && let Some(Ok((tag, ()))) = wire::items(tag).next()
+                    && self.is_binary =>
+            {
+                Box::pin(self.greet(tag)).await?;
+            }
             // The library answers pings.
             Message::Ping(_) | Message::Pong(_) | Message::Frame(_) => {}
         }

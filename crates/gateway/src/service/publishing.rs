@@ -124,7 +124,7 @@ impl Session {
         payload: &[u8],
     ) {
         self.publish_with_key(tag, topic, key, stamp, payload)
-            .unwrap_or_else(|refusal| self.refuse(tag, refusal));
+            .unwrap_or_else(|refusal| self.refuse(tag, refusal.unsent()));
     }
 
     fn publish_with_key(
@@ -139,7 +139,7 @@ impl Session {
             return Err(invalid(format!("an idempotency key is 1 to {MAX_KEY} bytes")));
         }
         let (topic, now) = self.admit_publish(name, payload)?;
-        let key = KeyId::new(&self.user.name, topic.id(), key);
+        let key = KeyId::new(&self.user.key_space, topic.id(), key);
         // Only a new key's stamp is checked, since the clock may have been put right since.
         let time = |now| match stamp {
             Some(stamp) => clock::check(Stamp(stamp.sent_at)),

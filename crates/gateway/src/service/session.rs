@@ -4,6 +4,7 @@
 //! answered through [`Session::next`]. No request has a task, a channel or a timer of its own.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::convert::identity;
 use std::pin::Pin;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
@@ -129,7 +130,7 @@ impl Session {
                 self.publish_in_batch(tag, topic, payload)
             }
             Request::Publish { topic, stamp, payload } => {
-                self.publish(tag, topic, stamp, payload).map(drop)
+                self.publish(tag, topic, stamp, payload).map(drop).map_err(Refusal::unsent)
             }
             Request::History { topic, start, limit, partial } => page_limit(limit)
                 .and_then(|limit| self.history(self.admit()?, tag, topic, start, limit, partial)),
@@ -381,7 +382,8 @@ impl Session {
                 _ => {}
             }
         }
-        self.fail_publish(number, refused(refusal));
+        let mark = if refusal == base::Refusal::OwnClock { Refusal::unsent } else { identity };
+        self.fail_publish(number, mark(refused(refusal)));
         self.brake.on_refused(Instant::now(), refusal, self.unanswered());
     }
 

@@ -9,12 +9,14 @@ use parking_lot::Mutex;
 use super::limits::{Pool, Pools, RateLimit, Share};
 use super::mailbox::Mailbox;
 use super::usage::Usage;
-use super::users::Profile;
+use super::user_file::Account;
 use crate::Config;
 
 pub struct User {
     pub name: String,
     pub is_admin: bool,
+    /// What sets their idempotency keys apart, also from those of an earlier user with this name.
+    pub(super) key_space: String,
     /// From 1 up. It means nothing after a restart.
     pub number: u32,
     pub connections: Arc<Share>,
@@ -35,7 +37,7 @@ pub struct User {
 
 impl User {
     pub(super) fn new(
-        profile: &Profile,
+        Account { profile, token_hash, has_own_keys }: &Account,
         usage: Arc<Usage>,
         config: &Config,
         pools: &Pools,
@@ -48,6 +50,7 @@ impl User {
         Arc::new(Self {
             name: profile.name.clone(),
             is_admin,
+            key_space: if *has_own_keys { token_hash } else { &profile.name }.clone(),
             number: MADE.fetch_add(1, Relaxed) + 1,
             connections: share(&pools.connections, config.user_connections.get().max(rate)),
             rate: profile.rate.zip(profile.burst).map(|(rate, burst)| RateLimit::new(rate, burst)),

@@ -34,6 +34,9 @@ const SLACK: i64 = 5;
 pub struct Account {
     pub profile: Profile,
     pub token_hash: String,
+    /// Earlier releases filed idempotency keys under the user's name, and their users' stay there.
+    #[serde(default)]
+    pub has_own_keys: bool,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -318,7 +321,7 @@ mod tests {
 
     fn account(name: &str) -> Account {
         let profile = Profile { name: name.into(), ..Profile::default() };
-        Account { profile, token_hash: format!("{:064x}", fastrand::u64(..)) }
+        Account { profile, token_hash: format!("{:064x}", fastrand::u64(..)), has_own_keys: true }
     }
 
     fn names(file: &UserFile) -> Vec<String> {

@@ -82,15 +82,14 @@ impl Users {
         commons.set_default_quota(config.user_quota.amounts());
         let (mut days, mut places) = (load_usage(&usage_path), load_usage(&data.join(FOCUS_FILE)));
         let admin_hash = adopt_admin_token(config, home, node, &mut file)?;
-        let profile = Profile { name: config.admin_name.clone(), ..Profile::default() };
-        let admin = Account { profile, token_hash: admin_hash.clone() };
-        let user = |Account { profile, token_hash }: &Account| {
+        let admin = admin(&config.admin_name, &admin_hash);
+        let user = |account @ Account { profile, token_hash, .. }: &Account| {
             let commons = (*token_hash != admin_hash).then(|| commons.clone());
             let days = days.remove(&profile.name).unwrap_or_default();
             let usage = Usage::new(commons, profile.quota.unwrap_or_default(), days);
             *usage.focus.lock() = places.remove(&profile.name).unwrap_or_default();
             usage.roll(clock::wall_clock());
-            (token_hash.clone(), User::new(profile, usage, config, &pools))
+            (token_hash.clone(), User::new(account, usage, config, &pools))
         };
         let users: Vec<_> = file.accounts().chain([&admin]).map(user).collect();
         commons.gather(users.iter().map(|(_, user)| &*user.usage));
@@ -120,8 +119,8 @@ impl Users {
         if old_hash != state.admin_hash {
             let mut by_token_hash = self.by_token_hash.write();
             let old = by_token_hash.remove(&old_hash).expect("there is always an admin");
-            let profile = Profile { name: old.name.clone(), ..Profile::default() };
-            let new = User::new(&profile, old.usage.clone(), &state.config, &self.pools);
+            let account = admin(&old.name, &state.admin_hash);
+            let new = User::new(&account, old.usage.clone(), &state.config, &self.pools);
             by_token_hash.insert(state.admin_hash.clone(), new);
             old.revoke();
         }
@@ -153,7 +152,7 @@ impl Users {
     pub fn report(&self) -> serde_json::Value {
         let (state, users) = (self.state.lock(), self.by_token_hash.read());
         let amounts = |[publish, read]: [u64; 2]| client::Amounts { publish, read };
-        let describe = |Account { profile, token_hash }: &Account| {
+        let describe = |Account { profile, token_hash, .. }: &Account| {
             let (usage, name) = (&users[token_hash].usage, profile.name.clone());
             let (rate, burst) = (profile.rate.map(NonZero::get), profile.burst.map(NonZero::get));
             client::Account {
@@ -186,11 +185,12 @@ impl Users {
         profile.rate = profile.rate.or(Some(config.user_rate));
         profile.burst = profile.burst.or(profile.rate);
         let token = Token::generate();
-        let account = Account { profile: profile.clone(), token_hash: hash(&token.0) };
-        file.put(account).map_err(unsaved)?;
+        let account =
+            Account { profile: profile.clone(), token_hash: hash(&token.0), has_own_keys: true };
+        file.put(account.clone()).map_err(unsaved)?;
         let usage =
             Usage::new(Some(self.commons.clone()), profile.quota.unwrap_or_default(), Days::new());
-        let user = User::new(&profile, usage, config, &self.pools);
+        let user = User::new(&account, usage, config, &self.pools);
         self.by_token_hash.write().insert(hash(&token.0), user);
         Ok((profile, token))
     }
@@ -208,6 +208,9 @@ impl Users {
     /// Ends the user's sessions, and waits for the disk. If that fails they still stay out while the
     /// node runs.
     pub fn revoke(&self, name: &str) -> Result<(), Refusal> {
+        // Another change may hold the file for as long as the disk hangs.
+        let is_named = |user: &&Arc<User>| user.name == name && !user.is_admin;
+        self.by_token_hash.read().values().filter(is_named).for_each(|user| user.revoke());
         let file = &mut self.state.lock().file;
         let account = named(file, name)?;
         let token_hash = account.token_hash.clone();
@@ -281,6 +284,12 @@ impl Config {
         );
         Ok(token)
     }
+}
+
+/// The admin stays the same user when the token is replaced.
+fn admin(name: &str, token_hash: &str) -> Account {
+    let profile = Profile { name: name.into(), ..Profile::default() };
+    Account { profile, token_hash: token_hash.into(), has_own_keys: false }
 }
 
 /// Returns the admin token's hash. One that was replaced has come back from a backup, and stays revoked.

@@ -103,3 +103,26 @@ async fn a_publish_that_a_revocation_overtakes_is_not_called_refused() {
     assert_eq!((&*status, published.unwrap_err().is_temporary()), ("503", true));
     assert!(!client.publish("a", "refused at once").await.unwrap_err().is_temporary());
 }
+
+#[tokio::test]
+async fn a_token_is_refused_at_once_though_another_change_hangs_on_the_disk() {
+    let node = Node::start();
+    let ada = node.user("ada", 1000).await;
+    // To open a pipe that nobody reads takes for ever.
+    let file = node.home.path().join("users.json");
+    std::fs::remove_file(&file).unwrap();
+    assert!(std::process::Command::new("mkfifo").arg(&file).status().unwrap().success());
+    tokio::spawn(node.post("/v1/users", r#"{"name":"bob"}"#).send());
+    let list = || node.get("/v1/users").timeout(std::time::Duration::from_secs(1)).send();
+    eventually(async || list().await.is_err()).await;
+    tokio::spawn(
+        node.anonymous(reqwest::Method::DELETE, "/v1/users/ada").bearer_auth(TOKEN).send(),
+    );
+    let page = || node.anonymous(reqwest::Method::GET, "/v1/topics/a/messages").bearer_auth(&ada);
+    let refusal = eventually(async || page().send().await.unwrap().status() == 401);
+    let is_refused =
+        tokio::time::timeout(std::time::Duration::from_secs(20), refusal).await.is_ok();
+    let _reader = std::fs::File::options().read(true).write(true).open(&file).unwrap();
+    std::fs::remove_file(&file).unwrap();
+    assert!(is_refused);
+}

@@ -1,12 +1,14 @@
 //! The client crate's retries and resumption.
 
+use std::time::Duration;
+
 use base::Refusal;
 use client::{Client, Code, Endpoint, Error, Event, Notice, Start};
 use tokio::io::{AsyncBufReadExt, AsyncWriteExt, BufReader};
 use tokio::net::TcpListener;
 
 use crate::fake::{Node, TOKEN};
-use crate::support::eventually;
+use crate::support::{eventually, send};
 
 #[tokio::test]
 async fn a_publish_is_stored_once_however_it_is_retried() {
@@ -44,7 +46,7 @@ async fn publishes_during_an_outage_keep_their_order() {
     let hasty = client.clone().retry_for(Default::default());
     hasty.history("a", Start::Latest, 1).await.unwrap_err();
     let outage = async {
-        tokio::time::sleep(std::time::Duration::from_millis(300)).await;
+        tokio::time::sleep(Duration::from_millis(300)).await;
         node.restart();
     };
     tokio::join!(publish_all(&client, 20), outage);
@@ -270,5 +272,48 @@ async fn a_subscription_says_that_its_node_is_silent_before_the_connection_is_gi
     tokio::select! {
         event = subscription.next_event() => assert_eq!(event, Ok(Event::Notice(Notice::Live))),
         end = proxy => panic!("{end:?}"),
+    }
+}
+
+#[tokio::test]
+async fn a_publish_keeps_its_order_with_others_though_every_greeting_is_slow() {
+    let node = Node::start();
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let url = format!("http://{}", listener.local_addr().unwrap());
+    let proxy = async {
+        let (mut asks, mut answers) = listener.accept().await.unwrap().0.into_split();
+        let far = tokio::net::TcpStream::connect(node.config.listen).await.unwrap();
+        let (far_answers, mut far_asks) = far.into_split();
+        tokio::spawn(async move { tokio::io::copy(&mut asks, &mut far_asks).await });
+        let mut far_answers = BufReader::new(far_answers);
+        while let Ok(bytes @ [_, ..]) = far_answers.fill_buf().await {
+            let count = bytes.len();
+            tokio::time::sleep(Duration::from_millis(1500)).await;
+            answers.write_all(bytes).await.unwrap();
+            far_answers.consume(count);
+        }
+    };
+    let publishes = async {
+        let client = Client::connect(Endpoint::new(&url, TOKEN).unwrap()).await.unwrap();
+        send(node.post("/v1/topics/a/messages", "0")).await;
+        client.publish("a", "1").await.unwrap();
+        send(node.post("/v1/topics/a/messages", "2")).await;
+    };
+    tokio::select! {
+        () = publishes => assert_in_order(&node.client().await, 3).await,
+        () = proxy => panic!("the connection has ended"),
+    }
+}
+
+#[tokio::test]
+async fn resumes_that_wait_their_turn_do_not_end_the_connection() {
+    let node = Node::start();
+    let client = node.client().await.retry_for(Duration::ZERO);
+    let cursor = client.history("a", Start::Latest, 1).await.unwrap().newer;
+    node.core().black_hole = Some(base::Topic::new("a").unwrap().id());
+    let resumes = (0..200).map(|_| client.subscribe("a", Some(&cursor)));
+    for result in futures_util::future::join_all(resumes).await {
+        let error = result.err().unwrap();
+        assert!(matches!(error, Error::Refused(_)), "{error}");
     }
 }

@@ -182,9 +182,7 @@ async fn tls_serves_those_who_trust_its_certificate() {
     socket.get_mut().read_to_end(&mut Vec::new()).await.unwrap();
 }
 
-/// A key, like a message, knows its user only by name.
 #[tokio::test]
-#[should_panic(expected = "the key is the last account's")]
 async fn a_new_user_of_an_old_name_has_keys_of_their_own() {
     let node = Node::start();
     for body in ["first", "second"] {
