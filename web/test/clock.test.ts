@@ -7,12 +7,13 @@ import { Clock, steadyTime } from "../src/client/clock.ts";
 const HOUR = 3.6e9;
 
 test("a greeting that waited sets nothing back, but one that was asked for does", (t) => {
-  t.mock.method(performance, "now", () => 1000);
+  let now = 1000;
+  t.mock.method(performance, "now", () => now);
   const clock = new Clock();
   clock.set(HOUR, steadyTime());
   for (const waited of [3e6, 1e6, 1e6]) clock.set(HOUR - waited);
   assert.equal(clock.stamp().sent_at, HOUR);
-  t.mock.method(performance, "now", () => 16_000);
+  now += 15_000;
   clock.set(HOUR + 15e6 - 5000, steadyTime());
   assert.equal(clock.stamp().sent_at, HOUR + 15e6 - 5000);
 });
