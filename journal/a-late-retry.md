@@ -14,5 +14,16 @@
 
 **Cost.** By count, a stream keeps about a third more than before, and up to five times as much if every message has another origin. The gateway's charge for a resumed one is unchanged.
 
-**What is left.** A modified node can hold a message back for longer (`one_publish_that_a_modified_node_has_held_back_ends_no_stream`), and a topic of over 400 messages a second is remembered for less. Only a memory of a whole day would be exact.
-A tester of the clients' fixes reached the same with stock programs. A stop does not age a node's keys, since it looks like a step of the clock, so a retry after 14 minutes was sent with its old stamp.
+## Later than a retry
+
+**Found by** reading the code, and with stock programs by a tester of the clients' fixes: a stop does not age a node's keys, so a retry after 14 minutes was sent with its old stamp.
+
+**Fix.** What is older than eleven minutes is no longer forgotten by time. Its prints go to an archive, and a node's streams share 32 MiB of those, and its streams over chapters as much again (`streams/archive.rs`).
+A message under its origin's floor is new if the archive lacks it and has dropped nothing so high.
+
+**Tests.** `one_publish_that_a_modified_node_has_held_back_ends_no_stream`, `an_archive_tells_a_late_message_from_a_repeat…`. `however_late_a_message_comes…` expected an ending after 1,000 s, and now none.
+
+**Cost.** A node that has delivered millions of messages holds up to 64 MiB more.
+
+**What is left.** A message that is later than its stream's archive reaches still ends it: 35 minutes for a lone stream of 2,000 messages a second, and eleven among 100,000 busy ones.
+No bounded memory can do without that. Keepers take a message for a day, and whether each of a day's messages was given is a bit that the stream cannot get from them.

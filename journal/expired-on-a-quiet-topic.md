@@ -12,5 +12,13 @@
 
 **Cost.** None.
 
-**What is left.** A stream that stays open and quiet for a whole retention still hears it when it resumes (`nor_does_one_whose_stream_was_open_and_quiet_for_a_retention`), and then at each resume until a message comes.
-So does a client that ignores the first cursor of a resumed stream, as the Rust one does. No message is missed. The cure is a cursor with no message, now and then. That needs a new reply of the core, and a new frame that each WebSocket client asks for, and has not been tried.
+## A stream that stays open
+
+One that was open and quiet for a whole retention still heard it when it resumed, and so did the Rust client, which ignored the first cursor of a resumed stream. The TypeScript client took it.
+
+**Fix.** A stream checks history at least every 20 minutes already. A whole check after 20 quiet minutes now gives the user its cursor, as another `subscribed`. Under a short retention both times shrink with it.
+Server-sent events get an `id:` alone, as at their start. A WebSocket must ask with `?cursors=true`, since older clients take it for an error.
+
+**Tests.** `nor_does_one_whose_stream_was_open_and_quiet_for_a_retention`, `a_quiet_streams_new_cursor_goes_to_each_client_that_can_take_it`.
+
+**Cost.** One small frame to each quiet subscriber every 20 to 40 minutes. Its cursor is up to that old when its stream ends. Under a retention of less than 80 minutes, streams check more often.

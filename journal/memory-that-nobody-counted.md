@@ -27,4 +27,6 @@ Keyed publishes that waited for a sync stayed in its queue after their requests 
 The queue now holds at most `api.max_in_flight` bytes, and the same case grew it by 291 MiB. Test: `a_hung_disk_holds_no_more_publishes_than_may_be_in_flight`.
 
 A tester of this fix found that a subscription which goes quiet keeps its charge, and its memory, until its next message. With 180 of them, each after 4,000 messages, the user's next resume was ended
-as `overloaded`. Nothing is lost, and closing some ends it. It is not mended: the core would need a timer for each stream (`streams_that_have_long_been_idle…`, expected to fail).
+as `overloaded`. Nothing is lost, and closing some ends it. The core now visits each stream once a minute, and moves what is old to [an archive](a-late-retry.md#later-than-a-retry) that the node bounds.
+When a stream gets [a cursor for its quiet](expired-on-a-quiet-topic.md), the gateway drops its charge (`a_resumed_stream_that_has_long_been_quiet_is_charged_nothing`, `idle_streams_keep_only_their_archives…`).
+Under a retention of less than four hours, that comes some minutes before the memory is free.

@@ -100,7 +100,8 @@ impl Subscription {
         let Some(Feed { exchange, is_silent, state }) = &mut self.feed else {
             self.backoff.pause().await;
             let request = Request::Subscribe { topic: &self.topic, after: Some(&self.cursor) };
-            self.feed = Some(started(self.client.attempt(&request).await?)?.1);
+            let (cursor, feed) = started(self.client.attempt(&request).await?)?;
+            (self.cursor, self.feed) = (cursor, Some(feed));
             return Ok(Event::Notice(Notice::Live));
         };
         let reply = tokio::select! {
@@ -123,6 +124,11 @@ impl Subscription {
                     state.clone_from(&notice);
                 }
                 Ok(Event::Notice(notice))
+            }
+            // The topic is quiet, and the last cursor would expire.
+            Reply::Subscribed(cursor) => {
+                self.cursor = cursor;
+                Ok(Event::Notice(state.clone()))
             }
             _ => Err(Error::protocol("expected an event")),
         }

@@ -100,7 +100,7 @@ pub enum Reply {
     Published(Result<Published, Refusal>),
     Page(Result<Box<Page>, Refusal>),
     /// The subscription is live from this cursor, or is over. A live one ends only with
-    /// [`Refusal::TooLate`].
+    /// [`Refusal::TooLate`]. One that has long had no message says it again, with a later cursor.
     Subscribed(Result<Box<Cursor>, Refusal>),
     Event(Box<Event>),
     Notice(Notice),

@@ -120,10 +120,11 @@ impl World {
             .heard
             .extract_if(.., |heard| heard.call == call && !matches!(heard.reply, Reply::Notice(_)));
         let event = |heard: Heard| match heard.reply {
-            Reply::Event(event) => *event,
+            Reply::Event(event) => Some(*event),
+            Reply::Subscribed(Ok(_)) => None,
             other => unexpected(other),
         };
-        taken.map(event).collect()
+        taken.filter_map(event).collect()
     }
 
     /// The same for its notices.

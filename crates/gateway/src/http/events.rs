@@ -31,6 +31,7 @@ pub async fn subscribe(mut session: Session, uri: Uri, headers: HeaderMap) -> Re
     let last_event = last_event.map(|id| String::from_utf8_lossy(id.as_bytes()).into_owned());
     let Options { after, notices } = extract::query(&uri)?;
     let after = last_event.or(after);
+    session.renew_cursors();
     session.request(ONLY, Request::Subscribe { topic, after: after.as_deref() });
     let opening = match session.next().await?.1 {
         Outcome::Subscribed(cursor) => format!("id: {cursor}\n\n"),
@@ -57,6 +58,7 @@ async fn next_chunk(session: Option<Session>, notices: bool) -> Option<(String, 
             Outcome::Event(event) => {
                 chunk.extend(["id: ", &event.cursor, "\ndata: ", event.json(), "\n\n"]);
             }
+            Outcome::Subscribed(cursor) => chunk.extend(["id: ", &cursor, "\n\n"]),
             Outcome::Notice(notice) => {
                 let field = if notices { "event: notice\ndata: " } else { ": " };
                 chunk.extend([field, &json::encode(&json::Notice::new(&notice)), "\n\n"]);

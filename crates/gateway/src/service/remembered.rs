@@ -37,6 +37,14 @@ impl Remembered {
     pub fn add(&mut self, now: Instant, is_live: bool) -> bool {
         self.given.add(now, &GIVEN) && (!is_live || self.recent.add(now, &RECENT))
     }
+
+    /// The stream has been quiet for so long that the core keeps only what all streams share room for.
+    pub fn clear(&mut self) {
+        for generations in [&mut self.given, &mut self.recent] {
+            generations.newer = 0;
+            generations.memory.settle(0);
+        }
+    }
 }
 
 struct Generations {
@@ -61,9 +69,7 @@ mod tests {
     use super::super::limits::Pools;
     use super::*;
 
-    /// The core, too, forgets only when a stream's next message comes.
     #[test]
-    #[should_panic(expected = "idle streams hold the user's share")]
     fn streams_that_have_long_been_idle_leave_room_for_another() {
         let pool = Pools::new(&crate::Config::default(), 1).buffers;
         let (start, share) = (Instant::now(), pool.share(pool.quarter()));
@@ -71,7 +77,8 @@ mod tests {
             let mut stream = Remembered::new(now, &share);
             (0..4000).all(|_| stream.add(now, false)).then_some(stream)
         };
-        let _idle: Vec<_> = std::iter::from_fn(|| read(start)).collect();
+        let mut idle: Vec<_> = std::iter::from_fn(|| read(start)).collect();
+        idle.iter_mut().for_each(Remembered::clear);
         assert!(read(start + 30 * GIVEN.life).is_some(), "idle streams hold the user's share");
     }
 

@@ -45,7 +45,11 @@ impl Session {
         let mut ended: Vec<Tag> = Vec::new();
         for (tag, mut outcome) in self.ready.split_off(first) {
             match &mut outcome {
-                Outcome::Event(_) | Outcome::Notice(_) if ended.contains(&tag) => continue,
+                Outcome::Event(_) | Outcome::Notice(_) | Outcome::Subscribed(_)
+                    if ended.contains(&tag) =>
+                {
+                    continue;
+                }
                 Outcome::Event(event) => {
                     if let Err(refusal) = blocked.check(event.topic.name()) {
                         self.unsubscribe(tag);

@@ -37,6 +37,8 @@ pub struct Subscriptions {
     wide: Option<u64>,
     lease: Lease,
     listener: Listener,
+    /// The client takes a later cursor that comes with no message.
+    renews: bool,
 }
 
 struct Subscription {
@@ -45,6 +47,7 @@ struct Subscription {
     stage: Stage,
     /// The pages of its backlog that have been asked for.
     pages: u32,
+    is_announced: bool,
     remembered: Option<Box<Remembered>>,
 }
 
@@ -63,7 +66,7 @@ impl Subscriptions {
     pub fn new(lease: Lease) -> Self {
         let (all, numbers, waiting) = Default::default();
         let listener = Listener::WithCursor;
-        Self { all, numbers, waiting, reading: 0, wide: None, lease, listener }
+        Self { all, numbers, waiting, reading: 0, wide: None, lease, listener, renews: false }
     }
 
     fn end_read(&mut self, number: u64) {
@@ -76,6 +79,11 @@ impl Session {
     /// For a client that has no cursors: its fresh subscriptions, once live, never end by themselves.
     pub fn resume_for_client(&mut self) {
         self.subscriptions.listener = Listener::WithoutCursor;
+    }
+
+    /// For a client that can take [`Outcome::Subscribed`] again, whenever a topic has long been quiet.
+    pub fn renew_cursors(&mut self) {
+        self.subscriptions.renews = true;
     }
 
     pub(super) fn subscribe(
@@ -116,7 +124,8 @@ impl Session {
         };
         let share = self.user.streams.as_ref().filter(|_| !matches!(stage, Stage::Shared));
         let remembered = share.map(|share| Box::new(Remembered::new(now, share)));
-        let subscription = Subscription { tag, topic, stage, pages: 0, remembered };
+        let subscription =
+            Subscription { tag, topic, stage, pages: 0, is_announced: false, remembered };
         self.subscriptions.all.insert(call.number, subscription);
         self.subscriptions.numbers.insert(tag, call.number);
         Ok(())
@@ -192,8 +201,12 @@ impl Session {
     }
 
     pub(super) fn on_subscribed(&mut self, number: u64, cursor: &Cursor) {
-        let Some(subscription) = self.subscriptions.all.get(&number) else { return };
-        self.ready.push_back((subscription.tag, Outcome::Subscribed(cursor.encode())));
+        let Some(subscription) = self.subscriptions.all.get_mut(&number) else { return };
+        let is_quiet = mem::replace(&mut subscription.is_announced, true);
+        subscription.remembered.iter_mut().for_each(|it| it.clear());
+        if !is_quiet || self.subscriptions.renews {
+            self.ready.push_back((subscription.tag, Outcome::Subscribed(cursor.encode())));
+        }
         // One that resumes waits on, for its first page.
         if matches!(subscription.stage, Stage::Shared) {
             self.finish(number);

@@ -43,6 +43,8 @@ pub struct Stream {
     /// When it last heard of expiry, unless it has had a message since. Each leg may bring that news.
     told_of_expiry: Option<Instant>,
     headway: Headway,
+    /// No leg has brought a message since the home last gave a cursor alone.
+    is_quiet: bool,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -97,6 +99,7 @@ impl Stream {
             told,
             told_of_expiry,
             headway: Headway::default(),
+            is_quiet: true,
         };
         if handover.owes_page {
             stream.answer(calls);
@@ -234,7 +237,7 @@ impl Stream {
     ) -> Outcome {
         let has_news = matches!(&reply, Reply::Page(Ok(page)) if self.has_news(page));
         let Some(leg) = self.legs.get_mut(&part) else { return Ok(()) };
-        leg.asked = None;
+        let is_first = leg.asked.take().is_some();
         match reply {
             Reply::Event(event) if part.is_contents() => {
                 if !book.add(event.message.key, &event.message.payload) {
@@ -248,7 +251,11 @@ impl Stream {
             Reply::Notice(Notice::Expired) => self.tell_of_expiry(now, calls),
             Reply::Notice(Notice::Interrupted(reason)) => leg.trouble = Some(reason),
             Reply::Notice(Notice::Live) => leg.trouble = None,
-            Reply::Subscribed(Ok(_)) => leg.trouble = None,
+            Reply::Subscribed(Ok(_)) if is_first => leg.trouble = None,
+            Reply::Subscribed(Ok(cursor)) if part == self.topic.id() => {
+                self.on_quiet(calls, *cursor)
+            }
+            Reply::Subscribed(Ok(cursor)) if part.is_chapter() => self.place().set(*cursor),
             Reply::Subscribed(Err(reason)) | Reply::Page(Err(reason)) => {
                 let trouble = Some(reason).filter(|it| *it != Refusal::TooLate);
                 (leg.state, leg.trouble) = (State::Due(now + PAUSE), trouble);
@@ -355,8 +362,8 @@ impl Stream {
     fn give(&mut self, now: Instant, calls: &mut Calls, book: &Book, event: Event) -> Outcome {
         let Event { message, cursor } = event;
         let belongs = book.get(cursor.topic).is_none_or(|it| it.terms.covers(message.key.sent_at));
-        let is_live = |leg: &Leg| leg.trouble.is_none() && matches!(leg.state, State::Following(_));
-        if self.legs.values().all(is_live) {
+        self.is_quiet = false;
+        if self.are_legs_live() {
             self.place().catch_up(cursor.unread_since);
         }
         self.place().set(cursor);
@@ -371,6 +378,22 @@ impl Stream {
             None => {}
         }
         Ok(())
+    }
+
+    /// The home has long had no message, and gives a new cursor.
+    fn on_quiet(&mut self, calls: &mut Calls, home: Cursor) {
+        let is_live = self.are_legs_live() && self.told.is_none();
+        if std::mem::replace(&mut self.is_quiet, true) && is_live {
+            self.place().catch_up(home.caught_up());
+            self.place().set(home);
+            calls.reply(self.call, Reply::Subscribed(Ok(Box::new(self.place().cursor()))));
+        }
+    }
+
+    fn are_legs_live(&self) -> bool {
+        self.legs
+            .values()
+            .all(|leg| leg.trouble.is_none() && matches!(leg.state, State::Following(_)))
     }
 
     /// Whether to give a message. A retry may have put it in two parts.

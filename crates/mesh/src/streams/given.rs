@@ -1,8 +1,9 @@
 //! What one stream has given, in bounded memory that never takes a repeat for a new message.
 //!
 //! A message can arrive again at any later time, so no memory of fixed length is enough. What is
-//! forgotten therefore leaves a floor behind, and nothing under a floor counts as new. Each origin
-//! has its own, since an origin's stamps rise however wrong its clock is.
+//! old goes to an [`Archive`], which may drop it, and leaves a floor behind. Nothing under a floor
+//! counts as new, unless the archive is sure. Each origin has its own, since an origin's stamps rise
+//! however wrong its clock is.
 
 use std::cmp::Ordering;
 use std::collections::VecDeque;
@@ -10,13 +11,14 @@ use std::time::Duration;
 
 use base::{Instant, Key, Message};
 
+use super::archive::Archive;
 use crate::wire::frame::Print;
 
 /// A generation ends at this size, or at `FEW` messages once it has lasted `LIFE`.
 const MANY: usize = 1 << 18;
 const FEW: usize = 16;
 const LIFE: Duration = Duration::from_secs(120);
-/// It is forgotten once `MANY` have followed it, or after this time, in which a user may still retry.
+/// It is archived once `MANY` have followed it, or after this time, in which a user may still retry.
 const MEMORY: Duration = Duration::from_secs(11 * 60);
 /// Origins with a floor of their own. The lowest floors make way, and become everybody's.
 const MAX_FLOORS: usize = 4096;
@@ -46,9 +48,12 @@ pub struct Given {
 struct Past {
     /// The generations before `newer`, oldest first.
     older: VecDeque<Generation>,
-    /// The highest forgotten key of each origin, in order of origin.
+    /// The highest archived key of each origin, in order of origin.
     floors: Vec<(Origin, Key)>,
     floor: Option<Key>,
+    archive: Archive,
+    /// The prints that the archive may hold.
+    room: usize,
 }
 
 /// One that has ended, in a quarter of the room.
@@ -93,7 +98,9 @@ impl Given {
             return novelty;
         }
         if self.newer.len() >= if now - self.began < LIFE { MANY } else { FEW } {
-            self.past.get_or_insert_default().take(now, std::mem::take(&mut self.newer));
+            let past = self.past.get_or_insert_default();
+            past.close(now, std::mem::take(&mut self.newer));
+            past.age(now);
         }
         if self.newer.is_empty() {
             self.began = now;
@@ -102,6 +109,20 @@ impl Given {
         let (Ok(at) | Err(at)) = find(&self.newer, message.key);
         self.newer.insert(at, (message.key, origin_of(message)));
         novelty
+    }
+
+    /// Archives what has had its time, though no message comes, and keeps `room` prints there from
+    /// now on. Returns whether it has a past to use them for.
+    pub(super) fn tidy(&mut self, now: Instant, room: usize) -> bool {
+        if self.newer.len() >= FEW && now - self.began >= LIFE {
+            self.past.get_or_insert_default().close(now, std::mem::take(&mut self.newer));
+        }
+        let room = if self.behind.is_some() { room / 2 } else { room };
+        if let Some(past) = &mut self.past {
+            past.room = room;
+            past.age(now);
+        }
+        self.behind.as_mut().is_some_and(|it| it.1.tidy(now, room)) || self.past.is_some()
     }
 
     /// Remembers the messages up to `through` apart, so that forgetting later ones casts no doubt
@@ -117,17 +138,14 @@ impl Given {
     pub(crate) fn join(&mut self) {
         let Some((_, mut behind)) = self.behind.take().map(|it| *it) else { return };
         behind.join();
-        let (theirs, ours) = (behind.forget_all(), self.past.get_or_insert_default());
-        ours.floor = ours.floor.max(theirs.floor);
-        ours.raise(theirs.floors.iter().copied());
-    }
-
-    fn forget_all(&mut self) -> &Past {
-        let past = self.past.get_or_insert_default();
-        let older = std::mem::take(&mut past.older).into_iter().flat_map(|it| it.tops);
-        let newer = std::mem::take(&mut self.newer).into_iter().map(|(key, origin)| (origin, key));
-        past.raise(older.chain(newer));
-        past
+        let mut theirs = behind.past.take().unwrap_or_default();
+        theirs.close(behind.began, behind.newer);
+        let Past { older, floors, floor, archive, room } = *theirs;
+        let ours = self.past.get_or_insert_default();
+        (ours.floor, ours.room) = (ours.floor.max(floor), ours.room.max(room));
+        ours.raise(floors.into_iter());
+        ours.archive.absorb(archive);
+        older.into_iter().for_each(|generation| ours.retire(generation));
     }
 }
 
@@ -135,6 +153,7 @@ impl Past {
     fn has(&self, key: Key) -> bool {
         let print = Print::of(key).bits();
         self.older.iter().any(|it| key <= it.top && it.prints.binary_search(&print).is_ok())
+            || self.archive.has(key)
     }
 
     fn judge(&self, message: &Message) -> Novelty {
@@ -145,12 +164,13 @@ impl Past {
         match Some(message.key).cmp(&own.ok().map(|at| self.floors[at].1).max(self.floor)) {
             Ordering::Greater => Novelty::New,
             Ordering::Equal => Novelty::Repeat,
-            Ordering::Less => Novelty::Unsure,
+            Ordering::Less if self.archive.may_have_dropped(message.key) => Novelty::Unsure,
+            Ordering::Less => Novelty::New,
         }
     }
 
-    /// Keeps a generation that ends, and forgets those that have had their time.
-    fn take(&mut self, now: Instant, generation: Vec<(Key, Origin)>) {
+    /// Keeps a generation that ends.
+    fn close(&mut self, now: Instant, generation: Vec<(Key, Origin)>) {
         let mut prints: Vec<_> = generation.iter().map(|it| Print::of(it.0).bits()).collect();
         prints.sort_unstable();
         let top = generation.last().map_or(Key::MIN, |it| it.0);
@@ -158,12 +178,22 @@ impl Past {
         keep_highest(&mut tops);
         self.older.reserve_exact(1);
         self.older.push_back(Generation { prints, tops, top, ended: now });
+    }
+
+    /// Archives the generations that have had their time.
+    fn age(&mut self, now: Instant) {
         loop {
             let later: usize = self.older.iter().skip(1).map(|it| it.prints.len()).sum();
             let is_over = |it: &mut Generation| later >= MANY || now - it.ended >= MEMORY;
-            let Some(forgotten) = self.older.pop_front_if(is_over) else { return };
-            self.raise(forgotten.tops.into_iter());
+            let Some(old) = self.older.pop_front_if(is_over) else { break };
+            self.retire(old);
         }
+        self.archive.trim(self.room);
+    }
+
+    fn retire(&mut self, Generation { prints, tops, top, .. }: Generation) {
+        self.raise(tops.into_iter());
+        self.archive.add(prints, top);
     }
 
     fn raise(&mut self, forgotten: impl Iterator<Item = (Origin, Key)>) {
@@ -198,14 +228,23 @@ fn find(generation: &[(Key, Origin)], key: Key) -> Result<usize, usize> {
 }
 
 #[cfg(test)]
-mod tests {
+pub(super) mod tests {
     use base::{MessageId, NodeId, Stamp};
 
     use super::*;
 
     const SECOND: u64 = 1_000_000;
 
-    fn message(origin: u32, sent_at: u64) -> Message {
+    impl Given {
+        /// The messages outside its archive, and in it.
+        pub fn sizes(&self) -> (usize, usize) {
+            let older = self.past.iter().flat_map(|it| &it.older).map(|it| it.prints.len());
+            let archived = self.past.as_ref().map_or(0, |it| it.archive.len());
+            (self.newer.len() + older.sum::<usize>(), archived)
+        }
+    }
+
+    pub fn message(origin: u32, sent_at: u64) -> Message {
         let mut id = [0; 32];
         id[..4].copy_from_slice(&origin.to_be_bytes());
         let mut key = Key { sent_at: Stamp(sent_at), id: MessageId([0; 16]) };
@@ -233,6 +272,27 @@ mod tests {
             assert!(given.newer.len() + older <= 2 * MANY);
             assert!(past.floors.len() <= MAX_FLOORS);
         }
+    }
+
+    #[test]
+    fn an_archive_tells_a_late_message_from_a_repeat_as_far_back_as_it_has_room() {
+        let mut given = Given::default();
+        for second in 1..=20_000 {
+            given.admit(Instant(second * SECOND), &message(1, second * SECOND));
+            if second == 15_000 {
+                given.split(Key::first_at(Stamp(second * SECOND + 1)));
+            } else if second == 15_100 {
+                given.join();
+            }
+            given.tidy(Instant(second * SECOND), if second < 16_000 { 20_000 } else { 10_000 });
+        }
+        assert!(given.sizes().1 <= 10_000);
+        let judge = |second, late| given.judge(&message(1, second * SECOND + late));
+        assert!(
+            (11_000..20_000)
+                .all(|it| [0, 1].map(|late| judge(it, late)) == [Novelty::Repeat, Novelty::New])
+        );
+        assert!((1..9000).all(|it| [0, 1].map(|late| judge(it, late)) == [Novelty::Unsure; 2]));
     }
 
     #[test]

@@ -8,6 +8,7 @@
 //! | [`lookout`] | word that a source has died |
 //! | [`billing`], [`outbox`] | receipts, and the frames that wait for company |
 
+mod archive;
 mod billing;
 mod channel;
 mod feed;
@@ -27,6 +28,7 @@ mod tests;
 use base::{Instant, Key, Record, Stamp, TopicId};
 use store::{Answer, StoreError};
 
+pub use self::archive::Archivist;
 use self::billing::Billing;
 use self::channel::{Channels, News};
 use self::feed::Feeds;

@@ -65,6 +65,10 @@ impl Recent {
         }
     }
 
+    pub fn clear(&mut self) {
+        *self = Self { lone: self.lone.emptied(), ..Self::default() };
+    }
+
     /// Those that first arrived after `mark`, or after `lone_mark` at one keeper alone. Newest first.
     pub fn after(
         &self,

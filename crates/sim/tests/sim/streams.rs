@@ -86,7 +86,7 @@ fn however_late_a_message_comes_one_stream_neither_repeats_nor_misses_it() {
             listener.listen(&mut world);
         }
         assert!(sent.iter().all(|id| listener.heard.contains(id)), "{delay} s late");
-        assert_eq!(listener.endings, usize::from(delay > 900), "{delay} s late");
+        assert_eq!(listener.endings, 0, "{delay} s late");
     }
 }
 

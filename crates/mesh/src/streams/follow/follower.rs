@@ -21,6 +21,8 @@ pub const LONG_ABSENCE: Duration = Duration::from_secs(15);
 const TRIAL_PAGES: u32 = 8;
 /// A report seldom lists a message that was sent longer ago.
 const LATELY: Duration = Duration::from_secs(60);
+/// A stream that has been quiet for so long, or for a sixteenth of the retention, gets a new cursor.
+const QUIET: Duration = Duration::from_secs(20 * 60);
 
 pub struct Follower {
     pub call: Call,
@@ -42,6 +44,8 @@ pub struct Follower {
     pub reads_again: Instant,
     /// It pays for nothing that arrived before.
     pub began: Stamp,
+    /// When the user last got a cursor.
+    moved: Instant,
 }
 
 pub enum Stage {
@@ -89,6 +93,7 @@ impl Follower {
             told,
             reads_again,
             began,
+            moved: cx.now,
         })
     }
 
@@ -294,8 +299,28 @@ impl Follower {
         if is_hampered {
             self.tell_of_delay(cx);
         }
+        let reach = page.signs.reach.filter(|_| page.complete);
         self.take_page(cx, page, is_behind);
-        if is_last { self.go_live(cx, queue) } else { self.give(cx) }
+        if !is_last {
+            return self.give(cx);
+        }
+        self.go_live(cx, queue)?;
+        reach.into_iter().for_each(|reach| self.renew_cursor(cx, reach.age));
+        Ok(())
+    }
+
+    /// It has just read history to its end. On a quiet topic, the user's last cursor would expire.
+    fn renew_cursor(&mut self, cx: &mut Cx, retention: Duration) {
+        self.watch.hasten(cx.now, retention / 4);
+        let is_quiet = cx.now - self.moved >= QUIET.min(retention / 16);
+        if let (Stage::Live, None, Some(tally)) = (&self.stage, self.told, &mut self.tally)
+            && is_quiet
+        {
+            if cx.now - std::mem::replace(&mut self.moved, cx.now) >= QUIET {
+                tally.forget_recent();
+            }
+            cx.out.reply(self.call, Reply::Subscribed(Ok(Box::new(tally.cursor().clone()))));
+        }
     }
 
     /// Gives a page of the backlog, less its repeats. Returns whether the backlog goes on.
@@ -363,6 +388,7 @@ impl Follower {
         let Some((events, outcome)) = self.tally.as_mut().map(Tally::take_events) else {
             return Ok(());
         };
+        self.moved = if events.is_empty() { self.moved } else { cx.now };
         events.into_iter().for_each(|event| cx.out.reply(self.call, Reply::Event(Box::new(event))));
         outcome
     }

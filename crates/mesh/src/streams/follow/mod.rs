@@ -15,9 +15,9 @@ pub use self::handover::Handover;
 use self::sweep::{Cause, Turn, Way};
 use self::tally::Opened;
 use self::watch::{Verdict, Watch, usual_interval};
-use super::HELD_UP;
 use super::billing::Parcel;
 use super::host::{Action, Cx, Reading, Widening};
+use super::{Archivist, HELD_UP};
 use crate::api::{self, Call, DEADLINE, MAX_PAGE, MAX_WIDE_PAGE, Page, Reply};
 use crate::client::{Answer, Reader};
 use crate::timers::Timers;
@@ -64,6 +64,7 @@ pub struct Followers {
     /// What each sweep's read counts as, by its ticket.
     reading: Map<u64, usize>,
     tickets: u64,
+    archivist: Archivist,
 }
 
 /// Sweeps that wait for their turn.
@@ -298,6 +299,11 @@ impl Followers {
             }
             if verdict != Verdict::Nothing && follower.outage.is_none() && !cx.host.is_strained() {
                 follower.sweep(&mut self.queue, Cause::Check, false);
+            }
+        }
+        for at in self.archivist.tick(self.all.len()) {
+            if let Some(tally) = &mut self.all[at].tally {
+                self.archivist.visit(cx.now, tally.given_mut());
             }
         }
         if self.starting.is_empty() {

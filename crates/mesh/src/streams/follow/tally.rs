@@ -156,6 +156,11 @@ impl Tally {
         self.given.judge(message) == Novelty::Unsure
     }
 
+    /// History has been read long after the last message, so no report can list one as news.
+    pub fn forget_recent(&mut self) {
+        self.had.clear();
+    }
+
     /// Returns to a cursor that it had earlier.
     pub fn go_back(&mut self, cursor: Cursor) {
         self.cursor = cursor;

@@ -77,6 +77,11 @@ impl Watch {
         }
     }
 
+    /// Has the next check come `within` this time, though not as often as for a doubt.
+    pub fn hasten(&mut self, now: Instant, within: Duration) {
+        self.due = self.due.min(now + within.max(2 * UNSURE_CHECK));
+    }
+
     /// History has shown a message first.
     pub fn await_message(&mut self, now: Instant, print: Print) {
         if self.awaited.is_none() {

@@ -199,8 +199,11 @@ fn a_stream_is_told_of_what_has_expired_while_its_process_stood_still() {
         busy.run_for(30 * SECOND);
         busy.world.pause(reader);
         busy.world.run_for(30 * SECOND);
+        // Or it may wait in the reader's socket, if the source has had no cause to try the link.
+        let cut = busy.world.partition(&[reader], sim::Blocks::Both);
         busy.world.publish(writer, &topic(0), b"unread").unwrap();
         busy.world.run_for(90 * SECOND);
+        busy.world.heal(cut);
         busy.world.resume(reader);
         busy.world.run_for(120 * SECOND);
         assert!(busy.world.events(stream).is_empty(), "nothing has expired");
@@ -286,9 +289,8 @@ fn a_listener_that_keeps_resuming_on_a_quiet_topic_never_hears_expired() {
     assert_eq!([u64::MAX, 40_000].map(|it| is_told_in_silence(it, &[10; 15])), [false; 2]);
 }
 
-/// An open stream gives a cursor only with a message.
 #[test]
-#[should_panic(expected = "it has listened all along")]
 fn nor_does_one_whose_stream_was_open_and_quiet_for_a_retention() {
     assert!(!is_told_in_silence(u64::MAX, &[150, 10]), "it has listened all along");
+    assert!(!is_told_in_silence(40_000, &[150, 10]), "so has one of a topic with chapters");
 }

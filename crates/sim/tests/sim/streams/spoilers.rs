@@ -87,9 +87,7 @@ fn one_late_publish_ends_no_stream() {
     [300, 610].into_iter().for_each(assert_outlives_a_publish);
 }
 
-/// A stream cannot remember all that it has given, and so cannot tell such a message from a repeat.
 #[test]
-#[should_panic(expected = "the stream has ended")]
 fn one_publish_that_a_modified_node_has_held_back_ends_no_stream() {
     assert_outlives_a_publish(1000);
 }
