@@ -36,6 +36,8 @@ const MARGIN: u32 = 720;
 pub struct Retention {
     setting: Duration,
     count: Option<Stamp>,
+    /// Until then the count has only our own wall clock behind it, and is neither told nor saved.
+    is_grounded: bool,
     lead: Option<Lead>,
     /// How far the count may rise before it passes a date that we have given since we were last down.
     headroom: Cell<Duration>,
@@ -48,6 +50,8 @@ pub struct Retention {
     /// The latest count that two fellows have told of, and when that was worked out.
     vouched: Option<(Stamp, Instant)>,
     expiry: Expiry,
+    /// A retention above the usual one, and how long we had run when most last asked for it.
+    long: Option<(Duration, Duration)>,
     /// Messages stored before this may have been deleted, in this run or an earlier one, or by a fellow.
     gone: Stamp,
     /// See [`Reckoning::dawn`]. Zero for a network that began before stores kept it.
@@ -104,6 +108,7 @@ impl Retention {
         Self {
             setting,
             count,
+            is_grounded: saved.count.is_some(),
             lead: saved.lead,
             headroom: Cell::new(Duration::MAX),
             fellows: saved.settings.into_iter().map(|(id, it)| (id, fellow(it))).collect(),
@@ -111,6 +116,7 @@ impl Retention {
             group: None,
             vouched: None,
             expiry: Expiry { now: Stamp(0), retention: setting.max(RETENTION) },
+            long: None,
             gone,
             dawn: Cell::new(dawn),
             readings: codec::decode(rest).unwrap_or_default(),
@@ -221,7 +227,7 @@ impl Retention {
     }
 
     pub fn reckoning(&self, now: Now) -> Reckoning {
-        let count = self.count.map(|count| count + self.step(now.instant));
+        let count = self.grounded().map(|count| count + self.step(now.instant));
         let (dawn, gone) = (self.dawn.get(), self.gone);
         Reckoning { setting: self.setting, count, wall: now.wall, dawn, gone }
     }
@@ -285,11 +291,16 @@ impl Retention {
         (self.next_save <= now && self.group.is_some()).then(|| {
             self.next_save = now + self.period();
             let settings = self.fellows.iter().filter_map(|(id, it)| Some((*id, it.setting?)));
-            let saved = Saved { count: self.count, lead: self.lead, settings: settings.collect() };
+            let saved =
+                Saved { count: self.grounded(), lead: self.lead, settings: settings.collect() };
             // More will go before the next save.
             let gone = self.gone.max(self.expiry.horizon() + self.period());
             codec::encode(&(saved, gone, self.dawn.get(), &self.readings))
         })
+    }
+
+    fn grounded(&self) -> Option<Stamp> {
+        self.count.filter(|_| self.is_grounded)
     }
 
     fn step(&self, now: Instant) -> Duration {
@@ -311,15 +322,22 @@ impl Retention {
         let walls: Vec<_> = walls.collect();
         let (wall, witnessed) = (*middle(&walls), 2 * walls.len() > self.fellows.len() + 1);
         let counts = || heard().filter_map(|it| Some(it.count? + (self.ran.0 - it.ran)));
-        let mut count = self.count.unwrap_or_else(|| counts().fold(now.wall, Stamp::min));
-        // Those that have not been heard may have counted anything. Those that have nothing to count
-        // from hold nothing that could expire.
-        let unheard = self.fellows.len() - heard().count();
+        let (before, headroom) = (self.count.unwrap_or(now.wall), self.headroom.get());
+        let mut count = before;
+        // Stores that have lost their counts must not outvote, by their wall clocks, one that has not.
+        if !self.is_grounded {
+            count = counts().fold(count, Stamp::min);
+            self.is_grounded = counts().next().is_some() || heard().count() == self.fellows.len();
+            if self.is_grounded {
+                self.next_save = now.instant;
+            }
+        }
+        // Those that have told no count may have counted anything.
+        let unheard = self.fellows.len() - counts().count();
         let all = || counts().chain([count]);
         let [least, most] = [Stamp(0), all().fold(count, Stamp::max)]
             .map(|guess| middle(all().chain(vec![guess; unheard])));
-        let (before, headroom) = (count, self.headroom.get());
-        count = count + (least.min(now.wall) - count).min(headroom);
+        count = count + (least.min(now.wall) - count).min(headroom.saturating_add(before - count));
         count = count.min(most.max(now.wall));
         self.headroom.set(headroom.saturating_add(before - count) - (count - before));
         // What went by a count that was too high had its time all the same.
@@ -329,8 +347,7 @@ impl Retention {
             (self.readings, self.next_save) = (Readings::default(), now.instant);
         }
 
-        let settings = self.fellows.values().map(|it| it.setting.unwrap_or(RETENTION));
-        let retention = agreed(settings.chain([self.setting]));
+        let retention = self.agree();
         self.lead = Some(wall - count).filter(|lead| *lead > TOLERANCE).map(|least| {
             // A long outage must not wait for a short one to be made up first.
             self.lead.filter(|lead| least < 2 * lead.least).map_or(
@@ -355,6 +372,20 @@ impl Retention {
         self.gone = self.gone.max(self.expiry.horizon()).max(self.gone_elsewhere(count.min(least)));
         // Not by the count, which one wrong clock may have begun.
         self.dawn.update(|dawn| dawn.min(self.latest(now)));
+    }
+
+    fn agree(&mut self) -> Duration {
+        // One that has never been heard may side with any of the others.
+        let settings = || self.fellows.values().map(|it| it.setting).chain([Some(self.setting)]);
+        let longest = settings().flatten().fold(RETENTION, Duration::max);
+        let retention = agreed(settings().map(|it| it.unwrap_or(longest)));
+        // Stores are fellows in passing while they hand over or vote, and may tip the balance.
+        self.long.take_if(|(long, at)| self.ran.0 - *at > *long / MARGIN);
+        let held = self.long.map_or(Duration::ZERO, |it| it.0);
+        if retention > RETENTION && retention >= held && settings().all(|it| it.is_some()) {
+            self.long = Some((retention, self.ran.0));
+        }
+        retention.max(held)
     }
 
     /// How far some fellow has let messages go, which we then could not copy. It may know a setting

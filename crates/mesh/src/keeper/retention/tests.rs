@@ -424,3 +424,54 @@ fn a_new_disk_knows_what_has_expired_though_a_fellow_never_tells_its_setting() {
         assert_eq!([reach.sent > message, reach.arrived > message], [has_expired; 2]);
     }
 }
+
+#[test]
+fn a_fellow_that_has_yet_to_be_heard_ends_no_long_retention() {
+    let long = 90 * DAY;
+    let mut group = Group::new(&[RETENTION, long, long]);
+    let (now, own) = (group.now(0), group.stores[0].running.as_mut().unwrap());
+    own.tick(now, (1..4).map(|at| NodeId([at; 32])));
+    assert_eq!(own.expiry().retention, long);
+
+    let mut group = Group::new(&[RETENTION, RETENTION, long, long, long]);
+    (group.stores[4].running, group.stores[0].saved) = (None, None);
+    group.start(0);
+    group.run(4 * SECOND);
+    assert_eq!(group.of(0).expiry().retention, long);
+}
+
+#[test]
+fn fellows_in_passing_end_no_long_retention_but_lasting_ones_do() {
+    let long = 90 * DAY;
+    let mut group = Group::new(&[RETENTION, long, long]);
+    group.stores.extend(Group::new(&[RETENTION; 3]).stores);
+    group.run(long / MARGIN - 2 * SECOND);
+    assert_eq!(group.of(0).expiry().retention, long);
+    group.run(4 * SECOND);
+    assert_eq!(group.of(0).expiry().retention, RETENTION);
+}
+
+/// They have new disks, or have lost only their state, and last stored a message by those clocks.
+#[test]
+fn stores_that_lose_their_counts_among_wrong_clocks_do_not_outvote_those_that_have_theirs() {
+    for (size, has_log) in [(3, false), (3, true), (5, false), (5, true)] {
+        let mut group = Group::new(&vec![RETENTION; size]);
+        let message = group.publish(0);
+        group.stores.iter_mut().for_each(|it| (it.running, it.skew) = (None, micros(40 * DAY)));
+        for _restart in 0..2 {
+            for at in 0..=size / 2 {
+                let (now, store) = (group.now(at), &mut group.stores[at]);
+                let saved = store.saved.take().filter(|_| store.running.is_some());
+                let last_stored = if has_log { now.wall } else { Stamp(0) };
+                store.running = Some(Retention::new(now, RETENTION, last_stored, saved.as_deref()));
+            }
+            group.run(4 * SECOND);
+        }
+        (size / 2 + 1..size).for_each(|at| group.start(at));
+        for _ in 0..40 {
+            group.run(TICK);
+            assert_eq!(group.expired(message), 0, "{size} {has_log}");
+        }
+        assert!((0..size).all(|at| group.of(at).expiry().now > EPOCH - DAY));
+    }
+}
