@@ -12,9 +12,8 @@ pub struct Backoff {
 
 impl Backoff {
     /// Longer each time. Jitter keeps the clients of a node that restarts from returning at once.
-    pub async fn pause(&mut self) {
-        let pause = (2 * self.last).clamp(FIRST_PAUSE, LONGEST_PAUSE);
-        tokio::time::sleep(pause.mul_f64(0.5 + fastrand::f64())).await;
-        self.last = pause;
+    pub fn pause(&mut self) -> tokio::time::Sleep {
+        self.last = (2 * self.last).clamp(FIRST_PAUSE, LONGEST_PAUSE);
+        tokio::time::sleep(self.last.mul_f64(0.5 + fastrand::f64()))
     }
 }

@@ -49,6 +49,13 @@ pub async fn open_with_notices(endpoint: &Endpoint) -> Result<(Sender, Receiver,
     open_at(endpoint, "/v1/ws?notices=true").await
 }
 
+/// The same, and a quiet subscription gets [`Answer::Subscribed`] again, with a later cursor.
+pub(crate) async fn open_with_cursors(
+    endpoint: &Endpoint,
+) -> Result<(Sender, Receiver, Hello), Error> {
+    open_at(endpoint, "/v1/ws?notices=true&cursors=true").await
+}
+
 async fn open_at(endpoint: &Endpoint, path: &str) -> Result<(Sender, Receiver, Hello), Error> {
     let url = format!("ws://{}{}{path}", endpoint.authority, endpoint.prefix);
     let mut request = url.into_client_request().map_err(failure)?;

@@ -53,7 +53,7 @@ struct State {
 impl Link {
     pub async fn open(endpoint: &Endpoint, clock: Arc<Clock>) -> Result<Self, Error> {
         let asked = clock.steady();
-        let (sender, receiver, hello) = connection::open_with_notices(endpoint).await?;
+        let (sender, receiver, hello) = connection::open_with_cursors(endpoint).await?;
         let (outbox, requests) = mpsc::unbounded_channel();
         clock.set(hello.now, Some(asked));
         let state = State { waiters: HashMap::new(), last_tag: CONNECTION, failure: None };

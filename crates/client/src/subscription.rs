@@ -4,6 +4,7 @@ use std::mem;
 use std::time::Instant;
 
 use tokio::sync::watch;
+use tokio::task::JoinSet;
 
 use crate::backoff::Backoff;
 use crate::link::{Exchange, Reply};
@@ -25,6 +26,8 @@ pub struct Subscription {
     cursor: String,
     /// `None` while it must be resumed.
     feed: Option<Feed>,
+    /// The pause and the try that are under way then. They outlast a call that is cancelled.
+    resuming: JoinSet<Result<(String, Feed), Error>>,
     backoff: Backoff,
     /// The interruption that the reader was last told of, unless it is over.
     trouble: Option<Refusal>,
@@ -46,9 +49,9 @@ impl Subscription {
         after: Option<&str>,
     ) -> Result<Self, Error> {
         let (cursor, feed) = started(client.call(&Request::Subscribe { topic, after }).await?)?;
-        let (backoff, trouble, seen) = Default::default();
+        let (resuming, backoff, trouble, seen) = Default::default();
         let (topic, feed) = (topic.to_owned(), Some(feed));
-        Ok(Self { client, topic, cursor, feed, backoff, trouble, seen })
+        Ok(Self { client, topic, cursor, feed, resuming, backoff, trouble, seen })
     }
 
     /// Resumes just after the last message returned, through any node.
@@ -96,11 +99,28 @@ impl Subscription {
         }
     }
 
+    async fn resume(&mut self) -> Result<(String, Feed), Error> {
+        if self.resuming.is_empty() {
+            let (client, topic, cursor) =
+                (self.client.clone(), self.topic.clone(), self.cursor.clone());
+            let pause = self.backoff.pause();
+            self.resuming.spawn(async move {
+                pause.await;
+                started(
+                    client
+                        .attempt(&Request::Subscribe { topic: &topic, after: Some(&cursor) })
+                        .await?,
+                )
+            });
+        }
+        let outcome = self.resuming.join_next().await.expect("a try is under way");
+        outcome
+            .unwrap_or_else(|error| Err(Refusal::new(Code::Unavailable, error.to_string()).into()))
+    }
+
     async fn step(&mut self) -> Result<Event, Error> {
         let Some(Feed { exchange, is_silent, state }) = &mut self.feed else {
-            self.backoff.pause().await;
-            let request = Request::Subscribe { topic: &self.topic, after: Some(&self.cursor) };
-            let (cursor, feed) = started(self.client.attempt(&request).await?)?;
+            let (cursor, feed) = self.resume().await?;
             (self.cursor, self.feed) = (cursor, Some(feed));
             return Ok(Event::Notice(Notice::Live));
         };

@@ -34,6 +34,9 @@ struct Options {
     /// The client knows what a notice is.
     #[serde(default)]
     notices: bool,
+    /// It takes `subscribed` again, with a later cursor.
+    #[serde(default)]
+    cursors: bool,
 }
 
 pub async fn upgrade(mut session: Session, request: Request) -> Answer<Response> {
@@ -44,7 +47,10 @@ pub async fn upgrade(mut session: Session, request: Request) -> Answer<Response>
             return Ok(([(SEC_WEBSOCKET_VERSION, "13")], failure).into_response());
         }
     };
-    let Options { notices } = extract::query(request.uri())?;
+    let Options { notices, cursors } = extract::query(request.uri())?;
+    if cursors {
+        session.renew_cursors();
+    }
     let is_binary =
         response.headers().get(SEC_WEBSOCKET_PROTOCOL).is_some_and(|it| it == wire::PROTOCOL);
     session.ask_for_pages_of(fit::ROOM);

@@ -26,6 +26,8 @@ pub struct Core {
     pub repetitive: bool,
     /// The next publish is delivered, and then every stream gets this.
     pub notice: Option<mesh::Notice>,
+    /// At the next publish, every stream gets a cursor of later, with no message.
+    pub renews_cursors: bool,
     /// Too few keepers answer for a whole page.
     pub is_thin: bool,
     /// Live messages wait, until the first publish after this is cleared.
@@ -73,6 +75,11 @@ impl Core {
                     return;
                 }
                 self.store(record);
+                if std::mem::take(&mut self.renews_cursors) {
+                    let later = |topic| Reply::Subscribed(Ok(cursor(topic, 1 << 20).into()));
+                    self.replies
+                        .extend(self.subscribed.iter().map(|(&call, &it)| (call, later(it))));
+                }
                 if let Some(notice) = self.notice.take() {
                     let told = self.subscribed.keys().map(|&call| (call, Reply::Notice(notice)));
                     self.replies.extend(told);

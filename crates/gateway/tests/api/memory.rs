@@ -98,6 +98,21 @@ async fn what_resumed_streams_remember_is_counted_and_limited() {
 }
 
 #[tokio::test]
+async fn a_resumed_stream_that_has_long_been_quiet_is_charged_nothing() {
+    let node = Node::start();
+    let ada = node.user("ada", 100_000).await;
+    let mut socket = subscribed(&node, &ada, &["a"], Some(&newer(&node, "a").await)).await;
+    for _ in 0..200 {
+        publish(&node, "a", "hi".into()).await;
+        socket.next().await;
+    }
+    let held = node.held("buffer_bytes").await;
+    node.core().renews_cursors = true;
+    publish(&node, "other", "hi".into()).await;
+    eventually(async || node.held("buffer_bytes").await + 192 * 248 <= held).await;
+}
+
+#[tokio::test]
 async fn a_dropped_reader_that_is_still_connected_keeps_no_stream_in_the_core() {
     let node = Node::with(|config, _| {
         (config.max_backlog, config.write_timeout) = (ByteSize::kib(100), Duration::from_secs(600))

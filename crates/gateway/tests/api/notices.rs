@@ -1,11 +1,12 @@
 //! A stream whose messages are held up says so, in every protocol.
 
 use base::Refusal;
+use futures_util::FutureExt;
 use mesh::Notice;
 use serde_json::json;
 
 use crate::fake::Node;
-use crate::support::{Events, Irc, Socket, send};
+use crate::support::{Events, Irc, Socket, eventually, send};
 
 const EVENTS: &str = "/v1/topics/a/events";
 
@@ -69,4 +70,29 @@ async fn the_hard_limit_is_a_refusal_in_every_protocol() {
 
     tell(&node, Notice::Live).await;
     assert!(irc.next().await.ends_with("NOTICE #a :Live again"));
+}
+
+#[tokio::test]
+async fn a_quiet_streams_new_cursor_goes_to_each_client_that_can_take_it() {
+    let node = Node::start();
+    let mut events = Events::open(node.get(EVENTS)).await;
+    let (mut old, mut new) =
+        (listener(&node, "?notices=true").await, listener(&node, "?cursors=true").await);
+    let client = client::Client::connect(node.endpoint(crate::fake::TOKEN)).await.unwrap();
+    let mut subscription = client.subscribe("a", None).await.unwrap();
+    let first = subscription.cursor().to_owned();
+
+    node.core().renews_cursors = true;
+    send(node.post("/v1/topics/other/messages", "x")).await;
+    let renewed = new.next().await;
+    let cursor = renewed["cursor"].as_str().unwrap();
+    assert!(renewed["type"] == "subscribed" && cursor != first);
+    assert_eq!(next_line(&mut events).await.unwrap(), format!("id: {cursor}"));
+    eventually(async || {
+        assert!(subscription.next_event().now_or_never().is_none());
+        subscription.cursor() == cursor
+    })
+    .await;
+    send(node.post("/v1/topics/a/messages", "later")).await;
+    assert_eq!(old.next().await["message"]["text"], "later");
 }

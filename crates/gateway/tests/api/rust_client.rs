@@ -251,6 +251,20 @@ async fn a_message_whose_answer_makes_no_sense_is_not_called_refused() {
 }
 
 #[tokio::test]
+async fn a_subscription_resumes_though_each_wait_for_it_is_cancelled_at_once() {
+    let mut node = Node::start();
+    let mut subscription = node.client().await.subscribe("a", None).await.unwrap();
+    node.restart();
+    send(node.post("/v1/topics/a/messages", "meanwhile")).await;
+    let patience = Duration::from_millis(5);
+    eventually(async || {
+        let message = tokio::time::timeout(patience, subscription.next()).await;
+        message.is_ok_and(|it| it.unwrap().text() == Some("meanwhile"))
+    })
+    .await;
+}
+
+#[tokio::test]
 async fn a_subscription_says_that_its_node_is_silent_before_the_connection_is_given_up() {
     let node = Node::start();
     let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
