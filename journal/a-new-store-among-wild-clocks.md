@@ -12,3 +12,7 @@ That costs such a store a round trip or two after its start.
 The dawn now takes only dates that a store has given, or would give once it has heard most fellows.
 
 **Tests.** Both in `sim/tests/sim/expiry/newcomers.rs`.
+
+**A date before the keeper's own clock** (the trials, with only faults of clocks, disks and expiry). The counts were behind after an outage, and one store had last heard most clocks while they were wrong.
+It dated a slow sender's message by the count, and its fellows then made the outage up. That could cost the message up to a day.
+A date is now no earlier than the keeper's own clock, as far as a day beyond the sender's. The test is `a_message_from_a_slow_clock…` in `keeper/retention/tests.rs`.

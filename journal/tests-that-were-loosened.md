@@ -74,3 +74,13 @@ Two seeds on e089ff1 failed it, and the check was wrong in both.
 |---|---|---|---|
 | 3001791 | One store was destroyed and excused. A second was destroyed, and a third lost power. | Four keepers were left, of which two could vouch. A twin of one may have written with the silent store and with a disk that the third has since lost. `after_a_second_death_one_power_cut…` shows the wait and its end. | An excusal covers one destroyed store, not two. |
 | 3003817 | A store was destroyed, one was emptied and one stopped cleanly, just as large stores took more places. | A clean stop counts where the group has changed. The check knew only of joins and leaves. | Places count as a change too, among more than five stores. |
+
+## The trials' last excuses
+
+| excuse | now |
+|---|---|
+| The readers of one topic dropped their cursors, and their holes were forgiven. | No reader drops one. Four more come at any time of the faults, and are held to all that is sent after. |
+| A store that had ever lost data could wait beside any other fault. | Only until it has been sound and ready again. |
+| `expired` was checked only within a retention of the founding. | Also within one of when its reader was last at the end. |
+| Only one store's clock stayed wrong beside a short retention. | Two do, where five stores or more stay. |
+| `the_seeds_that_failed_keep_every_promise` replayed nothing. | It has the same seeds, and is named for what they are: `every_promise_holds_beside_more_liars`. The liars' cases are scripted in `readers/hiding.rs` and `readers/unsure.rs`. |

@@ -15,7 +15,7 @@ use serde::{Deserialize, Serialize};
 use store::Expiry;
 
 use super::readings::Readings;
-use crate::api::{MAX_AHEAD, RETENTION};
+use crate::api::{MAX_AHEAD, MAX_BEHIND, RETENTION};
 use crate::wire::chapter::head_start;
 use crate::wire::cursor::Reach;
 use crate::wire::keeping::Reckoning;
@@ -162,7 +162,8 @@ impl Retention {
     /// When a message that is published now counts as stored. That is never before `sent_at`, so
     /// that a cursor can tell whether anything beyond it may have expired.
     pub fn stamp(&self, now: Now, sent_at: Stamp) -> Stamp {
-        let date = self.latest(now).max(sent_at);
+        // Our own clock counts as far as the sender's bears it out, since fellows' may have been behind.
+        let date = self.latest(now).max(now.wall.clamp(sent_at, sent_at + MAX_BEHIND));
         let room = self.count.map(|count| date - (count + self.step(now.instant)));
         self.headroom.update(|headroom| room.map_or(headroom, |room| room.min(headroom)));
         self.dawn.update(|dawn| dawn.min(date));

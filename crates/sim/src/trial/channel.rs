@@ -8,9 +8,6 @@ use mesh::{Cursor, Page};
 use super::findings::{Breach, Findings, seconds};
 use crate::Node;
 
-/// The reader that polls with forward cursors. All others stream.
-pub(super) const FOLLOWER: usize = 0;
-
 pub(super) struct Channel {
     pub topic: Topic,
     /// Until when each is owed to readers.
@@ -19,13 +16,18 @@ pub(super) struct Channel {
     /// Those of which their sender was told that no keeper has them, and so may send them anew.
     pub void: Set<MessageId>,
     pub readers: Vec<Reader>,
-    /// Why the follower's last page that had to be complete was refused, if it was.
+    /// Why a poller's last page that had to be complete was refused, if it was.
     pub refusal: Option<Refusal>,
 }
 
-#[derive(Clone)]
+#[derive(Clone, Default)]
 pub(super) struct Reader {
-    pub cursor: Cursor,
+    /// It follows forward cursors, page by page. All others stream.
+    pub polls: bool,
+    /// One that has yet to come has none, and is owed nothing.
+    pub cursor: Option<Cursor>,
+    /// When it last asked for a page, or a first cursor, that left it at the end.
+    pub caught_up: Instant,
     pub seen: Set<MessageId>,
     /// When it was last told that messages may have expired unread.
     pub warned: Instant,
@@ -36,8 +38,9 @@ pub(super) struct Reader {
 impl Channel {
     /// `cursor` must lie before every message.
     pub fn new(topic: Topic, cursor: Cursor, streams: usize) -> Self {
-        let (sent, acknowledged, void, seen, warned, due) = Default::default();
-        let readers = vec![Reader { cursor, seen, warned, due }; 1 + streams];
+        let (sent, acknowledged, void) = Default::default();
+        let mut readers = vec![Reader { cursor: Some(cursor), ..Reader::default() }; 1 + streams];
+        readers[0].polls = true;
         Self { topic, sent, acknowledged, void, readers, refusal: None }
     }
 
@@ -48,14 +51,15 @@ impl Channel {
 
     /// The first acknowledged message that `reader` has neither had, nor been warned of.
     pub fn missed(&self, reader: usize) -> Option<&(Key, Instant)> {
-        let Reader { seen, warned, .. } = &self.readers[reader];
-        self.owed(*warned).find(|(key, _)| !seen.contains(&key.id))
+        let Reader { cursor, seen, warned, .. } = &self.readers[reader];
+        self.owed(*warned).find(|(key, _)| cursor.is_some() && !seen.contains(&key.id))
     }
 
-    /// The reader has come without a cursor, and so is owed only what is sent from now on.
-    pub fn begin_anew(&mut self, reader: usize, cursor: Cursor) {
-        self.readers[reader].seen.extend(self.sent.keys());
-        self.readers[reader].cursor = cursor;
+    /// Gives a reader its first cursor, which it `asked` for then. It is owed what is sent from now on.
+    pub fn begin(&mut self, reader: usize, cursor: Cursor, asked: Instant) {
+        let reader = &mut self.readers[reader];
+        reader.seen.extend(self.sent.keys());
+        (reader.cursor, reader.caught_up) = (Some(cursor), asked);
     }
 
     /// `given` is what the stream has given before.

@@ -4,7 +4,6 @@ use base::{Instant, Key, MessageId, Record, Refusal, Set};
 use lab::checker::PATIENCE;
 use mesh::Reply;
 
-use super::channel::FOLLOWER;
 use super::duty::Duty;
 use super::findings::{Breach, Case, Findings, seconds};
 use crate::Node;
@@ -12,7 +11,7 @@ use crate::Node;
 pub(super) enum Purpose {
     Publish { record: Record, turn: Turn },
     Page { before: Key, limit: usize },
-    Follow,
+    Follow { reader: usize },
     Stream { reader: usize, live: Option<Live> },
 }
 
@@ -39,16 +38,13 @@ pub(super) struct Open {
     pub purpose: Purpose,
     /// It has asked for a page that may be incomplete.
     pub partial: bool,
-    /// A reader has asked without its cursor.
-    pub is_fresh: bool,
 }
 
 impl Open {
     /// The reader whose cursor it moves.
     pub fn reader(&self) -> Option<usize> {
         match self.purpose {
-            Purpose::Follow => Some(FOLLOWER),
-            Purpose::Stream { reader, .. } => Some(reader),
+            Purpose::Follow { reader } | Purpose::Stream { reader, .. } => Some(reader),
             Purpose::Publish { .. } | Purpose::Page { .. } => None,
         }
     }

@@ -17,9 +17,9 @@ fn every_promise_holds_through_every_hard_case() {
     }
 }
 
-/// They replay only until the core or the trials change.
+/// Only one seed in eight has a liar, so the set above has few. Most of these have one.
 #[test]
-fn the_seeds_that_failed_keep_every_promise() {
+fn every_promise_holds_beside_more_liars() {
     let seeds = [641323, 641747, 642435, 642995, 643611, 644491, 644603, 646107, 646259, 646923];
     let seeds = seeds.into_iter().chain([649203, 640634, 644616, 623240]);
     let seeds: Vec<_> = seeds.chain([910457, 910539, 910795, 910862, 912201, 916513]).collect();

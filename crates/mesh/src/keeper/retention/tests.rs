@@ -475,3 +475,22 @@ fn stores_that_lose_their_counts_among_wrong_clocks_do_not_outvote_those_that_ha
         assert!((0..size).all(|at| group.of(at).expiry().now > EPOCH - DAY));
     }
 }
+
+/// The counts are behind after an outage. One store last heard its fellows while their clocks were
+/// wrong, so only it does not know that they are about to make that up.
+#[test]
+fn a_message_from_a_slow_clock_is_not_dated_before_its_keepers_own_clock() {
+    let mut group = Group::new(&[SHORT; 3]);
+    group.stores.iter_mut().for_each(|store| store.skew = micros(SHORT / 2));
+    group.run(SHORT / 2);
+    let (now, own) = (group.now(0), group.of(1).reckoning(group.now(1)));
+    let store = group.stores[0].running.as_mut().unwrap();
+    let fellows = [1, 2].map(|at| NodeId([at; 32]));
+    for fellow in fellows {
+        store.on_reckoning(now.instant, fellow, now.instant, Reckoning { wall: EPOCH, ..own });
+    }
+    store.tick(now, fellows.into_iter());
+    let message = store.stamp(now, now.wall - SHORT);
+    group.run(SHORT - 2 * SECOND);
+    assert_eq!(group.expired(message), 0);
+}
