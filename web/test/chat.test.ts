@@ -157,6 +157,23 @@ test("scrolling back reaches the start, and the reader keeps their place", async
   await page.locator(".jump").waitFor({ state: "hidden" });
 });
 
+test("late messages hide no history that lies between them and the latest page", async (t) => {
+  const bot = await cluster.connect(store);
+  const start = 1000 * Date.now() - 60e6;
+  await publishAll("late", numbered(150));
+  const page = await chat(t, "late");
+  await shows(page, (await history("late")).slice(-50));
+  for (let at = 0; at < 60; at++) {
+    await bot.publish("late", `late ${at}`, {
+      savedStamp: () => ({ sent_at: start + at, salt: 0 }),
+    });
+  }
+  await page.getByText("late 59").waitFor();
+  await page.getByText("still to be loaded").waitFor();
+  await page.getByText("late 58").evaluate((row) => row.scrollIntoView({ block: "end" }));
+  await shows(page, await history("late"));
+});
+
 test("a busy channel lets old messages go, and can fetch them again", async (t) => {
   const page = await chat(t, "busy");
   await page.getByText("No messages yet").waitFor();

@@ -27,6 +27,8 @@ export class History {
   older?: string | null;
   /** How far back partial pages have gone, until whole ones have followed. */
   partial?: { older: string | null; earliest?: string };
+  /** The oldest message that pages have reached. A stream can bring late ones from before it. */
+  edge?: Message;
   /** Why the last read failed. */
   problem?: unknown;
   private isReading = false;
@@ -96,6 +98,7 @@ export class History {
       });
     if (performance.now() - asked < ANSWER_TIMEOUT_MS / 4) this.most *= 2;
     page.messages.forEach((message) => reader.add(message));
+    this.edge = page.messages[0] ?? this.edge;
     return page;
   }
 

@@ -40,9 +40,11 @@ export function rows(channel: Channel, me: Hello): Child[] {
     return [null, sameAuthor && +said.time - +before.time < RUN_MS] as const;
   };
 
-  const stored = channel.messages.map((message) => {
+  const { edge, hasOlder } = channel.history;
+  const stored = channel.messages.map((message, index) => {
+    const unread = hasOlder && index > 0 && message.id === edge?.id && unreadStretch();
     const expired = channel.gaps.has(message.id) && gap(message.id);
-    if (hidden.has(message)) return expired;
+    if (hidden.has(message)) return [unread, expired];
     const said = { ...message, time: new Date(message.sent_at) };
     const [rule, continues] = follow(said);
     const copies = channel.receipts.get(message)?.copies;
@@ -54,7 +56,7 @@ export function rows(channel: Channel, me: Hello): Child[] {
         row: row(form, "", !continues && heading(said, me), content),
       });
     }
-    return [rule, built.get(message)?.row, expired];
+    return [unread, rule, built.get(message)?.row, expired];
   });
 
   const unconfirmed = channel.unsent.map((outgoing) => {
@@ -71,6 +73,11 @@ export function rows(channel: Channel, me: Hello): Child[] {
     stored,
     unconfirmed,
   ];
+}
+
+function unreadStretch(): Element {
+  const text = "Messages from before this point are still to be loaded";
+  return h("p", { class: "day muted", "data-key": "unread" }, text);
 }
 
 function gap(after: string): Element {

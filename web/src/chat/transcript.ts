@@ -57,7 +57,9 @@ export class Transcript {
     if (!channel.place) channel.markRead();
     this.jump.hidden = !channel.place;
     render(this.jump, channel.unread.size ? `${count(channel.unread.size)} new` : "Newest", " ↓");
-    const needsOlder = this.top < LOOK_AHEAD_PX || channel.history.isUnread;
+    const unread = this.list.querySelector('[data-key="unread"]') ?? this.start;
+    const isNear = bottomOf(unread) > scroller.getBoundingClientRect().top - LOOK_AHEAD_PX;
+    const needsOlder = isNear || channel.history.isUnread;
     if (needsOlder && channel.canLoadOlder) void channel.history.loadOlder();
   }
 
