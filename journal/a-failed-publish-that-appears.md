@@ -53,7 +53,31 @@ One that was refused for load is noted only once a search has failed, so that ov
 
 **Cost.** A note is 161 bytes longer. One whose chapter has changed keepers is looked for, ever more rarely, for the whole day, and counts against the limits below meanwhile.
 
+## When its node dies
+
+Only the origin looked for it, and noted it only once it had failed. A note before each publish would cost them all a sync, and do nothing for a node that never returns.
+
+**Fix.** A keeper of a chapter that gets a fresh copy, or a publish over 2 s old, looks the chapter's terms up. If the record came too late, and fewer than two keepers had it in time, the keeper *carries* it to the home:
+a publish in its own name, at its own cost. Only a store may carry another's message. One that the home holds already does not arrive anew.
+
+A full home refused such a message, as reading the code had shown. It now takes some in the room that it keeps for copies.
+
+**Wrong guess: that the jury's word would do as the sign.** It also finds any publish that is under way during a comparison, and misses one that reached three keepers too late.
+
+**Tests.** `such_a_publish_reaches_them_though_its_node_has_crashed_before_it_failed`, those in `chapters/outages/carriers.rs`, and `only_a_store_carries_anothers_message_and_nobody_a_pointer`.
+
+**Cost.** A request to store is a byte longer. A keeper reads a topic's contents once for each chapter in which it gets a copy or a slow publish.
+Anybody can make a message late, so a store carries at most 1/4096 of its disk in a day, and a full one takes as much. A modified store can make a message of the last day appear at the home as well as in its chapter, and cursors then repeat it.
+
+## After a power cut
+
+When all keepers had lost power, none could speak, since each disk might be an old one.
+
+**Fix.** A disk that shows no loss now speaks. If it is old after all, what it alone of the homes lacks is taken for new, and a cursor gets that again. Repeats are allowed while keepers fail, and misses are not.
+
+**Test.** `so_does_one_that_appears_as_all_stores_return_from_a_power_cut`.
+
 ## What is left
 
-In a chapter, the miss remains if the node dies before the publish has failed (`such_a_publish_reaches_them_though_its_node_has_crashed_before_it_failed`): a note before each publish would cost them all a sync. It also remains if the outage lasts a day, or past 16,384 failed publishes or 16 MiB of them.
-Anywhere, it remains if a power cut or a lost disk leaves fewer than three keepers that can speak, when the copy spreads: an old disk lacks acknowledged messages just so (`so_does_one_that_appears_as_all_stores_return_from_a_power_cut`). A reader that had read the lone copy may get it again.
+In a chapter, the miss remains if the outage lasts a day, or past the limits above and 16,384 failed publishes or 16 MiB of them.
+Anywhere, it remains if lost disks leave fewer than three keepers that can speak, when the copy spreads: they lack acknowledged messages just so, and every cursor would get a whole retention again. A reader that had read the lone copy may get it again.

@@ -104,6 +104,13 @@ impl Record {
         Self::with_id(self.id(), bytes.into()).expect("the id is a chapter's")
     }
 
+    /// The same message as its topic's home keeps it, if this one is in a chapter of a topic.
+    pub fn out_of_chapter(&self) -> Option<Self> {
+        let bare = (self.bytes[0] == ENVELOPED).then(|| self.bytes.slice(ENVELOPE..))?;
+        let record = Self::with_id(self.id(), bare).ok()?;
+        (!record.topic.is_chapter() && !record.topic.is_contents()).then_some(record)
+    }
+
     /// Its bytes as they were sealed.
     pub fn bare(&self) -> &[u8] {
         bare(&self.bytes)

@@ -6,6 +6,7 @@ use base::{Instant, Map, NodeId, Record, TopicId};
 
 use super::contents::Reading;
 use crate::api::{Call, Command, Reply};
+use crate::wire::bundle::Bundle;
 use crate::wire::frame::{Question, Read, Work};
 
 pub enum Action {
@@ -59,7 +60,7 @@ pub enum Purpose {
         chapter: TopicId,
     },
     Post(TopicId),
-    /// Looking for failed publishes in their chapter, and publishing the one of this call again.
+    /// Looking for failed publishes in their chapter, and taking the one of this call home.
     Seek,
     BringHome(Call),
 }
@@ -99,6 +100,13 @@ impl Calls {
     pub fn post(&mut self, purpose: Purpose, pointer: Record) {
         let (call, work) = (self.begin(Call::NOBODY, purpose), Work::Store(pointer.into()));
         self.actions.push_back(Action::Consult { call, work, all: true });
+    }
+
+    /// Has this node take the stray of the call `stray` to its topic's home.
+    pub fn carry(&mut self, stray: Call, (me, record): (NodeId, Record)) {
+        let work = Work::Store(Bundle::carried(record, me));
+        let call = self.begin(Call::NOBODY, Purpose::BringHome(stray));
+        self.actions.push_back(Action::Consult { call, work, all: false });
     }
 
     pub fn push(&mut self, action: Action) {

@@ -24,7 +24,7 @@ mod writes;
 
 use std::time::Duration;
 
-use base::{GROUP, Instant, Map, NodeId, Now, Record, Refusal, Topic, TopicId};
+use base::{GROUP, Instant, Map, NodeId, Now, Rate, Record, Refusal, Topic, TopicId};
 use membership::Directory;
 
 use self::book::Book;
@@ -38,7 +38,7 @@ use self::writes::Writes;
 use crate::api::{Call, Command, DEADLINE, Page, Reply, Start};
 use crate::client::Unplaced;
 use crate::keeper::Alarm;
-use crate::streams::Handover;
+use crate::streams::{Archivist, Handover};
 use crate::wire::cursor::Cursor;
 use crate::wire::frame::{Finding, Question};
 
@@ -53,6 +53,8 @@ pub struct Context<'a> {
     pub now: Now,
     pub id: NodeId,
     pub directory: &'a Directory,
+    /// The bytes of other origins' strays that it may take home.
+    pub carrying: Rate,
 }
 
 pub struct Chapters {
@@ -67,6 +69,7 @@ pub struct Chapters {
     streams: Map<Call, Stream>,
     planners: Map<TopicId, Planner>,
     calls: Calls,
+    archivist: Archivist,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -79,7 +82,18 @@ impl Chapters {
     pub fn new(rng: fastrand::Rng) -> Self {
         let (books, writes, plain, pages, page_numbers, streams, planners, calls) =
             Default::default();
-        Self { rng, books, writes, plain, pages, page_numbers, streams, planners, calls }
+        Self {
+            rng,
+            books,
+            writes,
+            plain,
+            pages,
+            page_numbers,
+            streams,
+            planners,
+            calls,
+            archivist: Archivist::default(),
+        }
     }
 
     /// Returns what the parts below are to do with a user's command, if anything.
@@ -165,10 +179,6 @@ impl Chapters {
                     let outcome = it.on_leg(now, &mut self.calls, book, part, reply);
                     outcome.unwrap_or_else(|_| self.end_stream(stream));
                 }
-                (Purpose::BringHome(stray), Reply::Published(result)) => match result {
-                    Ok(_) => self.writes.strays.forget(stray),
-                    Err(_) => self.writes.strays.postpone(now, stray),
-                },
                 (_, reply) => unreachable!("{reply:?} answers no call of this kind"),
             }
             return None;
@@ -219,9 +229,6 @@ impl Chapters {
 
     /// A topic's home has turned a publish away, but its chapters may have something else to say.
     pub fn handle_unplaced(&mut self, now: Instant, unplaced: Unplaced) {
-        if let Some(Purpose::BringHome(stray)) = self.calls.purpose(unplaced.call, true) {
-            return self.writes.strays.postpone(now, stray);
-        }
         let topic = self.book(now, unplaced.record.topic()).topic;
         self.update(now, unplaced.call, topic);
         self.writes.wait(unplaced);
@@ -259,14 +266,17 @@ impl Chapters {
                 self.plan(cx, topic, |it, _| it.on_posted(cx.now.instant))
             }
             Some(Purpose::Seek) => {
-                self.writes.strays.on_sought(cx.now.instant, &mut self.calls, findings, is_whole)
+                self.writes.strays.on_sought(cx, &mut self.calls, findings, is_whole)
             }
+            Some(Purpose::BringHome(stray)) if is_whole => self.writes.strays.forget(stray),
+            Some(Purpose::BringHome(stray)) => self.writes.strays.postpone(cx.now.instant, stray),
             _ => unreachable!("only these consult the keepers"),
         }
     }
 
     /// Call twice a second.
-    pub fn tick(&mut self, now: Instant) {
+    pub fn tick(&mut self, cx: &Context) {
+        let now = cx.now.instant;
         for number in self.pages.keys().copied().collect::<Vec<_>>() {
             match self.pages.get(&number).map(|it| (it.1.request.deadline < now, it.1.delay)) {
                 Some((true, cause)) => self.finish(now, number, Err(cause)),
@@ -298,7 +308,10 @@ impl Chapters {
         });
         self.plain.shrink_to(2 * self.plain.len() + 8);
         self.writes.tick(now, &mut self.calls);
-        self.writes.strays.tick(now, &mut self.calls);
+        self.seek_strays(now, cx.id);
+        for at in self.archivist.tick(self.streams.len()) {
+            self.archivist.visit(now, self.streams[at].given_mut());
+        }
     }
 
     pub fn poll(&mut self, now: Instant) -> Option<Action> {
@@ -412,12 +425,13 @@ impl Chapters {
         let book = &mut self.books[&topic];
         (book.updated, book.readers) = (cx.now.instant, book.readers - 1);
         self.writes.on_updated(cx.now.instant, (book, cx.directory), &mut self.calls, is_fresh);
+        self.writes.strays.on_updated(cx.now.instant, book, is_fresh);
         self.plan(cx, topic, |planner, desk| planner.on_updated(desk, is_fresh));
     }
 
     fn plan(&mut self, cx: &Context, topic: TopicId, act: impl FnOnce(&mut Planner, &mut Desk)) {
         if let Some(planner) = self.planners.get_mut(&topic) {
-            let (&Context { now, id, directory }, book) = (cx, &mut self.books[&topic]);
+            let (&Context { now, id, directory, .. }, book) = (cx, &mut self.books[&topic]);
             act(
                 planner,
                 &mut Desk { now, id, directory, rng: &mut self.rng, calls: &mut self.calls, book },

@@ -1,22 +1,24 @@
 //! Failed publishes that may have left a copy in a chapter.
 //!
 //! History shows such a copy, but streams and cursors leave a chapter once it has closed. So a node
-//! looks for each of its own. Unless readers must have met it there, it publishes it at the home.
-//! Each is noted on the node's disk, for a restart.
+//! looks for each of its own, and a keeper for each that has reached it too late, since the origin
+//! may be dead. Unless readers must have met it there, it is carried to the home. Each is noted on
+//! the node's disk, for a restart.
 
 use std::time::Duration;
 
 use arrayvec::ArrayVec;
-use base::{GROUP, Instant, Key, Map, NodeId, Record, Stamp, TopicId, codec};
+use base::{Bucket, GROUP, Instant, Key, Map, NodeId, Now, Record, Stamp, TopicId, codec};
 use serde::{Deserialize, Serialize};
 
-use super::Chapters;
-use super::book::{arrival, is_timely};
+use super::book::{Book, GRACE, MARGIN, arrival, is_timely};
 use super::calls::{Action, Calls, Purpose};
-use crate::api::{Call, Command, MAX_BEHIND};
+use super::{Chapters, Context};
+use crate::api::{self, Call, MAX_BEHIND};
+use crate::wire::arrival::Came;
 use crate::wire::frame::{Finding, Question};
 
-/// Any more are not looked for.
+/// Any more are not looked for. Those that a keeper finds may take half.
 const MAX_STRAYS: usize = 1 << 14;
 const MAX_BYTES: usize = 16 << 20;
 /// The most that are looked for at once.
@@ -29,8 +31,12 @@ pub struct Strays {
     /// By the calls that published them.
     all: Map<Call, Stray>,
     bytes: usize,
-    /// Those that their chapter's keepers are being asked about.
+    /// Those that their chapter's keepers, or their topic's contents, are being asked about.
     sought: Vec<Call>,
+    /// How many have had no call of their own.
+    found: u64,
+    /// What it has carried for other origins.
+    carried: Bucket,
     /// The keys of notes that are to be taken off the disk.
     stale: Vec<Vec<u8>>,
 }
@@ -39,9 +45,18 @@ pub struct Strays {
 #[derive(Serialize, Deserialize)]
 pub struct Target {
     pub chapter: TopicId,
-    pub closes: Stamp,
+    pub closes: Closing,
     /// The chapter's keepers at that time.
     pub keepers: ArrayVec<NodeId, GROUP>,
+}
+
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub enum Closing {
+    At(Stamp),
+    /// A chapter's keeper must look it up, to tell whether a record that `arrived` then was late.
+    Unknown {
+        arrived: Stamp,
+    },
 }
 
 struct Stray {
@@ -52,6 +67,7 @@ struct Stray {
     /// Never, while it waits for an answer.
     due: Instant,
     note: Note,
+    is_paid_for: bool,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -66,17 +82,48 @@ impl Stray {
     fn key(&self) -> Vec<u8> {
         [self.target.chapter.0, self.record.id().0].concat()
     }
+
+    fn topic_to_look_up(&self) -> Option<TopicId> {
+        matches!(self.target.closes, Closing::Unknown { .. }).then(|| self.record.topic())
+    }
 }
 
 impl Chapters {
     /// Goes on with the values of an earlier run's [`Action::SaveStray`]s.
     pub fn with_strays(mut self, now: Instant, saved: impl Iterator<Item = Vec<u8>>) -> Self {
         let notes = saved.flat_map(|it| codec::decode::<(Record, Target)>(&it));
-        for (number, (record, target)) in (Call::INNER..).zip(notes) {
-            let call = Call { number, ..Call::NOBODY };
-            self.writes.strays.add((call, &record), target, now, Note::Saved);
-        }
+        notes.for_each(|(record, target)| {
+            self.writes.strays.adopt(&record, target, now, Note::Saved)
+        });
         self
+    }
+
+    /// This keeper has synced a record.
+    pub fn handle_stored(&mut self, now: Now, record: &Record, arrived: Stamp) {
+        let (chapter, came, strays) = (record.topic(), Came::of(arrived), &mut self.writes.strays);
+        // A copy is dated back if it was acknowledged. And a chapter outlasts its range.
+        let is_prompt = came == Came::Published && now.wall - record.sent_at() < GRACE - MARGIN;
+        let has_room = 2 * strays.all.len() < MAX_STRAYS && 2 * strays.bytes < MAX_BYTES;
+        if !chapter.is_chapter() || came == Came::Backdated || is_prompt || !has_room {
+            return;
+        }
+        let Some(record) = record.out_of_chapter() else { return };
+        let known = self.books.get(&record.topic()).and_then(|book| book.get(chapter));
+        let (closes, note) = match known.map(|it| it.terms.closes) {
+            _ if !api::is_timely(record.sent_at(), now.wall) => return,
+            Some(closes) if is_timely(arrived, closes) => return,
+            Some(closes) => (Closing::At(closes), Note::Due),
+            None => (Closing::Unknown { arrived }, Note::Deferred),
+        };
+        let target = Target { chapter, closes, keepers: ArrayVec::new() };
+        strays.adopt(&record, target, now.instant, note);
+    }
+
+    pub(super) fn seek_strays(&mut self, now: Instant, me: NodeId) {
+        if let Some(topic) = self.writes.strays.tick(now, me, &mut self.calls) {
+            self.book(now, topic);
+            self.update(now, Call::NOBODY, topic);
+        }
     }
 }
 
@@ -92,8 +139,14 @@ impl Strays {
         if self.all.len() < MAX_STRAYS && self.bytes < MAX_BYTES && !self.all.contains_key(&call) {
             self.bytes += record.bytes().len();
             let (record, since, due) = (record.clone(), deadline, deadline + PAUSE);
-            self.all.insert(call, Stray { record, target, since, due, note });
+            self.all.insert(call, Stray { record, target, since, due, note, is_paid_for: false });
         }
+    }
+
+    fn adopt(&mut self, record: &Record, target: Target, now: Instant, note: Note) {
+        self.found += 1;
+        let call = Call { number: Call::INNER + self.found, ..Call::NOBODY };
+        self.add((call, record), target, now, note);
     }
 
     /// It is where readers find it, or nowhere.
@@ -113,7 +166,8 @@ impl Strays {
         }
     }
 
-    pub fn tick(&mut self, now: Instant, calls: &mut Calls) {
+    /// Returns a topic whose contents it needs. That is answered by [`Self::on_updated`].
+    fn tick(&mut self, now: Instant, me: NodeId, calls: &mut Calls) -> Option<TopicId> {
         self.all.shrink_to(2 * self.all.len());
         for key in std::mem::take(&mut self.stale) {
             calls.push(Action::SaveStray(key, None));
@@ -124,38 +178,70 @@ impl Strays {
             calls.push(Action::SaveStray(stray.key(), Some(value)));
         }
         let first = self.all.values().filter(|it| it.due <= now).min_by_key(|it| it.due);
-        let Some(first) = first.filter(|_| self.sought.is_empty()) else { return };
-        let (me, chapter) = (first.record.origin(), first.target.chapter);
+        let first = first.filter(|_| self.sought.is_empty())?;
+        let sort = |it: &Stray| (it.target.chapter, it.topic_to_look_up());
+        let (chapter, topic) = sort(first);
         let due =
-            self.all.iter_mut().filter(|(_, it)| it.target.chapter == chapter && it.due <= now);
+            self.all.iter_mut().filter(|(_, it)| sort(it) == (chapter, topic) && it.due <= now);
         let mut keys: Vec<Key> = Vec::new();
-        for (call, stray) in due.take(BATCH) {
+        for (call, stray) in due.take(if topic.is_some() { MAX_STRAYS } else { BATCH }) {
             stray.due = Instant::MAX;
             self.sought.push(*call);
             keys.push(stray.record.key());
         }
-        calls.consult(Purpose::Seek, (me, chapter, Question::Locate(keys)), true);
+        if topic.is_none() {
+            calls.consult(Purpose::Seek, (me, chapter, Question::Locate(keys)), true);
+        }
+        topic
+    }
+
+    /// A topic's contents have been read, to their end if the book `is_fresh`.
+    pub fn on_updated(&mut self, now: Instant, book: &Book, is_fresh: bool) {
+        let is_awaited = |call: &mut Call| {
+            self.all.get(call).and_then(Stray::topic_to_look_up) == Some(book.topic)
+        };
+        for call in self.sought.extract_if(.., is_awaited).collect::<Vec<_>>() {
+            let stray = &mut self.all[&call];
+            let Closing::Unknown { arrived } = stray.target.closes else { continue };
+            // A book leaves out a chapter that has closed empty.
+            let listed = book.get(stray.target.chapter).map(|it| it.terms.closes);
+            match listed.or(is_fresh.then_some(Stamp(0))) {
+                Some(closes) if is_timely(arrived, closes) => self.forget(call),
+                Some(closes) => (stray.target.closes, stray.due) = (Closing::At(closes), now),
+                None => self.postpone(now, call),
+            }
+        }
     }
 
     /// Takes the keepers' answers on where those are, and whether all have answered.
     pub fn on_sought(
         &mut self,
-        now: Instant,
+        cx: &Context,
         calls: &mut Calls,
         findings: &[(NodeId, Finding)],
         is_whole: bool,
     ) {
+        let now = cx.now.instant;
         for call in std::mem::take(&mut self.sought) {
-            let Some(Stray { record, target, .. }) = self.all.get(&call) else { continue };
+            let Some(Stray { record, target, is_paid_for, .. }) = self.all.get_mut(&call) else {
+                continue;
+            };
+            let Closing::At(closes) = target.closes else { continue };
             let arrivals: Vec<_> =
                 findings.iter().flat_map(|it| arrival(&it.1, record.key())).collect();
             // A former keeper may still hold a copy, and hand it over when it returns.
             let has_answered = |keeper| findings.iter().any(|it| it.0 == keeper);
             // A chapter's end is read from all its keepers but one.
-            if arrivals.iter().filter(|at| is_timely(**at, target.closes)).count() > 1 {
+            if arrivals.iter().filter(|at| is_timely(**at, closes)).count() > 1 {
                 self.forget(call);
             } else if !arrivals.is_empty() {
-                calls.ask(call, Purpose::BringHome(call), Command::Publish(record.clone()));
+                *is_paid_for = *is_paid_for
+                    || record.origin() == cx.id
+                    || self.carried.take(now, cx.carrying, record.bytes().len() as f64);
+                match *is_paid_for {
+                    true => calls.carry(call, (cx.id, record.clone())),
+                    false => self.postpone(now, call),
+                }
             } else if is_whole && target.keepers.iter().copied().all(has_answered) {
                 self.forget(call);
             } else {

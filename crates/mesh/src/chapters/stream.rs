@@ -108,6 +108,10 @@ impl Stream {
         stream
     }
 
+    pub fn given_mut(&mut self) -> &mut Given {
+        &mut self.given
+    }
+
     pub fn end(self, calls: &mut Calls) {
         if self.stage == Stage::Owed {
             calls.reply(self.call, Reply::Page(Err(Refusal::Invalid)));

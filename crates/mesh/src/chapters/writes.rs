@@ -7,7 +7,7 @@ use membership::Directory;
 
 use super::book::{Book, Chapter, MARGIN};
 use super::calls::{Action, Calls};
-use super::strays::{Note, Strays, Target};
+use super::strays::{Closing, Note, Strays, Target};
 use crate::api::{Call, Published, Reply};
 use crate::client::Unplaced;
 
@@ -28,6 +28,7 @@ pub struct Writes {
 struct Placed {
     record: Record,
     target: Target,
+    closes: Stamp,
     deadline: Instant,
 }
 
@@ -52,8 +53,8 @@ impl Writes {
     ) -> Record {
         let (chapter, closes) = (chosen.id, chosen.terms.closes);
         let keepers = directory.group(chapter.prefix()).keepers.clone();
-        let target = Target { chapter, closes, keepers };
-        self.placed.insert(call, Placed { record: record.clone(), target, deadline });
+        let target = Target { chapter, closes: Closing::At(closes), keepers };
+        self.placed.insert(call, Placed { record: record.clone(), target, closes, deadline });
         record.in_chapter(chapter)
     }
 
@@ -69,10 +70,11 @@ impl Writes {
         if result.is_ok() {
             self.strays.forget(call);
         }
-        let Some(Placed { record, target, deadline }) = self.placed.swap_remove(&call) else {
+        let Some(Placed { record, target, closes, deadline }) = self.placed.swap_remove(&call)
+        else {
             return Some(result);
         };
-        let Target { chapter, closes, .. } = target;
+        let chapter = target.chapter;
         // Readers may take a planner's word that it has closed, once the home's clock has passed that time.
         let at_home = books.get(&record.topic()).map_or(Stamp(0), |book| book.clock(now));
         let is_late =

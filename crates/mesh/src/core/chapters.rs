@@ -1,17 +1,20 @@
 //! Passes users' commands and their replies through the table of open calls, and the chapters.
 
-use base::Refusal;
+use base::{Rate, Refusal};
 
 use super::Core;
 use super::saved::Shelf;
 use crate::api::{Call, Command, Reply};
 use crate::calls::Owed;
 use crate::chapters::{Action, Chapters, Context};
+use crate::keeper::Keeper;
 use crate::machine::Output;
 
 impl Core {
     pub(super) fn chapters(&mut self) -> (&mut Chapters, Context<'_>) {
-        let cx = Context { now: self.now, id: self.id, directory: self.gossip.directory() };
+        let carrying = self.keeper.as_deref().map_or(Rate::new(0.0, 0.0), Keeper::carrying_rate);
+        let cx =
+            Context { now: self.now, id: self.id, directory: self.gossip.directory(), carrying };
         (&mut self.chapters, cx)
     }
 
@@ -40,7 +43,8 @@ impl Core {
                 client.republish(&mut cx, call, record, deadline);
             }
             Action::Consult { call, work, all } => {
-                self.counters.chapters_named += u64::from(!work.is_read());
+                let is_pointer = !work.is_read() && work.topic().is_contents();
+                self.counters.chapters_named += u64::from(is_pointer);
                 let (client, mut cx, _) = self.client();
                 client.consult(&mut cx, call, work, all);
             }

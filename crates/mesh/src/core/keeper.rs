@@ -44,6 +44,10 @@ impl Host for Surroundings<'_> {
         self.transfer.lane(topic)
     }
 
+    fn is_store(&self, node: &NodeId) -> bool {
+        self.directory.live_store(node).is_some()
+    }
+
     fn is_keeper(&self, node: &NodeId, topic: TopicId) -> bool {
         self.directory.group(topic.prefix()).keepers.contains(node)
     }
@@ -71,6 +75,7 @@ impl Core {
             Action::Stored { record, arrived } => {
                 self.counters.copies_stored += 1;
                 self.streams.handle_stored(self.now.instant, &record, arrived);
+                self.chapters.handle_stored(self.now, &record, arrived);
             }
             Action::Alarm(alarm) => {
                 let (chapters, cx) = self.chapters();

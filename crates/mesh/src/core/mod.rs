@@ -322,7 +322,8 @@ impl Core {
             self.saves_tick();
             self.keeper_tick();
             self.streams_tick();
-            self.chapters.tick(self.now.instant);
+            let (chapters, cx) = self.chapters();
+            chapters.tick(&cx);
             self.calls_tick();
             self.overlay_tick();
             self.twin.tick(self.now.instant);

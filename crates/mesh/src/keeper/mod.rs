@@ -8,6 +8,7 @@ mod arrival;
 mod audit;
 pub mod auditor;
 mod backlog;
+mod carried;
 mod inspection;
 mod legibility;
 mod readings;
@@ -99,6 +100,8 @@ pub struct Keeper {
     inspections: Inspections,
     writes: Writes,
     weights: Weights,
+    /// The messages that it has taken from chapters while it was full.
+    carried: base::Bucket,
     /// How the bundle that is now finishing has fared so far.
     so_far: Result<(), Refusal>,
     /// Copies that are on disk, of which the replica has yet to hear.
@@ -163,6 +166,7 @@ impl Keeper {
             inspections: Inspections::new(now.instant, identity.id(), !seed),
             writes: Writes::new(now.instant, condition.last_arrival),
             weights: Weights::new(now.instant, holdings, condition.last_stored, largest_chapter),
+            carried: base::Bucket::default(),
             so_far: Ok(()),
             copied: 0,
             lookups: Slots::default(),

@@ -31,6 +31,7 @@ pub trait Host {
     fn peer(&self, link: LinkId) -> Option<NodeId>;
     fn standing(&self, link: LinkId) -> Option<Standing>;
     fn lane(&self, topic: TopicId) -> Lane;
+    fn is_store(&self, node: &NodeId) -> bool;
     fn is_keeper(&self, node: &NodeId, topic: TopicId) -> bool;
 }
 
@@ -98,12 +99,15 @@ impl Keeper {
         duty: Duty,
         bundle: &Bundle,
     ) -> Result<(), Refusal> {
+        if bundle.is_carried() {
+            self.admit_carried(now, host, bundle)?;
+        }
         for record in bundle.iter() {
             self.replica.admits(duty.access, record.topic().prefix(), duty.view)?;
             if !is_timely(record.sent_at(), now.wall) {
                 return self.look_for_untimely(duty, bundle);
             }
-            if self.condition.crowding == Some(record.topic()) {
+            if self.condition.crowding == Some(record.topic()) && !bundle.is_carried() {
                 self.weigh(now, record, true);
                 return Err(Refusal::Full);
             }

@@ -11,7 +11,7 @@ use super::*;
 use crate::api::RETENTION;
 use crate::machine::LinkId;
 use crate::transfer::{Leg, Owner, Service};
-use crate::wire::bundle::Filling;
+use crate::wire::bundle::{Bundle, Filling};
 use crate::wire::frame::{Attempt, Finding, Found, Question, Read, Work};
 use crate::wire::proof::{SharedKey, Subject};
 
@@ -35,6 +35,10 @@ impl Host for Origin {
 
     fn lane(&self, _: TopicId) -> Lane {
         Lane::Ordinary
+    }
+
+    fn is_store(&self, _: &NodeId) -> bool {
+        false
     }
 
     fn is_keeper(&self, _: &NodeId, _: TopicId) -> bool {
@@ -240,6 +244,24 @@ fn a_wrong_lock_or_clock_is_refused_before_the_disk_is_used() {
     rig.ask(rig.bundle(1, rig.now.wall + Duration::from_secs(3600)), KEY);
     assert_eq!(rig.outcomes(), [Err(Refusal::Invalid), Err(Refusal::BadClock)]);
     assert!(rig.unsynced.is_empty());
+}
+
+#[test]
+fn only_a_store_carries_anothers_message_and_nobody_a_pointer() {
+    let mut rig = Rig::new();
+    let (home, wall) = (rig.topic.id(), rig.now.wall);
+    let record = |topic| base::Record::decoy(topic, ORIGIN, wall, 0, &[0; 99]);
+    for (topic, carrier) in [(home, NodeId([8; 32])), (home.contents(), ORIGIN)] {
+        rig.ask(Work::Store(Bundle::carried(record(topic), carrier)), KEY);
+        assert_eq!(rig.outcomes(), [Err(Refusal::Invalid)]);
+    }
+    for _ in 0..2 {
+        rig.ask(Work::Store(Bundle::carried(record(home), ORIGIN)), KEY);
+        rig.sync(1, None);
+        assert_eq!(rig.outcomes(), [Ok(())]);
+        rig.run(Duration::from_secs(10));
+    }
+    assert_eq!(rig.keepers[0].1.condition().last_arrival, rig.stored[0].0, "it has arrived anew");
 }
 
 #[test]

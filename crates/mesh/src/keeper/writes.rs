@@ -281,7 +281,7 @@ impl Writes {
             let arrived = self.clock.for_publish(now.instant);
             let stored_at =
                 retention.stamp(now, record.sent_at()) + retention.head_start(record.topic());
-            let append = Append { record, arrived, stored_at, copy: false };
+            let append = Append { record, arrived, stored_at, copy: bundle.is_carried() };
             self.begin(now.instant, append, Some(count == bundle.len()));
         }
     }

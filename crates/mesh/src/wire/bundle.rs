@@ -4,7 +4,7 @@ use std::ops::Deref;
 use std::sync::Arc;
 
 use arrayvec::ArrayVec;
-use base::Record;
+use base::{NodeId, Record};
 use bytes::Bytes;
 use serde::de::Error;
 use serde::{Deserialize, Deserializer, Serialize};
@@ -16,9 +16,26 @@ const MAX_BLOCKS: usize = 32;
 
 /// One to 32 records of one origin. Cheap to clone.
 #[derive(Clone, Debug, Serialize)]
-pub struct Bundle(Arc<[Record]>);
+pub struct Bundle {
+    records: Arc<[Record]>,
+    carrier: Option<Arc<NodeId>>,
+}
 
 impl Bundle {
+    /// A message that was too late for its chapter, and that `carrier` takes to its topic's home.
+    pub fn carried(record: Record, carrier: NodeId) -> Self {
+        Self { carrier: Some(carrier.into()), ..record.into() }
+    }
+
+    pub fn is_carried(&self) -> bool {
+        self.carrier.is_some()
+    }
+
+    /// Who makes its locks, and pays for it.
+    pub fn sender(&self) -> NodeId {
+        self.carrier.as_deref().copied().unwrap_or_else(|| self[0].origin())
+    }
+
     pub fn billed_bytes(&self) -> usize {
         self.iter().map(blocks).sum::<usize>() * BLOCK
     }
@@ -32,20 +49,21 @@ impl Deref for Bundle {
     type Target = [Record];
 
     fn deref(&self) -> &[Record] {
-        &self.0
+        &self.records
     }
 }
 
 impl From<Record> for Bundle {
     fn from(record: Record) -> Self {
-        Self([record].into())
+        Self { records: [record].into(), carrier: None }
     }
 }
 
 impl<'de> Deserialize<'de> for Bundle {
     /// The records share one allocation.
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
-        let parts = ArrayVec::<&[u8], MAX_BLOCKS>::deserialize(deserializer)?;
+        let (parts, carrier) =
+            <(ArrayVec<&[u8], MAX_BLOCKS>, Option<NodeId>)>::deserialize(deserializer)?;
         let mut rest = Bytes::from(parts.concat());
         let records = parts.iter().map(|part| Record::parse(rest.split_to(part.len())));
         let mut records: ArrayVec<_, MAX_BLOCKS> =
@@ -54,7 +72,7 @@ impl<'de> Deserialize<'de> for Bundle {
         if records.iter().any(|record| record.origin() != origin) {
             return Err(D::Error::custom("a bundle has several origins"));
         }
-        Ok(Self(records.drain(..).collect()))
+        Ok(Self { records: records.drain(..).collect(), carrier: carrier.map(Arc::new) })
     }
 }
 
@@ -85,7 +103,7 @@ impl Filling {
     }
 
     pub fn finish(self) -> Bundle {
-        Bundle(self.records.into())
+        Bundle { records: self.records.into(), carrier: None }
     }
 }
 
@@ -120,7 +138,7 @@ mod tests {
     fn an_empty_long_or_mixed_bundle_does_not_decode() {
         let mixed = vec![record(0, 17), record(1, 17)];
         for records in [Vec::new(), vec![record(0, 17); MAX_BLOCKS + 1], mixed] {
-            assert!(codec::decode::<Bundle>(&codec::encode(&records)).is_err());
+            assert!(codec::decode::<Bundle>(&codec::encode(&(records, None::<NodeId>))).is_err());
         }
     }
 }

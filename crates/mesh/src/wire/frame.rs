@@ -354,7 +354,7 @@ impl Work {
 
     pub fn origin(&self) -> NodeId {
         match self {
-            Self::Store(bundle) => bundle[0].origin(),
+            Self::Store(bundle) => bundle.sender(),
             Self::Read(read) => read.origin,
         }
     }

@@ -45,9 +45,11 @@ impl Subject {
             // A record's id leaves out which chapter it is for.
             Work::Store(bundle) if bundle.iter().any(|record| record.topic().is_chapter()) => {
                 let places: Vec<_> = bundle.iter().map(|it| (it.topic(), it.id())).collect();
-                (2, short_hash(&codec::encode(&places)))
+                (2 + 4 * u8::from(bundle.is_carried()), short_hash(&codec::encode(&places)))
             }
-            Work::Store(bundle) => (0, digest(bundle.iter().map(Record::key))),
+            Work::Store(bundle) => {
+                (4 * u8::from(bundle.is_carried()), digest(bundle.iter().map(Record::key)))
+            }
             Work::Read(read) => (1, short_hash(&codec::encode(read))),
         };
         let mut bytes = [kind; 17];

@@ -1,5 +1,7 @@
 //! Streams and cursors of a topic with chapters, when keepers are down or cut off.
 
+mod carriers;
+
 use base::codec;
 use mesh::{Command, Cursor, Notice, Start};
 use sim::{Blocks, Node, Settings, World};
@@ -111,9 +113,7 @@ fn such_a_publish_reaches_them_though_its_node_has_restarted() {
     assert_eq!([12, 40].map(|it| is_given_from_a_closed_chapter(0, Some(it))), [[true; 2]; 2]);
 }
 
-/// Only its own node looks for it, and notes it on its disk only once it has failed.
 #[test]
-#[should_panic(expected = "only history has it")]
 fn such_a_publish_reaches_them_though_its_node_has_crashed_before_it_failed() {
     assert_eq!(is_given_from_a_closed_chapter(0, Some(1)), [true; 2], "only history has it");
 }

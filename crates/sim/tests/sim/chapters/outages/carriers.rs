@@ -1,0 +1,115 @@
+//! A chapter's keepers take home what reaches them too late, when its origin does not.
+
+use base::{MessageId, TopicId, codec};
+use mesh::{Call, Command, Cursor, Reply, Start};
+use sim::{Node, Settings};
+
+use crate::chapters::liars::keepers;
+use crate::chapters::readers::{point, read_on};
+use crate::chapters::{Busy, small_chapters};
+use crate::{SECOND, topic};
+
+/// A chapter that has closed, and a stream and a cursor that have left it.
+struct Closed {
+    busy: Busy,
+    chapter: TopicId,
+    /// A time of its range.
+    opened: base::Instant,
+    stream: Call,
+    cursor: Cursor,
+}
+
+impl Closed {
+    fn new(settings: Settings) -> Self {
+        let mut busy = Busy::new(Settings { stores: 30, ..settings });
+        let (reader, author) = (busy.world.relays()[0], keepers(&busy.world)[0]);
+        let stream = busy.world.subscribe(reader, &topic(0), None).unwrap();
+        let now = busy.world.wall(author, busy.world.now());
+        let terms = |salt| (now, now + 10 * SECOND, now + 15 * SECOND, salt);
+        let id = |salt| topic(0).id().chapter(&codec::encode(&terms(salt)));
+        let is_far =
+            |salt: &u32| id(*salt).prefix().wrapping_sub(topic(0).id().prefix()) >> 60 == 8;
+        let salt = (0..).find(is_far).unwrap();
+        point(&mut busy.world, author, terms(salt));
+        busy.publish(5, 4, 10);
+        let opened = busy.world.now();
+        busy.run_for(30 * SECOND);
+        let mut cursor = busy.world.page(reader, &topic(0), Start::Latest, 1).unwrap().newer;
+        busy.world.publish(reader, &topic(0), b"meanwhile").unwrap();
+        read_on(&mut busy.world, reader, &mut cursor);
+        Self { busy, chapter: id(salt), opened, stream, cursor }
+    }
+
+    /// Three keepers store each, and its origin does no more about it.
+    fn write_late(&mut self, writer: Node, count: u8, bytes: usize) -> Vec<MessageId> {
+        let world = &mut self.busy.world;
+        let write = |number| {
+            let record = world.seal(writer, self.opened, &topic(0), &vec![number; bytes]);
+            let call = world.command(writer, Command::Publish(record.in_chapter(self.chapter)));
+            assert!(matches!(world.wait(call), Reply::Published(Ok(_))));
+            record.id()
+        };
+        let late = (0..count).map(write).collect();
+        world.kill(writer);
+        self.busy.run_for(20 * SECOND);
+        late
+    }
+
+    /// How many of these the stream, the cursor and history have.
+    fn count(&mut self, late: &[MessageId]) -> [usize; 3] {
+        let reader = self.busy.world.relays()[0];
+        let paged = read_on(&mut self.busy.world, reader, &mut self.cursor).0;
+        let all = [self.busy.streamed(self.stream), paged, self.busy.history(reader)];
+        all.map(|given| given.iter().filter(|id| late.contains(id)).count())
+    }
+}
+
+#[test]
+fn a_publish_that_was_too_late_for_its_chapter_reaches_readers_though_its_node_is_dead() {
+    let mut closed = Closed::new(small_chapters(45));
+    let late = closed.write_late(closed.busy.world.relays()[1], 3, 100);
+    assert_eq!(closed.count(&late), [3; 3]);
+}
+
+#[test]
+fn it_does_so_though_the_home_is_full() {
+    let mut settings = Settings { largest_chapter: u64::MAX, ..small_chapters(46) };
+    (settings.log.max_bytes, settings.ledger.allowances) = (600_000, false);
+    let mut closed = Closed::new(settings);
+    // A clock that fits no chapter fills the home.
+    let (slow, busy) = (closed.busy.world.relays()[2], &mut closed.busy);
+    busy.world.set_clock(slow, -600_000);
+    for bytes in [20_000, 1000] {
+        let refused = busy.refused;
+        while busy.refused < refused + 3 {
+            let record = busy.world.seal(slow, busy.world.now(), &topic(0), &vec![7; bytes]);
+            busy.send(slow, record);
+            busy.run_for(SECOND);
+        }
+    }
+    let late = closed.write_late(closed.busy.world.relays()[1], 1, 1000);
+    assert_eq!(closed.count(&late), [1; 3]);
+}
+
+/// It goes on their operators' allowances. Each of three may carry two of these in a day.
+#[test]
+fn a_member_cannot_have_keepers_carry_much() {
+    let mut settings = Settings { largest_chapter: u64::MAX, ..small_chapters(47) };
+    settings.log.max_bytes = 100 << 20;
+    let mut closed = Closed::new(settings);
+    let late = closed.write_late(closed.busy.world.relays()[1], 20, 60_000);
+    let counts = closed.count(&late);
+    assert!(matches!(counts, [1..=6, 1..=6, 20]), "{counts:?}");
+}
+
+#[test]
+fn a_stream_over_chapters_outlives_a_publish_that_was_long_held_back() {
+    let mut busy = Busy::new(small_chapters(48));
+    let [writer, reader, ..] = busy.world.relays()[..] else { unreachable!() };
+    let stream = busy.world.subscribe(reader, &topic(0), None).unwrap();
+    let late = busy.world.seal(writer, busy.world.now(), &topic(0), b"late");
+    busy.publish(1000, 2, 300);
+    busy.send(writer, late);
+    busy.run_for(5 * SECOND);
+    assert_eq!(busy.streamed(stream), busy.expected());
+}
