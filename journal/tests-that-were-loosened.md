@@ -84,3 +84,5 @@ Two seeds on e089ff1 failed it, and the check was wrong in both.
 | `expired` was checked only within a retention of the founding. | Also within one of when its reader was last at the end. |
 | Only one store's clock stayed wrong beside a short retention. | Two do, where five stores or more stay. |
 | `the_seeds_that_failed_keep_every_promise` replayed nothing. | It has the same seeds, and is named for what they are: `every_promise_holds_beside_more_liars`. The liars' cases are scripted in `readers/hiding.rs` and `readers/unsure.rs`. |
+
+The check of early expiry was wrong about a write that survived a power cut unreported. It counted the message's life from the copy that repair made of it 20 s later. It now counts from the write whose date that copy has.

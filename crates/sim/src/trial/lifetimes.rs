@@ -18,6 +18,9 @@ pub(super) struct Lifetimes {
     retention: Duration,
     /// When each message was first handed to a disk that has synced it, perhaps after hanging.
     born: Map<MessageId, Instant>,
+    /// When each was first handed to a disk with each date. A later copy with that date shows that the
+    /// write survived, though a power cut kept its store from hearing so.
+    handed: Map<(MessageId, Stamp), Instant>,
     dates: Map<Node, Map<MessageId, Stamp>>,
     /// The first time that each message was set to expire early.
     pub shortened: Map<MessageId, (Instant, String)>,
@@ -28,7 +31,12 @@ impl Lifetimes {
         Self { retention, ..Self::default() }
     }
 
-    pub fn on_synced(&mut self, handed: Instant, store: Node, id: MessageId, date: Stamp) {
+    pub fn on_handed(&mut self, at: Instant, id: MessageId, date: Stamp) {
+        self.handed.entry((id, date)).and_modify(|first| *first = at.min(*first)).or_insert(at);
+    }
+
+    pub fn on_synced(&mut self, store: Node, id: MessageId, date: Stamp) {
+        let handed = self.handed[&(id, date)];
         self.born.entry(id).and_modify(|born| *born = handed.min(*born)).or_insert(handed);
         self.dates.entry(store).or_default().entry(id).or_insert(date);
     }

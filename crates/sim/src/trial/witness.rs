@@ -122,7 +122,7 @@ struct Witness {
     started: Instant,
     setup: Setup,
     peers: Map<LinkId, NodeId>,
-    appends: VecDeque<(MessageId, Stamp, Instant)>,
+    appends: VecDeque<(MessageId, Stamp)>,
     saves: VecDeque<(Vec<u8>, Option<Vec<u8>>)>,
     durable: Map<Vec<u8>, Vec<u8>>,
 }
@@ -139,8 +139,8 @@ impl Filter for Witness {
             &Input::LinkUp { link, peer, .. } => drop(self.peers.insert(link, peer)),
             Input::Appended { count, result } => {
                 let (at, mut testimony) = (self.world_time(now), self.all.testimony());
-                for (id, date, handed) in self.appends.drain(..count).filter(|_| result.is_ok()) {
-                    testimony.lifetimes.on_synced(handed, self.node, id, date);
+                for (id, date) in self.appends.drain(..count).filter(|_| result.is_ok()) {
+                    testimony.lifetimes.on_synced(self.node, id, date);
                     testimony.synced.entry((self.setup.identity.id(), id)).or_insert(at);
                 }
             }
@@ -166,8 +166,9 @@ impl Filter for Witness {
             Output::Reply { reply: Reply::Peers(_) | Reply::Status(_), .. } => {}
             _ if self.is_stopped() => return,
             Output::Append(store::Append { record, stored_at, .. }) => {
-                self.appends.push_back((record.id(), *stored_at, self.world_time(now)));
+                self.appends.push_back((record.id(), *stored_at));
                 let mut testimony = self.all.testimony();
+                testimony.lifetimes.on_handed(self.world_time(now), record.id(), *stored_at);
                 testimony.in_chapters.extend(record.topic().is_chapter().then_some(record.id()));
             }
             Output::Expire(expiry) => {
