@@ -27,6 +27,4 @@
 
 **What is left.** Such a cursor among wrong stamps still says it in a network that is older than its retention (`nor_does_it_in_a_network_that_is_older…`), or that an earlier release founded. There, messages beyond it may really have expired.
 A step of the arrival clock can make older cursors say it [where keepers are new](using-the-clock-up.md). Where only two keepers are read, one can.
-A tester of the promises found silence too: a retry expires by its first try, up to ten minutes before a cursor in between says so. From a retention of five days on, the margin for which messages are kept longer covers that
-(`a_cursor_is_told_of_a_retry_that_has_expired_by_the_date_of_its_first_try`). An earlier notice would be vain for all other topics, and a later date needs the record written again.
 A machine that sleeps for a retention stops the clock that would show it.

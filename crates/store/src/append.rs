@@ -64,7 +64,8 @@ impl Store {
         let all = self.segments();
         let segments: Vec<_> =
             all.iter().filter(|it| it.facts.sent.overlaps(sent)).cloned().collect();
-        let horizon = self.horizon();
+        let expiry = self.state.read().expiry;
+        let horizon = expiry.horizon();
         let mut reader = Reader::new(&*self.disk, &segments, horizon);
 
         let mut plan: Vec<Planned> = Vec::with_capacity(batch.len());
@@ -87,14 +88,17 @@ impl Store {
                     None => None,
                 },
             };
-            let (stored_at, len) = match held {
-                None if stored_at >= horizon => (stored_at, frame::HEADER + record.bytes().len()),
-                Some((last, stored_at)) if !copy && arrived - last > REARRIVAL => {
-                    (stored_at, frame::REARRIVAL_FRAME)
+            let whole = (Added::Record, stored_at, frame::HEADER + record.bytes().len());
+            let (kind, stored_at, len) = match held {
+                None if stored_at >= horizon => whole,
+                // The old frame goes with its segment, so a later date needs the record again.
+                Some((_, date)) if !copy && stored_at - date > expiry.renewal() => whole,
+                Some((last, date)) if !copy && arrived - last > REARRIVAL => {
+                    (Added::Arrival, date, frame::REARRIVAL_FRAME)
                 }
                 _ => continue,
             };
-            *added = if held.is_some() { Added::Arrival } else { Added::Record };
+            *added = kind;
             planned.insert((topic, key.id), plan.len());
             plan.push(Planned { record, arrived, stored_at, len, copy });
         }

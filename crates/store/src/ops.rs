@@ -47,11 +47,20 @@ pub fn in_range(arrival: Stamp) -> Stamp {
 pub struct Expiry {
     /// A time that has surely come.
     pub now: Stamp,
-    /// How long a message is kept, from when it was first stored anywhere.
+    /// How long a message is kept, from its [date](Append::stored_at).
     pub retention: Duration,
 }
 
 impl Expiry {
+    /// Keepers keep a message longer by this part of its time: an hour in 30 days.
+    pub const MARGIN: u32 = 720;
+
+    /// A message that is published again later than this after its date is written and dated anew.
+    /// Half of the margin covers an earlier retry, and the other half is for clocks that differ.
+    pub fn renewal(&self) -> Duration {
+        (self.retention / (2 * Self::MARGIN)).max(REARRIVAL)
+    }
+
     /// Messages stored before this have expired.
     pub fn horizon(&self) -> Stamp {
         if self.now == Stamp(0) {
@@ -65,6 +74,7 @@ impl Expiry {
 /// What an append has added to the log.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Added {
+    /// It is new, or [dated anew](Expiry::renewal).
     Record,
     /// The message was held already. See [`REARRIVAL`].
     Arrival,
@@ -85,7 +95,7 @@ pub struct Append {
     pub record: Record,
     /// Rises strictly from one publish to the next. A copy's may lie in the past, or repeat.
     pub arrived: Stamp,
-    /// When the message was first stored anywhere. Expiry counts from here.
+    /// When the message was published, or published again. Expiry counts from here.
     pub stored_at: Stamp,
     /// From another keeper, not from a publisher. A copy of a held message changes nothing.
     pub copy: bool,
@@ -96,6 +106,7 @@ pub struct Stored {
     pub record: Record,
     /// The latest arrival, unless it is [late](Had).
     pub arrived: Stamp,
+    /// Its latest date, with the same exception.
     pub stored_at: Stamp,
 }
 
@@ -106,7 +117,7 @@ pub struct Entry {
     pub key: Key,
 }
 
-/// The messages whose `sent_at >> shift` is `index`.
+/// The messages whose `sent_at >> shift` is `index`. One that was written twice counts twice.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Bucket {
     pub index: u64,

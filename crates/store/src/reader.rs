@@ -21,7 +21,7 @@ const RETRY_ROUND: usize = 256;
 #[derive(Clone, Copy, Debug)]
 pub struct Held {
     pub segment: u64,
-    /// The row of the frame with the record.
+    /// The row of the frame with the record. Of several, it is the last to expire.
     pub row: Row,
     pub arrivals: Period,
 }
@@ -42,7 +42,7 @@ struct Sightings {
 impl Sightings {
     fn add(&mut self, segment: &Segment, row: &Row) {
         self.arrivals.add(row.arrived());
-        if row.has_record() {
+        if row.has_record() && self.record.is_none_or(|(_, it)| it.stored_at() <= row.stored_at()) {
             self.record = Some((segment.facts.number, *row));
         }
     }

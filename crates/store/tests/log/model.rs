@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use base::{Record, Stamp};
-use store::{Answer, Append, Bucket, Direction, Entry, Query, REARRIVAL, Scan, Stored};
+use store::{Answer, Append, Bucket, Direction, Entry, Expiry, Query, REARRIVAL, Scan, Stored};
 
 use crate::entry;
 
@@ -18,15 +18,22 @@ pub struct Model {
 #[derive(Clone)]
 struct Message {
     record: Record,
+    /// Oldest first.
+    frames: Vec<Frame>,
+}
+
+/// One arrival, and the date by which that expires.
+#[derive(Clone, Copy)]
+struct Frame {
+    arrived: Stamp,
     stored_at: Stamp,
-    /// Rising.
-    arrivals: Vec<Stamp>,
+    has_record: bool,
 }
 
 impl Message {
     fn stored(&self) -> Stored {
-        let arrived = *self.arrivals.last().unwrap();
-        Stored { record: self.record.clone(), arrived, stored_at: self.stored_at }
+        let Frame { arrived, stored_at, .. } = *self.frames.last().unwrap();
+        Stored { record: self.record.clone(), arrived, stored_at }
     }
 }
 
@@ -36,17 +43,29 @@ impl Model {
     }
 
     pub fn expire(&mut self, now: Stamp) {
-        self.messages.retain(|_, message| now < message.stored_at + self.retention);
+        self.messages.retain(|_, message| {
+            message.frames.retain(|it| now < it.stored_at + self.retention);
+            !message.frames.is_empty()
+        });
     }
 
     pub fn append(&mut self, now: Stamp, append: &Append) {
         let Append { record, arrived, stored_at, copy } = append.clone();
+        let whole = Frame { arrived, stored_at, has_record: true };
+        let renewal = Expiry { now, retention: self.retention }.renewal();
         match self.messages.get_mut(&entry(append)) {
+            Some(held) if !copy && stored_at - held.stored().stored_at > renewal => {
+                held.frames.push(whole);
+            }
             Some(held) if !copy && arrived - held.stored().arrived > REARRIVAL => {
-                held.arrivals.push(arrived);
+                held.frames.push(Frame {
+                    arrived,
+                    stored_at: held.stored().stored_at,
+                    has_record: false,
+                });
             }
             None if now < stored_at + self.retention => {
-                let message = Message { record, stored_at, arrivals: vec![arrived] };
+                let message = Message { record, frames: vec![whole] };
                 self.messages.insert(entry(append), message);
             }
             _ => return,
@@ -79,7 +98,8 @@ impl Model {
             Query::Draw { .. } => unreachable!("what is drawn depends on the layout"),
             Query::Summary { span, sent, shift, .. } => {
                 let mut buckets = BTreeMap::new();
-                for (Entry { topic, key }, _) in all {
+                let records = |it: &Message| it.frames.iter().filter(|it| it.has_record).count();
+                for Entry { topic, key } in all.flat_map(|(entry, it)| vec![entry; records(it)]) {
                     if span.contains(topic.prefix()) && sent.contains(&key.sent_at) {
                         let index = key.sent_at.0.checked_shr(*shift).unwrap_or(0);
                         let bucket =
@@ -107,15 +127,17 @@ impl Model {
         let older = scan.direction == Direction::Older;
         let mut found: Vec<_> = (self.messages.iter())
             .filter(|(entry, message)| {
-                entry.topic == scan.topic && message.arrivals[0] <= scan.until
+                entry.topic == scan.topic && message.frames[0].arrived <= scan.until
             })
             .filter(|(entry, _)| if older { entry.key < scan.from } else { entry.key > scan.from })
             .filter_map(|(entry, message)| {
                 let Some(had) = scan.had.filter(|had| !older && entry.key <= had.through) else {
                     return Some(message.stored());
                 };
-                let late = |at: &&Stamp| !had.covers(**at) && **at <= scan.until;
-                Some(Stored { arrived: *message.arrivals.iter().rfind(late)?, ..message.stored() })
+                let late = |it: &&Frame| !had.covers(it.arrived) && it.arrived <= scan.until;
+                let (frame, latest) = (message.frames.iter().rfind(late)?, message.stored());
+                let stored_at = if frame.has_record { frame.stored_at } else { latest.stored_at };
+                Some(Stored { arrived: frame.arrived, stored_at, ..latest })
             })
             .collect();
         if older {
