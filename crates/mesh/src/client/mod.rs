@@ -344,6 +344,12 @@ impl Client {
             Purpose::Publish(calls) if result == Err(Refusal::NeverStored) => {
                 self.look_for(cx, calls, errand)
             }
+            // Its keepers have changed since they refused it, and the new ones must do so too.
+            Purpose::Voiding(calls, publish)
+                if result == Err(Refusal::StaleView) && cx.net.now < publish.task.deadline =>
+            {
+                self.errands.start(cx, Purpose::Publish(calls), publish.task)
+            }
             Purpose::Voiding(calls, publish) => {
                 let lacks = |it: &Finding| matches!(&it.found, Found::Fetched(it) if it.is_empty());
                 let findings = errand.quorum.into_findings();

@@ -124,9 +124,8 @@ fn a_retry_with_a_wild_time_is_acknowledged_if_any_keeper_took_it_and_void_if_no
     }
 }
 
-/// Only the keepers that have refused it may say that they lack it, and nobody asks their successors.
+/// Only the keepers that have refused it may say that they lack it.
 #[test]
-#[should_panic(expected = "refused for a stale view")]
 fn a_retry_with_a_wild_time_is_answered_though_its_group_changes_just_then() {
     for seed in 0..8 {
         let mut world = World::running(lossy(seed, 5, 1));
