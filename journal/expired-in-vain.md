@@ -10,6 +10,7 @@
 | on a topic with chapters | A silent home, or a finished chapter, has an old key. | Each part is read with that time of the whole. |
 | in a chapter from clocks that were weeks behind, for a cursor from an older or partial page | Such a cursor has no such time, so the chapter's stamps counted. | No message of a chapter came before its pointer, and its terms say when that was by the arrival clock. |
 | for a cursor from an older page, among messages from clocks that were weeks behind (found by the outside check) | Its key lay before the horizon, though the network was minutes old. | Stores tell each other the earliest date that any has given. Until the horizon passes that, keys say nothing. |
+| the same, in a network that is older than its retention | A cursor from an older page had only its key to go by. | Keepers say when the earliest message of a backward page came, and each cursor hands the least such time on to the next. |
 | on a resume one second old | The last reports of a quiet topic are old. | A live stream moves that time on, by its source's clock but never past its own. The gateway adds the silence since. |
 | silence, where chapters had expired and their home had not | A chapter that a reader had not begun was judged by the home's keepers. | A page also goes by that chapter's keepers, and a book notes how far they have gone, since it strikes a chapter that it finds empty. A stream begins a chapter at the start of its range, as a page does. |
 | silence, after a process had stood still for a retention | It found a new source before it missed the old, and that source's reports joined up. | After 15 s without a tick, each stream sweeps. |
@@ -25,6 +26,8 @@
 
 **Cost.** A cursor is 11 characters longer. The saved count has three more values at its end, and one without them is read as before. A store's answer about the time is 8 bytes longer.
 
-**What is left.** Such a cursor among wrong stamps still says it in a network that is older than its retention (`nor_does_it_in_a_network_that_is_older…`), or that an earlier release founded. There, messages beyond it may really have expired.
+A cursor from a backward page is 11 characters longer too, and a keeper's answer to such a page 7 bytes. It is not told of what had expired before its reader paged past that place.
+
+**What is left.** A cursor that is made from a key alone has no such time, so its key decides.
 A step of the arrival clock can make older cursors say it [where keepers are new](using-the-clock-up.md). Where only two keepers are read, one can.
 A machine that sleeps for a retention stops the clock that would show it.

@@ -8,6 +8,7 @@ use store::{Answer, Direction, Entry, Query, Scan, Stored};
 
 use super::Duty;
 use crate::api::MAX_PAGE;
+use crate::wire::arrival::published_since;
 use crate::wire::chapter::Load;
 use crate::wire::cursor::Reach;
 use crate::wire::frame::{
@@ -108,6 +109,7 @@ impl Answering {
             Question::Fetch(_) | Question::Load => (at.mark, None, false),
         };
         let fetch = matches!(read.question, Question::Fetch(_));
+        let is_back = matches!(read.question, Question::Scan { .. }) && !onward;
         let finding = Finding {
             position: until,
             ready_for: u8::try_from(at.ready_for.as_millis() / 100).unwrap_or(u8::MAX),
@@ -117,6 +119,7 @@ impl Answering {
             renewed: until < at.mark.min(at.clock - at.ready_for),
             lap_age: u8::try_from((at.clock - until).as_secs()).unwrap_or(u8::MAX),
             reach: (onward || fetch || read.topic.is_chapter()).then_some(at.reach),
+            earliest: if is_back { until } else { Stamp(0) },
             late: Vec::new(),
             found: at
                 .load
@@ -139,9 +142,12 @@ impl Answering {
 
     fn add(&mut self, answer: Answer) {
         let (mut records, mut keys, mut late) = (Vec::new(), Vec::new(), Vec::new());
-        let mut list = |key, arrived, sent: bool| match Some(key) <= self.passed {
-            true => late.push((key, arrived)),
-            false => keys.extend((!sent).then_some(key)),
+        let mut list = |key, arrived, sent: bool| {
+            self.finding.earliest = self.finding.earliest.min(published_since(arrived));
+            match Some(key) <= self.passed {
+                true => late.push((key, arrived)),
+                false => keys.extend((!sent).then_some(key)),
+            }
         };
         self.finding.more = match answer {
             Answer::Records { records, more } if self.fetch => {

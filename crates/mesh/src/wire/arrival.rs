@@ -16,3 +16,11 @@ pub const ARRIVAL_SPREAD: Duration =
 pub fn original(arrival: Stamp) -> Stamp {
     if Came::of(arrival) == Came::Backdated { arrival - ARRIVAL_SPREAD } else { arrival }
 }
+
+/// The earliest that a message with this arrival was published, unless that failed.
+pub fn published_since(arrival: Stamp) -> Stamp {
+    match Came::of(arrival) {
+        Came::Published => arrival,
+        Came::Copied | Came::Backdated => arrival - ARRIVAL_SPREAD - store::REARRIVAL,
+    }
+}

@@ -88,6 +88,8 @@ pub struct Signs {
     /// The middle ones of their arrival clocks and, for a page that is read forwards, of their reaches.
     pub(crate) clock: Stamp,
     pub(crate) reach: Option<Reach>,
+    /// The least [`Finding::earliest`] of all rounds.
+    pub(crate) earliest: Option<Stamp>,
 }
 
 impl Signs {
@@ -100,6 +102,7 @@ impl Signs {
         let findings = findings.iter().map(|it| &it.1);
         self.has_chapters |= findings.clone().any(|it| it.has_chapters);
         self.clock = middle(findings.clone().map(|it| it.position)).unwrap_or_default();
+        self.earliest = findings.clone().map(|it| it.earliest).chain(self.earliest).min();
         let reaches = findings.flat_map(|it| it.reach);
         let age = middle(reaches.clone().map(|it| it.age)).unwrap_or_default();
         let (sent, arrived) = (reaches.clone().map(|it| it.sent), reaches.map(|it| it.arrived));

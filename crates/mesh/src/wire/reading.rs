@@ -98,6 +98,9 @@ pub struct Finding {
     pub has_chapters: bool,
     /// For a fetch, and for a page that is read forwards.
     pub reach: Option<Reach>,
+    /// For a page that is read backwards: none of its messages, nor any that is yet to come, was
+    /// published before this, by the arrival clock.
+    pub earliest: Stamp,
     /// The page's late messages with their arrivals; or those that were located.
     pub late: Vec<(Key, Stamp)>,
     pub found: Found,
@@ -108,7 +111,7 @@ pub struct Finding {
 #[cfg(test)]
 impl Finding {
     pub fn of(found: Found) -> Self {
-        let (position, late) = Default::default();
+        let (position, earliest, late) = Default::default();
         Self {
             position,
             ready_for: 0,
@@ -118,6 +121,7 @@ impl Finding {
             excused: 0,
             has_chapters: false,
             reach: None,
+            earliest,
             late,
             found,
             more: false,

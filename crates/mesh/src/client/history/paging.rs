@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use base::{Instant, Key, Message, NodeId, Topic};
+use base::{Instant, Key, Message, NodeId, Stamp, Topic};
 use store::Direction;
 
 use super::Reader;
@@ -54,6 +54,8 @@ pub struct Paging {
     pub(super) feeding: Marks,
     /// Reading backwards: where the page ends.
     pub(super) newest: Option<Key>,
+    /// Reading backwards: no message beyond where the page ends arrived before this.
+    pub(super) beyond_since: Stamp,
     /// Nearest first.
     pub(super) messages: Vec<Message>,
     pub(super) cursors: Vec<Cursor>,
@@ -118,6 +120,10 @@ impl Paging {
         let (limit, wide) = (limit.clamp(1, MAX_PAGE), limit >= MAX_WIDE_PAGE);
         let max_bytes = max_bytes.min(MAX_PAGE_BYTES);
         let latest = matches!(start, Start::Latest);
+        let beyond_since = match &start {
+            Start::Before(cursor) => cursor.caught_up(),
+            Start::Latest | Start::After(_) => Stamp::MAX,
+        };
         let nothing = || Cursor::new(topic.id(), Key::MIN, Marks::default());
         let (direction, mut from, through) = match start {
             Start::Latest => (Direction::Older, nothing(), Key::MAX),
@@ -150,6 +156,7 @@ impl Paging {
             outcast: None,
             feeding,
             newest: None,
+            beyond_since,
             messages: Vec::new(),
             cursors: Vec::new(),
             bytes: 0,

@@ -381,8 +381,14 @@ impl Paging {
                 let rewind = (!complete && newest.is_some())
                     .then(|| Box::new(if more { cursor::previous(at.through) } else { Key::MIN }));
                 messages.reverse();
-                let older = more.then(|| boundary(cursor::previous(at.through)));
-                (older, Cursor { lone: self.lone, rewind, ..boundary(newest.unwrap_or(Key::MIN)) })
+                // Keys say little of age, since clocks may have been weeks behind.
+                let earliest = signs.earliest.filter(|_| complete).unwrap_or_default();
+                let unread_since = earliest.min(self.beyond_since);
+                let dated = |through| Cursor { unread_since, ..boundary(through) };
+                let older = more.then(|| dated(cursor::previous(at.through)));
+                let newest = newest.unwrap_or(Key::MIN);
+                let newer = if self.latest { boundary(newest) } else { dated(newest) };
+                (older, Cursor { lone: self.lone, rewind, ..newer })
             }
             Direction::Newer => {
                 let before =

@@ -168,7 +168,6 @@ fn a_reader_among_messages_from_clocks_that_were_weeks_behind_hears_of_no_expiry
 
 /// The topic has only ever had two messages, and both are still there.
 #[test]
-#[should_panic(expected = "it says expired in a network of 600 s")]
 fn nor_does_it_in_a_network_that_is_older_than_its_retention() {
     for age in [0, 600] {
         let mut world = with_retention(1, 5, 300 * SECOND);
