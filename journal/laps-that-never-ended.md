@@ -11,6 +11,8 @@ A partial page now waits a second for the keepers of a lap that is still whole, 
 But an honest keeper says the same of that cursor for ever, so the refusal lasted while another keeper was down. Each answer now says how old the lap is,
 and the claim is believed once most say 10 s (`a_reader_that_needs_a_keeper_which_has_restarted_goes_on`).
 
+A tester of the promises met that refusal among full stores that all ran, since a page there needs all five. The same fix cures it (`so_does_one_among_full_stores_that_lose_power_in_its_laps`).
+
 **Cost.** An answer to a read is a byte longer. Beside such a liar and a keeper that is down, a reader that asks seldom gets repeats in place of refusals.
 
 **A wrong guess.** The age cannot be had from the positions in the answers, which are the lap's own marks.

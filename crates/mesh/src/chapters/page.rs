@@ -376,9 +376,10 @@ impl Spanning {
             let newest = page.messages.last().map(|it| it.key).or(cut).unwrap_or(Key::MIN);
             let cut = cut.map(|cut| page.messages.first().map_or(cut, |it| it.key));
             let past = self.past(book, cut);
-            let older = |cut| self.boundary(book, (cursor::previous(cut), past), false).cursor();
-            page.older = cut.map(older);
-            let newer = self.boundary(book, (newest, past), true);
+            let since = self.earliest(book);
+            let older = |cut| self.boundary(book, (cursor::previous(cut), past), false);
+            page.older = cut.map(|cut| older(cut).caught_up(since).cursor());
+            let newer = self.boundary(book, (newest, past), true).caught_up(since);
             page.newer = self.ending(book, newer.doubting(self.gap.and(Some(newest))), at_end);
         }
         page
@@ -426,6 +427,17 @@ impl Spanning {
         let sure = self.from.sure_through().max(self.gap.map_or(key, |gap| gap.min(key)));
         // A stream goes on from an incomplete page, and may pass the gap only then.
         (sure < through || !self.is_complete()).then_some(sure)
+    }
+
+    /// Reading backwards: no message of the page, nor any beyond it, arrived before this.
+    fn earliest(&self, book: &Book) -> Stamp {
+        let beyond = match self.request.start {
+            _ if !self.is_complete() => Stamp(0),
+            Start::Before(_) => self.from.unread_since().min(book.read_at()),
+            _ => book.read_at(),
+        };
+        let parts = self.parts.values().map(|it| it.signs.earliest.unwrap_or_default());
+        parts.fold(beyond, Stamp::min)
     }
 
     /// The page's `newer` cursor.

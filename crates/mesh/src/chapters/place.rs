@@ -137,6 +137,10 @@ impl Place {
         doubted.map_or(through, |it| it.min(through))
     }
 
+    pub fn unread_since(&self) -> Stamp {
+        self.unread_since
+    }
+
     pub fn is_at_end(&self) -> bool {
         self.mark.at_end
     }

@@ -168,9 +168,6 @@ fn a_store_that_discards_old_messages_loses_its_standing_and_its_copies_are_made
 }
 
 /// The page after a cursor from between a failed try and its retry, half a retention after that.
-///
-/// The message expires by its first try. The hour that messages are kept beyond the usual retention
-/// covers that, and the margin of a short one does not.
 fn page_after_a_late_retry() -> mesh::Page {
     let mut world = with_retention(1, 5, 60 * SECOND);
     let (reader, group) =
@@ -193,14 +190,12 @@ fn page_after_a_late_retry() -> mesh::Page {
 }
 
 #[test]
-#[should_panic(expected = "it is gone without a word")]
 fn a_cursor_is_told_of_a_retry_that_has_expired_by_the_date_of_its_first_try() {
     let page = page_after_a_late_retry();
     assert!(page.expired || !page.messages.is_empty(), "it is gone without a word");
 }
 
 #[test]
-#[should_panic(expected = "it is gone before its time")]
 fn a_retry_is_kept_for_a_short_retention_after_it_is_acknowledged() {
     assert!(!page_after_a_late_retry().messages.is_empty(), "it is gone before its time");
 }

@@ -9,6 +9,7 @@ use mesh::{Call, Command, Core, Cursor, Frame, Notice, Output, Reply, Start};
 use sim::{Node, Settings, World};
 
 use super::{FORTY_DAYS_MS, publish_some, with_retention};
+use crate::chapters::point;
 use crate::{SECOND, lossy, topic};
 
 /// Five stores and two relays that are yet to start, and the first topic's keepers.
@@ -177,5 +178,25 @@ fn nor_does_it_in_a_network_that_is_older_than_its_retention() {
         let page = world.page(reader, &topic(0), Start::After(cursor), 9).unwrap();
         assert_eq!(world.history(reader, &topic(0)).unwrap().len(), 2);
         assert!(!page.expired, "it says expired in a network of {age} s");
+    }
+}
+
+/// Its key is older than the retention from the start, so only the messages beyond it can say when.
+#[test]
+fn such_a_reader_is_told_once_those_have_expired_though_the_topic_has_chapters() {
+    for has_chapters in [false, true] {
+        let mut world = with_retention(1, 7, 300 * SECOND);
+        world.run_for(600 * SECOND);
+        let (reader, writer) = (world.relays()[0], Node(0));
+        if has_chapters {
+            let keeper = world.setup(writer).directory.group(topic(0).id().prefix()).keepers[0];
+            let (keeper, now) = (world.node(keeper).unwrap(), world.wall(writer, world.now()));
+            point(&mut world, keeper, (now, now + SECOND, now + 100 * SECOND, 0));
+        }
+        let cursor = cursor_among_old_stamps(&mut world, reader, writer);
+        assert_eq!(cursor.encode().contains('.'), has_chapters);
+        assert!(!is_told(&mut world, reader, &cursor), "chapters: {has_chapters}");
+        world.run_for(295 * SECOND);
+        assert!(is_told(&mut world, reader, &cursor), "chapters: {has_chapters}");
     }
 }

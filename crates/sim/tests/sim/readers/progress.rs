@@ -134,3 +134,40 @@ fn a_reader_that_needs_a_keeper_which_has_restarted_goes_on() {
         world.run_for(20 * SECOND);
     }
 }
+
+/// Stores that have no room to catch up are all needed for a page, though each has restarted.
+#[test]
+fn so_does_one_among_full_stores_that_lose_power_in_its_laps() {
+    let (mut world, keepers, [reader, slow]) = five(0, None);
+    world.set_clock(slow, -250_000);
+    publish(&mut world, reader, 1);
+    let mut cursor = world.page(reader, &topic(0), Start::Latest, 1).unwrap().newer;
+    let (mut sent, mut read) = (Vec::new(), Vec::new());
+    for is_full in [false, true] {
+        sent.extend(publish(&mut world, slow, 80));
+        world.run_for(20 * SECOND);
+        for _ in 0..2 {
+            let page = world.page(reader, &topic(0), Start::After(cursor), 30).unwrap();
+            read.extend(crate::ids(&page.messages));
+            cursor = page.newer;
+        }
+        for (at, &store) in keepers.iter().enumerate() {
+            // Each of the last two is left with a failed publish of its own.
+            if is_full && at >= 3 {
+                let cut = world.partition(&[store, slow], sim::Blocks::Both);
+                assert!(world.publish(slow, &topic(0), b"on one disk").is_err());
+                world.heal(cut);
+            }
+            world.power_cut(store);
+            if is_full {
+                world.log_mut(store).max_bytes = 10_000;
+            }
+        }
+        keepers.iter().for_each(|&store| world.start(store));
+        world.run_for(60 * SECOND);
+    }
+    let report = world.status(keepers[1]).store.unwrap().replica;
+    assert!(report.not_ready.is_some(), "it has caught up");
+    let (rest, is_over) = read_on(&mut world, reader, &mut cursor, 50);
+    assert!(is_over && sent.iter().all(|id| read.contains(id) || rest.contains(id)), "it is stuck");
+}
