@@ -22,6 +22,9 @@ const BURST: Duration = Duration::from_millis(16);
 /// A turn that took longer was interrupted, which is not its link's doing.
 const LONGEST_TURN: Duration = Duration::from_millis(100);
 
+/// Lower ranks give way for this long after a good neighbour was last seen to have a backlog.
+const GIVING_WAY: Duration = Duration::from_millis(250);
+
 /// Hot and bulk work pay for a turn several times over.
 fn surcharge(flow: Flow) -> u64 {
     match flow {
@@ -93,6 +96,7 @@ pub struct Writers {
     /// Hot frames take turns of their own, so that they do not use up their link's.
     ranked: Ranked<(LinkId, bool)>,
     cap: Option<(Bucket, Rate)>,
+    give_way_until: Instant,
 }
 
 impl Writers {
@@ -101,6 +105,7 @@ impl Writers {
         Self {
             ranked: Ranked::new(BATCH as u64),
             cap: bytes_per_second.map(|it| (Bucket::default(), rate(it))),
+            give_way_until: Instant(0),
         }
     }
 
@@ -110,6 +115,10 @@ impl Writers {
     }
 
     pub fn offer(&mut self, now: Instant, link: &mut Link) {
+        // A cap keeps the queue in the node, where ranks take turns.
+        if link.rank < NEWCOMER && self.cap.is_none() && link.channel.has_backlog() {
+            self.give_way_until = now + GIVING_WAY;
+        }
         if link.phase != Phase::Ending && link.channel.can_cut(now) {
             let hot = link.channel.is_hot_next();
             if !std::mem::replace(&mut link.queued.writing[usize::from(hot)], true) {
@@ -127,7 +136,8 @@ impl Writers {
             let Some(link) = links.touch(id) else { continue };
             link.queued.writing[usize::from(hot)] = false;
             let most = if hot == link.channel.is_hot_next() { self.batch() } else { 0 };
-            let bytes = link.channel.cut(now, most);
+            let bytes =
+                link.channel.cut(now, most, link.rank >= NEWCOMER && now < self.give_way_until);
             left -= bytes as f64;
             let flow = if hot { Flow::Hot } else { Flow::Ordinary };
             self.ranked.charge((id, hot), link.rank, bytes as u64 * surcharge(flow));

@@ -8,6 +8,7 @@
 mod arrivals;
 mod congestion;
 mod contents;
+mod deference;
 mod flight;
 mod inbox;
 mod outbox;
@@ -27,6 +28,7 @@ use self::arrivals::Arrivals;
 use self::congestion::Congestion;
 use self::contents::{Ack, Delay, SEGMENT_OVERHEAD, Segment, Timing};
 pub use self::contents::{Contents, Flow};
+use self::deference::Deference;
 use self::flight::Flight;
 use self::inbox::Inbox;
 use self::outbox::{Needs, Outbox};
@@ -67,6 +69,7 @@ pub struct Channel {
     outbox: Outbox,
     flight: Flight,
     congestion: Congestion,
+    deference: Deference,
     arrivals: Arrivals,
     inbox: Inbox,
     trip: Trip,
@@ -103,6 +106,7 @@ impl Channel {
             outbox: Outbox::default(),
             flight: Flight::default(),
             congestion: Congestion::new(now, room),
+            deference: Deference::default(),
             arrivals: Arrivals::default(),
             inbox: Inbox::default(),
             trip: Trip::new(now, trip),
@@ -154,17 +158,28 @@ impl Channel {
     pub fn can_cut(&self, now: Instant) -> bool {
         (self.release.is_none() || self.arrivals.is_ack_due(now) || self.flight.has_lost())
             && self.paced.is_none()
+            && self.deference.timer().is_none()
             && self.flight.bytes() < self.congestion.size()
             && !self.flight.is_full()
             && self.outbox.can_cut()
     }
 
+    /// Whether the peer has room for more than the path takes at once.
+    pub fn has_backlog(&self) -> bool {
+        self.outbox.can_cut() && self.bytes().0 > self.congestion.size()
+    }
+
     /// Makes segments of about `most` bytes in all, for [`Channel::poll`]. Returns their bytes.
-    pub fn cut(&mut self, now: Instant, most: usize) -> usize {
+    /// One that `defers` [gives way](deference) to better links.
+    pub fn cut(&mut self, now: Instant, most: usize, defers: bool) -> usize {
         let mut total = 0;
         while total < most
             && self.can_cut(now)
-            && let Some((chunks, needs)) = self.outbox.cut(self.room - SEGMENT_OVERHEAD)
+            && let Some(room) = match defers {
+                true => self.deference.room(now, self.last_cut, self.flight.bytes()),
+                false => Some(self.room),
+            }
+            && let Some((chunks, needs)) = self.outbox.cut(room.min(self.room) - SEGMENT_OVERHEAD)
         {
             let bytes = chunks.iter().map(|it| it.bytes.len()).sum::<usize>() + SEGMENT_OVERHEAD;
             self.flight.push(chunks, needs, bytes);
@@ -313,6 +328,7 @@ impl Channel {
             // Waiting for the CPU, here and likely at the peer too, is no queue on the path.
             let on_path = trip.saturating_sub(2 * node.lag(now));
             self.congestion.on_trip(now, ack.newest, on_path, shortest);
+            self.deference.on_trip(on_path, shortest, acked);
         }
         if !news && acked == 0 {
             return Ok(());
@@ -348,7 +364,7 @@ impl Channel {
     pub fn timer(&self) -> Option<Instant> {
         let timers =
             [self.flight.timer(), self.arrivals.timer(), self.release, self.paced, self.ping_at()];
-        timers.into_iter().flatten().min()
+        timers.into_iter().chain([self.deference.timer()]).flatten().min()
     }
 
     fn ping_at(&self) -> Option<Instant> {
@@ -361,6 +377,7 @@ impl Channel {
         let timeouts = self.trip.timeouts(now, node);
         self.release = self.release.filter(|&at| at > now);
         self.paced = self.paced.filter(|&at| at > now);
+        self.deference.on_timer(now);
         self.arrivals.on_timer(now, timeouts)?;
         if self.flight.timer().is_some_and(|at| at <= now) {
             self.review(now, timeouts, node)?;

@@ -104,7 +104,7 @@ impl Pair {
         }
         self.read(at);
         let End { channel, node, broken, .. } = &mut self.ends[at];
-        channel.cut(now, usize::MAX);
+        channel.cut(now, usize::MAX, false);
         while let Some(Packet { stamp, contents, twice, .. }) = channel.poll(now, node, true) {
             let bytes = codec::encode(&contents);
             assert!(bytes.len() <= ROOM);
