@@ -41,4 +41,4 @@ Reading for more of the kind found three, none of which a small simulated networ
 | Dials to the dead fill the window for up to 3 s. | Pressing dials have a window of their own. |
 | After half an hour every partner was dialed each 33 s. | Each 7 s if checkpoints may differ. |
 
-Left: an old disk that starts inside a partition cannot know which partners are ahead, and finds them at the pace of redials.
+An old disk that starts inside a partition has [an entry of its own](an-old-disk-among-the-dead.md).

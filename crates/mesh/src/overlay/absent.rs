@@ -6,7 +6,7 @@ use std::time::Duration;
 use base::{Instant, Map, NodeId};
 use membership::Seat;
 
-use super::dialer::Dial;
+use super::dialer::{Dial, LONGEST_DOUBT};
 use super::room::MAX_ON_SERIAL;
 use crate::wire::meeting::Contact;
 
@@ -16,8 +16,6 @@ pub const MAX_ABSENT: usize = 4096;
 const HOPEFUL: Duration = Duration::from_secs(30 * 60);
 const REMEMBERED: Duration = Duration::from_secs(24 * 3600);
 const SLOW_REDIAL: Duration = Duration::from_secs(30);
-/// With the three seconds of a dial, checkpoints still agree within ten of a heal.
-const SLOW_PRESSING_REDIAL: Duration = Duration::from_secs(4);
 
 struct Missed {
     address: SocketAddr,
@@ -137,13 +135,13 @@ impl Absent {
             .retain(|id, it| now - it.since < REMEMBERED || it.is_in_doubt(|| has_signed(id)));
         self.missed.iter().map(move |(&id, missed @ &Missed { address, since, pressing, .. })| {
             let dial = Dial::to(Contact { id, address });
-            let slow = if missed.is_in_doubt(|| has_signed(&id)) {
-                SLOW_PRESSING_REDIAL
-            } else {
-                SLOW_REDIAL
-            };
+            let in_doubt = missed.is_in_doubt(|| has_signed(&id));
+            let slow = if in_doubt { LONGEST_DOUBT } else { SLOW_REDIAL };
             let pause = if now - since < HOPEFUL { dial.pause } else { slow };
-            Dial { pressing, pause, ..dial }
+            // One custodian's word must not have us dial whomever it likes without limit. And
+            // partners that are gone for good add up over the years.
+            let in_doubt = in_doubt && has_signed(&id) && now - since < REMEMBERED;
+            Dial { pressing, in_doubt, pause, ..dial }
         })
     }
 }

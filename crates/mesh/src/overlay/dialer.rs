@@ -14,6 +14,8 @@ use crate::wire::meeting::Contact;
 pub const DIALING: Duration = Duration::from_secs(4);
 /// With the three seconds that a dial may take, this keeps a healed link down for under five.
 const REDIAL: Duration = Duration::from_secs(1);
+/// With those three seconds, checkpoints still agree within ten of a heal.
+pub const LONGEST_DOUBT: Duration = Duration::from_secs(4);
 const WINDOW: usize = 16;
 /// A dial leaves the window after four usual handshakes, within these bounds.
 const LEAST_FRESH: Duration = Duration::from_millis(250);
@@ -30,13 +32,15 @@ pub struct Dial {
     pub address: SocketAddr,
     /// Our checkpoints may differ, or a group waits for it. It needs no token, and waits for no other kind.
     pub pressing: bool,
+    /// Only a meeting can show that our checkpoints agree. It waits only so long for a token.
+    pub in_doubt: bool,
     /// The least time since the last try ended.
     pub pause: Duration,
 }
 
 impl Dial {
     pub fn at(address: SocketAddr) -> Self {
-        Self { peer: None, address, pressing: false, pause: REDIAL }
+        Self { peer: None, address, pressing: false, in_doubt: false, pause: REDIAL }
     }
 
     pub fn to(contact: Contact) -> Self {
@@ -50,6 +54,8 @@ struct Attempt {
     at: Instant,
     ended: bool,
     pressing: bool,
+    /// It was made outside the window.
+    overdue: bool,
     /// The tries in a row, this one included.
     tries: u8,
 }
@@ -84,6 +90,7 @@ impl Dialer {
         self.rate.per_second = RETRIES + links as f64 / 100.0;
         let fresh = (4 * self.handshake).clamp(LEAST_FRESH, MOST_FRESH);
         let busy = self.attempts.values().filter(|it| !it.ended && now - it.at < fresh);
+        let busy = busy.filter(|it| !it.overdue);
         let (mut all, mut pressing) = (busy.clone().count(), busy.filter(|it| it.pressing).count());
         // The longest wait goes first among those that have failed often.
         dials.sort_by_cached_key(|dial| {
@@ -93,18 +100,25 @@ impl Dialer {
         dials.retain(|dial| {
             let last = self.attempts.get(&dial.address).copied();
             let rested = |it: Attempt| now - it.at >= if it.ended { dial.pause } else { DIALING };
-            let chosen = if dial.pressing { pressing } else { all } < WINDOW
-                && last.is_none_or(rested)
-                && (last.is_none() || dial.pressing || self.retries.take(now, self.rate, 1.0));
+            // Where handshakes are slow, more of them would only delay all.
+            let overdue = dial.in_doubt
+                && fresh < MOST_FRESH
+                && last.is_some_and(|it| it.ended && now - it.at >= LONGEST_DOUBT);
+            let chosen = overdue
+                || if dial.pressing { pressing } else { all } < WINDOW
+                    && last.is_none_or(rested)
+                    && (last.is_none() || dial.pressing || self.retries.take(now, self.rate, 1.0));
             if chosen {
                 if shared.contains(&dial.address) {
                     self.turns.insert((dial.address, dial.peer), now);
                 }
-                (all, pressing) = (all + 1, pressing + usize::from(dial.pressing));
+                if !overdue {
+                    (all, pressing) = (all + 1, pressing + usize::from(dial.pressing));
+                }
                 let tries = last.map_or(1, |it| it.tries.saturating_add(1));
                 self.attempts.insert(
                     dial.address,
-                    Attempt { at: now, ended: false, pressing: dial.pressing, tries },
+                    Attempt { at: now, ended: false, pressing: dial.pressing, overdue, tries },
                 );
             }
             chosen
@@ -125,6 +139,7 @@ impl Dialer {
             }
             (held.pressing, held.pause) =
                 (held.pressing || dial.pressing, held.pause.min(dial.pause));
+            held.in_doubt |= dial.in_doubt;
         }
         (chosen.into_values().collect(), shared)
     }

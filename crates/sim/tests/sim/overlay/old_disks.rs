@@ -35,9 +35,7 @@ fn an_old_disks_checkpoints_agree_within_ten_seconds_of_a_heal() {
     heal_beside(0);
 }
 
-/// To call all partners that often, any node that has restarted would have to do so for ever.
 #[test]
-#[should_panic(expected = "checkpoints differ ten seconds later")]
 fn an_old_disks_checkpoints_agree_as_soon_though_most_partners_stay_dead() {
     heal_beside(50);
 }
