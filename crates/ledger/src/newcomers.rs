@@ -35,16 +35,22 @@ impl Newcomers {
 
     /// Lends `units` if the pool has them. At least half of it is kept for strangers that have
     /// `served`, which a flood of throwaway identities therefore cannot starve.
-    pub fn lend(&mut self, now: Instant, units: u64, served: bool) -> bool {
+    ///
+    /// Each of those must leave as much as it has `borrowed` before, up to half. So busy ones leave
+    /// some for the next.
+    pub fn lend(&mut self, now: Instant, units: u64, served: bool, borrowed: u64) -> bool {
         self.pool.spend(now, self.rate, -(std::mem::take(&mut self.worked) as f64) * self.share);
-        let kept = if served { 0.0 } else { self.rate.burst * (1.0 - self.open) };
+        let kept = match served {
+            true => (borrowed as f64).min(self.rate.burst / 2.0),
+            false => self.rate.burst * (1.0 - self.open),
+        };
         self.pool.left(now, self.rate) - units as f64 >= kept
             && self.pool.take(now, self.rate, units as f64)
     }
 
     /// A flood of identities thus spends the open part of the pool on its own arrival.
     pub fn welcome(&mut self, now: Instant) {
-        self.lend(now, WELCOME, false);
+        self.lend(now, WELCOME, false, 0);
     }
 
     pub fn repay(&mut self, now: Instant, units: u64) {

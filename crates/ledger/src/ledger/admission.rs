@@ -180,7 +180,7 @@ impl Ledger {
         if account.is_stranger()
             && let Ok(loan @ 1..) = u64::try_from(account.uncovered(units))
         {
-            if !self.newcomers.lend(now, loan, account.state.check.served) {
+            if !self.newcomers.lend(now, loan, account.state.check.served, account.state.starter) {
                 return Err(Refusal::OverQuota);
             }
             account.state.starter += loan;

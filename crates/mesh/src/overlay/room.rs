@@ -30,6 +30,8 @@ pub const MAX_ON_SERIAL: usize = 4;
 /// A guest keeps its link against other guests at least this long, and a busy visitor longer.
 const MIN_STAY: Duration = Duration::from_secs(1);
 const BUSY_STAY: Duration = Duration::from_secs(10);
+/// How long a stranger has the place that goes round.
+const TURN: Duration = Duration::from_secs(30);
 /// An idle link between nodes that are no neighbours is closed by its dialer, or else by its host.
 const VISIT: Duration = Duration::from_secs(3);
 const HOSTED_VISIT: Duration = Duration::from_secs(30);
@@ -97,7 +99,17 @@ pub fn for_guest(
     // The least useful is chosen first. If it may not go yet, a better one must not go in its place.
     let worth = |it: &Link| (proven(it), cx.ledger.has_served(it.account), it.last_heard);
     let least = alike().filter(|(_, it)| !wanted.contains(&it.peer)).min_by_key(|it| worth(it.1));
-    let leaving = least.filter(|(_, it)| needed || may_go(it));
+    // Where strangers have earned all places but one, that one goes round among those that serve.
+    let goes_round = !needed
+        && alike().filter(|(_, it)| proven(it)).count() + 1 >= MAX_STRANGERS
+        && least.is_some_and(|(_, it)| cx.ledger.has_served(it.account));
+    let leaving = if goes_round {
+        let others = alike().filter(|(_, it)| !wanted.contains(&it.peer));
+        let last = others.max_by_key(|(_, it)| (!proven(it), it.since));
+        last.filter(|(_, it)| now - it.since >= TURN)
+    } else {
+        least.filter(|(_, it)| needed || may_go(it))
+    };
     // Keys cost nothing, so one machine could be all the strangers, and useful enough to stay.
     let crowding = || {
         let mut counts = Map::<_, usize>::default();

@@ -133,7 +133,6 @@ fn is_served_beside(sybils: usize, per_s: u32, bytes: usize) -> bool {
 }
 
 #[test]
-#[should_panic(expected = "they hold all places")]
 fn an_honest_stranger_is_served_beside_sybils_that_serve_from_as_many_machines_as_places() {
     assert!(is_served_beside(31, 1, 10));
     assert!(is_served_beside(32, 1, 10), "they hold all places");
@@ -141,7 +140,6 @@ fn an_honest_stranger_is_served_beside_sybils_that_serve_from_as_many_machines_a
 
 /// The message is too large for the stranger's own work to cover it.
 #[test]
-#[should_panic(expected = "they use up the pool")]
 fn an_honest_stranger_gets_a_loan_beside_busy_sybils_that_serve() {
     assert!(is_served_beside(4, 1, 20_000));
     assert!(is_served_beside(4, 100, 20_000), "they use up the pool");
