@@ -13,5 +13,17 @@ Past five stores each family counts once there, so that none can lower the estim
 
 **Cost.** Those nodes' users are stopped sooner. Among six to nine stores, three small ones lower the estimate for all topics.
 
-**What is left.** Among ten or more, three keepers of under half the usual size still refuse a node before it stops its user, unless the topic moves first. One figure for the whole ring would have to shrink to the smallest stores of the network.
-`a_node_expects_no_more_of_three_small_keepers_in_a_large_network` is expected to fail. A node also cannot see what its host's other guests have used.
+## Three small keepers among many
+
+One figure for the whole ring would have had to shrink to the smallest stores. So publishes weigh more where a store that some group cannot do without is small, in all of that store's groups, since any of them can fill it.
+Each family counts once in a group, and the weight is at most 16, or stores that claim to be tiny could close the topics around them.
+
+**Tests.** `a_node_expects_no_more_of_three_small_keepers…`, `one_user_gets_half_of_what_three_small_keepers…`. **Cost.** Users are stopped sooner in those groups, also in those that have three large keepers.
+
+## One guest locked out the others
+
+**Found by** reading the code. The first guest of a host could take all that its guests share. It may now take three quarters of what the others have left.
+
+**Test.** `a_guest_that_takes_all_it_can…`. **Cost.** A lone guest gets a quarter less, and one that has more already is refused until some expires.
+
+**What is left.** A node cannot see what its host's other guests have used, so a later guest expects too much. Keepers would have to say what is left with their proofs.

@@ -9,22 +9,36 @@ Test: `the_strangers_of_fewer_machines_than_places_leave_one_for_another`.
 
 **Cost.** While all places are taken, honest strangers behind one address can be cut down to one, where they kept eight.
 
-## Open, each with a test that is expected to fail
+From 32 machines, sybils that serve still held all places for good. Once all places but one are earned, that one now goes round: whoever serves has it for 30 s, and then gives way to the next that asks.
+Test: `…from_as_many_machines_as_places`.
 
-No fix was built for these.
+**Cost.** The last honest stranger on a full node has its place only in turn. With many contenders, most turns go to whoever has most addresses, since no rule can tell them from honest strangers.
+
+**A wrong guess.** It was not enough for the last to give way. The two then threw each other out every second, before either had earned the place.
+
+## The pool for strangers
+
+Four busy sybils took each unit as it came, so a larger loan was never there. Each stranger must now leave as much as it has borrowed before, up to half of the pool.
+Test: `…gets_a_loan_beside_busy_sybils_that_serve`.
+
+**Cost.** A stranger that has borrowed for long can use only the upper half. Sybils that serve under ever new keys can still empty it.
+
+## A store that fails its audits
+
+It earned its operator a share until it was removed. Each node now takes that store's part from the share that it grants itself, for as long as the store fails its own audits. No opinion is passed on.
+Test: `a_taker_whose_store_has_failed_its_audits…`.
+
+**Cost.** An operator whose store is convicted for a sick disk has only a gift, and its other stores' share, at the nodes that convicted it, until it passes again.
+
+## Open, each with a test that is expected to fail
 
 | limit | test | why |
 |---|---|---|
-| sybils that serve hold all places from 32 machines | `…from_as_many_machines_as_places` | They do all that 32 honest strangers do, so no rule can tell them apart. Places that rotate would be won by whoever has most addresses. |
-| they use up the pool | `…gets_a_loan_beside_busy_sybils_that_serve` | The same: a share for each key goes to whoever makes most keys. |
-| invited takers use up the gifts | `…that_founders_invite_leave_a_newcomer_a_gift` | A disk is finite, and what was acknowledged must stay. A founder can invite without end. |
-| a store that fails its audits earns a share | `a_taker_whose_store_has_failed_its_audits…` | Only its fellows know, and no node passes on an opinion. Each could discount it at its own disk, but that would cut an honest operator off for a sick disk. |
-| lying neighbours have users told `429` | `…though_most_neighbours_lie` | On one link a cheat and its victim look alike. A node that believed only its own books would not tell a freeloader's users. |
-| classes share the hop between two relays | `…the_way_to_the_next_relay_for_a_creditor` | The flow is chosen before the relay is, and the next relay chooses anew. The class would have to travel with the request. |
-| an undeclared slow line is not shared by class | `a_slow_line_that_is_not_declared…` | The queue is outside the node, which would have to estimate the line. `uplink` cures it. |
-| [repair](takers-through-repair.md), and replays after a crash | in `takers.rs` and `replays.rs` | |
+| invited takers use up the gifts | `…that_founders_invite_leave_a_newcomer_a_gift` | No fix exists. A taker and a newcomer are alike until they have taken, and what was acknowledged must stay. So if each newcomer is sure of a thousandth of the disk, a thousand of them fill it. Only founders can invite so many. |
+| lying neighbours have users told `429` | `…though_most_neighbours_lie` | See [whose debt](whose-debt.md#when-most-neighbours-lie). |
+| [repair](takers-through-repair.md), and [replays after a crash](charging-the-named-origin.md) | in `takers.rs` and `replays.rs` | |
 
-A flood over many topics delays those whose work it relays for the same reason as the sixth, and has no test of its own.
+The order of classes has [an entry of its own](classes-on-every-hop.md).
 
 ## Those that break no promise
 

@@ -68,3 +68,9 @@ Two seeds in 10,000 refused a request as `overloaded` while one store was slow.
 
 While about half of its neighbours throttled a freeloader, its users heard of the debt and of a backlog by turns, 134 times in a simulated run. Having the gate's line inherit the last errand's debt left 106, and was dropped.
 The verdict now stands for 2 s after most witnesses last agreed, as each witness's own charge does.
+
+## When most neighbours lie
+
+`an_honest_user_hears_of_no_debt_though_most_neighbours_lie` is expected to fail, and no rule can mend its kind. Take a cheat that drops the requests that reach it, among honest neighbours, who in time refuse it.
+Now move the dropping to the other end of each link. The cheat is an honest node, its neighbours lie, and its core gets the very same frames. So whatever tells the first one's users of a debt tells the second's.
+A rule can only choose how many must lie, and the fourth promise needs some number to be enough.

@@ -12,6 +12,7 @@ mod refusal;
 mod ring;
 mod size;
 mod stakes;
+mod straits;
 mod time;
 mod topic;
 
@@ -26,6 +27,7 @@ pub use refusal::{Party, Refusal};
 pub use ring::Span;
 pub use size::Size;
 pub use stakes::{Lineage, Stake, Stakes, middle_of_families};
+pub use straits::{Disk, Straits};
 pub use time::{Instant, Now, Stamp};
 pub use topic::{Batch, Draft, Message, Topic};
 

@@ -20,6 +20,13 @@ pub struct Stake {
     pub share: f64,
 }
 
+impl Stake {
+    /// The share that is left without so many of its `stores`.
+    pub fn share_without(self, stores: usize) -> f64 {
+        self.share * (1.0 - stores as f64 / f64::from(self.stores.max(1))).max(0.0)
+    }
+}
+
 #[derive(Clone, Debug, Default)]
 pub struct Stakes {
     stores: usize,

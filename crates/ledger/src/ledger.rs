@@ -8,7 +8,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
-use base::{Identity, Instant, NetworkId, NodeId, Stakes};
+use base::{Identity, Instant, NetworkId, NodeId, Set, Stakes};
 
 use crate::account::{Account, State};
 use crate::exchange::Signer;
@@ -41,6 +41,8 @@ pub struct Ledger {
     gift: Gift,
     newcomers: Newcomers,
     allowances: Allowances,
+    /// Peers that have failed an audit, and may not yet have lived that down.
+    convicts: Set<NodeId>,
     treatment: Treatment,
     actions: VecDeque<Action>,
     /// The peers whose saves are on their way to disk, and how many saves came before them.
@@ -77,8 +79,10 @@ impl Ledger {
             }
             accounts.insert(account);
         }
+        let convicts = accounts.iter().filter(|it| it.state.check.failed_audit());
         Self {
             signer,
+            convicts: convicts.map(|it| it.peer).collect(),
             accounts,
             gift: Gift::new(&config),
             newcomers: Newcomers::new(&config),
@@ -198,6 +202,9 @@ impl Ledger {
     }
 
     pub fn observe(&mut self, now: Instant, account: AccountId, evidence: Evidence) {
+        if evidence == Evidence::AuditFailed {
+            self.convicts.insert(self.accounts[account].peer);
+        }
         let check = &mut self.accounts[account].state.check;
         let before = (check.served, check.round_ends());
         check.observe(now, evidence);

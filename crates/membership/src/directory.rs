@@ -2,10 +2,10 @@
 
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
-use std::sync::{Arc, Mutex, Weak};
+use std::sync::{Arc, Mutex, OnceLock, Weak};
 
 use arrayvec::ArrayVec;
-use base::{COPIES, Identity, Map, NodeId, OperatorId, Set, Span, Stakes};
+use base::{COPIES, Disk, Identity, Map, NodeId, OperatorId, Set, Span, Stakes, Straits};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use crate::credential::Seat;
@@ -111,6 +111,7 @@ struct Snapshot {
     live: usize,
     revoked: Revoked,
     stakes: Arc<Stakes>,
+    straits: OnceLock<Arc<Straits>>,
     groups: Vec<Group>,
     /// Where each group's span ends. Kept apart so that a search touches few cache lines.
     ends: Vec<u64>,
@@ -248,6 +249,19 @@ impl Directory {
     /// Each operator's share of the live stores.
     pub fn stakes(&self) -> Arc<Stakes> {
         self.0.stakes.clone()
+    }
+
+    /// Where small keepers grant less than [the usual store](Stakes::usable_bytes).
+    pub fn straits(&self) -> Arc<Straits> {
+        let disk = |it: &Store| Disk { store: it.id, family: it.family, bytes: it.bytes };
+        let disks = |group: &Group| {
+            (
+                group.span,
+                group.keepers.iter().filter_map(|id| self.live_store(id)).map(disk).collect(),
+            )
+        };
+        let find = || Straits::new(self.0.stakes.usable_bytes(), self.groups().iter().map(disks));
+        self.0.straits.get_or_init(|| Arc::new(find())).clone()
     }
 
     /// The places that are no longer live, in ring order.
@@ -410,6 +424,7 @@ impl Snapshot {
             live: sized.clone().count(),
             revoked,
             stakes: Arc::new(Stakes::new(sized.clone().map(stake))),
+            straits: OnceLock::new(),
             scale: Scale::new(sized.map(|(it, places)| (it.bytes, places.into()))),
             places,
             stores,

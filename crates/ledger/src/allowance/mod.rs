@@ -122,6 +122,8 @@ pub type MeterSave = (Vec<u8>, Option<Vec<u8>>);
 pub struct Allowances {
     enforced: bool,
     stakes: Arc<Stakes>,
+    /// The owner of each listed store that has failed this node's audits.
+    discredited: Vec<Lineage>,
     traffic: u64,
     traffic_window: Duration,
     retention: Duration,
@@ -145,6 +147,7 @@ impl Allowances {
         Self {
             enforced: config.allowances,
             stakes: Arc::default(),
+            discredited: Vec::new(),
             traffic: config.monthly_traffic.0 / WINDOWS_A_MONTH,
             traffic_window: config.month / WINDOWS_A_MONTH as u32,
             retention: config.month,
@@ -188,6 +191,11 @@ impl Allowances {
 
     pub fn set_stakes(&mut self, stakes: Arc<Stakes>) {
         self.stakes = stakes;
+    }
+
+    /// Stores of these owners, one for each time that it is named, earn nothing here.
+    pub fn set_discredited(&mut self, owners: Vec<Lineage>) {
+        self.discredited = owners;
     }
 
     pub fn set_disk(&mut self, capacity: u64, used: u64) {
@@ -313,8 +321,8 @@ impl Allowances {
             (_, Some(host)) => {
                 let given = used.saturating_sub(earned);
                 let to_others = self.used(now, Holder::Guests(host), kind).saturating_sub(given);
-                let to_all = room.gift_to_guests(self.stakes.of_family(&host).share);
-                room.gift().min(to_all.saturating_sub(to_others))
+                let to_all = room.gift_to_guests(self.share_of_family(host));
+                room.gift().min(rule::part_of_a_guest(to_all.saturating_sub(to_others)))
             }
         };
         let earlier = used - meter.map_or(0, |meter| meter.used_lately(slot));
@@ -324,10 +332,18 @@ impl Allowances {
 
     fn share(&self, payer: Payer, kind: Kind) -> f64 {
         match payer {
-            Payer::Operator(it) => self.stakes.of_operator(&it.operator).share,
-            Payer::Through(it) if kind != Kind::Disk => self.stakes.of_family(&it.family).share,
+            Payer::Operator(it) => {
+                let failed = self.discredited.iter().filter(|owner| owner.operator == it.operator);
+                self.stakes.of_operator(&it.operator).share_without(failed.count())
+            }
+            Payer::Through(it) if kind != Kind::Disk => self.share_of_family(it.family),
             Payer::Through(_) => 0.0,
         }
+    }
+
+    fn share_of_family(&self, head: OperatorId) -> f64 {
+        let failed = self.discredited.iter().filter(|owner| owner.family == head);
+        self.stakes.of_family(&head).share_without(failed.count())
     }
 
     fn room(&self, now: Instant, kind: Kind) -> Room {

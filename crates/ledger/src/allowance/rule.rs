@@ -14,6 +14,12 @@ const IN_PROPORTION: f64 = base::COPIES as f64;
 const GUESTS_EARN: f64 = EARNED / 4.0;
 /// Without stores, they are given one part in this many of a gift.
 const GUESTS_GIFT: u64 = 4;
+/// One guest may have this part of what its host's other guests have left, so the next finds some.
+const ONE_GUEST: f64 = 0.75;
+
+pub(super) fn part_of_a_guest(left: u64) -> u64 {
+    (ONE_GUEST * left as f64) as u64
+}
 
 /// What is metered apart.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -114,8 +120,8 @@ impl Room {
     pub fn reach(&self, share: f64, family_share: Option<f64>) -> u64 {
         let part = |multiple: f64| multiple / (1.0 + multiple);
         let to_guests = family_share.map_or(f64::INFINITY, |share| {
-            part(self.gift / GUESTS_GIFT as f64) * self.pool_free
-                + part(GUESTS_EARN * share * self.breadth) * self.free
+            part(ONE_GUEST * self.gift / GUESTS_GIFT as f64) * self.pool_free
+                + part(ONE_GUEST * GUESTS_EARN * share * self.breadth) * self.free
         });
         let given = to_guests.min(part(self.gift) * self.pool_free);
         (part(EARNED * share * self.breadth) * self.free + given) as u64

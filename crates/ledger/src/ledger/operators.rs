@@ -43,6 +43,14 @@ impl Ledger {
         self.allowances.estimate(own, usual.unwrap_or(self.config.monthly_traffic.0).max(least))
     }
 
+    /// Takes the share of each store that fails our own audits from its `owner`, if it is listed.
+    /// Call about twice a second.
+    pub fn discredit(&mut self, owner: impl Fn(&NodeId) -> Option<Lineage>) {
+        let account = |peer: &NodeId| Some(&self.accounts[self.accounts.find(peer)?]);
+        self.convicts.retain(|peer| account(peer).is_some_and(|it| it.state.check.failed_audit()));
+        self.allowances.set_discredited(self.convicts.iter().filter_map(owner).collect());
+    }
+
     /// Whether to answer what the neighbour asks without paying, for itself or `for_others`.
     pub fn grants_unpaid(&mut self, now: Instant, id: AccountId, for_others: bool) -> bool {
         self.accounts[id].asked_for_others = for_others;

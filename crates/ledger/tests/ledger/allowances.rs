@@ -163,6 +163,16 @@ fn any_number_of_takers_that_founders_invite_leave_a_newcomer_a_gift() {
 }
 
 #[test]
+fn a_guest_that_takes_all_it_can_leaves_its_hosts_other_guests_some() {
+    for (usage, host) in [(DISK, 100), (ANSWERS, 100), (LINKS, 100), (DISK, 0)] {
+        let mut store = Store::among(8);
+        let [first, second] =
+            [101, 102].map(|it| store.flood(Payer::Operator(guest(it, host)), usage).0);
+        assert!(second > first / 10, "{second} after {first}");
+    }
+}
+
+#[test]
 fn invitations_and_passing_on_gain_a_taker_less_than_double() {
     for usage in [DISK, ANSWERS, LINKS] {
         let alone = Store::among(8).siege(&[operator(100)], &[usage], 12)[0];

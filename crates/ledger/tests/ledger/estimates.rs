@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use base::{COPIES, GROUP, Instant, Lineage, OperatorId, Stakes};
+use base::{COPIES, Disk, GROUP, Instant, Lineage, NodeId, OperatorId, Span, Stakes, Straits};
 use ledger::{Allowances, Config, Payer, Usage};
 
 const LARGE: u64 = 400_000_000;
@@ -18,6 +18,21 @@ fn among(stores: impl Iterator<Item = (Lineage, u64)>) -> Allowances {
     let mut allowances = Allowances::new(&Config::default(), Instant(0));
     allowances.set_stakes(Arc::new(Stakes::new(stores.map(|(who, size)| (who, size, 1)))));
     allowances
+}
+
+/// Of stores with these families and sizes. The group at each position begins with that store.
+fn straits(disks: &[(u8, u64)]) -> Straits {
+    let disk = |at: usize| {
+        let (store, (family, bytes)) = (at % disks.len(), disks[at % disks.len()]);
+        Disk { store: NodeId([store as u8; 32]), family: OperatorId([family; 32]), bytes }
+    };
+    let group = |at: usize| {
+        let keepers = (at..at + disks.len().min(GROUP)).map(disk);
+        (Span { first: at as u64, last: at as u64 }, keepers.collect())
+    };
+    let stakes =
+        Stakes::new(disks.iter().map(|&(family, size)| (lineage(family, family), size, 1)));
+    Straits::new(stakes.usable_bytes(), (0..disks.len()).map(group))
 }
 
 /// Checks the estimate against what `who` can write to a topic whose keepers include the `small` stores.
@@ -36,7 +51,8 @@ fn assert_near(who: Lineage, small: usize, stores: usize) {
     };
     let taken = flood(stores.min(GROUP) - COPIES);
     let expected = node().estimate(who, LARGE).unwrap().store_bytes * COPIES as u64 / stores as u64;
-    let ratio = expected as f64 / taken as f64;
+    let disks: Vec<_> = (0..stores).map(|it| (it as u8, size(it))).collect();
+    let ratio = expected as f64 / straits(&disks).weight(0) / taken as f64;
     assert!((0.9..1.1).contains(&ratio), "{ratio:.0} times, with {small} small of {stores}");
 }
 
@@ -64,9 +80,19 @@ fn one_familys_small_stores_lower_nothing_where_other_groups_do_without_them() {
     assert_eq!(expected(1), expected(LARGE));
 }
 
-/// The estimate is one figure for the whole ring.
 #[test]
-#[should_panic(expected = "4 times, with 3 small of 12")]
 fn a_node_expects_no_more_of_three_small_keepers_in_a_large_network() {
     assert_near(MEMBER, 3, 12);
+}
+
+#[test]
+fn small_keepers_lower_it_only_where_three_families_have_them_in_one_group() {
+    let weights = |small: &[(u8, u64)]| {
+        let large = (small.len() as u8..20).map(|it| (it, LARGE));
+        let straits = straits(&small.iter().copied().chain(large).collect::<Vec<_>>());
+        [0, 2, 3, 17].map(|position| straits.weight(position))
+    };
+    assert_eq!(weights(&[(0, SMALL), (1, SMALL), (2, SMALL)]), [4.0, 4.0, 1.0, 1.0]);
+    assert_eq!(weights(&[(0, 1), (1, 1), (2, 1)]), [16.0, 16.0, 1.0, 1.0]);
+    assert_eq!(weights(&[(0, 1), (0, 1), (1, 1)]), [1.0; 4]);
 }

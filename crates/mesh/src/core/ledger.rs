@@ -1,5 +1,6 @@
 //! Routes what the ledger wants done.
 
+use base::Lineage;
 use ledger::Service;
 use membership::Credential;
 
@@ -15,6 +16,15 @@ impl Core {
             || (self.ledger.allowances_mut().poll_save())
                 .map(|(key, value)| self.save_meter(&key, value))
                 .is_some()
+    }
+
+    pub(super) fn ledger_tick(&mut self) {
+        self.ledger.tick(self.now.instant);
+        self.ledger.allowances_mut().on_clock(self.now);
+        self.ledger.discredit(|id| {
+            let store = self.gossip.directory().live_store(id)?;
+            Some(Lineage { operator: store.operator, family: store.family })
+        });
     }
 
     /// A relay can repeat what a crash makes us forget, which must not be charged a second time.

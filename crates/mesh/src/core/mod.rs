@@ -315,8 +315,7 @@ impl Core {
             self.next_tick = self.now.instant + TICK;
             self.transfer_tick();
             self.client_tick();
-            self.ledger.tick(self.now.instant);
-            self.ledger.allowances_mut().on_clock(self.now);
+            self.ledger_tick();
             self.gossip.tick(self.now.instant);
             self.auditor(Auditor::tick);
             self.saves_tick();

@@ -319,9 +319,7 @@ fn a_taker_gets_under_five_percent_of_a_small_disk_among_large_ones() {
     assert!(used < DISK / 20, "repair has copied more than its allowance: {used}");
 }
 
-/// A share follows the directory, which lists a store until it is voted out or revoked.
 #[test]
-#[should_panic(expected = "a store that keeps nothing has earned a share")]
 fn a_taker_whose_store_has_failed_its_audits_gets_under_five_percent_of_any_disk() {
     let (mut world, cheat) = (unstarted(lossy(1, 5, 1), &[0]), Node(0));
     world.set_build(cheat, Arc::new(|setup, now| lab::adversary::discarder(Core::new(setup, now))));
