@@ -12,4 +12,4 @@
 
 **Cost.** The first heavy user gets a thirtieth of the monthly traffic in six days, unless the admin sets their quota.
 
-**What is left.** The few hundred bytes that each request for a page takes are in no user's part.
+Requests that store nothing have [an entry of their own](failed-publishes-in-no-part.md).

@@ -19,5 +19,6 @@ A reader may get repeats that a keeper could have spared it by returning within 
 **A wrong guess.** Seed 315 looked like a publish that was refused in vain. It was a retry under a wrong time beside a liar, and only all keepers together can say that none has such a message.
 The trials now owe it an answer only while all are sound and honest.
 
-**What is left.** A relay's word that all five keepers are overloaded still ends a request after one try, if the budget is spent (`nor_do_relays_that_call_all_keepers_overloaded_for_a_moment`).
-A retry under a wrong time is refused as `StaleView` if its group changes just then (`a_retry_with_a_wild_time_is_answered_though…`). Each showed once in 3,000 seeds.
+A relay's word that all five keepers are overloaded also ended a request after one try. While nothing bears that word out, it now counts as the relay's own busyness does (`nor_do_relays_that_call_all_keepers_overloaded_for_a_moment`).
+
+**What is left.** A retry under a wrong time is refused as `StaleView` if its group changes just then (`a_retry_with_a_wild_time_is_answered_though…`). Each showed once in 3,000 seeds.

@@ -12,5 +12,4 @@
 
 **Cost.** A repeat takes none of the allowance, so only the ledger limits repeats. Nor is a publish charged where repair brought its message first.
 
-**What is left.** A publish that fails in an outage stays on the keepers that took it, and costs the operator once, while the gateway gives it back to the user. So enough *different* failed messages still use the allowance up.
-The gateway is not told whether any keeper took one, and charging for all would lock users out for outages that cost nothing. `publishes_that_fail_in_an_outage_count_in_their_users_part` is expected to fail.
+Publishes that fail in an outage have [an entry of their own](failed-publishes-in-no-part.md).

@@ -98,6 +98,11 @@ pub enum Start {
 #[derive(Debug)]
 pub enum Reply {
     Published(Result<Published, Refusal>),
+    /// Comes before that, for each try that has failed at some cost: it has left this node, and
+    /// perhaps stays with some keepers, who then charge the operator for it.
+    Tried {
+        may_be_kept: bool,
+    },
     Page(Result<Box<Page>, Refusal>),
     /// The subscription is live from this cursor, or is over. A live one ends only with
     /// [`Refusal::TooLate`]. One that has long had no message says it again, with a later cursor.
@@ -205,6 +210,9 @@ pub struct Status {
     pub standing: ledger::OwnStanding,
     /// What its operator can expect of them. `None` for a stranger.
     pub allowance: Option<ledger::Allowance>,
+    /// Where small keepers grant less than their part of that.
+    #[serde(skip)]
+    pub straits: Arc<base::Straits>,
     pub budgets: ledger::Budgets,
     pub counters: Counters,
 }

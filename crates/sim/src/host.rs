@@ -225,6 +225,8 @@ impl Host {
             Output::Send { link, frame } => self.transport.send(turn, link, frame),
             // The wires are never short of room.
             Output::Rank { .. } | Output::Member { .. } => {}
+            // Simulated users have no quotas.
+            Output::Reply { reply: Reply::Tried { .. }, .. } => {}
             Output::Reply { call, reply } => {
                 self.heard.push(Heard { at: turn.now, node: turn.node, call, reply });
             }

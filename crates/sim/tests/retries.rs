@@ -1,9 +1,11 @@
-//! What a retried publish costs its operator at each store.
+//! What a retried or failed publish costs its operator at each store.
 
+use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
-use base::Topic;
-use mesh::{Command, Reply};
+use base::{Now, Topic};
+use lab::adversary::{Filter, Pass, filter};
+use mesh::{Command, Core, Output, Reply};
 use sim::{Node, Settings, World};
 
 const PAYLOAD: u64 = 20_000;
@@ -20,14 +22,19 @@ fn charged(gap: Duration, dead: Option<Node>) -> Vec<u64> {
         assert_eq!(result.is_ok(), dead.is_none());
         world.run_for(gap);
     }
+    charges(&mut world, user)
+}
+
+/// What each running store has charged the operator of `user`.
+fn charges(world: &mut World, user: Node) -> Vec<u64> {
     let operator = world.setup(user).credential.as_ref().unwrap().lineage().operator;
-    let running = world.stores().into_iter().filter(|it| Some(*it) != dead);
+    let running: Vec<_> = world.stores().into_iter().filter(|it| world.is_running(*it)).collect();
     let ask = |store| {
         let call = world.command(store, Command::Operators);
         let Reply::Operators(all) = world.wait(call) else { panic!() };
         all.operators.iter().find(|it| it.id == operator).map_or(0, |it| it.disk.used)
     };
-    running.map(ask).collect()
+    running.into_iter().map(ask).collect()
 }
 
 fn assert_once(charged: &[u64]) {
@@ -45,4 +52,55 @@ fn a_retry_is_charged_only_for_what_it_adds_to_the_disk() {
 #[test]
 fn retries_during_an_outage_are_charged_as_one_message() {
     assert_once(&charged(Duration::from_millis(100), Some(Node(2))));
+}
+
+/// Notes whether the core says that a failed publish may be kept.
+struct Tap(Arc<Mutex<bool>>);
+
+impl Filter for Tap {
+    fn on_output(&mut self, _: Now, output: Output, pass: &mut Pass) {
+        *self.0.lock().unwrap() |=
+            matches!(output, Output::Reply { reply: Reply::Tried { may_be_kept: true }, .. });
+        pass.outward(output);
+    }
+}
+
+/// Whether a publish that fails after `fault` is said to be kept, and what stores charge once all disks work.
+fn failed_after(fault: impl Fn(&mut World)) -> (bool, Vec<u64>) {
+    let mut world = World::new(Settings { stores: 3, relays: 1, ..Settings::default() });
+    let (user, is_kept) = (world.relays()[0], Arc::new(Mutex::new(false)));
+    let shared = is_kept.clone();
+    let build = move |setup, now| filter(Box::new(Core::new(setup, now)), Tap(shared.clone()));
+    world.set_build(user, Arc::new(build));
+    world.nodes().for_each(|node| world.start(node));
+    world.settle(Duration::from_secs(60)).unwrap();
+    let topic = Topic::new("t").unwrap();
+    world.publish(user, &topic, b"").unwrap();
+    world.run_for(Duration::from_secs(5));
+    fault(&mut world);
+    world.publish(user, &topic, &[7; PAYLOAD as usize]).unwrap_err();
+    world.run_for(Duration::from_secs(30));
+    let running: Vec<_> = world.nodes().filter(|it| world.is_running(*it)).collect();
+    running.into_iter().for_each(|node| world.hang_disk(node, false));
+    world.run_for(Duration::from_secs(5));
+    let is_kept = *is_kept.lock().unwrap();
+    (is_kept, charges(&mut world, user))
+}
+
+#[test]
+fn a_failed_publish_is_reported_as_kept_only_if_it_has_reached_a_keeper() {
+    let (is_kept, charged) = failed_after(|world| world.kill(Node(2)));
+    assert!(is_kept && charged.iter().all(|it| *it > PAYLOAD), "{charged:?}");
+    let stop_all = |world: &mut World| {
+        world.stores().into_iter().for_each(|store| world.stop(store));
+        world.run_for(Duration::from_secs(10));
+    };
+    assert_eq!(failed_after(stop_all), (false, vec![]));
+}
+
+#[test]
+fn a_write_that_reaches_the_disk_long_after_its_refusal_is_charged() {
+    let hang = |world: &mut World| (0..3).for_each(|store| world.hang_disk(Node(store), true));
+    let (is_kept, charged) = failed_after(hang);
+    assert!(is_kept && charged.iter().all(|it| *it > PAYLOAD), "{charged:?}");
 }

@@ -31,6 +31,12 @@ impl From<TopicId> for Place {
     }
 }
 
+impl Place {
+    pub fn position(self) -> u64 {
+        u64::from(self.0) << 32
+    }
+}
+
 pub fn hour_of(now: Stamp) -> u64 {
     now.0 / (3600 * 1_000_000)
 }

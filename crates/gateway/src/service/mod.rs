@@ -6,6 +6,7 @@
 mod activity;
 mod admin_marks;
 mod brake;
+mod charges;
 pub mod clock;
 mod focus;
 mod hub;
@@ -189,6 +190,7 @@ impl Service {
                 let amounts = status.allowance.map(|it| [it.store_bytes, it.read_bytes]);
                 let stores = status.allowance.map_or(0, |it| it.stores);
                 self.users.commons.set_allowance(amounts.unwrap_or([u64::MAX; 2]), stores);
+                self.users.commons.set_straits(status.straits.clone());
                 self.users.commons.set_traffic(status.budgets.traffic);
                 if status.clock_ahead_seconds.is_some_and(|it| it.abs() < AGREEING_SECONDS) {
                     self.users.commons.confirm_time(clock::wall_clock());

@@ -9,10 +9,9 @@ use client::wire::{self, Receipt, Tag};
 use client::{Code, Id, Refusal};
 use mesh::Call;
 
-use super::focus::Place;
+use super::charges::Charge;
 use super::key_log::Outgoing;
 use super::key_table::KeyId;
-use super::mailbox::MESSAGE_OVERHEAD;
 use super::session::{Outcome, REQUEST_COST, Session, Wait};
 use super::usage::Kind;
 use super::{clock, invalid, refused, too_large};
@@ -46,9 +45,9 @@ impl Session {
         let (topic, now) = self.admit_publish(name, payload)?;
         let (sent_at, salt) = self.new_stamp();
         let place = topic.id().into();
-        let wait = Wait::Publish { tag, place, message: Key::MIN, key: None };
+        let wait = Wait::Publish { tag, charge: Charge::at(place), message: Key::MIN, key: None };
         let call = self.begin(now, REQUEST_COST + payload.len(), wait)?;
-        self.charge(place, None, payload.len());
+        self.charge(call.number, None, payload.len());
         let mut unsigned = self.publishes.unsigned.take().unwrap_or_default();
         let added = unsigned.batch.add(topic, self.draft(sent_at, salt, payload));
         match added {
@@ -106,9 +105,9 @@ impl Session {
         };
         let record = self.service.topics.seal_alone(topic, self.draft(sent_at, salt, payload))?;
         let (message, place) = (record.key(), record.topic().into());
-        let wait = Wait::Publish { tag, place, message, key: None };
+        let wait = Wait::Publish { tag, charge: Charge::at(place), message, key: None };
         let call = self.begin(now, REQUEST_COST + payload.len(), wait)?;
-        self.charge(place, stamp.map(|_| message), payload.len());
+        self.charge(call.number, stamp.map(|_| message), payload.len());
         self.publishes.signed.push(Outgoing { call, record, key: None });
         Ok(message)
     }
@@ -153,28 +152,12 @@ impl Session {
             return Ok(());
         }
         let place = record.topic().into();
-        let wait = Wait::Publish { tag, place, message: record.key(), key: Some(key) };
+        let wait =
+            Wait::Publish { tag, charge: Charge::at(place), message: record.key(), key: Some(key) };
         let call = self.begin(now, REQUEST_COST + payload.len(), wait)?;
-        self.charge(place, Some(record.key()), payload.len());
+        self.charge(call.number, Some(record.key()), payload.len());
         self.publishes.signed.push(Outgoing { call, record, key: Some((key, known.digest)) });
         Ok(())
-    }
-
-    /// Counts a try in the user's quota, unless it only repeats one of this `message`.
-    fn charge(&self, place: Place, message: Option<Key>, payload: usize) {
-        if message.is_none_or(|it| self.service.tries.lock().add(clock::now().instant, it.id)) {
-            let bytes = MESSAGE_OVERHEAD + payload;
-            self.user.usage.add(Kind::Publish, bytes);
-            self.user.usage.add_at(clock::wall_clock(), Kind::Publish, place, bytes as i64);
-        }
-    }
-
-    pub(super) fn refund(&self, place: Place, message: Key, payload: usize) {
-        if self.service.tries.lock().take_back(message.id) {
-            let bytes = MESSAGE_OVERHEAD + payload;
-            self.user.usage.refund(bytes);
-            self.user.usage.add_at(clock::wall_clock(), Kind::Publish, place, -(bytes as i64));
-        }
     }
 
     fn admit_publish(&mut self, name: &str, payload: &[u8]) -> Result<(Topic, Instant), Refusal> {

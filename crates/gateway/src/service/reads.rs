@@ -117,7 +117,7 @@ impl Reads {
         {
             let allowed = user.check().and_then(|()| user.usage.check(Kind::Read));
             let here = |()| user.usage.check_at(clock::wall_clock(), Kind::Read, topic);
-            if let Err(refusal) = allowed.and_then(here) {
+            if let Err(refusal) = allowed.and_then(here).and_then(|()| user.usage.check_request()) {
                 turns.refused.push((call, refusal));
                 continue;
             }
@@ -133,6 +133,7 @@ impl Reads {
                     let (deadline, place) = (Instant::now() + DEADLINE, queue.places.clone());
                     self.running
                         .insert(call, Turn { user: user.clone(), deadline, memory, place, topic });
+                    user.usage.add_request(MESSAGE_OVERHEAD);
                     turns.started.push((call, command));
                 }
                 None => turns.refused.push((call, too_many())),

@@ -17,6 +17,7 @@ use mesh::{Call, Command, Cursor, MAX_PAGE, Reply, Start};
 use tokio::time::Sleep;
 
 use super::brake::{self, Brake};
+use super::charges::Charge;
 use super::focus::Place;
 use super::key_table::KeyId;
 use super::limits::Lease;
@@ -82,7 +83,7 @@ struct Pending {
 /// What a call is waiting for.
 pub(super) enum Wait {
     Publish {
-        place: Place,
+        charge: Charge,
         tag: Tag,
         message: Key,
         key: Option<KeyId>,
@@ -348,7 +349,7 @@ impl Session {
                 Item::Reply(reply) => self.on_reply(number, reply),
                 Item::Page(page, memory) => self.on_page(number, page, memory),
                 Item::Bundle(bundle) => self.on_bundle(number, &bundle),
-                Item::Refusal(refusal) => self.fail(number, refusal),
+                Item::Refusal(refusal) => self.fail_publish(number, refusal),
             }
         }
         self.screen(first);
@@ -357,6 +358,7 @@ impl Session {
 
     fn on_reply(&mut self, number: u64, reply: Reply) {
         match reply {
+            Reply::Tried { may_be_kept } => self.on_tried(number, may_be_kept),
             Reply::Published(Err(refusal)) => self.on_unpublished(number, refusal),
             Reply::Page(Err(refusal)) | Reply::Subscribed(Err(refusal)) => {
                 self.fail(number, refused(refusal));
@@ -387,13 +389,9 @@ impl Session {
         self.brake.on_refused(Instant::now(), refusal, self.unanswered());
     }
 
-    /// Gives back what the try was charged.
+    /// Fails a call, and if it is a publish gives back what it need not count for.
     pub(super) fn fail_publish(&mut self, number: u64, refusal: Refusal) {
-        if let Some(Pending { wait: Wait::Publish { place, message, .. }, cost, .. }) =
-            self.pending.get(&number)
-        {
-            self.refund(*place, *message, cost - REQUEST_COST);
-        }
+        self.refund(number, false);
         self.fail(number, refusal);
     }
 
@@ -415,7 +413,8 @@ impl Session {
         // A call that was given up on is no longer pending.
         let Some(wait) = self.finish(number) else { return };
         match (wait, reply) {
-            (Wait::Publish { tag, message, key, .. }, Reply::Published(Ok(receipt))) => {
+            (Wait::Publish { tag, message, key, charge }, Reply::Published(Ok(receipt))) => {
+                self.on_acknowledged(charge);
                 if let Some(key) = key {
                     self.service.keys.acknowledge(key, message.sent_at, &receipt.copies);
                 }
@@ -444,6 +443,7 @@ impl Session {
             .iter()
             .filter(|(number, it)| it.deadline <= now && !answered.contains(number));
         for number in overdue.map(|(number, _)| *number).collect::<Vec<_>>() {
+            self.refund(number, true);
             self.fail(number, too_late());
         }
         let earliest = self.pending.values().map(|pending| pending.deadline).min();

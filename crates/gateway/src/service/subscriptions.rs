@@ -15,7 +15,7 @@ use mesh::{Command, Cursor, MAX_WIDE_PAGE, Notice, Page};
 
 use super::hub::Listener;
 use super::limits::Lease;
-use super::mailbox::{Bundle, Delivery};
+use super::mailbox::{Bundle, Delivery, MESSAGE_OVERHEAD};
 use super::remembered::Remembered;
 use super::session::{Outcome, Session, Wait, cursor};
 use super::{invalid, refused};
@@ -100,10 +100,12 @@ impl Session {
         let now = self.admit()?;
         let topic = self.topic(name)?;
         let after = after.map(|text| cursor(text, &topic)).transpose()?;
+        self.user.usage.check_request()?;
         if !self.subscriptions.lease.take(1) {
             let message = "this user has too many subscriptions; end some";
             return Err(self.service.shed(Code::Overloaded, message));
         }
+        self.user.usage.add_request(MESSAGE_OVERHEAD);
         let call = self.new_call();
         let stage = match after {
             Some(after) => {

@@ -13,9 +13,17 @@ const GENERATION: usize = (1 << 20) / 8 * 7;
 #[derive(Default)]
 pub struct Tries {
     began: Instant,
-    /// Those that were not refused, by the start of their message's id.
-    newer: HashMap<[u8; 8], u16>,
-    older: HashMap<[u8; 8], u16>,
+    /// By the start of their message's id.
+    newer: HashMap<[u8; 8], Count>,
+    older: HashMap<[u8; 8], Count>,
+}
+
+#[derive(Default)]
+struct Count {
+    /// Those that were not refused,
+    tries: u16,
+    /// but the first stays if some keeper may hold the message.
+    is_kept: bool,
 }
 
 impl Tries {
@@ -25,16 +33,24 @@ impl Tries {
             (self.began, self.older) = (now, std::mem::take(&mut self.newer));
         }
         let id = start(message);
-        let tries = self.newer.entry(id).or_insert_with(|| self.older.remove(&id).unwrap_or(0));
-        *tries = tries.saturating_add(1);
-        counts(*tries)
+        let count =
+            self.newer.entry(id).or_insert_with(|| self.older.remove(&id).unwrap_or_default());
+        count.tries = count.tries.saturating_add(1);
+        counts(count.tries)
     }
 
-    /// Returns whether the last try had counted, as that of an unknown message has.
-    pub fn take_back(&mut self, message: MessageId) -> bool {
+    /// A try has been refused. Returns whether something that had counted no longer does.
+    pub fn take_back(&mut self, message: MessageId, may_be_kept: bool) -> bool {
         let id = start(message);
-        let Some(tries) = self.newer.get_mut(&id).or(self.older.get_mut(&id)) else { return true };
-        counts(std::mem::replace(tries, tries.saturating_sub(1)))
+        let Some(count) = self.newer.get_mut(&id).or(self.older.get_mut(&id)) else {
+            return !may_be_kept;
+        };
+        count.is_kept |= may_be_kept;
+        if count.tries <= u16::from(count.is_kept) {
+            return false;
+        }
+        count.tries -= 1;
+        counts(count.tries + 1)
     }
 }
 

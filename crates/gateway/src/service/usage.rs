@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
-use base::{COPIES, Stamp};
+use base::{COPIES, Stamp, Straits};
 use bytesize::ByteSize;
 use client::{Code, Refusal};
 use parking_lot::Mutex;
@@ -35,14 +35,23 @@ pub type Amounts = [u64; 2];
 /// By days since the Unix epoch.
 pub type Days = BTreeMap<u64, Day>;
 
-/// What was published and read at the node's cost, and then what was read at none. Files from before
-/// the third was counted lack it.
+/// After those of each [`Kind`], the meter of reads that cost the node nothing,
+const SHARED: usize = 2;
+/// and that of requests which store nothing new, and so cost only its own traffic.
+const REQUESTS: usize = 3;
+const METERS: usize = 4;
+
+/// By meter. Files from before the last two were counted lack them.
 #[derive(Clone, Copy, Default, Serialize, Deserialize)]
-pub struct Day(u64, u64, #[serde(default)] u64);
+pub struct Day(u64, u64, #[serde(default)] u64, #[serde(default)] u64);
 
 impl Day {
-    fn add(&mut self, more: [u64; 3]) {
-        *self = Self(self.0 + more[0], self.1 + more[1], self.2 + more[2]);
+    fn add(&mut self, more: [u64; METERS]) {
+        *self = Self(self.0 + more[0], self.1 + more[1], self.2 + more[2], self.3 + more[3]);
+    }
+
+    fn amounts(self) -> [u64; METERS] {
+        [self.0, self.1, self.2, self.3]
     }
 }
 
@@ -62,6 +71,7 @@ pub struct Commons {
     sendable: Mutex<Option<(u64, u64)>>,
     /// What one store grants, and where all users together have used it.
     places: Mutex<(Vec<Rule>, Focus)>,
+    straits: Mutex<Arc<Straits>>,
     /// The last time that this node's neighbours agreed with.
     confirmed: Mutex<Option<Stamp>>,
 }
@@ -104,6 +114,19 @@ impl Commons {
         *self.sendable.lock() = Some((budget / COPIES as u64, used / COPIES as u64));
     }
 
+    pub fn set_straits(&self, straits: Arc<Straits>) {
+        *self.straits.lock() = straits;
+    }
+
+    fn on_sent(&self, bytes: usize) {
+        self.sendable.lock().iter_mut().for_each(|(_, used)| *used += bytes as u64);
+    }
+
+    /// Whether a user who has `sent` so much may send no more.
+    fn is_part_sent(&self, sent: u64) -> bool {
+        self.sendable.lock().is_some_and(|(budget, used)| sent >= left_of(budget, used))
+    }
+
     /// What the node may publish and read in 30 days, of so many `stores`.
     pub fn set_allowance(&self, [publish, read]: Amounts, stores: u32) {
         let amounts = [publish, read / MONTH * READ_DAYS];
@@ -115,8 +138,7 @@ impl Commons {
 pub struct Usage {
     /// `None` for the admin, who is only counted.
     commons: Option<Arc<Commons>>,
-    /// By [`Kind`], and then for reads that cost the node nothing.
-    meters: [Meter; 3],
+    meters: [Meter; METERS],
     /// What was entered as published in the last [`READ_DAYS`].
     sent: AtomicU64,
     days: Mutex<Days>,
@@ -131,6 +153,12 @@ struct Meter {
     /// Entered in the last 30 days, and in those that the network looks back.
     month: AtomicU64,
     lately: AtomicU64,
+}
+
+impl Meter {
+    fn lately(&self) -> u64 {
+        self.lately.load(Relaxed) + self.fresh.load(Relaxed)
+    }
 }
 
 impl Usage {
@@ -150,17 +178,37 @@ impl Usage {
         self.meters[kind as usize].fresh.fetch_add(bytes as u64, Relaxed);
         if let Some(commons) = &self.commons {
             commons.kinds[kind as usize].used.fetch_add(bytes as u64, Relaxed);
-            if kind == Kind::Publish
-                && let Some((_, used)) = &mut *commons.sendable.lock()
-            {
-                *used += bytes as u64;
+            if kind == Kind::Publish {
+                commons.on_sent(bytes);
             }
         }
+    }
+
+    /// Counts a request that stores nothing new, as a publish of so many `bytes` would be sent.
+    pub fn add_request(&self, bytes: usize) {
+        self.meters[REQUESTS].fresh.fetch_add(bytes as u64, Relaxed);
+        self.commons.iter().for_each(|commons| commons.on_sent(bytes));
+    }
+
+    /// Whether the user may ask for a page or a stream. What they have published does not count.
+    pub fn check_request(&self) -> Result<(), Refusal> {
+        let has_no_quota = self.meters[Kind::Read as usize].quota.load(Relaxed) == NONE;
+        let Some(commons) = self.commons.as_ref().filter(|_| has_no_quota) else { return Ok(()) };
+        let message = "this user's requests have had their part of this node's own traffic; \
+                       wait for older use to lapse, or ask the operator for a quota";
+        let is_within = !commons.is_part_sent(self.meters[REQUESTS].lately());
+        is_within.then_some(()).ok_or_else(|| Refusal::new(Code::OverQuota, message))
     }
 
     /// Notes that `bytes` of what was added fell on the keepers of `place`, or if negative did not.
     pub fn add_at(&self, now: Stamp, kind: Kind, place: Place, bytes: i64) {
         let Some(commons) = &self.commons else { return };
+        let bytes = match kind {
+            Kind::Publish => {
+                (bytes as f64 * commons.straits.lock().weight(place.position())) as i64
+            }
+            Kind::Read => bytes,
+        };
         let (rules, all) = &mut *commons.places.lock();
         for rule in rules.iter().filter(|it| it.kind == kind) {
             self.focus.lock().add(all, rule, place, hour_of(now), bytes);
@@ -192,7 +240,7 @@ impl Usage {
     pub fn add_shared(&self, bytes: usize, listeners: usize) {
         let part = bytes.div_ceil(listeners);
         self.add(Kind::Read, part);
-        self.meters[2].fresh.fetch_add((bytes - part) as u64, Relaxed);
+        self.meters[SHARED].fresh.fetch_add((bytes - part) as u64, Relaxed);
     }
 
     /// Gives back what a refused publish was charged.
@@ -215,7 +263,7 @@ impl Usage {
 
     /// In the last 30 days.
     pub fn used(&self) -> Amounts {
-        let [published, read, shared] =
+        let [published, read, shared, _] =
             self.meters.each_ref().map(|it| it.month.load(Relaxed) + it.fresh.load(Relaxed));
         [published, read + shared]
     }
@@ -233,20 +281,15 @@ impl Usage {
         let (Some(commons), Some(quota)) = (&self.commons, self.quota()) else { return Ok(()) };
         let (common, meter) = (&commons.kinds[kind as usize], &self.meters[kind as usize]);
         let left = left_of(common.allowance.load(Relaxed), common.used.load(Relaxed));
-        let lately = meter.lately.load(Relaxed) + meter.fresh.load(Relaxed);
         let used = self.used()[kind as usize];
         let is_shared = meter.quota.load(Relaxed) == NONE;
-        let has_sent_enough = |(budget, used)| {
-            self.sent.load(Relaxed) + meter.fresh.load(Relaxed) >= left_of(budget, used)
-        };
+        let sent =
+            self.sent.load(Relaxed) + meter.fresh.load(Relaxed) + self.meters[REQUESTS].lately();
         let limit = if used >= quota[kind as usize] {
             "their quota"
-        } else if is_shared && lately >= left {
+        } else if is_shared && meter.lately() >= left {
             "their part of what the network allows this node"
-        } else if is_shared
-            && kind == Kind::Publish
-            && commons.sendable.lock().is_some_and(has_sent_enough)
-        {
+        } else if is_shared && kind == Kind::Publish && commons.is_part_sent(sent) {
             "their part of this node's own traffic"
         } else {
             return Ok(());
@@ -269,21 +312,19 @@ impl Usage {
         self.focus.lock().roll(hour_of(confirmed.map_or(Stamp(0), |at| at.min(now))), latest);
         let (today, mut days) = (hour_of(now) / 24, self.days.lock());
         let ahead = days.split_off(&(latest / 24 + 1));
-        for &Day(published, read, shared) in ahead.values() {
-            days.entry(latest / 24).or_default().add([published, read, shared]);
+        for day in ahead.values() {
+            days.entry(latest / 24).or_default().add(day.amounts());
         }
         let fresh = self.meters.each_ref().map(|meter| meter.fresh.swap(0, Relaxed));
-        if fresh != [0; 3] {
+        if fresh != [0; METERS] {
             days.entry(today).or_default().add(fresh);
         }
         while days.len() > MONTH as usize + 1 {
             days.pop_first();
         }
-        for (kind, span) in [MONTH, READ_DAYS, READ_DAYS].into_iter().enumerate() {
+        for (kind, span) in [MONTH, READ_DAYS, READ_DAYS, READ_DAYS].into_iter().enumerate() {
             let sum = |span| {
-                days.range(today.saturating_sub(span)..)
-                    .map(|(_, it)| [it.0, it.1, it.2][kind])
-                    .sum()
+                days.range(today.saturating_sub(span)..).map(|(_, it)| it.amounts()[kind]).sum()
             };
             self.meters[kind].month.store(sum(MONTH), Relaxed);
             let counted = self.meters[kind].lately.swap(sum(span), Relaxed) + fresh[kind];
@@ -293,7 +334,7 @@ impl Usage {
         }
         let sent = days.range(today.saturating_sub(READ_DAYS)..).map(|(_, it)| it.0).sum();
         self.sent.store(sent, Relaxed);
-        fresh != [0; 3] || !ahead.is_empty()
+        fresh != [0; METERS] || !ahead.is_empty()
     }
 
     pub fn days(&self) -> Days {
@@ -310,7 +351,7 @@ impl Drop for Usage {
     fn drop(&mut self) {
         for (common, meter) in self.commons.iter().flat_map(|it| it.kinds.iter().zip(&self.meters))
         {
-            common.used.fetch_sub(meter.lately.load(Relaxed) + meter.fresh.load(Relaxed), Relaxed);
+            common.used.fetch_sub(meter.lately(), Relaxed);
         }
     }
 }
@@ -336,7 +377,7 @@ mod tests {
             user.add_shared(1000, users.len());
             user.roll(day(0));
             let saved = serde_json::to_string(&user.days()).unwrap();
-            assert_eq!((user.used(), &*saved), ([1, 1010], r#"{"20000":[1,260,750]}"#));
+            assert_eq!((user.used(), &*saved), ([1, 1010], r#"{"20000":[1,260,750,0]}"#));
         }
         assert_eq!(commons.kinds[Kind::Read as usize].used.load(Relaxed), 1040);
     }

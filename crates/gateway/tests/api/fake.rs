@@ -33,6 +33,9 @@ pub struct Core {
     /// Live messages wait, until the first publish after this is cleared.
     pub streams_lag: bool,
     pub allowance: Option<ledger::Allowance>,
+    pub straits: std::sync::Arc<base::Straits>,
+    /// Publishes that are refused have been sent, and with `true` some keeper holds them.
+    pub tried: Option<bool>,
     /// Its budget, if that has a limit.
     pub traffic: Option<u64>,
     pub publishes: usize,
@@ -84,6 +87,8 @@ impl Core {
                     let told = self.subscribed.keys().map(|&call| (call, Reply::Notice(notice)));
                     self.replies.extend(told);
                 }
+                let tried = self.tried.filter(|_| verdict.is_err());
+                self.replies.extend(tried.map(|may_be_kept| (call, Reply::Tried { may_be_kept })));
                 let copies = [1, 2, 3].map(|n| NodeId([n; 32])).into_iter().collect();
                 Reply::Published(verdict.map(|()| Published { copies, arrived: <_>::default() }))
             }
@@ -156,6 +161,7 @@ impl Core {
                 store: None,
                 standing: <_>::default(),
                 allowance: self.allowance,
+                straits: self.straits.clone(),
                 budgets: ledger::Budgets {
                     traffic: ledger::Spent { budget: self.traffic.unwrap_or(u64::MAX), used: 0 },
                     ..<_>::default()

@@ -1,5 +1,6 @@
 //! What a user may use in a month.
 
+use base::{Disk, NodeId, OperatorId, Span, Straits};
 use bytesize::ByteSize;
 use client::{Amounts, Client};
 use reqwest::Method;
@@ -143,15 +144,91 @@ async fn one_user_leaves_the_others_some_of_the_nodes_own_traffic() {
     assert!(publishes_until_stopped(&node, &light).await > 0);
 }
 
-/// The keepers that were in reach have stored each of them, and charged the operator.
-#[tokio::test]
-#[should_panic(expected = "40 kB of an allowance of 20")]
-async fn publishes_that_fail_in_an_outage_count_in_their_users_part() {
+/// Of a user whose publishes are all refused after they were `tried`, on a node that is `set` up so.
+async fn failures_until_stopped(tried: Option<bool>, set: impl Fn(&Node)) -> usize {
     let node = Node::with(|_, _| {});
     let heavy = node.user("heavy", 1000).await;
-    node.core().allowance =
-        Some(ledger::Allowance { store_bytes: 20_000, read_bytes: 0, stores: 3 });
+    set(&node);
     node.core().refusal = Some(base::Refusal::Unreachable);
-    let sent = publishes_until_stopped(&node, &heavy).await;
+    node.core().tried = tried;
+    publishes_until_stopped(&node, &heavy).await
+}
+
+/// The keepers that were in reach have stored each of them, and charged the operator.
+#[tokio::test]
+async fn publishes_that_fail_in_an_outage_count_in_their_users_part() {
+    let allowance = ledger::Allowance { store_bytes: 20_000, read_bytes: 0, stores: 3 };
+    let set = |node: &Node| node.core().allowance = Some(allowance);
+    let sent = failures_until_stopped(Some(true), set).await;
     assert!(sent < 20, "{sent} kB of an allowance of 20");
+    assert_eq!(failures_until_stopped(Some(false), set).await, 40);
+}
+
+#[tokio::test]
+async fn those_that_no_keeper_holds_count_in_the_nodes_traffic_if_they_were_sent() {
+    let set = |node: &Node| node.core().traffic = Some(60_000);
+    assert!((10..=20).contains(&failures_until_stopped(Some(false), set).await));
+    assert_eq!(failures_until_stopped(None, set).await, 40);
+}
+
+#[tokio::test]
+async fn retries_of_a_message_that_a_keeper_holds_count_as_one_however_many_fail() {
+    let node = Node::with(|_, _| {});
+    let ada = node.user("ada", 1000).await;
+    let publish = || {
+        let request = node.anonymous(Method::POST, MESSAGES).bearer_auth(&ada);
+        request.header("Idempotency-Key", "k").body(&PAYLOAD[..])
+    };
+    node.core().refusal = Some(base::Refusal::Unreachable);
+    for tried in [Some(true), None].repeat(10) {
+        node.core().tried = tried;
+        assert_eq!(failure(publish()).await, "503 unavailable");
+        assert_eq!(used(&node).await[0].publish, 1000);
+    }
+    node.core().refusal = None;
+    assert_eq!(send(publish()).await.0, 201);
+    assert_eq!(used(&node).await[0].publish, 1000);
+}
+
+#[tokio::test]
+async fn one_users_empty_pages_and_subscriptions_leave_the_others_some_of_the_nodes_traffic() {
+    for path in [MESSAGES, "/v1/topics/a/events"] {
+        let node = Node::with(|_, _| {});
+        let (heavy, light) = (node.user("heavy", 1000).await, node.user("light", 1000).await);
+        node.core().traffic = Some(20 * 3 * 256);
+        send(node.anonymous(Method::GET, "/v1/status").bearer_auth(TOKEN)).await;
+        let ask = async |token| {
+            node.anonymous(Method::GET, path).bearer_auth(token).send().await.unwrap().status()
+        };
+        let mut count = 0;
+        while count < 40 && ask(&heavy).await == 200 {
+            count += 1;
+        }
+        assert!((10..=20).contains(&count), "{count} of {path}");
+        assert_eq!(ask(&light).await, 200);
+    }
+}
+
+#[tokio::test]
+async fn one_user_gets_half_of_what_three_small_keepers_allow_the_node() {
+    let node = Node::with(|_, _| {});
+    let (heavy, light) = (node.user("heavy", 1000).await, node.user("light", 1000).await);
+    // A usual store grants 30,000 bytes, and these a third of that.
+    node.core().allowance =
+        Some(ledger::Allowance { store_bytes: 90_000, read_bytes: 0, stores: 9 });
+    let (store, family) = (|it| NodeId([it; 32]), |it| OperatorId([it; 32]));
+    let disks = (0..5).map(|it| Disk { store: store(it), family: family(it), bytes: 100 });
+    node.core().straits = Straits::new(300, [(Span::ALL, disks.collect())].into_iter()).into();
+    assert_eq!(publishes_until_stopped(&node, &heavy).await, 5);
+    assert!(publishes_until_stopped(&node, &light).await > 0);
+}
+
+#[tokio::test]
+async fn a_publish_whose_key_cannot_be_saved_does_not_count() {
+    let node = Node::with(|_, _| {});
+    let ada = node.user("ada", 1000).await;
+    std::fs::remove_dir_all(node.home.path().join("data/idempotency")).unwrap();
+    let request = node.anonymous(Method::POST, MESSAGES).bearer_auth(&ada);
+    assert_eq!(failure(request.header("Idempotency-Key", "k").body("m")).await, "503 unavailable");
+    assert_eq!(used(&node).await[0].publish, 0);
 }

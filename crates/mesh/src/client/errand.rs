@@ -11,6 +11,7 @@ use super::Context;
 use super::bars::Bars;
 use super::publish::is_scattered;
 use super::quorum::{Quorum, Whom};
+use super::traces::Traces;
 use crate::api::DEADLINE;
 use crate::api::is_timely;
 use crate::link::LOCAL;
@@ -95,6 +96,7 @@ pub struct Errand {
     failure: Option<Evidence>,
     /// An earlier relay that proved nothing, though it had only the last hop to make, and when.
     suspect: Option<(LinkId, Evidence, Instant)>,
+    pub traces: Traces,
 }
 
 impl Errand {
@@ -116,6 +118,7 @@ impl Errand {
             avoid,
             failure,
             suspect,
+            traces: Traces::default(),
         }
     }
 
@@ -203,6 +206,7 @@ impl Errand {
             self.order(cx, &slots, Attempt { view: group.view, nonce: nonce.to_le_bytes() });
         (self.attempts, self.attempted) = (self.attempts.saturating_add(1), now);
         self.failure = Some(Evidence::Dropped);
+        self.traces.on_attempt();
         cx.transfer.order(&mut cx.net, Ticket { errand: number, view: group.view }, order);
         Next::Outcomes
     }
@@ -265,7 +269,8 @@ impl Errand {
         }
         let through = probes.filter(|_| first);
         let relays = if through.is_some() { 2 } else { MAX_RELAYS };
-        let ways = Ways { lane: *lane, relays, avoid: self.avoid.clone(), detour: !first, through };
+        let avoid = self.avoid.clone();
+        let ways = Ways { lane: *lane, yields: false, relays, avoid, detour: !first, through };
         Order { attempt, work: work.clone(), need: need.min(legs.len()) as u8, legs, ways }
     }
 
@@ -280,6 +285,7 @@ impl Errand {
         let (slot, asked, hops, queued) =
             (proven.leg.slot, proven.asked, proven.hops, proven.queued);
         let key = cx.keys.get(cx.identity, &self.quorum.id(slot)).expect("it made the lock");
+        self.traces.on_proven();
         let (lacked, had) = (self.quorum.lacking(), self.quorum.copies(GROUP).count());
         if let Err(reason) = self.quorum.take_proof(cx.net.now, &self.task.work, &key, proven) {
             self.quorum.stop_waiting();
@@ -319,6 +325,7 @@ impl Errand {
     }
 
     pub fn on_failed(&mut self, cx: &mut Context, bars: &mut Bars, mut failed: Failed) {
+        self.traces.on_failed(failed);
         if let Some(evidence) = self.failure.as_mut().filter(|_| failed.via != LOCAL) {
             let flat = failed.reason == Refusal::Unreachable && *evidence != Evidence::Busy;
             *evidence = if flat { Evidence::Refused } else { Evidence::Busy };
@@ -353,6 +360,7 @@ impl Errand {
     /// The attempt has ended without a quorum.
     pub fn on_over(&mut self, cx: &mut Context, over: Over, strained: bool) -> Next {
         let now = cx.net.now;
+        self.traces.on_over(over);
         self.quorum.take_late(over.late, over.relay.is_none());
         if !over.sent && self.spent > 0 && self.attempts > 1 {
             self.spent -= 1;
@@ -408,10 +416,12 @@ impl Errand {
 
     /// Whether it has been refused in a way that waiting a few seconds would not cure. A keeper that
     /// is overloaded is no worse than a dead one: others that may yet come back are waited for. And
-    /// a neighbour that is busy says nothing of the other ways, until some of those have been tried.
+    /// a neighbour that is busy, or says that all keepers are, says nothing of the other ways, until
+    /// some of those have been tried.
     fn is_rebuffed(&self, strained: bool) -> bool {
         let avoidable = |cause: Refusal| {
-            let has_other_ways = is_of_the_way(cause) && self.attempts <= QUICK_ATTEMPTS;
+            let has_other_ways = (is_of_the_way(cause) || self.quorum.is_all_hearsay())
+                && self.attempts <= QUICK_ATTEMPTS;
             let has_others = has_other_ways || self.quorum.could_do_without(is_rebuff);
             cause.is_for_load() && !strained && has_others
         };

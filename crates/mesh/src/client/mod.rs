@@ -11,7 +11,7 @@ mod history;
 mod probe;
 mod publish;
 mod quorum;
-mod sessions;
+mod traces;
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -28,10 +28,9 @@ use self::history::{History, Outlook, Paging};
 use self::publish::{Bundler, Publish};
 use self::quorum::Whom;
 pub use self::quorum::read_quorum;
-use self::sessions::Sessions;
 use crate::api::{Call, Counters, DEADLINE, Page, Published, Reply, Start};
 use crate::machine::LinkId;
-use crate::transfer::{Failed, Net, Outcome, Ticket, Transfer};
+use crate::transfer::{Bursts, Failed, Net, Outcome, Ticket, Transfer};
 use crate::wire::bundle::Bundle;
 use crate::wire::cursor::Marks;
 use crate::wire::frame::{Finding, Found, Question, Read, Work};
@@ -79,6 +78,11 @@ pub enum Action {
         ticket: u64,
         finding: Option<Box<Finding>>,
     },
+    /// See [`Reply::Tried`].
+    Tried {
+        call: Call,
+        may_be_kept: bool,
+    },
     /// The topic of a user's publish may go on in chapters.
     HasChapters {
         call: Call,
@@ -124,7 +128,7 @@ pub struct Client {
     errands: Errands<Purpose>,
     bundler: Bundler,
     history: History,
-    sessions: Sessions,
+    sessions: Bursts,
     /// The standing queue of our own users' commands.
     delay: Duration,
     actions: VecDeque<Action>,
@@ -396,6 +400,10 @@ impl Client {
         result: Result<(), Refusal>,
     ) {
         let Work::Store(bundle) = &errand.task.work else { unreachable!("a publish stores") };
+        if result.is_err() && errand.traces.has_cost() {
+            let may_be_kept = errand.traces.may_be_kept();
+            self.actions.extend(calls.iter().map(|&call| Action::Tried { call, may_be_kept }));
+        }
         // One record can bring these on a whole bundle, so each gets a try of its own.
         if let Err(Refusal::Full | Refusal::BadClock | Refusal::StaleView) = result
             && bundle.len() > 1

@@ -351,6 +351,12 @@ impl Quorum {
         self.keepers.iter().filter(other).count() >= self.need()
     }
 
+    /// Whether all that it knows of its keepers is what relays say against them.
+    pub fn is_all_hearsay(&self) -> bool {
+        let is_heard = |it: &Keeper| it.cause.is_some_and(|it| it.0 == Word::FirstHand);
+        !self.keepers.iter().any(|it| it.proven.is_some() || is_heard(it))
+    }
+
     pub fn is_hopeless(&self) -> bool {
         let unheard = |it: &Keeper| !it.out && it.proven.is_none();
         self.keepers.iter().filter(|it| !it.out || it.proven.is_some()).count() < self.need()

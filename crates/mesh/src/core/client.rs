@@ -5,7 +5,7 @@ use base::{Instant, NodeId, Record, Topic};
 use super::Core;
 use crate::api::{Call, Page, Reply, Start};
 use crate::client::{Action, Client, Context, Cut, Reader};
-use crate::machine::LinkId;
+use crate::machine::{LinkId, Output};
 use crate::streams::Streams;
 use crate::transfer::{Net, Outcome, Ticket};
 use crate::wire::cursor::Marks;
@@ -28,6 +28,10 @@ impl Core {
         };
         match action {
             Action::Reply { call, reply } => self.reply(call, reply),
+            Action::Tried { call, may_be_kept } if call.number < Call::INNER => {
+                self.out.push(Output::Reply { call, reply: Reply::Tried { may_be_kept } })
+            }
+            Action::Tried { .. } => {}
             Action::Swept { call, ticket, page } => self.on_swept(call, ticket, *page),
             Action::Stored { bundle, homes } => {
                 self.auditor(|auditor, cx| auditor.handle_stored(cx, &bundle, &homes))

@@ -48,6 +48,7 @@ impl Core {
             store,
             standing: self.ledger.own_standing(self.now.instant),
             allowance: self.allowance(),
+            straits: self.gossip.directory().straits(),
             budgets: self.ledger.allowances().budgets(self.now.instant),
             counters: self.counters,
         }

@@ -94,7 +94,7 @@ impl Transfer {
         let mut request = Request {
             id: number,
             attempt: order.attempt,
-            path: Path::new(relays, allowed).in_lane(kind.lane),
+            path: Path::new(relays, allowed).in_lane(kind.lane).yielding(order.ways.yields),
             need,
             targets: legs.iter().map(target).collect(),
             work: order.work.clone(),

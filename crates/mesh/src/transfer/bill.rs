@@ -80,6 +80,7 @@ impl Transfer {
         let back = legs.iter().any(|leg| leg.keeper == ShortId::from(&link.peer));
         let ways = Ways {
             lane: self.heat.note_all(&work),
+            yields: path.yields(),
             relays: path.allowed().saturating_sub(1),
             avoid: (!back).then_some(from).into_iter().collect(),
             detour: false,
@@ -113,10 +114,17 @@ impl Transfer {
             self.peer(from).arrears.on_turned_down(reason);
             return self.send(from, Frame::Refused { id, slots: slots_of(&order.legs), reason });
         }
-        if net.ledger.standing(link.account).rank() > Standing::Contributor.rank()
-            && self.meets_a_queue(net, &order)
-        {
-            // A keeper sees only our standing. So this work keeps out of the way of our creditors'.
+        if path.paid() > 0 {
+            self.askers.on_request(net.now, from.0);
+        }
+        // The next node sees only our standing. So the work of lower classes, and a flood that is not
+        // a creditor's, keeps out of the way of the rest.
+        order.ways.yields |= match net.ledger.standing(link.account) {
+            Standing::InCredit => false,
+            Standing::Contributor => self.askers.is_busy(net.now, from.0),
+            _ => true,
+        };
+        if order.ways.yields && self.meets_a_queue(net, &order) {
             order.ways.lane = Lane::Hot;
         }
         self.peer(from).reserved += bill.reserved;
@@ -124,13 +132,18 @@ impl Transfer {
         self.start(net, Asker::Neighbour(bill), order);
     }
 
-    /// Whether a link to one of its keepers has a standing queue, at either end.
-    fn meets_a_queue(&self, net: &Net, order: &Order) -> bool {
-        let mut links = order.legs.iter().filter_map(|leg| Some(net.links.to(leg.keeper)?.0));
-        links.any(|id| {
+    /// Whether a link that it may take has a standing queue, at either end.
+    fn meets_a_queue(&self, net: &Net, Order { work, legs, ways, .. }: &Order) -> bool {
+        let has_queue = |id: LinkId| {
             !self.longest_delay(id).is_zero()
-                || self.peers.get(&id).is_some_and(|it| it.credit.is_pressed(order.work.is_read()))
-        })
+                || self.peers.get(&id).is_some_and(|it| it.credit.is_pressed(work.is_read()))
+        };
+        let to_a_relay = || {
+            let queued = |id, _: &Link| (has_queue(id) && !ways.avoid.contains(&id)).then_some(0.0);
+            net.links.next_hop(work.topic().prefix(), ways.relays, queued).is_some()
+        };
+        legs.iter().filter_map(|leg| net.links.to(leg.keeper)).any(|it| has_queue(it.0))
+            || !net.links.is_beside(work.topic().prefix()) && to_a_relay()
     }
 
     /// Reserves the most that the order can cost.

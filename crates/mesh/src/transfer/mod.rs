@@ -7,6 +7,7 @@
 mod arrears;
 mod ask;
 mod bill;
+mod bursts;
 mod credit;
 mod heat;
 mod hedge;
@@ -32,6 +33,7 @@ use membership::{Charter, Credential, Directory};
 
 use self::ask::{Ask, DEAD};
 use self::bill::Chore;
+pub use self::bursts::Bursts;
 pub use self::credit::Kind;
 use self::heat::Heat;
 use self::hedge::{Budget, Pace};
@@ -96,6 +98,8 @@ pub struct Transfer {
     /// Jobs and asks so far. No number is used twice.
     numbers: u64,
     heat: Heat,
+    /// Of the links whose work we relay.
+    askers: Bursts,
     origins: Origins,
     repute: Repute,
     /// Keepers to ask last until they prove something, or until the time given; and what they said.
@@ -121,6 +125,7 @@ impl Transfer {
             reads: Turnstile::new(),
             numbers: 0,
             heat: Heat::default(),
+            askers: Bursts::default(),
             origins: Origins::new(charter),
             repute: Repute::default(),
             doubted: Map::default(),

@@ -38,6 +38,8 @@ pub struct Order {
 #[derive(Clone)]
 pub struct Ways {
     pub lane: Lane,
+    /// Each relay on its path sends it as hot, where it meets a queue.
+    pub yields: bool,
     pub relays: u8,
     pub avoid: ArrayVec<LinkId, 4>,
     /// Try a relay even for a keeper that we ought to be linked to ourselves.

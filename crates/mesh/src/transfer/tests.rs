@@ -23,6 +23,8 @@ struct Relay {
     counters: Counters,
     /// The relay's latest request to each keeper.
     asked: [u64; 5],
+    /// Its latest request to any.
+    path: Option<Path>,
 }
 
 /// What the relay has sent.
@@ -61,8 +63,8 @@ impl Relay {
                 Cell::default(),
             );
         }
-        let (directory, counters, asked) = Default::default();
-        let mut relay = Self { transfer, now, links, ledger, directory, counters, asked };
+        let (directory, counters, asked, path) = Default::default();
+        let mut relay = Self { transfer, now, links, ledger, directory, counters, asked, path };
         relay.wait(Duration::from_secs(10));
         relay.request();
         relay.wait(TRIP);
@@ -71,16 +73,18 @@ impl Relay {
     }
 
     fn run(&mut self, call: impl FnOnce(&mut Transfer, &mut Net)) -> Vec<Sent> {
-        let Self { transfer, now, links, directory, ledger, counters, asked } = self;
+        let Self { transfer, now, links, directory, ledger, counters, asked, path } = self;
         let mut net = Net { now: *now, links, directory, ledger, counters };
         call(transfer, &mut net);
         transfer.check(&net);
         let sent = |action| match action {
             Action::Send { link, frame: Frame::Request(request) } => {
-                asked[link.0 as usize - 1] = request.id;
+                (asked[link.0 as usize - 1], *path) = (request.id, Some(request.path));
                 Ask(link.0 as u8 - 1)
             }
-            Action::Send { link: ORIGIN, frame: Frame::Done { slot, .. } } => Done(slot),
+            Action::Send { link: ORIGIN | LinkId(10), frame: Frame::Done { slot, .. } } => {
+                Done(slot)
+            }
             Action::Send { frame: Frame::Refused { slots, reason, .. }, .. } => {
                 Refused(slots, reason)
             }
@@ -94,19 +98,24 @@ impl Relay {
     }
 
     fn request_in(&mut self, topic: u8) -> Vec<Sent> {
+        self.request_by(ORIGIN, Path::new(1, 2), topic)
+    }
+
+    fn request_by(&mut self, link: LinkId, path: Path, topic: u8) -> Vec<Sent> {
+        let origin = self.links[link].peer;
         let target = |it| Target { keeper: Some((&node(it)).into()), lock: proof(it).lock() };
         let request = Request {
             id: 0,
             attempt: Attempt { view: View(0), nonce: [0; 8] },
-            path: Path::new(1, 2),
+            path,
             need: 3,
             credential: None,
             targets: (0..5).map(target).collect(),
             work: Work::Store(
-                Record::decoy(TopicId([topic; 16]), node(8), Stamp(1), 0, &[0; 99]).into(),
+                Record::decoy(TopicId([topic; 16]), origin, Stamp(1), 0, &[0; 99]).into(),
             ),
         };
-        self.run(|transfer, net| transfer.handle_request(net, ORIGIN, request))
+        self.run(|transfer, net| transfer.handle_request(net, link, request))
     }
 
     fn prove(&mut self, keeper: u8) -> Vec<Sent> {
@@ -243,6 +252,7 @@ fn spares_that_a_relay_did_not_need_are_not_taken_for_refused() {
         legs: (0..).zip(keepers).map(leg).collect(),
         need: 3,
         ways: Ways {
+            yields: false,
             lane: Lane::Ordinary,
             relays: 2,
             avoid: <_>::default(),
@@ -281,19 +291,56 @@ impl Relay {
 #[test]
 fn a_newcomers_flood_does_not_use_up_the_way_to_the_keepers_for_a_creditor() {
     let mut relay = Relay::new();
-    let mut is_passed_on = |topic| {
-        let asked = relay.request_in(topic).iter().any(|sent| matches!(sent, Ask(_)));
-        (0..5).for_each(|keeper| _ = relay.refuse(keeper, Refusal::Overloaded));
-        asked
-    };
-    assert!((1..100).any(|topic| !is_passed_on(topic)));
+    assert!(relay.flood(ORIGIN, Path::new(1, 2)));
     relay.owe(ORIGIN);
+    assert_eq!(relay.request(), [Ask(0), Ask(1), Ask(2)]);
+}
+
+impl Relay {
+    /// Has `link` ask in many topics while all keepers refuse. Returns whether the way to them is used up.
+    fn flood(&mut self, link: LinkId, path: Path) -> bool {
+        (1..100).any(|topic| {
+            let asked = self.request_by(link, path, topic).iter().any(|it| matches!(it, Ask(_)));
+            (0..5).for_each(|keeper| _ = self.refuse(keeper, Refusal::Overloaded));
+            !asked
+        })
+    }
+}
+
+/// The first relay is our creditor, and only we have a queue.
+#[test]
+fn nor_does_it_at_a_second_relay() {
+    let mut first = Relay::new();
+    first.request();
+    let yields = first.path.unwrap().yields();
+    let mut second = Relay::new();
+    second.owe(ORIGIN);
+    assert!(second.flood(ORIGIN, Path::new(1, 2).yielding(yields)));
+    assert_eq!(second.request(), [Ask(0), Ask(1), Ask(2)]);
+}
+
+#[test]
+fn a_contributors_flood_of_many_topics_leaves_the_way_open_for_another() {
+    let (mut relay, other) = (Relay::new(), LinkId(10));
+    let member = Admission::Member { operator: base::OperatorId([7; 32]) };
+    let account = relay.ledger.open(relay.now, node(9), member, None).unwrap();
+    relay.links.add_neighbour(other, node(9), account, Cell::default());
+    for link in [ORIGIN, other] {
+        let account = relay.links[link].account;
+        relay.ledger.observe(relay.now, account, ledger::Evidence::Served);
+        assert_eq!(relay.ledger.standing(account), ledger::Standing::Contributor);
+    }
+    // The flood has begun before the keepers feel it.
+    for topic in 100..120 {
+        relay.request_by(other, Path::new(1, 2), topic);
+        (0..3).for_each(|keeper| _ = relay.prove(keeper));
+    }
+    assert!(relay.flood(other, Path::new(1, 2)));
     assert_eq!(relay.request(), [Ask(0), Ask(1), Ask(2)]);
 }
 
 /// The keepers are in another cell, and the node on link 1 is the way there.
 #[test]
-#[should_panic(expected = "the creditor is refused")]
 fn a_newcomers_flood_does_not_use_up_the_way_to_the_next_relay_for_a_creditor() {
     let mut relay = Relay::new();
     let (here, there) = (Cell::new(0, 48, Some(2)), Cell::new(u64::MAX, 48, Some(2)));

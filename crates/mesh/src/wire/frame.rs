@@ -254,11 +254,13 @@ pub struct Attempt {
     pub nonce: [u8; 8],
 }
 
-/// Two counts of relays, the receiver included, and the request's lane, in one byte.
+/// Two counts of relays, the receiver included, the request's lane and whether it yields, in one byte.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Path(u8);
 
 impl Path {
+    const YIELDS: u8 = 0x08;
+
     pub fn new(paid: u8, allowed: u8) -> Self {
         Self(paid << 4 | allowed)
     }
@@ -271,6 +273,15 @@ impl Path {
         if self.0 & HOT == 0 { Lane::Ordinary } else { Lane::Hot }
     }
 
+    pub fn yielding(self, yields: bool) -> Self {
+        Self(if yields { self.0 | Self::YIELDS } else { self.0 })
+    }
+
+    /// Whether an earlier relay has put it behind other work.
+    pub fn yields(self) -> bool {
+        self.0 & Self::YIELDS != 0
+    }
+
     /// The relays that the sender pays for.
     pub fn paid(self) -> u8 {
         (self.0 >> 4 & 7).min(MAX_RELAYS)
@@ -278,7 +289,7 @@ impl Path {
 
     /// The relays that the request may still cross.
     pub fn allowed(self) -> u8 {
-        (self.0 & 0xf).min(MAX_RELAYS)
+        (self.0 & 7).min(MAX_RELAYS)
     }
 }
 

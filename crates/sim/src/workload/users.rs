@@ -179,7 +179,7 @@ impl Users {
                 self.checker.delivered(node.0, number, at, (&event.message).into());
                 self.advance(node, number, event.cursor);
             }
-            Reply::Notice(_) => {}
+            Reply::Notice(_) | Reply::Tried { .. } => {}
             Reply::Status(_)
             | Reply::Peers(_)
             | Reply::Operators(_)

@@ -116,7 +116,6 @@ fn relays_that_are_busy_for_a_moment_fail_no_publish() {
 }
 
 #[test]
-#[should_panic(expected = "a publish has failed")]
 fn nor_do_relays_that_call_all_keepers_overloaded_for_a_moment() {
     publish_past_relays_that_say(Refusal::Overloaded);
 }

@@ -1,4 +1,4 @@
-//! Finds the session whose burst would hold up this node's other users. Its work goes as hot.
+//! Finds the user, or the neighbour, whose burst would hold up the others. Its work goes as hot.
 //!
 //! Only the pace of requests counts. Counting the unanswered would also catch a steady user whose
 //! keepers are slow, and make it slower.
@@ -7,16 +7,16 @@ use std::time::Duration;
 
 use base::Instant;
 
-/// A session's lead grows by this with each of its requests, and shrinks with time.
+/// An asker's lead grows by this with each of its requests, and shrinks with time.
 const REQUEST: Duration = Duration::from_millis(2);
 /// The lead of a burst, and the most that is remembered.
 const BURST: Duration = Duration::from_millis(16);
 const LONGEST: Duration = Duration::from_millis(100);
-/// A session holds up nobody if it has been the only one for this long.
+/// An asker holds up nobody if it has been the only one for this long.
 const ALONE: Duration = Duration::from_secs(2);
 
 #[derive(Default)]
-pub struct Sessions {
+pub struct Bursts {
     leader: u64,
     /// When its lead runs out.
     leads_until: Instant,
@@ -24,23 +24,23 @@ pub struct Sessions {
     shared_until: Instant,
 }
 
-impl Sessions {
+impl Bursts {
     /// Others' requests shorten the lead twice as fast, so only one with two thirds of all keeps it.
-    pub fn on_request(&mut self, now: Instant, session: u64) {
+    pub fn on_request(&mut self, now: Instant, asker: u64) {
         if self.leads_until <= now {
-            (self.leader, self.leads_until) = (session, now);
+            (self.leader, self.leads_until) = (asker, now);
         }
-        self.leads_until = match session == self.leader {
+        self.leads_until = match asker == self.leader {
             true => (self.leads_until + REQUEST).min(now + LONGEST),
             false => self.leads_until - 2 * REQUEST,
         };
-        if let Some((_, at)) = self.latest.replace((session, now)).filter(|it| it.0 != session) {
+        if let Some((_, at)) = self.latest.replace((asker, now)).filter(|it| it.0 != asker) {
             self.shared_until = at + ALONE;
         }
     }
 
-    pub fn is_busy(&self, now: Instant, session: u64) -> bool {
-        session == self.leader && self.leads_until - now > BURST && now < self.shared_until
+    pub fn is_busy(&self, now: Instant, asker: u64) -> bool {
+        asker == self.leader && self.leads_until - now > BURST && now < self.shared_until
     }
 }
 
@@ -50,14 +50,14 @@ mod tests {
 
     #[test]
     fn a_burst_is_busy_only_beside_others_and_only_while_it_lasts() {
-        let (mut sessions, now) = (Sessions::default(), Instant(1));
-        (0..50).for_each(|_| sessions.on_request(now, 1));
-        assert!(!sessions.is_busy(now, 1));
-        sessions.on_request(now, 2);
-        assert_eq!([1, 2].map(|session| sessions.is_busy(now, session)), [true, false]);
+        let (mut bursts, now) = (Bursts::default(), Instant(1));
+        (0..50).for_each(|_| bursts.on_request(now, 1));
+        assert!(!bursts.is_busy(now, 1));
+        bursts.on_request(now, 2);
+        assert_eq!([1, 2].map(|asker| bursts.is_busy(now, asker)), [true, false]);
         for later in (1..100).map(|step| now + LONGEST + step * 2 * REQUEST) {
-            sessions.on_request(later, 1);
-            assert!(!sessions.is_busy(later, 1));
+            bursts.on_request(later, 1);
+            assert!(!bursts.is_busy(later, 1));
         }
     }
 }
