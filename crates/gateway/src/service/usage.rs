@@ -118,8 +118,11 @@ impl Commons {
         *self.straits.lock() = straits;
     }
 
-    fn on_sent(&self, bytes: usize) {
-        self.sendable.lock().iter_mut().for_each(|(_, used)| *used += bytes as u64);
+    /// Fewer than no `bytes` take some back. The core's next figure puts all right.
+    fn on_sent(&self, bytes: i64) {
+        if let Some((_, used)) = &mut *self.sendable.lock() {
+            *used = used.saturating_add_signed(bytes);
+        }
     }
 
     /// Whether a user who has `sent` so much may send no more.
@@ -179,7 +182,7 @@ impl Usage {
         if let Some(commons) = &self.commons {
             commons.kinds[kind as usize].used.fetch_add(bytes as u64, Relaxed);
             if kind == Kind::Publish {
-                commons.on_sent(bytes);
+                commons.on_sent(bytes as i64);
             }
         }
     }
@@ -187,7 +190,7 @@ impl Usage {
     /// Counts a request that stores nothing new, as a publish of so many `bytes` would be sent.
     pub fn add_request(&self, bytes: usize) {
         self.meters[REQUESTS].fresh.fetch_add(bytes as u64, Relaxed);
-        self.commons.iter().for_each(|commons| commons.on_sent(bytes));
+        self.commons.iter().for_each(|commons| commons.on_sent(bytes as i64));
     }
 
     /// Whether the user may ask for a page or a stream. What they have published does not count.
@@ -256,9 +259,10 @@ impl Usage {
         less(&meter.month, entered);
         less(&meter.lately, entered);
         less(&self.sent, entered);
-        self.commons
-            .iter()
-            .for_each(|it| _ = less(&it.kinds[Kind::Publish as usize].used, bytes as u64));
+        if let Some(commons) = &self.commons {
+            less(&commons.kinds[Kind::Publish as usize].used, bytes as u64);
+            commons.on_sent(-(bytes as i64));
+        }
     }
 
     /// In the last 30 days.
