@@ -1,4 +1,4 @@
-# `CHATHISTORY AFTER` a time can skip messages
+# `CHATHISTORY AFTER` a time skipped messages
 
 **Found by** a tester of the clients, with chosen stamps.
 
@@ -6,7 +6,11 @@
 
 **Cause.** IRC's times have milliseconds. The last message of that millisecond is taken for the one that the reader saw.
 
-**Not mended.** A reader that stayed and saw all three sends the very same command, so no answer is free of both holes and repeats. Giving the whole millisecond again, as context, would close the hole.
-It would repeat messages on most pages of a busy channel, where today only late ones come twice, and it fails `paging_by_timestamp_misses_no_message_of_a_shared_millisecond`. Doing so only for clients with `message-tags` is left to try.
+**Fix.** The first of them to arrive is taken for it, and the others come as context. A reader that saw them all sends the very same command, and so gets repeats. But one that pages on from
+the end of its connection's last answer is known to have had them, and gets none.
 
-**Test.** `catching_up_by_time_gives_what_came_later_in_the_same_millisecond` is expected to fail.
+**Wrong guess.** That every page of a busy channel would then repeat a millisecond.
+
+**Test.** `catching_up_by_time_gives_what_came_later_in_the_same_millisecond`.
+
+**Cost.** Those repeats. It looks at the last 64 messages of a millisecond.

@@ -18,6 +18,3 @@ A tester of the clients then found that a reader who named its last *live* messa
 
 What arrived in the second before the named message now counts as late too, and may be a repeat (`a_reader_that_names_a_live_message…`). Five seconds, after which a stream says that it is held up, were tried first.
 They closed the gap, and gave so many repeats that the first test failed. So a part that is over a second behind still leaves a hole (`it_does_so_though_one_part…`, expected to fail).
-
-A tester of the fixes found the same without chapters, at 2% loss, in 4 of 900 visits (`it_does_so_though_lost_packets…`, expected to fail). A second's margin there would repeat a second of every channel in each
-answer, past the limit of 500 on a busy one, and a client that pages until an answer is short would never end. A `msgid` cannot carry the stream's place, since it is the same on every node. It is not mended.

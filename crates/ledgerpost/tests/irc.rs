@@ -332,9 +332,7 @@ async fn catching_up_gives_what_was_stamped_before_the_last_message_seen_but_sto
     }
 }
 
-/// A reader that has seen the whole millisecond asks the same, and must get no repeat.
 #[tokio::test]
-#[should_panic(expected = "it skips messages")]
 async fn catching_up_by_time_gives_what_came_later_in_the_same_millisecond() {
     let (cluster, _dir) = network(&[]).await;
     let node = &cluster.nodes()[3];
@@ -352,7 +350,7 @@ async fn catching_up_by_time_gives_what_came_later_in_the_same_millisecond() {
     let all = irc.ask("CHATHISTORY LATEST #log * 9").await;
     let seen = all.iter().find(|line| line.body == "PRIVMSG #log :a").unwrap().tag("time").unwrap();
     let answer = irc.history(&format!("AFTER #log timestamp={seen} 9")).await;
-    assert!(answer.contains('T'), "it skips messages");
+    assert_eq!(answer, "LT", "it skips messages");
 }
 
 #[tokio::test]

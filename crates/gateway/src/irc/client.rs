@@ -6,10 +6,12 @@
 use std::collections::VecDeque;
 
 use ::client::wire::Tag;
+use base::Key;
 
 use super::channels::Channels;
 use super::history::Query;
 use super::input::Command;
+use super::names::Channel;
 use super::output::Output;
 use super::publish::Publish;
 use super::{Goodbye, info};
@@ -25,6 +27,8 @@ pub struct Client {
     /// Unanswered, in the order of their commands and so of their tags.
     pub(super) publishes: VecDeque<Publish>,
     pub(super) queries: VecDeque<Query>,
+    /// Where the last answer that was read forwards ended.
+    pub(super) edge: Option<(Channel, Key)>,
     last_tag: Tag,
 }
 
@@ -32,8 +36,8 @@ impl Client {
     pub fn new(mut session: Session) -> Self {
         session.resume_for_client();
         session.give_whole_pages();
-        let (channels, publishes, queries, last_tag) = Default::default();
-        Self { session, channels, publishes, queries, last_tag }
+        let (channels, publishes, queries, edge, last_tag) = Default::default();
+        Self { session, channels, publishes, queries, edge, last_tag }
     }
 
     pub fn is_idle(&self) -> bool {

@@ -137,6 +137,14 @@ impl Window {
         Some(vec![Self { by_time, with_late: subcommand == "AFTER", ..start.towards(end, limit) }])
     }
 
+    /// A time names any message of its millisecond, so all but the first may be new to the client.
+    /// But one that goes on from the `edge` of its last answer has had them.
+    fn going_on(self, edge: Option<Key>) -> Self {
+        let is_time = self.with_late && self.after.id == Key::MAX.id;
+        let edge = edge.filter(|edge| is_time && millisecond(edge) == millisecond(&self.after));
+        Self { after: edge.unwrap_or(self.after), ..self }
+    }
+
     fn contains(&self, key: &Key) -> bool {
         (Excluded(self.after), self.before).contains(key)
     }
@@ -162,7 +170,8 @@ impl Client {
             let latest = |channel: &Channel| (channel.clone(), Point::END.towards(Point::START, 1));
             (Subject::Targets(windows[0]), self.channels.joined().map(latest).collect())
         } else if let Some(channel) = Channel::parse(params[1]) {
-            let plan = windows.into_iter().map(|window| (channel.clone(), window)).collect();
+            let edge = self.edge.as_ref().filter(|it| it.0 == channel).map(|it| it.1);
+            let plan = windows.into_iter().map(|it| (channel.clone(), it.going_on(edge))).collect();
             (Subject::Messages(channel), plan)
         } else {
             let details = [&subcommand, params[1], CHANNEL_RULE];
@@ -208,6 +217,12 @@ impl Client {
     fn answer_queries(&mut self, out: &mut Output) {
         let is_done = |query: &mut Query| query.scans.iter().all(|scan| scan.result.is_some());
         while let Some(query) = self.queries.pop_front_if(is_done) {
+            if let (Subject::Messages(channel), Some(scan)) = (&query.subject, query.scans.last())
+                && let Some(key) = scan.found.keys().next_back().filter(|_| scan.window.forwards)
+                && query.scans.iter().all(|scan| scan.result == Some(Ok(())) && scan.is_complete)
+            {
+                self.edge = Some((channel.clone(), *key));
+            }
             query.answer(out);
         }
     }

@@ -5,8 +5,8 @@
 
 use std::time::Duration;
 
-use ::client::Refusal;
 use ::client::wire::Tag;
+use ::client::{Code, Refusal};
 use base::{Key, Message};
 use tokio::time::Instant;
 
@@ -96,7 +96,15 @@ impl Client {
 
     pub(super) fn on_published(&mut self, tag: Tag, result: Result<(), Refusal>) {
         let Ok(index) = self.publishes.binary_search_by_key(&tag, |it| it.tag) else { return };
-        self.publishes[index].result = Some(result);
+        let publish = &mut self.publishes[index];
+        // Each keeper judges alone, so one may have taken what the others refuse.
+        publish.result = Some(result.map_err(|mut refusal| {
+            let is_for_debt = matches!(refusal.code, Code::Throttled | Code::OverQuota);
+            if is_for_debt && publish.key.is_some() && refusal.may_have_stored() {
+                refusal.message.to_mut().push_str("; it may have been stored all the same");
+            }
+            refusal
+        }));
     }
 
     /// When the echo that waits only for its channel must go without it.

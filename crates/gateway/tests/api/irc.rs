@@ -146,3 +146,12 @@ async fn a_sender_is_told_when_its_refused_message_appears() {
         "{said}"
     );
 }
+
+#[tokio::test]
+async fn a_message_that_keepers_refuse_for_the_allowance_is_said_to_be_perhaps_stored() {
+    let node = Node::start();
+    let mut irc = Irc::joined(&node).await;
+    node.core().refusal = Some(base::Refusal::NearAllowance);
+    let said = irc.ask("PRIVMSG #b :taken by one").await;
+    assert!(said[0].contains("may have been stored"), "{said:?}");
+}

@@ -11,7 +11,7 @@ mod wide;
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use base::{Instant, Key, MAX_RECORD, Message, NodeId, Now, Party, Refusal, Stamp, Topic, TopicId};
+use base::{Instant, Key, MAX_RECORD, Message, NodeId, Now, Party, Refusal, Topic, TopicId};
 use membership::Directory;
 use store::Direction;
 
@@ -344,9 +344,8 @@ impl History {
             }
             (Some(Waiting::Anchor), result) => {
                 paging.complete &= result.is_ok() && is_sure;
-                paging.from.marks = anchor::marks(&paging.from, group, &findings);
-                paging.signs.anchor =
-                    Some(paging.from.marks.oldest()).filter(|it| *it < Stamp::MAX);
+                (paging.from.marks, paging.signs.anchor) =
+                    anchor::marks(&paging.from, group, &findings);
                 Step::Scan
             }
             // The group has grown since the keepers were chosen.

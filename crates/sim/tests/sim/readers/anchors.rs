@@ -104,9 +104,21 @@ fn it_does_so_though_one_part_of_the_stream_was_seconds_behind() {
     name_each_live_message(20_000, Duration::from_millis(600), 3);
 }
 
-/// A lost packet can bring two messages to the stream's source in another order than to its fellows.
+/// A message that the stream's source has missed comes round by a spare.
 #[test]
-#[should_panic(expected = "it skips")]
 fn it_does_so_though_lost_packets_reorder_a_topic_without_chapters() {
     name_each_live_message(u64::MAX, Duration::from_millis(40), 40);
+}
+
+#[test]
+fn it_does_so_at_once_though_its_source_has_yet_to_copy_what_it_missed() {
+    for (seed, home) in (0..3).zip(0..3) {
+        let (mut world, keepers, [reader, writer]) = five(seed, None);
+        world.kill(keepers[home]);
+        let missed = publish(&mut world, writer, 1)[0];
+        publish(&mut world, writer, 1);
+        let last = world.history(reader, &topic(0)).unwrap().pop().unwrap().key;
+        let (read, _) = read_on(&mut world, reader, &mut Cursor::since(topic(0).id(), last), 10);
+        assert!(read.contains(&missed), "it skips what home {home} lacks");
+    }
 }
