@@ -128,6 +128,8 @@ async fn an_hour_ahead_for_one_publish_leaves_no_trace() {
     assert_eq!(before.0, 201);
     set_clock("+1h");
     assert_eq!(publish("during").await.0, 503);
+    let warning = node.endpoint().status().await.unwrap().warning;
+    assert!(warning.is_some_and(|it| it.contains("clock")));
     let doctor = Command::new(BINARY).args(["doctor", "--config"]).arg(&node.config).output();
     let findings = String::from_utf8(doctor.unwrap().stdout).unwrap();
     let is_about_it = |line: &str| line.starts_with("FAIL") && line.contains("ahead of the median");

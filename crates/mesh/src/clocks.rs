@@ -77,10 +77,16 @@ impl Clocks {
         self.sends.pop_front()
     }
 
+    pub fn check(&mut self, now: Now, links: &Links, directory: &Directory) -> Result<(), Refusal> {
+        let shared = self.is_shared(now, links, directory);
+        self.shared = Some(shared);
+        if shared { Ok(()) } else { Err(Refusal::OwnClock) }
+    }
+
     /// Half of the operators of the stores among the neighbours must agree, since stores are what
     /// would refuse.
-    pub fn check(&mut self, now: Now, links: &Links, directory: &Directory) -> Result<(), Refusal> {
-        let shared = self.shared.unwrap_or_else(|| {
+    pub fn is_shared(&self, now: Now, links: &Links, directory: &Directory) -> bool {
+        self.shared.unwrap_or_else(|| {
             let mut votes = Map::<_, i32>::default();
             for (id, link) in links.iter() {
                 if let Some(store) = directory.live_store(&link.peer) {
@@ -89,9 +95,7 @@ impl Clocks {
                 }
             }
             votes.values().map(|it| it.signum()).sum::<i32>() >= 0
-        });
-        self.shared = Some(shared);
-        if shared { Ok(()) } else { Err(Refusal::OwnClock) }
+        })
     }
 
     /// How far our clock is ahead of the middle one of the members that we have links to.

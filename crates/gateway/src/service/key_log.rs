@@ -58,7 +58,11 @@ pub struct Keys {
     queue: mpsc::SyncSender<Box<Queued>>,
     /// For the payloads that wait for the disk. If it hangs, they outlast their requests' leases.
     room: Arc<Share>,
+    fault: Fault,
 }
+
+/// When and why the last write failed, if it did.
+type Fault = Arc<Mutex<Option<(Instant, String)>>>;
 
 /// A publish on its way to the core.
 pub struct Outgoing {
@@ -86,9 +90,11 @@ impl Keys {
         let table = Arc::new(Mutex::new(table));
         let (queue, queued) = mpsc::sync_channel(MAX_QUEUED);
         let started = (now.instant, running);
-        let writer = Writer { folder, file: None, written, started, table: table.clone(), switch };
+        let keys = Self::new(table.clone(), config, queue);
+        let fault = keys.fault.clone();
+        let writer = Writer { folder, file: None, written, started, table, switch, fault };
         thread::Builder::new().name("gateway-keys".into()).spawn(move || writer.run(&queued))?;
-        Ok(Self::new(table, config, queue))
+        Ok(keys)
     }
 
     fn new(
@@ -97,7 +103,20 @@ impl Keys {
         queue: mpsc::SyncSender<Box<Queued>>,
     ) -> Self {
         let room = Pool::new(usize::MAX).share(limits::bytes(config.max_in_flight));
-        Self { table, max_keys: config.max_keys, doubted: Mutex::default(), queue, room }
+        Self {
+            table,
+            max_keys: config.max_keys,
+            doubted: Mutex::default(),
+            queue,
+            room,
+            fault: Fault::default(),
+        }
+    }
+
+    /// Why the last key could not be saved, while its publish may still be retried.
+    pub fn fault(&self) -> Option<String> {
+        let (at, cause) = self.fault.lock().clone()?;
+        (clock::now().instant - at < RETRY_WINDOW).then_some(cause)
     }
 
     pub fn count(&self) -> usize {
@@ -186,6 +205,7 @@ struct Writer {
     started: (Instant, Duration),
     table: Arc<Mutex<KeyTable>>,
     switch: Arc<Switch>,
+    fault: Fault,
 }
 
 impl Writer {
@@ -226,6 +246,7 @@ impl Writer {
             && let Err(error) = self.append(&bytes)
         {
             let message = format!("this node cannot save the idempotency key: {error}");
+            *self.fault.lock() = Some((clock::now().instant, message.clone()));
             let refusal = Refusal::new(Code::Unavailable, message);
             let keyed = publishes.extract_if(.., |publish| publish.key.is_some());
             keyed.for_each(|publish| self.switch.refuse(publish.call, refusal.clone()));
@@ -253,6 +274,7 @@ impl Writer {
         file.write_all(bytes)?;
         file.sync_data()?;
         self.file = Some((file, created));
+        *self.fault.lock() = None;
         Ok(())
     }
 }

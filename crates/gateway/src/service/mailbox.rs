@@ -8,6 +8,7 @@ use std::mem;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
 
+use arc_swap::ArcSwap;
 use base::{Message, NodeId, Topic};
 use client::{Code, Refusal};
 use mesh::{Cursor, Reply};
@@ -16,7 +17,7 @@ use tokio::sync::Notify;
 
 use super::limits::{Lease, Pool};
 use super::usage::{Kind, Usage};
-use crate::{irc, json};
+use crate::{Blocked, irc, json};
 
 /// A client takes this weight of live messages at a time, or one message that is heavier.
 pub const BITE: usize = 64 << 10;
@@ -78,7 +79,6 @@ impl Delivery {
 #[derive(Default)]
 pub struct Bundle {
     pub deliveries: Vec<Arc<Delivery>>,
-    size: usize,
     weight: usize,
     /// The mailboxes that it waits in.
     waiting: AtomicUsize,
@@ -93,7 +93,6 @@ impl Bundle {
                 bundles.push(Self::default());
             }
             let last = bundles.last_mut().expect("there is one by now");
-            last.size += size(&delivery.message);
             last.weight += weight;
             last.deliveries.push(delivery);
         }
@@ -166,6 +165,7 @@ pub struct Mailbox {
 pub struct Accounts {
     pub unread: Arc<Pool>,
     pub usage: Arc<Usage>,
+    pub blocked: Arc<ArcSwap<Blocked>>,
 }
 
 #[derive(Default)]
@@ -190,14 +190,22 @@ impl Mailbox {
     /// The node fetched each message once, so its `listeners` share that cost.
     pub fn deliver(&self, number: u64, bundles: &[Arc<Bundle>], listeners: usize) {
         self.post(bundles.iter().map(|bundle| {
-            let paid = self.charge(bundle.size, listeners);
+            let paid = self.charge(bundle.deliveries.iter().map(|it| &it.message), listeners);
             (number, paid.map_or_else(Item::Refusal, |()| Item::Bundle(bundle.clone())))
         }));
     }
 
     /// Live messages are charged as they are queued. A refusal takes their place, and ends their stream.
-    fn charge(&self, bytes: usize, listeners: usize) -> Result<(), Refusal> {
-        let Some(Accounts { usage, .. }) = &self.client else { return Ok(()) };
+    /// Those of a blocked origin will not be sent.
+    fn charge<'a>(
+        &self,
+        messages: impl IntoIterator<Item = &'a Message>,
+        listeners: usize,
+    ) -> Result<(), Refusal> {
+        let Some(Accounts { usage, blocked, .. }) = &self.client else { return Ok(()) };
+        let blocked = blocked.load();
+        let bytes =
+            messages.into_iter().filter(|it| !blocked.origins.contains(&it.origin)).map(size).sum();
         usage.check(Kind::Read).map(|()| usage.add_shared(bytes, listeners))
     }
 
@@ -279,7 +287,7 @@ impl Mailbox {
         let (was_empty, mut added) = (state.mail.letters.is_empty(), 0);
         for (number, mut item) in items {
             if let Item::Reply(Reply::Event(event)) = &item
-                && let Err(refusal) = self.charge(size(&event.message), 1)
+                && let Err(refusal) = self.charge([&event.message], 1)
             {
                 item = Item::Refusal(refusal);
             }

@@ -75,7 +75,7 @@ pub struct Service {
     pub users: Users,
     pub switch: Arc<Switch>,
     pub activity: Mutex<Activity>,
-    blocked: ArcSwap<Blocked>,
+    blocked: Arc<ArcSwap<Blocked>>,
     hub: Hub,
     keys: Keys,
     tries: Mutex<Tries>,
@@ -114,12 +114,14 @@ impl Service {
         let topics = Topics::open(&host)?;
         let pools = Pools::new(config, connections);
         let max_backlog = limits::bytes(config.max_backlog);
-        let switch = Arc::new(Switch::new(host.wake, max_backlog, pools.unread.clone()));
+        let blocked = Arc::new(ArcSwap::from_pointee(config.blocked.clone()));
+        let switch =
+            Arc::new(Switch::new(host.wake, max_backlog, pools.unread.clone(), blocked.clone()));
         Ok(Self {
             id: host.identity.id(),
             topics,
             users: Users::open(config, &host.home, &host.data, host.identity.id(), pools.clone())?,
-            blocked: ArcSwap::from_pointee(config.blocked.clone()),
+            blocked,
             hub: Hub::new(switch.clone()),
             keys: Keys::open(host.data.join(KEYS_FOLDER), config, switch.clone())?,
             switch,
@@ -186,7 +188,9 @@ impl Service {
 
     pub async fn status(&self) -> Result<Box<mesh::Status>, Refusal> {
         match self.ask(Command::Status).await? {
-            Reply::Status(status) => {
+            Reply::Status(mut status) => {
+                let own = self.users.suspension().map(str::to_owned).or_else(|| self.keys.fault());
+                status.warning = own.or(status.warning);
                 let amounts = status.allowance.map(|it| [it.store_bytes, it.read_bytes]);
                 let stores = status.allowance.map_or(0, |it| it.stores);
                 self.users.commons.set_allowance(amounts.unwrap_or([u64::MAX; 2]), stores);

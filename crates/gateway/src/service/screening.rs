@@ -56,7 +56,11 @@ impl Session {
                         ended.push(tag);
                         outcome = Outcome::Refused(refusal);
                     } else if blocked.origins.contains(&event.message.origin) {
-                        continue;
+                        // Its cursor goes alone, or each resume would read them all again.
+                        if !self.subscriptions.renews {
+                            continue;
+                        }
+                        outcome = Outcome::Subscribed(event.cursor.clone());
                     }
                 }
                 Outcome::Page(_, page, _) if !self.gives_whole_pages => {

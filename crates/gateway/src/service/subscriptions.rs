@@ -38,7 +38,7 @@ pub struct Subscriptions {
     lease: Lease,
     listener: Listener,
     /// The client takes a later cursor that comes with no message.
-    renews: bool,
+    pub(super) renews: bool,
 }
 
 struct Subscription {

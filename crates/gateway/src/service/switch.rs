@@ -9,6 +9,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
+use arc_swap::ArcSwap;
 use client::Refusal;
 use foldhash::HashMap;
 use mesh::{Call, Command, Reply};
@@ -19,6 +20,7 @@ use super::limits::Pool;
 use super::mailbox::{Accounts, Item, Mailbox, fell_behind};
 use super::reads::{Reads, Turns};
 use super::{User, too_late};
+use crate::Blocked;
 
 /// New work is refused while a command has waited this long for the core.
 const MAX_WAIT: Duration = Duration::from_secs(2);
@@ -36,6 +38,7 @@ pub struct Switch {
     reads: Mutex<Reads>,
     max_backlog: usize,
     unread: Arc<Pool>,
+    blocked: Arc<ArcSwap<Blocked>>,
 }
 
 impl Switch {
@@ -43,6 +46,7 @@ impl Switch {
         wake: Box<dyn Fn() + Send + Sync>,
         max_backlog: usize,
         unread: Arc<Pool>,
+        blocked: Arc<ArcSwap<Blocked>>,
     ) -> Self {
         Self {
             commands: Mutex::default(),
@@ -54,6 +58,7 @@ impl Switch {
             reads: Mutex::default(),
             max_backlog,
             unread,
+            blocked,
         }
     }
 
@@ -63,7 +68,11 @@ impl Switch {
     }
 
     pub(super) fn connect_user(self: &Arc<Self>, user: &User) -> Line {
-        let accounts = Accounts { unread: self.unread.clone(), usage: user.usage.clone() };
+        let accounts = Accounts {
+            unread: self.unread.clone(),
+            usage: user.usage.clone(),
+            blocked: self.blocked.clone(),
+        };
         self.add_line(user.number, Mailbox::new(self.max_backlog, Some(accounts)))
     }
 

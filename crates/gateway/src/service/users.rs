@@ -28,6 +28,8 @@ const FOCUS_FILE: &str = "usage-by-place.json";
 const USAGE_PACE: u64 = 1000;
 const MAX_USERS: usize = 100_000;
 const MAX_NAME: usize = 32;
+const SUSPENDED: &str =
+    "this node was restored from a backup; its operator must run `ledgerpost user confirm`";
 const NAME_RULE: &str = "a name is 1 to 32 letters, digits, '-' or '_', and starts with a letter";
 
 /// What the admin chooses about a user.
@@ -133,15 +135,17 @@ impl Users {
             Some(user) if user.is_admin || !self.suspended.load(Relaxed) => {
                 user.check().map(|()| user.clone())
             }
-            Some(_) => Err(Refusal::new(
-                Code::Unavailable,
-                "this node was restored from a backup; its operator must run `ledgerpost user confirm`",
-            )),
+            Some(_) => Err(Refusal::new(Code::Unavailable, SUSPENDED)),
             None => Err(Refusal::new(
                 Code::Unauthorized,
                 "the token is unknown or revoked; ask the operator",
             )),
         }
+    }
+
+    /// Why no user but the admin is served, if so.
+    pub(super) fn suspension(&self) -> Option<&'static str> {
+        self.suspended.load(Relaxed).then_some(SUSPENDED)
     }
 
     pub(super) fn are_restored(&self) -> bool {

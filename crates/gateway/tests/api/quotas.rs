@@ -232,3 +232,22 @@ async fn a_publish_whose_key_cannot_be_saved_does_not_count() {
     assert_eq!(failure(request.header("Idempotency-Key", "k").body("m")).await, "503 unavailable");
     assert_eq!(used(&node).await[0].publish, 0);
 }
+
+#[tokio::test]
+async fn a_blocked_origins_live_messages_cost_nothing_and_move_the_cursor() {
+    let spammer = base::Identity::from_seed([9; 32]);
+    let node = Node::with(|config, _| config.blocked.origins = [spammer.id()].into());
+    let ada = node.user("ada", 1000).await;
+    let stream = || node.anonymous(Method::GET, "/v1/topics/a/events").bearer_auth(&ada);
+    let mut events = Events::open(stream()).await;
+    (0..100).for_each(|at| node.core().plant(&spammer, "a", at, "spam"));
+    send(node.post(MESSAGES, &PAYLOAD[..])).await;
+    let mut cursors = Vec::new();
+    while let Some(line) = events.line().await.filter(|line| !line.starts_with("data")) {
+        cursors.extend(line.strip_prefix("id: ").map(str::to_owned));
+    }
+    assert_eq!(used(&node).await[0].read, 1000);
+    let last_of_spam = cursors.iter().nth_back(1).expect("only the message had a cursor");
+    Events::open(stream().header("last-event-id", last_of_spam)).await.next().await.unwrap();
+    assert!(used(&node).await[0].read < 3000);
+}

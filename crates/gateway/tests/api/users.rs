@@ -81,6 +81,24 @@ async fn a_backup_revives_no_token_or_else_says_that_it_may_have() {
     for _ in 0..2 {
         assert_eq!(after_restart(&mut node).await, (503, true));
     }
+    assert!(warning(&node).await.contains("user confirm"));
+}
+
+async fn warning(node: &Node) -> String {
+    let (_, health) = send(node.anonymous(Method::GET, "/v1/health")).await;
+    health["warning"].as_str().unwrap_or_default().to_owned()
+}
+
+#[tokio::test]
+async fn health_warns_while_keys_cannot_be_saved() {
+    let node = Node::start();
+    let folder = node.home.path().join("data/idempotency");
+    let publish = || send(node.post("/v1/topics/a/messages", "x").header("idempotency-key", "k"));
+    fs::remove_dir(&folder).unwrap();
+    assert_eq!(publish().await.0, 503);
+    assert!(warning(&node).await.contains("cannot save the idempotency key"));
+    fs::create_dir(&folder).unwrap();
+    assert_eq!((publish().await.0, &*warning(&node).await), (201, ""));
 }
 
 #[tokio::test]

@@ -26,12 +26,13 @@ impl Core {
             save_fault: self.save_fault,
         };
         let spent = self.ledger.allowances().is_spent(self.now.instant);
+        let is_timely = self.clocks.is_shared(self.now, &self.links, health.directory);
         Status {
             id: self.id,
             not_ready: health
                 .not_ready(store.as_ref())
                 .or(spent.then(|| Refusal::OwnBudget.to_string())),
-            warning: health.warning(),
+            warning: (!is_timely).then(|| Refusal::OwnClock.to_string()).or(health.warning()),
             twin: self.twin.other(),
             member: health.is_member(),
             cell: self.links.cell().index(),
