@@ -29,5 +29,9 @@
 A cursor from a backward page is 11 characters longer too, and a keeper's answer to such a page 7 bytes. It is not told of what had expired before its reader paged past that place.
 
 **What is left.** A cursor that is made from a key alone has no such time, so its key decides.
-A step of the arrival clock can make older cursors say it [where keepers are new](using-the-clock-up.md). Where only two keepers are read, one can.
+Where only two keepers are read, one can make a cursor say it.
+
+So can a liar that alone answers a partial page, by giving an old mark. That no longer works before anything can have expired (`one_liar_among_three_makes_no_new_cursor_expire`), but does later
+(`nor_does_that_liar_once_the_network_is_older_than_its_retention`). No rule can be right there for a node that has heard no other keeper. Its only other witness is its wall clock. An honest keeper a retention ago,
+read by a node whose clock was that far ahead, gives the very same cursor, and that reader must be told. The vain notice is the lesser harm.
 A machine that sleeps for a retention stops the clock that would show it.

@@ -23,12 +23,14 @@ Both come from reading the code.
 - **A pointer's `closed`** lets readers skip a chapter once the home's clock has passed its closing time. If the chapter's own clock lagged by seconds, a publish could still be acknowledged there.
   A writer now also goes home once its own reading of the home's clock has passed that time. Without that, a cursor misses the message in `a_writer_that_hears_that_the_home_is_past_a_chapters_end_goes_home`.
 
-  **Not fixed:** the liar also steps the home's clock, and neither the writer nor the chapter's keepers can hear of it. A late message is then acknowledged in a chapter that a new cursor has
-  left. History still has it (`a_false_word_that_a_chapter_has_closed_hides_nothing_after_a_step_of_the_clock`).
+  The liar could also step the home's clock, while neither the writer nor the chapter's keepers could hear of it. A late message was then acknowledged in a chapter that a new cursor had
+  left (`a_false_word_that_a_chapter_has_closed_hides_nothing_after_a_step_of_the_clock`). A writer now counts on a chapter for a bounded time after it last heard the home: twice the lease, and 8 s.
+  The word counts once two keepers of the home have passed the closing time, and each either has seen no step for that long, or would have passed it without its recent steps.
 
-  **Tried:** readers ignore `closed`, and ask each chapter. That cures it, but three tests of `chapters/outages.rs` then fail with no liar: while two keepers of the home are down,
-  streams give old messages, and a cursor grows to 7,910 characters. It was undone. A writer could ask the home after each proof, but chapters exist to spare the home that.
-  What should work is a pointer that carries the signed clocks of the closed chapter's keepers. That was not built.
+  **Cost.** An answer about the contents is about 12 bytes longer. After a step, as at a cold start, readers ask the chapters that it closed themselves, for up to that time.
+
+  **Rejected.** Ignoring `closed` failed three tests of `chapters/outages.rs` with no liar: while two keepers of the home were down, streams gave old messages, and a cursor grew to 7,910 characters.
+  A writer that asks the home after each proof, or within a fixed minute, would send every occasional writer there. Signed clocks of the chapter's keepers cannot be checked once those have changed.
 - **A keeper's load** could have each of its chapters left after 4 s. Bytes now take two keepers' word, and one limit counts down to a sixteenth of the next (`one_keeper_cannot_say_that_a_chapter_is_full_and_a_small_one_is_heeded`).
 
 Once reads took four keepers, the planner also counted a spare's room in choosing a place. On a network that was four fifths full, up to 2% of publishes then met a full home. It counts the first three again.

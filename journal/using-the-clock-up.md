@@ -18,8 +18,13 @@ One revoked key made every cursor say `expired`. And if a wall clock had been pa
 Publishes that were stamped after the overflow wrapped to zero. They are in pages, but a cursor that had passed their keys does not get them.
 One live liar can still step the clock again and again, and each step holds writes up. One of over a retention also had older cursors say `expired`, as reading the code showed: a keeper took today's clock less the retention.
 It now saves sixteen readings in a retention, and goes by the first that follows what has expired (`a_keeper_that_steps_the_clock_makes_no_cursor_expire`). That costs 6 bytes in a forward page's answers, as a chapter's lease can no longer be told from the clock.
-A cursor still says it up to two days early, or at once if two of the keepers that are read came after the step (`nor_does_it_once_its_fellows_have_new_disks`).
-Readings are not taught to newcomers, since a false one would give silence where messages had expired, which is worse.
+A cursor still says it up to two days early.
+
+Keepers that came after the step had no such readings, and said it at once (`nor_does_it_once_its_fellows_have_new_disks`, `in_an_old_network_such_a_cursor_expires_after_a_retention`). Fellows now tell each other theirs, some 300 bytes
+every five minutes. A store fills what it has missed with the second lowest, since one that is falsely low would give silence where messages had expired.
+
+A tester of operations met the same after an upgrade under a retention of four minutes: a group that starts steps its clock by five, and the earlier release had saved no readings. The clock at its stop now serves as the first
+(`the_clocks_step_at_an_upgrade_makes_no_cursor_older`).
 
 The clock also capped the date of a copy. So a keeper could step it, hand out copies dated centuries ahead, and keep their segments from ever being freed. The clock now
 adds at most 30 days to the time that the store, or two of its fellows, know otherwise (`a_keeper_that_steps_the_clock…`).

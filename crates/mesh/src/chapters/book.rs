@@ -8,14 +8,12 @@ use super::contents::Reading;
 use super::place::unread;
 use crate::api::Page;
 use crate::wire::arrival::{Came, DATE_SPREAD};
-use crate::wire::chapter::{LONGEST_LEASE, Pointer, Terms, longest_lease};
+use crate::wire::chapter::{
+    LONGEST_LEASE, MARGIN, Pace, Pointer, SMALL_STEP, Terms, longest_lease, span,
+};
 use crate::wire::cursor::{Cursor, Reach};
 use crate::wire::frame::Finding;
 
-/// An arrival counts as in time only by this much, since a proof's date is rounded down.
-pub const MARGIN: Duration = Duration::from_secs(2);
-/// A chapter closes this long after its range ends, and a sixteenth of its lease for slow clocks.
-pub const GRACE: Duration = MARGIN.saturating_add(Duration::from_secs(2));
 /// A publish is not begun in a chapter that has less time left.
 const LAST_CALL: Duration = MARGIN.saturating_add(Duration::from_secs(1));
 /// A writer looks for new chapters about eight times in a lease, within these bounds.
@@ -38,13 +36,29 @@ pub struct Chapter {
     is_confirmed: bool,
     /// A quorum of its keepers has passed its closing time.
     is_closed: bool,
+    /// Every writer knows that it has closed, whatever it has last heard of the home.
+    has_lapsed: bool,
+    /// The longest [`Self::span`] that any of its pointers gives.
+    longest_span: Duration,
     shunned_until: Instant,
 }
 
 impl Chapter {
     /// A time before its pointer was written, by the arrival clock. None of its messages came earlier.
     pub fn opens(&self) -> Stamp {
-        self.terms.closes - 2 * (self.terms.until - self.pointer.sent_at + GRACE)
+        self.terms.closes - self.span()
+    }
+
+    /// It is open for less than this. No writer counts on it for longer without word from the home.
+    fn span(&self) -> Duration {
+        span(self.terms.until - self.pointer.sent_at)
+    }
+
+    /// Whether it has lapsed, going by one keeper of the home.
+    fn has_lapsed_at(&self, (clock, pace): (Stamp, Pace)) -> bool {
+        let is_heard = pace.calm >= self.longest_span + MARGIN;
+        let known = if is_heard { pace.unstepped.max(clock - SMALL_STEP) } else { pace.unstepped };
+        self.terms.closes <= known.min(clock)
     }
 }
 
@@ -145,15 +159,28 @@ impl Book {
         let Ok(Pointer { terms, closed }) = codec::decode(payload) else { return true };
         let id = terms.id(self.topic);
         let is_usable = terms.from < terms.until && terms.until - pointer.sent_at <= LONGEST_LEASE;
-        if !is_usable || self.chapters.contains_key(&id) {
+        let (is_confirmed, is_closed, has_lapsed, longest_span, shunned_until) = Default::default();
+        let mut chapter = Chapter {
+            id,
+            terms,
+            pointer,
+            is_confirmed,
+            is_closed,
+            has_lapsed,
+            longest_span,
+            shunned_until,
+        };
+        chapter.longest_span = chapter.span();
+        if !is_usable {
+            return true;
+        } else if let Some(known) = self.chapters.get_mut(&id) {
+            known.longest_span = known.longest_span.max(chapter.longest_span);
             return true;
         } else if self.chapters.len() >= MAX_CHAPTERS {
             return false;
         }
         self.closed = self.closed.max(closed);
-        let (is_confirmed, is_closed, shunned_until) = Default::default();
         let at = self.chapters.partition_point(|_, it| it.terms.closes <= terms.closes);
-        let chapter = Chapter { id, terms, pointer, is_confirmed, is_closed, shunned_until };
         self.chapters.shift_insert(at, id, chapter);
         true
     }
@@ -177,6 +204,10 @@ impl Book {
         let mut marks: Vec<_> = page.newer.front().1.iter().map(|it| it.1).collect();
         marks.sort_unstable();
         self.passed = marks.into_iter().nth_back(1).unwrap_or_default().max(self.passed);
+        for chapter in self.chapters.values_mut().filter(|it| !it.has_lapsed) {
+            let words = page.signs.paces.iter().filter(|it| chapter.has_lapsed_at(**it));
+            chapter.has_lapsed = words.count() > 1;
+        }
         if reading.is_whole {
             self.cursor.clone_from(&page.newer);
         }
@@ -219,8 +250,14 @@ impl Book {
         }
     }
 
+    /// A planner's word may be false, so it counts only once no writer would use the chapter anyway.
     pub fn is_closed(&self, chapter: &Chapter) -> bool {
-        chapter.is_closed || chapter.terms.closes <= self.closed.min(self.passed())
+        chapter.is_closed || chapter.has_lapsed && chapter.terms.closes <= self.closed
+    }
+
+    /// Whether readers may by now take that word of the chapter `id`, which `closes` then.
+    pub fn may_have_lapsed(&self, now: Instant, id: TopicId, closes: Stamp) -> bool {
+        self.clock(now) >= closes || self.get(id).is_some_and(|it| now - self.heard.1 > it.span())
     }
 
     /// A quorum of a chapter's keepers has just shown an arrival clock of at least `clock`.

@@ -8,10 +8,10 @@ use std::time::Duration;
 use base::{COPIES, Draft, Instant, Map, NodeId, Now, Stamp, Topic, TopicId, codec};
 use membership::Directory;
 
-use super::book::{Book, GRACE, MAX_CHAPTERS};
+use super::book::{Book, MAX_CHAPTERS};
 use super::calls::{Calls, Purpose};
 use crate::keeper::Alarm;
-use crate::wire::chapter::{Load, Pointer, Terms};
+use crate::wire::chapter::{GRACE, Load, Pointer, Terms};
 use crate::wire::frame::{Finding, Found, Question};
 
 /// Places that are weighed for each chapter.

@@ -11,11 +11,12 @@ use arrayvec::ArrayVec;
 use base::{Bucket, GROUP, Instant, Key, Map, NodeId, Now, Record, Stamp, TopicId, codec};
 use serde::{Deserialize, Serialize};
 
-use super::book::{Book, GRACE, MARGIN, arrival, is_timely};
+use super::book::{Book, arrival, is_timely};
 use super::calls::{Action, Calls, Purpose};
 use super::{Chapters, Context};
 use crate::api::{self, Call, MAX_BEHIND};
 use crate::wire::arrival::Came;
+use crate::wire::chapter::{GRACE, MARGIN};
 use crate::wire::frame::{Finding, Question};
 
 /// Any more are not looked for. Those that a keeper finds may take half.

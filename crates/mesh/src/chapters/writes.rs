@@ -5,11 +5,12 @@ use std::time::Duration;
 use base::{Instant, Map, Party, Record, Refusal, Set, Stamp, TopicId};
 use membership::Directory;
 
-use super::book::{Book, Chapter, MARGIN};
+use super::book::{Book, Chapter};
 use super::calls::{Action, Calls};
 use super::strays::{Closing, Note, Strays, Target};
 use crate::api::{Call, Published, Reply};
 use crate::client::Unplaced;
+use crate::wire::chapter::MARGIN;
 
 /// A chapter that has failed a publish gets no other for this long.
 const SHUNNED: Duration = Duration::from_secs(10);
@@ -75,10 +76,9 @@ impl Writes {
             return Some(result);
         };
         let chapter = target.chapter;
-        // Readers may take a planner's word that it has closed, once the home's clock has passed that time.
-        let at_home = books.get(&record.topic()).map_or(Stamp(0), |book| book.clock(now));
-        let is_late =
-            result.as_ref().is_ok_and(|it| it.arrived + MARGIN > closes || at_home >= closes);
+        let book = books.get(&record.topic());
+        let has_lapsed = book.is_some_and(|book| book.may_have_lapsed(now, chapter, closes));
+        let is_late = result.as_ref().is_ok_and(|it| it.arrived + MARGIN > closes || has_lapsed);
         if is_late || result.as_ref().is_err_and(|it| *it != Refusal::NeverStored) {
             let is_for_load = result.as_ref().is_err_and(|it| it.is_for_load());
             let note = if is_for_load { Note::Deferred } else { Note::Due };

@@ -9,7 +9,7 @@ use store::{Answer, Direction, Entry, Query, Scan, Stored};
 use super::Duty;
 use crate::api::MAX_PAGE;
 use crate::wire::arrival::published_since;
-use crate::wire::chapter::Load;
+use crate::wire::chapter::{Load, Pace};
 use crate::wire::cursor::Reach;
 use crate::wire::frame::{
     Finding, Found, MAX_ANSWER, MAX_CACHED, Print, Question, Read, Reading, ShortId,
@@ -24,6 +24,8 @@ pub struct Position {
     /// It has been caught up for this long.
     pub ready_for: Duration,
     pub reach: Reach,
+    /// For a topic's contents.
+    pub pace: Option<Pace>,
     /// Marks up to this one may have been given from another disk, by a twin.
     pub foreign: Stamp,
     pub excused: u8,
@@ -119,6 +121,7 @@ impl Answering {
             renewed: until < at.mark.min(at.clock - at.ready_for),
             lap_age: u8::try_from((at.clock - until).as_secs()).unwrap_or(u8::MAX),
             reach: (onward || fetch || read.topic.is_chapter()).then_some(at.reach),
+            pace: at.pace,
             earliest: if is_back { until } else { Stamp(0) },
             late: Vec::new(),
             found: at

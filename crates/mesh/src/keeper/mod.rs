@@ -154,15 +154,14 @@ impl Keeper {
             intact,
             seed,
         };
+        let replica = Replica::new(replica, directory, now);
+        let mut retention =
+            Retention::new(now, retention, condition.last_stored, saved.count.as_deref());
+        replica.left_off().into_iter().for_each(|clock| retention.resume(clock));
         Self {
             id: identity.id(),
-            replica: Replica::new(replica, directory, now),
-            retention: Retention::new(
-                now,
-                retention,
-                condition.last_stored,
-                saved.count.as_deref(),
-            ),
+            replica,
+            retention,
             inspections: Inspections::new(now.instant, identity.id(), !seed),
             writes: Writes::new(now.instant, condition.last_arrival),
             weights: Weights::new(now.instant, holdings, condition.last_stored, largest_chapter),

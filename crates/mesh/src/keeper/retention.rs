@@ -14,9 +14,9 @@ use base::{COPIES, Instant, Map, NodeId, Now, Stamp, TopicId, codec};
 use serde::{Deserialize, Serialize};
 use store::Expiry;
 
-use super::readings::Readings;
+use super::readings::{Calm, MAX_TOLD, Readings};
 use crate::api::{MAX_AHEAD, MAX_BEHIND, RETENTION};
-use crate::wire::chapter::head_start;
+use crate::wire::chapter::{Pace, head_start, longest_span};
 use crate::wire::cursor::Reach;
 use crate::wire::keeping::Reckoning;
 
@@ -29,9 +29,8 @@ const MIN_PERIOD: Duration = Duration::from_secs(1);
 const MAX_PERIOD: Duration = Duration::from_secs(300);
 /// Wall clocks that are no further ahead of the count agree with it.
 const TOLERANCE: Duration = Duration::from_secs(1);
-/// Counts differ as the clocks did that began them, so a message is kept for this part of its time
-/// more: an hour in 30 days.
-const MARGIN: u32 = 720;
+/// Counts differ as the clocks did that began them, so a message is kept somewhat longer.
+const MARGIN: u32 = Expiry::MARGIN;
 
 pub struct Retention {
     setting: Duration,
@@ -57,6 +56,7 @@ pub struct Retention {
     /// See [`Reckoning::dawn`]. Zero for a network that began before stores kept it.
     dawn: Cell<Stamp>,
     readings: Readings,
+    calm: Calm,
     next_save: Instant,
 }
 
@@ -79,6 +79,7 @@ struct Heard {
     count: Option<Stamp>,
     wall: Stamp,
     gone: Stamp,
+    readings: Box<[(Duration, Stamp)]>,
     at: Instant,
     ran: Duration,
 }
@@ -120,6 +121,7 @@ impl Retention {
             gone,
             dawn: Cell::new(dawn),
             readings: codec::decode(rest).unwrap_or_default(),
+            calm: Calm::new(now.instant),
             next_save: now.instant,
         }
     }
@@ -212,16 +214,37 @@ impl Retention {
         let sent = if self.gone > self.dawn.get() { self.gone } else { Stamp(0) };
         let age = age.min(self.expiry.retention);
         let then = self.count.map_or(Stamp::MAX, |count| self.readings.at(count - age));
+        // Only its fellows can assure it that nothing has expired.
+        let sent = sent.max(Stamp(self.group.is_none().into()));
         Reach { sent, arrived: then.min(clock - age), age }
+    }
+
+    pub fn pace(&self, now: Instant, clock: Stamp) -> Pace {
+        let long = longest_span(self.expiry.retention);
+        let unstepped = self.count.map_or(Stamp(0), |count| self.readings.unstepped(count, long));
+        Pace { unstepped, calm: self.calm.lasted(now, clock).unwrap_or_default() }
+    }
+
+    /// The last life ended with the arrival clock at `clock`. An earlier release saved no readings,
+    /// and the clock steps when a whole group starts.
+    pub fn resume(&mut self, clock: Stamp) {
+        if let Some(count) = self.grounded().filter(|_| self.readings == Readings::default()) {
+            self.readings.add(count, clock, self.expiry.retention);
+        }
     }
 
     /// Call after each tick. The arrival `clock` of a store that `is_ready` is that of its fellows.
     pub fn note_clock(&mut self, now: Instant, clock: Stamp, is_ready: impl FnOnce() -> bool) {
         let retention = self.expiry.retention;
+        self.calm.note(now, clock);
         if let Some(count) = self.count.filter(|_| self.group.is_some())
             && self.readings.is_due(count, retention)
             && is_ready()
         {
+            let heard = self.fellows.values().filter_map(|fellow| fellow.heard.as_ref());
+            let told =
+                heard.map(|it| Readings::from_ages(&it.readings, count - (self.ran.0 - it.ran)));
+            self.readings.learn(&told.collect::<Vec<_>>(), count, retention);
             self.readings.add(count, clock, retention);
             self.next_save = now;
         }
@@ -230,7 +253,8 @@ impl Retention {
     pub fn reckoning(&self, now: Now) -> Reckoning {
         let count = self.grounded().map(|count| count + self.step(now.instant));
         let (dawn, gone) = (self.dawn.get(), self.gone);
-        Reckoning { setting: self.setting, count, wall: now.wall, dawn, gone }
+        let readings = count.map(|count| self.readings.to_ages(count)).unwrap_or_default();
+        Reckoning { setting: self.setting, count, wall: now.wall, dawn, gone, readings }
     }
 
     /// Takes the answer to a question that was `asked` at that time.
@@ -243,7 +267,9 @@ impl Retention {
             self.next_save = now;
         }
         self.dawn.update(|dawn| dawn.min(it.dawn));
-        fellow.heard = Some(Heard { count: it.count, wall: it.wall, gone: it.gone, at: now, ran });
+        let readings = it.readings.into_iter().take(MAX_TOLD).collect::<Box<_>>();
+        fellow.heard =
+            Some(Heard { count: it.count, wall: it.wall, gone: it.gone, readings, at: now, ran });
         fellow.next_ask = now + if it.count.is_some() { period } else { MIN_PERIOD };
         let heard = self.fellows.values().filter_map(|fellow| fellow.heard.as_ref());
         let counts = heard.filter_map(|it| Some(it.count? + (ran - it.ran)));

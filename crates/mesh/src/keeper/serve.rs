@@ -157,6 +157,7 @@ impl Keeper {
             ready_for: now.instant
                 - self.replica.ready_since(read.topic.prefix()).unwrap_or(self.changed),
             reach: self.retention.reach(clock),
+            pace: read.topic.is_contents().then(|| self.retention.pace(now.instant, clock)),
             excused: self.replica.excused(read.topic.prefix()),
             has_chapters: self.has_chapters(read.topic),
             holds_all: self.replica.holds_all(read.topic.prefix()),

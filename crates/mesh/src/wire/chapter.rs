@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use base::{Key, NodeId, Stamp, TopicId, codec};
+use base::{GROUP, Key, NodeId, Stamp, TopicId, codec};
 use base64::Engine;
 use base64::engine::general_purpose::URL_SAFE_NO_PAD;
 use serde::{Deserialize, Serialize};
@@ -14,6 +14,12 @@ use crate::wire::frame::Finding;
 pub const MAX_NAMED: usize = 256;
 /// No writer uses a chapter that ends longer after its pointer was written, whatever the retention.
 pub const LONGEST_LEASE: Duration = Duration::from_secs(365 * 24 * 3600);
+/// An arrival counts as in time only by this much, since a proof's date is rounded down.
+pub const MARGIN: Duration = Duration::from_secs(2);
+/// A chapter closes this long after its range ends, and a sixteenth of its lease for slow clocks.
+pub const GRACE: Duration = MARGIN.saturating_add(Duration::from_secs(2));
+/// Keepers' clocks keep in time with each other by steps far smaller than this.
+pub const SMALL_STEP: Duration = Duration::from_secs(1);
 /// Joins the parts of a cursor's text.
 pub const JOINT: char = '.';
 
@@ -68,6 +74,26 @@ pub fn longest_lease(retention: Duration) -> Duration {
     (head_start(retention) * 2 / 5).min(LONGEST_LEASE)
 }
 
+/// No writer counts on a chapter for longer than this without word from the home.
+pub fn longest_span(retention: Duration) -> Duration {
+    span(longest_lease(retention)) + MARGIN
+}
+
+/// A chapter that ends so long after its pointer was written is open for less than this.
+pub fn span(lease: Duration) -> Duration {
+    2 * (lease + GRACE)
+}
+
+/// How a keeper's arrival clock has run. A writer that is cut off from it hears of no step, and goes
+/// on using a chapter for as long as that had left.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct Pace {
+    /// What it would show without the steps of the last [`longest_span`].
+    pub unstepped: Stamp,
+    /// It has not stepped for so long.
+    pub calm: Duration,
+}
+
 /// What a topic or a chapter weighs on one keeper.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Load {
@@ -88,6 +114,8 @@ pub struct Signs {
     /// The middle ones of their arrival clocks and, for a page that is read forwards, of their reaches.
     pub(crate) clock: Stamp,
     pub(crate) reach: Option<Reach>,
+    /// For a topic's contents: each one's arrival clock, and how that has run.
+    pub(crate) paces: [(Stamp, Pace); GROUP],
     /// The least [`Finding::earliest`] of all rounds.
     pub(crate) earliest: Option<Stamp>,
 }
@@ -103,6 +131,8 @@ impl Signs {
         self.has_chapters |= findings.clone().any(|it| it.has_chapters);
         self.clock = middle(findings.clone().map(|it| it.position)).unwrap_or_default();
         self.earliest = findings.clone().map(|it| it.earliest).chain(self.earliest).min();
+        let mut paces = findings.clone().filter_map(|it| Some((it.position, it.pace?)));
+        self.paces = std::array::from_fn(|_| paces.next().unwrap_or_default());
         let reaches = findings.flat_map(|it| it.reach);
         let age = middle(reaches.clone().map(|it| it.age)).unwrap_or_default();
         let (sent, arrived) = (reaches.clone().map(|it| it.sent), reaches.map(|it| it.arrived));

@@ -67,6 +67,7 @@ pub struct Cursor {
 /// How far a keeper's history reaches back: by its messages' own times, and by their arrivals.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Reach {
+    /// Zero while the network is too young for anything to have expired.
     pub sent: Stamp,
     pub arrived: Stamp,
     /// How long ago that was. The arrival clock may have stepped since.
@@ -135,7 +136,9 @@ impl Cursor {
         let may_lack_late = read_to > Stamp(0) && read_to < reach.arrived;
         let may_lack_next =
             !self.at_end && self.through > Key::MIN && self.through.sent_at < reach.sent;
-        self.unread_since < reach.arrived && (may_lack_late || may_lack_next)
+        reach.sent > Stamp(0)
+            && self.unread_since < reach.arrived
+            && (may_lack_late || may_lack_next)
     }
 
     /// When its reader last lacked nothing, by the arrival clock. Zero if that is not known.

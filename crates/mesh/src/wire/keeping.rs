@@ -23,7 +23,7 @@ pub enum KeeperNote {
 }
 
 /// One store's view of the time, and of how long messages are kept.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Reckoning {
     /// Its operator's `store.retention`.
     pub setting: Duration,
@@ -34,4 +34,6 @@ pub struct Reckoning {
     pub dawn: Stamp,
     /// It may lack messages that were stored before this.
     pub gone: Stamp,
+    /// What its arrival clock showed, each time so long before its count.
+    pub readings: Vec<(Duration, Stamp)>,
 }

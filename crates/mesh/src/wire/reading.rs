@@ -5,7 +5,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use store::Direction;
 
-use crate::wire::chapter::Load;
+use crate::wire::chapter::{Load, Pace};
 use crate::wire::cursor::{Marks, Place, Reach};
 use crate::wire::frame::{MAX_ANSWER, Print, ShortId};
 
@@ -98,6 +98,8 @@ pub struct Finding {
     pub has_chapters: bool,
     /// For a fetch, and for a page that is read forwards.
     pub reach: Option<Reach>,
+    /// For a topic's contents.
+    pub pace: Option<Pace>,
     /// For a page that is read backwards: none of its messages, nor any that is yet to come, was
     /// published before this, by the arrival clock.
     pub earliest: Stamp,
@@ -121,6 +123,7 @@ impl Finding {
             excused: 0,
             has_chapters: false,
             reach: None,
+            pace: None,
             earliest,
             late,
             found,

@@ -11,6 +11,11 @@ use crate::repair::is_acting_home;
 use crate::share::{Share, State};
 
 impl Replica {
+    /// Where the arrival clock of our last life ended, if we know.
+    pub fn left_off(&self) -> Option<base::Stamp> {
+        self.cx.left_off.map(store::in_range)
+    }
+
     /// The keepers of `position`, homes first. Empty unless this store serves it.
     pub fn keepers(&self, position: u64) -> &[NodeId] {
         self.served(position).map_or(&[], |share| &share.memory.keepers)

@@ -231,7 +231,10 @@ const DAY: Duration = Duration::from_secs(86_400);
 
 /// A network whose first store has stepped the clock by centuries, and a cursor from before.
 fn stepped() -> (World, Start) {
-    let mut world = World::running(Settings { relays: 1, ..Settings::default() });
+    step(World::running(Settings { relays: 1, ..Settings::default() }))
+}
+
+fn step(mut world: World) -> (World, Start) {
     let relay = Node(5);
     let cursor = world.page(relay, &topic(0), Start::Latest, 10).unwrap().newer;
     (0..200).for_each(|number| _ = world.publish(relay, &topic(number), b"m").unwrap());
@@ -268,19 +271,37 @@ fn a_keeper_that_steps_the_clock_makes_no_cursor_expire() {
     }
 }
 
-/// A store knows only of the steps that it has seen.
 #[test]
-#[should_panic(expected = "it says that messages may have expired")]
 fn nor_does_it_once_its_fellows_have_new_disks() {
     let (mut world, start) = stepped();
+    renew_disks(&mut world);
+    let page = world.page(Node(5), &topic(0), start, 10).unwrap();
+    assert!(!page.expired, "it says that messages may have expired");
+}
+
+fn renew_disks(world: &mut World) {
     for store in (1..5).map(Node) {
         world.kill(store);
         world.swap_disk(store, Disk::default());
         world.start(store);
         world.run_for(30 * SECOND);
     }
-    let page = world.page(Node(5), &topic(0), start, 10).unwrap();
-    assert!(!page.expired, "it says that messages may have expired");
+}
+
+/// Messages have expired there, so the new disks must learn what the clock showed before.
+#[test]
+fn in_an_old_network_such_a_cursor_expires_after_a_retention() {
+    let retention = 600 * SECOND;
+    let mut world = World::running(Settings { relays: 1, retention, ..Settings::default() });
+    world.run_for(2 * retention);
+    let began = world.now();
+    let (mut world, start) = step(world);
+    renew_disks(&mut world);
+    for (age, is_gone) in [(retention * 3 / 4, false), (retention + 5 * SECOND, true)] {
+        world.run_until(began + age);
+        let page = world.page(Node(5), &topic(0), start.clone(), 10).unwrap();
+        assert_eq!(page.expired, is_gone);
+    }
 }
 
 /// Writes its disk as a store did whose clock had run out.

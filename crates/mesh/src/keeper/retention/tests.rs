@@ -214,7 +214,14 @@ fn one_liar_neither_ends_messages_early_nor_has_them_kept_for_ever() {
         for _ in 0..20 {
             now = Now { instant: now.instant + TICK, wall: now.wall + TICK };
             own.tick(now, [liar, NodeId([2; 32])].into_iter());
-            let lie = Reckoning { setting, count: Some(time), wall: time, dawn: time, gone: time };
+            let lie = Reckoning {
+                setting,
+                count: Some(time),
+                wall: time,
+                dawn: time,
+                gone: time,
+                readings: Vec::new(),
+            };
             own.on_reckoning(now.instant, liar, now.instant, lie);
         }
         assert!(own.expiry().horizon() < before);
@@ -487,10 +494,24 @@ fn a_message_from_a_slow_clock_is_not_dated_before_its_keepers_own_clock() {
     let store = group.stores[0].running.as_mut().unwrap();
     let fellows = [1, 2].map(|at| NodeId([at; 32]));
     for fellow in fellows {
-        store.on_reckoning(now.instant, fellow, now.instant, Reckoning { wall: EPOCH, ..own });
+        store.on_reckoning(
+            now.instant,
+            fellow,
+            now.instant,
+            Reckoning { wall: EPOCH, ..own.clone() },
+        );
     }
     store.tick(now, fellows.into_iter());
     let message = store.stamp(now, now.wall - SHORT);
     group.run(SHORT - 2 * SECOND);
     assert_eq!(group.expired(message), 0);
+}
+
+#[test]
+fn the_clocks_step_at_an_upgrade_makes_no_cursor_older() {
+    let saved = codec::encode(&Saved { count: Some(EPOCH), lead: None, settings: Vec::new() });
+    let now = Now { instant: Instant(0), wall: EPOCH + SECOND };
+    let mut store = Retention::new(now, SHORT, EPOCH, Some(&saved));
+    store.resume(EPOCH + DAY);
+    assert!(store.reach(EPOCH + DAY + 3 * SHORT).arrived < EPOCH + DAY - SHORT / 2);
 }

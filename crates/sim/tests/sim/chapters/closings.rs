@@ -80,7 +80,6 @@ fn a_writer_that_hears_that_the_home_is_past_a_chapters_end_goes_home() {
 }
 
 #[test]
-#[should_panic(expected = "the cursor has passed an acknowledged message")]
 fn a_false_word_that_a_chapter_has_closed_hides_nothing_after_a_step_of_the_clock() {
     assert!(is_found(false), "the cursor has passed an acknowledged message");
 }

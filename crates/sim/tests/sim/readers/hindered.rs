@@ -121,12 +121,11 @@ fn nor_do_relays_that_call_all_keepers_overloaded_for_a_moment() {
 }
 
 /// The only keeper that a partial page reaches says that it has got nowhere, and the cursor keeps that mark.
-#[test]
-#[should_panic(expected = "pages that say expired")]
-fn one_liar_among_three_makes_no_new_cursor_expire() {
-    let mut world = World::new(Settings { stores: 3, ..Settings::default() });
+fn read_on_from_a_liars_page(retention: Duration, age: Duration) {
+    let mut world = World::new(Settings { stores: 3, retention, ..Settings::default() });
     world.set_build(Node(0), sim::Lie::Behind.build());
     start_all(&mut world);
+    world.run_for(age);
     let reader = world.relays()[0];
     publish(&mut world, reader, 5);
     let cut = world.partition(&[Node(1), Node(2)], sim::Blocks::Both);
@@ -135,6 +134,18 @@ fn one_liar_among_three_makes_no_new_cursor_expire() {
     world.run_for(10 * SECOND);
     let page = partial_page(&mut world, reader, Start::After(cursor), 9).unwrap();
     assert!(!page.expired, "pages that say expired");
+}
+
+#[test]
+fn one_liar_among_three_makes_no_new_cursor_expire() {
+    read_on_from_a_liars_page(Settings::default().retention, Duration::ZERO);
+}
+
+/// An honest keeper could have given that mark a retention ago, when the reader's clock was wrong.
+#[test]
+#[should_panic(expected = "pages that say expired")]
+fn nor_does_that_liar_once_the_network_is_older_than_its_retention() {
+    read_on_from_a_liars_page(300 * SECOND, 600 * SECOND);
 }
 
 /// They could say whether the reader has had a late message, which would only spare a repeat.
