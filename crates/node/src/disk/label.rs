@@ -1,8 +1,9 @@
 //! The files that say which network and which node a data folder belongs to.
 
+use std::io::ErrorKind::{InvalidData, NotFound};
 use std::path::Path;
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use base::NodeId;
 use membership::Charter;
 
@@ -16,7 +17,7 @@ pub const NODE: &str = "node";
 pub fn claim(data: &Path, charter: &Charter, me: NodeId, saved: &Saved) -> Result<bool> {
     let labels = [("network", charter.network().to_string()), (NODE, me.to_string())];
     let [network, node] = labels.each_ref().map(|(name, ours)| says(&data.join(name), ours));
-    let (network, node) = (network?, node?);
+    let (network, node, had_label) = (network?, node?, data.join(NODE).exists());
     ensure!(
         network.unwrap_or_else(|| !mesh::is_foreign(charter, saved)),
         "{} holds the data of another network than {:?}; set `data` to an empty folder, or \
@@ -32,7 +33,7 @@ pub fn claim(data: &Path, charter: &Charter, me: NodeId, saved: &Saved) -> Resul
     for ((name, ours), _) in labels.iter().zip([network, node]).filter(|it| it.1.is_none()) {
         write(&data.join(name), ours);
     }
-    Ok(node.is_some())
+    Ok(had_label)
 }
 
 /// The same for the log's folder, which may have been restored apart from the rest.
@@ -49,9 +50,16 @@ pub fn claim_log(log: &Path, me: NodeId) -> Result<bool> {
     Ok(node.is_some())
 }
 
-/// `None` if there is no such label.
+/// `None` if there is no such label, or it is damaged. Another's id differs from ours nearly throughout.
 fn says(path: &Path, ours: &str) -> Result<Option<bool>> {
-    path.exists().then(|| files::read_text(path).map(|text| text.trim() == ours)).transpose()
+    let text = match durable::read_text(path) {
+        Err(error) if matches!(error.kind(), NotFound | InvalidData) => return Ok(None),
+        text => text.with_context(|| format!("cannot read {}", path.display()))?,
+    };
+    let id = text.trim();
+    let is_id = id.len() == ours.len() && id.bytes().all(|it| it.is_ascii_hexdigit());
+    let alike = id.bytes().zip(ours.bytes()).filter(|(one, other)| one == other).count();
+    Ok((id == ours || is_id && alike < ours.len() / 4 * 3).then(|| id == ours))
 }
 
 /// A node must start on a full disk. It is then labelled at a later start.

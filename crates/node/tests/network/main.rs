@@ -140,3 +140,20 @@ async fn the_data_of_another_store_is_refused_with_or_without_its_label() {
     assert!(refusal().contains("data of another node"));
     start(&configs[0]).unwrap();
 }
+
+#[tokio::test]
+async fn a_damaged_label_is_written_again_and_blames_no_other_node() {
+    let folder = tempfile::tempdir().unwrap();
+    let configs = provision(folder.path());
+    drop(start(&configs[0]).unwrap());
+    for name in ["node", "network", "log/node"] {
+        let path = configs[0].home.join("data").join(name);
+        let sound = std::fs::read(&path).unwrap();
+        let flipped = [&[if sound[0] == b'0' { b'1' } else { b'0' }], &sound[1..]].concat();
+        for damaged in [Vec::new(), vec![0; sound.len()], vec![0xff; sound.len()], flipped] {
+            std::fs::write(&path, damaged).unwrap();
+            drop(start(&configs[0]).unwrap());
+            assert_eq!(std::fs::read(&path).unwrap(), sound);
+        }
+    }
+}
