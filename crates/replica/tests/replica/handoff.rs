@@ -215,3 +215,19 @@ fn a_store_that_joins_and_leaves_takes_nothing_with_it() {
         assert!(world.is_repaired());
     }
 }
+
+/// Readers have passed its date without it, whichever of the two it is fetched from.
+#[test]
+fn what_a_former_keeper_shares_with_one_fellow_is_new_to_the_others() {
+    for seed in 0..5 {
+        let mut world = World::new(seed, 6);
+        let former = world.some_group().0[0];
+        world.partition(&[former]);
+        world.depart(former, (former + 1) % 6);
+        world.run(secs(30.0));
+        let entry = world.plant(&[former, world.some_group().0[4]]);
+        world.partition(&[]);
+        world.until(secs(10.0), |world| world.copies.len() >= 2);
+        assert_eq!(world.copies[..2], [(entry, true); 2], "seed {seed}");
+    }
+}

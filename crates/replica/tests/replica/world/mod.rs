@@ -70,6 +70,8 @@ pub struct World {
     /// How far behind the publishers' clocks are.
     pub lag: Duration,
     pub acknowledged: Vec<Entry>,
+    /// Each copy that was made, and whether it counted as new to readers.
+    pub copies: Vec<(Entry, bool)>,
     pub sent_bytes: usize,
     pub votes: BTreeSet<(usize, usize)>,
     pub seed: u64,
@@ -107,6 +109,7 @@ impl World {
             payload: 20,
             lag: Duration::ZERO,
             acknowledged: Vec::new(),
+            copies: Vec::new(),
             sent_bytes: 0,
             votes: BTreeSet::new(),
             seed,
@@ -306,7 +309,8 @@ impl World {
                 let delay = Duration::from_micros(self.rng.u64(100..5000));
                 self.post(delay, host, Input::Query(ticket, query));
             }
-            Action::Copy { record, age, stored_at, .. } => {
+            Action::Copy { record, age, stored_at, is_news, .. } => {
+                self.copies.push((Entry { topic: record.topic(), key: record.key() }, is_news));
                 let arrived = self.now().wall - age;
                 self.enqueue(
                     host,

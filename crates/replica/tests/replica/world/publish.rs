@@ -26,6 +26,20 @@ impl World {
         self.run(Duration::from_millis(500));
     }
 
+    /// What a publish that failed has left on these hosts, in the span of [`World::some_group`].
+    pub fn plant(&mut self, hosts: &[usize]) -> Entry {
+        let (origin, time) = (NodeId([1; 32]), self.now().wall);
+        let draft = Draft { origin, sent_at: time, salt: u32::MAX, sender: "", payload: b"m" };
+        let record = self.topics[0].seal_unsigned(draft).unwrap();
+        for &host in hosts {
+            let record = record.clone();
+            let append = Append { record, arrived: time, stored_at: time, copy: false };
+            self.life(host).log.append(&[append]).unwrap();
+            self.life(host).held = None;
+        }
+        Entry { topic: record.topic(), key: record.key() }
+    }
+
     pub(super) fn traffic(&mut self) {
         if self.rate == 0.0 {
             return self.schedule(CHECK, Event::Traffic);
